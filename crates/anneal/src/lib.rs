@@ -1,0 +1,1 @@
+//! The annealing of one window, and the trimming of its proof.

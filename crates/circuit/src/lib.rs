@@ -1,0 +1,1 @@
+//! Gates, exact angles and OpenQASM.

@@ -1,0 +1,1 @@
+//! Rewrites, diffs, IDs, compatibility, merge and fold.

@@ -1,0 +1,1 @@
+//! Selection, cycle refusal and tiles.

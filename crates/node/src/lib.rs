@@ -1,0 +1,1 @@
+//! Sockets, TLS, timers and the store's client.

@@ -1,0 +1,1 @@
+//! Rule libraries: format, soundness check, generator and importers.

@@ -1,0 +1,1 @@
+//! The search of one tile: first pass, windows and reuse.
