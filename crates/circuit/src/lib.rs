@@ -1,1 +1,15 @@
 //! Gates, exact angles and OpenQASM.
+
+mod angle;
+mod circuit;
+pub mod codec;
+mod cost;
+mod coupling;
+mod gate_set;
+mod real;
+
+pub use angle::Angle;
+pub use circuit::{Circuit, Gate, Kind, NO_WIRE, Op};
+pub use cost::Cost;
+pub use coupling::{Coupling, CouplingError};
+pub use gate_set::{GateSet, GateSetError};

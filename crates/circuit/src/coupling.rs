@@ -1,0 +1,87 @@
+//! Which pairs of qubits a device connects.
+
+use rustc_hash::FxHashSet;
+
+use crate::Circuit;
+use crate::codec::{DecodeError, Reader, put_varint};
+
+/// The pairs of qubits that a two-qubit gate may act on, in either direction.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Coupling {
+    pairs: FxHashSet<(u32, u32)>,
+}
+
+/// Why some text is not a coupling map.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("line {line}: expected two different qubit numbers, such as `0 1`")]
+pub struct CouplingError {
+    /// The line at fault, from 1.
+    pub line: usize,
+}
+
+impl Coupling {
+    /// Whether a gate may act on `a` and `b`.
+    #[inline]
+    pub fn allows(&self, a: u32, b: u32) -> bool {
+        self.pairs.contains(&(a.min(b), a.max(b)))
+    }
+
+    /// The pairs that the two-qubit gates of `circuit` act on. Fences do not count.
+    pub fn of_circuit(circuit: &Circuit) -> Coupling {
+        (circuit.gates.iter())
+            .filter(|gate| gate.op.kind.is_gate() && gate.arity() == 2)
+            .map(|gate| (gate.wires[0], gate.wires[1]))
+            .collect()
+    }
+
+    /// Reads one pair of qubit numbers from each line. `#` starts a comment.
+    pub fn parse(text: &str) -> Result<Coupling, CouplingError> {
+        (text.trim_start_matches('\u{feff}').lines().zip(1..))
+            .map(|(text, line)| (text.split_once('#').map_or(text, |(pair, _)| pair), line))
+            .filter(|(text, _)| !text.trim().is_empty())
+            .map(|(text, line)| parse_pair(text).ok_or(CouplingError { line }))
+            .collect()
+    }
+
+    /// Every pair, lower qubit first, in order.
+    pub fn pairs(&self) -> Vec<(u32, u32)> {
+        let mut pairs: Vec<_> = self.pairs.iter().copied().collect();
+        pairs.sort_unstable();
+        pairs
+    }
+
+    /// Appends the map's one encoding.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        put_varint(out, self.pairs.len() as u64);
+        for (a, b) in self.pairs() {
+            put_varint(out, a.into());
+            put_varint(out, b.into());
+        }
+    }
+
+    /// Reads what [`Coupling::encode`] wrote.
+    pub fn decode(reader: &mut Reader) -> Result<Coupling, DecodeError> {
+        let pairs = (0..reader.count(Circuit::MAX_GATES)?)
+            .map(|_| Ok((reader.u32()?, reader.u32()?)))
+            .collect::<Result<Vec<_>, _>>()?;
+        if !pairs.is_sorted_by(|a, b| a < b) || pairs.iter().any(|(a, b)| a >= b) {
+            return Err(DecodeError::Invalid("qubit pairs out of order"));
+        }
+        Ok(pairs.into_iter().collect())
+    }
+}
+
+fn parse_pair(text: &str) -> Option<(u32, u32)> {
+    let mut numbers = text.split_whitespace().map(|word| word.parse().ok());
+    let (a, b) = (numbers.next()??, numbers.next()??);
+    (a != b && numbers.next().is_none()).then_some((a, b))
+}
+
+impl FromIterator<(u32, u32)> for Coupling {
+    fn from_iter<I: IntoIterator<Item = (u32, u32)>>(pairs: I) -> Self {
+        let distinct = pairs.into_iter().filter(|(a, b)| a != b);
+        Coupling {
+            pairs: distinct.map(|(a, b)| (a.min(b), a.max(b))).collect(),
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! The gates that a rule library works in.
+
+use crate::{Circuit, Cost, Gate, Kind};
+
+/// Why a gate set cannot be built.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct GateSetError(String);
+
+#[derive(Debug, Clone)]
+struct Member {
+    name: String,
+    arity: usize,
+    has_angle: bool,
+    cost: i64,
+}
+
+/// The gates of a rule library, with their costs. A [`Kind`] is a position in this list.
+#[derive(Debug, Clone)]
+pub struct GateSet {
+    members: Vec<Member>,
+}
+
+impl GateSet {
+    /// Builds a set from standard gates, each with its cost, and `definitions`: OpenQASM `gate`
+    /// statements that say how other standard gates are written in these.
+    pub fn new(gates: &[(&str, u32)], _definitions: &str) -> Result<GateSet, GateSetError> {
+        let members = gates.iter().map(|&(name, cost)| Member {
+            name: name.to_owned(),
+            arity: if matches!(name, "cx" | "cz") { 2 } else { 1 },
+            has_angle: matches!(name, "rz" | "rx" | "ry"),
+            cost: cost.into(),
+        });
+        Ok(GateSet {
+            members: members.collect(),
+        })
+    }
+
+    /// The set `h`, `x`, `rz`, `cx`, in that order, in which only `cx` has a cost.
+    pub fn nam() -> GateSet {
+        GateSet::new(&[("h", 0), ("x", 0), ("rz", 0), ("cx", 1)], "").expect("the set is valid")
+    }
+
+    /// The number of kinds.
+    pub fn len(&self) -> usize {
+        self.members.len()
+    }
+
+    /// Whether there are no kinds.
+    pub fn is_empty(&self) -> bool {
+        self.members.is_empty()
+    }
+
+    /// Every kind, in order.
+    pub fn kinds(&self) -> impl Iterator<Item = Kind> + use<> {
+        (0..self.members.len() as u8).map(Kind)
+    }
+
+    /// The kind called `name`.
+    pub fn kind(&self, name: &str) -> Option<Kind> {
+        self.kinds().find(|&kind| self.name(kind) == name)
+    }
+
+    #[inline]
+    fn member(&self, kind: Kind) -> Option<&Member> {
+        self.members.get(usize::from(kind.0))
+    }
+
+    /// The name of `kind` in OpenQASM.
+    pub fn name(&self, kind: Kind) -> &str {
+        match kind {
+            Kind::PLACEHOLDER => "placeholder",
+            Kind::FENCE => "fence",
+            _ => self.member(kind).map_or("unknown", |member| &member.name),
+        }
+    }
+
+    /// The number of qubits of a library gate; 1 for any other kind.
+    #[inline]
+    pub fn arity(&self, kind: Kind) -> usize {
+        self.member(kind).map_or(1, |member| member.arity)
+    }
+
+    /// Whether `kind` is a library gate that takes an angle.
+    #[inline]
+    pub fn has_angle(&self, kind: Kind) -> bool {
+        self.member(kind).is_some_and(|member| member.has_angle)
+    }
+
+    /// What one gate of `kind` costs. Fences and placeholders cost nothing.
+    #[inline]
+    pub fn cost(&self, kind: Kind) -> Cost {
+        self.member(kind)
+            .map_or(Cost::ZERO, |member| Cost::new(member.cost, 1))
+    }
+
+    /// What all the gates of `circuit` cost.
+    pub fn cost_of(&self, circuit: &Circuit) -> Cost {
+        circuit
+            .gates
+            .iter()
+            .map(|gate| self.cost(gate.op.kind))
+            .sum()
+    }
+
+    /// Whether `gate` is a library gate with the wires and the angle that its kind takes.
+    pub fn admits(&self, gate: &Gate) -> bool {
+        self.member(gate.op.kind).is_some_and(|member| {
+            member.arity == gate.arity() && (member.has_angle || gate.op.angle.is_zero())
+        })
+    }
+}
