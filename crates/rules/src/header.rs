@@ -1,0 +1,171 @@
+//! The part of a library that comes before its rules: gates, costs and definitions.
+
+use std::fmt::{self, Write};
+
+use regraft_circuit::{GateSet, Kind};
+
+use crate::meaning::Meaning;
+use crate::rule::display_side;
+use crate::sound::phase_between;
+use crate::{AngleExpr, MAX_GATES, MAX_WIRES, Pattern, Rule};
+
+/// How a standard gate outside the gate set is written in it.
+#[derive(Clone, Debug)]
+pub struct Definition {
+    meaning: &'static Meaning,
+    /// Its gates, on wires 0 and 1, with variable `a` for the defined gate's angle.
+    pub body: Vec<Pattern>,
+    /// `matrix(gate) = exp(i * phase) * matrix(body)`.
+    pub phase: AngleExpr,
+}
+
+impl Definition {
+    /// The defined gate's name.
+    pub fn name(&self) -> &str {
+        self.meaning.name
+    }
+
+    fn parameters(&self) -> &'static str {
+        if self.meaning.has_angle() { "(a)" } else { "" }
+    }
+}
+
+/// A library's gates and definitions. Rules are admitted against it.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Header {
+    /// By kind.
+    pub meanings: Vec<&'static Meaning>,
+    costs: Vec<u32>,
+    pub definitions: Vec<Definition>,
+}
+
+impl Header {
+    /// The kind of the declared gate with this name.
+    pub fn kind(&self, name: &str) -> Option<Kind> {
+        let position = self.meanings.iter().position(|meaning| meaning.name == name)?;
+        Some(Kind(position as u8))
+    }
+
+    pub fn meaning(&self, kind: Kind) -> &'static Meaning {
+        self.meanings[usize::from(kind.0)]
+    }
+
+    /// The meaning of a gate that is neither declared nor defined yet.
+    fn fresh(&self, name: &str) -> Result<&'static Meaning, String> {
+        if self.kind(name).is_some() || self.definitions.iter().any(|old| old.name() == name) {
+            return Err(format!("gate `{name}` is already declared or defined"));
+        }
+        Meaning::of(name)
+            .ok_or_else(|| format!("unknown gate `{name}`; a library may use {}", Meaning::names()))
+    }
+
+    /// Adds a gate to the gate set.
+    pub fn declare(&mut self, name: &str, cost: u32) -> Result<(), String> {
+        self.meanings.push(self.fresh(name)?);
+        self.costs.push(cost);
+        Ok(())
+    }
+
+    /// Adds a definition, if `body` is equal to the gate called `name`.
+    pub fn define(&mut self, name: &str, body: Vec<Pattern>) -> Result<(), String> {
+        let meaning = self.fresh(name)?;
+        let gate = Pattern {
+            kind: Kind(0),
+            wires: [0, if meaning.arity == 2 { 1 } else { Pattern::NO_WIRE }],
+            angle: if meaning.has_angle() { AngleExpr::variable(0) } else { AngleExpr::ZERO },
+        };
+        let check = || {
+            let wires = check_shape(&[gate], &body)?;
+            phase_between(wires, (&[gate], &[meaning]), (&body, &self.meanings))
+                .map_err(|error| error.to_string())
+        };
+        let phase = check().map_err(|cause| format!("the definition of `{name}` {cause}"))?;
+        self.definitions.push(Definition { meaning, body, phase });
+        Ok(())
+    }
+
+    /// Makes a rule of two sides, or says what is wrong, in words that follow the rule's name.
+    pub fn admit(&self, left: Vec<Pattern>, right: Vec<Pattern>) -> Result<Rule, String> {
+        let wires = check_shape(&left, &right)?;
+        let phase = phase_between(wires, (&left, &self.meanings), (&right, &self.meanings))
+            .map_err(|error| error.to_string())?;
+        Ok(Rule { wires, left, right, phase })
+    }
+
+    /// The gate set, with the definitions that lower other gates into it.
+    pub fn gate_set(&self) -> Result<GateSet, String> {
+        let names = self.meanings.iter().map(|meaning| meaning.name);
+        let gates: Vec<_> = names.zip(self.costs.iter().copied()).collect();
+        let definitions = fmt::from_fn(|f| self.write_qasm_definitions(f)).to_string();
+        GateSet::new(&gates, &definitions).map_err(|error| error.to_string())
+    }
+
+    fn write_qasm_definitions(&self, out: &mut impl Write) -> fmt::Result {
+        for definition in &self.definitions {
+            let qubits = ["q0", "q0,q1"][definition.meaning.arity - 1];
+            write!(out, "gate {}{} {qubits} {{", definition.name(), definition.parameters())?;
+            for gate in &definition.body {
+                let meaning = self.meaning(gate.kind);
+                write!(out, " {}", meaning.name)?;
+                if meaning.has_angle() {
+                    write!(out, "({})", gate.angle)?;
+                }
+                match *gate.wires() {
+                    [first, second] => write!(out, " q{first},q{second};")?,
+                    _ => write!(out, " q{};", gate.wires[0])?,
+                }
+            }
+            writeln!(out, " }}")?;
+        }
+        Ok(())
+    }
+
+    /// Writes the `gate` and `define` lines of a library file.
+    pub fn write(&self, gates: &GateSet, out: &mut impl Write) -> fmt::Result {
+        for (meaning, cost) in self.meanings.iter().zip(&self.costs) {
+            writeln!(out, "gate {} cost {cost}", meaning.name)?;
+        }
+        for definition in &self.definitions {
+            let body = display_side(&definition.body, gates);
+            writeln!(out, "define {} = {body}", definition.name())?;
+        }
+        Ok(())
+    }
+}
+
+/// The wires of `side` as a bit set.
+fn wires_of(side: &[Pattern]) -> u32 {
+    side.iter().flat_map(Pattern::wires).fold(0, |set, &wire| set | 1 << wire)
+}
+
+/// Whether the gates of `side` hang together through shared wires.
+pub(crate) fn is_connected(side: &[Pattern]) -> bool {
+    let mut reached = wires_of(&side[..side.len().min(1)]);
+    for _ in 1..MAX_WIRES {
+        for own in side.chunks(1).map(wires_of) {
+            reached |= if own & reached != 0 { own } else { 0 };
+        }
+    }
+    reached == wires_of(side)
+}
+
+/// Checks what [`Rule`] promises about its sides, and returns the number of wires.
+pub(crate) fn check_shape(left: &[Pattern], right: &[Pattern]) -> Result<u8, String> {
+    let require = |holds: bool, cause: &str| if holds { Ok(()) } else { Err(cause.to_owned()) };
+    if left.len().max(right.len()) > MAX_GATES {
+        return Err(format!("has a side longer than the limit of {MAX_GATES} gates"));
+    }
+    require(!left.is_empty(), "has an empty left side, which matches nowhere")?;
+    require(is_connected(left), "has a left side that is not connected")?;
+    let wires = wires_of(left);
+    require((wires + 1).is_power_of_two(), "skips a wire number on its left side")?;
+    require(wires_of(right) & !wires == 0, "has a wire on its right side only")?;
+
+    let bare = left.iter().filter_map(|gate| gate.angle.as_variable());
+    let bound = bare.fold(0u32, |set, variable| set | 1 << variable);
+    let is_bound = |(variable, &times): (usize, &i8)| times == 0 || bound >> variable & 1 == 1;
+    let mut uses = left.iter().chain(right).flat_map(|gate| gate.angle.coefficients.iter().enumerate());
+    require(uses.all(is_bound), "uses a variable that never stands alone on its left side")?;
+    require((bound + 1).is_power_of_two(), "skips a variable: use a, then b, c and d")?;
+    Ok(wires.count_ones() as u8)
+}

@@ -1,0 +1,102 @@
+//! What each gate that a library may declare does, in four primitive actions.
+//!
+//! Every meaning has period 2*pi in its angle, so global phases add up modulo 2*pi.
+
+use crate::expr::PI;
+
+/// One primitive action on a gate's ports.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Action {
+    /// The Hadamard gate on a port.
+    Hadamard(usize),
+    /// Flips a port.
+    Flip(usize),
+    /// Flips the second port named where the first is one.
+    ControlledFlip(usize, usize),
+    /// Multiplies by `exp(i * amount)` where all these ports are one.
+    Phase(&'static [usize], Amount),
+}
+
+/// The size of a [`Action::Phase`].
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Amount {
+    /// The gate's own angle.
+    Own,
+    /// A constant, in turns.
+    Turns(u64),
+}
+
+/// A gate that a library may declare, under its OpenQASM name.
+#[derive(Debug)]
+pub(crate) struct Meaning {
+    pub name: &'static str,
+    pub arity: usize,
+    /// In time order.
+    pub actions: &'static [Action],
+}
+
+impl Meaning {
+    /// The gate with this name.
+    pub fn of(name: &str) -> Option<&'static Self> {
+        MEANINGS.iter().find(|meaning| meaning.name == name)
+    }
+
+    /// Every name that [`Meaning::of`] knows.
+    pub fn names() -> String {
+        MEANINGS.iter().map(|meaning| meaning.name).collect::<Vec<_>>().join(", ")
+    }
+
+    pub fn has_angle(&self) -> bool {
+        self.actions.iter().any(|action| matches!(action, Action::Phase(_, Amount::Own)))
+    }
+}
+
+/// The bits of a basis state that stand for `ports` of a gate on `wires`.
+pub(crate) fn mask(ports: &[usize], wires: [u8; 2]) -> usize {
+    ports.iter().fold(0, |mask, &port| mask | 1 << wires[port])
+}
+
+const H0: Action = Action::Hadamard(0);
+const H1: Action = Action::Hadamard(1);
+const X: Action = Action::Flip(0);
+const CX: Action = Action::ControlledFlip(0, 1);
+const XC: Action = Action::ControlledFlip(1, 0);
+const RZ: Action = Action::Phase(&[0], Amount::Own);
+const RZ1: Action = Action::Phase(&[1], Amount::Own);
+const Z: Action = turn(&[0], PI);
+const S: Action = turn(&[0], PI / 2);
+const SDG: Action = turn(&[0], (PI / 2).wrapping_neg());
+
+const fn turn(ports: &'static [usize], turns: u64) -> Action {
+    Action::Phase(ports, Amount::Turns(turns))
+}
+
+const fn gate(name: &'static str, arity: usize, actions: &'static [Action]) -> Meaning {
+    Meaning { name, arity, actions }
+}
+
+static MEANINGS: &[Meaning] = &[
+    gate("h", 1, &[H0]),
+    gate("x", 1, &[X]),
+    gate("y", 1, &[SDG, X, S]),
+    gate("z", 1, &[Z]),
+    gate("s", 1, &[S]),
+    gate("sdg", 1, &[SDG]),
+    gate("t", 1, &[turn(&[0], PI / 4)]),
+    gate("tdg", 1, &[turn(&[0], (PI / 4).wrapping_neg())]),
+    gate("sx", 1, &[H0, S, H0]),
+    gate("sxdg", 1, &[H0, SDG, H0]),
+    gate("rz", 1, &[RZ]),
+    gate("p", 1, &[RZ]),
+    gate("u1", 1, &[RZ]),
+    gate("rx", 1, &[H0, RZ, H0]),
+    gate("ry", 1, &[SDG, H0, RZ, H0, S]),
+    gate("cx", 2, &[CX]),
+    gate("cy", 2, &[turn(&[1], (PI / 2).wrapping_neg()), CX, turn(&[1], PI / 2)]),
+    gate("cz", 2, &[turn(&[0, 1], PI)]),
+    gate("swap", 2, &[CX, XC, CX]),
+    gate("cp", 2, &[Action::Phase(&[0, 1], Amount::Own)]),
+    gate("cu1", 2, &[Action::Phase(&[0, 1], Amount::Own)]),
+    gate("rzz", 2, &[CX, RZ1, CX]),
+    gate("rxx", 2, &[H0, H1, CX, RZ1, CX, H0, H1]),
+];

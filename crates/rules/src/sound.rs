@@ -1,0 +1,176 @@
+//! Decides exactly whether two small circuits are equal for all values of their variables.
+//!
+//! An amplitude is a sum of terms `n * exp(i * (c + k.v))`, with `n` and `k` whole, `v` the
+//! variables and `c` a dyadic multiple of pi in `[0, pi)`. Distinct terms of this form are linearly
+//! independent over the rationals, so two amplitudes are equal just when their terms are. We push
+//! each basis state through one circuit and back through the other, and must get it back times one
+//! and the same term. No floating point, tolerance or sampling is involved.
+
+use crate::expr::PI;
+use crate::meaning::{Action, Amount, Meaning, mask};
+use crate::{AngleExpr, MAX_VARIABLES, Pattern};
+
+/// The most terms that one state may have.
+const MAX_TERMS: usize = 1 << 14;
+
+/// Why two circuits were not shown equal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unsound {
+    /// They differ for some values of the variables.
+    #[error("is false: its two sides differ by more than a global phase")]
+    Differ,
+    /// The check outgrew its limit.
+    #[error("is too intricate to check: the limit is {MAX_TERMS} terms in a state")]
+    TooIntricate,
+}
+
+/// `exp(i * (turns + multiples . variables))` on one basis state.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Monomial {
+    basis: usize,
+    multiples: [i16; MAX_VARIABLES],
+    /// Below pi: a half turn goes into the sign of the weight.
+    turns: u64,
+}
+
+#[derive(Clone, Copy)]
+struct Term {
+    monomial: Monomial,
+    weight: i64,
+}
+
+impl Term {
+    fn rotate(&mut self, by: &AngleExpr, sign: i8) {
+        let turns = self.monomial.turns.wrapping_add(by.constant.wrapping_mul(sign as u64));
+        self.monomial.turns = turns % PI;
+        if turns >= PI {
+            self.weight = -self.weight;
+        }
+        for (multiple, coefficient) in self.monomial.multiples.iter_mut().zip(by.coefficients) {
+            *multiple += i16::from(coefficient) * i16::from(sign);
+        }
+    }
+}
+
+/// A state vector, scaled by sqrt(2) for each Hadamard gate so far.
+#[derive(Default)]
+struct State {
+    terms: Vec<Term>,
+    hadamards: usize,
+}
+
+impl State {
+    fn reset(&mut self, basis: usize) {
+        let monomial = Monomial { basis, multiples: [0; MAX_VARIABLES], turns: 0 };
+        self.terms.clear();
+        self.terms.push(Term { monomial, weight: 1 });
+        self.hadamards = 0;
+    }
+
+    /// Applies `action` of `gate` if `sign` is 1, and its inverse if it is -1.
+    fn apply(&mut self, action: Action, gate: &Pattern, sign: i8) -> Result<(), Unsound> {
+        let bit = |port: usize| mask(&[port], gate.wires);
+        match action {
+            Action::Hadamard(port) => return self.hadamard(bit(port)),
+            Action::Flip(port) => self.where_set(0, |term| term.monomial.basis ^= bit(port)),
+            Action::ControlledFlip(control, target) => {
+                self.where_set(bit(control), |term| term.monomial.basis ^= bit(target));
+            }
+            Action::Phase(ports, amount) => {
+                let by = match amount {
+                    Amount::Own => gate.angle,
+                    Amount::Turns(turns) => AngleExpr::from_turns(turns),
+                };
+                self.where_set(mask(ports, gate.wires), |term| term.rotate(&by, sign));
+            }
+        }
+        Ok(())
+    }
+
+    fn where_set(&mut self, bits: usize, change: impl FnMut(&mut Term)) {
+        self.terms.iter_mut().filter(|term| term.monomial.basis & bits == bits).for_each(change);
+    }
+
+    fn hadamard(&mut self, bit: usize) -> Result<(), Unsound> {
+        self.hadamards += 1;
+        self.branch(|stays, other| {
+            other.monomial.basis ^= bit;
+            if stays.monomial.basis & bit != 0 {
+                stays.weight = -stays.weight;
+            }
+        })
+    }
+
+    /// Turns each term into two, which `split` adjusts, and collects like terms.
+    fn branch(&mut self, split: impl Fn(&mut Term, &mut Term)) -> Result<(), Unsound> {
+        let count = self.terms.len();
+        if count > MAX_TERMS {
+            return Err(Unsound::TooIntricate);
+        }
+        self.terms.extend_from_within(..);
+        let (first, second) = self.terms.split_at_mut(count);
+        first.iter_mut().zip(second).for_each(|(one, other)| split(one, other));
+        self.terms.sort_unstable_by_key(|term| term.monomial);
+        self.terms.dedup_by(|later, kept| {
+            let alike = later.monomial == kept.monomial;
+            kept.weight += if alike { later.weight } else { 0 };
+            alike
+        });
+        self.terms.retain(|term| term.weight != 0);
+        // The next branch adds at most two weights together.
+        let fits = self.terms.iter().all(|term| term.weight.abs() < i64::MAX / 2);
+        if fits { Ok(()) } else { Err(Unsound::TooIntricate) }
+    }
+
+    /// The phase `p`, if the state is `exp(i * p)` times this basis state.
+    fn phase_on(&mut self, basis: usize) -> Result<AngleExpr, Unsound> {
+        if self.hadamards % 2 == 1 {
+            // sqrt(2) = exp(i * pi/4) + exp(-i * pi/4) makes the scale a whole number.
+            let eighth = AngleExpr::from_turns(PI / 4);
+            self.branch(|one, other| {
+                one.rotate(&eighth, 1);
+                other.rotate(&eighth, -1);
+            })?;
+        }
+        let [Term { monomial, weight }] = self.terms[..] else { return Err(Unsound::Differ) };
+        if monomial.basis != basis {
+            return Err(Unsound::Differ);
+        }
+        let mut phase = AngleExpr::from_turns(monomial.turns + if weight < 0 { PI } else { 0 });
+        for (coefficient, multiple) in phase.coefficients.iter_mut().zip(monomial.multiples) {
+            *coefficient = multiple.try_into().map_err(|_| Unsound::TooIntricate)?;
+        }
+        Ok(phase)
+    }
+}
+
+/// One side of an equation: its gates, and the meaning of each kind in it.
+pub(crate) type Side<'a> = (&'a [Pattern], &'a [&'static Meaning]);
+
+/// The phase `p` with `matrix(left) = exp(i * p) * matrix(right)`.
+///
+/// Each side may have [`MAX_GATES`](crate::MAX_GATES) gates on [`MAX_WIRES`](crate::MAX_WIRES).
+pub(crate) fn phase_between(wires: u8, left: Side, right: Side) -> Result<AngleExpr, Unsound> {
+    let mut state = State::default();
+    let mut column_phase = |basis: usize| {
+        state.reset(basis);
+        for gate in left.0 {
+            for &action in left.1[usize::from(gate.kind.0)].actions {
+                state.apply(action, gate, 1)?;
+            }
+        }
+        for gate in right.0.iter().rev() {
+            for &action in right.1[usize::from(gate.kind.0)].actions.iter().rev() {
+                state.apply(action, gate, -1)?;
+            }
+        }
+        state.phase_on(basis)
+    };
+    let phase = column_phase(0)?;
+    for basis in 1..1 << wires {
+        if column_phase(basis)? != phase {
+            return Err(Unsound::Differ);
+        }
+    }
+    Ok(phase)
+}

@@ -1,0 +1,172 @@
+//! Reads the text of a library. `docs/rules.md` describes the format.
+
+use crate::expr::{PI, VARIABLE_NAMES};
+use crate::header::Header;
+use crate::{AngleExpr, LibraryError, MAX_RULES, MAX_WIRES, Pattern, Rule};
+
+/// The first line of a library, less its version.
+pub(crate) const MAGIC: &str = "regraft-rules";
+
+/// The version of the format that is read and written.
+pub(crate) const VERSION: &str = "1";
+
+/// The highest cost that a gate may declare.
+const MAX_COST: u32 = 1_000;
+
+/// The most characters of a bad line that an error repeats.
+const MAX_QUOTED: usize = 400;
+
+/// Reads and checks a library's header and rules.
+pub(crate) fn parse(text: &str) -> Result<(Header, Vec<Rule>), LibraryError> {
+    let mut lines = (1..)
+        .zip(text.trim_start_matches('\u{feff}').lines())
+        .map(|(number, line)| (number, line.split('#').next().unwrap_or("").trim()))
+        .filter(|(_, line)| !line.is_empty());
+    let at = |line| move |cause| LibraryError::Line { line, cause };
+    let (number, first) = lines.next().unwrap_or((1, ""));
+    check_version(first).map_err(at(number))?;
+    let (mut header, mut rules) = (Header::default(), Vec::new());
+    for (number, line) in lines {
+        match line.split_once(char::is_whitespace) {
+            Some(("gate", rest)) => parse_gate(&mut header, rest),
+            Some(("define", rest)) => parse_definition(&mut header, rest),
+            _ => parse_rule(&header, line, &mut rules),
+        }
+        .map_err(at(number))?;
+    }
+    Ok((header, rules))
+}
+
+fn quoted(text: &str) -> String {
+    let shown: String = text.trim().chars().take(MAX_QUOTED).collect();
+    format!("`{}`", shown.escape_debug())
+}
+
+fn check_version(line: &str) -> Result<(), String> {
+    match line.split_whitespace().collect::<Vec<_>>()[..] {
+        [MAGIC, VERSION] => Ok(()),
+        [MAGIC, other] => {
+            Err(format!("the format's version is {}; only {VERSION} can be read", quoted(other)))
+        }
+        _ if line.starts_with('[') => {
+            Err("this looks like JSON; `regraft rules import` converts Quartz's libraries".into())
+        }
+        _ => Err(format!("a rule library starts with `{MAGIC} {VERSION}`")),
+    }
+}
+
+fn parse_gate(header: &mut Header, rest: &str) -> Result<(), String> {
+    let [name, "cost", cost] = rest.split_whitespace().collect::<Vec<_>>()[..] else {
+        return Err("expected `gate NAME cost NUMBER`".into());
+    };
+    let cost = cost.parse().ok().filter(|&cost| cost <= MAX_COST);
+    header.declare(name, cost.ok_or(format!("a cost is a whole number from 0 to {MAX_COST}"))?)
+}
+
+fn parse_definition(header: &mut Header, rest: &str) -> Result<(), String> {
+    let (name, body) = rest.split_once('=').ok_or("expected `define NAME = GATES`")?;
+    header.define(name.trim(), parse_side(header, body)?)
+}
+
+fn parse_rule(header: &Header, line: &str, rules: &mut Vec<Rule>) -> Result<(), String> {
+    let (left, right) = line.split_once("->").ok_or_else(|| {
+        format!("expected `gate`, `define` or a rule with `->` or `<->`, not {}", quoted(line))
+    })?;
+    let both_ways = left.ends_with('<');
+    let left = parse_side(header, left.strip_suffix('<').unwrap_or(left))?;
+    let right = parse_side(header, right)?;
+    let reverse = both_ways.then(|| (right.clone(), left.clone(), ", read from right to left,"));
+    for (left, right, direction) in [(left, right, "")].into_iter().chain(reverse) {
+        if rules.len() == MAX_RULES {
+            return Err(format!("the library has more than the limit of {MAX_RULES} rules"));
+        }
+        let name = |cause| format!("rule {} {}{direction} {cause}", rules.len(), quoted(line));
+        let rule = header.admit(left, right).map_err(name)?;
+        rules.push(rule);
+    }
+    Ok(())
+}
+
+/// Reads `nothing`, or gates with `;` between them.
+pub(crate) fn parse_side(header: &Header, text: &str) -> Result<Vec<Pattern>, String> {
+    if text.trim() == "nothing" {
+        return Ok(Vec::new());
+    }
+    text.split(';').map(|gate| parse_pattern(header, gate.trim())).collect()
+}
+
+fn parse_pattern(header: &Header, text: &str) -> Result<Pattern, String> {
+    if text.is_empty() {
+        return Err("a gate is missing; an empty side is written `nothing`".into());
+    }
+    let (name, rest) = text.split_at(text.find(['(', ' ', '\t']).unwrap_or(text.len()));
+    let kind = header.kind(name).ok_or_else(|| format!("gate {} is not declared", quoted(name)))?;
+    let meaning = header.meaning(kind);
+    let bracket = rest.trim_start().strip_prefix('(').and_then(|inside| inside.split_once(')'));
+    let (angle, wires) = match (bracket, meaning.has_angle()) {
+        (Some((angle, wires)), true) => (parse_angle(angle)?, wires),
+        (None, false) => (AngleExpr::ZERO, rest),
+        (None, true) => return Err(format!("{} needs an angle in brackets", quoted(text))),
+        (Some(_), false) => return Err(format!("{} takes no angle", quoted(text))),
+    };
+    let wires = parse_wires(wires, meaning.arity).ok_or_else(|| {
+        let wanted = ["one wire number", "two different wire numbers"][meaning.arity - 1];
+        format!("{} needs {wanted} below {MAX_WIRES}", quoted(text))
+    })?;
+    Ok(Pattern { kind, wires, angle })
+}
+
+fn parse_wires(text: &str, arity: usize) -> Option<[u8; 2]> {
+    let mut words = text.split_ascii_whitespace();
+    let mut wires = [Pattern::NO_WIRE; 2];
+    for wire in &mut wires[..arity] {
+        *wire = words.next()?.parse().ok().filter(|&wire| usize::from(wire) < MAX_WIRES)?;
+    }
+    (words.next().is_none() && wires[0] != wires[1]).then_some(wires)
+}
+
+/// Reads a sum of terms such as `a`, `-2*b` and `3*pi/4`.
+pub(crate) fn parse_angle(text: &str) -> Result<AngleExpr, String> {
+    let read = || {
+        let (mut sum, mut rest) = (AngleExpr::ZERO, text.trim());
+        loop {
+            let sign = if rest.starts_with('-') { -1 } else { 1 };
+            rest = rest.strip_prefix(['+', '-']).unwrap_or(rest);
+            let (term, later) = rest.split_at(rest.find(['+', '-']).unwrap_or(rest.len()));
+            sum = sum.plus(sign, &parse_term(term.trim())?)?;
+            if later.is_empty() {
+                return Some(sum);
+            }
+            rest = later;
+        }
+    };
+    read().ok_or_else(|| {
+        format!(
+            "{} is not a rule's angle: that is a sum of terms such as a, 2*b and 3*pi/4, \
+             with variables a to d (127 times at most) and a power of two up to 2^63 under pi",
+            quoted(text)
+        )
+    })
+}
+
+fn parse_term(text: &str) -> Option<AngleExpr> {
+    if text == "0" {
+        return Some(AngleExpr::ZERO);
+    }
+    let (times, rest) = text.split_once('*').unwrap_or(("1", text));
+    let (times, rest): (u64, _) = (times.trim().parse().ok()?, rest.trim());
+    if let Some(variable) = VARIABLE_NAMES.iter().position(|&name| rest.chars().eq([name])) {
+        return AngleExpr::ZERO.plus(times.try_into().ok()?, &AngleExpr::variable(variable));
+    }
+    let divisor: u64 = match rest.strip_prefix("pi")?.trim() {
+        "" => 1,
+        fraction => {
+            let divisor = fraction.strip_prefix('/')?.trim();
+            match divisor.strip_prefix("2^") {
+                Some(power) => 1u64.checked_shl(power.parse().ok()?)?,
+                None => divisor.parse().ok()?,
+            }
+        }
+    };
+    divisor.is_power_of_two().then(|| AngleExpr::from_turns((PI / divisor).wrapping_mul(times)))
+}
