@@ -1,1 +1,22 @@
 //! Rewrites, diffs, IDs, compatibility, merge and fold.
+//!
+//! Gates are spent like coins: a [`Diff`] places a [`Rewrite`], which consumes gates that earlier
+//! diffs made and makes new ones. Nothing here does I/O.
+
+mod canonical;
+mod diff;
+mod fold;
+pub mod graph;
+mod id;
+mod replay;
+mod rewrite;
+mod selection;
+mod tile;
+
+pub use diff::{Diff, MAX_PLACEHOLDERS, Placed};
+pub use fold::{Win, fold, fold_steps};
+pub use id::{DiffId, GateId, RewriteId, SelectionId, content_hash, root_id};
+pub use replay::ReplayError;
+pub use rewrite::{MAX_REWRITE_GATES, MAX_REWRITE_STEPS, Rewrite, RewriteError, Step};
+pub use selection::{MAX_SELECTION_DIFFS, Rank, Selection};
+pub use tile::{Candidate, Snapshot, Tile};

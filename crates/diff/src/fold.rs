@@ -1,0 +1,192 @@
+//! Fold: a chain of steps or diffs collapses into its net effect, with the joined proof.
+
+use std::collections::BTreeMap;
+
+use regraft_circuit::{Circuit, Gate, Kind, NO_WIRE};
+use regraft_rules::Library;
+
+use crate::canonical::{NONE, canonical, time_order};
+use crate::replay::{Replay, ReplayError};
+use crate::rewrite::{Rewrite, Step};
+
+/// A canonical rewrite, and where it stands in the circuit that was folded.
+#[derive(Clone, Debug)]
+pub struct Win {
+    /// The net effect of one independent group of steps.
+    pub rewrite: Rewrite,
+    /// For each gate of the rewrite's `before`, its place in the circuit.
+    pub consumed: Vec<u32>,
+    /// For each gate of the rewrite's `after`, its number in the chain that was folded.
+    pub made: Vec<u32>,
+}
+
+/// Replays `steps` on `circuit` with exact angles, and returns one win for each group of steps that
+/// shares no gate with the others. A group that changes nothing is left out.
+///
+/// Placeholders in the circuit are stepped over, and are not listed in any win.
+pub fn fold_steps(library: &Library, circuit: &Circuit, steps: &[Step]) -> Result<Vec<Win>, ReplayError> {
+    let mut replay = Replay::new(library, circuit);
+    let mut numbers: Vec<u32> = (0..circuit.gates.len() as u32).collect();
+    replay.run(steps, &mut numbers)?;
+    split(replay, circuit, &numbers)
+}
+
+/// Folds a chain of placed rewrites, as [`fold_steps`] folds single steps.
+///
+/// The circuit's gates are numbered from zero, and each link appends the gates of its `after`. A
+/// link lists the number of each gate of its `before`.
+pub fn fold(library: &Library, circuit: &Circuit, chain: &[(&Rewrite, &[u32])]) -> Result<Vec<Win>, ReplayError> {
+    let mut replay = Replay::new(library, circuit);
+    let mut numbers: Vec<u32> = (0..circuit.gates.len() as u32).collect();
+    for &(rewrite, consumed) in chain {
+        let local = consumed.iter().map(|&number| numbers.get(number as usize).copied());
+        let mut local: Vec<u32> = local.collect::<Option<_>>().ok_or(ReplayError::Mismatch)?;
+        let mut edges = vec![NONE; rewrite.before().wires as usize];
+        for (gate, &node) in rewrite.before().gates.iter().zip(&local).rev() {
+            for (&wire, edge) in gate.wires().iter().zip(replay.nodes[node as usize].inputs) {
+                edges[wire as usize] = edge;
+            }
+        }
+        replay.run(rewrite.steps(), &mut local)?;
+        for gate in &rewrite.after().gates {
+            let mut node = NONE;
+            for &wire in gate.wires() {
+                node = advance(&replay, &mut edges[wire as usize]).ok_or(ReplayError::Mismatch)?;
+            }
+            numbers.push(node);
+        }
+    }
+    split(replay, circuit, &numbers)
+}
+
+/// Moves `edge` past the next gate on its wire, and returns that gate.
+fn advance(replay: &Replay<'_>, edge: &mut u32) -> Option<u32> {
+    while *edge != NONE {
+        let (index, port) = replay.head(*edge);
+        let node = replay.nodes.get(index as usize)?;
+        *edge = node.outputs[port];
+        if node.op.kind != Kind::PLACEHOLDER {
+            return Some(index);
+        }
+    }
+    None
+}
+
+/// Steps that depend on each other, and the gates of the circuit that they consume.
+#[derive(Default)]
+struct Group {
+    steps: Vec<u32>,
+    consumed: Vec<u32>,
+}
+
+fn split(mut replay: Replay<'_>, circuit: &Circuit, numbers: &[u32]) -> Result<Vec<Win>, ReplayError> {
+    let mut groups: BTreeMap<u32, Group> = BTreeMap::new();
+    for step in 0..replay.applied.len() as u32 {
+        groups.entry(replay.group(step)).or_default().steps.push(step);
+    }
+    for node in 0..circuit.gates.len() {
+        let step = replay.nodes[node].step;
+        if step != NONE {
+            groups.entry(replay.group(step)).or_default().consumed.push(node as u32);
+        }
+    }
+    let mut number_of = vec![NONE; replay.nodes.len()];
+    for (number, &node) in numbers.iter().enumerate() {
+        number_of[node as usize] = number as u32;
+    }
+    let mut scratch = vec![NONE; replay.nodes.len()];
+    let mut wins = Vec::new();
+    for group in groups.values() {
+        let (before, stretches) = before_of(&replay, circuit, &group.consumed);
+        let after = after_of(&replay, &stretches, &mut scratch)?;
+        let (spelled_before, spelled_after) = canonical(&before.circuit, &after.circuit);
+        if spelled_before.circuit == spelled_after.circuit {
+            continue;
+        }
+        let consumed = before.nodes_at(&spelled_before.origins);
+        let made = after.nodes_at(&spelled_after.origins);
+        let steps = renumber(&replay, &group.steps, &consumed, &mut scratch);
+        wins.push(Win {
+            rewrite: Rewrite::new(spelled_before.circuit, spelled_after.circuit, steps)?,
+            consumed,
+            made: made.iter().map(|&node| number_of[node as usize]).collect(),
+        });
+    }
+    Ok(wins)
+}
+
+/// One side of a group, and the node behind each of its gates.
+struct Side {
+    circuit: Circuit,
+    nodes: Vec<u32>,
+}
+
+impl Side {
+    fn nodes_at(&self, places: &[u32]) -> Vec<u32> {
+        places.iter().map(|&place| self.nodes[place as usize]).collect()
+    }
+}
+
+/// The consumed gates, with a wire for each unbroken stretch of them along a qubit. Also returns the
+/// first and last edge of each stretch.
+fn before_of(replay: &Replay<'_>, circuit: &Circuit, consumed: &[u32]) -> (Side, Vec<(u32, u32)>) {
+    let mut stretches: Vec<(u32, u32)> = Vec::new();
+    let mut stretch_ending_at: BTreeMap<u32, u32> = BTreeMap::new();
+    let (mut gates, mut nodes) = (Vec::new(), Vec::new());
+    for &index in consumed {
+        let node = &replay.nodes[index as usize];
+        let mut wires = [NO_WIRE; 2];
+        for (port, wire) in wires.iter_mut().enumerate().take(node.arity) {
+            *wire = stretch_ending_at.remove(&node.inputs[port]).unwrap_or_else(|| {
+                stretches.push((node.inputs[port], NONE));
+                stretches.len() as u32 - 1
+            });
+            stretches[*wire as usize].1 = node.outputs[port];
+            stretch_ending_at.insert(node.outputs[port], *wire);
+        }
+        if node.op.kind != Kind::PLACEHOLDER {
+            gates.push(Gate { op: circuit.gates[index as usize].op.clone(), wires });
+            nodes.push(index);
+        }
+    }
+    (Side { circuit: Circuit { wires: stretches.len() as u32, gates }, nodes }, stretches)
+}
+
+/// The gates that now stand on the stretches, in time order.
+fn after_of(replay: &Replay<'_>, stretches: &[(u32, u32)], places: &mut [u32]) -> Result<Side, ReplayError> {
+    let mut found: Vec<(u32, Gate)> = Vec::new();
+    let mut previous: Vec<[u32; 2]> = Vec::new();
+    for (wire, &(mut edge, last)) in stretches.iter().enumerate() {
+        let mut earlier = NONE;
+        while edge != last {
+            let (index, port) = replay.head(edge);
+            let node = replay.nodes.get(index as usize).ok_or(ReplayError::Cycle)?;
+            edge = node.outputs[port];
+            if node.op.kind == Kind::PLACEHOLDER {
+                continue;
+            }
+            let place = &mut places[index as usize];
+            if *place == NONE {
+                *place = found.len() as u32;
+                found.push((index, Gate { op: node.op.clone(), wires: [NO_WIRE; 2] }));
+                previous.push([NONE; 2]);
+            }
+            found[*place as usize].1.wires[port] = wire as u32;
+            previous[*place as usize][port] = std::mem::replace(&mut earlier, *place);
+        }
+    }
+    let order = time_order(&previous, 0..found.len() as u32).ok_or(ReplayError::Cycle)?;
+    let (nodes, gates) = order.iter().map(|&place| found[place as usize].clone()).unzip();
+    Ok(Side { circuit: Circuit { wires: stretches.len() as u32, gates }, nodes })
+}
+
+/// The group's steps, with anchors counted from the gates of its own `before`.
+fn renumber(replay: &Replay<'_>, steps: &[u32], consumed: &[u32], numbers: &mut [u32]) -> Vec<Step> {
+    let applied = steps.iter().map(|&step| &replay.applied[step as usize]);
+    let made = applied.clone().flat_map(|applied| applied.made.clone());
+    for (number, node) in consumed.iter().copied().chain(made).enumerate() {
+        numbers[node as usize] = number as u32;
+    }
+    let renumbered = |step: Step| Step { anchor: numbers[step.anchor as usize], ..step };
+    applied.map(|applied| renumbered(applied.step)).collect()
+}

@@ -1,0 +1,166 @@
+//! A rewrite: a small circuit, an equal one, and the steps between them. It has no position.
+
+use regraft_circuit::codec::{DecodeError, Reader, put_signed, put_varint};
+use regraft_circuit::{Angle, Circuit, Cost, Gate, GateSet, Kind, NO_WIRE, Op};
+use regraft_rules::RuleIx;
+
+use crate::id::{RewriteId, content_hash};
+
+/// The most gates on either side of a rewrite.
+pub const MAX_REWRITE_GATES: usize = 1 << 14;
+/// The most steps in the proof of one rewrite.
+pub const MAX_REWRITE_STEPS: usize = 1 << 21;
+
+/// One use of a listed rule.
+///
+/// The gates of `before` are numbered from zero, and each step appends the gates of its rule's
+/// right side. A left side is connected, so one gate decides the whole match.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Step {
+    /// The rule.
+    pub rule: RuleIx,
+    /// The number of the gate that matches the first gate of the rule's left side.
+    pub anchor: u32,
+}
+
+/// Why two circuits and some steps do not have the form of a rewrite.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RewriteError {
+    /// A size cap is passed.
+    #[error("a rewrite has at most {MAX_REWRITE_GATES} gates a side and {MAX_REWRITE_STEPS} steps")]
+    TooLarge,
+    /// The sides differ in their wires, or a wire consumes nothing.
+    #[error("both sides of a rewrite have the same wires, and the first uses every one")]
+    Wires,
+    /// A side holds something other than a library gate.
+    #[error("a rewrite holds no fence and no placeholder")]
+    Reserved,
+}
+
+/// Two circuits on the same wires, and a claimed proof that they are equal.
+///
+/// Only the form is guaranteed here; the checker replays the proof. Where a rewrite is placed, each
+/// wire is a stretch of one qubit, and two wires may be stretches of the same qubit.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Rewrite {
+    id: RewriteId,
+    before: Circuit,
+    after: Circuit,
+    /// `after` with its placeholders, if it needs any.
+    padded: Option<Circuit>,
+    steps: Vec<Step>,
+}
+
+impl Rewrite {
+    /// Takes the circuits as they are spelled. [`crate::fold_steps`] makes canonical rewrites, which
+    /// get one ID whoever finds them.
+    pub fn new(before: Circuit, after: Circuit, steps: Vec<Step>) -> Result<Self, RewriteError> {
+        if before.gates.len().max(after.gates.len()) > MAX_REWRITE_GATES
+            || before.wires as usize > 2 * MAX_REWRITE_GATES
+            || steps.len() > MAX_REWRITE_STEPS
+        {
+            return Err(RewriteError::TooLarge);
+        }
+        if before.wires == 0 || before.wires != after.wires || !idle_wires(&before)?.is_empty() {
+            return Err(RewriteError::Wires);
+        }
+        let emptied = idle_wires(&after)?;
+        let padded = (!emptied.is_empty()).then(|| {
+            let mut padded = after.clone();
+            padded.gates.extend(emptied.into_iter().map(|wire| Gate {
+                op: Op { kind: Kind::PLACEHOLDER, angle: Angle::ZERO },
+                wires: [wire, NO_WIRE],
+            }));
+            padded
+        });
+        let mut bytes = Vec::new();
+        before.encode(&mut bytes);
+        after.encode(&mut bytes);
+        let id = RewriteId(content_hash(b'R', &bytes));
+        Ok(Self { id, before, after, padded, steps })
+    }
+
+    /// The hash of the two circuits.
+    pub fn id(&self) -> RewriteId {
+        self.id
+    }
+
+    /// The circuit that a placement consumes.
+    pub fn before(&self) -> &Circuit {
+        &self.before
+    }
+
+    /// The circuit that stands in its place.
+    pub fn after(&self) -> &Circuit {
+        &self.after
+    }
+
+    /// The gates that a placement makes: those of `after`, then a placeholder for each wire that
+    /// `after` leaves empty, in wire order.
+    pub fn made(&self) -> &Circuit {
+        self.padded.as_ref().unwrap_or(&self.after)
+    }
+
+    /// The proof.
+    pub fn steps(&self) -> &[Step] {
+        &self.steps
+    }
+
+    /// The cost that each placement removes.
+    pub fn gain(&self, gates: &GateSet) -> Cost {
+        gates.cost_of(&self.before) - gates.cost_of(&self.after)
+    }
+
+    /// Roughly the memory that the rewrite takes, for bounding caches.
+    pub fn memory_bytes(&self) -> usize {
+        let padded = self.padded.as_ref().map_or(0, |padded| padded.gates.len());
+        let gates = self.before.gates.len() + self.after.gates.len() + padded;
+        size_of::<Self>() + gates * size_of::<Gate>() + size_of_val(self.steps.as_slice())
+    }
+
+    /// Appends both circuits and the steps. Each anchor is written as its distance from the last.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        self.before.encode(out);
+        self.after.encode(out);
+        put_varint(out, self.steps.len() as u64);
+        let mut last = 0;
+        for step in &self.steps {
+            put_varint(out, u64::from(step.rule.0));
+            put_signed(out, i64::from(step.anchor) - last);
+            last = i64::from(step.anchor);
+        }
+    }
+
+    /// Reads what [`Self::encode`] wrote.
+    pub fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let before = Circuit::decode(reader)?;
+        let after = Circuit::decode(reader)?;
+        let count = reader.count(MAX_REWRITE_STEPS)?;
+        let mut steps = Vec::with_capacity(count);
+        let mut anchor = 0_u32;
+        for _ in 0..count {
+            let rule = RuleIx(reader.u32()?);
+            anchor = u32::try_from(i64::from(anchor).saturating_add(reader.signed()?))
+                .map_err(|_| DecodeError("a step's anchor is out of range"))?;
+            steps.push(Step { rule, anchor });
+        }
+        Self::new(before, after, steps).map_err(|_| DecodeError("a rewrite is malformed"))
+    }
+}
+
+/// The wires that carry no gate. Fails unless every gate is well formed and may be rewritten.
+fn idle_wires(circuit: &Circuit) -> Result<Vec<u32>, RewriteError> {
+    let mut used = vec![false; circuit.wires as usize];
+    for gate in &circuit.gates {
+        if gate.op.kind == Kind::PLACEHOLDER || gate.op.kind == Kind::FENCE {
+            return Err(RewriteError::Reserved);
+        }
+        if gate.wires[0] == gate.wires[1] {
+            return Err(RewriteError::Wires);
+        }
+        for &wire in gate.wires() {
+            *used.get_mut(wire as usize).ok_or(RewriteError::Wires)? = true;
+        }
+    }
+    Ok((0..circuit.wires).filter(|&wire| !used[wire as usize]).collect())
+}

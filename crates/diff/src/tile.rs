@@ -1,0 +1,111 @@
+//! Snapshots of a selection's graph, and the tiles of it that workers search.
+
+use std::collections::HashMap;
+
+use regraft_circuit::codec::{DecodeError, Reader, put_signed, put_varint};
+use regraft_circuit::{Circuit, Cost};
+
+use crate::id::{DiffId, GateId};
+
+/// The fold of some saved diffs: their net effect, with every gate keeping its ID, so that later
+/// diffs can build on it without the history.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Snapshot {
+    /// The live gates, placeholders and fences in time order, on the root's wire numbers.
+    pub circuit: Circuit,
+    /// The ID of each gate of `circuit`.
+    pub ids: Vec<GateId>,
+}
+
+/// An unchosen diff that a worker may merge into its view of a tile, and build on.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Candidate {
+    /// The places, in the tile, of the gates that give way.
+    pub replaces: Vec<u32>,
+    /// What stands there once the diff is taken and what it evicts is undone.
+    pub gates: Snapshot,
+    /// The cost that the exchange removes: zero or less, or it would have been chosen.
+    pub gain: Cost,
+}
+
+/// A convex part of the best graph.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Tile {
+    /// The gates.
+    pub gates: Snapshot,
+    /// The merge candidates that lie inside the tile.
+    pub candidates: Vec<Candidate>,
+}
+
+impl Snapshot {
+    /// The graph of the empty selection.
+    pub fn of_root(circuit: Circuit, root: DiffId) -> Self {
+        let ids = (0..circuit.gates.len() as u32).map(|index| GateId { diff: root, index });
+        Self { ids: ids.collect(), circuit }
+    }
+
+    /// Writes each diff's ID once, at its first use.
+    fn encode(&self, out: &mut Vec<u8>) {
+        self.circuit.encode(out);
+        let mut known: HashMap<DiffId, usize> = HashMap::new();
+        for id in &self.ids {
+            let count = known.len();
+            let place = *known.entry(id.diff).or_insert(count);
+            put_varint(out, (count - place) as u64);
+            if place == count {
+                out.extend_from_slice(&id.diff.0);
+            }
+            put_varint(out, u64::from(id.index));
+        }
+    }
+
+    fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let circuit = Circuit::decode(reader)?;
+        let mut known = Vec::new();
+        let mut ids = Vec::with_capacity(circuit.gates.len());
+        for _ in &circuit.gates {
+            let place = known.len().checked_sub(reader.u32()? as usize);
+            let place = place.ok_or(DecodeError("a gate names an unknown diff"))?;
+            if place == known.len() {
+                known.push(DiffId(reader.array()?));
+            }
+            ids.push(GateId { diff: known[place], index: reader.u32()? });
+        }
+        Ok(Self { circuit, ids })
+    }
+}
+
+impl Tile {
+    /// Appends the tile's wire form.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        self.gates.encode(out);
+        put_varint(out, self.candidates.len() as u64);
+        for candidate in &self.candidates {
+            put_varint(out, candidate.replaces.len() as u64);
+            for &place in &candidate.replaces {
+                put_varint(out, u64::from(place));
+            }
+            candidate.gates.encode(out);
+            put_signed(out, candidate.gain.two_qubit);
+            put_signed(out, candidate.gain.gates);
+        }
+    }
+
+    /// Reads what [`Self::encode`] wrote.
+    pub fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let gates = Snapshot::decode(reader)?;
+        let size = gates.ids.len();
+        let mut candidates = Vec::new();
+        for _ in 0..reader.count(u32::MAX as usize)? {
+            let replaces: Vec<u32> =
+                (0..reader.count(size)?).map(|_| reader.u32()).collect::<Result<_, _>>()?;
+            if replaces.iter().any(|&place| place as usize >= size) {
+                return Err(DecodeError("a candidate lies outside its tile"));
+            }
+            let gates = Snapshot::decode(reader)?;
+            let gain = Cost { two_qubit: reader.signed()?, gates: reader.signed()? };
+            candidates.push(Candidate { replaces, gates, gain });
+        }
+        Ok(Self { gates, candidates })
+    }
+}
