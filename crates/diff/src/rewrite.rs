@@ -141,10 +141,10 @@ impl Rewrite {
         for _ in 0..count {
             let rule = RuleIx(reader.u32()?);
             anchor = u32::try_from(i64::from(anchor).saturating_add(reader.signed()?))
-                .map_err(|_| DecodeError("a step's anchor is out of range"))?;
+                .map_err(|_| DecodeError::Invalid("a step's anchor is out of range"))?;
             steps.push(Step { rule, anchor });
         }
-        Self::new(before, after, steps).map_err(|_| DecodeError("a rewrite is malformed"))
+        Self::new(before, after, steps).map_err(|_| DecodeError::Invalid("a rewrite is malformed"))
     }
 }
 

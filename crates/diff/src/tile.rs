@@ -65,7 +65,7 @@ impl Snapshot {
         let mut ids = Vec::with_capacity(circuit.gates.len());
         for _ in &circuit.gates {
             let place = known.len().checked_sub(reader.u32()? as usize);
-            let place = place.ok_or(DecodeError("a gate names an unknown diff"))?;
+            let place = place.ok_or(DecodeError::Invalid("a gate names an unknown diff"))?;
             if place == known.len() {
                 known.push(DiffId(reader.array()?));
             }
@@ -100,7 +100,7 @@ impl Tile {
             let replaces: Vec<u32> =
                 (0..reader.count(size)?).map(|_| reader.u32()).collect::<Result<_, _>>()?;
             if replaces.iter().any(|&place| place as usize >= size) {
-                return Err(DecodeError("a candidate lies outside its tile"));
+                return Err(DecodeError::Invalid("a candidate lies outside its tile"));
             }
             let gates = Snapshot::decode(reader)?;
             let gain = Cost { two_qubit: reader.signed()?, gates: reader.signed()? };

@@ -1,0 +1,1 @@
+//! A job: its client, extractors, workers and scheduling.

@@ -1,0 +1,77 @@
+//! The `regraft` program.
+
+mod commands;
+
+use std::process::ExitCode;
+
+use clap::{CommandFactory, Parser, Subcommand};
+use tracing_subscriber::EnvFilter;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// The exit code for bad usage or input, and for anything else that stops a command.
+const EXIT_ERROR: u8 = 2;
+
+/// Cuts the two-qubit gates of quantum circuits, with a checkable proof for every result.
+#[derive(Parser)]
+#[command(name = "regraft", version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Optimise circuits, here or on a cluster
+    Optimize(commands::optimize::Args),
+    /// Check that a proof leads from an input to an output
+    Verify(commands::verify::Args),
+    /// Print the steps of one diff of a proof
+    Explain(commands::explain::Args),
+    /// Write the best results of a job on a cluster
+    Fetch(commands::fetch::Args),
+    /// Set up, start or stop a cluster
+    Cluster(commands::cluster::Args),
+    /// Run one node of a cluster
+    Node(commands::node::Args),
+    /// Show a cluster's nodes, circuits, costs and rates
+    Status(commands::status::Args),
+    /// Save and read diffs directly
+    Store(commands::store::Args),
+    /// Generate, import or check a rule library
+    Rules(commands::rules::Args),
+    /// Write seeded synthetic circuits
+    Generate(commands::generate::Args),
+    /// Print a completion script for a shell
+    Completions {
+        /// The shell
+        shell: clap_complete::Shell,
+    },
+}
+
+fn main() -> ExitCode {
+    let cli = Cli::parse();
+    let filter = EnvFilter::try_from_env("REGRAFT_LOG").unwrap_or_else(|_| EnvFilter::new("warn"));
+    tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).init();
+    let outcome = match cli.command {
+        Command::Optimize(args) => commands::optimize::run(args),
+        Command::Verify(args) => commands::verify::run(args),
+        Command::Explain(args) => commands::explain::run(args),
+        Command::Fetch(args) => commands::fetch::run(args),
+        Command::Cluster(args) => commands::cluster::run(args),
+        Command::Node(args) => commands::node::run(args),
+        Command::Status(args) => commands::status::run(args),
+        Command::Store(args) => commands::store::run(args),
+        Command::Rules(args) => commands::rules::run(args),
+        Command::Generate(args) => commands::generate::run(args),
+        Command::Completions { shell } => {
+            clap_complete::generate(shell, &mut Cli::command(), "regraft", &mut std::io::stdout());
+            Ok(ExitCode::SUCCESS)
+        }
+    };
+    outcome.unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::from(EXIT_ERROR)
+    })
+}
