@@ -27,7 +27,11 @@ impl Links {
                 }
             }
         }
-        Self { previous, next, last_on_wire }
+        Self {
+            previous,
+            next,
+            last_on_wire,
+        }
     }
 
     /// All gates, breadth first from `start`. Ports are ordered, so the start decides the walk.
@@ -42,7 +46,8 @@ impl Links {
             }
             while let Some(&gate) = order.get(done) {
                 done += 1;
-                for other in [self.next[gate as usize], self.previous[gate as usize]].as_flattened() {
+                for other in [self.next[gate as usize], self.previous[gate as usize]].as_flattened()
+                {
                     if *other != NONE && !std::mem::replace(&mut seen[*other as usize], true) {
                         order.push(*other);
                     }
@@ -104,7 +109,10 @@ pub(crate) fn canonical(before: &Circuit, after: &Circuit) -> (Respelled, Respel
         .filter(|&gate| Some(&before.gates[gate].op) == least_op)
         .map(|start| {
             let mut names = vec![NO_WIRE; before.wires as usize];
-            (respell(before, &links, links.flood(start as u32), &mut names), names)
+            (
+                respell(before, &links, links.flood(start as u32), &mut names),
+                names,
+            )
         })
         .min_by(|(a, _), (b, _)| spelling(&a.circuit).cmp(spelling(&b.circuit)))
         .expect("a circuit with a gate has a first gate");
@@ -136,7 +144,16 @@ fn respell(circuit: &Circuit, links: &Links, roots: Vec<u32>, names: &mut [u32])
     };
     let gates = origins.iter().map(|&origin| {
         let gate = &circuit.gates[origin as usize];
-        Gate { op: gate.op.clone(), wires: gate.wires.map(&mut rename) }
+        Gate {
+            op: gate.op.clone(),
+            wires: gate.wires.map(&mut rename),
+        }
     });
-    Respelled { circuit: Circuit { wires: circuit.wires, gates: gates.collect() }, origins }
+    Respelled {
+        circuit: Circuit {
+            wires: circuit.wires,
+            gates: gates.collect(),
+        },
+        origins,
+    }
 }

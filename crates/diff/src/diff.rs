@@ -71,8 +71,16 @@ pub struct Placed {
 impl Placed {
     /// Places `rewrite` on the given gates.
     pub fn new(rewrite: Arc<Rewrite>, consumed: Vec<GateId>, placeholders: Vec<GateId>) -> Self {
-        let diff = Diff { rewrite: rewrite.id(), consumed, placeholders };
-        Self { id: diff.id(), diff, rewrite }
+        let diff = Diff {
+            rewrite: rewrite.id(),
+            consumed,
+            placeholders,
+        };
+        Self {
+            id: diff.id(),
+            diff,
+            rewrite,
+        }
     }
 
     /// The IDs of the gates of [`Rewrite::made`].

@@ -24,7 +24,11 @@ pub struct Win {
 /// shares no gate with the others. A group that changes nothing is left out.
 ///
 /// Placeholders in the circuit are stepped over, and are not listed in any win.
-pub fn fold_steps(library: &Library, circuit: &Circuit, steps: &[Step]) -> Result<Vec<Win>, ReplayError> {
+pub fn fold_steps(
+    library: &Library,
+    circuit: &Circuit,
+    steps: &[Step],
+) -> Result<Vec<Win>, ReplayError> {
     let mut replay = Replay::new(library, circuit);
     let mut numbers: Vec<u32> = (0..circuit.gates.len() as u32).collect();
     replay.run(steps, &mut numbers)?;
@@ -35,11 +39,17 @@ pub fn fold_steps(library: &Library, circuit: &Circuit, steps: &[Step]) -> Resul
 ///
 /// The circuit's gates are numbered from zero, and each link appends the gates of its `after`. A
 /// link lists the number of each gate of its `before`.
-pub fn fold(library: &Library, circuit: &Circuit, chain: &[(&Rewrite, &[u32])]) -> Result<Vec<Win>, ReplayError> {
+pub fn fold(
+    library: &Library,
+    circuit: &Circuit,
+    chain: &[(&Rewrite, &[u32])],
+) -> Result<Vec<Win>, ReplayError> {
     let mut replay = Replay::new(library, circuit);
     let mut numbers: Vec<u32> = (0..circuit.gates.len() as u32).collect();
     for &(rewrite, consumed) in chain {
-        let local = consumed.iter().map(|&number| numbers.get(number as usize).copied());
+        let local = consumed
+            .iter()
+            .map(|&number| numbers.get(number as usize).copied());
         let mut local: Vec<u32> = local.collect::<Option<_>>().ok_or(ReplayError::Mismatch)?;
         let mut edges = vec![NONE; rewrite.before().wires as usize];
         for (gate, &node) in rewrite.before().gates.iter().zip(&local).rev() {
@@ -79,15 +89,27 @@ struct Group {
     consumed: Vec<u32>,
 }
 
-fn split(mut replay: Replay<'_>, circuit: &Circuit, numbers: &[u32]) -> Result<Vec<Win>, ReplayError> {
+fn split(
+    mut replay: Replay<'_>,
+    circuit: &Circuit,
+    numbers: &[u32],
+) -> Result<Vec<Win>, ReplayError> {
     let mut groups: BTreeMap<u32, Group> = BTreeMap::new();
     for step in 0..replay.applied.len() as u32 {
-        groups.entry(replay.group(step)).or_default().steps.push(step);
+        groups
+            .entry(replay.group(step))
+            .or_default()
+            .steps
+            .push(step);
     }
     for node in 0..circuit.gates.len() {
         let step = replay.nodes[node].step;
         if step != NONE {
-            groups.entry(replay.group(step)).or_default().consumed.push(node as u32);
+            groups
+                .entry(replay.group(step))
+                .or_default()
+                .consumed
+                .push(node as u32);
         }
     }
     let mut number_of = vec![NONE; replay.nodes.len()];
@@ -123,7 +145,10 @@ struct Side {
 
 impl Side {
     fn nodes_at(&self, places: &[u32]) -> Vec<u32> {
-        places.iter().map(|&place| self.nodes[place as usize]).collect()
+        places
+            .iter()
+            .map(|&place| self.nodes[place as usize])
+            .collect()
     }
 }
 
@@ -137,23 +162,41 @@ fn before_of(replay: &Replay<'_>, circuit: &Circuit, consumed: &[u32]) -> (Side,
         let node = &replay.nodes[index as usize];
         let mut wires = [NO_WIRE; 2];
         for (port, wire) in wires.iter_mut().enumerate().take(node.arity) {
-            *wire = stretch_ending_at.remove(&node.inputs[port]).unwrap_or_else(|| {
-                stretches.push((node.inputs[port], NONE));
-                stretches.len() as u32 - 1
-            });
+            *wire = stretch_ending_at
+                .remove(&node.inputs[port])
+                .unwrap_or_else(|| {
+                    stretches.push((node.inputs[port], NONE));
+                    stretches.len() as u32 - 1
+                });
             stretches[*wire as usize].1 = node.outputs[port];
             stretch_ending_at.insert(node.outputs[port], *wire);
         }
         if node.op.kind != Kind::PLACEHOLDER {
-            gates.push(Gate { op: circuit.gates[index as usize].op.clone(), wires });
+            gates.push(Gate {
+                op: circuit.gates[index as usize].op.clone(),
+                wires,
+            });
             nodes.push(index);
         }
     }
-    (Side { circuit: Circuit { wires: stretches.len() as u32, gates }, nodes }, stretches)
+    (
+        Side {
+            circuit: Circuit {
+                wires: stretches.len() as u32,
+                gates,
+            },
+            nodes,
+        },
+        stretches,
+    )
 }
 
 /// The gates that now stand on the stretches, in time order.
-fn after_of(replay: &Replay<'_>, stretches: &[(u32, u32)], places: &mut [u32]) -> Result<Side, ReplayError> {
+fn after_of(
+    replay: &Replay<'_>,
+    stretches: &[(u32, u32)],
+    places: &mut [u32],
+) -> Result<Side, ReplayError> {
     let mut found: Vec<(u32, Gate)> = Vec::new();
     let mut previous: Vec<[u32; 2]> = Vec::new();
     for (wire, &(mut edge, last)) in stretches.iter().enumerate() {
@@ -168,7 +211,13 @@ fn after_of(replay: &Replay<'_>, stretches: &[(u32, u32)], places: &mut [u32]) -
             let place = &mut places[index as usize];
             if *place == NONE {
                 *place = found.len() as u32;
-                found.push((index, Gate { op: node.op.clone(), wires: [NO_WIRE; 2] }));
+                found.push((
+                    index,
+                    Gate {
+                        op: node.op.clone(),
+                        wires: [NO_WIRE; 2],
+                    },
+                ));
                 previous.push([NONE; 2]);
             }
             found[*place as usize].1.wires[port] = wire as u32;
@@ -176,17 +225,34 @@ fn after_of(replay: &Replay<'_>, stretches: &[(u32, u32)], places: &mut [u32]) -
         }
     }
     let order = time_order(&previous, 0..found.len() as u32).ok_or(ReplayError::Cycle)?;
-    let (nodes, gates) = order.iter().map(|&place| found[place as usize].clone()).unzip();
-    Ok(Side { circuit: Circuit { wires: stretches.len() as u32, gates }, nodes })
+    let (nodes, gates) = order
+        .iter()
+        .map(|&place| found[place as usize].clone())
+        .unzip();
+    Ok(Side {
+        circuit: Circuit {
+            wires: stretches.len() as u32,
+            gates,
+        },
+        nodes,
+    })
 }
 
 /// The group's steps, with anchors counted from the gates of its own `before`.
-fn renumber(replay: &Replay<'_>, steps: &[u32], consumed: &[u32], numbers: &mut [u32]) -> Vec<Step> {
+fn renumber(
+    replay: &Replay<'_>,
+    steps: &[u32],
+    consumed: &[u32],
+    numbers: &mut [u32],
+) -> Vec<Step> {
     let applied = steps.iter().map(|&step| &replay.applied[step as usize]);
     let made = applied.clone().flat_map(|applied| applied.made.clone());
     for (number, node) in consumed.iter().copied().chain(made).enumerate() {
         numbers[node as usize] = number as u32;
     }
-    let renumbered = |step: Step| Step { anchor: numbers[step.anchor as usize], ..step };
+    let renumbered = |step: Step| Step {
+        anchor: numbers[step.anchor as usize],
+        ..step
+    };
     applied.map(|applied| renumbered(applied.step)).collect()
 }

@@ -62,8 +62,9 @@ content_id! {
 }
 
 /// Names a gate for ever: the diff that made it, and its place among that diff's gates.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-#[derive(Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct GateId {
     /// The diff, or the root, that made the gate.
     pub diff: DiffId,

@@ -108,15 +108,23 @@ impl<'a> Replay<'a> {
     pub fn run(&mut self, steps: &[Step], numbers: &mut Vec<u32>) -> Result<(), ReplayError> {
         for step in steps {
             let rule = self.library.rules().get(step.rule.0 as usize);
-            let (rule, &anchor) =
-                rule.zip(numbers.get(step.anchor as usize)).ok_or(ReplayError::Mismatch)?;
+            let (rule, &anchor) = rule
+                .zip(numbers.get(step.anchor as usize))
+                .ok_or(ReplayError::Mismatch)?;
             self.find(rule, anchor).ok_or(ReplayError::Mismatch)?;
             let angles = self.bind(rule).ok_or(ReplayError::Mismatch)?;
             let first = self.nodes.len() as u32;
             let made = first..first + rule.right.len() as u32;
             numbers.extend(made.clone());
             let group = self.applied.len() as u32;
-            self.applied.push(Applied { step: Step { rule: step.rule, anchor }, made, group });
+            self.applied.push(Applied {
+                step: Step {
+                    rule: step.rule,
+                    anchor,
+                },
+                made,
+                group,
+            });
             self.consume(group);
             self.splice(rule, &angles, group);
         }
@@ -151,7 +159,14 @@ impl<'a> Replay<'a> {
     }
 
     /// Follows an inner edge past its placeholders, to what must be gate `at` of the left side.
-    fn cross(&mut self, left: &[Pattern], at: usize, wire: u8, mut edge: u32, forward: bool) -> Option<()> {
+    fn cross(
+        &mut self,
+        left: &[Pattern],
+        at: usize,
+        wire: u8,
+        mut edge: u32,
+        forward: bool,
+    ) -> Option<()> {
         loop {
             let ends = self.edges[edge as usize];
             let (index, port) = if forward { ends.to } else { ends.from };
@@ -159,7 +174,11 @@ impl<'a> Replay<'a> {
             if node.op.kind != Kind::PLACEHOLDER {
                 return (left[at].wires[port] == wire).then(|| self.claim(left, at, index))?;
             }
-            edge = if forward { node.outputs[0] } else { node.inputs[0] };
+            edge = if forward {
+                node.outputs[0]
+            } else {
+                node.inputs[0]
+            };
             if forward {
                 self.matched.push(index);
             }
@@ -180,7 +199,10 @@ impl<'a> Replay<'a> {
 
     /// The value of each variable, if the matched angles fit the left side.
     fn bind(&self, rule: &Rule) -> Option<[Angle; MAX_VARIABLES]> {
-        let found = self.matched.iter().map(|&index| &self.nodes[index as usize].op.angle);
+        let found = self
+            .matched
+            .iter()
+            .map(|&index| &self.nodes[index as usize].op.angle);
         let pairs = rule.left.iter().map(|pattern| &pattern.angle).zip(found);
         let mut values = [Angle::ZERO; MAX_VARIABLES];
         for (wanted, angle) in pairs.clone() {
@@ -188,7 +210,9 @@ impl<'a> Replay<'a> {
                 values[variable] = angle.clone();
             }
         }
-        let fits = pairs.into_iter().all(|(wanted, angle)| wanted.eval(&values) == *angle);
+        let fits = pairs
+            .into_iter()
+            .all(|(wanted, angle)| wanted.eval(&values) == *angle);
         fits.then_some(values)
     }
 
@@ -209,25 +233,36 @@ impl<'a> Replay<'a> {
             let (mut inputs, mut outputs) = ([NONE; 2], [NONE; 2]);
             for (port, &wire) in pattern.wires.iter().enumerate().filter(|w| *w.1 != u8::MAX) {
                 let (first, last) = self.boundary[usize::from(wire)];
-                let goes_on = rule.right[at + 1..].iter().any(|later| later.wires.contains(&wire));
+                let goes_on = rule.right[at + 1..]
+                    .iter()
+                    .any(|later| later.wires.contains(&wire));
                 inputs[port] = first;
                 outputs[port] = if goes_on { self.mint() } else { last };
                 self.boundary[usize::from(wire)].0 = if goes_on { outputs[port] } else { NONE };
             }
-            let op = Op { kind: pattern.kind, angle: pattern.angle.eval(angles) };
+            let op = Op {
+                kind: pattern.kind,
+                angle: pattern.angle.eval(angles),
+            };
             self.make(op, inputs, outputs, step);
         }
         for wire in 0..self.boundary.len() {
             let (first, last) = self.boundary[wire];
             if first != NONE {
-                let op = Op { kind: Kind::PLACEHOLDER, angle: Angle::ZERO };
+                let op = Op {
+                    kind: Kind::PLACEHOLDER,
+                    angle: Angle::ZERO,
+                };
                 self.make(op, [first, NONE], [last, NONE], step);
             }
         }
     }
 
     fn mint(&mut self) -> u32 {
-        self.edges.push(Edge { from: (NONE, 0), to: (NONE, 0) });
+        self.edges.push(Edge {
+            from: (NONE, 0),
+            to: (NONE, 0),
+        });
         self.edges.len() as u32 - 1
     }
 
@@ -238,6 +273,13 @@ impl<'a> Replay<'a> {
             self.edges[inputs[port] as usize].to = (index, port);
             self.edges[outputs[port] as usize].from = (index, port);
         }
-        self.nodes.push(Node { op, arity, inputs, outputs, live: true, step });
+        self.nodes.push(Node {
+            op,
+            arity,
+            inputs,
+            outputs,
+            live: true,
+            step,
+        });
     }
 }

@@ -68,7 +68,10 @@ impl Rewrite {
         let padded = (!emptied.is_empty()).then(|| {
             let mut padded = after.clone();
             padded.gates.extend(emptied.into_iter().map(|wire| Gate {
-                op: Op { kind: Kind::PLACEHOLDER, angle: Angle::ZERO },
+                op: Op {
+                    kind: Kind::PLACEHOLDER,
+                    angle: Angle::ZERO,
+                },
                 wires: [wire, NO_WIRE],
             }));
             padded
@@ -77,7 +80,13 @@ impl Rewrite {
         before.encode(&mut bytes);
         after.encode(&mut bytes);
         let id = RewriteId(content_hash(b'R', &bytes));
-        Ok(Self { id, before, after, padded, steps })
+        Ok(Self {
+            id,
+            before,
+            after,
+            padded,
+            steps,
+        })
     }
 
     /// The hash of the two circuits.
@@ -162,5 +171,7 @@ fn idle_wires(circuit: &Circuit) -> Result<Vec<u32>, RewriteError> {
             *used.get_mut(wire as usize).ok_or(RewriteError::Wires)? = true;
         }
     }
-    Ok((0..circuit.wires).filter(|&wire| !used[wire as usize]).collect())
+    Ok((0..circuit.wires)
+        .filter(|&wire| !used[wire as usize])
+        .collect())
 }

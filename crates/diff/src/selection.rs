@@ -55,6 +55,10 @@ impl Selection {
 
     /// The selection's place among all others.
     pub fn rank(&self) -> Rank {
-        Rank { cost: self.cost, number: Reverse(self.number), id: self.id() }
+        Rank {
+            cost: self.cost,
+            number: Reverse(self.number),
+            id: self.id(),
+        }
     }
 }

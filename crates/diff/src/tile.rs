@@ -41,7 +41,10 @@ impl Snapshot {
     /// The graph of the empty selection.
     pub fn of_root(circuit: Circuit, root: DiffId) -> Self {
         let ids = (0..circuit.gates.len() as u32).map(|index| GateId { diff: root, index });
-        Self { ids: ids.collect(), circuit }
+        Self {
+            ids: ids.collect(),
+            circuit,
+        }
     }
 
     /// Writes each diff's ID once, at its first use.
@@ -69,7 +72,10 @@ impl Snapshot {
             if place == known.len() {
                 known.push(DiffId(reader.array()?));
             }
-            ids.push(GateId { diff: known[place], index: reader.u32()? });
+            ids.push(GateId {
+                diff: known[place],
+                index: reader.u32()?,
+            });
         }
         Ok(Self { circuit, ids })
     }
@@ -97,14 +103,22 @@ impl Tile {
         let size = gates.ids.len();
         let mut candidates = Vec::new();
         for _ in 0..reader.count(u32::MAX as usize)? {
-            let replaces: Vec<u32> =
-                (0..reader.count(size)?).map(|_| reader.u32()).collect::<Result<_, _>>()?;
+            let replaces: Vec<u32> = (0..reader.count(size)?)
+                .map(|_| reader.u32())
+                .collect::<Result<_, _>>()?;
             if replaces.iter().any(|&place| place as usize >= size) {
                 return Err(DecodeError::Invalid("a candidate lies outside its tile"));
             }
             let gates = Snapshot::decode(reader)?;
-            let gain = Cost { two_qubit: reader.signed()?, gates: reader.signed()? };
-            candidates.push(Candidate { replaces, gates, gain });
+            let gain = Cost {
+                two_qubit: reader.signed()?,
+                gates: reader.signed()?,
+            };
+            candidates.push(Candidate {
+                replaces,
+                gates,
+                gain,
+            });
         }
         Ok(Self { gates, candidates })
     }
