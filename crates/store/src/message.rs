@@ -1,0 +1,77 @@
+//! What the replicas of a group say to each other.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use crate::vector::{EntryId, Stream, Vector};
+
+/// A message between two replicas of one group. Any may be lost, late or repeated.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Message {
+    pub(crate) from: Stream,
+    pub(crate) body: Body,
+}
+
+impl Message {
+    /// About how many bytes the message takes.
+    pub fn weight(&self) -> usize {
+        size_of::<Self>()
+            + match &self.body {
+                Body::Entry(entry) => entry.weight(),
+                Body::Fetched { entries, .. } => entries.iter().map(Entry::weight).sum(),
+                Body::Status { .. } | Body::Fetch { .. } => 0,
+            }
+    }
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Body {
+    /// The acknowledgement of everything on the sender's disk.
+    Status { status: Status, answer_wanted: bool },
+    /// A new entry, from the replica that made it.
+    Entry(Arc<Entry>),
+    /// Asks for the entries that the sender lacks.
+    Fetch { held: Vector },
+    /// The first of those, each after all that it needs.
+    Fetched { entries: Vec<Entry> },
+}
+
+/// What one start of a replica has synced.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Status {
+    pub synced: Vector,
+    /// Until this is true, `synced` is something to copy from and not an acknowledgement.
+    pub caught_up: bool,
+}
+
+/// The unit of the log and of replication: records that one replica checked and found new.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Entry {
+    pub id: EntryId,
+    /// What its maker had taken from other streams since its last entry. A replica that holds these
+    /// and the stream's last entry holds every ancestor of every record here.
+    pub after: Vec<EntryId>,
+    /// An encoded [`Batch`](crate::Batch).
+    pub batch: ByteBuf,
+}
+
+impl Entry {
+    pub fn weight(&self) -> usize {
+        size_of::<Self>() + size_of_val(&self.after[..]) + self.batch.len()
+    }
+
+    /// An entry that this one needs and `held` lacks.
+    pub fn lacks(&self, held: &Vector) -> Option<EntryId> {
+        let last = EntryId {
+            number: self.id.number.saturating_sub(1),
+            ..self.id
+        };
+        self.after
+            .iter()
+            .copied()
+            .chain([last])
+            .find(|&entry| !held.holds(entry))
+    }
+}

@@ -1,0 +1,112 @@
+//! The input of a group, and how it is cut into records.
+
+use regraft_circuit::codec::{DecodeError, Reader};
+use regraft_circuit::{Circuit, Coupling};
+use regraft_diff::content_hash;
+use regraft_rules::Library;
+use serde::{Deserialize, Serialize};
+
+use crate::{Batch, BlobId, GroupId, MAX_BLOB_BYTES, Record, Wire};
+
+/// The record from which all of a group's diffs descend. Each part is a list of blobs to be joined.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Root {
+    /// Random bytes that give each submission of one circuit a group of its own.
+    pub salt: [u8; 16],
+    /// The bytes of the rule library's ID.
+    pub library: [u8; 16],
+    /// The library's text, or nothing for the built-in one.
+    pub library_text: Vec<BlobId>,
+    /// The encoded circuit.
+    pub circuit: Vec<BlobId>,
+    /// What a client needs to write the circuit out again. It means nothing to the store.
+    pub frame: Vec<BlobId>,
+    /// The encoded pairs of qubits that gates may use, or nothing if any pair will do.
+    pub coupling: Vec<BlobId>,
+}
+
+impl Root {
+    /// The only group that accepts this root.
+    pub fn group(&self) -> GroupId {
+        GroupId(content_hash(b'G', &self.to_bytes()))
+    }
+
+    /// Every blob that the root names.
+    pub fn blobs(&self) -> impl Iterator<Item = BlobId> + '_ {
+        [
+            &self.library_text,
+            &self.circuit,
+            &self.frame,
+            &self.coupling,
+        ]
+        .into_iter()
+        .flatten()
+        .copied()
+    }
+
+    /// Decodes the joined blobs of [`Root::circuit`].
+    pub fn decode_circuit(bytes: &[u8]) -> Result<Circuit, DecodeError> {
+        let mut reader = Reader::new(bytes);
+        let circuit = Circuit::decode(&mut reader)?;
+        reader.finish().map(|()| circuit)
+    }
+
+    /// Decodes the joined blobs of [`Root::coupling`].
+    pub fn decode_coupling(bytes: &[u8]) -> Result<Option<Coupling>, DecodeError> {
+        let mut reader = Reader::new(bytes);
+        let coupling = (!bytes.is_empty())
+            .then(|| Coupling::decode(&mut reader))
+            .transpose()?;
+        reader.finish().map(|()| coupling)
+    }
+}
+
+/// What a client hands in for one circuit.
+#[derive(Clone, Copy)]
+pub struct Input<'a> {
+    /// The rules that diffs may use.
+    pub library: &'a Library,
+    /// The circuit, in the library's gate set.
+    pub circuit: &'a Circuit,
+    /// See [`Root::frame`].
+    pub frame: &'a [u8],
+    /// The pairs of qubits that new gates may use.
+    pub coupling: Option<&'a Coupling>,
+}
+
+impl Input<'_> {
+    /// The group's name, and the batches to save in it, the root last. `salt` must be fresh.
+    pub fn pack(self, salt: [u8; 16]) -> (GroupId, Vec<Batch>) {
+        let mut records = Vec::new();
+        let mut chunk = |bytes: &[u8]| -> Vec<BlobId> {
+            records.extend(
+                bytes
+                    .chunks(MAX_BLOB_BYTES)
+                    .map(|blob| Record::Blob(blob.to_vec())),
+            );
+            bytes.chunks(MAX_BLOB_BYTES).map(BlobId::of).collect()
+        };
+        let (mut circuit, mut coupling) = (Vec::new(), Vec::new());
+        self.circuit.encode(&mut circuit);
+        if let Some(pairs) = self.coupling {
+            pairs.encode(&mut coupling);
+        }
+        let library = self.library.id();
+        let built_in = library == Library::builtin().id();
+        let root = Root {
+            salt,
+            library: library.0,
+            library_text: if built_in {
+                Vec::new()
+            } else {
+                chunk(self.library.text().as_bytes())
+            },
+            circuit: chunk(&circuit),
+            frame: chunk(self.frame),
+            coupling: chunk(&coupling),
+        };
+        let group = root.group();
+        records.push(Record::Root(Box::new(root)));
+        (group, Batch::split(records))
+    }
+}

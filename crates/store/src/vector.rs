@@ -1,0 +1,69 @@
+//! Version vectors: a whole set of entries in a few dozen bytes.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Seat, StartId};
+
+/// The entries that one replica writes between a start and the next crash.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct Stream {
+    pub seat: Seat,
+    pub start: StartId,
+}
+
+/// Names an entry: its stream, and its place there from one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct EntryId {
+    pub stream: Stream,
+    pub number: u64,
+}
+
+/// How many entries of each stream a replica holds. A stream listed with none says that the
+/// replica knows of that start.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Vector(Vec<EntryId>);
+
+impl Vector {
+    /// The last entry of each stream, in the streams' order.
+    pub fn heads(&self) -> impl Iterator<Item = EntryId> + '_ {
+        self.0.iter().copied()
+    }
+
+    /// Whether the start of `stream` is known.
+    pub fn lists(&self, stream: Stream) -> bool {
+        self.find(stream).is_ok()
+    }
+
+    /// How many entries of `stream` are held.
+    pub fn count(&self, stream: Stream) -> u64 {
+        self.find(stream).map_or(0, |at| self.0[at].number)
+    }
+
+    pub fn holds(&self, entry: EntryId) -> bool {
+        self.count(entry.stream) >= entry.number
+    }
+
+    /// Whether this holds every entry, and lists every start, that `other` does.
+    pub fn covers(&self, other: &Self) -> bool {
+        other
+            .heads()
+            .all(|head| self.lists(head.stream) && self.holds(head))
+    }
+
+    /// Adds `head` and all of its stream before it.
+    pub fn raise(&mut self, head: EntryId) {
+        match self.find(head.stream) {
+            Ok(at) => self.0[at].number = self.0[at].number.max(head.number),
+            Err(at) => self.0.insert(at, head),
+        }
+    }
+
+    /// Adds all of `other`.
+    pub fn join(&mut self, other: &Self) {
+        other.heads().for_each(|head| self.raise(head));
+    }
+
+    fn find(&self, stream: Stream) -> Result<usize, usize> {
+        self.0.binary_search_by_key(&stream, |head| head.stream)
+    }
+}
