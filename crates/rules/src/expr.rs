@@ -28,7 +28,10 @@ impl AngleExpr {
 
     /// A constant angle.
     pub const fn from_turns(constant: u64) -> Self {
-        Self { constant, coefficients: [0; MAX_VARIABLES] }
+        Self {
+            constant,
+            coefficients: [0; MAX_VARIABLES],
+        }
     }
 
     /// The variable with this number, alone.
@@ -70,7 +73,9 @@ impl AngleExpr {
     /// `self + factor * other`, unless a coefficient overflows.
     pub(crate) fn plus(&self, factor: i8, other: &Self) -> Option<Self> {
         let mut sum = *self;
-        sum.constant = sum.constant.wrapping_add(other.constant.wrapping_mul(factor as u64));
+        sum.constant = sum
+            .constant
+            .wrapping_add(other.constant.wrapping_mul(factor as u64));
         for (mine, theirs) in sum.coefficients.iter_mut().zip(other.coefficients) {
             *mine = mine.checked_add(theirs.checked_mul(factor)?)?;
         }

@@ -42,7 +42,10 @@ pub(crate) struct Header {
 impl Header {
     /// The kind of the declared gate with this name.
     pub fn kind(&self, name: &str) -> Option<Kind> {
-        let position = self.meanings.iter().position(|meaning| meaning.name == name)?;
+        let position = self
+            .meanings
+            .iter()
+            .position(|meaning| meaning.name == name)?;
         Some(Kind(position as u8))
     }
 
@@ -55,8 +58,12 @@ impl Header {
         if self.kind(name).is_some() || self.definitions.iter().any(|old| old.name() == name) {
             return Err(format!("gate `{name}` is already declared or defined"));
         }
-        Meaning::of(name)
-            .ok_or_else(|| format!("unknown gate `{name}`; a library may use {}", Meaning::names()))
+        Meaning::of(name).ok_or_else(|| {
+            format!(
+                "unknown gate `{name}`; a library may use {}",
+                Meaning::names()
+            )
+        })
     }
 
     /// Adds a gate to the gate set.
@@ -69,18 +76,18 @@ impl Header {
     /// Adds a definition, if `body` is equal to the gate called `name`.
     pub fn define(&mut self, name: &str, body: Vec<Pattern>) -> Result<(), String> {
         let meaning = self.fresh(name)?;
-        let gate = Pattern {
-            kind: Kind(0),
-            wires: [0, if meaning.arity == 2 { 1 } else { Pattern::NO_WIRE }],
-            angle: if meaning.has_angle() { AngleExpr::variable(0) } else { AngleExpr::ZERO },
-        };
+        let gate = meaning.pattern(Kind(0), 0);
         let check = || {
             let wires = check_shape(&[gate], &body)?;
             phase_between(wires, (&[gate], &[meaning]), (&body, &self.meanings))
                 .map_err(|error| error.to_string())
         };
         let phase = check().map_err(|cause| format!("the definition of `{name}` {cause}"))?;
-        self.definitions.push(Definition { meaning, body, phase });
+        self.definitions.push(Definition {
+            meaning,
+            body,
+            phase,
+        });
         Ok(())
     }
 
@@ -89,7 +96,12 @@ impl Header {
         let wires = check_shape(&left, &right)?;
         let phase = phase_between(wires, (&left, &self.meanings), (&right, &self.meanings))
             .map_err(|error| error.to_string())?;
-        Ok(Rule { wires, left, right, phase })
+        Ok(Rule {
+            wires,
+            left,
+            right,
+            phase,
+        })
     }
 
     /// The gate set, with the definitions that lower other gates into it.
@@ -103,7 +115,12 @@ impl Header {
     fn write_qasm_definitions(&self, out: &mut impl Write) -> fmt::Result {
         for definition in &self.definitions {
             let qubits = ["q0", "q0,q1"][definition.meaning.arity - 1];
-            write!(out, "gate {}{} {qubits} {{", definition.name(), definition.parameters())?;
+            write!(
+                out,
+                "gate {}{} {qubits} {{",
+                definition.name(),
+                definition.parameters()
+            )?;
             for gate in &definition.body {
                 let meaning = self.meaning(gate.kind);
                 write!(out, " {}", meaning.name)?;
@@ -135,7 +152,9 @@ impl Header {
 
 /// The wires of `side` as a bit set.
 fn wires_of(side: &[Pattern]) -> u32 {
-    side.iter().flat_map(Pattern::wires).fold(0, |set, &wire| set | 1 << wire)
+    side.iter()
+        .flat_map(Pattern::wires)
+        .fold(0, |set, &wire| set | 1 << wire)
 }
 
 /// Whether the gates of `side` hang together through shared wires.
@@ -153,19 +172,39 @@ pub(crate) fn is_connected(side: &[Pattern]) -> bool {
 pub(crate) fn check_shape(left: &[Pattern], right: &[Pattern]) -> Result<u8, String> {
     let require = |holds: bool, cause: &str| if holds { Ok(()) } else { Err(cause.to_owned()) };
     if left.len().max(right.len()) > MAX_GATES {
-        return Err(format!("has a side longer than the limit of {MAX_GATES} gates"));
+        return Err(format!(
+            "has a side longer than the limit of {MAX_GATES} gates"
+        ));
     }
-    require(!left.is_empty(), "has an empty left side, which matches nowhere")?;
+    require(
+        !left.is_empty(),
+        "has an empty left side, which matches nowhere",
+    )?;
     require(is_connected(left), "has a left side that is not connected")?;
     let wires = wires_of(left);
-    require((wires + 1).is_power_of_two(), "skips a wire number on its left side")?;
-    require(wires_of(right) & !wires == 0, "has a wire on its right side only")?;
+    require(
+        (wires + 1).is_power_of_two(),
+        "skips a wire number on its left side",
+    )?;
+    require(
+        wires_of(right) & !wires == 0,
+        "has a wire on its right side only",
+    )?;
 
     let bare = left.iter().filter_map(|gate| gate.angle.as_variable());
     let bound = bare.fold(0u32, |set, variable| set | 1 << variable);
     let is_bound = |(variable, &times): (usize, &i8)| times == 0 || bound >> variable & 1 == 1;
-    let mut uses = left.iter().chain(right).flat_map(|gate| gate.angle.coefficients.iter().enumerate());
-    require(uses.all(is_bound), "uses a variable that never stands alone on its left side")?;
-    require((bound + 1).is_power_of_two(), "skips a variable: use a, then b, c and d")?;
+    let mut uses = left
+        .iter()
+        .chain(right)
+        .flat_map(|gate| gate.angle.coefficients.iter().enumerate());
+    require(
+        uses.all(is_bound),
+        "uses a variable that never stands alone on its left side",
+    )?;
+    require(
+        (bound + 1).is_power_of_two(),
+        "skips a variable: use a, then b, c and d",
+    )?;
     Ok(wires.count_ones() as u8)
 }

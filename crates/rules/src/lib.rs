@@ -1,14 +1,20 @@
 //! Rule libraries: their text format, an exact soundness check, a generator and importers.
 
 mod expr;
+mod generate;
 mod header;
 mod library;
 mod meaning;
+mod normal;
+mod order;
 mod rule;
 mod sound;
+mod source;
 mod text;
 
 pub use expr::{AngleExpr, MAX_VARIABLES};
+pub use generate::generate;
 pub use header::Definition;
-pub use library::{Library, LibraryError, LibraryId, MAX_RULES, MAX_TEXT_BYTES};
+pub use library::{Library, LibraryError, LibraryId, MAX_RULES};
 pub use rule::{MAX_GATES, MAX_WIRES, Pattern, Rule, RuleIx};
+pub use source::{MAX_TEXT_BYTES, from_file, generate_from};

@@ -2,7 +2,10 @@
 //!
 //! Every meaning has period 2*pi in its angle, so global phases add up modulo 2*pi.
 
+use regraft_circuit::Kind;
+
 use crate::expr::PI;
+use crate::{AngleExpr, Pattern};
 
 /// One primitive action on a gate's ports.
 #[derive(Clone, Copy, Debug)]
@@ -26,6 +29,16 @@ pub(crate) enum Amount {
     Turns(u64),
 }
 
+impl Amount {
+    /// The angle, in `gate`.
+    pub fn of(self, gate: &Pattern) -> AngleExpr {
+        match self {
+            Amount::Own => gate.angle,
+            Amount::Turns(turns) => AngleExpr::from_turns(turns),
+        }
+    }
+}
+
 /// A gate that a library may declare, under its OpenQASM name.
 #[derive(Debug)]
 pub(crate) struct Meaning {
@@ -43,11 +56,30 @@ impl Meaning {
 
     /// Every name that [`Meaning::of`] knows.
     pub fn names() -> String {
-        MEANINGS.iter().map(|meaning| meaning.name).collect::<Vec<_>>().join(", ")
+        MEANINGS
+            .iter()
+            .map(|meaning| meaning.name)
+            .collect::<Vec<_>>()
+            .join(", ")
+    }
+
+    /// This gate on the first wires, with the variable of this number for its angle if it has one.
+    pub fn pattern(&self, kind: Kind, variable: usize) -> Pattern {
+        Pattern {
+            kind,
+            wires: [0, if self.arity == 2 { 1 } else { Pattern::NO_WIRE }],
+            angle: if self.has_angle() {
+                AngleExpr::variable(variable)
+            } else {
+                AngleExpr::ZERO
+            },
+        }
     }
 
     pub fn has_angle(&self) -> bool {
-        self.actions.iter().any(|action| matches!(action, Action::Phase(_, Amount::Own)))
+        self.actions
+            .iter()
+            .any(|action| matches!(action, Action::Phase(_, Amount::Own)))
     }
 }
 
@@ -72,7 +104,11 @@ const fn turn(ports: &'static [usize], turns: u64) -> Action {
 }
 
 const fn gate(name: &'static str, arity: usize, actions: &'static [Action]) -> Meaning {
-    Meaning { name, arity, actions }
+    Meaning {
+        name,
+        arity,
+        actions,
+    }
 }
 
 static MEANINGS: &[Meaning] = &[
@@ -92,7 +128,11 @@ static MEANINGS: &[Meaning] = &[
     gate("rx", 1, &[H0, RZ, H0]),
     gate("ry", 1, &[SDG, H0, RZ, H0, S]),
     gate("cx", 2, &[CX]),
-    gate("cy", 2, &[turn(&[1], (PI / 2).wrapping_neg()), CX, turn(&[1], PI / 2)]),
+    gate(
+        "cy",
+        2,
+        &[turn(&[1], (PI / 2).wrapping_neg()), CX, turn(&[1], PI / 2)],
+    ),
     gate("cz", 2, &[turn(&[0, 1], PI)]),
     gate("swap", 2, &[CX, XC, CX]),
     gate("cp", 2, &[Action::Phase(&[0, 1], Amount::Own)]),

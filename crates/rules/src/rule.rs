@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use itertools::Itertools;
 use regraft_circuit::{Angle, Circuit, Cost, Gate, GateSet, Kind, NO_WIRE, Op};
 
 use crate::AngleExpr;
@@ -41,11 +42,36 @@ impl Pattern {
         &self.wires[..self.arity()]
     }
 
+    /// This gate on each choice from so many wires.
+    pub(crate) fn placements(self, wires: u8) -> impl Iterator<Item = Pattern> {
+        let seconds = if self.arity() == 2 {
+            (0..wires).collect()
+        } else {
+            vec![Self::NO_WIRE]
+        };
+        (0..wires)
+            .cartesian_product(seconds)
+            .filter(|(first, second)| first != second)
+            .map(move |wires| Pattern {
+                wires: wires.into(),
+                ..self
+            })
+    }
+
     /// The gate on the rule's own wires, for these values of the variables.
     pub fn gate(&self, variables: &[Angle]) -> Gate {
         Gate {
-            op: Op { kind: self.kind, angle: self.angle.eval(variables) },
-            wires: self.wires.map(|wire| if wire == Self::NO_WIRE { NO_WIRE } else { wire.into() }),
+            op: Op {
+                kind: self.kind,
+                angle: self.angle.eval(variables),
+            },
+            wires: self.wires.map(|wire| {
+                if wire == Self::NO_WIRE {
+                    NO_WIRE
+                } else {
+                    wire.into()
+                }
+            }),
         }
     }
 }
@@ -89,7 +115,10 @@ impl Rule {
 
     /// The rule as a library file spells it.
     pub fn display<'a>(&'a self, gates: &'a GateSet) -> impl fmt::Display + 'a {
-        let (left, right) = (display_side(&self.left, gates), display_side(&self.right, gates));
+        let (left, right) = (
+            display_side(&self.left, gates),
+            display_side(&self.right, gates),
+        );
         fmt::from_fn(move |f| write!(f, "{left} -> {right}"))
     }
 }
@@ -101,11 +130,18 @@ pub(crate) fn display_side<'a>(side: &'a [Pattern], gates: &'a GateSet) -> impl 
             return f.write_str("nothing");
         }
         for (position, gate) in side.iter().enumerate() {
-            write!(f, "{}{}", if position == 0 { "" } else { "; " }, gates.name(gate.kind))?;
+            write!(
+                f,
+                "{}{}",
+                if position == 0 { "" } else { "; " },
+                gates.name(gate.kind)
+            )?;
             if gates.has_angle(gate.kind) {
                 write!(f, "({})", gate.angle)?;
             }
-            gate.wires().iter().try_for_each(|wire| write!(f, " {wire}"))?;
+            gate.wires()
+                .iter()
+                .try_for_each(|wire| write!(f, " {wire}"))?;
         }
         Ok(())
     })

@@ -7,7 +7,7 @@
 //! and the same term. No floating point, tolerance or sampling is involved.
 
 use crate::expr::PI;
-use crate::meaning::{Action, Amount, Meaning, mask};
+use crate::meaning::{Action, Meaning, mask};
 use crate::{AngleExpr, MAX_VARIABLES, Pattern};
 
 /// The most terms that one state may have.
@@ -41,7 +41,10 @@ struct Term {
 
 impl Term {
     fn rotate(&mut self, by: &AngleExpr, sign: i8) {
-        let turns = self.monomial.turns.wrapping_add(by.constant.wrapping_mul(sign as u64));
+        let turns = self
+            .monomial
+            .turns
+            .wrapping_add(by.constant.wrapping_mul(sign as u64));
         self.monomial.turns = turns % PI;
         if turns >= PI {
             self.weight = -self.weight;
@@ -61,9 +64,16 @@ struct State {
 
 impl State {
     fn reset(&mut self, basis: usize) {
-        let monomial = Monomial { basis, multiples: [0; MAX_VARIABLES], turns: 0 };
+        let monomial = Monomial {
+            basis,
+            multiples: [0; MAX_VARIABLES],
+            turns: 0,
+        };
         self.terms.clear();
-        self.terms.push(Term { monomial, weight: 1 });
+        self.terms.push(Term {
+            monomial,
+            weight: 1,
+        });
         self.hadamards = 0;
     }
 
@@ -77,10 +87,7 @@ impl State {
                 self.where_set(bit(control), |term| term.monomial.basis ^= bit(target));
             }
             Action::Phase(ports, amount) => {
-                let by = match amount {
-                    Amount::Own => gate.angle,
-                    Amount::Turns(turns) => AngleExpr::from_turns(turns),
-                };
+                let by = amount.of(gate);
                 self.where_set(mask(ports, gate.wires), |term| term.rotate(&by, sign));
             }
         }
@@ -88,7 +95,10 @@ impl State {
     }
 
     fn where_set(&mut self, bits: usize, change: impl FnMut(&mut Term)) {
-        self.terms.iter_mut().filter(|term| term.monomial.basis & bits == bits).for_each(change);
+        self.terms
+            .iter_mut()
+            .filter(|term| term.monomial.basis & bits == bits)
+            .for_each(change);
     }
 
     fn hadamard(&mut self, bit: usize) -> Result<(), Unsound> {
@@ -109,7 +119,10 @@ impl State {
         }
         self.terms.extend_from_within(..);
         let (first, second) = self.terms.split_at_mut(count);
-        first.iter_mut().zip(second).for_each(|(one, other)| split(one, other));
+        first
+            .iter_mut()
+            .zip(second)
+            .for_each(|(one, other)| split(one, other));
         self.terms.sort_unstable_by_key(|term| term.monomial);
         self.terms.dedup_by(|later, kept| {
             let alike = later.monomial == kept.monomial;
@@ -118,8 +131,15 @@ impl State {
         });
         self.terms.retain(|term| term.weight != 0);
         // The next branch adds at most two weights together.
-        let fits = self.terms.iter().all(|term| term.weight.abs() < i64::MAX / 2);
-        if fits { Ok(()) } else { Err(Unsound::TooIntricate) }
+        let fits = self
+            .terms
+            .iter()
+            .all(|term| term.weight.abs() < i64::MAX / 2);
+        if fits {
+            Ok(())
+        } else {
+            Err(Unsound::TooIntricate)
+        }
     }
 
     /// The phase `p`, if the state is `exp(i * p)` times this basis state.
@@ -132,7 +152,9 @@ impl State {
                 other.rotate(&eighth, -1);
             })?;
         }
-        let [Term { monomial, weight }] = self.terms[..] else { return Err(Unsound::Differ) };
+        let [Term { monomial, weight }] = self.terms[..] else {
+            return Err(Unsound::Differ);
+        };
         if monomial.basis != basis {
             return Err(Unsound::Differ);
         }

@@ -16,8 +16,12 @@ const MAX_COST: u32 = 1_000;
 /// The most characters of a bad line that an error repeats.
 const MAX_QUOTED: usize = 400;
 
-/// Reads and checks a library's header and rules.
-pub(crate) fn parse(text: &str) -> Result<(Header, Vec<Rule>), LibraryError> {
+/// Reads and checks a library's header and rules. In a recipe, `families` takes the number and the
+/// rest of each `enumerate` line.
+pub(crate) fn parse<'a>(
+    text: &'a str,
+    mut families: Option<&mut Vec<(usize, &'a str)>>,
+) -> Result<(Header, Vec<Rule>), LibraryError> {
     let mut lines = (1..)
         .zip(text.trim_start_matches('\u{feff}').lines())
         .map(|(number, line)| (number, line.split('#').next().unwrap_or("").trim()))
@@ -30,6 +34,11 @@ pub(crate) fn parse(text: &str) -> Result<(Header, Vec<Rule>), LibraryError> {
         match line.split_once(char::is_whitespace) {
             Some(("gate", rest)) => parse_gate(&mut header, rest),
             Some(("define", rest)) => parse_definition(&mut header, rest),
+            Some(("enumerate", rest)) => (families.as_mut())
+                .map(|families| families.push((number, rest)))
+                .ok_or_else(|| {
+                    "this is a recipe; `regraft rules generate` makes its library".into()
+                }),
             _ => parse_rule(&header, line, &mut rules),
         }
         .map_err(at(number))?;
@@ -37,7 +46,7 @@ pub(crate) fn parse(text: &str) -> Result<(Header, Vec<Rule>), LibraryError> {
     Ok((header, rules))
 }
 
-fn quoted(text: &str) -> String {
+pub(crate) fn quoted(text: &str) -> String {
     let shown: String = text.trim().chars().take(MAX_QUOTED).collect();
     format!("`{}`", shown.escape_debug())
 }
@@ -45,9 +54,10 @@ fn quoted(text: &str) -> String {
 fn check_version(line: &str) -> Result<(), String> {
     match line.split_whitespace().collect::<Vec<_>>()[..] {
         [MAGIC, VERSION] => Ok(()),
-        [MAGIC, other] => {
-            Err(format!("the format's version is {}; only {VERSION} can be read", quoted(other)))
-        }
+        [MAGIC, other] => Err(format!(
+            "the format's version is {}; only {VERSION} can be read",
+            quoted(other)
+        )),
         _ if line.starts_with('[') => {
             Err("this looks like JSON; `regraft rules import` converts Quartz's libraries".into())
         }
@@ -60,17 +70,25 @@ fn parse_gate(header: &mut Header, rest: &str) -> Result<(), String> {
         return Err("expected `gate NAME cost NUMBER`".into());
     };
     let cost = cost.parse().ok().filter(|&cost| cost <= MAX_COST);
-    header.declare(name, cost.ok_or(format!("a cost is a whole number from 0 to {MAX_COST}"))?)
+    header.declare(
+        name,
+        cost.ok_or(format!("a cost is a whole number from 0 to {MAX_COST}"))?,
+    )
 }
 
 fn parse_definition(header: &mut Header, rest: &str) -> Result<(), String> {
-    let (name, body) = rest.split_once('=').ok_or("expected `define NAME = GATES`")?;
+    let (name, body) = rest
+        .split_once('=')
+        .ok_or("expected `define NAME = GATES`")?;
     header.define(name.trim(), parse_side(header, body)?)
 }
 
 fn parse_rule(header: &Header, line: &str, rules: &mut Vec<Rule>) -> Result<(), String> {
     let (left, right) = line.split_once("->").ok_or_else(|| {
-        format!("expected `gate`, `define` or a rule with `->` or `<->`, not {}", quoted(line))
+        format!(
+            "expected `gate`, `define` or a rule with `->` or `<->`, not {}",
+            quoted(line)
+        )
     })?;
     let both_ways = left.ends_with('<');
     let left = parse_side(header, left.strip_suffix('<').unwrap_or(left))?;
@@ -78,7 +96,9 @@ fn parse_rule(header: &Header, line: &str, rules: &mut Vec<Rule>) -> Result<(), 
     let reverse = both_ways.then(|| (right.clone(), left.clone(), ", read from right to left,"));
     for (left, right, direction) in [(left, right, "")].into_iter().chain(reverse) {
         if rules.len() == MAX_RULES {
-            return Err(format!("the library has more than the limit of {MAX_RULES} rules"));
+            return Err(format!(
+                "the library has more than the limit of {MAX_RULES} rules"
+            ));
         }
         let name = |cause| format!("rule {} {}{direction} {cause}", rules.len(), quoted(line));
         let rule = header.admit(left, right).map_err(name)?;
@@ -92,17 +112,24 @@ pub(crate) fn parse_side(header: &Header, text: &str) -> Result<Vec<Pattern>, St
     if text.trim() == "nothing" {
         return Ok(Vec::new());
     }
-    text.split(';').map(|gate| parse_pattern(header, gate.trim())).collect()
+    text.split(';')
+        .map(|gate| parse_pattern(header, gate.trim()))
+        .collect()
 }
 
-fn parse_pattern(header: &Header, text: &str) -> Result<Pattern, String> {
+pub(crate) fn parse_pattern(header: &Header, text: &str) -> Result<Pattern, String> {
     if text.is_empty() {
         return Err("a gate is missing; an empty side is written `nothing`".into());
     }
     let (name, rest) = text.split_at(text.find(['(', ' ', '\t']).unwrap_or(text.len()));
-    let kind = header.kind(name).ok_or_else(|| format!("gate {} is not declared", quoted(name)))?;
+    let kind = header
+        .kind(name)
+        .ok_or_else(|| format!("gate {} is not declared", quoted(name)))?;
     let meaning = header.meaning(kind);
-    let bracket = rest.trim_start().strip_prefix('(').and_then(|inside| inside.split_once(')'));
+    let bracket = rest
+        .trim_start()
+        .strip_prefix('(')
+        .and_then(|inside| inside.split_once(')'));
     let (angle, wires) = match (bracket, meaning.has_angle()) {
         (Some((angle, wires)), true) => (parse_angle(angle)?, wires),
         (None, false) => (AngleExpr::ZERO, rest),
@@ -120,13 +147,17 @@ fn parse_wires(text: &str, arity: usize) -> Option<[u8; 2]> {
     let mut words = text.split_ascii_whitespace();
     let mut wires = [Pattern::NO_WIRE; 2];
     for wire in &mut wires[..arity] {
-        *wire = words.next()?.parse().ok().filter(|&wire| usize::from(wire) < MAX_WIRES)?;
+        *wire = words
+            .next()?
+            .parse()
+            .ok()
+            .filter(|&wire| usize::from(wire) < MAX_WIRES)?;
     }
     (words.next().is_none() && wires[0] != wires[1]).then_some(wires)
 }
 
 /// Reads a sum of terms such as `a`, `-2*b` and `3*pi/4`.
-pub(crate) fn parse_angle(text: &str) -> Result<AngleExpr, String> {
+fn parse_angle(text: &str) -> Result<AngleExpr, String> {
     let read = || {
         let (mut sum, mut rest) = (AngleExpr::ZERO, text.trim());
         loop {
@@ -155,7 +186,10 @@ fn parse_term(text: &str) -> Option<AngleExpr> {
     }
     let (times, rest) = text.split_once('*').unwrap_or(("1", text));
     let (times, rest): (u64, _) = (times.trim().parse().ok()?, rest.trim());
-    if let Some(variable) = VARIABLE_NAMES.iter().position(|&name| rest.chars().eq([name])) {
+    if let Some(variable) = VARIABLE_NAMES
+        .iter()
+        .position(|&name| rest.chars().eq([name]))
+    {
         return AngleExpr::ZERO.plus(times.try_into().ok()?, &AngleExpr::variable(variable));
     }
     let divisor: u64 = match rest.strip_prefix("pi")?.trim() {
@@ -168,5 +202,7 @@ fn parse_term(text: &str) -> Option<AngleExpr> {
             }
         }
     };
-    divisor.is_power_of_two().then(|| AngleExpr::from_turns((PI / divisor).wrapping_mul(times)))
+    divisor
+        .is_power_of_two()
+        .then(|| AngleExpr::from_turns((PI / divisor).wrapping_mul(times)))
 }

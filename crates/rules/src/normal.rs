@@ -1,0 +1,204 @@
+//! The normal form of a rule, by which the generator and the importer tell rules apart.
+
+use itertools::Itertools;
+use regraft_circuit::Kind;
+use rustc_hash::FxHashSet;
+
+use crate::header::{Header, check_shape, is_connected};
+use crate::order::Order;
+use crate::sound::phase_between;
+use crate::{AngleExpr, MAX_VARIABLES, Pattern, Rule};
+
+/// The left and right side of a rule that is yet to be checked.
+pub(crate) type Sides = [Vec<Pattern>; 2];
+
+/// What a wire carries, which no renumbering changes: a sum of hashes of the ports on it.
+fn signature(sides: &Sides, wire: u8) -> u64 {
+    let ports = sides.iter().enumerate().flat_map(|(side, gates)| {
+        gates.iter().filter_map(move |gate| {
+            Some((
+                side,
+                gate.kind,
+                gate.wires.iter().position(|&own| own == wire)?,
+            ))
+        })
+    });
+    let weight = |(side, kind, port): (usize, Kind, usize)| {
+        let number = (side as u64) << 9 | u64::from(kind.0) << 1 | port as u64;
+        (number + 1)
+            .wrapping_mul(0x9e37_79b9_7f4a_7c15)
+            .wrapping_pow(3)
+            >> 8
+    };
+    ports.map(weight).sum()
+}
+
+/// The rule with each numbering of its left side's wires that puts their signatures in order.
+fn renumberings(sides: &Sides) -> impl Iterator<Item = Sides> {
+    let wires = sides[0].iter().flat_map(Pattern::wires).sorted().dedup();
+    let wires: Vec<_> = wires
+        .map(|&wire| (signature(sides, wire), wire))
+        .sorted()
+        .collect();
+    let ties = wires.chunk_by(|one, other| one.0 == other.0);
+    let orders = ties.map(|tie| {
+        tie.iter()
+            .map(|&(_, wire)| wire)
+            .permutations(tie.len())
+            .collect_vec()
+    });
+    orders
+        .collect_vec()
+        .into_iter()
+        .multi_cartesian_product()
+        .filter_map(|order| {
+            let (order, mut sides) = (order.concat(), sides.clone());
+            for wire in sides.iter_mut().flatten().flat_map(|gate| &mut gate.wires) {
+                if *wire != Pattern::NO_WIRE {
+                    *wire = order.iter().position(|old| old == wire)? as u8;
+                }
+            }
+            Some(sides)
+        })
+}
+
+/// Changes variables so that each first appears bare on the left, in alphabetical order.
+///
+/// An angle such as `-b` or `a+b` becomes a new variable, for which an old one is solved. Fails if
+/// some old variable cannot be expressed in the new ones.
+fn rebind_variables(mut sides: Sides) -> Option<Sides> {
+    let mut bound = 0;
+    for position in 0..sides[0].len() {
+        let angle = sides[0][position].angle;
+        let solvable = |&variable: &usize| matches!(angle.coefficients[variable], 1 | -1);
+        let Some(old) = (bound..MAX_VARIABLES).find(solvable) else {
+            continue;
+        };
+        let sign = angle.coefficients[old];
+        // The new variable takes the old one's slot: old = new + sign * (new - angle).
+        let change = AngleExpr::variable(old).plus(-1, &angle)?;
+        for gate in sides.iter_mut().flatten() {
+            let times = gate.angle.coefficients[old].checked_mul(sign)?;
+            gate.angle = gate.angle.plus(times, &change)?;
+            gate.angle.coefficients.swap(old, bound);
+        }
+        bound += 1;
+    }
+    let is_bound = |gate: &Pattern| gate.angle.coefficients[bound..].iter().all(|&k| k == 0);
+    sides.iter().flatten().all(is_bound).then_some(sides)
+}
+
+/// The least spelling of a rule over all orders of its gates and all names for its wires and
+/// variables, if it can be matched.
+fn normalise(order: &Order, sides: &Sides) -> Option<Sides> {
+    if sides[0].is_empty() || !is_connected(&sides[0]) {
+        return None;
+    }
+    let spell = |sides: Sides| rebind_variables(sides.map(|side| order.least(side)));
+    renumberings(sides).filter_map(spell).min()
+}
+
+/// The same rule with one constant that merely passes through it turned into a variable.
+fn loosen(header: &Header, sides: &Sides) -> Option<Sides> {
+    let wires = check_shape(&sides[0], &sides[1]).ok()?;
+    let in_use = sides[0]
+        .iter()
+        .filter_map(|gate| gate.angle.as_variable())
+        .max();
+    let fresh = Some(in_use.map_or(0, |last| last + 1)).filter(|&next| next < MAX_VARIABLES)?;
+    let constants = |side: usize| {
+        let rotations = sides[side].iter().enumerate();
+        let rotations = rotations.filter(|(_, gate)| header.meaning(gate.kind).has_angle());
+        rotations.filter_map(|(at, gate)| Some((at, gate.angle.as_constant()?)))
+    };
+    for (from, before) in constants(0) {
+        for ((to, after), sign) in constants(1).flat_map(|found| [(found, 1i8), (found, -1)]) {
+            if after != before.wrapping_mul(sign as u64) {
+                continue;
+            }
+            let [mut left, mut right] = sides.clone();
+            left[from].angle = AngleExpr::variable(fresh);
+            right[to].angle = AngleExpr::ZERO.plus(sign, &left[from].angle)?;
+            if phase_between(wires, (&left, &header.meanings), (&right, &header.meanings)).is_ok() {
+                return Some([left, right]);
+            }
+        }
+    }
+    None
+}
+
+/// What became of a pair of sides offered to a [`Collection`].
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Offer {
+    Added,
+    /// It, or a more general rule, is there already; or it changes nothing.
+    Known,
+    /// Its left side is empty or in pieces, or does not bind all its wires and variables.
+    Unmatchable,
+    /// It was not proved, for this cause.
+    Refused(String),
+}
+
+/// Proved rules, each once, in the order of their arrival.
+pub(crate) struct Collection<'a> {
+    header: &'a Header,
+    order: &'a Order,
+    seen: FxHashSet<Sides>,
+    pub rules: Vec<Rule>,
+}
+
+impl<'a> Collection<'a> {
+    /// Starts from rules that stay as they are.
+    pub fn new(header: &'a Header, order: &'a Order, rules: Vec<Rule>) -> Self {
+        let normal = |rule: &Rule| normalise(order, &[rule.left.clone(), rule.right.clone()]);
+        Self {
+            header,
+            order,
+            seen: rules.iter().filter_map(normal).collect(),
+            rules,
+        }
+    }
+
+    /// Adds every rule by which two gates that share a wire pass each other.
+    ///
+    /// Other rules are kept in one order of their gates, and these lead to the other orders.
+    pub fn add_swaps(&mut self) {
+        let kinds = || (0..).map(Kind).zip(&self.header.meanings);
+        for ((first, one), (second, other)) in kinds().cartesian_product(kinds()) {
+            let one = one.pattern(first, 0);
+            let other = other.pattern(second, one.angle.as_variable().map_or(0, |_| 1));
+            for other in other.placements(3).filter(|other| *other != one) {
+                let listed = |rule: &Rule| rule.left == [one, other] && rule.right == [other, one];
+                if !self.rules.iter().any(listed) {
+                    self.rules
+                        .extend(self.header.admit(vec![one, other], vec![other, one]));
+                }
+            }
+        }
+    }
+
+    /// Adds `left -> right` in its most general normal form.
+    pub fn offer(&mut self, left: &[Pattern], right: &[Pattern]) -> Offer {
+        let Some(mut sides) = normalise(self.order, &[left.to_vec(), right.to_vec()]) else {
+            return Offer::Unmatchable;
+        };
+        loop {
+            if sides[0] == sides[1] || !self.seen.insert(sides.clone()) {
+                return Offer::Known;
+            }
+            let Some(looser) =
+                loosen(self.header, &sides).and_then(|looser| normalise(self.order, &looser))
+            else {
+                break;
+            };
+            sides = looser;
+        }
+        let [left, right] = sides;
+        self.header
+            .admit(left, right)
+            .map_or_else(Offer::Refused, |rule| {
+                self.rules.push(rule);
+                Offer::Added
+            })
+    }
+}

@@ -1,0 +1,95 @@
+//! Which gates may pass each other, and so which circuits are mere reorderings of one another.
+
+use crate::header::Header;
+use crate::meaning::Meaning;
+use crate::sound::phase_between;
+use crate::{AngleExpr, Pattern};
+use regraft_circuit::Kind;
+
+/// The rotations whose axes a port may share. Ports on one axis commute.
+const AXES: [&str; 2] = ["rz", "rx"];
+
+/// The commutation of a gate set.
+pub(crate) struct Order {
+    /// By kind and port: a position in [`AXES`].
+    axes: Vec<[Option<usize>; 2]>,
+}
+
+impl Order {
+    pub fn new(header: &Header) -> Self {
+        let axis = |meaning: &'static Meaning, port: u8| {
+            let axes = AXES.iter().filter_map(|name| Meaning::of(name));
+            let has_port = usize::from(port) < meaning.arity;
+            axes.into_iter()
+                .position(|axis| has_port && commutes(meaning, port, axis))
+        };
+        Self {
+            axes: header
+                .meanings
+                .iter()
+                .map(|gate| [axis(gate, 0), axis(gate, 1)])
+                .collect(),
+        }
+    }
+
+    /// The gates that can be moved to the front of `gates`, with their positions.
+    pub fn outermost<'a>(
+        &self,
+        gates: impl Iterator<Item = &'a Pattern>,
+    ) -> impl Iterator<Item = (usize, &'a Pattern)> {
+        // The wires that are closed to a port on each axis, and last to a port on none.
+        let mut closed = [0u32; AXES.len() + 1];
+        gates.enumerate().filter(move |(_, gate)| {
+            let mut is_free = true;
+            for (&wire, axis) in gate.wires().iter().zip(self.axes[usize::from(gate.kind.0)]) {
+                is_free &= closed[axis.unwrap_or(AXES.len())] >> wire & 1 == 0;
+                for (other, wires) in closed.iter_mut().enumerate() {
+                    *wires |= u32::from(axis != Some(other)) << wire;
+                }
+            }
+            is_free
+        })
+    }
+
+    /// The one reordering of `gates` that always takes the least gate that can come next.
+    pub fn least(&self, mut gates: Vec<Pattern>) -> Vec<Pattern> {
+        for done in 0..gates.len() {
+            let ready = self.outermost(gates[done..].iter());
+            let next = ready
+                .min_by_key(|(_, gate)| (gate.wires, gate.kind))
+                .map_or(0, |(at, _)| at);
+            gates[done..=done + next].rotate_right(1);
+        }
+        gates
+    }
+
+    /// Whether two circuits can start or end with one gate, so that a shorter rule says as much.
+    pub fn share_an_end(&self, one: &[Pattern], other: &[Pattern]) -> bool {
+        let first = |gate| {
+            self.outermost(other.iter())
+                .any(|(_, theirs)| theirs == gate)
+        };
+        let last = |gate| {
+            self.outermost(other.iter().rev())
+                .any(|(_, theirs)| theirs == gate)
+        };
+        self.outermost(one.iter()).any(|(_, gate)| first(gate))
+            || self.outermost(one.iter().rev()).any(|(_, gate)| last(gate))
+    }
+}
+
+/// Whether `gate` commutes with every rotation about `axis` on one of its ports.
+fn commutes(gate: &'static Meaning, port: u8, axis: &'static Meaning) -> bool {
+    let (own, meanings) = (gate.pattern(Kind(0), 0), [gate, axis]);
+    let rotation = Pattern {
+        kind: Kind(1),
+        wires: [port, Pattern::NO_WIRE],
+        angle: AngleExpr::variable(1),
+    };
+    phase_between(
+        2,
+        (&[own, rotation], &meanings),
+        (&[rotation, own], &meanings),
+    )
+    .is_ok()
+}
