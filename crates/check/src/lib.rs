@@ -1,5 +1,28 @@
-//! The checker of proofs and selections.
+//! The checker of proofs and selections. Replicas, clients and `regraft verify` all rest on it.
+//!
+//! Every rule is an equality of tensors up to a phase, so a step keeps the value of a network of
+//! gates whatever its shape, cycles included. A network that ends with no cycle is therefore a
+//! circuit equal to the one that it started as. There are three checks:
+//!
+//! - [`Checker`]: a rewrite's steps are instances of listed rules and lead to its result.
+//! - [`Ledger`]: a diff consumes exactly its rewrite's first side, judged from its parents alone.
+//! - [`Chosen`]: a selection holds its ancestors, consumes no gate twice, states its true cost and
+//!   has no cycle.
+//!
+//! Of the other crates it uses the data types and their hashes. It has its own matcher and its own
+//! graph, and shares no code with search or extraction.
 
+mod checker;
+mod chosen;
+mod error;
+mod ledger;
+mod network;
+mod replay;
+mod shape;
 mod shelf;
 
+pub use checker::{CheckedRewrite, Checker};
+pub use chosen::Chosen;
+pub use error::{CheckError, Difference, Invalid, Mismatch};
+pub use ledger::{Added, Boundary, DiffIx, EdgeId, Ledger, RewriteIx};
 pub use shelf::{Key, MemoryShelf, Shelf, Table};

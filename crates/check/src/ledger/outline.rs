@@ -1,0 +1,202 @@
+//! A rewrite as it lies on the shelf: a flat outline that is read in place, then its encoding.
+
+use hashbrown::HashMap;
+use regraft_circuit::{Circuit, Cost, GateSet, Kind, NO_WIRE, Op};
+use regraft_diff::Rewrite;
+
+use crate::error::Invalid;
+
+/// An operation's number in an [`OpTable`].
+pub(crate) type OpIx = u32;
+
+/// Every distinct operation in a ledger's rewrites, so that outlines have records of one size.
+pub(crate) struct OpTable {
+    ops: Vec<Op>,
+    numbers: HashMap<Op, OpIx>,
+}
+
+impl OpTable {
+    pub const PLACEHOLDER: OpIx = 0;
+    const CAPACITY: usize = 1 << OP_BITS;
+
+    pub fn new() -> Self {
+        let placeholder = Op::plain(Kind::PLACEHOLDER);
+        Self {
+            ops: vec![placeholder.clone()],
+            numbers: HashMap::from([(placeholder, Self::PLACEHOLDER)]),
+        }
+    }
+
+    #[inline]
+    pub fn get(&self, op: OpIx) -> &Op {
+        &self.ops[op as usize]
+    }
+
+    fn number(&mut self, op: &Op) -> Result<OpIx, Invalid> {
+        if let Some(&number) = self.numbers.get(op) {
+            return Ok(number);
+        }
+        if self.ops.len() == Self::CAPACITY {
+            return Err(Invalid::Full);
+        }
+        let number = self.ops.len() as OpIx;
+        self.numbers.insert(op.clone(), number);
+        self.ops.push(op.clone());
+        Ok(number)
+    }
+}
+
+/// The bits of a record's first word that hold the operation; the other two hold `is_last`.
+const OP_BITS: u32 = 30;
+const NONE: u16 = u16::MAX;
+const HEADER_BYTES: usize = 28;
+const RECORD_BYTES: usize = 12;
+
+/// One gate of an outline: the operation, and for each port its wire and the port before it.
+#[derive(Clone, Copy)]
+pub(crate) struct Record([u8; RECORD_BYTES]);
+
+impl Record {
+    #[inline]
+    fn head(&self) -> u32 {
+        u32::from_le_bytes([self.0[0], self.0[1], self.0[2], self.0[3]])
+    }
+
+    #[inline]
+    fn half(&self, offset: usize) -> Option<u32> {
+        let half = u16::from_le_bytes([self.0[offset], self.0[offset + 1]]);
+        (half != NONE).then_some(half.into())
+    }
+
+    #[inline]
+    pub fn op(&self) -> OpIx {
+        self.head() % (1 << OP_BITS)
+    }
+
+    #[inline]
+    pub fn wires(&self) -> [u32; 2] {
+        [4, 6].map(|offset| self.half(offset).unwrap_or(NO_WIRE))
+    }
+
+    /// The port (twice a gate's position, plus 0 or 1) that leads into `port`, unless it is first.
+    #[inline]
+    pub fn prev(&self, port: usize) -> Option<u32> {
+        self.half(8 + 2 * port)
+    }
+
+    /// Whether `port` is the last on its wire.
+    #[inline]
+    pub fn is_last(&self, port: usize) -> bool {
+        self.head() >> (OP_BITS + port as u32) & 1 == 1
+    }
+}
+
+/// What placing a rewrite needs to know of it.
+pub(crate) struct Outline<'a> {
+    pub wires: usize,
+    pub gain: Cost,
+    before: &'a [[u8; RECORD_BYTES]],
+    made: &'a [[u8; RECORD_BYTES]],
+    /// What [`Rewrite::encode`] wrote.
+    pub encoded: &'a [u8],
+}
+
+impl<'a> Outline<'a> {
+    pub fn write(
+        rewrite: &Rewrite,
+        gate_set: &GateSet,
+        ops: &mut OpTable,
+        out: &mut Vec<u8>,
+    ) -> Result<(), Invalid> {
+        let (before, made, gain) = (rewrite.before(), rewrite.made(), rewrite.gain(gate_set));
+        out.extend(
+            [
+                before.wires,
+                before.gates.len() as u32,
+                made.gates.len() as u32,
+            ]
+            .map(u32::to_le_bytes)
+            .as_flattened(),
+        );
+        out.extend(
+            [gain.two_qubit, gain.gates]
+                .map(i64::to_le_bytes)
+                .as_flattened(),
+        );
+        write_records(before, ops, out)?;
+        write_records(made, ops, out)?;
+        rewrite.encode(out);
+        Ok(())
+    }
+
+    /// Reads what `write` wrote. A shelf returns the bytes that it was given, so this cannot fail.
+    #[inline]
+    pub fn read(entry: &'a [u8]) -> Self {
+        let (header, rest) = entry.split_at(HEADER_BYTES);
+        let (counts, gain) = (header[..12].as_chunks().0, header[12..].as_chunks().0);
+        let [wires, before, made] = [0, 1, 2].map(|word| u32::from_le_bytes(counts[word]) as usize);
+        let (records, encoded) = rest.split_at((before + made) * RECORD_BYTES);
+        let (before, made) = records.as_chunks().0.split_at(before);
+        let gain = Cost::new(i64::from_le_bytes(gain[0]), i64::from_le_bytes(gain[1]));
+        Self {
+            wires,
+            gain,
+            before,
+            made,
+            encoded,
+        }
+    }
+
+    #[inline]
+    pub fn before(&self) -> impl ExactSizeIterator<Item = Record> + use<'a> {
+        self.before.iter().copied().map(Record)
+    }
+
+    #[inline]
+    pub fn made(&self) -> impl ExactSizeIterator<Item = Record> + use<'a> {
+        self.made.iter().copied().map(Record)
+    }
+
+    #[inline]
+    pub fn made_gate(&self, index: u32) -> Option<Record> {
+        self.made.get(index as usize).copied().map(Record)
+    }
+}
+
+// A wire, and a port that has another after it, must fit in a record's 16 bits.
+const _: () = assert!(2 * regraft_diff::MAX_REWRITE_GATES < NONE as usize);
+
+fn write_records(circuit: &Circuit, ops: &mut OpTable, out: &mut Vec<u8>) -> Result<(), Invalid> {
+    let (prev, last) = chain(circuit);
+    for ((gate, prev), first_port) in circuit.gates.iter().zip(prev).zip((0..).step_by(2)) {
+        let mut head = ops.number(&gate.op)?;
+        for (port, &wire) in (0..).zip(gate.wires()) {
+            head |= u32::from(last[wire as usize] == first_port + port) << (OP_BITS + port);
+        }
+        out.extend(head.to_le_bytes());
+        // `NO_WIRE` and `FIRST` are all ones, so they narrow to `NONE`.
+        out.extend(
+            [gate.wires, prev]
+                .as_flattened()
+                .iter()
+                .flat_map(|&word| (word as u16).to_le_bytes()),
+        );
+    }
+    Ok(())
+}
+
+/// Stands for the port before the first one on a wire.
+pub(crate) const FIRST: u32 = u32::MAX;
+
+/// The port before each port of `circuit`, and the last port on each wire.
+pub(crate) fn chain(circuit: &Circuit) -> (Vec<[u32; 2]>, Vec<u32>) {
+    let mut last = vec![FIRST; circuit.wires as usize];
+    let mut prev = vec![[FIRST; 2]; circuit.gates.len()];
+    for (position, gate) in circuit.gates.iter().enumerate() {
+        for (port, &wire) in gate.wires().iter().enumerate() {
+            prev[position][port] =
+                std::mem::replace(&mut last[wire as usize], (2 * position + port) as u32);
+        }
+    }
+    (prev, last)
+}

@@ -1,0 +1,167 @@
+//! Gates joined by wires, in any shape: the one graph type of the checker.
+//!
+//! Each wire is a ring of ports that passes through the wire's end marker. Ports are only ever
+//! inserted into a ring or unlinked from it, so every port stays on exactly one wire, wires are
+//! never permuted, and no loop can split off. Nothing here keeps the gates in time order: a
+//! network may hold a cycle, which [`Network::sweep`] finds.
+
+use std::collections::VecDeque;
+
+use regraft_circuit::NO_WIRE;
+
+/// Where a gate is kept. Slots are reused.
+pub(crate) type Slot = u32;
+
+/// One wire of one gate: twice its slot, plus 1 for its second wire.
+pub(crate) type Port = u32;
+
+/// What the second port of a one-wire gate links to. Slot 0 holds no gate.
+const UNUSED: Port = 0;
+
+/// Slot 0 is unused, slots `1..=wires` are the wires' end markers, and the rest hold gates.
+#[derive(Clone)]
+pub(crate) struct Network<T> {
+    wires: u32,
+    values: Vec<T>,
+    next: Vec<Port>,
+    prev: Vec<Port>,
+    free: Vec<Slot>,
+}
+
+impl<T: Clone> Network<T> {
+    /// Empty wires, with room for `gates`. `filler` is the value of slots that hold no gate.
+    pub fn new(wires: u32, gates: usize, filler: T) -> Self {
+        let (markers, slots) = (wires as usize + 1, wires as usize + 1 + gates);
+        let mut values = Vec::with_capacity(slots);
+        values.resize(markers, filler);
+        let rings = || {
+            let mut ports = Vec::with_capacity(2 * slots);
+            ports.extend((0..=wires).flat_map(|slot| [2 * slot, UNUSED]));
+            ports
+        };
+        Self {
+            wires,
+            values,
+            next: rings(),
+            prev: rings(),
+            free: Vec::new(),
+        }
+    }
+
+    /// Every wire's end marker: the port before its first gate and after its last.
+    pub fn ends(&self) -> impl Iterator<Item = Port> + use<T> {
+        (1..self.wires + 1).map(|slot| 2 * slot)
+    }
+
+    /// Whether `port` belongs to a gate.
+    #[inline]
+    pub fn is_gate(&self, port: Port) -> bool {
+        port / 2 > self.wires
+    }
+
+    /// The number of gates.
+    pub fn len(&self) -> usize {
+        self.values.len() - self.free.len() - self.wires as usize - 1
+    }
+
+    #[inline]
+    pub fn value(&self, slot: Slot) -> &T {
+        &self.values[slot as usize]
+    }
+
+    /// The number of wires of the gate in `slot`.
+    pub fn arity(&self, slot: Slot) -> usize {
+        1 + usize::from(self.next[2 * slot as usize + 1] != UNUSED)
+    }
+
+    /// The port after `port` on its wire, or the one before.
+    #[inline]
+    pub fn neighbour(&self, port: Port, forward: bool) -> Port {
+        (if forward { &self.next } else { &self.prev })[port as usize]
+    }
+
+    /// Adds a gate after `cursors[w]` for each `w` of `wires`, and moves those cursors onto it.
+    #[inline]
+    pub fn insert(&mut self, value: T, wires: [u32; 2], cursors: &mut [Port]) -> Slot {
+        let slot = self.allocate(value);
+        self.link(2 * slot, &mut cursors[wires[0] as usize]);
+        if wires[1] == NO_WIRE {
+            self.next[2 * slot as usize + 1] = UNUSED;
+            self.prev[2 * slot as usize + 1] = UNUSED;
+        } else {
+            self.link(2 * slot + 1, &mut cursors[wires[1] as usize]);
+        }
+        slot
+    }
+
+    #[inline]
+    fn allocate(&mut self, value: T) -> Slot {
+        if let Some(slot) = self.free.pop() {
+            self.values[slot as usize] = value;
+            return slot;
+        }
+        self.values.push(value);
+        self.next.extend([UNUSED; 2]);
+        self.prev.extend([UNUSED; 2]);
+        self.values.len() as Slot - 1
+    }
+
+    #[inline]
+    fn link(&mut self, port: Port, cursor: &mut Port) {
+        let before = std::mem::replace(cursor, port);
+        let after = std::mem::replace(&mut self.next[before as usize], port);
+        self.prev[after as usize] = port;
+        self.next[port as usize] = after;
+        self.prev[port as usize] = before;
+    }
+
+    /// Takes a gate out and closes the gap in each of its wires.
+    #[inline]
+    pub fn remove(&mut self, slot: Slot) {
+        // An unused port links to `UNUSED` both ways, so unlinking it changes nothing.
+        for port in [2 * slot as usize, 2 * slot as usize + 1] {
+            let (before, after) = (self.prev[port], self.next[port]);
+            self.next[before as usize] = after;
+            self.prev[after as usize] = before;
+        }
+        self.free.push(slot);
+    }
+
+    /// Visits the gates, with their wires, in a time order that depends on the graph alone.
+    /// Returns false if a cycle kept some from being visited.
+    #[must_use]
+    pub fn sweep(&self, mut visit: impl FnMut(&T, [u32; 2])) -> bool {
+        // For a two-wire gate that one wire has reached: that wire plus one.
+        let mut waiting = vec![0; self.values.len()];
+        let mut queue: VecDeque<_> = self
+            .ends()
+            .map(|end| self.next[end as usize])
+            .zip(0..)
+            .collect();
+        let mut visited = 0;
+        while let Some((port, wire)) = queue.pop_front() {
+            if !self.is_gate(port) {
+                continue;
+            }
+            let slot = port as usize / 2;
+            let next = [self.next[2 * slot], self.next[2 * slot + 1]];
+            let mut wires = [wire, NO_WIRE];
+            if next[1] != UNUSED {
+                let Some(other) = std::mem::replace(&mut waiting[slot], wire + 1).checked_sub(1)
+                else {
+                    continue;
+                };
+                wires = if port % 2 == 0 {
+                    [wire, other]
+                } else {
+                    [other, wire]
+                };
+                queue.push_back((next[1], wires[1]));
+            }
+            queue.push_back((next[0], wires[0]));
+            visit(&self.values[slot], wires);
+            visited += 1;
+        }
+        visited == self.len()
+    }
+}

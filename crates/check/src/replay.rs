@@ -1,0 +1,179 @@
+//! A circuit in which parts are replaced one after another, each named by a gate's number.
+//!
+//! The starting gates are numbered from zero and each replacement numbers its gates next. This
+//! serves both levels of a proof: the steps of a rewrite, and the diffs on the whole input.
+
+use regraft_circuit::{Circuit, Kind, Op};
+
+use crate::error::{Difference, Mismatch};
+use crate::network::{Network, Port, Slot};
+use crate::shape::Shape;
+
+const CONSUMED: Slot = 0;
+
+#[derive(Clone)]
+struct Numbered {
+    op: Op,
+    number: u32,
+}
+
+/// After any error a replay is of no further use.
+pub(crate) struct Replay {
+    network: Network<Numbered>,
+    /// The slot of every gate so far, by number.
+    slots: Vec<Slot>,
+    /// The gates that the last call of `find` matched.
+    matched: Vec<Slot>,
+    cursors: Vec<Port>,
+}
+
+impl Replay {
+    /// Starts from `circuit`, whose wires must be in range. `room` is a guess at the gates to come.
+    pub fn new(circuit: &Circuit, room: usize) -> Self {
+        let filler = Numbered {
+            op: Op::plain(Kind::FENCE),
+            number: 0,
+        };
+        let network = Network::new(circuit.wires, circuit.gates.len() + 32, filler);
+        let mut replay = Self {
+            cursors: network.ends().collect(),
+            network,
+            slots: Vec::with_capacity(circuit.gates.len() + room),
+            matched: Vec::new(),
+        };
+        for gate in &circuit.gates {
+            replay.push(gate.op.clone(), gate.wires);
+        }
+        replay
+    }
+
+    /// How many gates have been numbered.
+    #[inline]
+    pub fn numbered(&self) -> usize {
+        self.slots.len()
+    }
+
+    #[inline]
+    fn push(&mut self, op: Op, wires: [u32; 2]) {
+        let gate = Numbered {
+            op,
+            number: self.slots.len() as u32,
+        };
+        self.slots
+            .push(self.network.insert(gate, wires, &mut self.cursors));
+    }
+
+    /// Finds and consumes distinct gates wired like `shape`, the first being gate `anchor`. The
+    /// caller compares their operations, which settles their arities too, and then calls `replace`.
+    #[inline]
+    pub fn find(&mut self, shape: &Shape, anchor: u32) -> Result<(), Mismatch> {
+        let first = *self
+            .slots
+            .get(anchor as usize)
+            .ok_or(Mismatch::NoSuchGate)?;
+        if first == CONSUMED {
+            return Err(Mismatch::Consumed);
+        }
+        self.slots[anchor as usize] = CONSUMED;
+        self.matched.clear();
+        self.matched.resize(shape.gates, first);
+        for link in &shape.links {
+            let found = self.network.neighbour(self.port(link.from), link.forward);
+            if link.discovers && self.network.is_gate(found) {
+                let number = self.network.value(found / 2).number as usize;
+                if std::mem::replace(&mut self.slots[number], CONSUMED) == CONSUMED {
+                    return Err(Mismatch::Wiring);
+                }
+                self.matched[link.to as usize / 2] = found / 2;
+            } else if link.discovers {
+                return Err(Mismatch::Wiring);
+            }
+            if found != self.port(link.to) {
+                return Err(Mismatch::Wiring);
+            }
+        }
+        Ok(())
+    }
+
+    /// The network's port for a port of the shape last found.
+    #[inline]
+    fn port(&self, port: u32) -> Port {
+        2 * self.matched[port as usize / 2] + port % 2
+    }
+
+    /// The operation of the gate matched at `position`.
+    #[inline]
+    pub fn op(&self, position: usize) -> &Op {
+        &self.network.value(self.matched[position]).op
+    }
+
+    /// The numbers of the gates matched.
+    pub fn numbers(&self) -> impl Iterator<Item = u32> {
+        self.matched
+            .iter()
+            .map(|&slot| self.network.value(slot).number)
+    }
+
+    /// Puts `gates`, which are on the wires of `shape`, in the place of the gates matched.
+    #[inline]
+    pub fn replace(&mut self, shape: &Shape, gates: impl Iterator<Item = (Op, [u32; 2])>) {
+        self.cursors.clear();
+        for &port in &shape.last_ports {
+            self.cursors.push(self.port(port));
+        }
+        for (op, wires) in gates {
+            self.push(op, wires);
+        }
+        for &slot in &self.matched {
+            self.network.remove(slot);
+        }
+    }
+
+    /// Checks that the gates are now those of `circuit`, wire by wire. A circuit is in time order,
+    /// so this also shows that they form no cycle.
+    pub fn compare(
+        &self,
+        circuit: &Circuit,
+        same: impl Fn(&Op, &Op) -> bool,
+    ) -> Result<(), Difference> {
+        let difference = self.first_difference(circuit, same);
+        match difference {
+            Err(_) if !self.network.sweep(|_, _| {}) => Err(Difference::Cycle),
+            _ => difference,
+        }
+    }
+
+    fn first_difference(
+        &self,
+        circuit: &Circuit,
+        same: impl Fn(&Op, &Op) -> bool,
+    ) -> Result<(), Difference> {
+        let network = &self.network;
+        let mut cursors: Vec<Port> = network
+            .ends()
+            .map(|end| network.neighbour(end, true))
+            .collect();
+        if cursors.len() != circuit.wires as usize {
+            return Err(Difference::Wires);
+        }
+        for (position, gate) in circuit.gates.iter().enumerate() {
+            let slot = cursors[gate.wires[0] as usize] / 2;
+
+            let mut equal = network.is_gate(2 * slot)
+                && network.arity(slot) == gate.arity()
+                && same(&network.value(slot).op, &gate.op);
+            for (port, &wire) in (2 * slot..).zip(gate.wires()) {
+                equal &= cursors[wire as usize] == port;
+                cursors[wire as usize] = network.neighbour(port, true);
+            }
+            if !equal {
+                return Err(Difference::Gate(position));
+            }
+        }
+        if circuit.gates.len() == network.len() {
+            Ok(())
+        } else {
+            Err(Difference::Missing)
+        }
+    }
+}
