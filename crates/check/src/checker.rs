@@ -92,7 +92,7 @@ impl Variables {
 }
 
 #[inline]
-fn wires_of(pattern: &Pattern) -> [u32; 2] {
+pub(crate) fn wires_of(pattern: &Pattern) -> [u32; 2] {
     pattern.wires.map(|wire| {
         if wire == Pattern::NO_WIRE {
             NO_WIRE
@@ -174,7 +174,7 @@ impl Checker {
             )
             .map_err(|cause| Invalid::Step { step, cause })?;
         }
-        replay.compare(after, Op::eq).map_err(Invalid::Result)
+        replay.compare(after).map_err(Invalid::Result)
     }
 }
 

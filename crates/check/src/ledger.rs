@@ -24,6 +24,8 @@ use crate::shelf::{MemoryShelf, Shelf, Table};
 const RECENT_REWRITES: usize = 512;
 const RECENT_REWRITE_BYTES: usize = 64 << 10;
 
+type Decoded = (RewriteIx, Arc<Rewrite>);
+
 /// Where a record is, and whether this call put it there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Added<Ix> {
@@ -48,7 +50,7 @@ pub struct Ledger<S = MemoryShelf> {
     ops: OpTable,
     shelf: S,
     /// Lets the placements of one rewrite share one decoded copy.
-    recent: Mutex<Vec<Option<(RewriteIx, Arc<Rewrite>)>>>,
+    recent: Mutex<Vec<Option<Decoded>>>,
     scratch: Vec<u8>,
 }
 

@@ -74,6 +74,14 @@ impl<T: Clone> Network<T> {
         1 + usize::from(self.next[2 * slot as usize + 1] != UNUSED)
     }
 
+    /// The wire of `port`, or `NO_WIRE` if it is unused, found by walking to the end marker.
+    pub fn wire(&self, mut port: Port) -> u32 {
+        while self.is_gate(port) {
+            port = self.next[port as usize];
+        }
+        (port / 2).checked_sub(1).unwrap_or(NO_WIRE)
+    }
+
     /// The port after `port` on its wire, or the one before.
     #[inline]
     pub fn neighbour(&self, port: Port, forward: bool) -> Port {

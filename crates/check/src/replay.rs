@@ -114,6 +114,13 @@ impl Replay {
             .map(|&slot| self.network.value(slot).number)
     }
 
+    /// The wires of the gates matched. This walks each wire to its end, so it is slow.
+    pub fn wires(&self) -> impl Iterator<Item = [u32; 2]> {
+        self.matched
+            .iter()
+            .map(|&slot| [0, 1].map(|port| self.network.wire(2 * slot + port)))
+    }
+
     /// Puts `gates`, which are on the wires of `shape`, in the place of the gates matched.
     #[inline]
     pub fn replace(&mut self, shape: &Shape, gates: impl Iterator<Item = (Op, [u32; 2])>) {
@@ -131,23 +138,15 @@ impl Replay {
 
     /// Checks that the gates are now those of `circuit`, wire by wire. A circuit is in time order,
     /// so this also shows that they form no cycle.
-    pub fn compare(
-        &self,
-        circuit: &Circuit,
-        same: impl Fn(&Op, &Op) -> bool,
-    ) -> Result<(), Difference> {
-        let difference = self.first_difference(circuit, same);
+    pub fn compare(&self, circuit: &Circuit) -> Result<(), Difference> {
+        let difference = self.first_difference(circuit);
         match difference {
             Err(_) if !self.network.sweep(|_, _| {}) => Err(Difference::Cycle),
             _ => difference,
         }
     }
 
-    fn first_difference(
-        &self,
-        circuit: &Circuit,
-        same: impl Fn(&Op, &Op) -> bool,
-    ) -> Result<(), Difference> {
+    fn first_difference(&self, circuit: &Circuit) -> Result<(), Difference> {
         let network = &self.network;
         let mut cursors: Vec<Port> = network
             .ends()
@@ -161,7 +160,7 @@ impl Replay {
 
             let mut equal = network.is_gate(2 * slot)
                 && network.arity(slot) == gate.arity()
-                && same(&network.value(slot).op, &gate.op);
+                && network.value(slot).op == gate.op;
             for (port, &wire) in (2 * slot..).zip(gate.wires()) {
                 equal &= cursors[wire as usize] == port;
                 cursors[wire as usize] = network.neighbour(port, true);

@@ -1,0 +1,66 @@
+//! The proof file: rewrites, each stored once, then the diffs that place them, parents first.
+//!
+//! `docs/proofs.md` gives the format in full.
+
+mod explain;
+mod format;
+mod summary;
+mod verify;
+mod write;
+
+pub use explain::explain;
+pub use summary::{RuleUse, Summary};
+pub use verify::{Verified, verify_circuits};
+pub use write::write_proof;
+
+use regraft_circuit::codec::DecodeError;
+
+use crate::error::{Difference, Invalid, Mismatch};
+
+/// Why a proof does not show that an output equals an input.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum ProofError {
+    /// The file does not start as a proof does.
+    #[error("the file is not a regraft proof")]
+    NotAProof,
+    /// The file is of a format that this build cannot read.
+    #[error("the proof is of format version {0}, and this program reads version {VERSION}", VERSION = format::VERSION)]
+    Version(u64),
+    /// The file cannot be decoded.
+    #[error("the proof is damaged: {0}")]
+    Damaged(#[from] DecodeError),
+    /// The proof names another library.
+    #[error("the proof was made with another rule library")]
+    OtherLibrary,
+    /// The proof names another input.
+    #[error("the proof was made for another input")]
+    OtherInput,
+    /// A rewrite is not proved by its steps.
+    #[error("rewrite {number}: {cause}")]
+    Rewrite {
+        /// The rewrite's position in the proof, from zero.
+        number: usize,
+        /// What is wrong with it.
+        cause: Invalid,
+    },
+    /// A diff does not match where it is placed.
+    #[error("diff {number} does not match: {cause}")]
+    Diff {
+        /// The diff's position in the proof, from zero.
+        number: usize,
+        /// What differs.
+        cause: Mismatch,
+    },
+    /// The diffs lead somewhere else than the output.
+    #[error("the proof does not lead to the output: {0}")]
+    Output(Difference),
+    /// The two files declare different registers.
+    #[error("the output's registers are not the input's")]
+    Registers,
+    /// The output has a gate on two qubits that the coupling does not join.
+    #[error("the output has a gate on qubits {0} and {1}, which are not coupled")]
+    Coupling(u32, u32),
+    /// An explanation was asked of a diff past the last.
+    #[error("the proof has {0} diffs, numbered from 0")]
+    NoSuchDiff(usize),
+}

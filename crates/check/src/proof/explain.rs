@@ -1,0 +1,182 @@
+//! One diff of a proof, in words.
+
+use std::fmt::Write;
+
+use regraft_circuit::{Circuit, Gate, GateSet, Op};
+
+use super::ProofError;
+use super::format::{Placement, ProofFile, Stated, total};
+use super::verify::{Placer, open};
+use crate::checker::{Checker, Matched, wires_of};
+
+/// Describes diff `number` of a proof: where it stands, what it consumes and makes, and each step.
+/// `wire_name` spells a wire of the input. The proof is checked as far as that diff.
+pub fn explain(
+    checker: &Checker,
+    input: &Circuit,
+    proof: &[u8],
+    number: usize,
+    wire_name: impl Fn(u32) -> String,
+) -> Result<String, ProofError> {
+    let file = open(checker, input, proof)?;
+    let site = locate(checker, input, &file, number)?;
+    let rewrite = site.diff.rewrite as usize;
+    let mut text = String::new();
+    for block in file
+        .rewrites
+        .iter()
+        .filter(|block| (block.first..block.first + block.count).contains(&rewrite))
+    {
+        block.for_each(|position, stated| {
+            if position == rewrite {
+                text = describe(checker, &site, &stated, &wire_name);
+            }
+            Ok(())
+        })?;
+    }
+    Ok(format!("diff {number} of {}: {text}", total(&file.diffs)))
+}
+
+/// Where a diff is placed.
+struct Site {
+    diff: Placement,
+    /// For each consumed gate: where it comes from, and its wires in the whole circuit.
+    consumed: Vec<(String, [u32; 2])>,
+}
+
+fn locate(
+    checker: &Checker,
+    input: &Circuit,
+    file: &ProofFile,
+    wanted: usize,
+) -> Result<Site, ProofError> {
+    let mut placer = Placer::new(checker, input, file)?;
+    // The number of the first gate that each diff makes.
+    let mut firsts = Vec::new();
+    let mut site = None;
+    for block in file.diffs.iter().take_while(|block| block.first <= wanted) {
+        block.for_each(|number, diff| {
+            if number > wanted {
+                return Ok(());
+            }
+            firsts.push(placer.replay.numbered() as u32);
+            placer.place(number, diff, |replay| {
+                let origin = |gate: u32| match firsts.partition_point(|&first| first <= gate) {
+                    0 => format!("input gate {gate}"),
+                    after => format!("made by diff {}", after - 1),
+                };
+                if number == wanted {
+                    site = Some(Site {
+                        diff,
+                        consumed: replay.numbers().map(origin).zip(replay.wires()).collect(),
+                    });
+                }
+            })
+        })?;
+    }
+    site.ok_or(ProofError::NoSuchDiff(total(&file.diffs)))
+}
+
+fn spell(gate_set: &GateSet, op: &Op, wires: impl Iterator<Item = String>) -> String {
+    let angle = if gate_set.has_angle(op.kind) {
+        format!("({})", op.angle)
+    } else {
+        String::new()
+    };
+    format!(
+        "{}{angle} {}",
+        gate_set.name(op.kind),
+        wires.collect::<Vec<_>>().join(",")
+    )
+}
+
+fn describe(
+    checker: &Checker,
+    site: &Site,
+    stated: &Stated,
+    wire_name: impl Fn(u32) -> String,
+) -> String {
+    let (gate_set, [before, after]) = (checker.library().gate_set(), &stated.sides);
+    let mut names = vec![String::new(); before.wires as usize];
+    for (gate, (_, wires)) in before.gates.iter().zip(&site.consumed) {
+        for (&own, &wire) in gate.wires().iter().zip(wires) {
+            names[own as usize] = wire_name(wire);
+        }
+    }
+    let show = |gate: &Gate| {
+        spell(
+            gate_set,
+            &gate.op,
+            gate.wires()
+                .iter()
+                .map(|&wire| names[wire as usize].clone()),
+        )
+    };
+    let (from, to) = (gate_set.cost_of(before), gate_set.cost_of(after));
+    let mut lines = vec![
+        format!("rewrite {}, from {from} to {to}", site.diff.rewrite),
+        "\nconsumes".into(),
+    ];
+    let origins = before.gates.iter().zip(&site.consumed).enumerate();
+    lines.extend(origins.map(|(number, (gate, (origin, _)))| {
+        format!("  #{number:<4} {:<32} {origin}", show(gate))
+    }));
+
+    lines.push("\nsteps".into());
+    let mut gates = before.gates.clone();
+    let mut steps = stated.steps.iter().enumerate();
+    let replayed = checker.replay(before, after, stated.steps, |matched| {
+        let list = |numbers: &mut dyn Iterator<Item = usize>, gates: &[Gate]| {
+            let listed: Vec<_> = numbers
+                .map(|number| format!("#{number} {}", show(&gates[number])))
+                .collect();
+            if listed.is_empty() {
+                "nothing".into()
+            } else {
+                listed.join("; ")
+            }
+        };
+        let (position, step) = steps.next().expect("each step is shown once");
+        let first = gates.len();
+        gates.extend(made(&matched, &gates));
+        let mut line = format!(
+            "  {position:<5} rule {}: {}",
+            step.rule.0,
+            matched.rule.display(gate_set)
+        );
+        let taken = list(
+            &mut matched.replay.numbers().map(|number| number as usize),
+            &gates,
+        );
+        write!(
+            line,
+            "\n          takes {taken}\n          gives {}",
+            list(&mut (first..gates.len()), &gates)
+        )
+        .expect("a string takes any text");
+        lines.push(line);
+    });
+    replayed.expect("the rewrite was checked");
+
+    lines.push("\nmakes".into());
+    lines.extend(after.gates.iter().map(|gate| format!("  {}", show(gate))));
+    lines.extend(after.gates.is_empty().then(|| "  nothing".into()));
+    lines.join("\n")
+}
+
+/// The gates that a step makes, on the wires of the rewrite whose gates so far are `gates`.
+fn made(step: &Matched, gates: &[Gate]) -> Vec<Gate> {
+    let mut wires = vec![0; step.rule.wires.into()];
+    for (pattern, number) in step.rule.left.iter().zip(step.replay.numbers()) {
+        for (&own, &wire) in pattern.wires().iter().zip(gates[number as usize].wires()) {
+            wires[usize::from(own)] = wire;
+        }
+    }
+    let on_rule = step.rule.right.iter().map(|gate| Gate {
+        op: step.variables.op(gate),
+        wires: wires_of(gate),
+    });
+    on_rule
+        .map(|gate| gate.map_wires(|wire| wires[wire as usize]))
+        .collect()
+}
