@@ -1,0 +1,174 @@
+//! Getting an answer from whichever replica can give one.
+//!
+//! Every request may be repeated, so a replica that falls silent is not waited for: the next one
+//! is asked as well, and the first answer wins.
+
+use std::sync::OnceLock;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use regraft_store::{Refusal, Request, Response, Wire};
+use tokio::time::{sleep, timeout};
+
+use super::{Client, store_response};
+use crate::protocol::Call;
+use crate::transport::Health;
+use crate::{Error, GroupSpec, NodeName};
+
+/// How long a node that answers pings may sit on a request before the next is asked as well.
+const HEDGE: Duration = Duration::from_secs(3);
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
+const LAST_PAUSE: Duration = Duration::from_millis(500);
+const MAX_FAVOURITES: usize = 4096;
+
+/// Growing, jittered pauses between attempts.
+pub(super) struct Backoff(Duration);
+
+impl Backoff {
+    pub fn new() -> Self {
+        Self(FIRST_PAUSE)
+    }
+
+    pub async fn pause(&mut self) {
+        sleep(self.0.mul_f64(rand::random_range(0.5..1.0))).await;
+        self.0 = LAST_PAUSE.min(self.0 * 2);
+    }
+}
+
+/// A request on its way round a group.
+struct Errand<'a> {
+    group: &'a GroupSpec,
+    call: Call,
+    encoded: OnceLock<Bytes>,
+}
+
+/// Whether asking elsewhere or later cannot help.
+fn is_final(error: &Error) -> bool {
+    error.is_permanent() || matches!(error, Error::Refused(Refusal::Missing(_)))
+}
+
+impl Client {
+    pub(super) async fn ask_any(
+        &self,
+        group: &GroupSpec,
+        request: Request,
+    ) -> Result<Response, Error> {
+        let errand = Errand {
+            group,
+            call: Call::Store(group.id, request),
+            encoded: OnceLock::new(),
+        };
+        let (mut backoff, mut last) = (Backoff::new(), Error::TimedOut);
+        let rounds = async {
+            loop {
+                if let Some(outcome) = self.go_round(&errand, &mut backoff, &mut last).await {
+                    return outcome;
+                }
+                backoff.pause().await;
+            }
+        };
+        let outcome = timeout(self.patience, rounds).await;
+        outcome.unwrap_or(Err(last))
+    }
+
+    /// Asks each replica at most once. `None` if all failed in a way that may pass.
+    async fn go_round(
+        &self,
+        errand: &Errand<'_>,
+        backoff: &mut Backoff,
+        last: &mut Error,
+    ) -> Option<Result<Response, Error>> {
+        let group = errand.group;
+        let mut seats = self.seats_in_order(group).into_iter();
+        let mut attempts = FuturesUnordered::new();
+        loop {
+            let next = seats.next();
+            attempts
+                .extend(next.map(|seat| async move { (seat, self.attempt(errand, seat).await) }));
+            let stalled = async {
+                match next {
+                    Some(seat) => self.stalls(&group.replicas[seat]).await,
+                    None => std::future::pending().await,
+                }
+            };
+            let (seat, outcome) = tokio::select! {
+                biased;
+                finished = attempts.next() => finished?,
+                () = stalled => continue,
+            };
+            match outcome {
+                Ok(response) => {
+                    self.set_favourite(group, seat);
+                    return Some(Ok(response));
+                }
+                Err(error) if is_final(&error) => return Some(Err(error)),
+                // What a replica says tells more than that another is down.
+                Err(Error::Unreachable { .. }) if matches!(last, Error::Refused(_)) => {}
+                Err(error @ Error::Refused(Refusal::Busy)) => {
+                    *last = error;
+                    backoff.pause().await;
+                }
+                Err(error) => *last = error,
+            }
+        }
+    }
+
+    async fn attempt(&self, errand: &Errand<'_>, seat: usize) -> Result<Response, Error> {
+        let node = &errand.group.replicas[seat];
+        let answer = match self.local(node) {
+            Some(host) => host.carry_out(errand.call.clone()).await,
+            None => {
+                let body = errand.encoded.get_or_init(|| errand.call.to_bytes().into());
+                self.call_remote(node, body.clone()).await
+            }
+        };
+        store_response(answer?)
+    }
+
+    /// Waits until it is worth asking another node than `node`.
+    async fn stalls(&self, node: &NodeName) {
+        match self
+            .shared
+            .network
+            .as_ref()
+            .filter(|_| self.local(node).is_none())
+        {
+            Some(network) => _ = timeout(HEDGE, network.link(node).reaches(Health::Quiet)).await,
+            None => sleep(HEDGE).await,
+        }
+    }
+
+    /// The healthiest seats first, and among those the one that answered last. Keeping to one
+    /// replica lets a writer's parents arrive before their children.
+    fn seats_in_order(&self, group: &GroupSpec) -> Vec<usize> {
+        let size = group.replicas.len();
+        let own = || {
+            group
+                .replicas
+                .iter()
+                .position(|node| self.local(node).is_some())
+        };
+        let favourite = self.shared.favourites.lock().get(&group.id).copied();
+        let first = favourite
+            .or_else(own)
+            .unwrap_or_else(|| rand::random_range(0..size.max(1)));
+        let mut seats: Vec<_> = (0..size).map(|step| (first + step) % size).collect();
+        // Writers that leave a dead replica spread over the others.
+        rand::seq::SliceRandom::shuffle(seats.get_mut(1..).unwrap_or_default(), &mut rand::rng());
+        seats.sort_by_cached_key(|&seat| self.health(&group.replicas[seat]));
+        if favourite.is_none() {
+            self.set_favourite(group, first);
+        }
+        seats
+    }
+
+    fn set_favourite(&self, group: &GroupSpec, seat: usize) {
+        let mut favourites = self.shared.favourites.lock();
+        if favourites.len() >= MAX_FAVOURITES {
+            favourites.clear();
+        }
+        favourites.insert(group.id, seat);
+    }
+}

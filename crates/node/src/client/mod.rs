@@ -1,0 +1,283 @@
+//! The store's client: the same code for a cluster and for one process.
+
+mod failover;
+mod jobs;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::stream::{self, FuturesUnordered};
+use futures_util::{StreamExt, TryStreamExt};
+use parking_lot::Mutex;
+use regraft_diff::Rank;
+use regraft_store::{
+    Batch, Best, BestRead, BlobId, Cursor, Follow, Followed, GroupId, Receipt, Record, Refusal,
+    Request, Response, Root, Wire,
+};
+use tokio::sync::watch;
+
+use crate::cluster::Role;
+use crate::network::Network;
+use crate::protocol::{Answer, Call, Outcome};
+use crate::transport::{Health, LinkError};
+use crate::{Catalogue, Cluster, ClusterError, Error, GroupSpec, Host, NodeName, NodeStatus};
+
+const DEFAULT_PATIENCE: Duration = Duration::from_secs(30);
+/// How many blobs of one circuit are sent or fetched at once.
+const BLOBS_UNDER_WAY: usize = 4;
+
+/// What the clients of one host, or the clones of one client, share.
+pub(crate) struct Connections {
+    /// `None` without a cluster.
+    pub network: Option<Arc<Network>>,
+    pub catalogue_spec: GroupSpec,
+    catalogue: watch::Sender<Catalogue>,
+    catalogue_cursor: Mutex<Option<Cursor>>,
+    /// For each group lately used, the seat that answered last.
+    favourites: Mutex<HashMap<GroupId, usize>>,
+}
+
+impl Connections {
+    pub fn new(network: Option<Arc<Network>>) -> Arc<Self> {
+        let replicas = match &network {
+            Some(network) => network.cluster().catalogue_replicas().to_vec(),
+            None => vec![NodeName::local()],
+        };
+        Arc::new(Self {
+            network,
+            catalogue_spec: GroupSpec {
+                id: GroupId::CATALOGUE,
+                replicas,
+            },
+            catalogue: watch::Sender::default(),
+            catalogue_cursor: Mutex::default(),
+            favourites: Mutex::default(),
+        })
+    }
+}
+
+/// Reaches the replicas of any group. Clones share their connections.
+///
+/// A method that takes a [`GroupSpec`] moves from replica to replica, and waits out overload, until
+/// it succeeds or the client's [patience](Client::with_patience) ends. A method that takes a node
+/// makes one attempt. Dropping a future abandons the request, which may be carried out all the same.
+#[derive(Clone)]
+pub struct Client {
+    shared: Arc<Connections>,
+    host: Option<Host>,
+    patience: Duration,
+}
+
+impl Client {
+    /// A client with the cluster's client key. It connects to a node when it first needs to. Must
+    /// be called within a runtime.
+    pub fn connect(cluster: &Cluster) -> Result<Self, ClusterError> {
+        Ok(Self::new(
+            Connections::new(Some(Network::new(cluster, Role::Client)?)),
+            None,
+        ))
+    }
+
+    pub(crate) fn new(shared: Arc<Connections>, host: Option<Host>) -> Self {
+        // Within one process nothing gets lost, so slow is not a reason to give up.
+        let patience = if shared.network.is_some() {
+            DEFAULT_PATIENCE
+        } else {
+            Duration::MAX
+        };
+        Self {
+            shared,
+            host,
+            patience,
+        }
+    }
+
+    /// The same client, which gives up on a request after `patience`: by default 30 s on a cluster.
+    pub fn with_patience(&self, patience: Duration) -> Self {
+        Self {
+            patience,
+            ..self.clone()
+        }
+    }
+
+    /// The cluster file as it is now, or `None` without a cluster.
+    pub fn cluster(&self) -> Option<Arc<Cluster>> {
+        self.shared
+            .network
+            .as_ref()
+            .map(|network| network.cluster())
+    }
+
+    /// Whether `node` was dead, paused or cut off when last needed. Calls to it fail at once, and
+    /// each of them keeps the attempts to reach it going.
+    pub fn is_down(&self, node: &NodeName) -> bool {
+        self.health(node) == Health::Down
+    }
+
+    /// Saves every record of `batch`. [`Refusal::Missing`] and [`Refusal::Invalid`] come back at once.
+    pub async fn save(&self, group: &GroupSpec, batch: Batch) -> Result<Receipt, Error> {
+        match self.ask_any(group, Request::Save(batch)).await? {
+            Response::Saved(receipt) => Ok(receipt),
+            _ => Err(Error::wrong_answer()),
+        }
+    }
+
+    /// Saves the batches that [`Input::pack`](regraft_store::Input::pack) made: several at a time,
+    /// and the last, which holds the root, after all others.
+    pub async fn save_input(
+        &self,
+        group: &GroupSpec,
+        mut batches: Vec<Batch>,
+    ) -> Result<(), Error> {
+        let root = batches.pop().unwrap_or_default();
+        let save = |batch| async move { self.save(group, batch).await.map(drop) };
+        stream::iter(batches)
+            .map(Ok)
+            .try_for_each_concurrent(BLOBS_UNDER_WAY, save)
+            .await?;
+        save(root).await
+    }
+
+    /// Asks every replica once for the best selection. The result is never worse than `seen`, and
+    /// is stale unless a majority vouched for it.
+    pub async fn read_best(&self, group: &GroupSpec, seen: Option<Rank>) -> Best {
+        let mut read = BestRead::new(group.replicas.len(), seen);
+        let ask =
+            |(seat, node)| async move { (seat, self.ask(node, group.id, Request::Best).await) };
+        let mut answers: FuturesUnordered<_> = group.seats().map(ask).collect();
+        while read.best().stale
+            && let Some((seat, response)) = answers.next().await
+        {
+            if let Ok(Response::Best(answer)) = response {
+                read.answer(seat, answer);
+            }
+        }
+        read.best()
+    }
+
+    /// One page of the records that lead from one saved selection to another.
+    pub async fn follow(&self, group: &GroupSpec, follow: Follow) -> Result<Followed, Error> {
+        match self.ask_any(group, Request::Follow(follow)).await? {
+            Response::Followed(page) => Ok(page),
+            _ => Err(Error::wrong_answer()),
+        }
+    }
+
+    /// The group's root, checked against the group's ID.
+    pub async fn root(&self, group: &GroupSpec) -> Result<Root, Error> {
+        match self.ask_any(group, Request::Root).await? {
+            Response::Root(root) if root.group() == group.id => Ok(*root),
+            _ => Err(Error::wrong_answer()),
+        }
+    }
+
+    /// The blobs `ids`, each checked against its ID, and joined.
+    pub async fn blobs(&self, group: &GroupSpec, ids: &[BlobId]) -> Result<Vec<u8>, Error> {
+        let fetch = |id| async move {
+            match self.ask_any(group, Request::Blob(id)).await? {
+                Response::Blob(bytes) if BlobId::of(&bytes) == id => Ok(bytes.into_vec()),
+                _ => Err(Error::wrong_answer()),
+            }
+        };
+        stream::iter(ids.to_vec())
+            .map(fetch)
+            .buffered(BLOBS_UNDER_WAY)
+            .try_concat()
+            .await
+    }
+
+    /// Saves one note.
+    pub async fn save_note(&self, group: &GroupSpec, note: Vec<u8>) -> Result<(), Error> {
+        self.save(group, Record::Note(note).into()).await.map(drop)
+    }
+
+    /// Makes one request of one replica. It never returns [`Response::Refused`].
+    pub async fn ask(
+        &self,
+        node: &NodeName,
+        group: GroupId,
+        request: Request,
+    ) -> Result<Response, Error> {
+        self.call(node, Call::Store(group, request))
+            .await
+            .and_then(store_response)
+    }
+
+    /// Passes `request` to the [`Service`](crate::Service) of `node`.
+    pub async fn call_service(
+        &self,
+        node: &NodeName,
+        group: GroupId,
+        request: Bytes,
+    ) -> Result<Bytes, Error> {
+        match self.call(node, Call::Service(group, request)).await? {
+            Answer::Service(reply) => Ok(reply),
+            _ => Err(Error::wrong_answer()),
+        }
+    }
+
+    /// What `node` says about itself.
+    pub async fn status(&self, node: &NodeName) -> Result<NodeStatus, Error> {
+        match self.call(node, Call::Status).await? {
+            Answer::Status(status) => Ok(status),
+            _ => Err(Error::wrong_answer()),
+        }
+    }
+
+    pub(crate) async fn call(&self, node: &NodeName, call: Call) -> Result<Answer, Error> {
+        let answer = async {
+            match self.local(node) {
+                Some(host) => host.carry_out(call).await,
+                None => self.call_remote(node, call.to_bytes().into()).await,
+            }
+        };
+        tokio::time::timeout(self.patience, answer)
+            .await
+            .unwrap_or(Err(Error::TimedOut))
+    }
+
+    async fn call_remote(&self, node: &NodeName, body: Bytes) -> Result<Answer, Error> {
+        let unreachable = |cause| Error::Unreachable {
+            node: node.clone(),
+            cause,
+        };
+        let network = self
+            .shared
+            .network
+            .as_ref()
+            .ok_or_else(|| unreachable("there is no cluster".into()))?;
+        let reply = network
+            .link(node)
+            .call(body)
+            .await
+            .map_err(|error| match error {
+                LinkError::Down(cause) => unreachable(cause),
+                LinkError::Busy => Refusal::Busy.into(),
+                LinkError::TooLarge => Error::Protocol(error.to_string()),
+            })?;
+        let unreadable =
+            |cause| Error::Protocol(format!("cannot read the answer of {node}: {cause}"));
+        Outcome::from_bytes(&reply).map_err(unreadable)?.0
+    }
+
+    /// This process's host, if it is `node`.
+    fn local(&self, node: &NodeName) -> Option<&Host> {
+        self.host.as_ref().filter(|host| host.name() == node)
+    }
+
+    fn health(&self, node: &NodeName) -> Health {
+        self.shared
+            .network
+            .as_ref()
+            .map_or(Health::Up, |network| network.health(node))
+    }
+}
+
+fn store_response(answer: Answer) -> Result<Response, Error> {
+    match answer {
+        Answer::Store(response) => Ok(response),
+        _ => Err(Error::wrong_answer()),
+    }
+}

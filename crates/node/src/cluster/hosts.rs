@@ -1,0 +1,104 @@
+//! The hosts file that `cluster init` reads: one machine a line.
+
+use super::{ClusterError, DEFAULT_PORT, Member};
+
+/// Reads lines of the form `HOST[:PORT] [name=NAME] [store=no] [search=no] [threads=N]`.
+/// `#` starts a comment, and an IPv6 address goes in brackets.
+pub fn parse_hosts(text: &str) -> Result<Vec<Member>, ClusterError> {
+    let mut members = Vec::new();
+    for (line, number) in text.lines().zip(1..) {
+        let mut words = line
+            .split('#')
+            .next()
+            .unwrap_or_default()
+            .split_whitespace();
+        if let Some(address) = words.next() {
+            let member = parse_member(address, words);
+            members.push(member.map_err(|e| ClusterError::Nodes(format!("line {number}: {e}")))?);
+        }
+    }
+    Ok(members)
+}
+
+fn parse_member<'a>(
+    address: &str,
+    options: impl Iterator<Item = &'a str>,
+) -> Result<Member, String> {
+    let bad_address = || format!("{address:?} is not HOST or HOST:PORT");
+    let authority: hyper::http::uri::Authority = address.parse().map_err(|_| bad_address())?;
+    let host = authority.host().trim_matches(['[', ']']);
+    let port = authority.port_u16();
+    if port.is_none() && authority.host() != address || address.contains('@') || host.is_empty() {
+        return Err(bad_address());
+    }
+    let mut name = port.map_or(host.to_owned(), |port| format!("{host}-{port}"));
+    let (mut store, mut search, mut threads) = (true, true, None);
+    for option in options {
+        match option.split_once('=') {
+            Some(("name", value)) => name = value.to_owned(),
+            Some(("store", value @ ("yes" | "no"))) => store = value == "yes",
+            Some(("search", value @ ("yes" | "no"))) => search = value == "yes",
+            Some(("threads", value)) => {
+                threads = Some(value.parse().map_err(|e| format!("{option:?}: {e}"))?);
+            }
+            _ => {
+                return Err(format!(
+                    "{option:?} is not name=NAME, store=yes|no, search=yes|no or threads=N"
+                ));
+            }
+        }
+    }
+    let port = port.unwrap_or(DEFAULT_PORT);
+    Ok(Member {
+        name: name.parse()?,
+        host: host.to_owned(),
+        port,
+        store,
+        search,
+        threads,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reads_ports_options_and_comments() {
+        let text = "# rack 1\na\n\nb:9000 store=no threads=3 # big\n[::1]:80 name=c search=no";
+        let summary: Vec<_> = parse_hosts(text)
+            .unwrap()
+            .iter()
+            .map(|m| {
+                format!(
+                    "{} {} {} {} {} {:?}",
+                    m.name, m.host, m.port, m.store, m.search, m.threads
+                )
+            })
+            .collect();
+        assert_eq!(
+            summary,
+            [
+                "a a 7411 true true None",
+                "b-9000 b 9000 false true Some(3)",
+                "c ::1 80 true false None"
+            ]
+        );
+    }
+
+    #[test]
+    fn names_the_bad_line() {
+        for bad in [
+            "b:99999",
+            "b:",
+            ":80",
+            "u@b:1",
+            "b name=../x",
+            "b store=maybe",
+            "b threads=x",
+        ] {
+            let error = parse_hosts(&format!("a\n{bad}")).unwrap_err().to_string();
+            assert!(error.starts_with("line 2: "), "{bad}: {error}");
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! The cluster's keys: one for its nodes and one for its clients, signed by an authority whose
+//! own key is thrown away.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
+
+use super::{ClusterError, write_private};
+
+/// The ALPN name of this version of the wire protocol.
+pub(crate) const PROTOCOL: &[u8] = b"regraft/1";
+const AUTHORITY_FILE: &str = "ca.pem";
+
+/// Which of the cluster's two keys a process holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Role {
+    /// May serve, and may speak as a replica.
+    Node,
+    /// May only make requests.
+    Client,
+}
+
+impl Role {
+    fn file_name(self) -> &'static str {
+        match self {
+            Role::Node => "node.pem",
+            Role::Client => "client.pem",
+        }
+    }
+
+    fn certificate_name(self) -> &'static str {
+        match self {
+            Role::Node => "node.regraft",
+            Role::Client => "client.regraft",
+        }
+    }
+}
+
+/// Writes a fresh set of keys into `dir`.
+pub(super) fn generate(dir: &Path) -> Result<(), ClusterError> {
+    for (name, text) in key_files().map_err(|e| ClusterError::at(dir, e))? {
+        let path = dir.join(name);
+        write_private(&path, text.as_bytes()).map_err(|e| ClusterError::at(&path, e))?;
+    }
+    Ok(())
+}
+
+fn key_files() -> Result<Vec<(&'static str, String)>, rcgen::Error> {
+    let mut params = CertificateParams::default();
+    params
+        .distinguished_name
+        .push(DnType::CommonName, "regraft cluster");
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    let authority = CertifiedIssuer::self_signed(params, KeyPair::generate()?)?;
+    let mut files = vec![(AUTHORITY_FILE, authority.pem())];
+    for (role, uses) in [
+        (Role::Node, vec![ServerAuth, ClientAuth]),
+        (Role::Client, vec![ClientAuth]),
+    ] {
+        let mut params = CertificateParams::new([role.certificate_name().to_owned()])?;
+        params
+            .distinguished_name
+            .push(DnType::CommonName, role.certificate_name());
+        params.extended_key_usages = uses;
+        let key = KeyPair::generate()?;
+        let certificate = params.signed_by(&key, &authority)?;
+        files.push((role.file_name(), certificate.pem() + &key.serialize_pem()));
+    }
+    Ok(files)
+}
+
+/// One role's key, ready for mutual TLS in either direction.
+#[derive(Clone)]
+pub(crate) struct Keys {
+    certificate: CertificateDer<'static>,
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
+}
+
+impl Keys {
+    pub(super) fn load(dir: &Path, role: Role) -> Result<Self, ClusterError> {
+        let path = dir.join(AUTHORITY_FILE);
+        let authority =
+            CertificateDer::from_pem_file(&path).map_err(|e| ClusterError::at(&path, e))?;
+        let mut roots = RootCertStore::empty();
+        roots
+            .add(authority)
+            .map_err(|e| ClusterError::at(&path, e))?;
+        let path = dir.join(role.file_name());
+        Self::configure(Arc::new(roots), &path).map_err(|e| ClusterError::at(&path, e))
+    }
+
+    fn configure(
+        roots: Arc<RootCertStore>,
+        path: &Path,
+    ) -> Result<Self, Box<dyn std::error::Error>> {
+        let certificate = CertificateDer::from_pem_file(path)?;
+        let key = PrivateKeyDer::from_pem_file(path)?;
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let mut client = ClientConfig::builder_with_provider(provider.clone())
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(roots.clone())
+            .with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
+        client.alpn_protocols = vec![PROTOCOL.to_vec()];
+        client.resumption = rustls::client::Resumption::disabled();
+        let mut server = ServerConfig::builder_with_provider(provider.clone())
+            .with_safe_default_protocol_versions()?
+            .with_client_cert_verifier(
+                WebPkiClientVerifier::builder_with_provider(roots, provider).build()?,
+            )
+            .with_single_cert(vec![certificate.clone()], key)?;
+        server.alpn_protocols = vec![PROTOCOL.to_vec(), b"http/1.1".to_vec()];
+        server.send_tls13_tickets = 0;
+        Ok(Self {
+            certificate,
+            connector: Arc::new(client).into(),
+            acceptor: Arc::new(server).into(),
+        })
+    }
+
+    /// Shakes hands with a node.
+    pub async fn connect(
+        &self,
+        socket: TcpStream,
+    ) -> std::io::Result<client::TlsStream<TcpStream>> {
+        let name =
+            ServerName::try_from(Role::Node.certificate_name()).map_err(std::io::Error::other)?;
+        self.connector.connect(name, socket).await
+    }
+
+    /// Shakes hands with a caller, and tells which key it showed. Only for the nodes' own keys.
+    pub async fn accept(
+        &self,
+        socket: TcpStream,
+    ) -> std::io::Result<(server::TlsStream<TcpStream>, Role)> {
+        let stream = self.acceptor.accept(socket).await?;
+        let shown = stream
+            .get_ref()
+            .1
+            .peer_certificates()
+            .and_then(<[_]>::first);
+        let role = if shown == Some(&self.certificate) {
+            Role::Node
+        } else {
+            Role::Client
+        };
+        Ok((stream, role))
+    }
+}

@@ -1,0 +1,103 @@
+//! A node's data folder: a lock, the name of its owner, and a folder for each replica.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use regraft_store::{BlobId, Folder, GroupId, Wire};
+use serde::{Deserialize, Serialize};
+
+use crate::cluster::write_private;
+use crate::{Cluster, Listing, NodeName};
+
+const LISTING_FILE: &str = "listing";
+
+/// A copy of a group's entry in the catalogue, so that its replica can start while the catalogue
+/// is out of reach. A damaged copy is ignored and written again.
+#[derive(Serialize, Deserialize)]
+struct StoredListing {
+    listing: Listing,
+    checksum: BlobId,
+}
+
+impl Wire for Listing {}
+impl Wire for StoredListing {}
+
+pub(super) struct DataFolder {
+    groups: PathBuf,
+    _lock: File,
+}
+
+impl DataFolder {
+    /// Claims the folder at `path`. It refuses one that is in use, or is another node's.
+    pub fn open(path: &Path, cluster: &Cluster, name: &NodeName) -> io::Result<Self> {
+        fs::create_dir_all(path)?;
+        let lock = File::create(path.join("lock"))?;
+        lock.try_lock().map_err(|cause| match cause {
+            fs::TryLockError::WouldBlock => io::Error::other("another node is running in it"),
+            fs::TryLockError::Error(cause) => cause,
+        })?;
+        let owner = format!("node {name} of cluster {}, format 1\n", cluster.id());
+        let owner_file = path.join("owner");
+        if !owner_file.try_exists()? {
+            write_private(&owner_file, owner.as_bytes())?;
+        }
+        let found = fs::read_to_string(&owner_file)?;
+        if found != owner {
+            return Err(io::Error::other(format!(
+                "it belongs to {}; this is {}",
+                found.trim(),
+                owner.trim()
+            )));
+        }
+        let groups = path.join("groups");
+        Folder::open(&groups)?;
+        File::open(path.join(".."))?.sync_all()?;
+        Ok(Self {
+            groups,
+            _lock: lock,
+        })
+    }
+
+    /// The groups that have a folder here with an intact listing.
+    pub fn listings(&self) -> io::Result<Vec<Listing>> {
+        let mut listings = Vec::new();
+        for entry in fs::read_dir(&self.groups)? {
+            listings.extend(read_listing(&entry?.path()));
+        }
+        Ok(listings)
+    }
+
+    /// The folder of a group's replica, made if need be.
+    pub fn folder(&self, listing: &Listing) -> io::Result<Folder> {
+        let path = self.path_of(listing.spec.id);
+        let folder = Folder::open(&path)?;
+        if read_listing(&path).is_none() {
+            let stored = StoredListing {
+                listing: listing.clone(),
+                checksum: BlobId::of(&listing.to_bytes()),
+            };
+            fs::write(path.join(LISTING_FILE), stored.to_bytes())?;
+        }
+        Ok(folder)
+    }
+
+    /// Removes a deleted group's folder, if it is there.
+    pub fn remove(&self, group: GroupId) {
+        match fs::remove_dir_all(self.path_of(group)) {
+            Err(cause) if cause.kind() != io::ErrorKind::NotFound => {
+                tracing::warn!(%group, %cause, "cannot remove a deleted group's folder");
+            }
+            _ => {}
+        }
+    }
+
+    fn path_of(&self, group: GroupId) -> PathBuf {
+        self.groups.join(group.to_string())
+    }
+}
+
+fn read_listing(folder: &Path) -> Option<Listing> {
+    let stored = StoredListing::from_bytes(&fs::read(folder.join(LISTING_FILE)).ok()?).ok()?;
+    (stored.checksum == BlobId::of(&stored.listing.to_bytes())).then_some(stored.listing)
+}

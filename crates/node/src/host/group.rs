@@ -1,0 +1,242 @@
+//! One replica on its own thread, and the handle by which others reach it.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::{Mutex, MutexGuard};
+use regraft_store::{
+    Batch, GroupId, Output, Receipt, Replica, Request, Response, Seat, Stop, Token, Wire,
+};
+use tokio::sync::{oneshot, watch};
+
+use super::Host;
+use super::inbox::{Inbox, Input};
+use crate::protocol::{Answer, Call, PeerMessage};
+use crate::transport::Link;
+use crate::{Error, GroupSpec, GroupStatus, Listing};
+
+/// The longest that a replica's thread sleeps.
+const MAX_SLEEP: Duration = Duration::from_secs(60);
+
+/// One of this node's replicas.
+#[derive(Clone)]
+pub struct GroupHandle(Arc<Shared>);
+
+struct Shared {
+    host: Host,
+    listing: Listing,
+    seat: Seat,
+    inbox: Inbox,
+    /// `None` until the log has been read, and again once the group is closed.
+    replica: Mutex<Option<Replica>>,
+    status: watch::Receiver<GroupStatus>,
+}
+
+impl GroupHandle {
+    /// A handle, and the loop that must be run on a thread for it.
+    pub(super) fn new(host: Host, listing: Listing, seat: Seat) -> (Self, Driver) {
+        let (sender, status) = watch::channel(GroupStatus::opening(listing.spec.id));
+        let peers = listing
+            .spec
+            .replicas
+            .iter()
+            .map(|node| host.link_to_peer(node))
+            .collect();
+        let (inbox, replica) = (Inbox::new(), Mutex::new(None));
+        let group = Self(Arc::new(Shared {
+            host,
+            listing,
+            seat,
+            inbox,
+            replica,
+            status,
+        }));
+        let driver = Driver {
+            group: group.clone(),
+            status: sender,
+            peers,
+            callers: HashMap::new(),
+            next_token: 0,
+        };
+        (group, driver)
+    }
+
+    /// The group.
+    pub fn id(&self) -> GroupId {
+        self.spec().id
+    }
+
+    /// The group and its replicas.
+    pub fn spec(&self) -> &GroupSpec {
+        &self.0.listing.spec
+    }
+
+    /// The group's job and name.
+    pub fn listing(&self) -> &Listing {
+        &self.0.listing
+    }
+
+    /// This replica's place among the group's.
+    pub fn seat(&self) -> Seat {
+        self.0.seat
+    }
+
+    /// The replica's status after its last round. It never waits.
+    pub fn status(&self) -> GroupStatus {
+        *self.0.status.borrow()
+    }
+
+    /// A watch on [`GroupHandle::status`], which is closed when the group is.
+    pub fn watch(&self) -> watch::Receiver<GroupStatus> {
+        self.0.status.clone()
+    }
+
+    /// Reads the replica. It blocks for the replica's current round, and the replica does nothing
+    /// meanwhile, so keep `read` short and off async threads. A [`Stop`] stops the node.
+    pub fn with<T>(&self, read: impl FnOnce(&mut Replica) -> Result<T, Stop>) -> Result<T, Error> {
+        let outcome = read(self.0.replica.lock().as_mut().ok_or(Error::Deleted)?);
+        outcome.map_err(|stop| {
+            self.0.host.fail(self.id(), &stop);
+            Error::Deleted
+        })
+    }
+
+    /// Saves `batch` through this replica, in one attempt.
+    pub async fn save(&self, batch: Batch) -> Result<Receipt, Error> {
+        match self.request(Request::Save(batch)).await? {
+            Response::Saved(receipt) => Ok(receipt),
+            _ => Err(Error::wrong_answer()),
+        }
+    }
+
+    /// Asks the replicas in earlier seats, and tells whether none of them is reachable and
+    /// [serving](GroupStatus::is_serving). A silent one delays the answer once, by 1.5 s.
+    pub async fn is_first_live(&self) -> bool {
+        let client = self.0.host.client();
+        let earlier = &self.spec().replicas[..self.seat().index()];
+        let calls = earlier
+            .iter()
+            .map(|node| client.call(node, Call::Serving(self.id())));
+        let answers = futures_util::future::join_all(calls).await;
+        !answers
+            .iter()
+            .any(|answer| matches!(answer, Ok(Answer::Serving(true))))
+    }
+
+    pub(super) async fn request(&self, request: Request) -> Result<Response, Error> {
+        let (sender, response) = oneshot::channel();
+        self.inbox().push(Input::Request(request, sender))?;
+        match response.await.map_err(|_| Error::Deleted)? {
+            Response::Refused(refusal) => Err(refusal.into()),
+            response => Ok(response),
+        }
+    }
+
+    pub(super) fn inbox(&self) -> &Inbox {
+        &self.0.inbox
+    }
+}
+
+/// The loop that feeds a replica, commits, and sends what comes out.
+pub(super) struct Driver {
+    group: GroupHandle,
+    status: watch::Sender<GroupStatus>,
+    /// By seat; `None` for our own.
+    peers: Vec<Option<Arc<Link>>>,
+    callers: HashMap<Token, oneshot::Sender<Response>>,
+    next_token: u64,
+}
+
+impl Driver {
+    /// Runs `replica` until its inbox is closed.
+    pub fn run(&mut self, replica: Replica) -> Result<(), Stop> {
+        let shared = self.group.0.clone();
+        *shared.replica.lock() = Some(replica);
+        let epoch = Instant::now();
+        let mut deadline = epoch;
+        while let Some(inputs) = shared.inbox.take_round(deadline) {
+            let mut guard = shared.replica.lock();
+            let replica = guard
+                .as_mut()
+                .expect("only this thread takes the replica away");
+            let now_ms = epoch.elapsed().as_millis() as u64;
+            replica.tick(now_ms);
+            for input in inputs {
+                self.feed(replica, input);
+            }
+            self.send_outputs(replica);
+            replica.sync()?;
+            let began_serving = self.publish_status(replica);
+            self.send_outputs(replica);
+            let pause = Duration::from_millis(replica.next_tick_ms().saturating_sub(now_ms));
+            deadline = epoch + Duration::from_millis(now_ms) + pause.min(MAX_SLEEP);
+            MutexGuard::unlock_fair(guard);
+            if began_serving {
+                shared.host.introduce(&self.group);
+            }
+        }
+        Ok(())
+    }
+
+    fn feed(&mut self, replica: &mut Replica, input: Input) {
+        match input {
+            Input::Request(_, caller) if caller.is_closed() => {}
+            Input::Request(request, caller) => {
+                self.next_token += 1;
+                self.callers.insert(Token(self.next_token), caller);
+                replica.request(Token(self.next_token), request);
+            }
+            Input::Message(message) => replica.receive(message),
+            Input::Nudge(seat) => replica.nudge(seat),
+        }
+    }
+
+    fn send_outputs(&mut self, replica: &mut Replica) {
+        let group = self.group.id();
+        let topic = u128::from_be_bytes(group.0) as u64;
+        for output in replica.take_outputs() {
+            match output {
+                Output::Send(seat, message) => {
+                    if let Some(Some(peer)) = self.peers.get(seat.index()) {
+                        peer.tell(topic, PeerMessage(group, message).to_bytes().into());
+                    }
+                }
+                Output::Reply(token, response) => {
+                    if let Some(caller) = self.callers.remove(&token) {
+                        let _ = caller.send(response);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Tells whether the replica has just begun to serve.
+    fn publish_status(&self, replica: &Replica) -> bool {
+        let old = self.group.status();
+        let input_cost = || {
+            replica
+                .origin()
+                .map(|origin| origin.library.gate_set().cost_of(&origin.circuit))
+        };
+        let new = GroupStatus {
+            id: old.id,
+            ready: replica.is_ready(),
+            version: replica.version(),
+            input_cost: old.input_cost.or_else(input_cost),
+            best: replica.best(),
+            stats: replica.stats(),
+        };
+        if new != old {
+            self.status.send_replace(new);
+        }
+        new.is_serving() && !old.is_serving()
+    }
+}
+
+impl Drop for Driver {
+    fn drop(&mut self) {
+        self.group.inbox().close();
+        *self.group.0.replica.lock() = None;
+    }
+}

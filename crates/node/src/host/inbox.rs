@@ -1,0 +1,160 @@
+//! The bounded queues in front of one replica's thread.
+
+use std::collections::VecDeque;
+use std::time::Instant;
+
+use parking_lot::{Condvar, Mutex};
+use regraft_store::{Message, Refusal, Request, Response, Seat};
+use tokio::sync::oneshot;
+
+use crate::Error;
+
+/// Something for a replica to handle.
+pub(super) enum Input {
+    Request(Request, oneshot::Sender<Response>),
+    Message(Message),
+    /// The peer in this seat has become reachable.
+    Nudge(Seat),
+}
+
+/// How much a lane may hold, and how much of it one round takes, by weight. Each is passed by at
+/// most one input, so an input of any size gets through.
+struct Quota {
+    held: usize,
+    per_round: usize,
+}
+
+/// The lanes in the order in which a round takes them: selections and reads of the best, then
+/// peers, then all else. Peers get more of a round than clients, so overload stops at the door.
+const LANES: [Quota; 3] = [
+    Quota {
+        held: 32 << 20,
+        per_round: 1 << 20,
+    },
+    Quota {
+        held: 32 << 20,
+        per_round: 1 << 20,
+    },
+    Quota {
+        held: 16 << 20,
+        per_round: 128 << 10,
+    },
+];
+/// The weight of an input beside its records.
+const OVERHEAD: usize = 256;
+
+impl Input {
+    fn lane(&self) -> usize {
+        match self {
+            Self::Request(request, _) if request.is_urgent() => 0,
+            Self::Message(_) | Self::Nudge(_) => 1,
+            Self::Request(..) => 2,
+        }
+    }
+
+    fn weight(&self) -> usize {
+        OVERHEAD
+            + match self {
+                Self::Request(Request::Save(batch), _) => batch.weight(),
+                Self::Request(
+                    Request::Blob(_) | Request::Follow(_) | Request::Contents(_) | Request::Merges,
+                    _,
+                ) => LANES[2].per_round / 2,
+                Self::Message(message) => message.weight(),
+                Self::Request(..) | Self::Nudge(_) => 0,
+            }
+    }
+}
+
+#[derive(Default)]
+struct Lane {
+    inputs: VecDeque<(Input, usize)>,
+    weight: usize,
+}
+
+pub(super) struct Inbox {
+    /// `None` once closed.
+    lanes: Mutex<Option<[Lane; 3]>>,
+    filled: Condvar,
+}
+
+impl Inbox {
+    pub fn new() -> Self {
+        Self {
+            lanes: Mutex::new(Some(Default::default())),
+            filled: Condvar::new(),
+        }
+    }
+
+    /// Queues `input`, unless its lane is full or the inbox is closed.
+    pub fn push(&self, input: Input) -> Result<(), Error> {
+        let (index, weight) = (input.lane(), input.weight());
+        let mut lanes = self.lanes.lock();
+        let lane = &mut lanes.as_mut().ok_or(Error::Deleted)?[index];
+        if lane.weight >= LANES[index].held {
+            return Err(Refusal::Busy.into());
+        }
+        lane.weight += weight;
+        lane.inputs.push_back((input, weight));
+        self.filled.notify_one();
+        Ok(())
+    }
+
+    /// Takes one round's inputs, waiting for the first until `deadline`. `None` once closed.
+    pub fn take_round(&self, deadline: Instant) -> Option<Vec<Input>> {
+        let mut lanes = self.lanes.lock();
+        let is_idle = |lanes: &mut Option<[Lane; 3]>| {
+            lanes
+                .as_ref()
+                .is_some_and(|lanes| lanes.iter().all(|lane| lane.inputs.is_empty()))
+        };
+        self.filled.wait_while_until(&mut lanes, is_idle, deadline);
+        let mut round = Vec::new();
+        for (lane, quota) in lanes.as_mut()?.iter_mut().zip(&LANES) {
+            let before = lane.weight;
+            while before - lane.weight < quota.per_round
+                && let Some((input, weight)) = lane.inputs.pop_front()
+            {
+                lane.weight -= weight;
+                round.push(input);
+            }
+        }
+        Some(round)
+    }
+
+    /// Drops all that waits, and ends the thread's loop.
+    pub fn close(&self) {
+        *self.lanes.lock() = None;
+        self.filled.notify_one();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use regraft_store::Record;
+
+    use super::*;
+
+    fn request(request: Request) -> Input {
+        Input::Request(request, oneshot::channel().0)
+    }
+
+    #[test]
+    fn a_flood_is_pushed_back_and_does_not_delay_urgent_requests() {
+        let inbox = Inbox::new();
+        let blob = || request(Request::Save(Record::Blob(vec![0; 1 << 20]).into()));
+        let taken = (0..100).take_while(|_| inbox.push(blob()).is_ok()).count();
+        assert_eq!(taken, LANES[2].held >> 20);
+
+        inbox.push(request(Request::Best)).unwrap();
+        let round = inbox.take_round(Instant::now()).unwrap();
+        assert!(matches!(
+            round[..],
+            [
+                Input::Request(Request::Best, _),
+                Input::Request(Request::Save(_), _)
+            ]
+        ));
+        inbox.push(blob()).unwrap();
+    }
+}

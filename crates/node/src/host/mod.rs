@@ -1,0 +1,375 @@
+//! A node's replicas: opening them, routing requests to them, and dropping them.
+
+mod data;
+mod group;
+mod inbox;
+mod serve;
+
+use std::collections::{HashMap, HashSet};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Instant;
+
+use bytes::Bytes;
+use futures_util::future::BoxFuture;
+use parking_lot::Mutex;
+use regraft_store::{
+    Config, GroupId, Libraries, Limits, Refusal, Replica, Request, Seat, StartId, Stop,
+};
+use tokio::sync::watch;
+
+pub use group::GroupHandle;
+pub use serve::StartError;
+
+use crate::client::Connections;
+use crate::network::Network;
+use crate::protocol::{Answer, Call};
+use crate::{Catalogue, Client, Error, GroupSpec, Listing, NodeName, NodeStatus, Reading};
+use data::DataFolder;
+
+/// What runs on top of a node's replicas. No method may block.
+pub trait Service: Send + Sync + 'static {
+    /// Says, once, that a circuit's replica has caught up and holds the saved input.
+    fn group_ready(&self, group: GroupHandle);
+
+    /// Says that a group's job was deleted. Its handle answers [`Error::Deleted`] from now on.
+    fn group_deleted(&self, group: GroupId);
+
+    /// Answers [`Client::call_service`]. The node may not hold the group.
+    fn call(self: Arc<Self>, group: GroupId, request: Bytes) -> BoxFuture<'static, Bytes>;
+
+    /// Numbers for the node's status and metrics.
+    fn readings(&self) -> Vec<Reading>;
+}
+
+/// One node's replicas, each on a thread of its own.
+#[derive(Clone)]
+pub struct Host(Arc<Shared>);
+
+struct Shared {
+    name: NodeName,
+    start: StartId,
+    started: Instant,
+    libraries: Arc<Libraries>,
+    connections: Arc<Connections>,
+    /// `None` if the replicas live in memory.
+    data: Option<DataFolder>,
+    groups: Mutex<Groups>,
+    plug: Mutex<Plug>,
+    joined: AtomicBool,
+    /// Why the node has stopped, once it has.
+    stopped: watch::Sender<Option<String>>,
+}
+
+#[derive(Default)]
+struct Groups {
+    open: HashMap<GroupId, GroupHandle>,
+    deleted: HashSet<GroupId>,
+    /// The peers whose return is being watched for.
+    watched: HashSet<NodeName>,
+}
+
+/// The service, and the groups that are ready for it.
+#[derive(Default)]
+struct Plug {
+    service: Option<Arc<dyn Service>>,
+    ready: HashMap<GroupId, GroupHandle>,
+}
+
+impl Host {
+    /// A node that is a cluster of its own: one replica for each group, in memory, with no socket.
+    pub fn in_process() -> Self {
+        let host = Self::new(NodeName::local(), None, None);
+        host.joined();
+        host
+    }
+
+    fn new(name: NodeName, network: Option<Arc<Network>>, data: Option<DataFolder>) -> Self {
+        let host = Self(Arc::new(Shared {
+            name,
+            start: StartId(rand::random()),
+            started: Instant::now(),
+            libraries: Arc::default(),
+            connections: Connections::new(network),
+            data,
+            groups: Mutex::default(),
+            plug: Mutex::default(),
+            joined: AtomicBool::new(false),
+            stopped: watch::Sender::new(None),
+        }));
+        let spec = host.0.connections.catalogue_spec.clone();
+        host.open(&Listing {
+            job: String::new(),
+            name: "catalogue".into(),
+            spec,
+        });
+        host
+    }
+
+    /// This node's name.
+    pub fn name(&self) -> &NodeName {
+        &self.0.name
+    }
+
+    /// The rule libraries that this node's replicas share.
+    pub fn libraries(&self) -> &Arc<Libraries> {
+        &self.0.libraries
+    }
+
+    /// A client that reaches this node's replicas directly and shares its connections. Its
+    /// [catalogue](Client::catalogue) keeps itself up to date.
+    pub fn client(&self) -> Client {
+        Client::new(self.0.connections.clone(), Some(self.clone()))
+    }
+
+    /// Plugs in `service`, and tells it of the groups that are ready already.
+    pub fn set_service(&self, service: Arc<dyn Service>) {
+        let ready: Vec<_> = {
+            let mut plug = self.0.plug.lock();
+            plug.service = Some(service.clone());
+            plug.ready.values().cloned().collect()
+        };
+        ready
+            .into_iter()
+            .for_each(|group| service.group_ready(group));
+    }
+
+    /// The node's figures now.
+    pub fn status(&self) -> NodeStatus {
+        let mut status = NodeStatus::of_process();
+        status.uptime_seconds = self.0.started.elapsed().as_secs_f64();
+        status.joined = self.0.joined.load(Relaxed);
+        status.groups = self
+            .0
+            .groups
+            .lock()
+            .open
+            .values()
+            .map(GroupHandle::status)
+            .collect();
+        status.groups.sort_by_key(|group| group.id);
+        status.readings = self
+            .service()
+            .map(|service| service.readings())
+            .unwrap_or_default();
+        if let Some(network) = self.network() {
+            status.connections = network.traffic.open_connections.load(Relaxed);
+            status.sent_bytes = network.traffic.sent_bytes.load(Relaxed);
+            status.received_bytes = network.traffic.received_bytes.load(Relaxed);
+        }
+        status
+    }
+
+    /// Waits until the node stops, as it does when its disk fails, and tells why.
+    pub async fn stopped(&self) -> String {
+        let mut stopped = self.0.stopped.subscribe();
+        let cause = stopped
+            .wait_for(Option::is_some)
+            .await
+            .ok()
+            .and_then(|cause| cause.clone());
+        cause.unwrap_or_default()
+    }
+
+    /// Stops listening, closes every replica and lets go of the service.
+    pub fn shut_down(&self) {
+        self.stop("it was shut down".into());
+    }
+
+    fn fail(&self, group: GroupId, cause: &dyn std::fmt::Display) {
+        self.stop(format!("replica of {group}: {cause}"));
+    }
+
+    fn stop(&self, cause: String) {
+        self.0
+            .stopped
+            .send_modify(|stopped| _ = stopped.get_or_insert(cause));
+        let open = std::mem::take(&mut self.0.groups.lock().open);
+        open.values().for_each(|group| group.inbox().close());
+        let _plug = std::mem::take(&mut *self.0.plug.lock());
+    }
+
+    fn is_stopped(&self) -> bool {
+        self.0.stopped.borrow().is_some()
+    }
+
+    fn joined(&self) {
+        self.0.joined.store(true, Relaxed);
+    }
+
+    fn network(&self) -> Option<&Arc<Network>> {
+        self.0.connections.network.as_ref()
+    }
+
+    fn service(&self) -> Option<Arc<dyn Service>> {
+        self.0.plug.lock().service.clone()
+    }
+
+    /// Carries out a client's call, from this process or another.
+    pub(crate) async fn carry_out(&self, call: Call) -> Result<Answer, Error> {
+        let outcome = match call {
+            Call::Start => Ok(Answer::Start(self.0.start)),
+            Call::Found(listing, starts) => {
+                self.open(&listing);
+                self.request(listing.spec.id, Request::Found(starts)).await
+            }
+            Call::Store(group, request) => self.request(group, request).await,
+            Call::Serving(group) => Ok(Answer::Serving(self.group(group)?.status().is_serving())),
+            Call::Service(group, request) => {
+                let service = self.service().ok_or(Refusal::Unknown)?;
+                Ok(Answer::Service(service.call(group, request).await))
+            }
+            Call::Status => Ok(Answer::Status(self.status())),
+        };
+        outcome.map_err(|error| match self.0.stopped.borrow().clone() {
+            Some(cause) => Error::Unreachable {
+                node: self.name().clone(),
+                cause,
+            },
+            None => error,
+        })
+    }
+
+    async fn request(&self, id: GroupId, request: Request) -> Result<Answer, Error> {
+        let group = self.group(id)?;
+        if self.0.data.is_some() && !group.status().ready && !matches!(request, Request::Found(_)) {
+            // Reading a long log takes a while, and other replicas can answer meanwhile.
+            return Err(Refusal::Unknown.into());
+        }
+        group.request(request).await.map(Answer::Store)
+    }
+
+    fn group(&self, id: GroupId) -> Result<GroupHandle, Error> {
+        let groups = self.0.groups.lock();
+        let absent = || {
+            if groups.deleted.contains(&id) {
+                Error::Deleted
+            } else {
+                Refusal::Unknown.into()
+            }
+        };
+        groups.open.get(&id).cloned().ok_or_else(absent)
+    }
+
+    /// Opens the replicas that the catalogue gives this node, and drops those of deleted jobs.
+    pub(crate) fn follow_catalogue(&self, catalogue: &watch::Receiver<Catalogue>) {
+        let mut changes = Vec::new();
+        for job in catalogue.borrow().jobs().values() {
+            let groups = self.0.groups.lock();
+            let is_news = |GroupSpec { id, replicas }: &GroupSpec| {
+                replicas.contains(self.name())
+                    && !groups.deleted.contains(id)
+                    && (job.deleted || !groups.open.contains_key(id))
+            };
+            let news = job.circuits.iter().filter(|listing| is_news(&listing.spec));
+            changes.extend(news.map(|listing| (listing.clone(), job.deleted)));
+        }
+        for (listing, deleted) in changes {
+            if deleted {
+                self.delete(listing.spec.id)
+            } else {
+                self.open(&listing)
+            }
+        }
+    }
+
+    /// Starts this node's replica of a group, unless it has none, runs it already or deleted it.
+    fn open(&self, listing: &Listing) {
+        let id = listing.spec.id;
+        let Some(seat) = listing
+            .spec
+            .seat_of(self.name())
+            .filter(|_| listing.spec.is_valid())
+        else {
+            return;
+        };
+        let mut groups = self.0.groups.lock();
+        if groups.open.contains_key(&id) || groups.deleted.contains(&id) || self.is_stopped() {
+            return;
+        }
+        let (group, mut driver) = GroupHandle::new(self.clone(), listing.clone(), seat);
+        groups.open.insert(id, group.clone());
+        for peer in &listing.spec.replicas {
+            if groups.watched.insert(peer.clone()) {
+                self.nudge_on_return(peer);
+            }
+        }
+        drop(groups);
+        let host = self.clone();
+        let run = move || {
+            let run = || driver.run(host.open_replica(group.listing(), seat)?);
+            match catch_unwind(AssertUnwindSafe(run)) {
+                Ok(Ok(())) => {}
+                Ok(Err(stop)) => host.fail(id, &stop),
+                Err(_) => host.fail(id, &"it panicked"),
+            }
+            drop(driver);
+            if host.0.groups.lock().deleted.contains(&id) {
+                host.remove_folder(id);
+            }
+        };
+        if let Err(cause) = std::thread::Builder::new()
+            .name("replica".into())
+            .spawn(run)
+        {
+            self.fail(id, &cause);
+        }
+    }
+
+    fn open_replica(&self, listing: &Listing, seat: Seat) -> Result<Replica, Stop> {
+        let (group, libraries) = (listing.spec.id, self.0.libraries.clone());
+        let Some(data) = &self.0.data else {
+            return Ok(Replica::in_memory(group, libraries));
+        };
+        let (size, start) = (listing.spec.replicas.len(), self.0.start);
+        let config = Config {
+            group,
+            seat,
+            size,
+            start,
+            libraries,
+            limits: Limits::default(),
+        };
+        Replica::open(config, Box::new(data.folder(listing)?))
+    }
+
+    /// Hands a group that has begun to serve to the service.
+    fn introduce(&self, group: &GroupHandle) {
+        let service = {
+            let mut plug = self.0.plug.lock();
+            if self.group(group.id()).is_err() {
+                return;
+            }
+            plug.ready.insert(group.id(), group.clone());
+            plug.service.clone()
+        };
+        if let Some(service) = service {
+            service.group_ready(group.clone());
+        }
+    }
+
+    fn delete(&self, id: GroupId) {
+        let open = {
+            let mut groups = self.0.groups.lock();
+            if id == GroupId::CATALOGUE || !groups.deleted.insert(id) {
+                return;
+            }
+            groups.open.remove(&id)
+        };
+        match open {
+            Some(group) => group.inbox().close(),
+            None => self.remove_folder(id),
+        }
+        let was_ready = self.0.plug.lock().ready.remove(&id).is_some();
+        if was_ready && let Some(service) = self.service() {
+            service.group_deleted(id);
+        }
+    }
+
+    fn remove_folder(&self, id: GroupId) {
+        if let Some(data) = &self.0.data {
+            data.remove(id);
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! A node's status as Prometheus metrics, over HTTP.
+
+use std::collections::BTreeMap;
+use std::{fmt, io};
+
+use hyper::header::CONTENT_TYPE;
+use hyper::{Response, StatusCode};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::registry::Registry;
+use tokio::io::{AsyncRead, AsyncWrite};
+
+use crate::{GroupStatus, Host, NodeStatus, Reading};
+
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// Answers `/metrics` on one connection.
+pub(crate) async fn serve_http(
+    host: &Host,
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+) -> io::Result<()> {
+    let respond = hyper::service::service_fn(|request| {
+        std::future::ready(if request.uri().path() == "/metrics" {
+            Response::builder()
+                .header(CONTENT_TYPE, OPEN_METRICS)
+                .body(render(host.status()))
+        } else {
+            Response::builder()
+                .status(StatusCode::NOT_FOUND)
+                .body("try /metrics\n".to_owned())
+        })
+    });
+    hyper::server::conn::http1::Builder::new()
+        .timer(TokioTimer::new())
+        .serve_connection(TokioIo::new(stream), respond)
+        .await
+        .map_err(io::Error::other)
+}
+
+fn render(status: NodeStatus) -> String {
+    let mut families: BTreeMap<String, Vec<Reading>> = BTreeMap::new();
+    let groups = status.groups.iter().flat_map(group_readings);
+    for reading in node_readings(&status)
+        .into_iter()
+        .chain(groups)
+        .chain(status.readings)
+    {
+        families
+            .entry(reading.name.clone())
+            .or_default()
+            .push(reading);
+    }
+    let mut registry = Registry::with_prefix("regraft");
+    registry.register_collector(Box::new(Families(families)));
+    let mut page = String::new();
+    text::encode(&mut page, &registry).expect("a string never fills");
+    page
+}
+
+#[rustfmt::skip]
+fn node_readings(status: &NodeStatus) -> [Reading; 8] {
+    [
+        Reading::gauge("ready", "1 once all of the node's replicas have caught up.", status.is_ready().into()),
+        Reading::gauge("uptime_seconds", "Time since the node started.", status.uptime_seconds),
+        Reading::counter("cpu_seconds", "Processor time used.", status.cpu_seconds),
+        Reading::gauge("memory_bytes", "Resident memory.", status.memory_bytes as f64),
+        Reading::gauge("peak_memory_bytes", "The most resident memory so far.", status.peak_memory_bytes as f64),
+        Reading::gauge("connections", "Open connections, in and out.", status.connections as f64),
+        Reading::counter("sent_bytes", "Bytes sent, before encryption.", status.sent_bytes as f64),
+        Reading::counter("received_bytes", "Bytes received, after decryption.", status.received_bytes as f64),
+    ]
+}
+
+#[rustfmt::skip]
+fn group_readings(group: &GroupStatus) -> impl Iterator<Item = Reading> {
+    let stats = group.stats;
+    let cost = |name, help, cost: Option<regraft_circuit::Cost>| {
+        cost.map(|cost| Reading::gauge(name, help, cost.two_qubit as f64))
+    };
+    [
+        Reading::gauge("replica_ready", "1 once the replica has caught up.", group.ready.into()),
+        Reading::counter("diffs_proposed", "Diffs that clients sent.", stats.proposed as f64),
+        Reading::counter("diffs_duplicate", "Diffs sent that were held already.", stats.duplicate as f64),
+        Reading::counter("diffs_saved", "Distinct saved diffs.", stats.saved as f64),
+        Reading::counter("diffs_merged", "Saved diffs with two or more parents.", stats.merged as f64),
+        Reading::counter("selections_saved", "Saved selections.", stats.selections as f64),
+        Reading::counter("batches_invalid", "Batches refused as invalid.", stats.invalid as f64),
+        Reading::counter("batches_pushed_back", "Batches refused for overload.", stats.pushed_back as f64),
+        Reading::gauge("waiting_bytes", "Records that wait for a parent.", stats.waiting_bytes as f64),
+        Reading::gauge("unsaved_bytes", "Log not yet known to be saved.", stats.unsaved_bytes as f64),
+        Reading::gauge("disk_bytes", "Log and index on disk.", stats.disk_bytes as f64),
+    ]
+    .into_iter()
+    .chain(cost("input_cost", "Two-qubit cost of the input.", group.input_cost))
+    .chain(cost("best_cost", "Two-qubit cost of the best saved selection.", group.cost()))
+    .map(|reading| reading.of(group.id))
+}
+
+/// Readings by name; no list is empty.
+#[derive(Debug)]
+struct Families(BTreeMap<String, Vec<Reading>>);
+
+impl Collector for Families {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        for (name, readings) in &self.0 {
+            let Reading {
+                help, is_counter, ..
+            } = &readings[0];
+            let kind = if *is_counter {
+                MetricType::Counter
+            } else {
+                MetricType::Gauge
+            };
+            let mut family = encoder.encode_descriptor(name, help, None, kind)?;
+            for reading in readings {
+                let labels: Vec<_> = reading
+                    .group
+                    .iter()
+                    .map(|id| ("group", id.to_string()))
+                    .collect();
+                let mut sample = family.encode_family(&labels)?;
+                if *is_counter {
+                    sample.encode_counter::<NoLabelSet, _, f64>(&reading.value, None)?;
+                } else {
+                    sample.encode_gauge(&reading.value)?;
+                }
+            }
+        }
+        Ok(())
+    }
+}

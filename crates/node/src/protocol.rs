@@ -1,0 +1,85 @@
+//! What nodes and clients say to each other.
+
+use bytes::Bytes;
+use regraft_store::{GroupId, Message, Refusal, Request, Response, StartId, Wire};
+use serde::{Deserialize, Serialize};
+
+use crate::{Listing, NodeName, NodeStatus};
+
+/// Why a client's request was not carried out, or is not known to have been.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Error {
+    /// The last replica that was asked said no.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// The last node that was asked gave no answer.
+    #[error("cannot reach {node}: {cause}")]
+    Unreachable {
+        /// The node.
+        node: NodeName,
+        /// What went wrong.
+        cause: String,
+    },
+    /// The client's patience ran out.
+    #[error("no answer came in time")]
+    TimedOut,
+    /// The group's job was deleted, or its host has shut down.
+    #[error("the job has been deleted")]
+    Deleted,
+    /// A request or its answer was malformed or too large.
+    #[error("{0}")]
+    Protocol(String),
+}
+
+impl Error {
+    /// Whether the same request will fail again, whichever replica is asked and whenever.
+    pub fn is_permanent(&self) -> bool {
+        matches!(
+            self,
+            Self::Refused(Refusal::Invalid(_)) | Self::Deleted | Self::Protocol(_)
+        )
+    }
+
+    pub(crate) fn wrong_answer() -> Self {
+        Self::Protocol("a node gave the wrong kind of answer".into())
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Call {
+    /// Answered by [`Answer::Start`].
+    Start,
+    /// Opens a new group and passes it [`Request::Found`]. Answered by [`Answer::Store`].
+    Found(Listing, Vec<StartId>),
+    /// Answered by [`Answer::Store`].
+    Store(GroupId, Request),
+    /// Answered by [`Answer::Serving`].
+    Serving(GroupId),
+    /// Answered by [`Answer::Service`].
+    Service(GroupId, Bytes),
+    /// Answered by [`Answer::Status`].
+    Status,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Answer {
+    Start(StartId),
+    /// Never [`Response::Refused`], which becomes an [`Error`].
+    Store(Response),
+    /// Whether the replica has caught up and holds the saved root.
+    Serving(bool),
+    Service(Bytes),
+    Status(NodeStatus),
+}
+
+/// The body of a reply.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Outcome(pub Result<Answer, Error>);
+
+/// The body of a one-way message.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PeerMessage(pub GroupId, pub Message);
+
+impl Wire for Call {}
+impl Wire for Outcome {}
+impl Wire for PeerMessage {}

@@ -1,0 +1,139 @@
+//! What a node says about itself.
+
+use regraft_circuit::Cost;
+use regraft_diff::Rank;
+use regraft_store::{GroupId, Stats};
+use serde::{Deserialize, Serialize};
+
+/// One node at one moment.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// Seconds since it started.
+    pub uptime_seconds: f64,
+    /// Seconds of processor time that it has used.
+    pub cpu_seconds: f64,
+    /// Its resident memory.
+    pub memory_bytes: u64,
+    /// The most resident memory that it has had.
+    pub peak_memory_bytes: u64,
+    /// Its open connections, in and out.
+    pub connections: u64,
+    /// What it has sent, before encryption.
+    pub sent_bytes: u64,
+    /// What it has received, after decryption.
+    pub received_bytes: u64,
+    /// Whether it has read the catalogue since it started.
+    pub joined: bool,
+    /// Its replicas, the catalogue's included.
+    pub groups: Vec<GroupStatus>,
+    /// What its [`Service`](crate::Service) adds.
+    pub readings: Vec<Reading>,
+}
+
+impl NodeStatus {
+    /// Whether the node has read the catalogue and all of its replicas have caught up.
+    pub fn is_ready(&self) -> bool {
+        self.joined && self.groups.iter().all(|group| group.ready)
+    }
+
+    /// The figures that the operating system keeps for this process.
+    pub(crate) fn of_process() -> Self {
+        use nix::sys::resource::{UsageWho, getrusage};
+        use nix::sys::time::TimeValLike;
+
+        let mut status = Self::default();
+        if let Ok(usage) = getrusage(UsageWho::RUSAGE_SELF) {
+            let unit = if cfg!(target_os = "macos") { 1 } else { 1024 };
+            status.peak_memory_bytes = usage.max_rss() as u64 * unit;
+            status.cpu_seconds =
+                (usage.user_time() + usage.system_time()).num_microseconds() as f64 / 1e6;
+        }
+        status.memory_bytes =
+            memory_stats::memory_stats().map_or(0, |memory| memory.physical_mem as u64);
+        status
+    }
+}
+
+/// One replica at one moment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupStatus {
+    /// Its group.
+    pub id: GroupId,
+    /// Whether it has caught up and answers clients.
+    pub ready: bool,
+    /// Grows whenever it knows more to be saved.
+    pub version: u64,
+    /// The cost of the input, once that is saved.
+    pub input_cost: Option<Cost>,
+    /// The best selection that it knows to be saved.
+    pub best: Option<Rank>,
+    /// Its counters.
+    pub stats: Stats,
+}
+
+impl GroupStatus {
+    pub(crate) fn opening(id: GroupId) -> Self {
+        Self {
+            id,
+            ready: false,
+            version: 0,
+            input_cost: None,
+            best: None,
+            stats: Stats::default(),
+        }
+    }
+
+    /// Whether the replica has caught up and holds the saved input.
+    pub fn is_serving(&self) -> bool {
+        self.ready && self.input_cost.is_some()
+    }
+
+    /// The cost of the best selection, or of the input if there is none.
+    pub fn cost(&self) -> Option<Cost> {
+        self.best.map(|rank| rank.cost).or(self.input_cost)
+    }
+}
+
+/// A number that a [`Service`](crate::Service) adds to its node's status and metrics.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reading {
+    /// A Prometheus name, without the prefix `regraft_` or the suffix `_total`.
+    pub name: String,
+    /// One sentence on what it measures.
+    pub help: String,
+    /// Whether it only grows, so that its rate is what matters.
+    pub is_counter: bool,
+    /// The group that it is about, if it is about one.
+    pub group: Option<GroupId>,
+    /// The number.
+    pub value: f64,
+}
+
+impl Reading {
+    /// A number that goes up and down.
+    pub fn gauge(name: &str, help: &str, value: f64) -> Self {
+        Self {
+            name: name.into(),
+            help: help.into(),
+            is_counter: false,
+            group: None,
+            value,
+        }
+    }
+
+    /// A running total.
+    pub fn counter(name: &str, help: &str, value: f64) -> Self {
+        Self {
+            is_counter: true,
+            ..Self::gauge(name, help, value)
+        }
+    }
+
+    /// The same reading, about one group.
+    pub fn of(self, group: GroupId) -> Self {
+        Self {
+            group: Some(group),
+            ..self
+        }
+    }
+}

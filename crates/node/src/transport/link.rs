@@ -1,0 +1,393 @@
+//! The calling end of a connection, and the detection of silent peers.
+//!
+//! Silence is counted in our own ticks and not read off a clock, so a process that was itself
+//! paused or starved does not blame its peers.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::io::AsyncRead;
+use tokio::net::TcpStream;
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, oneshot, watch};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::frame::{CONTROL_LANE, Frame, FrameReader, Kind, Lane};
+use super::outbox::Outbox;
+use super::{MAX_MESSAGE_BYTES, Traffic, tune};
+use crate::cluster::{Keys, NodeName};
+
+const TICK: Duration = Duration::from_millis(50);
+/// Silent ticks, with a call waiting, after which it is worth asking another node too.
+const QUIET_TICKS: u32 = 3;
+const PING_TICKS: u32 = 5;
+/// Silent ticks after which calls fail. The connection stays, in case the peer wakes.
+const DOWN_TICKS: u32 = 30;
+/// Silent ticks after which the connection is given up for a new one.
+const CLOSE_TICKS: u32 = 160;
+/// How long a peer is pinged after it was last told something.
+const WATCH_TICKS: u32 = 100;
+const FIRST_RETRY: Duration = Duration::from_millis(25);
+const LAST_RETRY: Duration = Duration::from_millis(500);
+/// How long an unused connection stays open.
+const IDLE: Duration = Duration::from_secs(60);
+const TELL_LANES: Lane = 1 << 63;
+
+/// What a link believes of its peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Health {
+    /// Heard from lately, or not tried yet.
+    Up,
+    /// Late with the answer to a ping.
+    Quiet,
+    /// Dead, paused or cut off. Calls fail at once until it is heard again.
+    Down,
+}
+
+/// Why a call got no answer. Unless it was `Busy` or `TooLarge`, it may have been carried out.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum LinkError {
+    #[error("{0}")]
+    Down(String),
+    #[error("too many calls are under way")]
+    Busy,
+    #[error("the message is over the limit of {} MiB", MAX_MESSAGE_BYTES >> 20)]
+    TooLarge,
+}
+
+type Answer = Result<Bytes, LinkError>;
+
+/// Looks up a peer's host and port, anew for each attempt to connect.
+pub(crate) type Locate = Box<dyn Fn() -> Option<(String, u16)> + Send + Sync>;
+
+/// The way to one peer.
+pub(crate) struct Link {
+    peer: NodeName,
+    locate: Locate,
+    keys: Keys,
+    traffic: Arc<Traffic>,
+    runtime: Handle,
+    /// Present while the link's task runs.
+    session: Mutex<Option<Arc<Session>>>,
+    health: watch::Sender<Health>,
+    last_failure: Mutex<String>,
+    last_used: Mutex<Instant>,
+    watch_ticks_left: AtomicU32,
+    wanted: Notify,
+}
+
+/// One attempt to connect, and the connection if it succeeds. Nothing is sent on two sessions.
+struct Session {
+    outbox: Outbox,
+    /// The calls that wait for an answer; `None` once the session is over.
+    calls: Mutex<Option<HashMap<Lane, oneshot::Sender<Answer>>>>,
+    next_lane: AtomicU64,
+    heard: AtomicBool,
+}
+
+impl Link {
+    pub fn new(
+        peer: NodeName,
+        locate: Locate,
+        keys: Keys,
+        traffic: Arc<Traffic>,
+        runtime: Handle,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            peer,
+            locate,
+            keys,
+            traffic,
+            runtime,
+            session: Mutex::new(None),
+            health: watch::Sender::new(Health::Up),
+            last_failure: Mutex::default(),
+            last_used: Mutex::new(Instant::now()),
+            watch_ticks_left: AtomicU32::new(0),
+            wanted: Notify::new(),
+        })
+    }
+
+    /// Sends `body` and waits for the answer, for as long as the peer shows signs of life.
+    pub async fn call(self: &Arc<Self>, body: Bytes) -> Answer {
+        if body.len() > MAX_MESSAGE_BYTES {
+            return Err(LinkError::TooLarge);
+        }
+        let session = self.session();
+        let answer = async {
+            let mut call = session.open_call()?;
+            self.wanted.notify_one();
+            session
+                .outbox
+                .push(Frame {
+                    kind: Kind::Call,
+                    lane: call.lane,
+                    body,
+                })
+                .await;
+            (&mut call.answer).await.ok()
+        };
+        let answer = tokio::select! {
+            biased;
+            () = self.reaches(Health::Down) => None,
+            answer = answer => answer,
+        };
+        answer.unwrap_or_else(|| Err(LinkError::Down(self.last_failure.lock().clone())))
+    }
+
+    /// Sends `body` unless the peer is down or far behind. Messages of one `topic` keep their order.
+    pub fn tell(self: &Arc<Self>, topic: u64, body: Bytes) {
+        let session = self.session();
+        self.keep_watching();
+        if self.health() != Health::Down && body.len() <= MAX_MESSAGE_BYTES {
+            session.outbox.offer(Frame {
+                kind: Kind::Tell,
+                lane: TELL_LANES | topic,
+                body,
+            });
+        }
+    }
+
+    /// What is known of the peer, without contacting it.
+    pub fn health(&self) -> Health {
+        *self.health.borrow()
+    }
+
+    /// Waits until the peer's health is `level` or worse.
+    pub async fn reaches(&self, level: Health) {
+        let _ = self
+            .health
+            .subscribe()
+            .wait_for(|health| *health >= level)
+            .await;
+    }
+
+    /// Waits until the peer has been down and is no longer.
+    pub async fn returns(&self) {
+        self.reaches(Health::Down).await;
+        let _ = self
+            .health
+            .subscribe()
+            .wait_for(|health| *health != Health::Down)
+            .await;
+    }
+
+    fn keep_watching(&self) {
+        if self.watch_ticks_left.swap(WATCH_TICKS, Relaxed) == 0 {
+            self.wanted.notify_one();
+        }
+    }
+
+    fn session(self: &Arc<Self>) -> Arc<Session> {
+        let mut slot = self.session.lock();
+        *self.last_used.lock() = Instant::now();
+        let start = || {
+            let session = Session::new(&self.peer);
+            self.runtime.spawn(self.clone().run(session.clone()));
+            session
+        };
+        slot.get_or_insert_with(start).clone()
+    }
+
+    /// Connects, again and again, until nobody has used the link for a while.
+    async fn run(self: Arc<Self>, mut session: Arc<Session>) {
+        let mut pause = FIRST_RETRY;
+        loop {
+            let started = Instant::now();
+            let outcome = tokio::select! {
+                outcome = self.converse(&session) => outcome,
+                outcome = self.watch(&session) => outcome,
+            };
+            if let Err(cause) = &outcome {
+                self.mark_down(cause.to_string());
+            }
+            session.close();
+            if outcome.is_ok() || self.retire_if_idle() {
+                return;
+            }
+            pause = if started.elapsed() > LAST_RETRY {
+                FIRST_RETRY
+            } else {
+                LAST_RETRY.min(pause * 2)
+            };
+            sleep(pause).await;
+            session = Session::new(&self.peer);
+            *self.session.lock() = Some(session.clone());
+        }
+    }
+
+    fn retire_if_idle(self: &Arc<Self>) -> bool {
+        let mut slot = self.session.lock();
+        let idle = self.last_used.lock().elapsed() >= IDLE || Arc::strong_count(self) == 1;
+        if idle {
+            *slot = None;
+            self.set_health(Health::Up);
+        }
+        idle
+    }
+
+    async fn converse(&self, session: &Session) -> io::Result<()> {
+        let address =
+            (self.locate)().ok_or_else(|| io::Error::other("it is not in the cluster file"))?;
+        let socket = TcpStream::connect(address).await?;
+        tune(&socket)?;
+        let (source, sink) = tokio::io::split(self.keys.connect(socket).await?);
+        let _open = self.traffic.opened();
+        tokio::select! {
+            outcome = session.outbox.drain(sink, &self.traffic) => outcome,
+            outcome = self.listen(session, source) => outcome,
+        }
+    }
+
+    async fn listen(&self, session: &Session, source: impl AsyncRead + Unpin) -> io::Result<()> {
+        let mut reader = FrameReader::new(source, &self.traffic);
+        loop {
+            let frame = reader.read_chunk().await?;
+            if let Some(Frame {
+                kind: Kind::Hello,
+                body,
+                ..
+            }) = &frame
+            {
+                let name = String::from_utf8_lossy(body);
+                return Err(io::Error::other(format!(
+                    "the node at its address is named {name}"
+                )));
+            }
+            session.heard.store(true, Relaxed);
+            self.set_health(Health::Up);
+            match frame {
+                Some(Frame {
+                    kind: Kind::Reply,
+                    lane,
+                    body,
+                }) => session.answer(lane, Ok(body)),
+                Some(Frame {
+                    kind: Kind::Busy,
+                    lane,
+                    ..
+                }) => session.answer(lane, Err(LinkError::Busy)),
+                _ => {}
+            }
+        }
+    }
+
+    /// Pings and judges the peer. Ends well when the link is idle, and badly on long silence.
+    async fn watch(self: &Arc<Self>, session: &Session) -> io::Result<()> {
+        let mut silent_ticks = 0;
+        while silent_ticks < CLOSE_TICKS {
+            let watched = self
+                .watch_ticks_left
+                .fetch_update(Relaxed, Relaxed, |n| n.checked_sub(1))
+                .is_ok();
+            if !watched && !session.has_calls() && self.health() == Health::Up {
+                silent_ticks = 0;
+                if timeout(IDLE / 8, self.wanted.notified()).await.is_err() && self.retire_if_idle()
+                {
+                    return Ok(());
+                }
+                continue;
+            }
+            sleep(TICK).await;
+            if session.heard.swap(false, Relaxed) {
+                silent_ticks = 0;
+                continue;
+            }
+            silent_ticks += 1;
+            let urgent = session.has_calls();
+            if (urgent && silent_ticks < QUIET_TICKS) || silent_ticks % PING_TICKS == 0 {
+                session
+                    .outbox
+                    .offer(Frame::signal(Kind::Ping, CONTROL_LANE));
+            }
+            if silent_ticks >= DOWN_TICKS {
+                self.mark_down("it does not answer".into());
+            } else if silent_ticks >= if urgent { QUIET_TICKS } else { 2 * PING_TICKS } {
+                self.set_health(self.health().max(Health::Quiet));
+            }
+        }
+        Err(io::Error::other("it does not answer"))
+    }
+
+    fn mark_down(&self, cause: String) {
+        if self.health() != Health::Down {
+            tracing::debug!(peer = %self.peer, cause, "peer is down");
+        }
+        *self.last_failure.lock() = cause;
+        self.set_health(Health::Down);
+    }
+
+    fn set_health(&self, new: Health) {
+        self.health
+            .send_if_modified(|health| std::mem::replace(health, new) != new);
+    }
+}
+
+/// A call's place among those that wait. Dropping it abandons the call.
+struct OpenCall<'a> {
+    session: &'a Session,
+    lane: Lane,
+    answer: oneshot::Receiver<Answer>,
+}
+
+impl Drop for OpenCall<'_> {
+    fn drop(&mut self) {
+        self.session.take_call(self.lane);
+    }
+}
+
+impl Session {
+    fn new(peer: &NodeName) -> Arc<Self> {
+        let outbox = Outbox::new();
+        let body = Bytes::copy_from_slice(peer.as_str().as_bytes());
+        outbox.offer(Frame {
+            kind: Kind::Hello,
+            lane: CONTROL_LANE,
+            body,
+        });
+        Arc::new(Self {
+            outbox,
+            calls: Mutex::new(Some(HashMap::new())),
+            next_lane: AtomicU64::new(CONTROL_LANE + 1),
+            heard: AtomicBool::new(false),
+        })
+    }
+
+    fn open_call(&self) -> Option<OpenCall<'_>> {
+        let lane = self.next_lane.fetch_add(1, Relaxed);
+        let (sender, answer) = oneshot::channel();
+        self.calls.lock().as_mut()?.insert(lane, sender);
+        Some(OpenCall {
+            session: self,
+            lane,
+            answer,
+        })
+    }
+
+    fn take_call(&self, lane: Lane) -> Option<oneshot::Sender<Answer>> {
+        self.calls.lock().as_mut()?.remove(&lane)
+    }
+
+    fn answer(&self, lane: Lane, answer: Answer) {
+        if let Some(caller) = self.take_call(lane) {
+            let _ = caller.send(answer);
+        }
+    }
+
+    fn has_calls(&self) -> bool {
+        self.calls
+            .lock()
+            .as_ref()
+            .is_some_and(|calls| !calls.is_empty())
+    }
+
+    fn close(&self) {
+        *self.calls.lock() = None;
+        self.outbox.close();
+    }
+}

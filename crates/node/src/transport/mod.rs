@@ -1,0 +1,50 @@
+//! Calls and one-way messages between processes, multiplexed over mutual TLS.
+//!
+//! A [`Link`] is the calling end: it connects when first used, reconnects by itself, and knows
+//! within a second and a half that its peer has gone silent. [`serve`] is the answering end.
+//! Neither knows what the bytes mean.
+
+mod frame;
+mod link;
+mod outbox;
+mod server;
+#[cfg(test)]
+mod tests;
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+pub(crate) use link::{Health, Link, LinkError};
+pub(crate) use server::{Handler, accept_all, serve};
+
+/// The largest call, reply or one-way message.
+pub const MAX_MESSAGE_BYTES: usize = 256 << 20;
+
+/// Running totals over all of a process's connections.
+#[derive(Debug, Default)]
+pub(crate) struct Traffic {
+    pub sent_bytes: AtomicU64,
+    pub received_bytes: AtomicU64,
+    pub open_connections: AtomicU64,
+}
+
+impl Traffic {
+    /// Counts a connection as open until the result is dropped.
+    fn opened(&self) -> impl Drop {
+        struct Open<'a>(&'a AtomicU64);
+        impl Drop for Open<'_> {
+            fn drop(&mut self) {
+                self.0.fetch_sub(1, Ordering::Relaxed);
+            }
+        }
+        self.open_connections.fetch_add(1, Ordering::Relaxed);
+        Open(&self.open_connections)
+    }
+}
+
+/// Sends small writes at once, and keeps bulk data in our queues, where small messages can pass
+/// it, and not in the kernel's.
+fn tune(socket: &tokio::net::TcpStream) -> std::io::Result<()> {
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(socket).set_tcp_notsent_lowat(256 << 10)?;
+    socket.set_nodelay(true)
+}

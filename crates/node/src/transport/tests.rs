@@ -1,0 +1,223 @@
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpListener;
+use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
+
+use super::frame::{CHUNK_BYTES, Frame, FrameReader, Kind};
+use super::outbox::Outbox;
+use super::*;
+use crate::cluster::{Cluster, Keys, Role, parse_hosts};
+
+/// Echoes calls, and passes on what it is told.
+#[derive(Clone)]
+struct Echo(mpsc::Sender<Bytes>);
+
+impl Handler for Echo {
+    async fn answer(&self, body: Bytes) -> Bytes {
+        body
+    }
+
+    fn hear(&self, body: Bytes) {
+        self.0.try_send(body).unwrap();
+    }
+
+    async fn serve_http(&self, _: impl AsyncRead + AsyncWrite + Send) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+struct Fixture {
+    dir: tempfile::TempDir,
+    cluster: Cluster,
+    listener: std::net::TcpListener,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        let cluster = Cluster::init(dir.path(), parse_hosts("a").unwrap()).unwrap();
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        listener.set_nonblocking(true).unwrap();
+        Self {
+            dir,
+            cluster,
+            listener,
+        }
+    }
+
+    fn keys(&self, role: Role) -> Keys {
+        self.cluster.keys(role).unwrap()
+    }
+
+    fn serve(&self) -> (JoinHandle<std::convert::Infallible>, mpsc::Receiver<Bytes>) {
+        let listener = TcpListener::from_std(self.listener.try_clone().unwrap()).unwrap();
+        let (sender, heard) = mpsc::channel(100);
+        let name = "a".parse().unwrap();
+        (
+            tokio::spawn(serve(
+                listener,
+                name,
+                self.keys(Role::Node),
+                Arc::default(),
+                Echo(sender),
+            )),
+            heard,
+        )
+    }
+
+    fn link(&self, name: &str, keys: Keys) -> Arc<Link> {
+        let port = self.listener.local_addr().unwrap().port();
+        let locate = Box::new(move || Some(("127.0.0.1".to_owned(), port)));
+        Link::new(
+            name.parse().unwrap(),
+            locate,
+            keys,
+            Arc::default(),
+            tokio::runtime::Handle::current(),
+        )
+    }
+}
+
+async fn until_answered(link: &Arc<Link>) {
+    let retry = async {
+        while link.call("again".into()).await.is_err() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(30), retry)
+        .await
+        .expect("the link recovers");
+}
+
+#[tokio::test]
+async fn concurrent_calls_of_any_size_get_their_own_answers() {
+    let fixture = Fixture::new();
+    let _server = fixture.serve();
+    let link = fixture.link("a", fixture.keys(Role::Client));
+    let sizes = [
+        20 << 20,
+        0,
+        1,
+        CHUNK_BYTES,
+        CHUNK_BYTES + 1,
+        2 * CHUNK_BYTES,
+        70 << 20,
+    ];
+    futures_util::future::join_all(sizes.map(async |size| {
+        let body: Bytes = (0..size).map(|i| (i % 251 + size) as u8).collect();
+        assert!(
+            link.call(body.clone()).await.unwrap() == body,
+            "{size} bytes"
+        );
+    }))
+    .await;
+}
+
+#[tokio::test]
+async fn a_small_message_passes_a_large_one_but_not_in_its_own_lane() {
+    let outbox = Outbox::new();
+    for (lane, size) in [(1, 20 << 20), (1, 1), (2, 2)] {
+        outbox
+            .push(Frame {
+                kind: Kind::Tell,
+                lane,
+                body: vec![0; size].into(),
+            })
+            .await;
+    }
+    let traffic = Traffic::default();
+    let (sink, source) = tokio::io::duplex(4096);
+    let read = async {
+        let (mut reader, mut sizes) = (FrameReader::new(source, &traffic), Vec::new());
+        while sizes.len() < 3 {
+            sizes.extend(
+                reader
+                    .read_chunk()
+                    .await
+                    .unwrap()
+                    .map(|frame| frame.body.len()),
+            );
+        }
+        sizes
+    };
+    tokio::select! {
+        sizes = read => assert_eq!(sizes, [2, 20 << 20, 1]),
+        outcome = outbox.drain(sink, &traffic) => panic!("{outcome:?}"),
+    }
+}
+
+#[tokio::test]
+async fn bad_chunks_are_refused_before_anything_is_allocated() {
+    let traffic = Traffic::default();
+    for (kind, more, length) in [(99, 0, 0u32), (3, 0, u32::MAX), (3, 1, 0)] {
+        let bytes = [&[kind, more][..], &[0; 8], &length.to_be_bytes()].concat();
+        let error = FrameReader::new(&bytes[..], &traffic)
+            .read_chunk()
+            .await
+            .err()
+            .unwrap();
+        assert_eq!(error.kind(), io::ErrorKind::InvalidData);
+    }
+}
+
+#[tokio::test]
+async fn a_silent_peer_is_marked_down_and_welcomed_back() {
+    let fixture = Fixture::new();
+    let link = fixture.link("a", fixture.keys(Role::Client));
+    assert!(matches!(
+        link.call("anyone?".into()).await,
+        Err(LinkError::Down(_))
+    ));
+    assert_eq!(link.health(), Health::Down);
+
+    let (server, _heard) = fixture.serve();
+    until_answered(&link).await;
+    server.abort();
+    link.reaches(Health::Down).await;
+
+    let _restarted = fixture.serve();
+    until_answered(&link).await;
+}
+
+#[tokio::test]
+async fn a_caller_with_another_clusters_key_gets_nothing() {
+    let (fixture, other) = (Fixture::new(), Fixture::new());
+    let _server = fixture.serve();
+    // It trusts the node, so that only the node's own check stands in the way.
+    let authority = |fixture: &Fixture| fixture.dir.path().join("keys/ca.pem");
+    std::fs::copy(authority(&fixture), authority(&other)).unwrap();
+    let link = fixture.link("a", other.keys(Role::Client));
+    assert!(matches!(
+        link.call("hello".into()).await,
+        Err(LinkError::Down(_))
+    ));
+}
+
+#[tokio::test]
+async fn only_the_nodes_key_may_send_one_way_messages() {
+    let fixture = Fixture::new();
+    let (_server, mut heard) = fixture.serve();
+    let client = fixture.link("a", fixture.keys(Role::Client));
+    client.tell(0, "from a client".into());
+    client.reaches(Health::Down).await;
+    let node = fixture.link("a", fixture.keys(Role::Node));
+    node.tell(0, "from a node".into());
+    assert_eq!(heard.recv().await.unwrap(), "from a node");
+}
+
+#[tokio::test]
+async fn a_node_does_not_answer_for_another_name() {
+    let fixture = Fixture::new();
+    let _server = fixture.serve();
+    let error = fixture
+        .link("b", fixture.keys(Role::Client))
+        .call("hello".into())
+        .await
+        .unwrap_err();
+    assert_eq!(error.to_string(), "the node at its address is named a");
+}
