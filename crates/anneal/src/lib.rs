@@ -1,1 +1,24 @@
 //! The annealing of one window, and the trimming of its proof.
+//!
+//! The walk treats circuits that differ only by the order of commuting gates as one state. A
+//! [`Matcher`] works out from the library which gates commute, and compiles the other rules into
+//! *moves* that one trie finds. An [`Annealer`] applies moves at random, uphill ones rarely, and
+//! logs them. Only when a walk has gained is its log spelled out as steps of listed rules, with the
+//! commutations that each move needs, and trimmed to what the gain depends on.
+
+mod annealer;
+mod colour;
+mod find;
+mod log;
+mod matcher;
+mod moves;
+mod spell;
+mod splice;
+mod trace;
+mod trie;
+mod trim;
+mod window;
+
+pub use annealer::{Annealer, Tuning};
+pub use matcher::Matcher;
+pub use window::MAX_WINDOW_GATES;

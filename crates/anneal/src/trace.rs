@@ -1,0 +1,86 @@
+//! One side of a rule, up to the order of its commuting gates.
+
+use arrayvec::ArrayVec;
+use regraft_rules::{MAX_GATES, MAX_WIRES, Pattern};
+
+use crate::colour::{Colour, Colours, contact};
+use crate::moves::ports_on;
+
+/// A set of a side's gates, one bit each.
+pub(crate) type GateMask = u32;
+
+/// The gates of a side, with the order that commutation cannot change.
+pub(crate) struct Trace<'a> {
+    pub gates: &'a [Pattern],
+    /// For each gate, all the gates that must come before it.
+    earlier: ArrayVec<GateMask, MAX_GATES>,
+    /// For each gate and port, the number of its run along the wire.
+    pub runs: ArrayVec<[usize; 2], MAX_GATES>,
+}
+
+impl<'a> Trace<'a> {
+    pub fn new(gates: &'a [Pattern], colours: &Colours) -> Self {
+        let mut trace = Self {
+            gates,
+            earlier: ArrayVec::new(),
+            runs: ArrayVec::new(),
+        };
+        let mut last_run = [(0, Colour::RIGID); MAX_WIRES];
+        for (index, gate) in gates.iter().enumerate() {
+            let blocks = |&other: &usize| {
+                let contact = contact(gates[other].wires(), gate.wires());
+                !colours.commute(gates[other].kind, gate.kind, contact)
+            };
+            let earlier = (0..index)
+                .filter(blocks)
+                .map(|other| trace.earlier[other] | 1 << other);
+            trace.earlier.push(earlier.fold(0, |all, some| all | some));
+            let mut runs = [0; 2];
+            for (port, &wire) in gate.wires().iter().enumerate() {
+                let (number, colour) = &mut last_run[usize::from(wire)];
+                let own = colours.of(gate.kind)[port];
+                *number += usize::from(!own.mixes_with(*colour));
+                (*colour, runs[port]) = (own, *number);
+            }
+            trace.runs.push(runs);
+        }
+        trace
+    }
+
+    /// The gates that can come first, once those of `taken` are gone.
+    pub fn firsts(&self, taken: GateMask) -> impl Iterator<Item = usize> {
+        (0..self.gates.len()).filter(move |&g| taken >> g & 1 == 0 && self.earlier[g] & !taken == 0)
+    }
+
+    /// The gates that can come last.
+    pub fn lasts(&self) -> impl Iterator<Item = usize> {
+        let followed = self.earlier.iter().fold(0, |all, some| all | some);
+        (0..self.gates.len()).filter(move |&gate| followed >> gate & 1 == 0)
+    }
+
+    /// How many gates one run holds.
+    pub fn run_len(&self, wire: u8, run: usize) -> usize {
+        ports_on(self.gates, wire)
+            .filter(|&(gate, port, _)| self.runs[gate][port] == run)
+            .count()
+    }
+
+    /// Whether no other gate must stand between two gates of `set`.
+    pub fn is_convex(&self, set: GateMask) -> bool {
+        let gates = || self.earlier.iter().enumerate();
+        let inside = gates().filter(|(gate, _)| set >> gate & 1 == 1);
+        let before = inside.fold(0, |all, (_, earlier)| all | earlier) & !set;
+        gates().all(|(gate, earlier)| before >> gate & 1 == 0 || earlier & set == 0)
+    }
+
+    /// The gates after `rename`, in the one order that all equal traces share.
+    pub fn sorted(&self, rename: impl Fn(&Pattern) -> Pattern) -> Vec<Pattern> {
+        let renamed: ArrayVec<Pattern, MAX_GATES> = self.gates.iter().map(rename).collect();
+        let (mut taken, mut sorted) = (0, Vec::with_capacity(renamed.len()));
+        while let Some(next) = self.firsts(taken).min_by_key(|&gate| renamed[gate]) {
+            taken |= 1 << next;
+            sorted.push(renamed[next]);
+        }
+        sorted
+    }
+}

@@ -1,0 +1,327 @@
+//! A window's circuit, up to the order of commuting gates.
+//!
+//! Each wire is a list of *runs*, and a run is an unordered set of ports of one colour. A gate must
+//! come after the gates in the runs before its own, and labels that rise along those dependencies
+//! keep searches for a path short.
+
+use std::ops::{Index, IndexMut};
+
+use regraft_circuit::{Circuit, Cost, Kind};
+
+use crate::colour::Colour;
+use crate::matcher::Matcher;
+use crate::trie::{Key, Register, port_code};
+
+/// The most gates in a window, and the most wires.
+pub const MAX_WINDOW_GATES: usize = 10_000;
+
+/// A walk may grow its window to this many gates, which keeps every index within 16 bits.
+pub(crate) const MAX_LIVE_GATES: usize = 20_000;
+
+/// Where a gate is kept. Slot 0 stays empty.
+pub(crate) type Slot = u16;
+/// Twice a gate's slot, plus the port's number. 0 ends a list.
+pub(crate) type PortIx = u16;
+/// Where a run is kept. Run 0 stays empty, and stands at the missing port of one-qubit gates.
+pub(crate) type RunIx = u16;
+/// A place in a topological order.
+pub(crate) type Label = i64;
+
+/// The usual distance between the labels of neighbours.
+pub(crate) const SPACING: Label = 1 << 20;
+
+/// The code of a port that no match may take, because it is free or already matched.
+pub(crate) const TAKEN: Key = 0;
+
+/// An array that any 16-bit index fits, so that no access needs a check.
+pub(crate) struct Table<T>(Box<[T; 1 << 16]>);
+
+impl<T: Clone + Default> Default for Table<T> {
+    fn default() -> Self {
+        let items = vec![T::default(); 1 << 16].into_boxed_slice();
+        Self(
+            items
+                .try_into()
+                .unwrap_or_else(|_| unreachable!("the lengths are equal")),
+        )
+    }
+}
+
+impl<T> Index<u16> for Table<T> {
+    type Output = T;
+
+    #[inline]
+    fn index(&self, index: u16) -> &T {
+        &self.0[usize::from(index)]
+    }
+}
+
+impl<T> IndexMut<u16> for Table<T> {
+    #[inline]
+    fn index_mut(&mut self, index: u16) -> &mut T {
+        &mut self.0[usize::from(index)]
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Gate {
+    /// The angle's shadow.
+    pub angle: u64,
+    pub label: Label,
+    /// The gate's number in the log.
+    pub number: u32,
+    /// The last path search that met the gate.
+    pub seen: u32,
+    pub kind: u8,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Port {
+    pub code: Key,
+    /// For a rotation by one of the library's constants, the key that says so; otherwise 0.
+    pub exact: Key,
+    pub run: RunIx,
+    /// One more than the wire's number, or 0 for a missing port.
+    pub wire: u16,
+    /// The other members of the run.
+    pub next: PortIx,
+    pub prev: PortIx,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Run {
+    /// The runs before and after. Each wire starts and ends with an empty, rigid run.
+    pub beside: [RunIx; 2],
+    pub head: PortIx,
+    pub len: u16,
+    pub colour: Colour,
+    /// The register that holds the run during a match, or 0.
+    pub register: Register,
+}
+
+/// Hands out indices from 1, and takes them back.
+#[derive(Default)]
+pub(crate) struct Pool {
+    pub highest: u16,
+    free: Vec<u16>,
+}
+
+impl Pool {
+    #[inline]
+    fn take(&mut self) -> u16 {
+        self.free.pop().unwrap_or_else(|| {
+            self.highest += 1;
+            self.highest
+        })
+    }
+
+    pub fn in_use(&self) -> usize {
+        usize::from(self.highest) - self.free.len()
+    }
+
+    fn clear(&mut self) {
+        self.highest = 0;
+        self.free.clear();
+    }
+}
+
+/// The state of a walk.
+#[derive(Default)]
+pub(crate) struct Window {
+    pub gates: Table<Gate>,
+    pub ports: Table<Port>,
+    pub runs: Table<Run>,
+    pub slots: Pool,
+    run_pool: Pool,
+    /// How many gates have been numbered.
+    pub numbered: u32,
+    /// How much cheaper the window is than it was when loaded.
+    pub gain: Cost,
+    /// The mark of the latest path search.
+    pub search: u32,
+    pub stack: Vec<Slot>,
+}
+
+impl Window {
+    /// Starts again from `circuit`, whose gates keep their numbers.
+    pub fn load(&mut self, matcher: &Matcher, circuit: &Circuit) {
+        self.slots.clear();
+        self.run_pool.clear();
+        (self.numbered, self.gain, self.search) = (0, Cost::ZERO, 0);
+        let mut tails: Vec<(RunIx, Label)> = Vec::with_capacity(circuit.wires as usize);
+        for _ in 0..circuit.wires {
+            let [start, end] = [(); 2].map(|()| self.new_run(Colour::RIGID));
+            self.link(start, end);
+            tails.push((start, 0));
+        }
+        for gate in &circuit.gates {
+            let slot = self.new_gate(matcher, gate.op.kind, gate.op.angle.shadow());
+            let latest = gate
+                .wires()
+                .iter()
+                .map(|&wire| tails[wire as usize].1)
+                .max();
+            let label = latest.unwrap_or(0) + SPACING;
+            self.gates[slot].label = label;
+            for (port, &wire) in gate.wires().iter().enumerate() {
+                let tail = &mut tails[wire as usize];
+                *tail = (
+                    self.append(matcher, tail.0, 2 * slot + port as u16, wire as u16 + 1),
+                    label,
+                );
+            }
+        }
+    }
+
+    /// A gate that is on no wire yet.
+    #[inline]
+    pub fn new_gate(&mut self, matcher: &Matcher, kind: Kind, angle: u64) -> Slot {
+        let slot = self.slots.take();
+        self.gates[slot] = Gate {
+            angle,
+            label: Label::MAX,
+            number: self.numbered,
+            seen: 0,
+            kind: kind.0,
+        };
+        self.numbered += 1;
+        for port in 0..2 {
+            let code = port_code(kind, port);
+            self.ports[2 * slot + port as u16] = Port {
+                code,
+                ..Port::default()
+            };
+        }
+        self.note_angle(matcher, slot);
+        slot
+    }
+
+    /// Brings a gate's key up to date with its angle.
+    #[inline]
+    pub fn note_angle(&mut self, matcher: &Matcher, slot: Slot) {
+        let Gate { angle, kind, .. } = self.gates[slot];
+        let detail = if matcher.is_rotation[usize::from(kind)] {
+            matcher.constant(angle)
+        } else {
+            0
+        };
+        let port = &mut self.ports[2 * slot];
+        port.exact = if detail == 0 { 0 } else { port.code + detail };
+    }
+
+    /// Takes a gate out of its runs, which may be left empty.
+    #[inline]
+    pub fn remove_gate(&mut self, slot: Slot) {
+        for port in [2 * slot, 2 * slot + 1] {
+            self.ports[port].code = TAKEN;
+            if self.ports[port].run != 0 {
+                self.leave(port);
+            }
+        }
+        self.slots.free.push(slot);
+    }
+
+    /// Puts `port` into the run `tail` if it fits there, or else into a new run after it.
+    #[inline]
+    pub fn append(&mut self, matcher: &Matcher, mut tail: RunIx, port: PortIx, wire: u16) -> RunIx {
+        let colour = matcher.colours.of(Kind(self.gates[port / 2].kind))[usize::from(port % 2)];
+        if !colour.mixes_with(self.runs[tail].colour) {
+            tail = self.insert_run(tail, colour);
+        }
+        self.ports[port].wire = wire;
+        self.join(port, tail);
+        tail
+    }
+
+    /// A new, empty run after `before`.
+    #[inline]
+    pub fn insert_run(&mut self, before: RunIx, colour: Colour) -> RunIx {
+        let (run, after) = (self.new_run(colour), self.runs[before].beside[1]);
+        self.link(before, run);
+        self.link(run, after);
+        run
+    }
+
+    /// Unlinks an empty run, and returns the run before it.
+    #[inline]
+    pub fn remove_run(&mut self, run: RunIx) -> RunIx {
+        let [before, after] = self.runs[run].beside;
+        self.link(before, after);
+        self.run_pool.free.push(run);
+        before
+    }
+
+    /// Moves the members of the next run into `run`, if they have its colour.
+    #[inline]
+    pub fn absorb_next(&mut self, run: RunIx) {
+        let next = self.runs[run].beside[1];
+        if self.runs[run].colour.mixes_with(self.runs[next].colour) {
+            let mut port = self.runs[next].head;
+            while port != 0 {
+                let following = self.ports[port].next;
+                self.join(port, run);
+                port = following;
+            }
+            self.remove_run(next);
+        }
+    }
+
+    #[inline]
+    pub fn join(&mut self, port: PortIx, run: RunIx) {
+        let head = std::mem::replace(&mut self.runs[run].head, port);
+        self.runs[run].len += 1;
+        self.ports[head].prev = port;
+        let entry = &mut self.ports[port];
+        (entry.run, entry.next, entry.prev) = (run, head, 0);
+    }
+
+    #[inline]
+    pub fn leave(&mut self, port: PortIx) {
+        let Port {
+            run, next, prev, ..
+        } = self.ports[port];
+        let run = &mut self.runs[run];
+        run.len -= 1;
+        run.head = if prev == 0 { next } else { run.head };
+        self.ports[prev].next = next;
+        self.ports[next].prev = prev;
+    }
+
+    /// The ports in a run.
+    #[inline]
+    pub fn members(&self, run: RunIx) -> impl Iterator<Item = PortIx> {
+        members(&self.ports, self.runs[run].head)
+    }
+
+    /// The run just before (side 0) or after (side 1) the run of `port`.
+    #[inline]
+    pub fn beside(&self, port: PortIx, side: usize) -> RunIx {
+        self.runs[self.ports[port].run].beside[side]
+    }
+
+    #[inline]
+    fn new_run(&mut self, colour: Colour) -> RunIx {
+        let run = self.run_pool.take();
+        self.runs[run] = Run {
+            colour,
+            ..Run::default()
+        };
+        run
+    }
+
+    #[inline]
+    fn link(&mut self, before: RunIx, after: RunIx) {
+        self.runs[before].beside[1] = after;
+        self.runs[after].beside[0] = before;
+    }
+}
+
+/// The ports of a run, from `head` on.
+#[inline]
+pub(crate) fn members(ports: &Table<Port>, mut head: PortIx) -> impl Iterator<Item = PortIx> {
+    std::iter::from_fn(move || {
+        let port = head;
+        head = ports[port].next;
+        (port != 0).then_some(port)
+    })
+}
