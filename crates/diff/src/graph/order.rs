@@ -33,6 +33,7 @@ pub(super) struct Search {
     later: Vec<Node>,
     /// Gates expanded backwards, by falling label.
     earlier: Vec<Node>,
+    cycle: Vec<Node>,
     visits: u64,
 }
 
@@ -84,8 +85,13 @@ impl Graph {
         self.search.visits
     }
 
-    /// Repairs every edge of the open edit along which the labels do not rise.
-    pub(super) fn restore_order(&mut self) -> Result<(), Cycle> {
+    /// The gates along the cycle that [`Graph::check`] has just found.
+    pub fn cycle(&self) -> &[Node] {
+        &self.search.cycle
+    }
+
+    /// Puts the labels in order and leaves the edit open. After a refusal, call [`Graph::abort`].
+    pub fn check(&mut self) -> Result<(), Cycle> {
         while let Some(node) = self.edit.suspects.pop() {
             if !self.is_live(node) {
                 continue;
@@ -130,7 +136,13 @@ impl Graph {
     /// repairs to come, and the last repair on a cycle finds it.
     fn find_gap(&self, search: &mut Search, tail: Node, head: Node) -> Result<(u64, u64), Cycle> {
         search.reach(head, self.label(head), Seen::Forwards)?;
-        search.reach(tail, self.label(tail), Seen::Backwards)?;
+        if search
+            .reach(tail, self.label(tail), Seen::Backwards)
+            .is_err()
+        {
+            search.cycle = vec![head];
+            return Err(Cycle);
+        }
         loop {
             if let Some(Reverse((label, node))) = search.ahead.pop() {
                 search.later.push(node);
@@ -138,7 +150,9 @@ impl Graph {
                     .successors(node)
                     .filter(|&next| self.label(next) > label)
                 {
-                    search.reach(next, self.label(next), Seen::Forwards)?;
+                    search
+                        .reach(next, self.label(next), Seen::Forwards)
+                        .inspect_err(|_| self.trace(search, node, next))?;
                 }
             }
             if let Some((label, node)) = search.behind.pop() {
@@ -147,12 +161,30 @@ impl Graph {
                     .predecessors(node)
                     .filter(|&prev| self.label(prev) < label)
                 {
-                    search.reach(prev, self.label(prev), Seen::Backwards)?;
+                    search
+                        .reach(prev, self.label(prev), Seen::Backwards)
+                        .inspect_err(|_| self.trace(search, prev, node))?;
                 }
             }
             if let Some(gap) = search.gap() {
                 return Ok(gap);
             }
         }
+    }
+
+    /// Records the cycle through the edge `from`-`to`, on which the two searches met.
+    fn trace(&self, search: &mut Search, from: Node, to: Node) {
+        let seen = |node: Node, way: Seen| search.seen[node.index()] == way;
+        let mut cycle: Vec<Node> = std::iter::successors(Some(from), |&at| {
+            self.predecessors(at)
+                .find(|&prev| seen(prev, Seen::Forwards) && self.label(prev) < self.label(at))
+        })
+        .collect();
+        cycle.reverse();
+        cycle.extend(std::iter::successors(Some(to), |&at| {
+            self.successors(at)
+                .find(|&next| seen(next, Seen::Backwards) && self.label(next) > self.label(at))
+        }));
+        search.cycle = cycle;
     }
 }

@@ -124,9 +124,15 @@ impl Graph {
         &self.edit.added[first_added..]
     }
 
+    /// The nodes that the open edit has removed, and those that it has added. A node that one splice
+    /// added and a later one removed is in both lists.
+    pub fn edited(&self) -> (&[Node], &[Node]) {
+        (&self.edit.removed, &self.edit.added)
+    }
+
     /// Ends the edit. If it closed a cycle, the graph is put back as it was, labels and all.
     pub fn commit(&mut self) -> Result<(), Cycle> {
-        if let Err(cycle) = self.restore_order() {
+        if let Err(cycle) = self.check() {
             self.abort();
             return Err(cycle);
         }

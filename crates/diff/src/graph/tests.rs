@@ -126,7 +126,16 @@ fn random_edits_are_refused_exactly_when_cyclic() {
             for _ in 0..rng.random_range(1..4) {
                 random_splice(rng, &mut graph, &mut model);
             }
-            let accepted = graph.commit().is_ok();
+            let accepted = graph.check().is_ok();
+            if accepted {
+                graph.commit().unwrap();
+            } else {
+                let cycle = graph.cycle();
+                for (&from, &to) in cycle.iter().zip(cycle.iter().cycle().skip(1)) {
+                    assert!(graph.successors(from).any(|next| next == to), "seed {seed}");
+                }
+                graph.abort();
+            }
             assert_eq!(accepted, is_acyclic(model.clone()), "seed {seed}");
             assert_eq!(
                 lanes(&graph),
