@@ -1,1 +1,29 @@
-//! Selection, cycle refusal and tiles.
+//! Extraction: choosing a cheap, compatible and acyclic set of saved diffs, and cutting its graph
+//! into tiles for workers. Nothing here reads a clock or does I/O.
+//!
+//! | module | job |
+//! |---|---|
+//! | `pool` | recent diffs, and who holds each gate; old diffs are frozen or forgotten |
+//! | `best` | the graph of the chosen diffs, changed one exchange at a time |
+//! | `exchange` | one diff with its unchosen ancestors, against what it would evict |
+//! | `component`, `solve` | the best choice among diffs that conflict with each other |
+//! | `changes` | the record of exchanges, written out as selections |
+//! | `sweep` | tiles and their leases |
+//! | `candidates` | the unchosen diffs that go with a tile |
+
+mod best;
+mod candidates;
+mod changes;
+mod component;
+mod exchange;
+mod extractor;
+mod pool;
+mod set;
+mod solve;
+mod stats;
+mod sweep;
+
+pub use candidates::CANDIDATES_FOR_EACH_EDGE;
+pub use extractor::Extractor;
+pub use stats::Stats;
+pub use sweep::LeaseId;

@@ -1,0 +1,95 @@
+//! The record of exchanges since the last selection.
+
+use std::collections::VecDeque;
+
+use regraft_circuit::Cost;
+use regraft_diff::{DiffId, MAX_SELECTION_DIFFS, Selection, SelectionId};
+
+use crate::exchange::{Exchange, MAX_EXCHANGE};
+use crate::pool::Pool;
+
+#[derive(Clone, Copy, Debug)]
+struct Change {
+    arrival: u64,
+    id: DiffId,
+    added: bool,
+}
+
+/// Turns exchanges into a chain of selections, none over the size cap.
+#[derive(Debug)]
+pub(crate) struct Changes {
+    head: Option<(SelectionId, u64)>,
+    cost: Cost,
+    open: Vec<Change>,
+    sealed: VecDeque<Selection>,
+}
+
+impl Changes {
+    pub fn new(head: Option<(SelectionId, u64)>, cost: Cost) -> Changes {
+        Changes {
+            head,
+            cost,
+            open: Vec::new(),
+            sealed: VecDeque::new(),
+        }
+    }
+
+    /// The cost after every recorded exchange.
+    pub fn cost(&self) -> Cost {
+        self.cost
+    }
+
+    /// Records an exchange that was made. Each has a gain, so each selection is cheaper than its parent.
+    pub fn record(&mut self, pool: &Pool, exchange: &Exchange) {
+        for (diffs, added) in [(&exchange.removed, false), (&exchange.added, true)] {
+            let change = |&diff| Change {
+                arrival: pool.entry(diff).arrival,
+                id: pool.id(diff),
+                added,
+            };
+            self.open.extend(diffs.iter().map(change));
+        }
+        self.cost -= exchange.gain;
+        if self.open.len() + 2 * MAX_EXCHANGE > MAX_SELECTION_DIFFS {
+            self.seal();
+        }
+    }
+
+    /// The oldest selection not yet handed out.
+    pub fn next_selection(&mut self) -> Option<Selection> {
+        if self.sealed.is_empty() && !self.open.is_empty() {
+            self.seal();
+        }
+        self.sealed.pop_front()
+    }
+
+    fn seal(&mut self) {
+        let mut changes = std::mem::take(&mut self.open);
+        changes.sort_by_key(|change| change.arrival);
+        let (mut removed, mut added) = (Vec::new(), Vec::new());
+        // One diff's changes alternate, so an even number of them leaves it as it was.
+        for history in changes
+            .chunk_by(|a, b| a.arrival == b.arrival)
+            .filter(|all| all.len() % 2 == 1)
+        {
+            if history[0].added {
+                &mut added
+            } else {
+                &mut removed
+            }
+            .push(history[0].id);
+        }
+        removed.reverse();
+        let number = self.head.map_or(0, |(_, number)| number) + 1;
+        let parent = self.head.map(|(id, _)| id);
+        let selection = Selection {
+            parent,
+            number,
+            removed,
+            added,
+            cost: self.cost,
+        };
+        self.head = Some((selection.id(), number));
+        self.sealed.push_back(selection);
+    }
+}

@@ -1,0 +1,102 @@
+//! Weighing one diff, with its unchosen ancestors, against what it would evict.
+
+use std::cmp::Reverse;
+
+use regraft_circuit::Cost;
+use rustc_hash::FxHashSet;
+
+use crate::pool::{DiffIx, Holder, Pool};
+
+/// The most diffs that one exchange adds, and the most that it removes.
+pub(crate) const MAX_EXCHANGE: usize = 4096;
+
+/// A change to the chosen set.
+#[derive(Debug, Default)]
+pub(crate) struct Exchange {
+    /// Children first.
+    pub removed: Vec<DiffIx>,
+    /// Parents first.
+    pub added: Vec<DiffIx>,
+    pub gain: Cost,
+}
+
+/// How far to look for an exchange.
+#[derive(Clone, Copy)]
+pub(crate) struct Reach {
+    /// The most unchosen diffs to add.
+    pub added: usize,
+    /// The most diffs to evict while the exchange is losing. A winning one may go further.
+    pub removed_at_a_loss: usize,
+}
+
+impl Exchange {
+    /// The smallest change after which the unchosen `diff` is chosen. `None` if there is none within
+    /// reach. Conflicts among the added diffs themselves show only when it is applied.
+    pub fn to_take(pool: &Pool, diff: DiffIx, reach: Reach) -> Option<Exchange> {
+        let mut exchange = Exchange {
+            added: vec![diff],
+            ..Exchange::default()
+        };
+        let mut seen = FxHashSet::default();
+        exchange.add_ancestors(pool, &mut seen, reach.added)?;
+        exchange.remove_descendants(pool, &mut seen, reach.removed_at_a_loss)?;
+        exchange
+            .added
+            .sort_unstable_by_key(|&diff| pool.entry(diff).arrival);
+        exchange
+            .removed
+            .sort_unstable_by_key(|&diff| Reverse(pool.entry(diff).arrival));
+        Some(exchange)
+    }
+
+    /// Closes `added` under unchosen parents, and puts their chosen rivals in `removed`.
+    fn add_ancestors(
+        &mut self,
+        pool: &Pool,
+        seen: &mut FxHashSet<DiffIx>,
+        limit: usize,
+    ) -> Option<()> {
+        for next in 0..limit {
+            let Some(&diff) = self.added.get(next) else {
+                break;
+            };
+            let entry = pool.entry(diff);
+            self.gain += entry.effect.gain;
+            for &gate in &entry.spent {
+                match pool.holder(gate) {
+                    Holder::Live(_) => {}
+                    Holder::Spent(rival) => {
+                        self.removed.extend(seen.insert(rival).then_some(rival))
+                    }
+                    Holder::Nobody if pool.is_open(gate.maker) => {
+                        self.added
+                            .extend(seen.insert(gate.maker).then_some(gate.maker));
+                    }
+                    Holder::Nobody => return None,
+                }
+            }
+        }
+        (self.added.len() <= limit).then_some(())
+    }
+
+    fn remove_descendants(
+        &mut self,
+        pool: &Pool,
+        seen: &mut FxHashSet<DiffIx>,
+        patience: usize,
+    ) -> Option<()> {
+        for next in 0..MAX_EXCHANGE {
+            let Some(&diff) = self.removed.get(next) else {
+                return Some(());
+            };
+            if next >= patience && self.gain <= Cost::ZERO {
+                break;
+            }
+            self.gain -= pool.entry(diff).effect.gain;
+            let children = pool.made(diff).filter_map(|gate| pool.spender(gate));
+            self.removed
+                .extend(children.filter(|&child| seen.insert(child)));
+        }
+        None
+    }
+}

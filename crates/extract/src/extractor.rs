@@ -1,0 +1,313 @@
+//! The extractor of one circuit.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use regraft_circuit::Cost;
+use regraft_diff::graph::Node;
+use regraft_diff::{Placed, Selection, SelectionId, Snapshot, Tile};
+use regraft_rules::Library;
+
+use crate::best::{Best, Refusal};
+use crate::candidates;
+use crate::changes::Changes;
+use crate::component::Component;
+use crate::exchange::{Exchange, MAX_EXCHANGE, Reach};
+use crate::pool::{DiffIx, Fate, Pool};
+use crate::set::Set;
+use crate::solve::{Cyclic, Solver};
+use crate::stats::Stats;
+use crate::sweep::{LeaseId, Sweep};
+
+/// The pool of recent diffs may take this much memory,
+const POOL_BYTES: usize = 16 << 20;
+/// and this much more for each gate of the circuit.
+const POOL_BYTES_FOR_EACH_GATE: usize = 32;
+/// How far a new diff is weighed as it arrives.
+const REACH: Reach = Reach {
+    added: MAX_EXCHANGE / 4,
+    removed_at_a_loss: 64,
+};
+/// The work on components, counted in gates and choices looked at, that each gate of a new diff pays for,
+const WORK_FOR_EACH_GATE: usize = 8;
+/// that each call for a selection pays for,
+const WORK_FOR_EACH_SELECTION: usize = 1 << 17;
+/// and that can be saved up.
+const MAX_WORK_SAVED: usize = 1 << 22;
+/// Components are solved, without waiting for a selection, once this many diffs are unsettled.
+const MAX_UNSETTLED: usize = 4096;
+
+/// Keeps the best set of one circuit's saved diffs, and cuts its graph into tiles.
+///
+/// A new diff is taken at once if it gains more, with its unchosen ancestors, than all that it
+/// would evict. Otherwise it is weighed again together with its whole conflict component. Time
+/// follows the new diffs and the tiles, and memory the live gates; neither follows the store.
+#[derive(Debug)]
+pub struct Extractor {
+    library: Arc<Library>,
+    pool: Pool,
+    max_pool_bytes: usize,
+    best: Best,
+    changes: Changes,
+    sweep: Sweep,
+    /// Diffs whose components are to be solved, oldest first.
+    unsettled: VecDeque<DiffIx>,
+    /// Work on components that is paid for. A large component leaves a debt.
+    work_allowed: isize,
+    stats: Stats,
+}
+
+impl Extractor {
+    /// Starts from the graph of the selection `base`, given by its ID and number, or of the bare
+    /// root. What that selection holds is never evicted. `seed` decides where tiles are cut.
+    pub fn new(
+        library: Arc<Library>,
+        snapshot: Snapshot,
+        base: Option<(SelectionId, u64)>,
+        seed: u64,
+    ) -> Extractor {
+        let Snapshot { circuit, ids } = snapshot;
+        let (pool, gates) = Pool::new(&ids);
+        drop(ids);
+        let best = Best::new(&circuit, gates);
+        let changes = Changes::new(base, library.gate_set().cost_of(&circuit));
+        drop(circuit);
+        Extractor {
+            library,
+            pool,
+            max_pool_bytes: POOL_BYTES + POOL_BYTES_FOR_EACH_GATE * best.graph.len(),
+            sweep: Sweep::new(&best.graph, seed),
+            best,
+            changes,
+            unsettled: VecDeque::new(),
+            work_allowed: 0,
+            stats: Stats::default(),
+        }
+    }
+
+    /// Sets the memory for recent diffs. Older ones are frozen if chosen, and otherwise forgotten.
+    pub fn with_pool_bytes(mut self, bytes: usize) -> Extractor {
+        self.max_pool_bytes = bytes;
+        self
+    }
+
+    /// The cost of the best graph, which may be ahead of the last selection.
+    pub fn cost(&self) -> Cost {
+        self.changes.cost()
+    }
+
+    /// The gates in the best graph, without fences and placeholders.
+    pub fn gate_count(&self) -> usize {
+        self.cost().gates as usize
+    }
+
+    /// What became of the diffs offered so far.
+    pub fn stats(&self) -> Stats {
+        self.stats
+    }
+
+    /// The whole best graph.
+    pub fn snapshot(&self) -> Snapshot {
+        self.best.snapshot(&self.pool, &self.best.graph.order())
+    }
+
+    /// Weighs a saved diff. Parents must be offered first; a diff whose parents are unknown, or that
+    /// was offered before, changes nothing.
+    pub fn offer(&mut self, placed: Placed) {
+        if self.pool.find(placed.id).is_some() {
+            self.stats.duplicates += 1;
+            return;
+        }
+        let admitted = self.pool.admit(&placed, self.library.gate_set());
+        let gain = match admitted {
+            Some(diff) => self.pool.entry(diff).effect.gain,
+            None => placed.rewrite.gain(self.library.gate_set()),
+        };
+        self.stats.offered += 1;
+        self.stats.gain_offered += gain;
+        self.stats.gain_redone += gain;
+        let Some(diff) = admitted else {
+            self.stats.stale += 1;
+            return;
+        };
+        self.allow_work(WORK_FOR_EACH_GATE * self.pool.entry(diff).size());
+        self.weigh(diff);
+        if self.unsettled.len() >= MAX_UNSETTLED {
+            self.settle();
+        }
+        self.pool.shrink_to(self.max_pool_bytes);
+    }
+
+    /// The change since the last selection, if the best graph has become cheaper. A very large
+    /// change comes as several selections, so call this until it returns `None`.
+    pub fn select(&mut self) -> Option<Selection> {
+        self.allow_work(WORK_FOR_EACH_SELECTION);
+        self.settle();
+        self.changes.next_selection()
+    }
+
+    /// Leases a convex tile of at most `gates` gates, and on average three quarters of that: the part
+    /// that has gone longest without one. With `gates` at least [`Self::gate_count`] it is the whole circuit.
+    ///
+    /// The tile avoids open leases as long as they leave a fifth of the circuit free. Cuts can move
+    /// only into free gates, so ask for well under an equal share for each worker.
+    pub fn lease(&mut self, gates: usize) -> (LeaseId, Tile) {
+        let cut = self.sweep.lease(&self.best.graph, gates, self.gate_count());
+        let tile = Tile {
+            gates: self.best.snapshot(&self.pool, &cut.nodes),
+            candidates: candidates::for_tile(&mut self.best, &mut self.pool, &cut.nodes),
+        };
+        self.stats.tiles += 1;
+        self.stats.shared_tiles += u64::from(cut.shared);
+        self.stats.tile_gates += cut.gates as u64;
+        self.stats.cut_edges += cut.edges as u64;
+        self.stats.candidates += tile.candidates.len() as u64;
+        (cut.lease, tile)
+    }
+
+    /// Ends a lease. An unknown or ended one is ignored.
+    pub fn release(&mut self, lease: LeaseId) {
+        self.sweep.release(lease);
+    }
+
+    fn allow_work(&mut self, work: usize) {
+        self.work_allowed = (self.work_allowed + work as isize).min(MAX_WORK_SAVED as isize);
+    }
+
+    fn weigh(&mut self, diff: DiffIx) {
+        let exchange = Exchange::to_take(&self.pool, diff, REACH);
+        if let Some(exchange) = exchange.filter(|exchange| exchange.gain > Cost::ZERO) {
+            match self.make(&exchange) {
+                // With these gone, diffs that had lost to them may fit.
+                Ok(()) => {
+                    return exchange
+                        .removed
+                        .iter()
+                        .for_each(|&gone| self.unsettle(gone));
+                }
+                Err(Refusal::Cycle(cycle)) => {
+                    self.set_fate(diff, Fate::Refused);
+                    self.pool.watch(diff, &cycle);
+                }
+                Err(Refusal::Misfit) => {}
+            }
+        }
+        self.pool.claim(diff);
+        self.unsettle(diff);
+    }
+
+    /// Makes an exchange that gains, or changes nothing.
+    fn make(&mut self, exchange: &Exchange) -> Result<(), Refusal> {
+        self.best.open(&mut self.pool, exchange)?;
+        self.best.commit();
+        self.sweep.follow(&self.best.graph, &self.best.turnover);
+        self.changes.record(&self.pool, exchange);
+        for &diff in &exchange.removed {
+            self.set_fate(diff, Fate::Evicted);
+            self.pool.claim(diff);
+        }
+        exchange
+            .added
+            .iter()
+            .for_each(|&diff| self.set_fate(diff, Fate::Chosen));
+        if !self.pool.watchers.is_empty() {
+            self.wake_watchers();
+        }
+        Ok(())
+    }
+
+    /// The last exchange may have broken cycles that kept other diffs out.
+    fn wake_watchers(&mut self) {
+        let watchers = |&node: &Node| self.pool.watchers.get(self.best.gate(node));
+        let woken: Vec<DiffIx> = self
+            .best
+            .turnover
+            .gone
+            .iter()
+            .flat_map(watchers)
+            .copied()
+            .collect();
+        woken.into_iter().for_each(|diff| self.unsettle(diff));
+    }
+
+    fn set_fate(&mut self, diff: DiffIx, fate: Fate) {
+        let entry = self.pool.entry_mut(diff);
+        self.stats.shift(
+            entry.effect.gain,
+            std::mem::replace(&mut entry.fate, fate),
+            fate,
+        );
+    }
+
+    fn unsettle(&mut self, diff: DiffIx) {
+        if !std::mem::replace(&mut self.pool.entry_mut(diff).unsettled, true) {
+            self.unsettled.push_back(diff);
+        }
+    }
+
+    /// Solves the components of unsettled diffs, newest first, as far as the work is paid for. Under
+    /// overload the oldest keep the outcome of having been weighed alone.
+    fn settle(&mut self) {
+        while self.work_allowed > 0
+            && let Some(diff) = self.unsettled.pop_back()
+        {
+            if self.pool.get(diff).is_some_and(|entry| entry.unsettled) {
+                self.work_allowed -= self.solve_around(diff) as isize;
+            }
+        }
+        for diff in self
+            .unsettled
+            .drain(..self.unsettled.len().saturating_sub(MAX_UNSETTLED / 2))
+        {
+            if self.pool.get(diff).is_some() {
+                self.pool.entry_mut(diff).unsettled = false;
+            }
+        }
+    }
+
+    /// Improves the choice in the component around `seed`. Returns the work that it took.
+    fn solve_around(&mut self, seed: DiffIx) -> usize {
+        let (cost, visits) = (self.cost(), self.best.graph.visits());
+        let mut work = 1;
+        let component = Component::around(&self.pool, seed, &mut work);
+        let chosen = component.those(|diff| self.pool.entry(diff).is_chosen());
+        let starts = component.those(|diff| self.pool.entry(diff).unsettled);
+        for &diff in component.members.iter().chain([&seed]) {
+            self.pool.entry_mut(diff).unsettled = false;
+        }
+        let problem = component.problem(&self.pool);
+        let mut solver = Solver::new(&problem, chosen, |wanted| {
+            self.adopt(&component, wanted, seed)
+        });
+        let exact = solver.solve_exactly();
+        if !exact {
+            solver.search_locally(starts);
+        }
+        work += solver.work;
+        *if exact {
+            &mut self.stats.solved_exactly
+        } else {
+            &mut self.stats.searched_locally
+        } += 1;
+        self.stats.gain_from_components += cost - self.changes.cost();
+        work + (self.best.graph.visits() - visits) as usize
+    }
+
+    /// Makes `wanted` the component's choice. A cycle may run through diffs outside the component,
+    /// so `seed` watches it and is solved again, with them.
+    fn adopt(&mut self, component: &Component, wanted: Set, seed: DiffIx) -> Result<(), Cyclic> {
+        self.make(&component.exchange(&self.pool, wanted))
+            .map_err(|refusal| match refusal {
+                Refusal::Cycle(cycle) => {
+                    if self.pool.watch(seed, &cycle) {
+                        self.unsettle(seed);
+                    }
+                    component.cyclic(&cycle)
+                }
+                Refusal::Misfit => Cyclic {
+                    with: wanted,
+                    without: Set::EMPTY,
+                },
+            })
+    }
+}

@@ -1,0 +1,459 @@
+//! The recent diffs, among which the choice is still open, and who holds each gate.
+//!
+//! Diffs leave the pool in order of arrival, so parents go first. A chosen one is frozen: it can no
+//! longer be evicted, and only its ID stays, for as long as one of its gates lives. An unchosen one
+//! is forgotten.
+
+use std::collections::VecDeque;
+use std::hash::BuildHasher;
+use std::sync::Arc;
+
+use hashbrown::HashTable;
+use regraft_circuit::{Circuit, Cost, Gate, GateSet};
+use regraft_diff::graph::Node;
+use regraft_diff::{DiffId, GateId, Placed, Rewrite, RewriteId};
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use smallvec::SmallVec;
+
+/// The most diffs that a [`GateIndex`] lists for one gate. The oldest gives way.
+const MAX_LISTED: usize = 64;
+/// The most gates that one refused diff watches.
+const MAX_WATCHED: usize = 256;
+
+/// A diff, or the root, as this extractor numbers them. Numbers are used again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct DiffIx(u32);
+
+/// A [`GateId`] in local numbers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct GateIx {
+    pub maker: DiffIx,
+    pub index: u32,
+}
+
+/// Where a gate is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Holder {
+    /// In the best graph.
+    Live(Node),
+    /// Consumed by a chosen diff that can still be evicted.
+    Spent(DiffIx),
+    /// Consumed for good, or made by a diff that is not chosen.
+    Nobody,
+}
+
+/// A [`Holder`] in four bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct PackedHolder(u32);
+
+impl PackedHolder {
+    const NOBODY: Self = Self(u32::MAX);
+
+    fn pack(holder: Holder) -> Self {
+        match holder {
+            Holder::Live(node) => Self(node.0 << 1),
+            Holder::Spent(diff) => Self(diff.0 << 1 | 1),
+            Holder::Nobody => Self::NOBODY,
+        }
+    }
+
+    fn unpack(self) -> Holder {
+        match self {
+            Self::NOBODY => Holder::Nobody,
+            Self(bits) if bits & 1 == 0 => Holder::Live(Node(bits >> 1)),
+            Self(bits) => Holder::Spent(DiffIx(bits >> 1)),
+        }
+    }
+}
+
+/// What last happened to a diff.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Fate {
+    Passed,
+    Chosen,
+    Evicted,
+    Refused,
+}
+
+/// A rewrite without its proof, which extraction never reads and which is most of its size.
+#[derive(Debug)]
+pub(crate) struct Effect {
+    id: RewriteId,
+    pub before: Circuit,
+    pub made: Circuit,
+    pub gain: Cost,
+}
+
+impl Effect {
+    fn bytes(&self) -> usize {
+        2 * size_of::<Self>()
+            + (self.before.gates.len() + self.made.gates.len()) * size_of::<Gate>()
+    }
+}
+
+/// A diff in the pool.
+#[derive(Debug)]
+pub(crate) struct Entry {
+    /// Counts up with each diff admitted, so ancestors have lower numbers.
+    pub arrival: u64,
+    pub effect: Arc<Effect>,
+    /// The gate for each gate of `before`, then the placeholders between them.
+    pub spent: Box<[GateIx]>,
+    /// For each of those placeholders, the gate of `before` that it precedes and the wire. Known
+    /// once the diff has been applied.
+    pub gaps: Box<[(u32, u32)]>,
+    pub fate: Fate,
+    /// Whether the diff is waiting for its conflict component to be solved.
+    pub unsettled: bool,
+    /// Gates on cycles that the diff closed. If one goes, the diff deserves another try.
+    pub watched: Vec<GateIx>,
+    claiming: bool,
+}
+
+impl Entry {
+    pub fn is_chosen(&self) -> bool {
+        self.fate == Fate::Chosen
+    }
+
+    /// The gates consumed and made: the measure of the work that the diff causes.
+    pub fn size(&self) -> usize {
+        self.spent.len() + self.effect.made.gates.len()
+    }
+
+    fn bytes(&self) -> usize {
+        size_of::<Self>() + size_of::<Maker>() + self.size() * size_of::<GateIx>()
+    }
+
+    fn claim_bytes(&self) -> usize {
+        self.spent.len() * 2 * size_of::<(GateIx, Listed)>()
+    }
+}
+
+#[derive(Debug, Default)]
+struct Maker {
+    id: DiffId,
+    holders: Box<[PackedHolder]>,
+    /// Gates not yet consumed for good, plus mentions by pooled diffs. Zero frees the number.
+    references: u32,
+    entry: Option<Box<Entry>>,
+}
+
+type Listed = SmallVec<[DiffIx; 4]>;
+
+/// Pooled diffs, listed by gate.
+#[derive(Debug, Default)]
+pub(crate) struct GateIndex(FxHashMap<GateIx, Listed>);
+
+impl GateIndex {
+    pub fn get(&self, gate: GateIx) -> &[DiffIx] {
+        self.0.get(&gate).map_or(&[], |listed| listed)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    fn insert(&mut self, gate: GateIx, diff: DiffIx) {
+        let listed = self.0.entry(gate).or_default();
+        if listed.len() == MAX_LISTED {
+            listed.remove(0);
+        }
+        listed.push(diff);
+    }
+
+    fn remove(&mut self, gates: &[GateIx], diff: DiffIx) {
+        for gate in gates {
+            let Some(listed) = self.0.get_mut(gate) else {
+                continue;
+            };
+            listed.retain(|other| *other != diff);
+            if listed.is_empty() {
+                self.0.remove(gate);
+            }
+        }
+    }
+}
+
+/// See the [module](self).
+#[derive(Debug, Default)]
+pub(crate) struct Pool {
+    makers: Vec<Maker>,
+    free: Vec<DiffIx>,
+    by_id: HashTable<DiffIx>,
+    effects: FxHashMap<RewriteId, Arc<Effect>>,
+    queue: VecDeque<DiffIx>,
+    arrivals: u64,
+    /// The memory that pooled diffs take, roughly.
+    bytes: usize,
+    /// For each gate, the diffs that want it and have at some time been left unchosen.
+    pub claims: GateIndex,
+    /// For each gate, the diffs whose [`Entry::watched`] lists it.
+    pub watchers: GateIndex,
+}
+
+impl Pool {
+    /// A pool that knows only frozen gates, `ids[i]` at node `i`, and each one's local name.
+    pub fn new(ids: &[GateId]) -> (Pool, Vec<GateIx>) {
+        let mut pool = Pool::default();
+        let mut lengths = Vec::new();
+        let mut gates = Vec::with_capacity(ids.len());
+        for id in ids {
+            let maker = pool
+                .find(id.diff)
+                .unwrap_or_else(|| pool.add_maker(id.diff));
+            lengths.resize(pool.makers.len(), 0);
+            let length = &mut lengths[maker.0 as usize];
+            *length = (id.index as usize + 1).max(*length);
+            pool.maker_mut(maker).references += 1;
+            gates.push(GateIx {
+                maker,
+                index: id.index,
+            });
+        }
+        for (maker, length) in pool.makers.iter_mut().zip(lengths) {
+            maker.holders = vec![PackedHolder::NOBODY; length].into();
+        }
+        for (node, &gate) in (0..).map(Node).zip(&gates) {
+            pool.set_holder(gate, Holder::Live(node));
+        }
+        (pool, gates)
+    }
+
+    fn maker(&self, diff: DiffIx) -> &Maker {
+        &self.makers[diff.0 as usize]
+    }
+
+    fn maker_mut(&mut self, diff: DiffIx) -> &mut Maker {
+        &mut self.makers[diff.0 as usize]
+    }
+
+    pub fn find(&self, id: DiffId) -> Option<DiffIx> {
+        self.by_id
+            .find(FxBuildHasher.hash_one(id), |&diff| self.id(diff) == id)
+            .copied()
+    }
+
+    pub fn id(&self, diff: DiffIx) -> DiffId {
+        self.maker(diff).id
+    }
+
+    pub fn gate_id(&self, gate: GateIx) -> GateId {
+        GateId {
+            diff: self.id(gate.maker),
+            index: gate.index,
+        }
+    }
+
+    /// The diff, unless it is frozen or forgotten.
+    pub fn get(&self, diff: DiffIx) -> Option<&Entry> {
+        self.maker(diff).entry.as_deref()
+    }
+
+    /// A diff that is known to be in the pool.
+    pub fn entry(&self, diff: DiffIx) -> &Entry {
+        self.get(diff).expect("the diff is in the pool")
+    }
+
+    pub fn entry_mut(&mut self, diff: DiffIx) -> &mut Entry {
+        self.maker_mut(diff)
+            .entry
+            .as_mut()
+            .expect("the diff is in the pool")
+    }
+
+    /// Whether the diff is in the pool and not chosen.
+    pub fn is_open(&self, diff: DiffIx) -> bool {
+        self.get(diff).is_some_and(|entry| !entry.is_chosen())
+    }
+
+    pub fn holder(&self, gate: GateIx) -> Holder {
+        let holder = self.maker(gate.maker).holders.get(gate.index as usize);
+        holder.map_or(Holder::Nobody, |holder| holder.unpack())
+    }
+
+    /// Returns the gate's holder until now.
+    pub fn set_holder(&mut self, gate: GateIx, holder: Holder) -> Holder {
+        let slot = &mut self.maker_mut(gate.maker).holders[gate.index as usize];
+        std::mem::replace(slot, PackedHolder::pack(holder)).unpack()
+    }
+
+    /// The gates that the diff makes.
+    pub fn made(&self, maker: DiffIx) -> impl Iterator<Item = GateIx> + use<> {
+        (0..self.maker(maker).holders.len() as u32).map(move |index| GateIx { maker, index })
+    }
+
+    /// The chosen diff that consumes the gate, if it can be evicted.
+    pub fn spender(&self, gate: GateIx) -> Option<DiffIx> {
+        match self.holder(gate) {
+            Holder::Spent(diff) => Some(diff),
+            _ => None,
+        }
+    }
+
+    /// Adds a new diff, unchosen. Returns `None` if one of its gates is out of reach for good.
+    pub fn admit(&mut self, placed: &Placed, gate_set: &GateSet) -> Option<DiffIx> {
+        if placed.diff.consumed.len() != placed.rewrite.before().gates.len() {
+            return None;
+        }
+        let spent = self.resolve(placed)?;
+        for gate in &spent {
+            self.maker_mut(gate.maker).references += 1;
+        }
+        self.arrivals += 1;
+        let entry = Entry {
+            arrival: self.arrivals,
+            effect: self.effect(&placed.rewrite, gate_set),
+            spent,
+            gaps: Box::default(),
+            fate: Fate::Passed,
+            unsettled: false,
+            watched: Vec::new(),
+            claiming: false,
+        };
+        self.bytes += entry.bytes();
+        let diff = self.add_maker(placed.id);
+        let maker = self.maker_mut(diff);
+        maker.holders = vec![PackedHolder::NOBODY; entry.effect.made.gates.len()].into();
+        maker.references = maker.holders.len() as u32;
+        maker.entry = Some(Box::new(entry));
+        self.queue.push_back(diff);
+        Some(diff)
+    }
+
+    fn resolve(&self, placed: &Placed) -> Option<Box<[GateIx]>> {
+        let mut spent =
+            Vec::with_capacity(placed.diff.consumed.len() + placed.diff.placeholders.len());
+        let mut last = None;
+        for id in placed.diff.spent() {
+            let maker = last
+                .filter(|&maker| self.id(maker) == id.diff)
+                .or_else(|| self.find(id.diff))?;
+            last = Some(maker);
+            let gate = GateIx {
+                maker,
+                index: id.index,
+            };
+            let exists = (id.index as usize) < self.maker(maker).holders.len();
+            if self.holder(gate) == Holder::Nobody && !(exists && self.is_open(maker)) {
+                return None;
+            }
+            spent.push(gate);
+        }
+        Some(spent.into())
+    }
+
+    fn effect(&mut self, rewrite: &Rewrite, gate_set: &GateSet) -> Arc<Effect> {
+        let effect = self.effects.entry(rewrite.id()).or_insert_with(|| {
+            let effect = Effect {
+                id: rewrite.id(),
+                before: rewrite.before().clone(),
+                made: rewrite.made().clone(),
+                gain: rewrite.gain(gate_set),
+            };
+            self.bytes += effect.bytes();
+            Arc::new(effect)
+        });
+        Arc::clone(effect)
+    }
+
+    fn add_maker(&mut self, id: DiffId) -> DiffIx {
+        let diff = self.free.pop().unwrap_or_else(|| {
+            self.makers.push(Maker::default());
+            DiffIx(self.makers.len() as u32 - 1)
+        });
+        self.maker_mut(diff).id = id;
+        let hash = |diff: &DiffIx| FxBuildHasher.hash_one(self.makers[diff.0 as usize].id);
+        self.by_id.insert_unique(hash(&diff), diff, hash);
+        diff
+    }
+
+    /// Lists the diff under the gates that it wants, so that its rivals and parents can find it.
+    pub fn claim(&mut self, diff: DiffIx) {
+        let entry = self.makers[diff.0 as usize]
+            .entry
+            .as_mut()
+            .expect("the diff is in the pool");
+        if !std::mem::replace(&mut entry.claiming, true) {
+            self.bytes += entry.claim_bytes();
+            entry
+                .spent
+                .iter()
+                .for_each(|&gate| self.claims.insert(gate, diff));
+        }
+    }
+
+    /// Has the diff watch the gates of a cycle. Returns whether any of them is new to it.
+    pub fn watch(&mut self, diff: DiffIx, cycle: &[GateIx]) -> bool {
+        let entry = self.makers[diff.0 as usize]
+            .entry
+            .as_mut()
+            .expect("the diff is in the pool");
+        let known = entry.watched.len();
+        // A cycle is listed from the edge that closed it, so the gates near the diff are at its ends.
+        let inwards = cycle
+            .iter()
+            .zip(cycle.iter().rev())
+            .flat_map(|(&early, &late)| [early, late]);
+        for gate in inwards.take(MAX_WATCHED / 2) {
+            if entry.watched.len() < MAX_WATCHED && !entry.watched.contains(&gate) {
+                entry.watched.push(gate);
+                self.watchers.insert(gate, diff);
+            }
+        }
+        self.bytes += watch_bytes(entry.watched.len() - known);
+        entry.watched.len() > known
+    }
+
+    /// Freezes or forgets the oldest diffs until the rest fit in `max_bytes`.
+    pub fn shrink_to(&mut self, max_bytes: usize) {
+        while self.bytes > max_bytes
+            && let Some(diff) = self.queue.pop_front()
+        {
+            self.retire(diff);
+        }
+    }
+
+    fn retire(&mut self, diff: DiffIx) {
+        let entry = self
+            .maker_mut(diff)
+            .entry
+            .take()
+            .expect("queued diffs are in the pool");
+        self.bytes -= entry.bytes() + watch_bytes(entry.watched.len());
+        self.watchers.remove(&entry.watched, diff);
+        if entry.claiming {
+            self.bytes -= entry.claim_bytes();
+            self.claims.remove(&entry.spent, diff);
+        }
+        if Arc::strong_count(&entry.effect) == 2 {
+            self.bytes -= entry.effect.bytes();
+            self.effects.remove(&entry.effect.id);
+        }
+        for &gate in &entry.spent {
+            if entry.is_chosen() {
+                self.set_holder(gate, Holder::Nobody);
+            }
+            self.release(gate.maker, 1 + u32::from(entry.is_chosen()));
+        }
+        if !entry.is_chosen() {
+            let never_made = std::mem::take(&mut self.maker_mut(diff).holders);
+            self.release(diff, never_made.len() as u32);
+        }
+    }
+
+    fn release(&mut self, diff: DiffIx, references: u32) {
+        let maker = self.maker_mut(diff);
+        maker.references -= references;
+        if maker.references == 0 {
+            let hash = FxBuildHasher.hash_one(std::mem::take(maker).id);
+            if let Ok(listed) = self.by_id.find_entry(hash, |&other| other == diff) {
+                listed.remove();
+            }
+            self.free.push(diff);
+        }
+    }
+}
+
+fn watch_bytes(gates: usize) -> usize {
+    gates * (size_of::<GateIx>() + 2 * size_of::<(GateIx, Listed)>())
+}
