@@ -1,1 +1,35 @@
-//! The search of one tile: first pass, windows and reuse.
+//! What a worker does with a tile: a linear first pass, reuse of known rewrites, and annealed
+//! windows.
+//!
+//! A process keeps one [`Memory`] for each library, and each thread a [`Searcher`]. The searcher
+//! opens a tile as a [`TileSearch`], whose every run returns a [`Harvest`] of diffs. Nothing here
+//! does I/O, and no gate is known by name.
+
+/// Temporary: a tuning value from the environment.
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| {
+            std::env::var(concat!("RS_", $name))
+                .map_or($default as f64, |text| text.parse().unwrap())
+        });
+        *VALUE
+    }};
+}
+
+mod budget;
+mod draft;
+mod effort;
+mod first_pass;
+mod index;
+mod instances;
+mod memory;
+mod reuse;
+mod search;
+mod shape;
+mod sites;
+mod window;
+
+pub use budget::Budget;
+pub use effort::Effort;
+pub use memory::Memory;
+pub use search::{Harvest, Searcher, TileSearch};

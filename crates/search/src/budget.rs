@@ -1,0 +1,56 @@
+//! The limits of one run, and the count of what it has used.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
+
+/// When a run ends: at the first of these limits.
+#[derive(Clone, Copy, Debug)]
+pub struct Budget<'a> {
+    /// The end of the lease.
+    pub until: Option<Instant>,
+    /// The most tries. Work outside the walks is counted in tries of about the same duration, so
+    /// a run with this limit alone gives the same result on any machine.
+    pub tries: Option<u64>,
+    /// The most diffs.
+    pub credits: u32,
+    /// Ends the run promptly once set.
+    pub stop: &'a AtomicBool,
+}
+
+/// A budget in use.
+pub(crate) struct Meter<'a> {
+    budget: Budget<'a>,
+    pub tries: u64,
+    pub diffs: u32,
+}
+
+impl<'a> Meter<'a> {
+    pub fn new(budget: Budget<'a>) -> Self {
+        Self {
+            budget,
+            tries: 0,
+            diffs: 0,
+        }
+    }
+
+    /// Whether the lease is over or the caller wants the run to stop.
+    pub fn is_late(&self) -> bool {
+        let Budget { until, stop, .. } = self.budget;
+        stop.load(Ordering::Relaxed) || until.is_some_and(|until| Instant::now() >= until)
+    }
+
+    pub fn has_credit(&self) -> bool {
+        self.diffs < self.budget.credits
+    }
+
+    pub fn tries_left(&self) -> u64 {
+        self.budget
+            .tries
+            .map_or(u64::MAX, |limit| limit.saturating_sub(self.tries))
+    }
+
+    /// Whether any limit is reached.
+    pub fn is_spent(&self) -> bool {
+        !self.has_credit() || self.tries_left() == 0 || self.is_late()
+    }
+}

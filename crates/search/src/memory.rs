@@ -1,0 +1,109 @@
+//! What the threads of one process know between them.
+
+use std::cmp::Reverse;
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use parking_lot::{Mutex, RwLock};
+use regraft_anneal::Matcher;
+use regraft_diff::Rewrite;
+use regraft_rules::Library;
+
+use crate::first_pass::Carrying;
+use crate::index::{Index, Known};
+
+/// When the known rewrites take more than this, the less useful half is forgotten.
+const MAX_INDEX_BYTES: usize = 256 << 20;
+/// How many announcements wait for a thread that is busy with a walk.
+const MAX_NEWS: usize = 256;
+
+/// A library's matcher and the rewrites found with it so far, in bounded memory.
+pub struct Memory {
+    pub(crate) library: Arc<Library>,
+    pub(crate) matcher: Arc<Matcher>,
+    pub(crate) carrying: Carrying,
+    pub(crate) index: RwLock<Index>,
+    news: Mutex<News>,
+}
+
+/// The latest wins that fit in several places, which every open tile should take at once.
+#[derive(Default)]
+struct News {
+    recent: VecDeque<Arc<Known>>,
+    announced: u64,
+}
+
+impl Memory {
+    /// Knows no rewrite yet.
+    pub fn new(library: Arc<Library>) -> Self {
+        Self {
+            matcher: Arc::new(Matcher::new(library.clone())),
+            carrying: Carrying::new(&library),
+            library,
+            index: RwLock::default(),
+            news: Mutex::default(),
+        }
+    }
+
+    /// Takes a rewrite that was found elsewhere, to place wherever it fits. The caller must have
+    /// checked its proof. One that gains nothing or is already known is passed over.
+    pub fn learn(&self, rewrite: Arc<Rewrite>) {
+        self.remember(rewrite);
+    }
+
+    /// The `count` rewrites that have gained most in this process, best first.
+    pub fn best(&self, count: usize) -> Vec<Arc<Rewrite>> {
+        let ranked = ranked(&self.index.read());
+        ranked
+            .iter()
+            .take(count)
+            .map(|known| known.rewrite.clone())
+            .collect()
+    }
+
+    pub(crate) fn remember(&self, rewrite: Arc<Rewrite>) -> Option<Arc<Known>> {
+        let known = Arc::new(Known::new(rewrite, self.library.gate_set())?);
+        let mut index = self.index.write();
+        if index.memory_bytes() > MAX_INDEX_BYTES {
+            let mut kept = Index::default();
+            for known in ranked(&index) {
+                if kept.memory_bytes() < MAX_INDEX_BYTES / 2 {
+                    kept.insert(known);
+                }
+            }
+            *index = kept;
+        }
+        Some(index.insert(known))
+    }
+
+    pub(crate) fn announce(&self, known: Arc<Known>) {
+        let mut news = self.news.lock();
+        if news.recent.len() == MAX_NEWS {
+            news.recent.pop_front();
+        }
+        news.recent.push_back(known);
+        news.announced += 1;
+    }
+
+    /// The announcements after the first `heard`, oldest first. Brings `heard` up to date.
+    pub(crate) fn news(&self, heard: &mut u64) -> Vec<Arc<Known>> {
+        let news = self.news.lock();
+        let unheard = (news.announced - std::mem::replace(heard, news.announced)) as usize;
+        news.recent
+            .iter()
+            .skip(news.recent.len().saturating_sub(unheard))
+            .cloned()
+            .collect()
+    }
+}
+
+/// By total gain, and the newer first among equals.
+fn ranked(index: &Index) -> Vec<Arc<Known>> {
+    let mut entries: Vec<Arc<Known>> = index.entries().cloned().collect();
+    entries.reverse();
+    entries.sort_by_cached_key(|known| {
+        let placements = known.placements() as i64;
+        Reverse((known.gain.two_qubit * placements, placements))
+    });
+    entries
+}

@@ -1,0 +1,357 @@
+//! The search of one tile, from the first pass to long walks.
+
+use std::sync::Arc;
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use regraft_anneal::Annealer;
+use regraft_circuit::{Cost, Coupling};
+use regraft_diff::graph::Node;
+use regraft_diff::{Placed, Tile, Win};
+
+use crate::budget::{Budget, Meter};
+use crate::draft::Draft;
+use crate::effort::{Effort, Plan};
+use crate::instances::Instances;
+use crate::memory::Memory;
+use crate::reuse::Placer;
+use crate::window::Window;
+
+/// The gates that one sweep or one stretch of the first pass takes on.
+const BATCH_GATES: usize = 1 << 14;
+
+/// One thread's means of search.
+pub struct Searcher {
+    memory: Arc<Memory>,
+    annealer: Annealer,
+    instances: Instances,
+    rng: SmallRng,
+}
+
+/// What one run found.
+#[derive(Clone, Debug, Default)]
+pub struct Harvest {
+    /// Compatible with each other and with earlier harvests of the tile, parents first.
+    pub diffs: Vec<Placed>,
+    /// The cost that they remove.
+    pub gain: Cost,
+    /// The work done, in tries.
+    pub tries: u64,
+    /// How many wins were folded into an earlier one instead of becoming diffs of their own.
+    pub folded: u64,
+    /// How many of the diffs place a rewrite that was found somewhere else.
+    pub reused: u64,
+    /// What later leases on the circuit should start from.
+    pub effort: Effort,
+    /// Whether nothing is left to try in this tile.
+    pub exhausted: bool,
+}
+
+/// A tile under search.
+pub struct TileSearch {
+    draft: Draft,
+    effort: Effort,
+    /// The gates that the first pass has yet to carry, last first.
+    uncarried: Vec<Node>,
+    /// The gates at which known rewrites have yet to be looked up, last first.
+    unswept: Vec<Node>,
+    /// The tries that may still go to walks before the whole tile is swept again.
+    until_sweep: i64,
+    /// How many of the memory's announcements the tile has taken.
+    heard: u64,
+}
+
+impl Searcher {
+    /// Searchers that share a memory should have different seeds.
+    pub fn new(memory: Arc<Memory>, seed: u64) -> Self {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        Self {
+            annealer: Annealer::new(memory.matcher.clone(), rng.random()),
+            memory,
+            instances: Instances::default(),
+            rng,
+        }
+    }
+
+    /// Starts on a tile. With a coupling, no diff joins two qubits that it does not allow.
+    pub fn open(
+        &mut self,
+        tile: Tile,
+        coupling: Option<Arc<Coupling>>,
+        effort: Effort,
+    ) -> TileSearch {
+        let gates = (0..tile.gates.ids.len() as u32).rev().map(Node);
+        let mut heard = 0;
+        self.memory.news(&mut heard);
+        TileSearch {
+            uncarried: if knob!("FIRST", 1) > 0.0 {
+                gates.collect()
+            } else {
+                Vec::new()
+            },
+            draft: Draft::new(self.memory.library.clone(), tile.gates, coupling),
+            effort,
+            unswept: Vec::new(),
+            until_sweep: 0,
+            heard,
+        }
+    }
+}
+
+impl TileSearch {
+    /// Searches until the budget is spent or nothing is left to try. A later run goes on from here.
+    pub fn run(&mut self, searcher: &mut Searcher, budget: Budget<'_>) -> Harvest {
+        let start = self.draft.cost;
+        let mut run = Run {
+            tile: self,
+            searcher,
+            meter: Meter::new(budget),
+            folded: 0,
+            reused: 0,
+        };
+        let mut exhausted = false;
+        while !exhausted && !run.meter.is_spent() {
+            exhausted = !run.advance();
+        }
+        let Run {
+            meter,
+            folded,
+            reused,
+            ..
+        } = run;
+        Harvest {
+            diffs: std::mem::take(&mut self.draft.diffs),
+            gain: start - self.draft.cost,
+            tries: meter.tries,
+            folded,
+            reused,
+            effort: self.effort.clone(),
+            exhausted,
+        }
+    }
+}
+
+struct Run<'a, 'b> {
+    tile: &'a mut TileSearch,
+    searcher: &'a mut Searcher,
+    meter: Meter<'b>,
+    folded: u64,
+    reused: u64,
+}
+
+impl<'b> Run<'_, 'b> {
+    fn placer(&mut self) -> Placer<'_, 'b> {
+        Placer {
+            draft: &mut self.tile.draft,
+            cache: &mut self.searcher.instances,
+            meter: &mut self.meter,
+        }
+    }
+
+    /// Does the next piece of work, cheapest kind first. Returns false if there is none.
+    fn advance(&mut self) -> bool {
+        if !self.tile.uncarried.is_empty() {
+            self.carry();
+        } else if !self.tile.unswept.is_empty() {
+            self.sweep();
+        } else if self.tile.until_sweep <= 0 && knob!("REUSE", 1) > 0.0 {
+            self.tile.unswept = self.tile.draft.tile.graph.order();
+            self.tile.unswept.reverse();
+            self.tile.until_sweep = 1 + 2 * self.tile.unswept.len() as i64;
+        } else if self.tile.effort.is_exhausted(self.tile.draft.cost.gates) {
+            return false;
+        } else {
+            let (plan, cost, tries) = (
+                self.tile.effort.plan(),
+                self.tile.draft.cost,
+                self.meter.tries,
+            );
+            let others = self.anneal(plan);
+            let tries = self.meter.tries - tries;
+            self.tile.effort.record(
+                plan,
+                (cost - self.tile.draft.cost).two_qubit - others,
+                tries,
+            );
+            self.tile.until_sweep -= tries as i64;
+        }
+        true
+    }
+
+    fn carry(&mut self) {
+        let TileSearch {
+            draft, uncarried, ..
+        } = self.tile;
+        for _ in 0..BATCH_GATES / 8 {
+            let Some(node) = uncarried.pop_if(|_| self.meter.has_credit()) else {
+                break;
+            };
+            self.meter.tries += 1;
+            if draft.tile.graph.is_live(node) {
+                self.searcher.memory.carrying.carry(
+                    draft,
+                    node,
+                    &mut self.searcher.instances,
+                    &mut self.meter,
+                );
+            }
+        }
+    }
+
+    fn sweep(&mut self) {
+        let rest = self.tile.unswept.len().saturating_sub(BATCH_GATES);
+        let anchors = self.tile.unswept.split_off(rest);
+        let (tries, diffs) = (self.meter.tries, self.meter.diffs);
+        self.settle(&anchors);
+        if self.meter.diffs == diffs {
+            self.tile.until_sweep +=
+                ((self.meter.tries - tries) as f64 * knob!("SWEEP", 10)) as i64;
+        }
+        if self.meter.is_spent() {
+            self.tile.unswept.extend(anchors);
+        }
+    }
+
+    /// Places known rewrites at `anchors`, and then around what they make, until none fits.
+    fn settle(&mut self, anchors: &[Node]) {
+        let (memory, diffs) = (self.searcher.memory.clone(), self.meter.diffs);
+        let mut placer = self.placer();
+        let mut made = placer.sweep(&memory, anchors);
+        while !made.is_empty() {
+            let anchors = placer.surroundings(made);
+            made = placer.sweep(&memory, &anchors);
+        }
+        self.reused += u64::from(self.meter.diffs - diffs);
+    }
+
+    /// Places what other threads have announced, and returns its gain.
+    fn take_news(&mut self) -> i64 {
+        let (cost, diffs) = (self.tile.draft.cost, self.meter.diffs);
+        for known in self.searcher.memory.news(&mut self.tile.heard) {
+            let mut placer = self.placer();
+            if let Some(places) = placer.places(known.rewrite.before()) {
+                placer.spread(&known, &places);
+            }
+        }
+        self.reused += u64::from(self.meter.diffs - diffs);
+        (cost - self.tile.draft.cost).two_qubit
+    }
+
+    /// A gate that has a cost, if a few draws find one, or else any gate.
+    fn anchor(&mut self) -> Option<Node> {
+        let draft = &self.tile.draft;
+        let graph = &draft.tile.graph;
+        let draws =
+            (0..32).map(|_| Node(self.searcher.rng.random_range(0..graph.capacity() as u32)));
+        let mut gates = draws.filter(|&node| graph.is_live(node) && graph.op(node).kind.is_gate());
+        let is_costly = |node: &Node| {
+            draft
+                .library
+                .gate_set()
+                .cost(graph.op(*node).kind)
+                .two_qubit
+                > 0
+        };
+        let first = gates.next()?;
+        std::iter::once(first)
+            .chain(gates)
+            .find(is_costly)
+            .or(Some(first))
+    }
+
+    /// Walks one window. Returns the gain that came from other threads meanwhile.
+    fn anneal(&mut self, plan: Plan) -> i64 {
+        self.meter.tries += 1;
+        let Some(anchor) = self.anchor() else {
+            return 0;
+        };
+        let window = Window::grow(
+            &self.tile.draft.tile,
+            anchor,
+            plan.outline,
+            &mut self.searcher.rng,
+        );
+        let gates = window.nodes.len() as u64;
+        self.meter.tries += gates;
+        let mut tries = gates * plan.tries_a_gate;
+        if knob!("ALPHA", 0) > 0.0 {
+            let count = self.placer().occurrences(&window.cutting.circuit).max(1) as f64;
+            let boost = count
+                .powf(knob!("ALPHA", 0))
+                .min(knob!("MAXWALK", 2e6) / tries as f64)
+                .max(1.0);
+            if !self
+                .searcher
+                .rng
+                .random_bool(boost.powf(-knob!("REJECT", 1)))
+            {
+                return 0;
+            }
+            tries = (tries as f64 * boost) as u64;
+        }
+        let tries = tries.min(self.meter.tries_left());
+        let draft = &self.tile.draft;
+        let fenced = window.fenced(&draft.tile);
+        if knob!("CONVEX", 0) > 0.0 && fenced.nodes.len() > window.nodes.len() {
+            return 0;
+        }
+        let pairs = draft
+            .coupling
+            .as_ref()
+            .map(|coupling| window.pairs(&draft.tile, coupling));
+        let wins = self
+            .searcher
+            .annealer
+            .walk(&fenced.circuit, pairs.as_ref(), tries, &|| {
+                self.meter.is_late()
+            });
+        self.meter.tries += tries;
+        let others = self.take_news();
+        for win in wins {
+            let consumed = win
+                .consumed
+                .iter()
+                .filter_map(|&place| fenced.nodes[place as usize]);
+            self.commit(&consumed.collect::<Vec<_>>(), win);
+        }
+        others
+    }
+
+    /// Places a new win where it was found, and wherever else it fits.
+    fn commit(&mut self, consumed: &[Node], win: Win) {
+        let gain = win.rewrite.gain(self.tile.draft.library.gate_set());
+        if gain.two_qubit == 0
+            && win.rewrite.steps().len() as f64 > knob!("TIDY", 8) * gain.gates as f64
+        {
+            return;
+        }
+        let rewrite = Arc::new(win.rewrite);
+        let memory = self.searcher.memory.clone();
+        let diffs = self.meter.diffs;
+        let known = if knob!("REUSE", 1) > 0.0 {
+            memory.remember(rewrite.clone())
+        } else {
+            None
+        };
+        let places =
+            known.and_then(|known| Some((self.placer().places(known.rewrite.before())?, known)));
+        let made = match places {
+            Some((places, known)) => {
+                if places.len() > 1 {
+                    memory.announce(known.clone());
+                }
+                self.placer().spread(&known, &places)
+            }
+            None => self
+                .tile
+                .draft
+                .place(&rewrite, consumed, &mut self.meter)
+                .unwrap_or_default(),
+        };
+        self.reused += u64::from(self.meter.diffs - diffs).saturating_sub(1);
+        if knob!("REUSE", 1) > 0.0 {
+            let anchors = self.placer().surroundings(made);
+            self.settle(&anchors);
+        }
+    }
+}

@@ -1,0 +1,220 @@
+//! Shapes: how the gates of a small circuit are joined, with most angles left out.
+//!
+//! A proof seldom depends on an angle unless it is a multiple of a quarter turn. All other angles
+//! therefore look alike in a shape, and one win serves for every place that differs only in them.
+
+use std::collections::VecDeque;
+use std::hash::BuildHasher;
+
+use regraft_circuit::{Circuit, Kind, Op};
+use regraft_diff::graph::{Graph, Node, Port};
+use rustc_hash::FxBuildHasher;
+
+/// What a shape keeps of an operation: its kind, and its angle if that is whole quarter turns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Token(u16);
+
+impl Token {
+    pub const PLACEHOLDER: Token = Token((Kind::PLACEHOLDER.0 as u16) << 3);
+
+    pub fn of(op: &Op) -> Token {
+        let quarters = op.angle.as_turns().filter(|turns| turns << 2 == 0);
+        Token(u16::from(op.kind.0) << 3 | quarters.map_or(4, |turns| (turns >> 62) as u16))
+    }
+}
+
+/// A graph, with each gate's token at hand for matching.
+pub(crate) struct Tokened {
+    pub graph: Graph,
+    tokens: Vec<Token>,
+}
+
+impl Tokened {
+    pub fn new(circuit: &Circuit) -> Self {
+        let tokens = circuit
+            .gates
+            .iter()
+            .map(|gate| Token::of(&gate.op))
+            .collect();
+        Self {
+            graph: Graph::new(circuit),
+            tokens,
+        }
+    }
+
+    #[inline]
+    pub fn token(&self, node: Node) -> Token {
+        self.tokens[node.index()]
+    }
+
+    /// Brings the tokens of new gates up to date.
+    pub fn note(&mut self, made: &[Node]) {
+        self.tokens
+            .resize(self.graph.capacity(), Token::PLACEHOLDER);
+        for &node in made {
+            self.tokens[node.index()] = Token::of(self.graph.op(node));
+        }
+    }
+
+    /// The neighbouring gate along the wire, past any placeholders.
+    #[inline]
+    pub fn beside(&self, mut port: Port, forwards: bool) -> Option<Port> {
+        loop {
+            port = if forwards {
+                self.graph.next(port)
+            } else {
+                self.graph.prev(port)
+            }?;
+            if self.token(port.node()) != Token::PLACEHOLDER {
+                return Some(port);
+            }
+        }
+    }
+
+    /// The gate's ports.
+    #[inline]
+    pub fn ports(&self, node: Node) -> impl Iterator<Item = Port> + use<> {
+        (0..self.graph.wires(node).len()).map(move |side| Port::new(node, side))
+    }
+
+    /// Each edge of the gate: its own port, whether the edge leads forwards, and the far end.
+    pub fn edges(&self, node: Node) -> impl Iterator<Item = (Port, bool, Option<Port>)> + '_ {
+        self.ports(node).flat_map(move |port| {
+            [true, false].map(|forwards| (port, forwards, self.beside(port, forwards)))
+        })
+    }
+
+    /// The two-qubit gate farthest from the ends of the wires, where a shape says most soonest.
+    pub fn centre(&self) -> Node {
+        let mut distances = vec![u32::MAX; self.graph.capacity()];
+        let is_outer = |&node: &Node| self.edges(node).any(|(_, _, end)| end.is_none());
+        let mut queue: VecDeque<Node> = self.graph.nodes().filter(is_outer).collect();
+        queue.iter().for_each(|node| distances[node.index()] = 0);
+        while let Some(node) = queue.pop_front() {
+            for next in self
+                .edges(node)
+                .filter_map(|(_, _, end)| end)
+                .map(Port::node)
+            {
+                if distances[next.index()] == u32::MAX {
+                    distances[next.index()] = distances[node.index()] + 1;
+                    queue.push_back(next);
+                }
+            }
+        }
+        let rank = |&node: &Node| (self.graph.wires(node).len(), distances[node.index()]);
+        self.graph.nodes().max_by_key(rank).unwrap_or(Node(0))
+    }
+}
+
+/// One edge of a shape. Gates are numbered in the order in which the links reach them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Link {
+    from: u16,
+    to: u16,
+    token: Token,
+    /// The side by which the edge leaves `from`, and that by which it enters `to`, a bit each.
+    sides: u8,
+    forwards: bool,
+}
+
+impl Link {
+    /// Follows the link in `circuit`, and adds its far end to `matched` if that is a new gate.
+    #[inline]
+    pub fn follow(self, circuit: &Tokened, matched: &mut Vec<Node>) -> bool {
+        let port = Port::new(matched[usize::from(self.from)], usize::from(self.sides & 1));
+        let Some(end) = circuit.beside(port, self.forwards) else {
+            return false;
+        };
+        if end.side() != usize::from(self.sides >> 1) || circuit.token(end.node()) != self.token {
+            return false;
+        }
+        match matched.get(usize::from(self.to)) {
+            Some(&known) => known == end.node(),
+            None => {
+                matched.push(end.node());
+                true
+            }
+        }
+    }
+}
+
+/// A connected circuit, described breadth first from one of its gates.
+#[derive(Clone, Debug)]
+pub(crate) struct Shape {
+    pub first: Token,
+    pub links: Vec<Link>,
+    /// For each gate of the shape, its place in the circuit.
+    places: Vec<u16>,
+}
+
+impl Shape {
+    /// The most gates in a shape.
+    pub const MAX_GATES: usize = 1024;
+
+    /// `None` if the circuit is too large or not connected.
+    pub fn new(circuit: &Tokened, start: Node) -> Option<Shape> {
+        let size = circuit.graph.len();
+        if size > Self::MAX_GATES {
+            return None;
+        }
+        let mut numbers = vec![u16::MAX; size];
+        numbers[start.index()] = 0;
+        let (mut places, mut links) = (vec![start.0 as u16], Vec::new());
+        for from in 0..size as u16 {
+            let node = Node((*places.get(usize::from(from))?).into());
+            for (port, forwards, end) in circuit.edges(node) {
+                let Some(end) = end else { continue };
+                let to = &mut numbers[end.node().index()];
+                if *to == u16::MAX {
+                    *to = places.len() as u16;
+                    places.push(end.node().0 as u16);
+                }
+                if *to > from {
+                    let sides = (port.side() | end.side() << 1) as u8;
+                    links.push(Link {
+                        from,
+                        to: *to,
+                        token: circuit.token(end.node()),
+                        sides,
+                        forwards,
+                    });
+                }
+            }
+        }
+        Some(Shape {
+            first: circuit.token(start),
+            links,
+            places,
+        })
+    }
+
+    /// Whether the links can all be followed from `anchor`. `matched` then holds the gates reached.
+    pub fn fits(&self, circuit: &Tokened, anchor: Node, matched: &mut Vec<Node>) -> bool {
+        matched.clear();
+        matched.push(anchor);
+        circuit.graph.is_live(anchor)
+            && circuit.token(anchor) == self.first
+            && self.links.iter().all(|link| link.follow(circuit, matched))
+    }
+
+    /// The matched gates in the order of the circuit that the shape was made from. `None` if one
+    /// gate was reached as two.
+    pub fn in_circuit_order(&self, matched: &mut [Node]) -> Option<Vec<Node>> {
+        let mut ordered = matched.to_vec();
+        for (&place, &node) in self.places.iter().zip(matched.iter()) {
+            ordered[usize::from(place)] = node;
+        }
+        matched.sort_unstable();
+        matched.is_sorted_by(|a, b| a < b).then_some(ordered)
+    }
+
+    #[allow(dead_code)]
+    pub fn fingerprint(&self) -> u64 {
+        FxBuildHasher.hash_one((self.first, &self.links))
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        size_of_val(self.links.as_slice()) + size_of_val(self.places.as_slice())
+    }
+}
