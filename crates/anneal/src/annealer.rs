@@ -33,9 +33,9 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            hot: knob("HOT", 0.25),
-            cold: knob("COLD", 0.15),
-            chance: knob("CHANCE", 0.3),
+            hot: knob("HOT", 0.35),
+            cold: knob("COLD", 0.2),
+            chance: knob("CHANCE", 0.6),
         }
     }
 }
@@ -108,11 +108,11 @@ impl Annealer {
     ) -> (Cost, Cost, [u64; 5]) {
         self.window.load(&self.matcher, circuit);
         let mut best = (Cost::ZERO, 0);
-        let start = self.tries;
-        while self.tries - start < tries {
+        let start = std::time::Instant::now();
+        while (start.elapsed().as_micros() as u64) < tries {
             self.log.truncate(0);
             self.window.numbered = 0;
-            let done = (self.tries - start) as f64 / tries as f64;
+            let done = start.elapsed().as_micros() as f64 / tries as f64;
             self.round(
                 None,
                 self.tuning.hot + (self.tuning.cold - self.tuning.hot) * done,

@@ -61,6 +61,8 @@ impl Matcher {
             if gates.has_angle(kind) {
                 matcher.tidy[usize::from(kind.0)].learn(index, rule);
             }
+        }
+        for (index, rule) in (0..).map(RuleIx).zip(library.rules()) {
             let Some((compiled, signature)) = matcher.compile(index, rule) else {
                 continue;
             };
@@ -108,9 +110,16 @@ impl Matcher {
             .map_or(0, |turns| self.constant(turns))
     }
 
+    /// Whether a side has two rotations that merge.
+    fn is_untidy(&self, side: &Trace) -> bool {
+        let spot = |gate: usize| (side.gates[gate].kind, side.gates[gate].wires, side.runs[gate]);
+        let merges = |gate: &usize| self.tidy[usize::from(side.gates[*gate].kind.0)].merge.is_some();
+        (0..side.gates.len()).filter(merges).any(|a| (0..a).any(|b| spot(a) == spot(b)))
+    }
+
     fn compile(&self, index: RuleIx, rule: &Rule) -> Option<(Move, Signature)> {
         let [left, right] = [&rule.left, &rule.right].map(|side| Trace::new(side, &self.colours));
-        if rule.left.len() > MAX_LEFT || has_bystander(&left, &right) {
+        if rule.left.len() > MAX_LEFT || has_bystander(&left, &right) || self.is_untidy(&right) {
             return None;
         }
         let gates = self.library.gate_set();
