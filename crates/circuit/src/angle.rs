@@ -1,87 +1,318 @@
 //! Exact angles, modulo a full turn.
 
+use std::collections::BTreeMap;
+use std::f64::consts::TAU;
 use std::fmt;
+use std::hash::{Hash, Hasher};
 use std::ops::{Add, Neg, Sub};
 use std::sync::Arc;
 
-use crate::codec::{DecodeError, Reader, put_varint};
-use crate::real::Real;
+use dashu_base::{ExtendedGcd, RemEuclid, Sign};
+use dashu_int::{IBig, UBig};
+use dashu_ratio::RBig;
 
-/// An exact angle, modulo 2π.
-#[derive(Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+use crate::Version;
+use crate::codec::{DecodeError, Reader, put_varint};
+use crate::real::{Atom, Real, scatter};
+
+/// An exact angle, modulo 2π: a rational multiple of π, plus a rational, plus rational multiples
+/// of symbols and of formulas such as `sqrt(2)`.
+///
+/// Multiples of 2π / 2⁶⁴, which most angles are, take one word and no allocation.
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Angle {
     turns: u64,
-    rest: Option<Arc<Real>>,
+    rest: Option<Arc<Rest>>,
 }
+
+/// The part of an angle that `turns` cannot hold. Never zero.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Rest {
+    shadow: u64,
+    /// Its multiple of π is one that [`split_turns`] leaves alone.
+    radians: Real,
+}
+
+impl Hash for Rest {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.shadow.hash(state);
+    }
+}
+
+const HAS_REST: u8 = 1;
+const HAS_FINE_TURNS: u8 = 2;
+/// The leading bits of `turns` that share the first byte of the encoding with the two flags.
+const COARSE_BITS: u32 = 6;
 
 impl Angle {
     /// No rotation.
     pub const ZERO: Angle = Angle::from_turns(0);
 
     /// The angle `turns` · 2π / 2⁶⁴.
+    #[inline]
     pub const fn from_turns(turns: u64) -> Angle {
         Angle { turns, rest: None }
     }
 
     /// The angle in units of 2π / 2⁶⁴, if it is a whole number of them.
+    #[inline]
     pub fn as_turns(&self) -> Option<u64> {
         self.rest.is_none().then_some(self.turns)
     }
 
     /// Whether this is exactly no rotation.
+    #[inline]
     pub fn is_zero(&self) -> bool {
         self.as_turns() == Some(0)
     }
 
     /// The angle added to itself `factor` times.
+    #[inline]
     pub fn times(&self, factor: i64) -> Angle {
-        Angle::from_turns(self.turns.wrapping_mul(factor as u64))
+        let turns = self.turns.wrapping_mul(factor as u64);
+        match &self.rest {
+            None => Angle::from_turns(turns),
+            Some(_) if factor == 0 => Angle::ZERO,
+            Some(_) if factor == 1 => self.clone(),
+            Some(rest) => Angle::new(turns, rest.radians.scaled(&factor.into())),
+        }
     }
 
-    /// A 64-bit stand-in for the angle.
+    /// A 64-bit stand-in for the angle, for searching with machine words.
+    ///
+    /// It equals [`Angle::as_turns`] where that exists, and otherwise looks random. The shadow of
+    /// a negation is the negated shadow, and the shadow of a sum is nearly always the sum of the
+    /// shadows. What is found on shadows must be confirmed on the angles.
+    #[inline]
     pub fn shadow(&self) -> u64 {
         self.turns
+            .wrapping_add(self.rest.as_ref().map_or(0, |rest| rest.shadow))
     }
 
-    /// The angle in radians, rounded.
+    /// The angle in radians, rounded. Each symbol stands for an arbitrary but fixed number.
     pub fn radians(&self) -> f64 {
-        self.turns as i64 as f64 * std::f64::consts::PI / 2f64.powi(63)
+        let rest = self
+            .rest
+            .as_ref()
+            .map_or(0.0, |rest| rest.radians.approximate());
+        self.turns as i64 as f64 * (TAU / 2f64.powi(64)) + rest
     }
 
-    /// Appends the angle's one encoding.
+    /// Appends the angle's one encoding: a single byte for a multiple of π/32.
+    #[inline]
     pub fn encode(&self, out: &mut Vec<u8>) {
-        put_varint(out, self.turns.reverse_bits());
+        let bits = self.turns.reverse_bits();
+        let fine = bits >> COARSE_BITS;
+        let flags = u8::from(self.rest.is_some()) * HAS_REST + u8::from(fine != 0) * HAS_FINE_TURNS;
+        out.push((bits as u8) << 2 | flags);
+        if fine != 0 {
+            put_varint(out, fine);
+        }
+        if let Some(rest) = &self.rest {
+            rest.radians.encode(out);
+        }
     }
 
     /// Reads what [`Angle::encode`] wrote.
+    #[inline]
     pub fn decode(reader: &mut Reader) -> Result<Angle, DecodeError> {
-        Ok(Angle::from_turns(reader.varint()?.reverse_bits()))
+        const NOT_CANONICAL: DecodeError =
+            DecodeError::Invalid("an angle not in its simplest form");
+        let head = reader.byte()?;
+        let mut bits = u64::from(head >> 2);
+        if head & HAS_FINE_TURNS != 0 {
+            let fine = reader.varint()?;
+            if fine == 0 || fine.leading_zeros() < COARSE_BITS {
+                return Err(NOT_CANONICAL);
+            }
+            bits |= fine << COARSE_BITS;
+        }
+        if head & HAS_REST == 0 {
+            return Ok(Angle::from_turns(bits.reverse_bits()));
+        }
+        let radians = Real::decode(reader)?;
+        if radians.is_zero() || radians.pi_part().is_some_and(|pi| split_turns(pi).1 != *pi) {
+            return Err(NOT_CANONICAL);
+        }
+        Ok(Angle::new(bits.reverse_bits(), radians))
     }
+
+    /// The angle of `turns` units plus `radians`.
+    pub(crate) fn new(mut turns: u64, mut radians: Real) -> Angle {
+        if let Some(pi) = radians.pi_part() {
+            let (more_turns, pi) = split_turns(pi);
+            turns = turns.wrapping_add(more_turns);
+            radians = radians.with_pi_part(pi);
+        }
+        let shadow = shadow_of(&radians);
+        Angle {
+            turns,
+            rest: (!radians.is_zero()).then(|| Arc::new(Rest { shadow, radians })),
+        }
+    }
+
+    /// The angle as a number whose multiple of π is above -π and at most π.
+    pub(crate) fn to_real(&self) -> Real {
+        let rest = self
+            .rest
+            .as_ref()
+            .map_or_else(Real::default, |rest| rest.radians.clone());
+        if self.turns == 0 {
+            return rest;
+        }
+        let mut pi = RBig::from_parts(self.turns.into(), UBig::ONE << 63);
+        if let Some(more) = rest.pi_part() {
+            pi += more;
+        }
+        if pi > RBig::ONE {
+            pi -= RBig::from(2);
+        }
+        rest.with_pi_part(pi)
+    }
+}
+
+/// Splits a multiple of π into whole units of 2π / 2⁶⁴ and a smaller multiple of π.
+///
+/// Modulo 1, a fraction is in just one way the sum of a fraction with an odd denominator and a
+/// fraction over a power of two. The units come from the second alone, so adding a quarter turn to
+/// an angle changes its `turns` and never its rest.
+fn split_turns(half_turns: &RBig) -> (u64, RBig) {
+    let (numerator, denominator) = (half_turns.numerator(), half_turns.denominator());
+    if let (Ok(numerator), Ok(denominator)) =
+        (i128::try_from(numerator), u64::try_from(denominator))
+        && denominator.is_power_of_two()
+    {
+        return (
+            (numerator as u64) << denominator.leading_zeros(),
+            RBig::ZERO,
+        );
+    }
+    let twos = denominator.trailing_zeros().unwrap_or(0);
+    let odd = denominator >> twos;
+    let (_, inverse, _) = (UBig::ONE << (twos + 1)).gcd_ext(&odd);
+    let mut odd_part = IBig::from((numerator * inverse).rem_euclid(IBig::from(odd.clone())));
+    if &odd_part << 1 > IBig::from(odd.clone()) {
+        odd_part -= &odd;
+    }
+    let dyadic = half_turns - RBig::from_parts(&odd_part << 1, odd.clone());
+    let unit = RBig::from_parts(IBig::ONE, UBig::ONE << 63);
+    let units = (&dyadic / &unit + RBig::from_parts(IBig::ONE, 2u8.into())).floor();
+    (low_word(&units), half_turns - unit * units)
+}
+
+/// `number` modulo 2⁶⁴.
+fn low_word(number: &IBig) -> u64 {
+    let (sign, words) = number.as_sign_words();
+    let magnitude = words.first().copied().unwrap_or(0);
+    if sign == Sign::Negative {
+        magnitude.wrapping_neg()
+    } else {
+        magnitude
+    }
+}
+
+fn shadow_of(real: &Real) -> u64 {
+    let terms = real
+        .terms()
+        .iter()
+        .map(|(atom, factor)| term_shadow(scatter(atom), factor));
+    terms.fold(term_shadow(0, real.rational_part()), u64::wrapping_add)
+}
+
+/// Multiplies by `factor` modulo 2⁶⁴, which respects sums. Two has no inverse there, so the factor
+/// is first scaled by a power of two that is shared by a whole band of denominators.
+fn term_shadow(atom: u64, factor: &RBig) -> u64 {
+    const BAND_BITS: usize = 28;
+    if factor.is_zero() {
+        return 0;
+    }
+    let twos = factor.denominator().trailing_zeros().unwrap_or(0);
+    let band = twos.max(1).next_multiple_of(BAND_BITS);
+    let odd = low_word(&(factor.denominator() >> twos).into());
+    // Each step of Newton's method doubles the correct bits, from three.
+    let inverse = (0..5).fold(odd, |x, _| {
+        x.wrapping_mul(2u64.wrapping_sub(odd.wrapping_mul(x)))
+    });
+    let scaled = low_word(factor.numerator()).wrapping_mul(inverse) << (band - twos);
+    scaled.wrapping_mul(scatter((atom, band)) | 1)
 }
 
 impl Add for &Angle {
     type Output = Angle;
+
+    #[inline]
     fn add(self, other: &Angle) -> Angle {
-        Angle::from_turns(self.turns.wrapping_add(other.turns))
+        let turns = self.turns.wrapping_add(other.turns);
+        match (&self.rest, &other.rest) {
+            (Some(ours), Some(theirs)) => Angle::new(turns, &ours.radians + &theirs.radians),
+            (rest, None) | (None, rest) => Angle {
+                turns,
+                rest: rest.clone(),
+            },
+        }
     }
 }
 
 impl Sub for &Angle {
     type Output = Angle;
+
+    #[inline]
     fn sub(self, other: &Angle) -> Angle {
-        self + &-other
+        self + &other.times(-1)
     }
 }
 
 impl Neg for &Angle {
     type Output = Angle;
+
+    #[inline]
     fn neg(self) -> Angle {
         self.times(-1)
     }
 }
 
+/// Writes the angle as an OpenQASM 2 expression, such as `3*pi/4` or `-pi/2+0.3`.
 impl fmt::Display for Angle {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}", self.radians())
+        self.to_real().text(Version::Two).fmt(f)
+    }
+}
+
+impl fmt::Debug for Angle {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+/// A running sum of angles. Adding one does not slow down as symbols pile up in the sum.
+#[derive(Debug, Clone, Default)]
+pub struct AngleSum {
+    turns: u64,
+    rational: RBig,
+    terms: BTreeMap<Atom, RBig>,
+}
+
+impl AngleSum {
+    /// Adds `angle` to the sum.
+    pub fn add(&mut self, angle: &Angle) {
+        self.turns = self.turns.wrapping_add(angle.turns);
+        if let Some(rest) = &angle.rest {
+            self.add_real(&rest.radians);
+        }
+    }
+
+    pub(crate) fn add_real(&mut self, radians: &Real) {
+        self.rational += radians.rational_part();
+        for (atom, coefficient) in radians.terms() {
+            *self.terms.entry(atom.clone()).or_default() += coefficient;
+        }
+    }
+
+    /// The sum of all that was added.
+    pub fn total(&self) -> Angle {
+        Angle::new(
+            self.turns,
+            Real::from_parts(self.rational.clone(), self.terms.clone()),
+        )
     }
 }

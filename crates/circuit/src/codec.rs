@@ -114,7 +114,15 @@ impl<'a> Reader<'a> {
     /// Reads what [`put_bytes`] wrote.
     pub fn bytes(&mut self) -> Result<&'a [u8], DecodeError> {
         let length = self.count(usize::MAX)?;
-        let (bytes, rest) = self.rest.split_at(length);
+        self.take(length)
+    }
+
+    /// Reads exactly `length` bytes.
+    pub fn take(&mut self, length: usize) -> Result<&'a [u8], DecodeError> {
+        let (bytes, rest) = self
+            .rest
+            .split_at_checked(length)
+            .ok_or(DecodeError::Truncated)?;
         self.rest = rest;
         Ok(bytes)
     }

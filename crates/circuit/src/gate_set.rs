@@ -66,6 +66,10 @@ impl GateSet {
         self.members.get(usize::from(kind.0))
     }
 
+    pub(crate) fn shape(&self, kind: Kind) -> crate::matrix::Shape {
+        crate::matrix::Shape::of(self.name(kind)).expect("a library gate")
+    }
+
     /// The name of `kind` in OpenQASM.
     pub fn name(&self, kind: Kind) -> &str {
         match kind {

@@ -6,10 +6,14 @@ pub mod codec;
 mod cost;
 mod coupling;
 mod gate_set;
+mod matrix;
+mod qasm;
 mod real;
+pub mod simulate;
 
-pub use angle::Angle;
+pub use angle::{Angle, AngleSum};
 pub use circuit::{Circuit, Gate, Kind, NO_WIRE, Op};
 pub use cost::Cost;
 pub use coupling::{Coupling, CouplingError};
 pub use gate_set::{GateSet, GateSetError};
+pub use qasm::Version;

@@ -1,5 +1,0 @@
-//! Exact real numbers.
-
-/// An exact real number.
-#[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct Real;

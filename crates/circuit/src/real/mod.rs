@@ -1,0 +1,232 @@
+//! Exact real numbers: a rational, plus rational multiples of π, of symbols and of formulas.
+//!
+//! Equal representations mean equal numbers. The reverse holds for the linear part only: `sqrt(4)`
+//! is a formula, and is not known to be 2.
+
+mod bytes;
+mod formula;
+mod text;
+
+use std::cmp::Ordering;
+use std::hash::BuildHasher;
+use std::ops::{Add, Neg};
+use std::sync::Arc;
+
+use dashu_base::BitTest;
+use dashu_ratio::RBig;
+use rustc_hash::FxBuildHasher;
+
+pub(crate) use formula::{Formula, Function};
+
+/// The most bits in a numerator or a denominator.
+pub(crate) const MAX_BITS: usize = 1 << 15;
+
+/// Why some arithmetic has no result.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum RealError {
+    #[error("division by zero")]
+    DivisionByZero,
+    #[error("the expression has no finite real value")]
+    Undefined,
+    #[error("a number is over the limit of {MAX_BITS} bits")]
+    TooManyBits,
+    #[error(
+        "an expression is over the limit of {} nested functions or {} terms inside functions",
+        formula::MAX_DEPTH,
+        formula::MAX_WEIGHT
+    )]
+    TooLarge,
+}
+
+/// A number that is treated as independent of all others.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum Atom {
+    Pi,
+    /// A parameter of the whole circuit.
+    Symbol(Arc<str>),
+    /// A parameter of a gate definition, by position.
+    Parameter(u32),
+    Formula(Arc<Formula>),
+}
+
+/// An exact real number.
+#[derive(Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Real {
+    rational: RBig,
+    /// Sorted by atom, with no zero coefficient.
+    terms: Box<[(Atom, RBig)]>,
+}
+
+impl From<RBig> for Real {
+    fn from(rational: RBig) -> Real {
+        Real {
+            rational,
+            terms: Box::default(),
+        }
+    }
+}
+
+impl From<Atom> for Real {
+    fn from(atom: Atom) -> Real {
+        Real {
+            rational: RBig::ZERO,
+            terms: Box::new([(atom, RBig::ONE)]),
+        }
+    }
+}
+
+impl Real {
+    /// Builds a number from terms that are sorted by atom.
+    pub fn from_parts(rational: RBig, terms: impl IntoIterator<Item = (Atom, RBig)>) -> Real {
+        let terms = terms
+            .into_iter()
+            .filter(|(_, coefficient)| !coefficient.is_zero())
+            .collect();
+        Real { rational, terms }
+    }
+
+    pub fn pi_times(coefficient: RBig) -> Real {
+        Real::from_parts(RBig::ZERO, [(Atom::Pi, coefficient)])
+    }
+
+    pub fn rational_part(&self) -> &RBig {
+        &self.rational
+    }
+
+    pub fn terms(&self) -> &[(Atom, RBig)] {
+        &self.terms
+    }
+
+    pub fn is_zero(&self) -> bool {
+        self.as_rational().is_some_and(RBig::is_zero)
+    }
+
+    pub fn as_rational(&self) -> Option<&RBig> {
+        self.terms.is_empty().then_some(&self.rational)
+    }
+
+    /// The coefficient of π, unless it is zero.
+    pub fn pi_part(&self) -> Option<&RBig> {
+        self.terms
+            .first()
+            .filter(|(atom, _)| *atom == Atom::Pi)
+            .map(|(_, coefficient)| coefficient)
+    }
+
+    /// The same number with another coefficient of π.
+    pub fn with_pi_part(self, coefficient: RBig) -> Real {
+        let others = self.terms.into_iter().filter(|(atom, _)| *atom != Atom::Pi);
+        Real::from_parts(
+            self.rational,
+            [(Atom::Pi, coefficient)].into_iter().chain(others),
+        )
+    }
+
+    pub fn scaled(&self, factor: &RBig) -> Real {
+        let terms = self
+            .terms
+            .iter()
+            .map(|(atom, own)| (atom.clone(), product(own, factor)));
+        Real::from_parts(product(&self.rational, factor), terms)
+    }
+
+    /// The number itself, unless it is past the limit on bits.
+    pub fn bounded(self) -> Result<Real, RealError> {
+        let fit = fits(&self.rational) && self.terms.iter().all(|(_, factor)| fits(factor));
+        if fit {
+            Ok(self)
+        } else {
+            Err(RealError::TooManyBits)
+        }
+    }
+
+    /// Whether the value depends on no symbol or parameter.
+    pub fn is_constant(&self) -> bool {
+        self.terms.iter().all(|(atom, _)| match atom {
+            Atom::Pi => true,
+            Atom::Symbol(_) | Atom::Parameter(_) => false,
+            Atom::Formula(formula) => formula.is_constant(),
+        })
+    }
+
+    /// The value with `arguments` in place of the parameters.
+    pub fn substitute(&self, arguments: &[Real]) -> Result<Real, RealError> {
+        let mut sum = Real::from(self.rational.clone());
+        for (atom, coefficient) in &self.terms {
+            let term = match atom {
+                Atom::Parameter(position) => arguments[*position as usize].scaled(coefficient),
+                Atom::Formula(formula) => formula.substitute(arguments)?.scaled(coefficient),
+                _ => Real::from_parts(RBig::ZERO, [(atom.clone(), coefficient.clone())]),
+            };
+            sum = if sum.is_zero() { term } else { &sum + &term };
+        }
+        sum.bounded()
+    }
+
+    /// The value, rounded. Each symbol stands for an arbitrary but fixed number between 0 and 1.
+    pub fn approximate(&self) -> f64 {
+        let terms = self.terms.iter().map(|(atom, coefficient)| {
+            let value = match atom {
+                Atom::Pi => std::f64::consts::PI,
+                Atom::Symbol(_) | Atom::Parameter(_) => scatter(atom) as f64 / u64::MAX as f64,
+                Atom::Formula(formula) => formula.approximate(),
+            };
+            value * coefficient.to_f64().value()
+        });
+        self.rational.to_f64().value() + terms.sum::<f64>()
+    }
+}
+
+/// A well-mixed hash that is the same in every run.
+pub(crate) fn scatter(value: impl std::hash::Hash) -> u64 {
+    let hash = FxBuildHasher.hash_one((1u8, value));
+    FxBuildHasher.hash_one(hash ^ hash >> 31)
+}
+
+fn fits(number: &RBig) -> bool {
+    number.numerator().bit_len() <= MAX_BITS && number.denominator().bit_len() <= MAX_BITS
+}
+
+// Most operands are 0 or ±1, and the general operations look for a common divisor even then.
+fn product(a: &RBig, b: &RBig) -> RBig {
+    if a.is_zero() || b.is_one() {
+        a.clone()
+    } else if *b == RBig::NEG_ONE {
+        -a
+    } else {
+        a * b
+    }
+}
+
+fn sum(a: &RBig, b: &RBig) -> RBig {
+    match (a.is_zero(), b.is_zero()) {
+        (true, _) => b.clone(),
+        (_, true) => a.clone(),
+        _ => a + b,
+    }
+}
+
+impl Add for &Real {
+    type Output = Real;
+
+    fn add(self, other: &Real) -> Real {
+        let (mut ours, mut theirs) = (self.terms.iter().peekable(), other.terms.iter().peekable());
+        let merged = std::iter::from_fn(|| match (ours.peek(), theirs.peek()) {
+            (Some((a, _)), Some((b, _))) => match a.cmp(b) {
+                Ordering::Less => ours.next().cloned(),
+                Ordering::Greater => theirs.next().cloned(),
+                Ordering::Equal => Some((a.clone(), &ours.next()?.1 + &theirs.next()?.1)),
+            },
+            _ => ours.next().or_else(|| theirs.next()).cloned(),
+        });
+        Real::from_parts(sum(&self.rational, &other.rational), merged)
+    }
+}
+
+impl Neg for &Real {
+    type Output = Real;
+
+    fn neg(self) -> Real {
+        self.scaled(&RBig::NEG_ONE)
+    }
+}

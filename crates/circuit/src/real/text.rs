@@ -1,0 +1,225 @@
+//! Exact numbers from and to text. What is written reads back as the same number.
+
+use std::f64::consts::PI;
+use std::fmt::{self, Display, Formatter};
+
+use dashu_base::{Abs, BitTest, Sign, UnsignedAbs};
+use dashu_int::{IBig, UBig};
+use dashu_ratio::RBig;
+
+use super::{Atom, Formula, Function, MAX_BITS, Real, RealError};
+use crate::Version;
+
+/// How close, as a share of its size, a decimal must be to a simple multiple of π to be read as it.
+const CLOSENESS: f64 = 1e-15;
+/// A simple multiple of π is k·π/(m·2ʲ), with k of this many bits at most...
+const SIMPLE_NUMERATOR_BITS: u32 = 12;
+/// ...m odd and at most this...
+const SIMPLE_ODD_DIVISOR: u32 = 15;
+/// ...and a size below this.
+const SIMPLE_SIZE: f64 = 1024.0;
+/// Whole numbers with more bits get a decimal point, since readers hold integers in a machine word.
+const INTEGER_BITS: usize = 31;
+/// Whole numbers with more bits are too large for the floats of other readers.
+const FLOAT_BITS: usize = 1000;
+
+impl Real {
+    /// The value of a literal such as `12`, `.5` or `1.5e-3`: exactly what its digits say, unless
+    /// it is the rounded form of a simple multiple of π.
+    pub fn from_literal(text: &str) -> Result<Real, RealError> {
+        let rounded: f64 = text.parse().map_err(|_| RealError::Undefined)?;
+        if let Some(coefficient) = simple_multiple_of_pi(rounded) {
+            return Ok(Real::pi_times(coefficient));
+        }
+        Real::from(exact_decimal(text).ok_or(RealError::TooManyBits)?).bounded()
+    }
+
+    /// The number as an expression of that version of OpenQASM.
+    pub fn text(&self, version: Version) -> impl Display {
+        fmt::from_fn(move |f| write_sum(f, self, version))
+    }
+}
+
+impl Function {
+    /// The name of a function of one operand, or the sign between two.
+    pub fn spelling(self, version: Version) -> &'static str {
+        match (self, version) {
+            (Function::Product, _) => "*",
+            (Function::Quotient, _) => "/",
+            (Function::Power, Version::Two) => "^",
+            (Function::Power, Version::Three) => "**",
+            (Function::Sin, _) => "sin",
+            (Function::Cos, _) => "cos",
+            (Function::Tan, _) => "tan",
+            (Function::Exp, _) => "exp",
+            (Function::Ln, Version::Two) => "ln",
+            (Function::Ln, Version::Three) => "log",
+            (Function::Sqrt, _) => "sqrt",
+            (Function::Arcsin, Version::Two) => "asin",
+            (Function::Arccos, Version::Two) => "acos",
+            (Function::Arctan, Version::Two) => "atan",
+            (Function::Arcsin, Version::Three) => "arcsin",
+            (Function::Arccos, Version::Three) => "arccos",
+            (Function::Arctan, Version::Three) => "arctan",
+        }
+    }
+
+    /// The function of one operand that either version calls `name`.
+    pub fn named(name: &str) -> Option<Function> {
+        let spells = |function: &Function| {
+            function.spelling(Version::Two) == name || function.spelling(Version::Three) == name
+        };
+        Function::ALL
+            .into_iter()
+            .filter(|function| function.arity() == 1)
+            .find(spells)
+    }
+}
+
+fn simple_multiple_of_pi(value: f64) -> Option<RBig> {
+    const DROPPED_BITS: u32 = f64::MANTISSA_DIGITS - SIMPLE_NUMERATOR_BITS;
+    if !value.is_normal() || value >= SIMPLE_SIZE {
+        return None;
+    }
+    let half_turns = value / PI;
+    (1..=SIMPLE_ODD_DIVISOR).step_by(2).find_map(|divisor| {
+        let multiple = half_turns * f64::from(divisor);
+        let short =
+            (multiple.to_bits() + (1 << (DROPPED_BITS - 1))) >> DROPPED_BITS << DROPPED_BITS;
+        let short = f64::from_bits(short);
+        let is_close = (multiple - short).abs() <= multiple * CLOSENESS;
+        is_close.then(|| {
+            RBig::try_from(short)
+                .ok()
+                .map(|short| short / UBig::from(divisor))
+        })?
+    })
+}
+
+fn exact_decimal(text: &str) -> Option<RBig> {
+    if text.len() > 2 * MAX_BITS {
+        return None;
+    }
+    let (digits, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
+    let (whole, fraction) = digits.split_once('.').unwrap_or((digits, ""));
+    let exponent = exponent
+        .parse::<i32>()
+        .ok()?
+        .checked_sub(fraction.len() as i32)?;
+    let places = Some(exponent.unsigned_abs() as usize).filter(|&places| places <= MAX_BITS)?;
+    let short = (whole.bytes().chain(fraction.bytes())).try_fold(0u64, |sum, digit| {
+        sum.checked_mul(10)?.checked_add((digit - b'0').into())
+    });
+    let digits = match short {
+        Some(short) => IBig::from(short),
+        None => [whole, fraction].concat().parse().ok()?,
+    };
+    let scale = match 10u128.checked_pow(places as u32) {
+        Some(scale) => UBig::from(scale),
+        None => UBig::from(10u8).pow(places),
+    };
+    Some(if exponent < 0 {
+        RBig::from_parts(digits, scale)
+    } else {
+        (digits * scale).into()
+    })
+}
+
+fn write_sum(f: &mut Formatter, real: &Real, version: Version) -> fmt::Result {
+    let sign = |number: &RBig, first| match (number.sign(), first) {
+        (Sign::Negative, _) => "-",
+        (Sign::Positive, true) => "",
+        (Sign::Positive, false) => "+",
+    };
+    for (position, (atom, coefficient)) in real.terms.iter().enumerate() {
+        f.write_str(sign(coefficient, position == 0))?;
+        write_term(f, atom, &coefficient.clone().abs(), version)?;
+    }
+    if real.terms.is_empty() || !real.rational.is_zero() {
+        f.write_str(sign(&real.rational, real.terms.is_empty()))?;
+        write_rational(f, &real.rational.clone().abs())?;
+    }
+    Ok(())
+}
+
+fn write_term(f: &mut Formatter, atom: &Atom, factor: &RBig, version: Version) -> fmt::Result {
+    let atom = fmt::from_fn(|f| match atom {
+        Atom::Pi => f.write_str("pi"),
+        Atom::Symbol(name) => f.write_str(name),
+        Atom::Parameter(position) => write!(f, "angle_{position}"),
+        Atom::Formula(formula) => write_formula(f, formula, version),
+    });
+    let numerator = factor.numerator().unsigned_abs();
+    let has_factor_five = factor.denominator() % 5u8 == 0;
+    if numerator.bit_len()
+        > if has_factor_five {
+            INTEGER_BITS / 2
+        } else {
+            FLOAT_BITS
+        }
+    {
+        write_rational(f, factor)?;
+        return write!(f, "*{atom}");
+    }
+    if !numerator.is_one() {
+        write!(f, "{}*", whole(&numerator))?;
+    }
+    write!(f, "{atom}")?;
+    if !factor.is_int() {
+        write!(f, "/{}", whole(factor.denominator()))?;
+    }
+    Ok(())
+}
+
+fn write_formula(f: &mut Formatter, formula: &Formula, version: Version) -> fmt::Result {
+    let name = formula.function.spelling(version);
+    let operand = |position: usize| formula.operands[position].text(version);
+    match formula.function.arity() {
+        1 => write!(f, "{name}({})", operand(0)),
+        _ => write!(f, "(({}){name}({}))", operand(0), operand(1)),
+    }
+}
+
+fn whole(number: &UBig) -> impl Display {
+    let point = if number.bit_len() > INTEGER_BITS {
+        ".0"
+    } else {
+        ""
+    };
+    fmt::from_fn(move |f| write!(f, "{number}{point}"))
+}
+
+/// Writes a decimal if one would be read back as `number`, and otherwise a fraction.
+fn write_rational(f: &mut Formatter, number: &RBig) -> fmt::Result {
+    let reads_back = |text: &String| {
+        text.parse()
+            .is_ok_and(|x| simple_multiple_of_pi(x).is_none())
+    };
+    match decimal(number).filter(reads_back) {
+        Some(text) => f.write_str(&text),
+        None => write!(f, "{}.0/{}.0", number.numerator(), number.denominator()),
+    }
+}
+
+/// The digits of a number that is not negative, if they end.
+fn decimal(number: &RBig) -> Option<String> {
+    const MOST_LEADING_ZEROS: usize = 4;
+    let twos = number.denominator().trailing_zeros()?;
+    let odd = number.denominator() >> twos;
+    let fives = ((odd.bit_len() - 1) as f64 / 5f64.log2()).ceil() as usize;
+    let five = UBig::from(5u8);
+    if five.pow(fives) != odd {
+        return None;
+    }
+    let places = twos.max(fives);
+    let digits = ((number.numerator() << (places - twos)) * five.pow(places - fives)).to_string();
+    let point_after = |count| match digits.split_at(count) {
+        (whole, "") => [whole, ".0"].concat(),
+        (whole, fraction) => [whole, ".", fraction].concat(),
+    };
+    Some(match places.checked_sub(digits.len()) {
+        None => point_after(digits.len() - places),
+        Some(zeros @ 0..MOST_LEADING_ZEROS) => [&"0.0000"[..2 + zeros], &digits].concat(),
+        Some(zeros) => format!("{}e-{}", point_after(1), zeros + 1),
+    })
+}
