@@ -1,28 +1,50 @@
 //! The replica as a state machine without I/O, and its disk.
-#![allow(dead_code)]
+//!
+//! A *group* holds one circuit's [`Record`]s, or the catalogue's, as a grow-only set on up to five
+//! [`Replica`]s. There is no master: a [`Batch`] may enter at any replica, and is *saved* once a
+//! majority has checked it and synced it. The caller supplies the clock, the network and a [`Disk`].
 
 mod batch;
+mod config;
 mod disk;
+mod history;
 mod ids;
+mod libraries;
+mod log;
 mod message;
+pub mod planted;
 mod read;
 mod record;
 mod replica;
 mod request;
+mod room;
 mod root;
+mod roster;
+mod shelf;
 mod vector;
 mod wire;
 
 pub use batch::{BATCH_WEIGHT, Batch, MAX_BATCH_WEIGHT};
+pub use config::{Config, Limits};
 pub use disk::{Disk, File, Folder, MemoryDisk};
+pub use history::Origin;
 pub use ids::{BlobId, GroupId, MAX_REPLICAS, Seat, StartId, quorum};
+pub use libraries::Libraries;
 pub use message::Message;
 pub use read::{Best, BestRead, better};
 pub use record::{MAX_BLOB_BYTES, Record, RecordId};
-pub use replica::{Config, Libraries, Limits, Origin, Output, Replica, Stats, Stop};
+pub use replica::{Output, Replica, Stats, Stop};
 pub use request::{
     BestAnswer, Cursor, Digest, Follow, Followed, Listed, Merge, Merges, Page, Receipt, Refusal,
     Request, Response, Token,
 };
 pub use root::{Input, Root};
+pub use shelf::DiskShelf;
 pub use wire::Wire;
+
+/// The core of the protocol, for the model check.
+pub mod protocol {
+    pub use crate::message::Status;
+    pub use crate::roster::Roster;
+    pub use crate::vector::{EntryId, Stream, Vector};
+}

@@ -20,7 +20,7 @@ impl Message {
         size_of::<Self>()
             + match &self.body {
                 Body::Entry(entry) => entry.weight(),
-                Body::Fetched { entries, .. } => entries.iter().map(Entry::weight).sum(),
+                Body::Fetched { entries, .. } => entries.iter().map(|entry| entry.weight()).sum(),
                 Body::Status { .. } | Body::Fetch { .. } => 0,
             }
     }
@@ -35,12 +35,13 @@ pub(crate) enum Body {
     /// Asks for the entries that the sender lacks.
     Fetch { held: Vector },
     /// The first of those, each after all that it needs.
-    Fetched { entries: Vec<Entry> },
+    Fetched { entries: Vec<Arc<Entry>> },
 }
 
 /// What one start of a replica has synced.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Status {
+pub struct Status {
+    /// The entries and starts on its disk.
     pub synced: Vector,
     /// Until this is true, `synced` is something to copy from and not an acknowledgement.
     pub caught_up: bool,
@@ -53,6 +54,8 @@ pub(crate) struct Entry {
     /// What its maker had taken from other streams since its last entry. A replica that holds these
     /// and the stream's last entry holds every ancestor of every record here.
     pub after: Vec<EntryId>,
+    /// How many diffs clients offered its maker since its last entry, duplicates included.
+    pub proposed: u64,
     /// An encoded [`Batch`](crate::Batch).
     pub batch: ByteBuf,
 }

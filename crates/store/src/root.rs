@@ -15,7 +15,7 @@ pub struct Root {
     pub salt: [u8; 16],
     /// The bytes of the rule library's ID.
     pub library: [u8; 16],
-    /// The library's text, or nothing for the built-in one.
+    /// The library's text, compressed. [`Libraries::checker`](crate::Libraries::checker) reads it.
     pub library_text: Vec<BlobId>,
     /// The encoded circuit.
     pub circuit: Vec<BlobId>,
@@ -91,16 +91,11 @@ impl Input<'_> {
         if let Some(pairs) = self.coupling {
             pairs.encode(&mut coupling);
         }
-        let library = self.library.id();
-        let built_in = library == Library::builtin().id();
+        let text = zstd::bulk::compress(self.library.text().as_bytes(), 1);
         let root = Root {
             salt,
-            library: library.0,
-            library_text: if built_in {
-                Vec::new()
-            } else {
-                chunk(self.library.text().as_bytes())
-            },
+            library: self.library.id().0,
+            library_text: chunk(&text.expect("compression in memory cannot fail")),
             circuit: chunk(&circuit),
             frame: chunk(self.frame),
             coupling: chunk(&coupling),

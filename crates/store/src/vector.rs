@@ -6,22 +6,26 @@ use crate::{Seat, StartId};
 
 /// The entries that one replica writes between a start and the next crash.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(crate) struct Stream {
+pub struct Stream {
+    /// The replica.
     pub seat: Seat,
+    /// Its start.
     pub start: StartId,
 }
 
-/// Names an entry: its stream, and its place there from one.
+/// Names an entry.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(crate) struct EntryId {
+pub struct EntryId {
+    /// Its stream.
     pub stream: Stream,
+    /// Its place there, from one.
     pub number: u64,
 }
 
 /// How many entries of each stream a replica holds. A stream listed with none says that the
 /// replica knows of that start.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Vector(Vec<EntryId>);
+pub struct Vector(Vec<EntryId>);
 
 impl Vector {
     /// The last entry of each stream, in the streams' order.
@@ -39,8 +43,14 @@ impl Vector {
         self.find(stream).map_or(0, |at| self.0[at].number)
     }
 
+    /// Whether `entry` is held.
     pub fn holds(&self, entry: EntryId) -> bool {
         self.count(entry.stream) >= entry.number
+    }
+
+    /// Whether this holds every entry that `other` does.
+    pub fn holds_all(&self, other: &Self) -> bool {
+        other.heads().all(|head| self.holds(head))
     }
 
     /// Whether this holds every entry, and lists every start, that `other` does.

@@ -1,0 +1,62 @@
+//! What a replica is told when it starts.
+
+use std::sync::Arc;
+
+use crate::{GroupId, Libraries, Seat, StartId};
+
+/// Who a replica is.
+#[derive(Clone)]
+pub struct Config {
+    /// Its group.
+    pub group: GroupId,
+    /// Its place in the group.
+    pub seat: Seat,
+    /// How many replicas the group has.
+    pub size: usize,
+    /// This start.
+    pub start: StartId,
+    /// The process's libraries.
+    pub libraries: Arc<Libraries>,
+    /// Its caps and timers.
+    pub limits: Limits,
+}
+
+/// A replica's caps and timers. None of them changes what a saved set means.
+#[derive(Debug, Clone)]
+pub struct Limits {
+    /// The weight of clients' records that may wait for their parents, and again of peers' entries.
+    pub room_bytes: usize,
+    /// How much may be held and not saved before writers are pushed back. Selections and notes are
+    /// let in up to twice as much.
+    pub unsaved_bytes: u64,
+    /// How many requests may wait for an acknowledgement, with the same allowance.
+    pub waiting_requests: usize,
+    /// How much of the newest diffs' history stays in memory. All else gets as much again.
+    pub cache_bytes: usize,
+    /// The size of one page of a reply, and of one fetch from a peer.
+    pub page_bytes: usize,
+    /// How long a request waits for a parent, and then again for acknowledgements.
+    pub wait_ms: u64,
+    /// How long to wait for a peer before asking it. Each further wait is twice the last.
+    pub retry_ms: u64,
+    /// The longest wait between two questions to a peer that is behind or silent.
+    pub max_retry_ms: u64,
+    /// How often a group in which all agree speaks, so that a wiped node learns of it.
+    pub heartbeat_ms: u64,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            room_bytes: 32 << 20,
+            unsaved_bytes: 8 << 20,
+            waiting_requests: 1 << 15,
+            cache_bytes: 32 << 20,
+            page_bytes: 1 << 20,
+            wait_ms: 2_000,
+            retry_ms: 40,
+            max_retry_ms: 4_000,
+            heartbeat_ms: 120_000,
+        }
+    }
+}

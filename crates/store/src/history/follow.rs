@@ -1,0 +1,60 @@
+//! The records that lead a client from one selection to another.
+
+use regraft_check::{CheckError, DiffIx, RewriteIx};
+
+use super::selections::Change;
+use super::{Mark, Rooted};
+use crate::{Batch, Follow, Followed, Record};
+
+impl Rooted {
+    /// One page of about `page_bytes`, or `None` unless both selections are within `saved`.
+    pub fn follow(
+        &self,
+        follow: Follow,
+        saved: &Mark,
+        page_bytes: usize,
+    ) -> Result<Option<Followed>, CheckError> {
+        let ends = self
+            .selections
+            .find(follow.from)?
+            .zip(self.selections.find(Some(follow.to))?);
+        let unsaved = Some(saved.digest.selections as u32);
+        let Some((from, to)) = ends.filter(|&(from, to)| from.max(to) < unsaved) else {
+            return Ok(None);
+        };
+        let (mut batch, mut weight, mut skip) = (Batch::default(), 0, follow.skip);
+        for place in self.selections.path(from, to).forward {
+            let change = self.selections.change(place)?;
+            let count = (change.introduced.len() + change.added.len() + 1) as u32;
+            for position in std::mem::take(&mut skip)..count {
+                if weight >= page_bytes {
+                    let from = self.selections.parent_id(place);
+                    let next = Some(Follow {
+                        from,
+                        to: follow.to,
+                        skip: position,
+                    });
+                    return Ok(Some(Followed { batch, next }));
+                }
+                let record = self.record(place, &change, position as usize)?;
+                weight += record.weight();
+                batch.records.push(record);
+            }
+        }
+        Ok(Some(Followed { batch, next: None }))
+    }
+
+    /// A selection's records are its new rewrites, then its diffs, then itself.
+    fn record(&self, place: u32, change: &Change, position: usize) -> Result<Record, CheckError> {
+        if let Some(&rewrite) = change.introduced.get(position) {
+            return self.ledger.rewrite(RewriteIx(rewrite)).map(Record::Rewrite);
+        }
+        match change.added.get(position - change.introduced.len()) {
+            Some(&diff) => self.ledger.diff(DiffIx(diff)).map(Record::Diff),
+            None => self
+                .selections
+                .selection(&self.ledger, place)
+                .map(Record::from),
+        }
+    }
+}

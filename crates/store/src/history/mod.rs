@@ -1,0 +1,292 @@
+//! All that a replica has checked, numbered in order of arrival.
+//!
+//! Each record comes after all that it needs, so any earlier [`Mark`] describes a set that holds its
+//! ancestors. The saved set is such a mark.
+
+mod follow;
+mod merges;
+mod selections;
+
+use std::io;
+use std::sync::Arc;
+
+use regraft_check::{CheckError, DiffIx};
+use regraft_circuit::{Circuit, Coupling, Kind};
+use regraft_diff::{Diff, Rank, Rewrite, Selection};
+use regraft_rules::Library;
+
+pub(crate) use merges::MergeScan;
+pub(crate) use selections::Selections;
+
+use crate::shelf::{DiskShelf, Scratch, Stack};
+use crate::{BlobId, Config, Digest, Disk, MAX_BLOB_BYTES, Record, RecordId, Root, better};
+
+/// The most blobs that one root names.
+const MAX_ROOT_BLOBS: usize = 2048;
+
+pub(crate) type Ledger = regraft_check::Ledger<DiskShelf>;
+
+/// A group's input, decoded.
+#[derive(Clone)]
+pub struct Origin {
+    /// The record.
+    pub root: Root,
+    /// Its library.
+    pub library: Arc<Library>,
+    /// Its circuit.
+    pub circuit: Arc<Circuit>,
+    /// Its coupling.
+    pub coupling: Option<Arc<Coupling>>,
+}
+
+/// How far the history had grown at some moment.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Mark {
+    /// How many records there were in all.
+    pub records: u64,
+    pub blobs: u32,
+    pub notes: u32,
+    pub root: bool,
+    pub rewrites: u32,
+    pub digest: Digest,
+    pub merged: u64,
+    pub best: Option<Rank>,
+}
+
+impl Mark {
+    pub fn diffs(&self) -> u32 {
+        self.digest.diffs as u32
+    }
+}
+
+/// Why a record was not added.
+#[derive(Debug)]
+pub(crate) enum Fault {
+    Missing(RecordId),
+    Invalid(String),
+    Disk(io::Error),
+}
+
+impl Fault {
+    fn invalid(cause: impl ToString) -> Self {
+        Self::Invalid(cause.to_string())
+    }
+}
+
+impl From<io::Error> for Fault {
+    fn from(error: io::Error) -> Self {
+        Self::Disk(error)
+    }
+}
+
+impl From<CheckError> for Fault {
+    fn from(error: CheckError) -> Self {
+        match error {
+            CheckError::MissingDiff(id) => Self::Missing(RecordId::Diff(id)),
+            CheckError::MissingRewrite(id) => Self::Missing(RecordId::Rewrite(id)),
+            CheckError::Invalid(cause) => Self::invalid(cause),
+            CheckError::Shelf(error) => Self::Disk(error),
+        }
+    }
+}
+
+/// What became of a record that passed its check.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Outcome {
+    Duplicate,
+    /// It is new, and other records may know it by this ID.
+    New(Option<RecordId>),
+}
+
+/// The part of the history that exists once the root has come.
+pub(crate) struct Rooted {
+    pub origin: Origin,
+    pub ledger: Ledger,
+    pub selections: Selections,
+}
+
+pub(crate) struct History {
+    config: Config,
+    scratch: Scratch,
+    pub blobs: Stack,
+    pub notes: Stack,
+    pub rooted: Option<Rooted>,
+    pub mark: Mark,
+}
+
+impl History {
+    pub fn new(config: Config, disk: Box<dyn Disk>) -> Self {
+        let scratch = Scratch::new(disk);
+        let stack = || Stack::new(&scratch, config.limits.cache_bytes / 8);
+        Self {
+            blobs: stack(),
+            notes: stack(),
+            rooted: None,
+            mark: Mark::default(),
+            scratch,
+            config,
+        }
+    }
+
+    pub fn disk_bytes(&self) -> u64 {
+        self.scratch.bytes()
+    }
+
+    /// Checks `record` and adds it. A selection that has `passed` before, in an earlier start, is
+    /// not checked again. A refused record changes nothing.
+    pub fn add(&mut self, record: &Record, passed: bool) -> Result<Outcome, Fault> {
+        let outcome = match record {
+            Record::Blob(bytes) => match add_bytes(&mut self.blobs, bytes)? {
+                Some(id) => Outcome::New(Some(RecordId::Blob(id))),
+                None => Outcome::Duplicate,
+            },
+            Record::Note(bytes) => match add_bytes(&mut self.notes, bytes)? {
+                Some(_) => Outcome::New(None),
+                None => Outcome::Duplicate,
+            },
+            Record::Root(root) => self.add_root(root)?,
+            Record::Rewrite(rewrite) => self.add_rewrite(rewrite)?,
+            Record::Diff(diff) => self.add_diff(diff)?,
+            Record::Selection(selection) => self.add_selection(selection, passed)?,
+        };
+        self.mark.records += u64::from(outcome != Outcome::Duplicate);
+        self.mark.blobs = self.blobs.count();
+        self.mark.notes = self.notes.count();
+        Ok(outcome)
+    }
+
+    fn rooted(&mut self) -> Result<&mut Rooted, Fault> {
+        self.rooted.as_mut().ok_or(Fault::Missing(RecordId::Root))
+    }
+
+    fn add_root(&mut self, root: &Root) -> Result<Outcome, Fault> {
+        if root.group() != self.config.group {
+            return Err(Fault::invalid("the root belongs to another group"));
+        }
+        if self.rooted.is_some() {
+            return Ok(Outcome::Duplicate);
+        }
+        if root.blobs().count() > MAX_ROOT_BLOBS {
+            return Err(Fault::invalid(format!(
+                "the input is over {MAX_ROOT_BLOBS} MiB"
+            )));
+        }
+        let blobs = root.blobs().map(|id| self.blob_number(id));
+        blobs.collect::<Result<Vec<_>, _>>()?;
+        let checker = self
+            .config
+            .libraries
+            .checker(&self.join(&root.library_text)?);
+        let checker = checker.map_err(Fault::Invalid)?;
+        let library = checker.library().clone();
+        if library.id().0 != root.library {
+            return Err(Fault::invalid(
+                "the root names another library than it holds",
+            ));
+        }
+        let circuit = Root::decode_circuit(&self.join(&root.circuit)?).map_err(Fault::invalid)?;
+        if !circuit
+            .gates
+            .iter()
+            .all(|gate| gate.op.kind == Kind::FENCE || library.gate_set().admits(gate))
+        {
+            return Err(Fault::invalid(
+                "the circuit has a gate that the library lacks",
+            ));
+        }
+        let coupling =
+            Root::decode_coupling(&self.join(&root.coupling)?).map_err(Fault::invalid)?;
+        let (circuit, coupling) = (Arc::new(circuit), coupling.map(Arc::new));
+        let cache_bytes = self.config.limits.cache_bytes;
+        let shelf = DiskShelf::on(&self.scratch, cache_bytes);
+        let ledger = Ledger::new(checker, circuit.clone(), coupling.clone(), shelf);
+        self.rooted = Some(Rooted {
+            selections: Selections::new(&ledger, Stack::new(&self.scratch, cache_bytes / 4)),
+            origin: Origin {
+                root: root.clone(),
+                library,
+                circuit,
+                coupling,
+            },
+            ledger,
+        });
+        self.mark.root = true;
+        Ok(Outcome::New(Some(RecordId::Root)))
+    }
+
+    fn blob_number(&self, id: BlobId) -> Result<u32, Fault> {
+        self.blobs
+            .find(&id.0)?
+            .ok_or(Fault::Missing(RecordId::Blob(id)))
+    }
+
+    fn join(&self, blobs: &[BlobId]) -> Result<Vec<u8>, Fault> {
+        let mut bytes = Vec::new();
+        for &id in blobs {
+            bytes.extend_from_slice(&self.blobs.entry(self.blob_number(id)?)?.1);
+        }
+        Ok(bytes)
+    }
+
+    fn add_rewrite(&mut self, rewrite: &Arc<Rewrite>) -> Result<Outcome, Fault> {
+        if !self.rooted()?.ledger.add_rewrite(rewrite)?.new {
+            return Ok(Outcome::Duplicate);
+        }
+        self.mark.rewrites += 1;
+        Ok(Outcome::New(Some(RecordId::Rewrite(rewrite.id()))))
+    }
+
+    fn add_diff(&mut self, diff: &Diff) -> Result<Outcome, Fault> {
+        let ledger = &mut self.rooted()?.ledger;
+        let added = ledger.add_diff(diff)?;
+        if !added.new {
+            return Ok(Outcome::Duplicate);
+        }
+        let (id, root) = (ledger.id(added.ix)?, ledger.id(DiffIx::ROOT)?);
+        let mut parents = diff
+            .spent()
+            .map(|gate| gate.diff)
+            .filter(|&parent| parent != root);
+        let merged = parents
+            .next()
+            .is_some_and(|first| parents.any(|other| other != first));
+        self.mark.merged += u64::from(merged);
+        let digest = &mut self.mark.digest;
+        digest.diffs += 1;
+        digest.diff_sum = digest.diff_sum.wrapping_add(u128::from_be_bytes(id.0));
+        Ok(Outcome::New(Some(RecordId::Diff(id))))
+    }
+
+    fn add_selection(&mut self, selection: &Selection, passed: bool) -> Result<Outcome, Fault> {
+        let Rooted {
+            ledger, selections, ..
+        } = self.rooted()?;
+        let Some(rank) = selections.add(ledger, selection, passed)? else {
+            return Ok(Outcome::Duplicate);
+        };
+        if rank.cost <= selections.root_cost {
+            self.mark.best = better(self.mark.best, Some(rank));
+        }
+        let digest = &mut self.mark.digest;
+        digest.selections += 1;
+        digest.selection_sum = digest
+            .selection_sum
+            .wrapping_add(u128::from_be_bytes(rank.id.0));
+        Ok(Outcome::New(Some(RecordId::Selection(rank.id))))
+    }
+}
+
+/// Adds a blob or a note. Returns its hash if it is new.
+fn add_bytes(stack: &mut Stack, bytes: &[u8]) -> Result<Option<BlobId>, Fault> {
+    if bytes.len() > MAX_BLOB_BYTES {
+        return Err(Fault::invalid(format!(
+            "a blob or note is over {MAX_BLOB_BYTES} bytes"
+        )));
+    }
+    let id = BlobId::of(bytes);
+    if stack.find(&id.0)?.is_some() {
+        return Ok(None);
+    }
+    stack.push(id.0, bytes)?;
+    Ok(Some(id))
+}

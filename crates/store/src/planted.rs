@@ -1,0 +1,45 @@
+//! Deliberate bugs, by which the simulation and the model check prove that they can fail.
+//!
+//! A build without debug assertions has no way to turn one on, and compiles each away.
+
+/// A rule of the protocol that can be broken on purpose.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Bug {
+    /// Acknowledge entries that are written but not synced.
+    AcknowledgeBeforeSync,
+    /// Count a record as saved with one acknowledgement too few.
+    SaveAtTwo,
+    /// Trust the disk after a start.
+    SkipCatchUp,
+    /// List diffs that wait for a parent.
+    ExposeOrphan,
+    /// Accept a selection whose graph has a cycle.
+    SkipCycleCheck,
+    /// Count a peer's acknowledgement after hearing that it has started again.
+    KeepOldAcknowledgements,
+    /// Catch up from any three peers, caught up or not.
+    CopyFromAnyThree,
+}
+
+#[cfg(debug_assertions)]
+thread_local! {
+    static PLANTED: std::cell::Cell<Option<Bug>> = const { std::cell::Cell::new(None) };
+}
+
+/// Gives `bug`, or none, to every replica that this thread runs.
+#[cfg(debug_assertions)]
+pub fn plant(bug: Option<Bug>) {
+    PLANTED.set(bug);
+}
+
+impl Bug {
+    #[cfg(debug_assertions)]
+    pub(crate) fn is_planted(self) -> bool {
+        PLANTED.get() == Some(self)
+    }
+
+    #[cfg(not(debug_assertions))]
+    pub(crate) fn is_planted(self) -> bool {
+        false
+    }
+}

@@ -1,0 +1,226 @@
+//! Clients' records on their way in: push-back, checks, the waiting room, and this replica's entries.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde_bytes::ByteBuf;
+
+use super::saving::Promise;
+use super::{Replica, Stop};
+use crate::batch::BatchWriter;
+use crate::history::{Fault, Outcome};
+use crate::log::Frame;
+use crate::message::{Body, Entry};
+use crate::room::{Party, Room};
+use crate::vector::{EntryId, Vector};
+use crate::{BATCH_WEIGHT, Batch, MAX_BATCH_WEIGHT, Receipt, Record, RecordId, Refusal, Token};
+
+/// A batch with records that are not in the history yet.
+struct Admission {
+    token: Token,
+    left: usize,
+    receipt: Receipt,
+    due_ms: u64,
+}
+
+pub(super) struct Intake {
+    admissions: BTreeMap<Party, Admission>,
+    parties: Party,
+    pub room: Room<RecordId, Record>,
+    /// New records that something in the room may be waiting for.
+    pub arrived: Vec<RecordId>,
+    /// The next entry of this replica's stream: its records, their weight, and the diffs offered.
+    writer: BatchWriter,
+    weight: usize,
+    proposed: u64,
+    /// What was held when the last entry was made.
+    last_held: Vector,
+}
+
+impl Intake {
+    pub fn new() -> Self {
+        Self {
+            admissions: BTreeMap::new(),
+            parties: 0,
+            room: Room::new(),
+            arrived: Vec::new(),
+            writer: BatchWriter::default(),
+            weight: 0,
+            proposed: 0,
+            last_held: Vector::default(),
+        }
+    }
+
+    pub fn due_ms(&self) -> Option<u64> {
+        self.admissions
+            .first_key_value()
+            .map(|(_, oldest)| oldest.due_ms)
+    }
+}
+
+impl Replica {
+    pub(super) fn admit(&mut self, token: Token, batch: Batch) -> Result<(), Stop> {
+        if let Some(refusal) = self.turn_away(&batch) {
+            self.counts.pushed_back += u64::from(refusal == Refusal::Busy);
+            self.refuse(token, refusal);
+            return Ok(());
+        }
+        self.intake.parties += 1;
+        let (party, due_ms) = (self.intake.parties, self.now_ms + self.limits.wait_ms);
+        let receipt = Receipt::default();
+        let admission = Admission {
+            token,
+            left: batch.records.len(),
+            receipt,
+            due_ms,
+        };
+        self.intake.admissions.insert(party, admission);
+        self.promise_if_complete(party);
+        for record in batch.records {
+            self.take(party, record)?;
+        }
+        self.wake_records()?;
+        while self.intake.room.weight() > self.limits.room_bytes {
+            self.give_up(
+                self.intake
+                    .room
+                    .oldest()
+                    .expect("the weight is of some item"),
+            );
+        }
+        Ok(())
+    }
+
+    fn turn_away(&self, batch: &Batch) -> Option<Refusal> {
+        let lanes = 1 + usize::from(batch.is_urgent());
+        if !self.roster.status().caught_up {
+            Some(Refusal::Unknown)
+        } else if batch.weight() > MAX_BATCH_WEIGHT {
+            Some(Refusal::Invalid(format!(
+                "a batch weighs over {MAX_BATCH_WEIGHT} bytes"
+            )))
+        } else if self.unsaved_bytes() >= self.limits.unsaved_bytes * lanes as u64 {
+            Some(Refusal::Busy)
+        } else {
+            (self.saving.waiting() >= self.limits.waiting_requests * lanes).then_some(Refusal::Busy)
+        }
+    }
+
+    /// Checks one record of a batch, or parks it until what it lacks arrives.
+    fn take(&mut self, party: Party, record: Record) -> Result<(), Stop> {
+        let Some(admission) = self.intake.admissions.get_mut(&party) else {
+            return Ok(());
+        };
+        match self.history.add(&record, false) {
+            Ok(outcome) => {
+                admission.left -= 1;
+                if let Record::Diff(_) = record {
+                    admission.receipt.new_diffs += u32::from(outcome != Outcome::Duplicate);
+                    admission.receipt.duplicate_diffs += u32::from(outcome == Outcome::Duplicate);
+                    self.intake.proposed += 1;
+                    self.counts.proposed += 1;
+                }
+                let complete = admission.left == 0;
+                if let Outcome::New(id) = outcome {
+                    self.intake
+                        .arrived
+                        .extend(id.filter(|_| !self.intake.room.is_empty()));
+                    self.enter(&record);
+                }
+                if complete {
+                    self.promise_if_complete(party);
+                }
+            }
+            Err(Fault::Missing(need)) => {
+                let weight = record.weight();
+                self.intake.room.park(party, need, record, weight);
+            }
+            Err(Fault::Invalid(cause)) => {
+                let token = admission.token;
+                self.intake.admissions.remove(&party);
+                self.intake.room.evict(party);
+                self.counts.invalid += 1;
+                self.refuse(token, Refusal::Invalid(cause));
+            }
+            Err(Fault::Disk(error)) => return Err(error.into()),
+        }
+        Ok(())
+    }
+
+    /// Once the history holds all of a batch, duplicates too, saving the history saves the batch.
+    fn promise_if_complete(&mut self, party: Party) {
+        if self.intake.admissions[&party].left == 0
+            && let Some(Admission { token, receipt, .. }) = self.intake.admissions.remove(&party)
+        {
+            self.promise(token, Promise::Save(receipt));
+        }
+    }
+
+    pub(super) fn wake_records(&mut self) -> Result<(), Stop> {
+        while let Some(id) = self.intake.arrived.pop() {
+            while let Some((party, record)) = self.intake.room.wake(id) {
+                self.take(party, record)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn expire_admissions(&mut self) {
+        while let Some((&party, oldest)) = self.intake.admissions.first_key_value()
+            && oldest.due_ms <= self.now_ms
+        {
+            self.give_up(party);
+        }
+    }
+
+    fn give_up(&mut self, party: Party) {
+        let need = self
+            .intake
+            .room
+            .evict(party)
+            .expect("an open admission has a parked record");
+        let admission = self
+            .intake
+            .admissions
+            .remove(&party)
+            .expect("a parked record has one");
+        self.refuse(admission.token, Refusal::Missing(need));
+    }
+
+    /// Adds a new record to the next entry.
+    fn enter(&mut self, record: &Record) {
+        // Sealing first keeps an entry within the limit that its readers apply to a batch.
+        if self.intake.weight + record.weight() > BATCH_WEIGHT {
+            self.seal();
+        }
+        self.intake.weight += record.weight();
+        if self.log.is_some() {
+            self.intake.writer.push(record);
+        }
+    }
+
+    /// Ends the next entry, if it has a record: logs it, and sends it to every peer. It may leave
+    /// before it is synced, since no later start will write to this stream.
+    pub(super) fn seal(&mut self) {
+        if std::mem::take(&mut self.intake.weight) == 0 {
+            return;
+        }
+        let (stream, held) = (self.roster.me(), self.roster.held());
+        let is_news = |head: &EntryId| head.stream != stream && !self.intake.last_held.holds(*head);
+        let entry = Arc::new(Entry {
+            id: EntryId {
+                stream,
+                number: held.count(stream) + 1,
+            },
+            after: held.heads().filter(is_news).collect(),
+            proposed: std::mem::take(&mut self.intake.proposed),
+            batch: ByteBuf::from(std::mem::take(&mut self.intake.writer).bytes),
+        });
+        self.intake.last_held.clone_from(held);
+        self.roster.hold(entry.id);
+        for seat in self.roster.peers() {
+            self.send(seat, Body::Entry(entry.clone()));
+        }
+        self.append(&Frame::Entry(entry));
+    }
+}

@@ -1,0 +1,352 @@
+//! One replica of one group, as a state machine with no clock and no socket.
+//!
+//! A client's new records become an *entry* in the stream of the replica that they came to. That
+//! replica sends the entry to its peers, and each checks it, logs it and syncs. After a sync, a
+//! replica tells all its peers how far it holds each stream. That is the only acknowledgement, and
+//! also how a peer learns what to fetch. A replica shows the longest prefix of its own log that a
+//! majority has acknowledged.
+
+mod intake;
+mod peers;
+mod reads;
+mod saving;
+
+use std::io;
+use std::sync::Arc;
+
+use regraft_check::CheckError;
+use serde::{Deserialize, Serialize};
+
+use crate::history::{Fault, History, Mark, Outcome};
+use crate::log::{Frame, Log, invalid};
+use crate::message::Entry;
+use crate::planted::Bug;
+use crate::roster::Roster;
+use crate::vector::{Stream, Vector};
+use crate::{
+    Batch, Config, Disk, GroupId, Libraries, Limits, MAX_REPLICAS, MemoryDisk, Message, RecordId,
+    Refusal, Request, Response, Seat, StartId, Token,
+};
+
+/// Something for the caller to send.
+#[derive(Debug)]
+pub enum Output {
+    /// A message for a peer.
+    Send(Seat, Message),
+    /// The reply to a request.
+    Reply(Token, Response),
+}
+
+/// Why a replica has stopped. It says nothing more, and its node must exit: after a failed sync,
+/// nobody knows what the disk holds.
+#[derive(Debug, Clone, thiserror::Error)]
+pub enum Stop {
+    /// A read, a write, a sync or a checksum failed.
+    #[error("the disk failed: {0}")]
+    Disk(Arc<io::Error>),
+    /// A record that a replica has accepted fails its check here. One of the two is faulty, or they
+    /// run different builds; either way this one must not acknowledge it.
+    #[error("a record that a replica accepted fails its check here: {0}")]
+    Disagreement(Refusal),
+}
+
+impl From<io::Error> for Stop {
+    fn from(error: io::Error) -> Self {
+        Self::Disk(Arc::new(error))
+    }
+}
+
+/// Reading what has been checked can fail only if the disk does.
+impl From<CheckError> for Stop {
+    fn from(error: CheckError) -> Self {
+        match error {
+            CheckError::Shelf(error) => error.into(),
+            other => invalid(other).into(),
+        }
+    }
+}
+
+/// What a replica has counted.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stats {
+    /// Valid diffs that clients sent to any replica, as far as this one has heard.
+    pub proposed: u64,
+    /// Those that the group held already.
+    pub duplicate: u64,
+    /// Distinct saved diffs.
+    pub saved: u64,
+    /// Saved diffs with two or more parents besides the root.
+    pub merged: u64,
+    /// Saved rewrites.
+    pub rewrites: u64,
+    /// Saved selections.
+    pub selections: u64,
+    /// Saved notes.
+    pub notes: u64,
+    /// Batches found invalid since this start.
+    pub invalid: u64,
+    /// Batches pushed back since this start.
+    pub pushed_back: u64,
+    /// The weight of the waiting rooms.
+    pub waiting_bytes: u64,
+    /// The bytes of the log that are not known to be saved.
+    pub unsaved_bytes: u64,
+    /// The bytes of the log and the index.
+    pub disk_bytes: u64,
+    /// The bytes that were cut from the log at this start, as torn or damaged.
+    pub dropped_bytes: u64,
+}
+
+/// One replica. Set its clock, feed it, send its outputs, call [`Replica::sync`], and send its
+/// outputs again.
+pub struct Replica {
+    limits: Limits,
+    history: History,
+    /// `None` for a group that lives in one process's memory.
+    log: Option<Log>,
+    roster: Roster,
+    intake: intake::Intake,
+    saving: saving::Saving,
+    peers: peers::Peers,
+    merging: Option<reads::Merging>,
+    /// The part of the history that is known to be saved.
+    saved: Mark,
+    ready: bool,
+    /// The replica's own clock, which never goes back, and the caller's at the last tick.
+    now_ms: u64,
+    caller_ms: Option<u64>,
+    counts: Stats,
+    outputs: Vec<Output>,
+    stopped: Option<Stop>,
+}
+
+impl Replica {
+    /// Reads the log on `disk`. The replica answers "unknown" until it has caught up, which begins
+    /// with the first [`Replica::sync`].
+    pub fn open(config: Config, mut disk: Box<dyn Disk>) -> Result<Self, Stop> {
+        let (group, file) = (config.group, disk.open("log")?);
+        let mut history = History::new(config.clone(), disk);
+        let mut proposed = 0;
+        let mut log = Log::open(file, group, |frame| match frame {
+            Frame::Start(_) => Ok(()),
+            Frame::Entry(entry) => {
+                proposed += entry.proposed;
+                apply(&mut history, entry, true, |_| ())
+            }
+        })?;
+        let me = Stream {
+            seat: config.seat,
+            start: config.start,
+        };
+        assert!(
+            !log.held().lists(me),
+            "a group is opened once under each start ID"
+        );
+        log.append(&Frame::Start(me));
+        let mut replica = Self::new(config, history, Some(log));
+        replica.counts.proposed = proposed;
+        Ok(replica)
+    }
+
+    /// The only replica of a group that need not outlive the process. It keeps no log.
+    pub fn in_memory(group: GroupId, libraries: Arc<Libraries>) -> Self {
+        let limits = Limits {
+            cache_bytes: usize::MAX,
+            ..Limits::default()
+        };
+        let config = Config {
+            group,
+            seat: Seat(0),
+            size: 1,
+            start: StartId(0),
+            libraries,
+            limits,
+        };
+        let history = History::new(config.clone(), Box::new(MemoryDisk));
+        let mut replica = Self::new(config, history, None);
+        replica.attempt(Self::commit);
+        replica
+    }
+
+    fn new(config: Config, history: History, log: Option<Log>) -> Self {
+        assert!(config.seat.index() < config.size && config.size <= MAX_REPLICAS);
+        let me = Stream {
+            seat: config.seat,
+            start: config.start,
+        };
+        let held = log
+            .as_ref()
+            .map_or_else(Vector::default, |log| log.held().clone());
+        Self {
+            intake: intake::Intake::new(),
+            saving: saving::Saving::default(),
+            peers: peers::Peers::new(config.size, &config.limits),
+            roster: Roster::new(me, config.size, held),
+            limits: config.limits,
+            history,
+            log,
+            merging: None,
+            saved: Mark::default(),
+            ready: false,
+            now_ms: 0,
+            caller_ms: None,
+            counts: Stats::default(),
+            outputs: Vec::new(),
+            stopped: None,
+        }
+    }
+
+    /// Takes a client's request.
+    pub fn request(&mut self, token: Token, request: Request) {
+        self.attempt(|replica| match request {
+            Request::Found(starts) => {
+                replica.found(token, &starts);
+                Ok(())
+            }
+            Request::Save(batch) => replica.admit(token, batch),
+            read => replica.read(token, read),
+        });
+    }
+
+    /// Takes a peer's message.
+    pub fn receive(&mut self, message: Message) {
+        self.attempt(|replica| replica.hear(message));
+    }
+
+    /// Sets the clock, in milliseconds from any moment, and runs the timers. Call it before each
+    /// round of inputs. Nothing but speed depends on the clock.
+    pub fn tick(&mut self, now_ms: u64) {
+        self.now_ms += now_ms.saturating_sub(self.caller_ms.replace(now_ms).unwrap_or(now_ms));
+        self.attempt(|replica| {
+            replica.expire_admissions();
+            replica.expire_waiters();
+            replica.prompt_peers();
+            replica.advance_merging()
+        });
+    }
+
+    /// When to call [`Replica::tick`] if nothing arrives first.
+    pub fn next_tick_ms(&self) -> u64 {
+        let merging = self.merging.as_ref().map(|_| self.now_ms);
+        let timers = [
+            self.intake.due_ms(),
+            self.saving.due_ms(),
+            self.peers_due_ms(),
+            merging,
+        ];
+        let due_ms = timers.into_iter().flatten().min();
+        let wait_ms = due_ms.map_or(self.limits.heartbeat_ms, |due| {
+            due.saturating_sub(self.now_ms)
+        });
+        self.caller_ms.unwrap_or(0) + wait_ms
+    }
+
+    /// What to send now. Nothing here vouches for bytes that are not synced. Taking the outputs
+    /// before a sync lets the peers work while it lasts.
+    pub fn take_outputs(&mut self) -> Vec<Output> {
+        if self.stopped.is_some() {
+            return Vec::new();
+        }
+        self.seal();
+        if Bug::AcknowledgeBeforeSync.is_planted() {
+            self.attempt(Self::acknowledge);
+        }
+        self.send_statuses();
+        std::mem::take(&mut self.outputs)
+    }
+
+    /// Writes and syncs all that is new: the group commit. It does nothing if nothing is. It is also
+    /// where a failure in any earlier call comes out.
+    pub fn sync(&mut self) -> Result<(), Stop> {
+        self.attempt(Self::commit);
+        self.stopped.clone().map_or(Ok(()), Err)
+    }
+
+    /// Whether the replica has caught up and answers clients.
+    pub fn is_ready(&self) -> bool {
+        self.ready && self.stopped.is_none()
+    }
+
+    /// Grows whenever more is known to be saved.
+    pub fn version(&self) -> u64 {
+        self.saved.records
+    }
+
+    /// The counters.
+    pub fn stats(&self) -> Stats {
+        Stats {
+            duplicate: self
+                .counts
+                .proposed
+                .saturating_sub(self.history.mark.digest.diffs),
+            saved: self.saved.digest.diffs,
+            merged: self.saved.merged,
+            rewrites: self.saved.rewrites.into(),
+            selections: self.saved.digest.selections,
+            notes: self.saved.notes.into(),
+            waiting_bytes: (self.intake.room.weight() + self.peers.room.weight()) as u64,
+            unsaved_bytes: self.unsaved_bytes(),
+            disk_bytes: self.log_size() + self.history.disk_bytes(),
+            dropped_bytes: self.log.as_ref().map_or(0, |log| log.dropped_bytes),
+            ..self.counts
+        }
+    }
+
+    fn attempt(&mut self, step: impl FnOnce(&mut Self) -> Result<(), Stop>) {
+        if self.stopped.is_none() {
+            self.stopped = step(self).err();
+        }
+    }
+
+    fn found(&mut self, token: Token, starts: &[StartId]) {
+        if !self.roster.status().caught_up && starts.contains(&self.roster.me().start) {
+            self.roster.found();
+            self.ready = true;
+            self.announce();
+        }
+        if self.roster.status().caught_up {
+            self.reply(token, Response::Founded);
+        } else {
+            self.refuse(token, Refusal::Unknown);
+        }
+    }
+
+    fn log_size(&self) -> u64 {
+        self.log.as_ref().map_or(0, Log::size)
+    }
+
+    fn append(&mut self, frame: &Frame) {
+        if let Some(log) = &mut self.log {
+            log.append(frame);
+        }
+    }
+
+    fn reply(&mut self, token: Token, response: Response) {
+        self.outputs.push(Output::Reply(token, response));
+    }
+
+    fn refuse(&mut self, token: Token, refusal: Refusal) {
+        self.reply(token, Response::Refused(refusal));
+    }
+}
+
+/// Adds an entry's records to `history`, and tells `arrived` of the new ones.
+fn apply(
+    history: &mut History,
+    entry: &Entry,
+    passed: bool,
+    mut arrived: impl FnMut(RecordId),
+) -> Result<(), Stop> {
+    let invalid = |cause| Stop::Disagreement(Refusal::Invalid(cause));
+    let batch = Batch::decode(&entry.batch).map_err(|error| invalid(error.to_string()))?;
+    for record in &batch.records {
+        match history.add(record, passed) {
+            Ok(Outcome::New(Some(id))) => arrived(id),
+            Ok(_) => {}
+            Err(Fault::Disk(error)) => return Err(error.into()),
+            Err(Fault::Invalid(cause)) => return Err(invalid(cause)),
+            Err(Fault::Missing(need)) => return Err(Stop::Disagreement(Refusal::Missing(need))),
+        }
+    }
+    Ok(())
+}

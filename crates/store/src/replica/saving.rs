@@ -1,0 +1,155 @@
+//! From synced to saved: group commits, and the replies that wait for them.
+
+use std::collections::VecDeque;
+
+use super::{Replica, Stop};
+use crate::history::Mark;
+use crate::planted::Bug;
+use crate::vector::Vector;
+use crate::{BestAnswer, Cursor, Receipt, Refusal, Response, Seat, Token};
+
+/// The most commits that are told apart while none can be saved. Later ones join the last.
+const MAX_COMMITS: usize = 4096;
+
+/// A synced prefix of the log.
+struct Commit {
+    entries: Vector,
+    mark: Mark,
+    log_size: u64,
+}
+
+/// A reply that is due once all that the replica now holds is saved.
+pub(super) enum Promise {
+    Save(Receipt),
+    Best,
+    Notes(Option<Cursor>),
+}
+
+struct Waiter {
+    token: Token,
+    promise: Promise,
+    records: u64,
+    due_ms: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Saving {
+    /// Not known to be saved, oldest first.
+    commits: VecDeque<Commit>,
+    waiters: VecDeque<Waiter>,
+    saved_log_size: u64,
+    /// Who acknowledged the last saved commit.
+    holders: Vec<Seat>,
+    /// Whether a commit has been made since catching up.
+    begun: bool,
+}
+
+impl Saving {
+    pub fn waiting(&self) -> usize {
+        self.waiters.len()
+    }
+
+    pub fn due_ms(&self) -> Option<u64> {
+        self.waiters.front().map(|oldest| oldest.due_ms)
+    }
+}
+
+impl Replica {
+    pub(super) fn unsaved_bytes(&self) -> u64 {
+        self.log_size() - self.saving.saved_log_size
+    }
+
+    pub(super) fn commit(&mut self) -> Result<(), Stop> {
+        self.seal();
+        let news = self.roster.status().synced != *self.roster.held();
+        if let Some(log) = &mut self.log
+            && (news || Bug::AcknowledgeBeforeSync.is_planted())
+        {
+            log.sync()?;
+        }
+        self.acknowledge()
+    }
+
+    /// Vouches for all that is held, which must be on disk.
+    pub(super) fn acknowledge(&mut self) -> Result<(), Stop> {
+        let news = self.roster.status().synced != *self.roster.held();
+        if news {
+            self.roster.synced();
+            self.announce();
+        }
+        if self.roster.status().caught_up && (news || !self.saving.begun) {
+            self.saving.begun = true;
+            self.saving.commits.truncate(MAX_COMMITS - 1);
+            let (entries, log_size) = (self.roster.held().clone(), self.log_size());
+            self.saving.commits.push_back(Commit {
+                entries,
+                mark: self.history.mark,
+                log_size,
+            });
+        }
+        self.settle()
+    }
+
+    /// Marks as saved the commits that a majority has acknowledged, and replies to their waiters.
+    pub(super) fn settle(&mut self) -> Result<(), Stop> {
+        while let Some(commit) = self.saving.commits.front()
+            && let Some(holders) = self.roster.saved_by(&commit.entries)
+        {
+            self.saved = commit.mark;
+            self.saving.saved_log_size = commit.log_size;
+            self.saving.holders = holders;
+            self.saving.commits.pop_front();
+            self.ready = true;
+        }
+        // Nothing at all is saved until there have been holders.
+        let saved = (!self.saving.holders.is_empty()).then_some(self.saved.records);
+        while let Some(waiter) = self
+            .saving
+            .waiters
+            .pop_front_if(|at| Some(at.records) <= saved)
+        {
+            let response = match waiter.promise {
+                Promise::Save(receipt) => Response::Saved(Receipt {
+                    holders: self.saving.holders.clone(),
+                    ..receipt
+                }),
+                Promise::Best => self.best_answer(true),
+                Promise::Notes(cursor) => self.notes_page(cursor)?,
+            };
+            self.reply(waiter.token, response);
+        }
+        Ok(())
+    }
+
+    pub(super) fn promise(&mut self, token: Token, promise: Promise) {
+        let (records, due_ms) = (self.history.mark.records, self.now_ms + self.limits.wait_ms);
+        self.saving.waiters.push_back(Waiter {
+            token,
+            promise,
+            records,
+            due_ms,
+        });
+        self.hurry_peers();
+    }
+
+    pub(super) fn expire_waiters(&mut self) {
+        while let Some(waiter) = self
+            .saving
+            .waiters
+            .pop_front_if(|at| at.due_ms <= self.now_ms)
+        {
+            let response = match waiter.promise {
+                Promise::Best => self.best_answer(false),
+                Promise::Save(_) | Promise::Notes(_) => Response::Refused(Refusal::NoQuorum),
+            };
+            self.reply(waiter.token, response);
+        }
+    }
+
+    pub(super) fn best_answer(&self, settled: bool) -> Response {
+        Response::Best(BestAnswer {
+            best: self.saved.best,
+            settled,
+        })
+    }
+}

@@ -1,0 +1,175 @@
+//! The rules that decide when a replica has caught up, and when entries are saved.
+//!
+//! Every promise about lost disks rests on this file, and the model check runs it as it stands.
+
+use crate::message::Status;
+use crate::planted::Bug;
+use crate::vector::{EntryId, Stream, Vector};
+use crate::{Seat, quorum};
+
+/// What one start of a replica holds, and what it has heard from its peers.
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+pub struct Roster {
+    me: Stream,
+    held: Vector,
+    own: Status,
+    /// By seat. This replica's own place stays empty.
+    peers: Vec<Option<Heard>>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+struct Heard {
+    from: Stream,
+    status: Status,
+    /// What to copy in order to catch up: an early status that lists this replica's start, and so
+    /// was made after it. Later ones are ignored, or a busy group could never be caught up with.
+    target: Option<Status>,
+}
+
+impl Roster {
+    /// Begins a start in a group of `size`, with `held` read from a disk that may be old.
+    pub fn new(me: Stream, size: usize, mut held: Vector) -> Self {
+        held.raise(EntryId {
+            stream: me,
+            number: 0,
+        });
+        let own = Status {
+            synced: Vector::default(),
+            caught_up: Bug::SkipCatchUp.is_planted(),
+        };
+        Self {
+            me,
+            held,
+            own,
+            peers: vec![None; size],
+        }
+    }
+
+    /// This start.
+    pub fn me(&self) -> Stream {
+        self.me
+    }
+
+    /// The entries and starts that the replica holds, synced or not.
+    pub fn held(&self) -> &Vector {
+        &self.held
+    }
+
+    /// What the replica may tell its peers.
+    pub fn status(&self) -> &Status {
+        &self.own
+    }
+
+    /// The other seats.
+    pub fn peers(&self) -> impl Iterator<Item = Seat> + use<> {
+        let me = self.me.seat;
+        (0..self.peers.len() as u8)
+            .map(Seat)
+            .filter(move |&seat| seat != me)
+    }
+
+    /// Notes that an entry has been checked and added to the log.
+    pub fn hold(&mut self, entry: EntryId) {
+        self.held.raise(entry);
+    }
+
+    /// Notes that all that is held has reached the disk.
+    pub fn synced(&mut self) {
+        self.own.synced.clone_from(&self.held);
+        self.try_to_catch_up();
+    }
+
+    /// Declares that this start is older than every record of the group.
+    pub fn found(&mut self) {
+        self.own.caught_up = true;
+        self.peers
+            .iter_mut()
+            .flatten()
+            .for_each(|heard| heard.target = None);
+    }
+
+    /// Takes a peer's status, however old. Returns the starts that are news, for the log.
+    pub fn hear(&mut self, from: Stream, status: &Status) -> Vec<Stream> {
+        let streams = status.synced.heads().map(|head| head.stream);
+        let news: Vec<Stream> = streams.filter(|&stream| !self.held.lists(stream)).collect();
+        for &stream in &news {
+            self.held.raise(EntryId { stream, number: 0 });
+        }
+        let heard = match &mut self.peers[from.seat.index()] {
+            Some(heard) if heard.from == from => heard,
+            // A start can know only of starts of its own seat that came before it.
+            Some(heard) if heard.status.synced.lists(from) => return news,
+            slot => slot.insert(Heard {
+                from,
+                status: Status::default(),
+                target: None,
+            }),
+        };
+        heard.status.synced.join(&status.synced);
+        heard.status.caught_up |= status.caught_up;
+        let outranks = |target: &Status| heard.status.caught_up && !target.caught_up;
+        if !self.own.caught_up
+            && heard.status.synced.lists(self.me)
+            && heard.target.as_ref().is_none_or(outranks)
+        {
+            heard.target = Some(heard.status.clone());
+        }
+        self.try_to_catch_up();
+        news
+    }
+
+    /// What `seat` last said that it has synced.
+    pub fn synced_at(&self, seat: Seat) -> Option<&Vector> {
+        self.peers[seat.index()]
+            .as_ref()
+            .map(|heard| &heard.status.synced)
+    }
+
+    /// Whether this replica and `seat` are both caught up and have synced the same things.
+    pub fn is_level_with(&self, seat: Seat) -> bool {
+        let heard = self.peers[seat.index()].as_ref();
+        self.own.caught_up && heard.is_some_and(|heard| heard.status == self.own)
+    }
+
+    /// The replicas that have acknowledged all of `entries`, if they are enough to save it.
+    pub fn saved_by(&self, entries: &Vector) -> Option<Vec<Seat>> {
+        let peers = self.current().map(|heard| (heard.from.seat, &heard.status));
+        let holders: Vec<Seat> = [(self.me.seat, &self.own)]
+            .into_iter()
+            .chain(peers)
+            .filter(|(_, status)| status.caught_up && status.synced.covers(entries))
+            .map(|(seat, _)| seat)
+            .collect();
+        let needed = quorum(self.peers.len()) - usize::from(Bug::SaveAtTwo.is_planted());
+        (self.own.caught_up && holders.len() >= needed).then_some(holders)
+    }
+
+    /// The peers whose word still counts. A status that does not list some start of its own seat
+    /// may be older than that start, and then the disk it speaks for may be gone.
+    fn current(&self) -> impl Iterator<Item = &Heard> {
+        self.peers.iter().flatten().filter(|heard| {
+            let streams = self.held.heads().map(|head| head.stream);
+            let mut starts = streams.filter(|stream| stream.seat == heard.from.seat);
+            starts.all(|stream| heard.status.synced.lists(stream))
+                || Bug::KeepOldAcknowledgements.is_planted()
+        })
+    }
+
+    /// Caught up means copied from enough caught-up peers to meet every majority, or from all peers.
+    fn try_to_catch_up(&mut self) {
+        if self.own.caught_up {
+            return;
+        }
+        let (mut copied, mut trusted) = (0, 0);
+        for target in self.current().filter_map(|heard| heard.target.as_ref()) {
+            if self.own.synced.covers(&target.synced) {
+                copied += 1;
+                trusted += usize::from(target.caught_up || Bug::CopyFromAnyThree.is_planted());
+            }
+        }
+        let size = self.peers.len();
+        if trusted > size - quorum(size) || copied == size - 1 {
+            self.found();
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! Append-only tables that keep their newest part in memory and the rest on disk.
+//!
+//! These files are an index of the log and are built again at each start, so they are never synced.
+//! They are checksummed all the same: a flipped bit must not change what a check decides.
+
+mod blocks;
+mod index;
+mod run;
+mod spill;
+
+use std::io;
+
+use regraft_check::{Key, Shelf, Table};
+
+use blocks::Blocks;
+pub use blocks::Bytes;
+use index::Index;
+pub(crate) use spill::Scratch;
+
+use crate::{Disk, Limits};
+
+/// A list of byte strings, each also filed under its content hash.
+pub(crate) struct Stack {
+    blocks: Blocks,
+    index: Index,
+}
+
+impl Stack {
+    /// A list that keeps about `cache_bytes` of entries in memory.
+    pub fn new(scratch: &Scratch, cache_bytes: usize) -> Self {
+        Self {
+            blocks: Blocks::new(scratch.clone(), cache_bytes),
+            index: Index::new(scratch.clone(), cache_bytes / 128),
+        }
+    }
+
+    pub fn count(&self) -> u32 {
+        self.blocks.count()
+    }
+
+    pub fn push(&mut self, key: Key, bytes: &[u8]) -> io::Result<()> {
+        self.index.insert(&key, self.count())?;
+        self.blocks.push(key, bytes)
+    }
+
+    pub fn find(&self, key: &Key) -> io::Result<Option<u32>> {
+        self.index
+            .find(key, |number| Ok(self.entry(number)?.0 == *key))
+    }
+
+    pub fn entry(&self, number: u32) -> io::Result<(Key, Bytes<'_>)> {
+        self.blocks.entry(number)
+    }
+}
+
+/// A ledger's shelf with bounded memory: past its cache, about two bytes for each diff.
+pub struct DiskShelf([Stack; 2]);
+
+impl DiskShelf {
+    /// An empty shelf that spills to scratch files on `disk`.
+    pub fn new(disk: Box<dyn Disk>, limits: &Limits) -> Self {
+        Self::on(&Scratch::new(disk), limits.cache_bytes)
+    }
+
+    pub(crate) fn on(scratch: &Scratch, cache_bytes: usize) -> Self {
+        Self([
+            Stack::new(scratch, cache_bytes),
+            Stack::new(scratch, cache_bytes / 2),
+        ])
+    }
+}
+
+impl Shelf for DiskShelf {
+    type Bytes<'a> = Bytes<'a>;
+
+    fn count(&self, table: Table) -> u32 {
+        self.0[table as usize].count()
+    }
+
+    fn push(&mut self, table: Table, key: Key, entry: &[u8]) -> io::Result<()> {
+        self.0[table as usize].push(key, entry)
+    }
+
+    fn find(&self, table: Table, key: &Key) -> io::Result<Option<u32>> {
+        self.0[table as usize].find(key)
+    }
+
+    fn entry(&self, table: Table, number: u32) -> io::Result<(Key, Bytes<'_>)> {
+        self.0[table as usize].entry(number)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use regraft_diff::content_hash;
+
+    use super::*;
+    use crate::MemoryDisk;
+
+    fn key(number: u32) -> Key {
+        let mut key = content_hash(0, &number.to_le_bytes());
+        // Every eighth key starts alike, so that the index's short hashes collide across pages.
+        if number.is_multiple_of(8) && number < 4_000 {
+            key[..4].fill(0x80);
+        }
+        key
+    }
+
+    fn bytes(number: u32) -> Vec<u8> {
+        vec![
+            number as u8;
+            if number % 997 == 5 {
+                70_000
+            } else {
+                number as usize % 90
+            }
+        ]
+    }
+
+    #[test]
+    fn a_stack_far_larger_than_its_cache_finds_everything_and_nothing_else() {
+        let scratch = Scratch::new(Box::new(MemoryDisk));
+        let mut stack = Stack::new(&scratch, 16 << 10);
+        for number in 0..30_000 {
+            assert_eq!(stack.find(&key(number)).unwrap(), None);
+            stack.push(key(number), &bytes(number)).unwrap();
+            for earlier in [number, number / 2, number / 7] {
+                assert_eq!(stack.find(&key(earlier)).unwrap(), Some(earlier));
+            }
+        }
+        for number in 0..30_000 {
+            let (found, entry) = stack.entry(number).unwrap();
+            assert_eq!((found, &*entry), (key(number), &bytes(number)[..]));
+        }
+        assert!(scratch.bytes() > 3_000_000, "most of it is on disk");
+    }
+}
