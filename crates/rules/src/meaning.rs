@@ -95,12 +95,16 @@ const CX: Action = Action::ControlledFlip(0, 1);
 const XC: Action = Action::ControlledFlip(1, 0);
 const RZ: Action = Action::Phase(&[0], Amount::Own);
 const RZ1: Action = Action::Phase(&[1], Amount::Own);
-const Z: Action = turn(&[0], PI);
-const S: Action = turn(&[0], PI / 2);
-const SDG: Action = turn(&[0], (PI / 2).wrapping_neg());
+const Z: Action = eighths(&[0], 4);
+const S: Action = eighths(&[0], 2);
+const S1: Action = eighths(&[1], 2);
+const SDG: Action = eighths(&[0], -2);
+const SDG1: Action = eighths(&[1], -2);
+const CZ: Action = eighths(&[0, 1], 4);
 
-const fn turn(ports: &'static [usize], turns: u64) -> Action {
-    Action::Phase(ports, Amount::Turns(turns))
+/// A phase of so many times pi/4.
+const fn eighths(ports: &'static [usize], count: i64) -> Action {
+    Action::Phase(ports, Amount::Turns((PI / 4).wrapping_mul(count as u64)))
 }
 
 const fn gate(name: &'static str, arity: usize, actions: &'static [Action]) -> Meaning {
@@ -111,6 +115,7 @@ const fn gate(name: &'static str, arity: usize, actions: &'static [Action]) -> M
     }
 }
 
+#[rustfmt::skip]
 static MEANINGS: &[Meaning] = &[
     gate("h", 1, &[H0]),
     gate("x", 1, &[X]),
@@ -118,8 +123,8 @@ static MEANINGS: &[Meaning] = &[
     gate("z", 1, &[Z]),
     gate("s", 1, &[S]),
     gate("sdg", 1, &[SDG]),
-    gate("t", 1, &[turn(&[0], PI / 4)]),
-    gate("tdg", 1, &[turn(&[0], (PI / 4).wrapping_neg())]),
+    gate("t", 1, &[eighths(&[0], 1)]),
+    gate("tdg", 1, &[eighths(&[0], -1)]),
     gate("sx", 1, &[H0, S, H0]),
     gate("sxdg", 1, &[H0, SDG, H0]),
     gate("rz", 1, &[RZ]),
@@ -128,15 +133,15 @@ static MEANINGS: &[Meaning] = &[
     gate("rx", 1, &[H0, RZ, H0]),
     gate("ry", 1, &[SDG, H0, RZ, H0, S]),
     gate("cx", 2, &[CX]),
-    gate(
-        "cy",
-        2,
-        &[turn(&[1], (PI / 2).wrapping_neg()), CX, turn(&[1], PI / 2)],
-    ),
-    gate("cz", 2, &[turn(&[0, 1], PI)]),
+    gate("cy", 2, &[SDG1, CX, S1]),
+    gate("cz", 2, &[CZ]),
+    gate("ch", 2, &[S1, H1, eighths(&[1], 1), CX, eighths(&[1], -1), H1, SDG1]),
     gate("swap", 2, &[CX, XC, CX]),
+    gate("iswap", 2, &[S, S1, CZ, CX, XC, CX]),
+    gate("ecr", 2, &[S, H1, S1, H1, CX, X, eighths(&[], -1)]),
     gate("cp", 2, &[Action::Phase(&[0, 1], Amount::Own)]),
     gate("cu1", 2, &[Action::Phase(&[0, 1], Amount::Own)]),
-    gate("rzz", 2, &[CX, RZ1, CX]),
     gate("rxx", 2, &[H0, H1, CX, RZ1, CX, H0, H1]),
+    gate("ryy", 2, &[SDG, SDG1, H0, H1, CX, RZ1, CX, H0, H1, S, S1]),
+    gate("rzz", 2, &[CX, RZ1, CX]),
 ];

@@ -2,15 +2,46 @@
 
 use itertools::Itertools;
 use regraft_circuit::Kind;
-use rustc_hash::FxHashSet;
 
 use crate::header::{Header, check_shape, is_connected};
 use crate::order::Order;
 use crate::sound::phase_between;
-use crate::{AngleExpr, MAX_VARIABLES, Pattern, Rule};
+use crate::{AngleExpr, MAX_VARIABLES, Pattern};
 
 /// The left and right side of a rule that is yet to be checked.
 pub(crate) type Sides = [Vec<Pattern>; 2];
+
+/// `side` with rotations merged wherever they can meet, and without those that come to zero.
+fn merge_rotations(header: &Header, order: &Order, side: Vec<Pattern>) -> Vec<Pattern> {
+    let mut merged: Vec<Pattern> = Vec::with_capacity(side.len());
+    for mut gate in side {
+        let is_rotation = header.meaning(gate.kind).has_angle();
+        let partner = is_rotation
+            .then(|| order.merges_with(&merged, &gate))
+            .flatten();
+        if let Some(at) = partner
+            && let Some(sum) = gate.angle.plus(1, &merged[at].angle)
+        {
+            gate.angle = sum;
+            merged.remove(at);
+        }
+        if !is_rotation || gate.angle != AngleExpr::ZERO {
+            merged.push(gate);
+        }
+    }
+    merged
+}
+
+/// The same equation with rotations merged, and without gates that both sides start or end with.
+pub(crate) fn tidy(header: &Header, order: &Order, sides: Sides) -> Sides {
+    let mut sides = sides.map(|side| merge_rotations(header, order, side));
+    while let Some(positions) = order.shared_end(&sides[0], &sides[1]) {
+        for (side, at) in sides.iter_mut().zip(positions) {
+            side.remove(at);
+        }
+    }
+    sides
+}
 
 /// What a wire carries, which no renumbering changes: a sum of hashes of the ports on it.
 fn signature(sides: &Sides, wire: u8) -> u64 {
@@ -90,7 +121,7 @@ fn rebind_variables(mut sides: Sides) -> Option<Sides> {
 
 /// The least spelling of a rule over all orders of its gates and all names for its wires and
 /// variables, if it can be matched.
-fn normalise(order: &Order, sides: &Sides) -> Option<Sides> {
+pub(crate) fn normalise(order: &Order, sides: &Sides) -> Option<Sides> {
     if sides[0].is_empty() || !is_connected(&sides[0]) {
         return None;
     }
@@ -99,7 +130,7 @@ fn normalise(order: &Order, sides: &Sides) -> Option<Sides> {
 }
 
 /// The same rule with one constant that merely passes through it turned into a variable.
-fn loosen(header: &Header, sides: &Sides) -> Option<Sides> {
+pub(crate) fn loosen(header: &Header, sides: &Sides) -> Option<Sides> {
     let wires = check_shape(&sides[0], &sides[1]).ok()?;
     let in_use = sides[0]
         .iter()
@@ -125,80 +156,4 @@ fn loosen(header: &Header, sides: &Sides) -> Option<Sides> {
         }
     }
     None
-}
-
-/// What became of a pair of sides offered to a [`Collection`].
-#[derive(Debug, PartialEq, Eq)]
-pub(crate) enum Offer {
-    Added,
-    /// It, or a more general rule, is there already; or it changes nothing.
-    Known,
-    /// Its left side is empty or in pieces, or does not bind all its wires and variables.
-    Unmatchable,
-    /// It was not proved, for this cause.
-    Refused(String),
-}
-
-/// Proved rules, each once, in the order of their arrival.
-pub(crate) struct Collection<'a> {
-    header: &'a Header,
-    order: &'a Order,
-    seen: FxHashSet<Sides>,
-    pub rules: Vec<Rule>,
-}
-
-impl<'a> Collection<'a> {
-    /// Starts from rules that stay as they are.
-    pub fn new(header: &'a Header, order: &'a Order, rules: Vec<Rule>) -> Self {
-        let normal = |rule: &Rule| normalise(order, &[rule.left.clone(), rule.right.clone()]);
-        Self {
-            header,
-            order,
-            seen: rules.iter().filter_map(normal).collect(),
-            rules,
-        }
-    }
-
-    /// Adds every rule by which two gates that share a wire pass each other.
-    ///
-    /// Other rules are kept in one order of their gates, and these lead to the other orders.
-    pub fn add_swaps(&mut self) {
-        let kinds = || (0..).map(Kind).zip(&self.header.meanings);
-        for ((first, one), (second, other)) in kinds().cartesian_product(kinds()) {
-            let one = one.pattern(first, 0);
-            let other = other.pattern(second, one.angle.as_variable().map_or(0, |_| 1));
-            for other in other.placements(3).filter(|other| *other != one) {
-                let listed = |rule: &Rule| rule.left == [one, other] && rule.right == [other, one];
-                if !self.rules.iter().any(listed) {
-                    self.rules
-                        .extend(self.header.admit(vec![one, other], vec![other, one]));
-                }
-            }
-        }
-    }
-
-    /// Adds `left -> right` in its most general normal form.
-    pub fn offer(&mut self, left: &[Pattern], right: &[Pattern]) -> Offer {
-        let Some(mut sides) = normalise(self.order, &[left.to_vec(), right.to_vec()]) else {
-            return Offer::Unmatchable;
-        };
-        loop {
-            if sides[0] == sides[1] || !self.seen.insert(sides.clone()) {
-                return Offer::Known;
-            }
-            let Some(looser) =
-                loosen(self.header, &sides).and_then(|looser| normalise(self.order, &looser))
-            else {
-                break;
-            };
-            sides = looser;
-        }
-        let [left, right] = sides;
-        self.header
-            .admit(left, right)
-            .map_or_else(Offer::Refused, |rule| {
-                self.rules.push(rule);
-                Offer::Added
-            })
-    }
 }

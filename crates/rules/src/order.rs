@@ -32,14 +32,23 @@ impl Order {
         }
     }
 
-    /// The gates that can be moved to the front of `gates`, with their positions.
-    pub fn outermost<'a>(
+    /// The gates that can be moved to the front, with their positions.
+    pub fn firsts<'a>(&self, gates: &'a [Pattern]) -> impl Iterator<Item = (usize, &'a Pattern)> {
+        self.outermost(gates.iter().enumerate())
+    }
+
+    /// The gates that can be moved to the back, with their positions.
+    pub fn lasts<'a>(&self, gates: &'a [Pattern]) -> impl Iterator<Item = (usize, &'a Pattern)> {
+        self.outermost(gates.iter().enumerate().rev())
+    }
+
+    fn outermost<'a>(
         &self,
-        gates: impl Iterator<Item = &'a Pattern>,
+        gates: impl Iterator<Item = (usize, &'a Pattern)>,
     ) -> impl Iterator<Item = (usize, &'a Pattern)> {
         // The wires that are closed to a port on each axis, and last to a port on none.
         let mut closed = [0u32; AXES.len() + 1];
-        gates.enumerate().filter(move |(_, gate)| {
+        gates.filter(move |(_, gate)| {
             let mut is_free = true;
             for (&wire, axis) in gate.wires().iter().zip(self.axes[usize::from(gate.kind.0)]) {
                 is_free &= closed[axis.unwrap_or(AXES.len())] >> wire & 1 == 0;
@@ -54,7 +63,7 @@ impl Order {
     /// The one reordering of `gates` that always takes the least gate that can come next.
     pub fn least(&self, mut gates: Vec<Pattern>) -> Vec<Pattern> {
         for done in 0..gates.len() {
-            let ready = self.outermost(gates[done..].iter());
+            let ready = self.firsts(&gates[done..]);
             let next = ready
                 .min_by_key(|(_, gate)| (gate.wires, gate.kind))
                 .map_or(0, |(at, _)| at);
@@ -63,18 +72,30 @@ impl Order {
         gates
     }
 
-    /// Whether two circuits can start or end with one gate, so that a shorter rule says as much.
-    pub fn share_an_end(&self, one: &[Pattern], other: &[Pattern]) -> bool {
-        let first = |gate| {
-            self.outermost(other.iter())
-                .any(|(_, theirs)| theirs == gate)
+    /// Where a gate that both circuits can start or end with stands in each. A rule between such
+    /// circuits says no more than a shorter one.
+    pub fn shared_end(&self, one: &[Pattern], other: &[Pattern]) -> Option<[usize; 2]> {
+        let first = |(at, gate)| {
+            Some([
+                at,
+                self.firsts(other).find(|&(_, theirs)| theirs == gate)?.0,
+            ])
         };
-        let last = |gate| {
-            self.outermost(other.iter().rev())
-                .any(|(_, theirs)| theirs == gate)
-        };
-        self.outermost(one.iter()).any(|(_, gate)| first(gate))
-            || self.outermost(one.iter().rev()).any(|(_, gate)| last(gate))
+        let last =
+            |(at, gate)| Some([at, self.lasts(other).find(|&(_, theirs)| theirs == gate)?.0]);
+        self.firsts(one)
+            .find_map(first)
+            .or_else(|| self.lasts(one).find_map(last))
+    }
+
+    /// The position of a gate of `gates` that `next` can reach and differs from only by its angle.
+    pub fn merges_with(&self, gates: &[Pattern], next: &Pattern) -> Option<usize> {
+        let mut lasts = self.lasts(gates);
+        Some(
+            lasts
+                .find(|(_, last)| (last.kind, last.wires) == (next.kind, next.wires))?
+                .0,
+        )
     }
 }
 

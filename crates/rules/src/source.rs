@@ -30,7 +30,7 @@ macro_rules! builtin {
 }
 
 /// The default comes first.
-static BUILTINS: [Builtin; 1] = [builtin!("h-x-rz-cx")];
+static BUILTINS: [Builtin; 2] = [builtin!("h-x-rz-cx"), builtin!("rz-sx-x-cz")];
 
 impl Builtin {
     fn named(name: &Path) -> Option<&'static Self> {

@@ -25,6 +25,14 @@ enum Action {
         #[arg(long)]
         out: Option<PathBuf>,
     },
+    /// Convert a library from Quartz's ECC JSON, and say what was left out
+    Import {
+        /// The JSON file, in Quartz's present or older form
+        file: PathBuf,
+        /// A new file for the library [default: standard output]
+        #[arg(long)]
+        out: Option<PathBuf>,
+    },
     /// Prove every rule of a library, for all angles
     Check {
         /// A library file, or the name of a built-in library [default: h-x-rz-cx]
@@ -37,6 +45,16 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     match args.action {
         Action::Generate { recipe, out } => {
             let library = regraft_rules::generate_from(recipe.as_deref())?;
+            write(&library, out.as_deref())?;
+        }
+        Action::Import { file, out } => {
+            let (library, report) = regraft_rules::from_file(&file, regraft_rules::import_quartz)?;
+            eprintln!("{report}");
+            anyhow::ensure!(
+                report.imported > 0,
+                "{} has no rule to import",
+                file.display()
+            );
             write(&library, out.as_deref())?;
         }
         Action::Check { library } => return check(library.as_deref()),

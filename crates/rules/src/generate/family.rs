@@ -122,12 +122,8 @@ impl<'a> Family<'a> {
 
     /// `circuit` without each gate that can come first or last in it.
     fn trimmed(&self, circuit: &[Pattern]) -> impl Iterator<Item = Vec<Pattern>> {
-        let firsts = self.order.outermost(circuit.iter()).map(|(at, _)| at);
-        let lasts = self
-            .order
-            .outermost(circuit.iter().rev())
-            .map(|(back, _)| circuit.len() - 1 - back);
-        firsts.chain(lasts).map(|at| {
+        let ends = self.order.firsts(circuit).chain(self.order.lasts(circuit));
+        ends.map(|(at, _)| {
             self.order
                 .least([&circuit[..at], &circuit[at + 1..]].concat())
         })
@@ -143,15 +139,9 @@ impl<'a> Family<'a> {
                 .zip(letter.angle.coefficients);
             pairs.any(|(&theirs, mine)| theirs != 0 && mine != 0)
         };
-        let merges = |last: &Pattern| {
-            (last.kind, last.wires) == (letter.kind, letter.wires)
-                && self.header.meaning(letter.kind).has_angle()
-        };
-        !stem.iter().any(shares_variable)
-            && !self
-                .order
-                .outermost(stem.iter().rev())
-                .any(|(_, last)| merges(last))
+        let merges = self.header.meaning(letter.kind).has_angle()
+            && self.order.merges_with(stem, letter).is_some();
+        !merges && !stem.iter().any(shares_variable)
     }
 }
 

@@ -3,47 +3,48 @@
 mod family;
 mod fingerprint;
 
-use crate::normal::Collection;
+use crate::collection::Collection;
 use crate::order::Order;
-use crate::{Library, LibraryError, MAX_RULES, text};
-use family::{Class, Family};
+use crate::{Library, LibraryError, text};
+use family::Family;
 
-/// Makes the library that `recipe` describes: the rules that it lists, then the ones that each of
-/// its `enumerate` lines finds. The result depends on nothing but the recipe.
+/// Makes the library that `recipe` describes: the rules that it lists, the swaps of its gates, and
+/// what each of its `enumerate` lines finds. The result depends on nothing but the recipe.
 pub fn generate(recipe: &str) -> Result<Library, LibraryError> {
+    generate_with(recipe, |_| Ok(()))
+}
+
+/// [`generate`], with more rules from `add` ahead of the enumerated ones.
+pub(crate) fn generate_with(
+    recipe: &str,
+    add: impl FnOnce(&mut Collection) -> Result<(), String>,
+) -> Result<Library, LibraryError> {
     let mut families = Vec::new();
     let (header, listed) = text::parse(recipe, Some(&mut families))?;
     let order = Order::new(&header);
     let mut collection = Collection::new(&header, &order, listed);
     collection.add_swaps();
+    add(&mut collection).map_err(LibraryError::Invalid)?;
     for (line, family) in families {
-        let classes = Family::parse(&header, &order, family).and_then(|family| family.classes());
-        classes
-            .and_then(|classes| {
-                classes
-                    .iter()
-                    .try_for_each(|class| pair_up(class, &order, &mut collection))
-            })
-            .map_err(|cause| LibraryError::Line { line, cause })?;
+        enumerate(family, &mut collection).map_err(|cause| LibraryError::Line { line, cause })?;
     }
     let rules = collection.rules;
     Library::assemble(header, rules)
 }
 
-/// Offers each ordered pair of a class whose circuits differ at both ends.
-fn pair_up(class: &Class, order: &Order, collection: &mut Collection) -> Result<(), String> {
-    for (later, one) in class.iter().enumerate() {
-        for other in class[..later]
-            .iter()
-            .filter(|other| !order.share_an_end(one, other))
-        {
-            collection.offer(one, other);
-            collection.offer(other, one);
-        }
-        if collection.rules.len() > MAX_RULES {
-            return Err(format!(
-                "the library grows past the limit of {MAX_RULES} rules"
-            ));
+/// Offers each ordered pair of equal circuits of a family that differ at both ends.
+fn enumerate(family: &str, collection: &mut Collection) -> Result<(), String> {
+    let order = collection.order;
+    for class in Family::parse(collection.header, order, family)?.classes()? {
+        for (later, one) in class.iter().enumerate() {
+            for other in class[..later]
+                .iter()
+                .filter(|other| order.shared_end(one, other).is_none())
+            {
+                collection.offer(one, other);
+                collection.offer(other, one);
+            }
+            collection.check_size()?;
         }
     }
     Ok(())
