@@ -1,11 +1,25 @@
 //! The gates that a rule library works in.
 
-use crate::{Circuit, Cost, Gate, Kind};
+use crate::matrix::Shape;
+use crate::qasm::{Routes, standard_signature};
+use crate::{Circuit, Cost, Gate, Kind, QasmError};
 
 /// Why a gate set cannot be built.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-#[error("{0}")]
-pub struct GateSetError(String);
+pub enum GateSetError {
+    /// The name is not that of a gate that a library may use.
+    #[error(
+        "`{0}` cannot be a library gate: use h, x, y, z, s, sdg, t, tdg, sx, sxdg, p, u1, rx, ry, \
+         rz, cx, cy, cz, ch, swap, iswap, ecr, cp, cu1, rxx, ryy or rzz"
+    )]
+    Unsuitable(String),
+    /// A gate is listed twice.
+    #[error("the gate `{0}` is listed twice")]
+    Repeated(String),
+    /// A definition is malformed or false.
+    #[error("in the definitions, {0}")]
+    Definition(#[from] QasmError),
+}
 
 #[derive(Debug, Clone)]
 struct Member {
@@ -13,26 +27,42 @@ struct Member {
     arity: usize,
     has_angle: bool,
     cost: i64,
+    shape: Shape,
 }
 
 /// The gates of a rule library, with their costs. A [`Kind`] is a position in this list.
 #[derive(Debug, Clone)]
 pub struct GateSet {
     members: Vec<Member>,
+    routes: Routes,
 }
 
 impl GateSet {
     /// Builds a set from standard gates, each with its cost, and `definitions`: OpenQASM `gate`
     /// statements that say how other standard gates are written in these.
-    pub fn new(gates: &[(&str, u32)], _definitions: &str) -> Result<GateSet, GateSetError> {
-        let members = gates.iter().map(|&(name, cost)| Member {
-            name: name.to_owned(),
-            arity: if matches!(name, "cx" | "cz") { 2 } else { 1 },
-            has_angle: matches!(name, "rz" | "rx" | "ry"),
-            cost: cost.into(),
+    ///
+    /// Each definition is checked against the gate that it defines. Every standard gate can be
+    /// lowered once `h`, `x`, `rz` and `cx` are members or defined; what cannot be becomes a fence.
+    pub fn new(gates: &[(&str, u32)], definitions: &str) -> Result<GateSet, GateSetError> {
+        let names: Vec<&str> = gates.iter().map(|&(name, _)| name).collect();
+        let members = gates.iter().enumerate().map(|(position, &(name, cost))| {
+            if names[..position].contains(&name) {
+                return Err(GateSetError::Repeated(name.to_owned()));
+            }
+            let (shape, (angles, arity)) = (Shape::of(name).zip(standard_signature(name)))
+                .ok_or_else(|| GateSetError::Unsuitable(name.to_owned()))?;
+            Ok(Member {
+                name: name.to_owned(),
+                arity,
+                has_angle: angles == 1,
+                cost: cost.into(),
+                shape,
+            })
         });
+        let members = members.collect::<Result<_, _>>()?;
         Ok(GateSet {
-            members: members.collect(),
+            members,
+            routes: Routes::new(&names, definitions)?,
         })
     }
 
@@ -66,8 +96,12 @@ impl GateSet {
         self.members.get(usize::from(kind.0))
     }
 
-    pub(crate) fn shape(&self, kind: Kind) -> crate::matrix::Shape {
-        crate::matrix::Shape::of(self.name(kind)).expect("a library gate")
+    pub(crate) fn shape(&self, kind: Kind) -> Shape {
+        self.members[usize::from(kind.0)].shape
+    }
+
+    pub(crate) fn routes(&self) -> &Routes {
+        &self.routes
     }
 
     /// The name of `kind` in OpenQASM.

@@ -16,4 +16,7 @@ pub use circuit::{Circuit, Gate, Kind, NO_WIRE, Op};
 pub use cost::Cost;
 pub use coupling::{Coupling, CouplingError};
 pub use gate_set::{GateSet, GateSetError};
-pub use qasm::Version;
+pub use qasm::{
+    Frame, Program, QasmError, Version, WrittenCounts, limits, read_qasm, read_qasm_with_phase,
+    write_qasm,
+};

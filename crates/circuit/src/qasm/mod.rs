@@ -1,4 +1,31 @@
 //! OpenQASM in and out.
+//!
+//! `reader` walks the statements. Gate calls go through `lower`, which expands `definition`s until
+//! only library gates are left; whatever cannot be expanded is a `statement` that `fences` keeps as
+//! text in the `frame`. `writer` puts frame and circuit together again.
+
+mod definition;
+mod equivalence;
+mod expression;
+mod fences;
+mod frame;
+mod lexer;
+pub mod limits;
+mod lower;
+mod reader;
+mod registers;
+mod routes;
+mod scope;
+mod standard;
+mod statement;
+mod writer;
+
+pub use frame::{Frame, Program, WrittenCounts};
+pub(crate) use lexer::is_identifier;
+pub use reader::{read_qasm, read_qasm_with_phase};
+pub(crate) use routes::Routes;
+pub(crate) use standard::standard_signature;
+pub use writer::write_qasm;
 
 /// A version of OpenQASM.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -10,6 +37,35 @@ pub enum Version {
     Three,
 }
 
-pub(crate) fn is_identifier(text: &str) -> bool {
-    text.chars().all(char::is_alphanumeric)
+/// Why a file cannot be read.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("line {line}: {cause}")]
+pub struct QasmError {
+    /// The line at fault, from 1.
+    pub line: usize,
+    /// What is wrong there.
+    pub cause: String,
+}
+
+impl QasmError {
+    /// An error just after the text `before`.
+    #[cold]
+    fn after(before: &[u8], cause: impl ToString) -> QasmError {
+        let line = 1 + before.iter().filter(|&&byte| byte == b'\n').count();
+        QasmError {
+            line,
+            cause: cause.to_string(),
+        }
+    }
+}
+
+type Result<T, E = QasmError> = std::result::Result<T, E>;
+
+/// The items, with commas between them.
+fn comma_list<T: std::fmt::Display>(items: impl IntoIterator<Item = T>) -> String {
+    items
+        .into_iter()
+        .map(|item| item.to_string())
+        .collect::<Vec<_>>()
+        .join(",")
 }

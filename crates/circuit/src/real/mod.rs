@@ -9,7 +9,7 @@ mod text;
 
 use std::cmp::Ordering;
 use std::hash::BuildHasher;
-use std::ops::{Add, Neg};
+use std::ops::Add;
 use std::sync::Arc;
 
 use dashu_base::BitTest;
@@ -130,6 +130,21 @@ impl Real {
         Real::from_parts(product(&self.rational, factor), terms)
     }
 
+    pub fn negated(mut self) -> Real {
+        let coefficients = self.terms.iter_mut().map(|(_, coefficient)| coefficient);
+        for number in coefficients.chain([&mut self.rational]) {
+            *number = -std::mem::take(number);
+        }
+        self
+    }
+
+    /// Whether a float can hold the number, with room to spare.
+    pub fn is_finite(&self) -> bool {
+        let is_small = |number: &RBig| number.numerator().bit_len() < 512;
+        (is_small(&self.rational) && self.terms.iter().all(|(_, factor)| is_small(factor)))
+            || self.approximate().abs() <= 1e300
+    }
+
     /// The number itself, unless it is past the limit on bits.
     pub fn bounded(self) -> Result<Real, RealError> {
         let fit = fits(&self.rational) && self.terms.iter().all(|(_, factor)| fits(factor));
@@ -220,13 +235,5 @@ impl Add for &Real {
             _ => ours.next().or_else(|| theirs.next()).cloned(),
         });
         Real::from_parts(sum(&self.rational, &other.rational), merged)
-    }
-}
-
-impl Neg for &Real {
-    type Output = Real;
-
-    fn neg(self) -> Real {
-        self.scaled(&RBig::NEG_ONE)
     }
 }

@@ -1,0 +1,175 @@
+//! Gate definitions, and their text in an output file.
+
+use std::sync::Arc;
+
+use super::standard::is_included;
+use super::{Version, comma_list};
+use crate::real::{Atom, Real, RealError};
+
+/// What a gate name stands for.
+#[derive(Debug)]
+pub(super) struct Definition {
+    /// The name in an output file.
+    pub name: String,
+    pub parameters: usize,
+    pub qubits: usize,
+    pub body: Body,
+    /// The position among the standard gates, if it is one.
+    pub standard: Option<usize>,
+    /// How many calls one use expands to, at any depth. Saturates.
+    pub calls: u64,
+    /// The longest chain of definitions that starts here.
+    pub depth: u32,
+}
+
+#[derive(Debug)]
+pub(super) enum Body {
+    Calls(Vec<Call>),
+    /// The same as another gate with the same signature, times e^{i·phase}.
+    Alias {
+        target: Arc<Definition>,
+        phase: Real,
+    },
+    Opaque,
+    /// A barrier, on any number of qubits.
+    Barrier,
+    /// The factor e^{ia}, on no qubits.
+    GlobalPhase,
+}
+
+/// A use of a gate within a definition.
+#[derive(Debug, Clone)]
+pub(super) struct Call {
+    pub target: Arc<Definition>,
+    /// In terms of the parameters of the enclosing definition.
+    pub arguments: Vec<Real>,
+    /// Positions among the qubits of the enclosing definition.
+    pub qubits: Vec<u32>,
+}
+
+impl Call {
+    /// The arguments of this call when the enclosing definition is given `outer`.
+    pub fn bound_arguments(&self, outer: &[Real]) -> Result<Vec<Real>, RealError> {
+        self.arguments
+            .iter()
+            .map(|argument| argument.substitute(outer))
+            .collect()
+    }
+
+    /// The qubits of this call when the enclosing definition is given `outer`.
+    pub fn bound_qubits<C: FromIterator<u32>>(&self, outer: &[u32]) -> C {
+        self.qubits
+            .iter()
+            .map(|&position| outer[position as usize])
+            .collect()
+    }
+}
+
+impl Definition {
+    pub fn new(name: &str, parameters: usize, qubits: usize, body: Body) -> Definition {
+        let size = |target: &Arc<Definition>| (target.calls, target.depth);
+        let join = |a: (u64, u32), b: (u64, u32)| (a.0.saturating_add(b.0), a.1.max(b.1));
+        let (calls, depth) = match &body {
+            Body::Calls(calls) => calls
+                .iter()
+                .map(|call| size(&call.target))
+                .fold((0, 0), join),
+            Body::Alias { target, .. } => size(target),
+            _ => (0, 0),
+        };
+        let (calls, depth) = join((calls, depth + 1), (1, 0));
+        Definition {
+            name: name.to_owned(),
+            parameters,
+            qubits,
+            body,
+            standard: None,
+            calls,
+            depth,
+        }
+    }
+
+    /// A gate that is e^{i·phase} times `target`.
+    pub fn alias(target: &Arc<Definition>, phase: Real) -> Definition {
+        let body = Body::Alias {
+            target: target.clone(),
+            phase,
+        };
+        Definition::new(&target.name, target.parameters, target.qubits, body)
+    }
+
+    /// The gate that an output file names for this one.
+    pub fn resolved(self: &Arc<Self>) -> &Arc<Definition> {
+        match &self.body {
+            Body::Alias { target, .. } => target,
+            _ => self,
+        }
+    }
+
+    /// Whether an output file may use the gate without defining it.
+    pub fn is_included(&self, version: Version) -> bool {
+        matches!(self.body, Body::Barrier | Body::GlobalPhase)
+            || (self.standard.is_some() && is_included(&self.name, version))
+    }
+
+    /// The gates that [`Definition::text`] uses and that may need definitions of their own.
+    pub fn dependencies(&self) -> impl Iterator<Item = &Arc<Definition>> {
+        let calls = match &self.body {
+            Body::Calls(calls) if self.standard.is_none() => &calls[..],
+            _ => &[],
+        };
+        calls.iter().map(|call| call.target.resolved())
+    }
+
+    /// A call as a statement.
+    pub fn call_text(&self, arguments: &[Real], operands: &str, version: Version) -> String {
+        let space = if operands.is_empty() { "" } else { " " };
+        match comma_list(arguments.iter().map(|argument| argument.text(version))) {
+            arguments if arguments.is_empty() => format!("{}{space}{operands};", self.name),
+            arguments => format!("{}({arguments}){space}{operands};", self.name),
+        }
+    }
+
+    /// The statement that defines the gate. That of a standard gate uses included gates only.
+    pub fn text(&self, version: Version) -> Result<String, RealError> {
+        let parameters =
+            (0..self.parameters as u32).map(|position| Atom::Parameter(position).into());
+        let parameters: Vec<Real> = parameters.collect();
+        let qubits: Vec<u32> = (0..self.qubits as u32).collect();
+        let signature = self.call_text(&parameters, &qubit_names(&qubits), version);
+        if let Body::Opaque = self.body {
+            return Ok(format!("opaque {signature}"));
+        }
+        let mut text = format!("gate {} {{ ", signature.trim_end_matches(';'));
+        self.write_body(&parameters, &qubits, version, &mut text)?;
+        Ok(text + "}")
+    }
+
+    fn write_body(
+        &self,
+        arguments: &[Real],
+        qubits: &[u32],
+        version: Version,
+        text: &mut String,
+    ) -> Result<(), RealError> {
+        let Body::Calls(calls) = &self.body else {
+            return Ok(());
+        };
+        for call in calls {
+            let target = call.target.resolved();
+            let arguments = call.bound_arguments(arguments)?;
+            let qubits: Vec<u32> = call.bound_qubits(qubits);
+            if self.standard.is_some() && !target.is_included(version) {
+                target.write_body(&arguments, &qubits, version, text)?;
+            } else if version == Version::Three || !matches!(target.body, Body::GlobalPhase) {
+                text.push_str(&target.call_text(&arguments, &qubit_names(&qubits), version));
+                text.push(' ');
+            }
+        }
+        Ok(())
+    }
+}
+
+fn qubit_names(positions: &[u32]) -> String {
+    comma_list(positions.iter().map(|position| format!("qubit_{position}")))
+}

@@ -1,0 +1,163 @@
+//! Reads expressions into exact numbers.
+
+use dashu_ratio::RBig;
+
+use super::lexer::{Cursor, Token};
+use super::limits::MAX_TERMS;
+use super::{Result, Version};
+use crate::real::{Atom, Function, Real};
+
+/// Finds the parameter or symbol with a name.
+pub(super) type Names<'n> = &'n dyn Fn(&str) -> Option<Atom>;
+
+/// Reads the arguments of a gate call, if it has any.
+pub(super) fn arguments(cursor: &mut Cursor, names: Names) -> Result<Vec<Real>> {
+    cursor.bracketed(|cursor| {
+        let real = sum(cursor, names)?.real;
+        if real.is_finite() {
+            Ok(real)
+        } else {
+            Err(cursor.error("an angle is over the limit of 1e300"))
+        }
+    })
+}
+
+struct Value {
+    real: Real,
+    /// Whether OpenQASM 3 would give it an integer type.
+    is_integer: bool,
+}
+
+impl From<Real> for Value {
+    fn from(real: Real) -> Value {
+        Value {
+            real,
+            is_integer: false,
+        }
+    }
+}
+
+fn sum(cursor: &mut Cursor, names: Names) -> Result<Value> {
+    let mut total = product(cursor, names)?;
+    while matches!(cursor.peek(), Token::Plus | Token::Minus) {
+        // The sign is left for the term to take.
+        let term = product(cursor, names)?;
+        total.real = (&total.real + &term.real)
+            .bounded()
+            .map_err(|error| cursor.error(error))?;
+        total.is_integer &= term.is_integer;
+        if total.real.terms().len() > MAX_TERMS {
+            return Err(cursor.error(format!(
+                "an expression is over the limit of {MAX_TERMS} terms"
+            )));
+        }
+    }
+    Ok(total)
+}
+
+fn product(cursor: &mut Cursor, names: Names) -> Result<Value> {
+    let negated = signs(cursor);
+    let mut total = power(cursor, names)?;
+    loop {
+        let function = match cursor.peek() {
+            Token::Star => Function::Product,
+            Token::Slash => Function::Quotient,
+            _ => return Ok(negate_if(negated, total)),
+        };
+        cursor.take();
+        let factor = signed_power(cursor, names)?;
+        total = combine(cursor, function, total, factor)?;
+    }
+}
+
+/// Takes any run of signs, and says whether they negate.
+fn signs(cursor: &mut Cursor) -> bool {
+    let mut negated = false;
+    while matches!(cursor.peek(), Token::Plus | Token::Minus) {
+        negated ^= cursor.take() == "-";
+    }
+    negated
+}
+
+fn negate_if(negated: bool, value: Value) -> Value {
+    if negated {
+        Value {
+            real: value.real.negated(),
+            ..value
+        }
+    } else {
+        value
+    }
+}
+
+fn signed_power(cursor: &mut Cursor, names: Names) -> Result<Value> {
+    let negated = signs(cursor);
+    Ok(negate_if(negated, power(cursor, names)?))
+}
+
+fn power(cursor: &mut Cursor, names: Names) -> Result<Value> {
+    let base = primary(cursor, names)?;
+    let sign = if cursor.version == Version::Two {
+        Token::Caret
+    } else {
+        Token::DoubleStar
+    };
+    if !cursor.accept(sign) {
+        return Ok(base);
+    }
+    let exponent = cursor.nested(|cursor| signed_power(cursor, names))?;
+    combine(cursor, Function::Power, base, exponent)
+}
+
+fn combine(cursor: &Cursor, function: Function, left: Value, right: Value) -> Result<Value> {
+    let is_integer = left.is_integer && right.is_integer;
+    let real = function
+        .apply(&[left.real, right.real])
+        .map_err(|error| cursor.error(error))?;
+    let is_whole = || real.as_rational().is_some_and(RBig::is_int);
+    if cursor.version == Version::Three && is_integer && !is_whole() {
+        return Err(cursor.error("integer division with a remainder is not supported: write 1.0/2"));
+    }
+    Ok(Value { real, is_integer })
+}
+
+fn primary(cursor: &mut Cursor, names: Names) -> Result<Value> {
+    match cursor.peek() {
+        token @ (Token::Integer | Token::Decimal) => {
+            let real = Real::from_literal(cursor.take()).map_err(|error| cursor.error(error))?;
+            Ok(Value {
+                real,
+                is_integer: token == Token::Integer,
+            })
+        }
+        Token::OpenRound => in_brackets(cursor, names),
+        Token::Name => named(cursor, names).map(Value::from),
+        _ => Err(cursor.unexpected("a number")),
+    }
+}
+
+fn in_brackets(cursor: &mut Cursor, names: Names) -> Result<Value> {
+    cursor.expect(Token::OpenRound, "`(`")?;
+    let value = cursor.nested(|cursor| sum(cursor, names))?;
+    cursor.expect(Token::CloseRound, "`)`")?;
+    Ok(value)
+}
+
+fn named(cursor: &mut Cursor, names: Names) -> Result<Real> {
+    let name = cursor.take();
+    if let Some(atom) = names(name) {
+        return Ok(atom.into());
+    }
+    let (function, operand) = match (name, cursor.version) {
+        ("pi" | "π", _) => return Ok(Atom::Pi.into()),
+        ("tau" | "τ", Version::Three) => return Ok(Real::pi_times(2.into())),
+        ("euler" | "ℇ", Version::Three) => (Function::Exp, RBig::ONE.into()),
+        _ => match Function::named(name) {
+            Some(function) => (function, in_brackets(cursor, names)?.real),
+            None => return Err(cursor.error(format!("unknown parameter or function `{name}`"))),
+        },
+    };
+    function
+        .apply(&[operand])
+        .map_err(|error| cursor.error(error))
+}

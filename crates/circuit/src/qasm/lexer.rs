@@ -1,0 +1,257 @@
+//! Tokens, and a cursor over them that knows where errors are.
+
+use logos::{Lexer, Logos};
+
+use super::limits::MAX_NESTING;
+use super::{QasmError, Result, Version};
+
+#[derive(Logos, Debug, Clone, Copy, PartialEq, Eq)]
+#[logos(skip r"[ \t\r\n\f]+")]
+#[logos(skip(r"//[^\r\n]*", allow_greedy = true))]
+#[logos(skip r"/\*([^*]|\*+[^*/])*\*+/")]
+pub(super) enum Token {
+    #[regex(r"[a-zA-Z_\u{80}-\u{10ffff}][a-zA-Z0-9_\u{80}-\u{10ffff}]*")]
+    Name,
+    #[regex("[0-9]+")]
+    Integer,
+    #[regex(r"([0-9]+\.[0-9]*|\.[0-9]+)([eE][+-]?[0-9]+)?|[0-9]+[eE][+-]?[0-9]+")]
+    Decimal,
+    #[regex(r"\$[0-9]+")]
+    HardwareQubit,
+    #[regex(r#""[^"\n]*"|'[^'\n]*'"#)]
+    Quoted,
+    #[token(";")]
+    Semicolon,
+    #[token(",")]
+    Comma,
+    #[token("(")]
+    OpenRound,
+    #[token(")")]
+    CloseRound,
+    #[token("[")]
+    OpenSquare,
+    #[token("]")]
+    CloseSquare,
+    #[token("{")]
+    OpenCurly,
+    #[token("}")]
+    CloseCurly,
+    #[token("+")]
+    Plus,
+    #[token("-")]
+    Minus,
+    #[token("*")]
+    Star,
+    #[token("/")]
+    Slash,
+    #[token("^")]
+    Caret,
+    #[token("**")]
+    DoubleStar,
+    #[token("->")]
+    Arrow,
+    #[token("=")]
+    Assign,
+    #[token("==")]
+    Equals,
+    #[regex(r"!=?|<[<=]?|>[>=]?|&&?|\|\|?|~")]
+    Logic,
+    /// Text that is no token.
+    Unknown,
+    End,
+}
+
+/// Whether `text` is one name and nothing else.
+pub(crate) fn is_identifier(text: &str) -> bool {
+    let mut lexer = Token::lexer(text);
+    lexer.next() == Some(Ok(Token::Name)) && lexer.slice() == text
+}
+
+/// A position in a file, with the next token already read.
+pub(super) struct Cursor<'a> {
+    lexer: Lexer<'a, Token>,
+    token: Token,
+    /// Where the last token that was taken ends.
+    taken: usize,
+    nesting: u32,
+    pub version: Version,
+}
+
+impl<'a> Cursor<'a> {
+    pub fn new(source: &'a str) -> Self {
+        let lexer = Token::lexer(source);
+        let mut cursor = Self {
+            lexer,
+            token: Token::End,
+            taken: 0,
+            nesting: 0,
+            version: Version::Two,
+        };
+        cursor.take();
+        cursor
+    }
+
+    #[inline]
+    pub fn peek(&self) -> Token {
+        self.token
+    }
+
+    /// The text of the next token.
+    #[inline]
+    pub fn text(&self) -> &'a str {
+        self.lexer.slice()
+    }
+
+    /// The offset of the next token.
+    pub fn start(&self) -> usize {
+        self.lexer.span().start
+    }
+
+    /// The offset just after the last token taken.
+    pub fn taken(&self) -> usize {
+        self.taken
+    }
+
+    /// Takes the next token and returns its text.
+    #[inline]
+    pub fn take(&mut self) -> &'a str {
+        let text = self.text();
+        self.taken = self.lexer.span().end;
+        self.token = self
+            .lexer
+            .next()
+            .map_or(Token::End, |token| token.unwrap_or(Token::Unknown));
+        text
+    }
+
+    /// The next token and the bracketed text after it, if that is short.
+    #[inline]
+    pub fn head(&self) -> Option<&'a str> {
+        const LONGEST: usize = 256;
+        let span = self.lexer.span();
+        let mut depth = 0;
+        for (offset, byte) in self.lexer.remainder().bytes().take(LONGEST).enumerate() {
+            match byte {
+                b'(' => depth += 1,
+                b')' if depth == 1 => {
+                    return self.lexer.source().get(span.start..=span.end + offset);
+                }
+                b')' => depth -= 1,
+                _ if depth == 0 && !byte.is_ascii_whitespace() => return Some(self.text()),
+                _ => {}
+            }
+        }
+        None
+    }
+
+    /// Takes all of what [`Cursor::head`] just returned.
+    #[inline]
+    pub fn take_head(&mut self, head: &str) {
+        self.lexer.bump(head.len() - self.text().len());
+        self.take();
+    }
+
+    /// Takes the next token if it is `token`.
+    #[inline]
+    pub fn accept(&mut self, token: Token) -> bool {
+        let found = self.token == token;
+        if found {
+            self.take();
+        }
+        found
+    }
+
+    /// Takes the next token if it is the name `word`.
+    pub fn accept_word(&mut self, word: &str) -> bool {
+        self.text() == word && self.accept(Token::Name)
+    }
+
+    /// Takes the next token, which must be `token`, described to the user as `wanted`.
+    #[inline]
+    pub fn expect(&mut self, token: Token, wanted: &str) -> Result<&'a str> {
+        if self.token == token {
+            Ok(self.take())
+        } else {
+            Err(self.unexpected(wanted))
+        }
+    }
+
+    /// Takes the semicolon that ends a statement.
+    #[inline]
+    pub fn end_statement(&mut self) -> Result<()> {
+        match self.accept(Token::Semicolon) {
+            true => Ok(()),
+            false => Err(self.error(self.unexpected("`;`").cause)),
+        }
+    }
+
+    /// Takes `[n]` if it is next. A number too large to hold becomes the largest there is.
+    #[inline]
+    pub fn index(&mut self) -> Result<Option<u64>> {
+        if !self.accept(Token::OpenSquare) {
+            return Ok(None);
+        }
+        let index = self
+            .expect(Token::Integer, "a whole number")?
+            .parse()
+            .unwrap_or(u64::MAX);
+        self.expect(
+            Token::CloseSquare,
+            "`]` (slices and computed indices are not supported)",
+        )?;
+        Ok(Some(index))
+    }
+
+    /// Reads one or more items with commas between them.
+    pub fn list<T>(&mut self, mut item: impl FnMut(&mut Self) -> Result<T>) -> Result<Vec<T>> {
+        let mut items = vec![item(self)?];
+        while self.accept(Token::Comma) {
+            items.push(item(self)?);
+        }
+        Ok(items)
+    }
+
+    /// Reads a list in round brackets, which may be empty or missing.
+    pub fn bracketed<T>(&mut self, item: impl FnMut(&mut Self) -> Result<T>) -> Result<Vec<T>> {
+        if !self.accept(Token::OpenRound) || self.accept(Token::CloseRound) {
+            return Ok(Vec::new());
+        }
+        let items = self.list(item)?;
+        self.expect(Token::CloseRound, "`)`")?;
+        Ok(items)
+    }
+
+    /// Runs `inner` one level of nesting down.
+    pub fn nested<T>(&mut self, inner: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        if self.nesting == MAX_NESTING {
+            return Err(self.error(format!("nesting is over the limit of {MAX_NESTING} levels")));
+        }
+        self.nesting += 1;
+        let result = inner(self);
+        self.nesting -= 1;
+        result
+    }
+
+    /// An error on the line of the last token taken.
+    #[cold]
+    pub fn error(&self, cause: impl ToString) -> QasmError {
+        QasmError::after(&self.lexer.source().as_bytes()[..self.taken], cause)
+    }
+
+    /// An error that says the next token is not what was `wanted`.
+    #[cold]
+    pub fn unexpected(&self, wanted: &str) -> QasmError {
+        const SHOWN: usize = 40;
+        if self.token == Token::End {
+            return self.error(format!("expected {wanted}, found the end of the file"));
+        }
+        let found: String = self
+            .text()
+            .chars()
+            .take(SHOWN)
+            .flat_map(char::escape_debug)
+            .collect();
+        let before = &self.lexer.source().as_bytes()[..self.start()];
+        QasmError::after(before, format!("expected {wanted}, found `{found}`"))
+    }
+}

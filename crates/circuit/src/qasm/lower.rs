@@ -1,0 +1,184 @@
+//! Expands one gate call into library gates.
+
+use std::sync::Arc;
+
+use dashu_ratio::RBig;
+use smallvec::SmallVec;
+
+use super::definition::{Body, Call, Definition};
+use super::limits::{MAX_CALLS_IN_GATE, MAX_GATES};
+use super::routes::{Route, as_eighths};
+use crate::matrix::Shape;
+use crate::real::{Real, RealError};
+use crate::{Angle, Gate, GateSet, Kind, NO_WIRE, Op};
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum LowerError {
+    #[error("`{0}` expands to more than the limit of {MAX_CALLS_IN_GATE} gate calls")]
+    TooManyCalls(String),
+    #[error("the circuit is over the limit of {MAX_GATES} gates")]
+    TooManyGates,
+    #[error(transparent)]
+    Real(#[from] RealError),
+}
+
+type Wires = SmallVec<[u32; 8]>;
+
+/// What one call lowers to, on wires that are positions among the qubits of the call.
+#[derive(Debug, Clone)]
+pub(super) struct Template {
+    pub gates: Vec<Gate>,
+    /// What cannot be lowered, each with the number of gates before it.
+    pub fences: Vec<(usize, Call)>,
+    /// The φ for which the call is e^{iφ} times the template, if that is being tracked.
+    pub phase: Option<Real>,
+}
+
+impl Template {
+    pub fn new(tracks_phase: bool) -> Template {
+        Template {
+            gates: Vec::new(),
+            fences: Vec::new(),
+            phase: tracks_phase.then(Real::default),
+        }
+    }
+
+    /// Replaces the contents with the lowering of `gate` at `arguments`.
+    pub fn fill(
+        &mut self,
+        gate_set: &GateSet,
+        gate: &Arc<Definition>,
+        arguments: &[Real],
+    ) -> Result<(), LowerError> {
+        if gate.calls > MAX_CALLS_IN_GATE {
+            return Err(LowerError::TooManyCalls(gate.name.clone()));
+        }
+        self.gates.clear();
+        self.fences.clear();
+        self.phase = self.phase.take().map(|_| Real::default());
+        self.expand(
+            gate_set,
+            gate,
+            arguments,
+            &(0..gate.qubits as u32).collect::<Wires>(),
+        )?;
+        // A library gate stays as written, so that every circuit reads back as itself.
+        if !matches!(
+            gate_set.routes().of(gate.resolved()),
+            Some(Route::Native(_))
+        ) {
+            self.drop_zero_rotations(gate_set);
+        }
+        Ok(())
+    }
+
+    fn expand(
+        &mut self,
+        gate_set: &GateSet,
+        gate: &Arc<Definition>,
+        arguments: &[Real],
+        wires: &[u32],
+    ) -> Result<(), LowerError> {
+        match gate_set.routes().of(gate) {
+            Some(&Route::Native(kind)) => {
+                return self.push_native(gate_set, kind, arguments, wires);
+            }
+            Some(Route::Defined { definition, phase }) => {
+                self.add_phase(|| phase.substitute(arguments))?;
+                return self.expand(gate_set, definition, arguments, wires);
+            }
+            Some(Route::Eighths(table)) => {
+                let eighths = as_eighths(&Angle::new(0, arguments[0].clone()));
+                if let Some(kinds) = eighths.and_then(|eighths| table[eighths].as_ref()) {
+                    self.gates.extend(
+                        kinds
+                            .iter()
+                            .map(|&kind| Gate::one(Op::plain(kind), wires[0])),
+                    );
+                    return self.add_rotation_phase(&arguments[0]);
+                }
+            }
+            None => {}
+        }
+        match &gate.body {
+            Body::Calls(calls) => calls.iter().try_for_each(|call| {
+                if self.phase.is_none() && matches!(call.target.body, Body::GlobalPhase) {
+                    return Ok(());
+                }
+                let wires: Wires = call.bound_qubits(wires);
+                self.expand(
+                    gate_set,
+                    &call.target,
+                    &call.bound_arguments(arguments)?,
+                    &wires,
+                )
+            }),
+            Body::Alias { target, phase } => {
+                self.add_phase(|| phase.substitute(arguments))?;
+                self.expand(gate_set, target, arguments, wires)
+            }
+            Body::GlobalPhase => self.add_phase(|| Ok(arguments[0].clone())),
+            Body::Opaque | Body::Barrier => {
+                let (arguments, qubits) = (arguments.to_vec(), wires.to_vec());
+                self.fences.push((
+                    self.gates.len(),
+                    Call {
+                        target: gate.clone(),
+                        arguments,
+                        qubits,
+                    },
+                ));
+                Ok(())
+            }
+        }
+    }
+
+    fn push_native(
+        &mut self,
+        gate_set: &GateSet,
+        kind: Kind,
+        arguments: &[Real],
+        wires: &[u32],
+    ) -> Result<(), LowerError> {
+        if self.gates.len() >= MAX_GATES {
+            return Err(LowerError::TooManyGates);
+        }
+        let angle = arguments
+            .first()
+            .map_or(Angle::ZERO, |angle| Angle::new(0, angle.clone()));
+        let second = wires.get(1).copied().unwrap_or(NO_WIRE);
+        self.gates
+            .push(Gate::two(Op::new(kind, angle), wires[0], second));
+        match gate_set.shape(kind) {
+            Shape::Rotation(_) => self.add_rotation_phase(&arguments[0]),
+            _ => Ok(()),
+        }
+    }
+
+    fn add_rotation_phase(&mut self, angle: &Real) -> Result<(), LowerError> {
+        self.add_phase(|| Ok(angle.scaled(&RBig::from_parts((-1).into(), 2u8.into()))))
+    }
+
+    fn add_phase(
+        &mut self,
+        more: impl FnOnce() -> Result<Real, RealError>,
+    ) -> Result<(), LowerError> {
+        if let Some(phase) = &mut self.phase {
+            *phase = &*phase + &more()?;
+        }
+        Ok(())
+    }
+
+    fn drop_zero_rotations(&mut self, gate_set: &GateSet) {
+        let matters = |gate: &Gate| !(gate.op.angle.is_zero() && gate_set.has_angle(gate.op.kind));
+        let (mut seen, mut kept) = (0, 0);
+        for (before, _) in &mut self.fences {
+            kept += self.gates[seen..*before]
+                .iter()
+                .filter(|gate| matters(gate))
+                .count();
+            seen = std::mem::replace(before, kept);
+        }
+        self.gates.retain(matters);
+    }
+}

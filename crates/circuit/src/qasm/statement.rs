@@ -1,0 +1,287 @@
+//! Statements that are kept as text: measurements, resets, barriers, delays and conditions.
+
+use std::sync::Arc;
+
+use super::definition::Definition;
+use super::expression::Names;
+use super::lexer::{Cursor, Token};
+use super::registers::{Holds, Operand, Operands, Registers, rounds};
+use super::scope::{Scope, check_qubits};
+use super::{Result, Version, comma_list};
+use crate::real::Real;
+
+/// A statement, in a spelling that does not depend on how the file spelt it.
+#[derive(Default)]
+pub(super) struct Statement {
+    pub text: String,
+    /// Everything that it reads or changes.
+    pub operands: Vec<Operand>,
+    /// The gates that it names.
+    pub gates: Vec<Arc<Definition>>,
+}
+
+/// An action that, on whole registers, is the same action on each wire in turn.
+#[derive(Clone, Copy)]
+pub(super) enum Action {
+    Measure { qubit: Operand, bit: Operand },
+    Reset(Operand),
+}
+
+impl Action {
+    pub fn operands(self) -> Vec<Operand> {
+        match self {
+            Action::Measure { qubit, bit } => vec![qubit, bit],
+            Action::Reset(qubit) => vec![qubit],
+        }
+    }
+
+    /// The part of the action that falls on the `round`th wire of each register.
+    pub fn part(self, round: u32) -> Action {
+        let wire = |operand: Operand| Operand::Wire(operand.wire(round));
+        match self {
+            Action::Measure { qubit, bit } => Action::Measure {
+                qubit: wire(qubit),
+                bit: wire(bit),
+            },
+            Action::Reset(qubit) => Action::Reset(wire(qubit)),
+        }
+    }
+}
+
+impl Statement {
+    pub fn call(
+        gate: &Arc<Definition>,
+        arguments: &[Real],
+        operands: Vec<Operand>,
+        registers: &Registers,
+        version: Version,
+    ) -> Statement {
+        let gate = gate.resolved();
+        let names = comma_list(operands.iter().map(|&operand| registers.text(operand)));
+        let text = gate.call_text(arguments, &names, version);
+        Statement {
+            text,
+            operands,
+            gates: vec![gate.clone()],
+        }
+    }
+
+    pub fn action(action: Action, registers: &Registers, version: Version) -> Statement {
+        let name = |operand| registers.text(operand);
+        let text = match (action, version) {
+            (Action::Reset(qubit), _) => format!("reset {};", name(qubit)),
+            (Action::Measure { qubit, bit }, Version::Two) => {
+                format!("measure {} -> {};", name(qubit), name(bit))
+            }
+            (Action::Measure { qubit, bit }, Version::Three) => {
+                format!("{} = measure {};", name(bit), name(qubit))
+            }
+        };
+        Statement {
+            text,
+            operands: action.operands(),
+            gates: Vec::new(),
+        }
+    }
+
+    fn append(&mut self, other: Statement) {
+        self.text.push_str(&other.text);
+        self.operands.extend(other.operands);
+        self.gates.extend(other.gates);
+    }
+}
+
+/// Reads statements without lowering them.
+pub(super) struct StatementReader<'r, 'a> {
+    pub registers: &'r mut Registers<'a>,
+    pub scope: &'r Scope<'a>,
+    pub symbols: Names<'r>,
+}
+
+impl StatementReader<'_, '_> {
+    /// Reads a measurement or a reset, if one is next.
+    pub fn action(&mut self, cursor: &mut Cursor) -> Result<Option<Action>> {
+        let registers = &mut *self.registers;
+        let action = if cursor.accept_word("reset") {
+            Action::Reset(registers.operand(cursor, Holds::Qubits)?)
+        } else if cursor.accept_word("measure") {
+            let qubit = registers.operand(cursor, Holds::Qubits)?;
+            cursor.expect(Token::Arrow, "`->` and a bit for the result")?;
+            Action::Measure {
+                qubit,
+                bit: registers.operand(cursor, Holds::Bits)?,
+            }
+        } else if cursor.version == Version::Three
+            && registers.holds(cursor.text()) == Some(Holds::Bits)
+        {
+            let bit = registers.operand(cursor, Holds::Bits)?;
+            if !(cursor.accept(Token::Assign) && cursor.accept_word("measure")) {
+                return Err(
+                    cursor.error("classical assignment is not supported, except of a measurement")
+                );
+            }
+            Action::Measure {
+                qubit: registers.operand(cursor, Holds::Qubits)?,
+                bit,
+            }
+        } else {
+            return Ok(None);
+        };
+        if let Action::Measure { qubit, bit } = action
+            && qubit.wires().len() != bit.wires().len()
+        {
+            return Err(cursor.error("the numbers of qubits and bits in the measurement differ"));
+        }
+        cursor.end_statement()?;
+        Ok(Some(action))
+    }
+
+    /// Reads any statement but a declaration.
+    pub fn statement(&mut self, cursor: &mut Cursor) -> Result<Statement> {
+        if let Some(action) = self.action(cursor)? {
+            return Ok(Statement::action(action, self.registers, cursor.version));
+        }
+        match (cursor.text(), cursor.version) {
+            ("if", Version::Two) => self.register_test(cursor),
+            ("if", Version::Three) => cursor.nested(|cursor| self.branches(cursor)),
+            ("barrier", _) | ("delay", Version::Three) => self.pause(cursor),
+            _ => self.call(cursor),
+        }
+    }
+
+    fn call(&mut self, cursor: &mut Cursor) -> Result<Statement> {
+        let (gate, arguments) = self.scope.head(cursor, self.symbols)?;
+        let operands = self.registers.qubit_list(cursor)?;
+        for round in 0..rounds(cursor, &operands)? {
+            let qubits: Vec<u32> = operands.iter().map(|operand| operand.wire(round)).collect();
+            check_qubits(cursor, &gate, &qubits)?;
+        }
+        Ok(Statement::call(
+            &gate,
+            &arguments,
+            operands.to_vec(),
+            self.registers,
+            cursor.version,
+        ))
+    }
+
+    /// Reads a barrier or a delay. With no operands, it is on every qubit.
+    fn pause(&mut self, cursor: &mut Cursor) -> Result<Statement> {
+        let mut head = cursor.take().to_owned();
+        if head == "delay" {
+            head += &duration(cursor)?;
+        }
+        let mut operands = self.registers.qubit_list(cursor)?;
+        if operands.is_empty() {
+            operands = (0..self.registers.count(Holds::Qubits))
+                .map(Operand::Wire)
+                .collect::<Operands>();
+        }
+        let names = comma_list(operands.iter().map(|&operand| self.registers.text(operand)));
+        Ok(Statement {
+            text: format!("{head} {names};"),
+            operands: operands.to_vec(),
+            gates: Vec::new(),
+        })
+    }
+
+    /// Reads `if(register==value) statement`.
+    fn register_test(&mut self, cursor: &mut Cursor) -> Result<Statement> {
+        cursor.take();
+        cursor.expect(Token::OpenRound, "`(`")?;
+        let bits = self.registers.operand(cursor, Holds::Bits)?;
+        cursor.expect(Token::Equals, "`==`")?;
+        let value = cursor.expect(Token::Integer, "a whole number")?;
+        cursor.expect(Token::CloseRound, "`)`")?;
+        if cursor.text() == "if" {
+            return Err(cursor.unexpected("a gate, a measurement or a reset"));
+        }
+        let text = format!("if({}=={value}) ", self.registers.text(bits));
+        let mut statement = Statement {
+            text,
+            operands: vec![bits],
+            gates: Vec::new(),
+        };
+        statement.append(self.statement(cursor)?);
+        Ok(statement)
+    }
+
+    /// Reads `if (condition) block`, and `else block` if that follows.
+    fn branches(&mut self, cursor: &mut Cursor) -> Result<Statement> {
+        cursor.take();
+        let mut statement = Statement {
+            text: "if ".to_owned(),
+            ..Statement::default()
+        };
+        self.condition(cursor, &mut statement)?;
+        self.block(cursor, &mut statement)?;
+        if cursor.accept_word("else") {
+            statement.text.push_str(" else");
+            self.block(cursor, &mut statement)?;
+        }
+        Ok(statement)
+    }
+
+    /// Copies a bracketed expression over bits. Only the bits that it reads matter here.
+    fn condition(&mut self, cursor: &mut Cursor, statement: &mut Statement) -> Result<()> {
+        statement
+            .text
+            .push_str(cursor.expect(Token::OpenRound, "`(`")?);
+        loop {
+            while matches!(cursor.text(), "!" | "~") {
+                statement.text.push_str(cursor.take());
+            }
+            match (cursor.peek(), cursor.text()) {
+                (Token::OpenRound, _) => {
+                    cursor.nested(|cursor| self.condition(cursor, statement))?
+                }
+                (Token::Integer, _) | (_, "true" | "false") => {
+                    statement.text.push_str(cursor.take())
+                }
+                _ => {
+                    let bits = self.registers.operand(cursor, Holds::Bits)?;
+                    statement.text.push_str(&self.registers.text(bits));
+                    statement.operands.push(bits);
+                }
+            }
+            if !matches!(cursor.peek(), Token::Logic | Token::Equals | Token::Caret) {
+                break;
+            }
+            statement.text.extend([" ", cursor.take(), " "]);
+        }
+        statement
+            .text
+            .push_str(cursor.expect(Token::CloseRound, "`)`")?);
+        Ok(())
+    }
+
+    fn block(&mut self, cursor: &mut Cursor, statement: &mut Statement) -> Result<()> {
+        statement.text.push_str(" {");
+        let is_braced = cursor.accept(Token::OpenCurly);
+        while !(is_braced && cursor.accept(Token::CloseCurly)) {
+            statement.text.push(' ');
+            statement.append(self.statement(cursor)?);
+            if !is_braced {
+                break;
+            }
+        }
+        statement.text.push_str(" }");
+        Ok(())
+    }
+}
+
+/// Reads a length of time in square brackets, such as `[160dt]`.
+fn duration(cursor: &mut Cursor) -> Result<String> {
+    const WANTED: &str = "a fixed length of time, such as `[160dt]`";
+    cursor.expect(Token::OpenSquare, WANTED)?;
+    if !matches!(cursor.peek(), Token::Integer | Token::Decimal) {
+        return Err(cursor.unexpected(WANTED));
+    }
+    let amount = cursor.take();
+    if !matches!(cursor.text(), "dt" | "ns" | "us" | "µs" | "ms" | "s") {
+        return Err(cursor.unexpected("a unit of time"));
+    }
+    let unit = cursor.take();
+    cursor.expect(Token::CloseSquare, "`]`")?;
+    Ok(format!("[{amount}{unit}]"))
+}
