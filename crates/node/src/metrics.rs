@@ -10,6 +10,7 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
+use regraft_store::GroupId;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use crate::{GroupStatus, Host, NodeStatus, Reading};
@@ -41,7 +42,11 @@ pub(crate) async fn serve_http(
 
 fn render(status: NodeStatus) -> String {
     let mut families: BTreeMap<String, Vec<Reading>> = BTreeMap::new();
-    let groups = status.groups.iter().flat_map(group_readings);
+    let circuits = status
+        .groups
+        .iter()
+        .filter(|group| group.id != GroupId::CATALOGUE);
+    let groups = circuits.flat_map(group_readings);
     for reading in node_readings(&status)
         .into_iter()
         .chain(groups)

@@ -51,6 +51,7 @@ impl ClusterFile {
 impl Network {
     /// Loads the key of `role`. Must be called within a runtime.
     pub fn new(cluster: &Cluster, role: Role) -> Result<Arc<Self>, ClusterError> {
+        raise_open_file_limit();
         let file = ClusterFile {
             cluster: Arc::new(cluster.clone()),
             modified: None,
@@ -100,5 +101,16 @@ impl Network {
             .lock()
             .get(node)
             .map_or(Health::Up, |link| link.health())
+    }
+}
+
+/// The usual soft limit of 1,024 is less than a large cluster's connections and replicas need.
+fn raise_open_file_limit() {
+    use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit, setrlimit};
+
+    let raise =
+        |(soft, hard)| setrlimit(RLIMIT_NOFILE, std::cmp::min(hard, 1 << 16).max(soft), hard);
+    if let Err(cause) = getrlimit(RLIMIT_NOFILE).and_then(raise) {
+        tracing::debug!(%cause, "cannot raise the limit on open files");
     }
 }

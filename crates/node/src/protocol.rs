@@ -40,7 +40,8 @@ impl Error {
         )
     }
 
-    pub(crate) fn wrong_answer() -> Self {
+    /// The error for a response that does not fit its request.
+    pub fn wrong_answer() -> Self {
         Self::Protocol("a node gave the wrong kind of answer".into())
     }
 }

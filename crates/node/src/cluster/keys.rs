@@ -104,7 +104,10 @@ impl Keys {
     ) -> Result<Self, Box<dyn std::error::Error>> {
         let certificate = CertificateDer::from_pem_file(path)?;
         let key = PrivateKeyDer::from_pem_file(path)?;
-        #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds in seconds")]
+        #[allow(
+            deprecated,
+            reason = "ring lacks post-quantum key exchange, but builds in seconds"
+        )]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_safe_default_protocol_versions()?

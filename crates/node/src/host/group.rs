@@ -93,7 +93,7 @@ impl GroupHandle {
     }
 
     /// Reads the replica. It blocks for the replica's current round, and the replica does nothing
-    /// meanwhile, so keep `read` short and off async threads. A [`Stop`] stops the node.
+    /// meanwhile, so keep `read` short and off async threads. A failed disk stops the node.
     pub fn with<T>(&self, read: impl FnOnce(&mut Replica) -> Result<T, Stop>) -> Result<T, Error> {
         let outcome = read(self.0.replica.lock().as_mut().ok_or(Error::Deleted)?);
         outcome.map_err(|stop| {
@@ -237,6 +237,7 @@ impl Driver {
 impl Drop for Driver {
     fn drop(&mut self) {
         self.group.inbox().close();
+        self.status.send_modify(|status| status.ready = false);
         *self.group.0.replica.lock() = None;
     }
 }

@@ -33,7 +33,8 @@ pub trait Service: Send + Sync + 'static {
     /// Says, once, that a circuit's replica has caught up and holds the saved input.
     fn group_ready(&self, group: GroupHandle);
 
-    /// Says that a group's job was deleted. Its handle answers [`Error::Deleted`] from now on.
+    /// Says that a group's job was deleted, or its replica has stopped. Its handle answers
+    /// [`Error::Deleted`] from now on.
     fn group_deleted(&self, group: GroupId);
 
     /// Answers [`Client::call_service`]. The node may not hold the group.
@@ -177,8 +178,16 @@ impl Host {
         self.stop("it was shut down".into());
     }
 
-    fn fail(&self, group: GroupId, cause: &dyn std::fmt::Display) {
-        self.stop(format!("replica of {group}: {cause}"));
+    /// A failed disk stops the node. A disagreement silences one replica until the next start, so
+    /// that one circuit cannot take down the others.
+    fn fail(&self, id: GroupId, stop: &Stop) {
+        match stop {
+            Stop::Disk(_) => self.stop(format!("replica of {id}: {stop}")),
+            Stop::Disagreement(_) => {
+                tracing::error!(group = %id, %stop, "a replica has stopped");
+                self.withdraw(id);
+            }
+        }
     }
 
     fn stop(&self, cause: String) {
@@ -237,7 +246,11 @@ impl Host {
             // Reading a long log takes a while, and other replicas can answer meanwhile.
             return Err(Refusal::Unknown.into());
         }
-        group.request(request).await.map(Answer::Store)
+        match group.request(request).await {
+            // The replica has closed, and only a tombstone makes that final.
+            Err(Error::Deleted) => self.group(id).and(Err(Refusal::Unknown.into())),
+            response => response.map(Answer::Store),
+        }
     }
 
     fn group(&self, id: GroupId) -> Result<GroupHandle, Error> {
@@ -302,7 +315,7 @@ impl Host {
             match catch_unwind(AssertUnwindSafe(run)) {
                 Ok(Ok(())) => {}
                 Ok(Err(stop)) => host.fail(id, &stop),
-                Err(_) => host.fail(id, &"it panicked"),
+                Err(_) => host.stop(format!("replica of {id} panicked")),
             }
             drop(driver);
             if host.0.groups.lock().deleted.contains(&id) {
@@ -313,7 +326,7 @@ impl Host {
             .name("replica".into())
             .spawn(run)
         {
-            self.fail(id, &cause);
+            self.stop(format!("cannot start a thread: {cause}"));
         }
     }
 
@@ -361,6 +374,11 @@ impl Host {
             Some(group) => group.inbox().close(),
             None => self.remove_folder(id),
         }
+        self.withdraw(id);
+    }
+
+    /// Takes a group back from the service.
+    fn withdraw(&self, id: GroupId) {
         let was_ready = self.0.plug.lock().ready.remove(&id).is_some();
         if was_ready && let Some(service) = self.service() {
             service.group_deleted(id);

@@ -1,10 +1,138 @@
 //! `regraft cluster`.
 
+mod local;
+
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use regraft_node::{Client, Cluster, parse_hosts};
 
 #[derive(clap::Args)]
-pub struct Args {}
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
 
-pub fn run(_args: Args) -> anyhow::Result<ExitCode> {
-    anyhow::bail!("`cluster` is not built yet")
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Start node processes on this machine, or restart the ones that are down
+    Up {
+        /// How many nodes
+        #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1000))]
+        nodes: u16,
+        /// The folder for the cluster file, the keys and each node's data
+        #[arg(long)]
+        dir: PathBuf,
+        /// Search threads for each node, 0 for none [default: an equal share of the cores]
+        #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(..=1024))]
+        threads: Option<u16>,
+    },
+    /// Stop the nodes that `cluster up` started, and keep their data
+    Down {
+        /// The folder that was given to `cluster up`
+        #[arg(long)]
+        dir: PathBuf,
+    },
+    /// Write the cluster file and keys for real machines, or add machines to them
+    Init {
+        /// One machine a line: HOST[:PORT] [name=NAME] [store=no] [search=no] [threads=N]
+        #[arg(long, value_name = "FILE")]
+        hosts: PathBuf,
+        /// The folder for the cluster file and the keys
+        #[arg(long)]
+        dir: PathBuf,
+    },
+    /// Delete a job and all of its circuits from every node, for good
+    Delete {
+        /// The job's ID, as `status` shows it
+        job: String,
+        #[command(flatten)]
+        target: Target,
+    },
+}
+
+/// The options of a command that is a client of a cluster.
+#[derive(clap::Args)]
+pub struct Target {
+    /// The cluster file, with the folder `keys` beside it
+    #[arg(long, value_name = "FILE")]
+    cluster: PathBuf,
+    /// How long to keep trying each request
+    #[arg(long, value_name = "TIME", default_value = "10s", value_parser = humantime::parse_duration)]
+    timeout: Duration,
+}
+
+impl Target {
+    /// Runs `work` with a client of the cluster.
+    pub fn run<T>(&self, work: impl AsyncFnOnce(Client) -> anyhow::Result<T>) -> anyhow::Result<T> {
+        let cluster = Cluster::load(&self.cluster)?;
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(2)
+            .enable_all()
+            .build()?;
+        let outcome = runtime
+            .block_on(async { work(Client::connect(&cluster)?.with_patience(self.timeout)).await });
+        runtime.shutdown_background();
+        outcome
+    }
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    match args.action {
+        Action::Up {
+            nodes,
+            dir,
+            threads,
+        } => local::up(&dir, nodes.into(), threads.map(usize::from))?,
+        Action::Down { dir } => local::down(&dir)?,
+        Action::Init { hosts, dir } => init(&hosts, &dir)?,
+        Action::Delete { job, target } => target.run(async |client| delete(&client, &job).await)?,
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn init(hosts: &Path, dir: &Path) -> anyhow::Result<()> {
+    let name = || hosts.display().to_string();
+    let members =
+        parse_hosts(&std::fs::read_to_string(hosts).with_context(name)?).with_context(name)?;
+    let cluster = Cluster::init(dir, members)?;
+    let storing = cluster
+        .members()
+        .iter()
+        .filter(|member| member.store)
+        .count();
+    println!(
+        "wrote {}: {} nodes, of which {storing} store",
+        cluster.path().display(),
+        cluster.members().len()
+    );
+    println!("copy it and the folder `keys` to each machine, and start `regraft node` there");
+    warn_if_few_replicas(&cluster);
+    Ok(())
+}
+
+fn warn_if_few_replicas(cluster: &Cluster) {
+    let replicas = cluster.catalogue_replicas().len();
+    if replicas < regraft_store::MAX_REPLICAS {
+        let spare = replicas - regraft_store::quorum(replicas);
+        eprintln!(
+            "note: this cluster began with {replicas} storing nodes and can lose {spare}; with 5 it could lose 2"
+        );
+    }
+}
+
+async fn delete(client: &Client, job: &str) -> anyhow::Result<()> {
+    client
+        .read_catalogue()
+        .await
+        .context("cannot read the catalogue")?;
+    ensure!(
+        client.catalogue().borrow().jobs().contains_key(job),
+        "the cluster has no job {job:?}"
+    );
+    client.delete_job(job).await?;
+    println!("deleted job {job}");
+    Ok(())
 }

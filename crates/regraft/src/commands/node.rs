@@ -1,10 +1,62 @@
 //! `regraft node`.
 
+use std::path::PathBuf;
 use std::process::ExitCode;
 
-#[derive(clap::Args)]
-pub struct Args {}
+use anyhow::bail;
+use regraft_node::{Cluster, Host, NodeName};
+use tokio::signal::unix::{SignalKind, signal};
 
-pub fn run(_args: Args) -> anyhow::Result<ExitCode> {
-    anyhow::bail!("`node` is not built yet")
+#[derive(clap::Args)]
+pub struct Args {
+    /// The cluster file, with the folder `keys` beside it
+    #[arg(long, value_name = "FILE")]
+    cluster: PathBuf,
+    /// This node's name in the cluster file
+    #[arg(long)]
+    name: NodeName,
+    /// The folder for this node's replicas
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// Search threads, 0 for none [default: as the cluster file says, or one for each core]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(..=1024))]
+    threads: Option<u16>,
+    /// Also serve /metrics in plain HTTP on this port of 127.0.0.1
+    #[arg(long, value_name = "PORT")]
+    metrics_port: Option<u16>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let cluster = Cluster::load(&args.cluster)?;
+    let cores = std::thread::available_parallelism()?.get();
+    // Two at least, so that decoding one large message does not keep pings from being answered.
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(cores.clamp(2, 4))
+        .enable_all()
+        .build()?;
+    let outcome = runtime.block_on(serve(&args, &cluster, cores));
+    runtime.shutdown_background();
+    outcome
+}
+
+async fn serve(args: &Args, cluster: &Cluster, cores: usize) -> anyhow::Result<ExitCode> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let host = Host::start(cluster, &args.name, &args.data)?;
+    if let Some(port) = args.metrics_port {
+        host.serve_metrics(port)?;
+    }
+    let searcher = cluster.member(&args.name).filter(|member| member.search);
+    let listed = searcher.map_or(0, |member| member.threads.unwrap_or(cores));
+    let threads = args.threads.map_or(listed, usize::from);
+    eprintln!(
+        "node {} is running with {threads} search threads",
+        args.name
+    );
+
+    // Nothing is flushed on the way out: whatever was acknowledged is on disk already.
+    tokio::select! {
+        cause = host.stopped() => bail!("node {} stopped: {cause}", args.name),
+        _ = terminate.recv() => Ok(ExitCode::SUCCESS),
+        _ = tokio::signal::ctrl_c() => Ok(ExitCode::SUCCESS),
+    }
 }

@@ -1,10 +1,339 @@
 //! `regraft status`.
 
+use std::collections::{BTreeMap, HashMap};
+use std::io::Write;
 use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use comfy_table::{Table, presets};
+use futures_util::future::join_all;
+use indicatif::{HumanBytes, HumanCount};
+use regraft_circuit::Cost;
+use regraft_node::{Client, Error, GroupStatus, Listing, Member, NodeName, NodeStatus};
+use regraft_store::GroupId;
+use serde::Serialize;
+
+use super::cluster::Target;
+
+/// The time between the two samples from which rates are worked out.
+const SAMPLE_GAP: Duration = Duration::from_secs(1);
+const CATALOGUE_PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
-pub struct Args {}
+pub struct Args {
+    #[command(flatten)]
+    target: Target,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+}
 
-pub fn run(_args: Args) -> anyhow::Result<ExitCode> {
-    anyhow::bail!("`status` is not built yet")
+#[derive(Serialize)]
+struct Overview {
+    /// Why the list of circuits may be incomplete.
+    catalogue_error: Option<String>,
+    nodes: Vec<NodeRow>,
+    circuits: Vec<CircuitRow>,
+}
+
+#[derive(Serialize)]
+struct NodeRow {
+    name: NodeName,
+    address: String,
+    /// `ready`, `recovering` or `down`.
+    state: &'static str,
+    error: Option<String>,
+    #[serde(flatten)]
+    load: Option<Load>,
+}
+
+#[derive(Serialize)]
+struct Load {
+    uptime_seconds: f64,
+    cores_busy: f64,
+    memory_bytes: u64,
+    peak_memory_bytes: u64,
+    disk_bytes: u64,
+    replicas: usize,
+    connections: u64,
+    sent_bytes_per_second: f64,
+    received_bytes_per_second: f64,
+    /// The service's readings, summed over groups, and the rate of each counter.
+    readings: BTreeMap<String, f64>,
+}
+
+#[derive(Serialize)]
+struct CircuitRow {
+    job: String,
+    name: String,
+    group: String,
+    replicas: Vec<NodeName>,
+    ready_replicas: usize,
+    input_cost: Option<Cost>,
+    best_cost: Option<Cost>,
+    two_qubit_removed_per_second: f64,
+    diffs_saved: u64,
+    diffs_saved_per_second: f64,
+}
+
+/// Two samples of one node.
+struct Samples {
+    before: NodeStatus,
+    after: NodeStatus,
+}
+
+impl Samples {
+    async fn take(client: &Client, node: &NodeName) -> Result<Self, Error> {
+        let before = client.status(node).await?;
+        tokio::time::sleep(SAMPLE_GAP).await;
+        Ok(Self {
+            before,
+            after: client.status(node).await?,
+        })
+    }
+
+    /// How fast a figure grew; zero if a sample lacks it or the node restarted between the two.
+    fn rate(&self, figure: impl Fn(&NodeStatus) -> Option<f64>) -> f64 {
+        let seconds = self.after.uptime_seconds - self.before.uptime_seconds;
+        match (figure(&self.before), figure(&self.after)) {
+            (Some(before), Some(after)) if seconds > 0.0 && after > before => {
+                (after - before) / seconds
+            }
+            _ => 0.0,
+        }
+    }
+
+    fn load(&self) -> Load {
+        let now = &self.after;
+        let mut readings = BTreeMap::new();
+        for reading in &now.readings {
+            let total = |status: &NodeStatus| {
+                status
+                    .readings
+                    .iter()
+                    .filter(|other| other.name == reading.name)
+                    .map(|other| other.value)
+                    .sum()
+            };
+            readings
+                .entry(reading.name.clone())
+                .or_insert_with(|| total(now));
+            if reading.is_counter {
+                let rate = || self.rate(|status| Some(total(status)));
+                readings
+                    .entry(format!("{}_per_second", reading.name))
+                    .or_insert_with(rate);
+            }
+        }
+        Load {
+            uptime_seconds: now.uptime_seconds,
+            cores_busy: self.rate(|status| Some(status.cpu_seconds)),
+            memory_bytes: now.memory_bytes,
+            peak_memory_bytes: now.peak_memory_bytes,
+            disk_bytes: now.groups.iter().map(|group| group.stats.disk_bytes).sum(),
+            replicas: now
+                .groups
+                .iter()
+                .filter(|group| group.id != GroupId::CATALOGUE)
+                .count(),
+            connections: now.connections,
+            sent_bytes_per_second: self.rate(|status| Some(status.sent_bytes as f64)),
+            received_bytes_per_second: self.rate(|status| Some(status.received_bytes as f64)),
+            readings,
+        }
+    }
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let overview = args.target.run(async |client| survey(&client).await)?;
+    let text = if args.json {
+        serde_json::to_string_pretty(&overview)?
+    } else {
+        render(&overview)
+    };
+    writeln!(std::io::stdout(), "{text}")?;
+    if let Some(first) = overview
+        .nodes
+        .first()
+        .filter(|_| overview.nodes.iter().all(|node| node.load.is_none()))
+    {
+        bail!(
+            "no node answered: {}",
+            first.error.as_deref().unwrap_or_default()
+        );
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+async fn survey(client: &Client) -> anyhow::Result<Overview> {
+    let cluster = client.cluster().context("there is no cluster")?;
+    let members = cluster.members();
+    let sampling = join_all(
+        members
+            .iter()
+            .map(|member| Samples::take(client, &member.name)),
+    );
+    let reader = client.with_patience(CATALOGUE_PATIENCE);
+    let (samples, catalogue) = tokio::join!(sampling, reader.read_catalogue());
+    let answered = members
+        .iter()
+        .zip(&samples)
+        .filter_map(|(member, samples)| Some((&member.name, samples.as_ref().ok()?)));
+    let by_name: HashMap<_, _> = answered.collect();
+    let mut circuits: Vec<_> = client
+        .catalogue()
+        .borrow()
+        .circuits()
+        .map(|listing| circuit_row(listing, &by_name))
+        .collect();
+    circuits.sort_by(|a, b| (&a.job, &a.name).cmp(&(&b.job, &b.name)));
+    Ok(Overview {
+        catalogue_error: catalogue.err().map(|error| error.to_string()),
+        nodes: members
+            .iter()
+            .zip(&samples)
+            .map(|(member, samples)| node_row(member, samples))
+            .collect(),
+        circuits,
+    })
+}
+
+fn node_row(member: &Member, samples: &Result<Samples, Error>) -> NodeRow {
+    NodeRow {
+        name: member.name.clone(),
+        address: format!("{}:{}", member.host, member.port),
+        state: match samples {
+            Ok(samples) if samples.after.is_ready() => "ready",
+            Ok(_) => "recovering",
+            Err(_) => "down",
+        },
+        error: samples.as_ref().err().map(Error::to_string),
+        load: samples.as_ref().ok().map(Samples::load),
+    }
+}
+
+/// A circuit as its ready replica with the most saved diffs sees it.
+fn circuit_row(listing: &Listing, nodes: &HashMap<&NodeName, &Samples>) -> CircuitRow {
+    let replica = |status: &NodeStatus| -> Option<GroupStatus> {
+        status
+            .groups
+            .iter()
+            .find(|group| group.id == listing.spec.id && group.ready)
+            .copied()
+    };
+    let holders = listing
+        .spec
+        .replicas
+        .iter()
+        .filter_map(|name| nodes.get(name));
+    let ready: Vec<_> = holders
+        .filter_map(|samples| Some((replica(&samples.after)?, samples)))
+        .collect();
+    let foremost = ready
+        .iter()
+        .max_by_key(|(group, _)| (group.stats.saved, group.stats.selections));
+    let rate = |figure: fn(GroupStatus) -> Option<f64>| {
+        foremost.map_or(0.0, |(_, samples)| {
+            samples.rate(|status| figure(replica(status)?))
+        })
+    };
+    CircuitRow {
+        job: listing.job.clone(),
+        name: listing.name.clone(),
+        group: listing.spec.id.to_string(),
+        replicas: listing.spec.replicas.clone(),
+        ready_replicas: ready.len(),
+        input_cost: foremost.and_then(|(group, _)| group.input_cost),
+        best_cost: foremost.and_then(|(group, _)| group.cost()),
+        two_qubit_removed_per_second: rate(|group| Some(-group.cost()?.two_qubit as f64)),
+        diffs_saved: foremost.map_or(0, |(group, _)| group.stats.saved),
+        diffs_saved_per_second: rate(|group| Some(group.stats.saved as f64)),
+    }
+}
+
+fn render(overview: &Overview) -> String {
+    let header = [
+        "NODE",
+        "ADDRESS",
+        "STATE",
+        "REPLICAS",
+        "CORES BUSY",
+        "MEMORY",
+        "DISK",
+        "IN/S",
+        "OUT/S",
+    ];
+    let mut parts = vec![table(&header, overview.nodes.iter().map(node_cells))];
+    if let Some(error) = &overview.catalogue_error {
+        parts.push(format!("cannot read the catalogue: {error}"));
+    } else if overview.circuits.is_empty() {
+        parts.push("no jobs".into());
+    } else {
+        let header = [
+            "JOB",
+            "CIRCUIT",
+            "READY",
+            "2Q IN",
+            "2Q BEST",
+            "CUT",
+            "REMOVED/S",
+            "DIFFS",
+            "DIFFS/S",
+        ];
+        parts.push(table(&header, overview.circuits.iter().map(circuit_cells)));
+    }
+    parts.join("\n\n")
+}
+
+fn node_cells(node: &NodeRow) -> Vec<String> {
+    let mut cells = vec![
+        node.name.to_string(),
+        node.address.clone(),
+        node.state.to_owned(),
+    ];
+    if let Some(load) = &node.load {
+        cells.extend([load.replicas.to_string(), format!("{:.1}", load.cores_busy)]);
+        let rates =
+            [load.received_bytes_per_second, load.sent_bytes_per_second].map(|rate| rate as u64);
+        cells.extend(
+            [load.memory_bytes, load.disk_bytes]
+                .iter()
+                .chain(&rates)
+                .map(|&bytes| HumanBytes(bytes).to_string()),
+        );
+    }
+    cells
+}
+
+fn circuit_cells(circuit: &CircuitRow) -> Vec<String> {
+    let mut cells = vec![
+        circuit.job.escape_debug().to_string(),
+        circuit.name.escape_debug().to_string(),
+        format!("{}/{}", circuit.ready_replicas, circuit.replicas.len()),
+    ];
+    if let (Some(input), Some(best)) = (circuit.input_cost, circuit.best_cost) {
+        let cut = (input.two_qubit - best.two_qubit) as f64 / input.two_qubit.max(1) as f64;
+        cells.extend([
+            HumanCount(input.two_qubit as u64).to_string(),
+            HumanCount(best.two_qubit as u64).to_string(),
+            format!("{:.1}%", 100.0 * cut),
+            format!("{:.0}", circuit.two_qubit_removed_per_second),
+            HumanCount(circuit.diffs_saved).to_string(),
+            format!("{:.0}", circuit.diffs_saved_per_second),
+        ]);
+    }
+    cells
+}
+
+fn table(header: &[&str], rows: impl Iterator<Item = Vec<String>>) -> String {
+    let mut table = Table::new();
+    table
+        .load_style(presets::NOTHING)
+        .set_header(header)
+        .add_rows(rows);
+    table
+        .column_iter_mut()
+        .for_each(|column| _ = column.set_padding((0, 2)));
+    table.trim_fmt()
 }
