@@ -1,0 +1,9 @@
+//! The checker against a naive model, a simulator, and records that are wrong in every way we know.
+
+mod diffs;
+mod model;
+mod proofs;
+mod random;
+mod rewrites;
+mod selections;
+mod setting;
