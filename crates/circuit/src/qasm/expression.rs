@@ -1,10 +1,13 @@
 //! Reads expressions into exact numbers.
 
+use std::str::FromStr;
+
 use dashu_ratio::RBig;
 
 use super::lexer::{Cursor, Token};
 use super::limits::MAX_TERMS;
-use super::{Result, Version};
+use super::{QasmError, Result, Version};
+use crate::Angle;
 use crate::real::{Atom, Function, Real};
 
 /// Finds the parameter or symbol with a name.
@@ -20,6 +23,21 @@ pub(super) fn arguments(cursor: &mut Cursor, names: Names) -> Result<Vec<Real>> 
             Err(cursor.error("an angle is over the limit of 1e300"))
         }
     })
+}
+
+/// Reads an OpenQASM 2 expression such as `3*pi/4`. Any name but that of a function is a symbol.
+impl FromStr for Angle {
+    type Err = QasmError;
+
+    fn from_str(text: &str) -> Result<Angle> {
+        let is_symbol = |name: &str| !matches!(name, "pi" | "π") && Function::named(name).is_none();
+        let mut cursor = Cursor::new(text);
+        let value = sum(&mut cursor, &|name| {
+            is_symbol(name).then(|| Atom::Symbol(name.into()))
+        })?;
+        cursor.expect(Token::End, "the end of the angle")?;
+        Ok(Angle::new(0, value.real))
+    }
 }
 
 struct Value {

@@ -1,10 +1,159 @@
-//! `regraft generate`.
+//! `regraft generate`: seeded synthetic circuits and batches.
 
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-#[derive(clap::Args)]
-pub struct Args {}
+use anyhow::{Context, ensure};
+use clap::ValueEnum;
+use rayon::prelude::*;
+use regraft_circuit::{Cost, Frame, GateSet, write_qasm};
+use regraft_generate::{Batch, Family, Recipe, Shape};
 
-pub fn run(_args: Args) -> anyhow::Result<ExitCode> {
-    anyhow::bail!("`generate` is not built yet")
+#[derive(clap::Args)]
+pub struct Args {
+    /// The file to write; for a batch, the folder
+    #[arg(long, value_name = "PATH")]
+    out: PathBuf,
+    /// Gates in the circuit, or in the whole batch: 5000, 200k, 2M
+    #[arg(long, value_name = "N", value_parser = parse_count, required_unless_present = "night")]
+    gates: Option<usize>,
+    /// Qubits in the circuit [default: to suit the shape and the size]
+    #[arg(long, value_name = "N", conflicts_with_all = ["circuits", "night"])]
+    qubits: Option<u32>,
+    /// Write a batch of this many circuits, with heavy-tailed sizes
+    #[arg(long, value_name = "N")]
+    circuits: Option<usize>,
+    /// Write one night's batch: the same as --circuits 300 --gates 30M
+    #[arg(long, conflicts_with_all = ["gates", "circuits"])]
+    night: bool,
+    /// What the circuits compute [default: mixed; in a batch, it varies]
+    #[arg(long)]
+    family: Option<Family>,
+    /// How gates are spread over qubits [default: balanced; in a batch, it varies]
+    #[arg(long)]
+    shape: Option<Shape>,
+    /// The same seed and options give the same bytes
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    seed: u64,
+    /// Replace files that exist
+    #[arg(long)]
+    force: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let files = plan(&args)?;
+    for (path, _) in &files {
+        ensure!(
+            args.force || !path.exists(),
+            "{} exists; pass --force to replace it",
+            path.display()
+        );
+    }
+    let write_one = |(path, recipe): &(PathBuf, Recipe)| {
+        write(path, recipe).with_context(|| format!("cannot write {}", path.display()))
+    };
+    let cost = files
+        .par_iter()
+        .with_max_len(1)
+        .map(write_one)
+        .sum::<anyhow::Result<Cost>>()?;
+    let widest = files
+        .iter()
+        .map(|(_, recipe)| recipe.qubits())
+        .max()
+        .unwrap_or(0);
+    let what = match files.len() {
+        1 => format!("{widest} qubits"),
+        count => format!("{count} circuits of up to {widest} qubits"),
+    };
+    println!(
+        "{}: {what}, {} gates, {} cx",
+        args.out.display(),
+        cost.gates,
+        cost.two_qubit
+    );
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Each file to write, with its recipe.
+fn plan(args: &Args) -> anyhow::Result<Vec<(PathBuf, Recipe)>> {
+    let &Args {
+        family,
+        shape,
+        qubits,
+        seed,
+        ..
+    } = args;
+    let gates = args.gates.unwrap_or(Batch::NIGHT_GATES);
+    let Some(circuits) = args
+        .circuits
+        .or(args.night.then_some(Batch::NIGHT_CIRCUITS))
+    else {
+        let (family, shape) = (
+            family.unwrap_or(Family::Mixed),
+            shape.unwrap_or(Shape::Balanced),
+        );
+        let recipe = Recipe {
+            family,
+            shape,
+            gates,
+            qubits,
+            seed,
+        };
+        recipe.check()?;
+        return Ok(vec![(args.out.clone(), recipe)]);
+    };
+    let recipes = Batch {
+        circuits,
+        gates,
+        family,
+        shape,
+        seed,
+    }
+    .recipes()?;
+    let digits = (circuits - 1).to_string().len();
+    let named = recipes.into_iter().enumerate().map(|(rank, recipe)| {
+        let name = format!(
+            "{rank:0digits$}-{}-{}.qasm",
+            spelling(recipe.family),
+            spelling(recipe.shape)
+        );
+        (args.out.join(name), recipe)
+    });
+    Ok(named.collect())
+}
+
+fn spelling(value: impl ValueEnum) -> String {
+    value
+        .to_possible_value()
+        .map(|value| value.get_name().to_owned())
+        .unwrap_or_default()
+}
+
+fn write(path: &Path, recipe: &Recipe) -> anyhow::Result<Cost> {
+    if let Some(folder) = path.parent() {
+        fs::create_dir_all(folder)?;
+    }
+    let (circuit, gate_set) = (recipe.build()?, GateSet::nam());
+    write_qasm(
+        &Frame::plain(circuit.wires),
+        &circuit,
+        &gate_set,
+        &mut File::create(path)?,
+    )?;
+    Ok(gate_set.cost_of(&circuit))
+}
+
+fn parse_count(text: &str) -> Result<usize, &'static str> {
+    let (digits, unit) = match text.split_at_checked(text.len().saturating_sub(1)) {
+        Some((digits, "k" | "K")) => (digits, 1_000),
+        Some((digits, "m" | "M")) => (digits, 1_000_000),
+        _ => (text, 1),
+    };
+    let count = digits
+        .parse::<usize>()
+        .ok()
+        .and_then(|count| count.checked_mul(unit));
+    count.ok_or("expected a whole number, which may end in k or M")
 }
