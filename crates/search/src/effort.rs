@@ -67,12 +67,12 @@ impl Effort {
         } else {
             choice.0
         };
-        let gates = knob!("GATES", 40) * knob!("GROW", 1.1).powi(level as i32);
+        let gates = knob!("GATES", 60) * knob!("GROW", 1.1).powi(level as i32);
         Plan {
             level,
             outline: Outline {
                 gates: gates as usize,
-                narrowness: knob!("NARROW", 3) as f32,
+                narrowness: knob!("NARROW", 1) as f32,
             },
             tries_a_gate: SHORTEST_WALK << level,
         }

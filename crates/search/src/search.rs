@@ -299,12 +299,17 @@ impl<'b> Run<'_, 'b> {
             .coupling
             .as_ref()
             .map(|coupling| window.pairs(&draft.tile, coupling));
-        let wins = self
-            .searcher
-            .annealer
-            .walk(&fenced.circuit, pairs.as_ref(), tries, &|| {
-                self.meter.is_late()
-            });
+        let annealer = &mut self.searcher.annealer;
+        if knob!("HOT", 0) > 0.0 {
+            annealer.tuning.hot = knob!("HOT", 0);
+            annealer.tuning.cold = knob!("COLD", 0);
+        }
+        let stop = || self.meter.is_late();
+        let wins = if knob!("DRIFT", 0) > 0.0 {
+            annealer.drift(&fenced.circuit, pairs.as_ref(), tries, &stop)
+        } else {
+            annealer.walk(&fenced.circuit, pairs.as_ref(), tries, &stop)
+        };
         self.meter.tries += tries;
         let others = self.take_news();
         for win in wins {
@@ -320,7 +325,8 @@ impl<'b> Run<'_, 'b> {
     /// Places a new win where it was found, and wherever else it fits.
     fn commit(&mut self, consumed: &[Node], win: Win) {
         let gain = win.rewrite.gain(self.tile.draft.library.gate_set());
-        if gain.two_qubit == 0
+        if knob!("DRIFT", 0) == 0.0
+            && gain.two_qubit == 0
             && win.rewrite.steps().len() as f64 > knob!("TIDY", 8) * gain.gates as f64
         {
             return;

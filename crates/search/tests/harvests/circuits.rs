@@ -1,0 +1,71 @@
+//! Circuits for the tests, in the built-in gate set.
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use regraft_circuit::{Angle, Circuit, Gate, Op};
+use regraft_rules::Library;
+
+pub const EIGHTH: u64 = 1 << 61;
+
+fn op(name: &str, turns: u64) -> Op {
+    Op::new(
+        Library::builtin().gate_set().kind(name).unwrap(),
+        Angle::from_turns(turns),
+    )
+}
+
+pub fn h(wire: u32) -> Gate {
+    Gate::one(op("h", 0), wire)
+}
+
+pub fn rz(turns: u64, wire: u32) -> Gate {
+    Gate::one(op("rz", turns), wire)
+}
+
+pub fn cx(control: u32, target: u32) -> Gate {
+    Gate::two(op("cx", 0), control, target)
+}
+
+pub fn circuit(gates: impl IntoIterator<Item = Gate>) -> Circuit {
+    let gates: Vec<Gate> = gates.into_iter().collect();
+    let wires = gates
+        .iter()
+        .flat_map(Gate::wires)
+        .max()
+        .map_or(1, |last| last + 1);
+    Circuit { wires, gates }
+}
+
+/// A rotation on the parity of two qubits.
+pub fn gadget(turns: u64, a: u32, b: u32) -> [Gate; 3] {
+    [cx(a, b), rz(turns, b), cx(a, b)]
+}
+
+/// The usual decomposition, with six `cx`.
+pub fn toffoli(a: u32, b: u32, target: u32) -> Vec<Gate> {
+    let (plus, minus) = (EIGHTH, EIGHTH.wrapping_neg());
+    let mut gates = vec![h(target)];
+    for (control, turns) in [(b, minus), (a, plus), (b, minus), (a, plus)] {
+        gates.extend([cx(control, target), rz(turns, target)]);
+    }
+    gates.extend(gadget(minus, a, b));
+    gates.extend([rz(plus, a), rz(plus, b), h(target)]);
+    gates
+}
+
+/// A mix of Toffolis, gadgets with arbitrary angles and single gates, on three wires or more.
+pub fn random(wires: u32, pieces: usize, seed: u64) -> Circuit {
+    let mut rng = SmallRng::seed_from_u64(seed);
+    circuit((0..pieces).flat_map(|_| {
+        let three = rand::seq::index::sample(&mut rng, wires as usize, 3);
+        let [a, b, c] = [0, 1, 2].map(|at| three.index(at) as u32);
+        match rng.random_range(0..8) {
+            0 => toffoli(a, b, c),
+            1 => gadget(rng.random(), a, b).to_vec(),
+            2 => vec![h(a)],
+            3 => vec![Gate::one(op("x", 0), a)],
+            4 => vec![rz(rng.random_range(0..8) * EIGHTH, a)],
+            _ => vec![cx(a, b)],
+        }
+    }))
+}

@@ -1,0 +1,105 @@
+//! Takes harvests as a replica would, and compares the result with the input by simulation.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use regraft_check::{Checker, Chosen, Ledger, MemoryShelf};
+use regraft_circuit::simulate::equal_up_to_phase;
+use regraft_circuit::{Circuit, Cost, Coupling};
+use regraft_diff::{Selection, Tile};
+use regraft_rules::Library;
+use regraft_search::{Budget, Effort, Harvest, Memory, Searcher, TileSearch};
+
+static NEVER: AtomicBool = AtomicBool::new(false);
+
+/// A budget of tries alone.
+pub fn tries(tries: u64) -> Budget<'static> {
+    Budget {
+        until: None,
+        tries: Some(tries),
+        credits: u32::MAX,
+        stop: &NEVER,
+    }
+}
+
+pub fn memory() -> Arc<Memory> {
+    Arc::new(Memory::new(Library::builtin()))
+}
+
+/// The checked history of one circuit.
+pub struct Judge {
+    pub ledger: Ledger<MemoryShelf>,
+    pub chosen: Chosen,
+}
+
+impl Judge {
+    pub fn new(circuit: Circuit) -> Self {
+        Self::with(Library::builtin(), circuit, None)
+    }
+
+    pub fn with(library: Arc<Library>, circuit: Circuit, coupling: Option<Coupling>) -> Self {
+        let checker = Arc::new(Checker::new(library));
+        let ledger = Ledger::new(
+            checker,
+            Arc::new(circuit),
+            coupling.map(Arc::new),
+            MemoryShelf::default(),
+        );
+        Self {
+            chosen: Chosen::new(&ledger),
+            ledger,
+        }
+    }
+
+    pub fn cost(&self) -> Cost {
+        self.chosen.cost()
+    }
+
+    /// The whole of the best graph.
+    pub fn tile(&self) -> Tile {
+        Tile {
+            gates: self.chosen.snapshot(&self.ledger).unwrap(),
+            candidates: Vec::new(),
+        }
+    }
+
+    pub fn open(&self, searcher: &mut Searcher) -> TileSearch {
+        searcher.open(
+            self.tile(),
+            self.ledger.coupling().cloned(),
+            Effort::default(),
+        )
+    }
+
+    /// One lease on the whole graph, with its harvest taken.
+    pub fn lease(&mut self, searcher: &mut Searcher, budget: Budget<'_>) -> Harvest {
+        let harvest = self.open(searcher).run(searcher, budget);
+        self.take(&harvest);
+        harvest
+    }
+
+    /// Checks every diff, and that choosing them all gives the gain that the harvest claims.
+    pub fn take(&mut self, harvest: &Harvest) {
+        for placed in &harvest.diffs {
+            self.ledger.add_placed(placed).unwrap();
+        }
+        let head = self.chosen.head();
+        let selection = Selection {
+            parent: head.map(|(id, _)| id),
+            number: head.map_or(1, |(_, number)| number + 1),
+            removed: Vec::new(),
+            added: harvest.diffs.iter().map(|placed| placed.id).collect(),
+            cost: self.cost() - harvest.gain,
+        };
+        self.chosen.apply(&self.ledger, &selection).unwrap();
+    }
+
+    pub fn assert_equal_to_input(&self) {
+        let result = self.chosen.circuit(&self.ledger);
+        assert!(equal_up_to_phase(
+            self.ledger.library().gate_set(),
+            self.ledger.root(),
+            &result
+        ));
+    }
+}
