@@ -8,6 +8,7 @@ use regraft_diff::{DiffId, GateId, Selection, SelectionId, Snapshot};
 use crate::error::{CheckError, Invalid};
 use crate::ledger::{DiffIx, GateIx, Ledger, OpIx, OpTable};
 use crate::network::{Network, Port, Slot};
+use crate::order::Order;
 use crate::shelf::Shelf;
 
 const CONSUMED: Slot = 0;
@@ -31,6 +32,7 @@ type Move = (DiffIx, bool);
 #[derive(Clone)]
 pub struct Chosen {
     network: Network<Live>,
+    order: Order,
     root_slots: Vec<Slot>,
     made_slots: HashMap<GateIx, Slot>,
     diffs: FixedBitSet,
@@ -43,6 +45,7 @@ pub struct Chosen {
 struct Scratch {
     consumed: Vec<Piece>,
     made: Vec<Piece>,
+    /// Those of `consumed`, then those of `made`.
     slots: Vec<Slot>,
     cursors: Vec<Port>,
 }
@@ -64,6 +67,7 @@ impl Chosen {
             |(gate, index): (&Gate, u32)| network.insert(live(index), gate.wires, &mut cursors);
         let root_slots = root.gates.iter().zip(0..).map(insert).collect();
         Self {
+            order: Order::new(&network),
             network,
             root_slots,
             made_slots: HashMap::new(),
@@ -137,7 +141,7 @@ impl Chosen {
             forward
                 .into_iter()
                 .try_for_each(|selection| self.step_forward(ledger, selection, &mut done))?;
-            if done.is_empty() || self.network.sweep(|_, _| {}) {
+            if self.order.is_acyclic(&self.network) {
                 Ok(())
             } else {
                 Err(Invalid::Cycle.into())
@@ -268,11 +272,15 @@ impl Chosen {
         for &(live, wires) in &scratch.made {
             let slot = self.network.insert(live, wires, &mut scratch.cursors);
             self.set_slot(live.gate, slot);
+            scratch.slots.push(slot);
         }
         for ((live, _), &slot) in scratch.consumed.iter().zip(&scratch.slots) {
             self.network.remove(slot);
             self.set_slot(live.gate, CONSUMED);
         }
+        // Both sides of a diff have a gate or a placeholder on every wire.
+        self.order
+            .admit(&self.network, &scratch.slots[scratch.consumed.len()..]);
         true
     }
 
@@ -295,7 +303,8 @@ impl Chosen {
 
     /// Shows `take` each live gate in time order. Equal graphs give equal orders.
     fn visit<S: Shelf>(&self, ledger: &Ledger<S>, mut take: impl FnMut(GateIx, Gate)) {
-        let acyclic = self.network.sweep(|live, wires| {
+        let acyclic = self.network.sweep(|slot, wires| {
+            let live = self.network.value(slot);
             take(
                 live.gate,
                 Gate {

@@ -17,6 +17,7 @@ mod chosen;
 mod error;
 mod ledger;
 mod network;
+mod order;
 mod proof;
 mod replay;
 mod shape;

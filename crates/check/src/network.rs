@@ -59,6 +59,21 @@ impl<T: Clone> Network<T> {
         port / 2 > self.wires
     }
 
+    /// One more than the highest slot ever used.
+    pub fn slots(&self) -> usize {
+        self.values.len()
+    }
+
+    /// The gates next after the gate in `slot` on its wires, or those just before.
+    #[inline]
+    pub fn adjacent(&self, slot: Slot, forward: bool) -> impl Iterator<Item = Slot> {
+        let ports = [0, 1].map(|port| self.neighbour(2 * slot + port, forward));
+        ports
+            .into_iter()
+            .filter(|&port| self.is_gate(port))
+            .map(|port| port / 2)
+    }
+
     /// The number of gates.
     pub fn len(&self) -> usize {
         self.values.len() - self.free.len() - self.wires as usize - 1
@@ -138,7 +153,7 @@ impl<T: Clone> Network<T> {
     /// Visits the gates, with their wires, in a time order that depends on the graph alone.
     /// Returns false if a cycle kept some from being visited.
     #[must_use]
-    pub fn sweep(&self, mut visit: impl FnMut(&T, [u32; 2])) -> bool {
+    pub fn sweep(&self, mut visit: impl FnMut(Slot, [u32; 2])) -> bool {
         // For a two-wire gate that one wire has reached: that wire plus one.
         let mut waiting = vec![0; self.values.len()];
         let mut queue: VecDeque<_> = self
@@ -167,7 +182,7 @@ impl<T: Clone> Network<T> {
                 queue.push_back((next[1], wires[1]));
             }
             queue.push_back((next[0], wires[0]));
-            visit(&self.values[slot], wires);
+            visit(port / 2, wires);
             visited += 1;
         }
         visited == self.len()
