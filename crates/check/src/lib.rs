@@ -27,5 +27,7 @@ pub use checker::{CheckedRewrite, Checker};
 pub use chosen::Chosen;
 pub use error::{CheckError, Difference, Invalid, Mismatch};
 pub use ledger::{Added, Boundary, DiffIx, EdgeId, Ledger, RewriteIx};
-pub use proof::{ProofError, RuleUse, Summary, Verified, explain, verify_circuits, write_proof};
+pub use proof::{
+    ProofError, RuleUse, Summary, Verified, explain, verify, verify_circuits, write_proof,
+};
 pub use shelf::{Key, MemoryShelf, Shelf, Table};

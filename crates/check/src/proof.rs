@@ -10,7 +10,7 @@ mod write;
 
 pub use explain::explain;
 pub use summary::{RuleUse, Summary};
-pub use verify::{Verified, verify_circuits};
+pub use verify::{Verified, verify, verify_circuits};
 pub use write::write_proof;
 
 use regraft_circuit::codec::DecodeError;
@@ -54,9 +54,9 @@ pub enum ProofError {
     /// The diffs lead somewhere else than the output.
     #[error("the proof does not lead to the output: {0}")]
     Output(Difference),
-    /// The two files declare different registers.
-    #[error("the output's registers are not the input's")]
-    Registers,
+    /// The two files differ in something that no rule may touch.
+    #[error("the output's registers, declarations or fences are not the input's")]
+    Frame,
     /// The output has a gate on two qubits that the coupling does not join.
     #[error("the output has a gate on qubits {0} and {1}, which are not coupled")]
     Coupling(u32, u32),

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use hashbrown::HashSet;
 use rayon::prelude::*;
 use regraft_circuit::codec::{DecodeError, Reader};
-use regraft_circuit::{Angle, Circuit, Cost, Coupling, Kind};
+use regraft_circuit::{Angle, AngleSum, Circuit, Cost, Coupling, Kind, Program};
 use regraft_diff::{MAX_REWRITE_GATES, root_id};
 use regraft_rules::AngleExpr;
 
@@ -35,7 +35,7 @@ pub struct Verified {
     pub steps: u64,
     /// How many pairs of qubits share a gate in the output and none in the input.
     pub new_pairs: u64,
-    /// `input = exp(i * phase) * output`.
+    /// `input = exp(i * phase) * output`, for the two circuits as they are once lowered.
     pub phase: Angle,
 }
 
@@ -212,18 +212,13 @@ impl Placer {
         Ok(())
     }
 
-    /// The phases of all placements, added in a balanced tree: a sum may have many terms.
+    /// The sum of the phases of all placements.
     fn phase(&self) -> Angle {
-        let mut terms: Vec<_> = (self.proved.iter().filter(|proved| !proved.phase.is_zero()))
-            .map(|proved| proved.phase.times(proved.placements as i64))
-            .collect();
-        while terms.len() > 1 {
-            terms = terms
-                .chunks(2)
-                .map(|pair| pair.iter().fold(Angle::ZERO, |sum, term| &sum + term))
-                .collect();
+        let mut sum = AngleSum::default();
+        for proved in &self.proved {
+            sum.add(&proved.phase.times(proved.placements as i64));
         }
-        terms.pop().unwrap_or_default()
+        sum.total()
     }
 }
 
@@ -239,6 +234,20 @@ fn pairs(circuit: &Circuit) -> impl Iterator<Item = (u32, u32)> {
             gate.wires[0].max(gate.wires[1]),
         )
     })
+}
+
+/// Checks that two files declare the same things and that `proof` leads from one to the other.
+pub fn verify(
+    checker: &Checker,
+    input: &Program,
+    output: &Program,
+    proof: &[u8],
+    coupling: Option<&Coupling>,
+) -> Result<Verified, ProofError> {
+    if !input.frame.matches(&output.frame) {
+        return Err(ProofError::Frame);
+    }
+    verify_circuits(checker, &input.circuit, &output.circuit, proof, coupling)
 }
 
 /// Checks that `proof` leads from `input` to `output`, whose fences are numbered alike, and that

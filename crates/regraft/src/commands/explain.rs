@@ -1,10 +1,49 @@
 //! `regraft explain`.
 
+use std::io::{ErrorKind, Write};
+use std::path::PathBuf;
 use std::process::ExitCode;
 
-#[derive(clap::Args)]
-pub struct Args {}
+use regraft_check::{Checker, ProofError, explain};
+use regraft_rules::Library;
 
-pub fn run(_args: Args) -> anyhow::Result<ExitCode> {
-    anyhow::bail!("`explain` is not built yet")
+use super::verify::{EXIT_INVALID, read_file, read_program};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The circuit that was optimised
+    input: PathBuf,
+    /// The proof that came with its result
+    proof: PathBuf,
+    /// Which diff of the proof, counted from 0
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    diff: usize,
+    /// The rule library that the job used: a file, or the name of a built-in one
+    #[arg(long, value_name = "FILE")]
+    rules: Option<PathBuf>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let library = Library::resolve(args.rules.as_deref())?;
+    let proof = read_file(&args.proof)?;
+    let (input, _) = read_program(&args.input, &library)?;
+    let wire_name = |wire| format!("q{wire}");
+    match explain(
+        &Checker::new(library),
+        &input.circuit,
+        &proof,
+        args.diff,
+        wire_name,
+    ) {
+        Ok(text) => match writeln!(std::io::stdout(), "{text}") {
+            // A long explanation is often cut short by a pager.
+            Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),
+            _ => Ok(ExitCode::SUCCESS),
+        },
+        Err(error @ ProofError::NoSuchDiff(_)) => Err(error.into()),
+        Err(error) => {
+            eprintln!("invalid: {error}");
+            Ok(EXIT_INVALID.into())
+        }
+    }
 }

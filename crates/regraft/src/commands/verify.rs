@@ -1,10 +1,133 @@
 //! `regraft verify`.
 
+use std::io::Write;
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-#[derive(clap::Args)]
-pub struct Args {}
+use anyhow::{Context, anyhow};
+use regraft_check::{Checker, Verified, verify};
+use regraft_circuit::{Angle, Coupling, Program, read_qasm_with_phase};
+use regraft_rules::Library;
+use serde_json::json;
 
-pub fn run(_args: Args) -> anyhow::Result<ExitCode> {
-    anyhow::bail!("`verify` is not built yet")
+/// The exit code for a proof that does not hold.
+pub const EXIT_INVALID: u8 = 1;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The circuit that was optimised
+    input: PathBuf,
+    /// The result
+    output: PathBuf,
+    /// The proof that they are equal
+    proof: PathBuf,
+    /// The rule library that the job used: a file, or the name of a built-in one
+    #[arg(long, value_name = "FILE")]
+    rules: Option<PathBuf>,
+    /// Also require two-qubit gates to lie on the pairs in FILE, or on those that the input uses
+    #[arg(long, value_name = "FILE|input")]
+    coupling: Option<PathBuf>,
+    /// Print the verdict as JSON
+    #[arg(long)]
+    json: bool,
+    /// The number of threads [default: one for each core]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZeroUsize>,
+}
+
+pub fn read_file(path: &Path) -> anyhow::Result<Vec<u8>> {
+    std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// A lowered file, and the phase `p` for which `file = exp(i * p) * circuit`.
+pub fn read_program(path: &Path, library: &Library) -> anyhow::Result<(Program, Angle)> {
+    read_qasm_with_phase(&read_file(path)?, library.gate_set())
+        .map_err(|error| anyhow!("{}: {error}", path.display()))
+}
+
+fn read_coupling(path: &Path, input: &Program) -> anyhow::Result<Coupling> {
+    if path == "input" {
+        return Ok(Coupling::of_circuit(&input.circuit));
+    }
+    let text =
+        std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    Coupling::parse(&text).with_context(|| path.display().to_string())
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let threads = args.threads.map_or(0, NonZeroUsize::get);
+    rayon::ThreadPoolBuilder::new()
+        .num_threads(threads)
+        .build()?
+        .install(|| check(&args))
+}
+
+fn check(args: &Args) -> anyhow::Result<ExitCode> {
+    let library = Library::resolve(args.rules.as_deref())?;
+    let proof = read_file(&args.proof)?;
+    let (input, output) = rayon::join(
+        || read_program(&args.input, &library),
+        || read_program(&args.output, &library),
+    );
+    let ((input, input_phase), (output, output_phase)) = (input?, output?);
+    let coupling = args
+        .coupling
+        .as_deref()
+        .map(|path| read_coupling(path, &input))
+        .transpose()?;
+    let verdict = verify(
+        &Checker::new(library),
+        &input,
+        &output,
+        &proof,
+        coupling.as_ref(),
+    );
+
+    let mut out = std::io::stdout().lock();
+    match &verdict {
+        Ok(verified) if args.json => {
+            let phase = &(&input_phase + &verified.phase) - &output_phase;
+            writeln!(out, "{:#}", as_json(verified, &phase))?;
+        }
+        Ok(Verified {
+            before,
+            after,
+            diffs,
+            rewrites,
+            steps,
+            new_pairs,
+            ..
+        }) => writeln!(
+            out,
+            "valid: two-qubit gates {} -> {}, all gates {} -> {}, new qubit pairs {new_pairs} \
+             ({diffs} diffs, {rewrites} rewrites, {steps} steps)",
+            before.two_qubit, after.two_qubit, before.gates, after.gates,
+        )?,
+        Err(error) if args.json => writeln!(
+            out,
+            "{:#}",
+            json!({ "valid": false, "error": error.to_string() })
+        )?,
+        Err(error) => eprintln!("invalid: {error}"),
+    }
+    Ok(if verdict.is_ok() {
+        ExitCode::SUCCESS
+    } else {
+        EXIT_INVALID.into()
+    })
+}
+
+fn as_json(verified: &Verified, phase: &Angle) -> serde_json::Value {
+    json!({
+        "valid": true,
+        "before": verified.before,
+        "after": verified.after,
+        "diffs": verified.diffs,
+        "rewrites": verified.rewrites,
+        "steps": verified.steps,
+        "new_qubit_pairs": verified.new_pairs,
+        "global_phase": phase.to_string(),
+        "global_phase_radians": phase.radians(),
+    })
 }

@@ -1,0 +1,246 @@
+//! `regraft verify` and `regraft explain` on files.
+
+use std::fs;
+use std::process::Command;
+use std::sync::Arc;
+
+use regraft_check::{Checker, Chosen, Ledger, MemoryShelf, write_proof};
+use regraft_circuit::{read_qasm, write_qasm};
+use regraft_diff::{GateId, Placed, Selection, Step, fold_steps};
+use regraft_rules::{Library, RuleIx};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+const RULES: &str = "regraft-rules 1
+gate h cost 0
+gate x cost 0
+gate rz cost 0
+gate cx cost 1
+cx 0 1; cx 0 1 -> nothing
+x 0; rz(a) 0 -> rz(-a) 0; x 0
+";
+
+const INPUT: &str = r#"OPENQASM 2.0;
+include "qelib1.inc";
+qreg q[3];
+creg c[2];
+cx q[0],q[1];
+cx q[0],q[1];
+x q[2];
+u1(sqrt(2)) q[2];
+cx q[1],q[2];
+barrier q[0],q[1];
+measure q[0] -> c[0];
+if(c==1) x q[1];
+h q[0];
+"#;
+
+/// A folder with `in.qasm`, `rules`, and the `out.qasm` and `proof` of one step of each rule.
+struct Files(TempDir);
+
+impl Files {
+    fn new() -> Self {
+        let library = Arc::new(Library::parse(RULES).unwrap());
+        let program = read_qasm(INPUT.as_bytes(), library.gate_set()).unwrap();
+        let steps = [(0, 0), (1, 2)].map(|(rule, anchor)| Step {
+            rule: RuleIx(rule),
+            anchor,
+        });
+        let wins = fold_steps(&library, &program.circuit, &steps).unwrap();
+        let checker = Arc::new(Checker::new(library.clone()));
+        let mut ledger = Ledger::new(
+            checker,
+            Arc::new(program.circuit),
+            None,
+            MemoryShelf::default(),
+        );
+        let mut chosen = Chosen::new(&ledger);
+        let mut selection = Selection {
+            parent: None,
+            number: 1,
+            removed: vec![],
+            added: vec![],
+            cost: chosen.cost(),
+        };
+        for win in wins {
+            let consumed = win.consumed.iter().map(|&index| GateId {
+                diff: ledger.root_id(),
+                index,
+            });
+            selection.cost -= win.rewrite.gain(library.gate_set());
+            let placed = Placed::new(Arc::new(win.rewrite), consumed.collect(), Vec::new());
+            ledger.add_placed(&placed).unwrap();
+            selection.added.push(placed.id);
+        }
+        chosen.apply(&ledger, &selection).unwrap();
+
+        let files = Self(TempDir::new().unwrap());
+        let create = |name| fs::File::create(files.0.path().join(name)).unwrap();
+        write_proof(&ledger, &chosen, create("proof")).unwrap();
+        write_qasm(
+            &program.frame,
+            &chosen.circuit(&ledger),
+            library.gate_set(),
+            &mut create("out.qasm"),
+        )
+        .unwrap();
+        files.write("in.qasm", INPUT);
+        files.write("rules", RULES);
+        files
+    }
+
+    fn write(&self, name: &str, text: &str) {
+        fs::write(self.0.path().join(name), text).unwrap();
+    }
+
+    fn edit(self, name: &str, from: &str, to: &str) -> Self {
+        let text = fs::read_to_string(self.0.path().join(name)).unwrap();
+        assert!(text.contains(from), "no {from} in {text}");
+        self.write(name, &text.replace(from, to));
+        self
+    }
+
+    /// The exit code, and everything printed.
+    fn run(&self, line: &str) -> (i32, String) {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_regraft"));
+        let output = command
+            .args(line.split_whitespace())
+            .current_dir(self.0.path())
+            .output()
+            .unwrap();
+        (
+            output.status.code().unwrap(),
+            String::from_utf8([output.stdout, output.stderr].concat()).unwrap(),
+        )
+    }
+
+    fn verify(&self, flags: &str) -> (i32, String) {
+        self.run(&format!(
+            "verify in.qasm out.qasm proof --rules rules {flags}"
+        ))
+    }
+}
+
+#[track_caller]
+fn assert_ends((code, text): (i32, String), expected: i32, words: &str) {
+    assert!(
+        code == expected && text.contains(words),
+        "exit code {code}: {text}"
+    );
+}
+
+#[test]
+fn a_valid_proof_gives_the_counts_and_the_exact_phase() {
+    let files = Files::new();
+    assert_ends(files.verify(""), 0, "valid: two-qubit gates 3 -> 1");
+    let mut verdict: Value = serde_json::from_str(&files.verify("--json").1).unwrap();
+    // The step gives exp(ia), and the output spells u1(-a) as rz(-a), which takes back half.
+    let radians = verdict["global_phase_radians"].take().as_f64().unwrap();
+    assert!((radians - 2_f64.sqrt() / 2.0).abs() < 1e-12, "{radians}");
+    assert!(
+        verdict["global_phase"]
+            .take()
+            .as_str()
+            .unwrap()
+            .contains("sqrt(2")
+    );
+    let expected = json!({
+        "valid": true, "before": {"two_qubit": 3, "gates": 6}, "after": {"two_qubit": 1, "gates": 4},
+        "diffs": 2, "rewrites": 2, "steps": 2, "new_qubit_pairs": 0,
+        "global_phase": null, "global_phase_radians": null,
+    });
+    assert_eq!(verdict, expected);
+}
+
+#[test]
+fn any_change_to_the_output_is_invalid() {
+    for (from, to) in [
+        ("h q[0]", "x q[0]"),
+        ("h q[0];", ""),
+        ("h q[0];", "h q[0]; h q[2];"),
+        ("cx q[1],q[2]", "cx q[2],q[1]"),
+        ("rz(", "rz(1e-30+"),
+        ("c[0]", "c[1]"),
+        ("c==1", "c==2"),
+        ("barrier q[0],q[1];", ""),
+        (
+            "barrier q[0],q[1];",
+            "barrier q[0],q[1]; barrier q[0],q[1];",
+        ),
+        ("qreg q[3];", "qreg q[4];"),
+    ] {
+        assert_ends(
+            Files::new().edit("out.qasm", from, to).verify(""),
+            1,
+            "invalid: ",
+        );
+    }
+    let moved =
+        Files::new()
+            .edit("out.qasm", "h q[0];", "")
+            .edit("out.qasm", "measure", "h q[0]; measure");
+    assert_ends(moved.verify("--json"), 1, r#""valid": false"#);
+}
+
+#[test]
+fn another_input_library_or_proof_is_invalid() {
+    assert_ends(
+        Files::new().edit("in.qasm", "x q[2]", "h q[2]").verify(""),
+        1,
+        "another input",
+    );
+    assert_ends(
+        Files::new()
+            .edit("rules", "cx 0 1; cx 0 1", "h 0; h 0")
+            .verify(""),
+        1,
+        "another rule library",
+    );
+    assert_ends(
+        Files::new().run("verify in.qasm out.qasm in.qasm --rules rules"),
+        1,
+        "not a regraft proof",
+    );
+}
+
+#[test]
+fn a_coupling_is_checked_when_given() {
+    let files = Files::new();
+    assert_ends(files.verify("--coupling input"), 0, "valid");
+    for (pairs, code, words) in [
+        ("2 1\n", 0, "valid"),
+        ("0 1\n", 1, "qubits 1 and 2"),
+        ("0\n", 2, "line 1"),
+    ] {
+        files.write("pairs", pairs);
+        assert_ends(files.verify("--coupling pairs"), code, words);
+    }
+}
+
+#[test]
+fn bad_usage_and_unreadable_files_exit_with_2() {
+    assert_ends(Files::new().run("verify in.qasm out.qasm"), 2, "PROOF");
+    assert_ends(
+        Files::new().run("verify in.qasm out.qasm absent --rules rules"),
+        2,
+        "cannot read absent",
+    );
+    assert_ends(
+        Files::new()
+            .edit("in.qasm", "x q[2]", "mystery q[2]")
+            .verify(""),
+        2,
+        "in.qasm: line 7",
+    );
+}
+
+#[test]
+fn explain_prints_a_diff_or_says_how_many_there_are() {
+    let explain = |diff| {
+        Files::new().run(&format!(
+            "explain in.qasm proof --rules rules --diff {diff}"
+        ))
+    };
+    assert_ends(explain(1), 0, "rule 1: x 0; rz(a) 0 -> rz(-a) 0; x 0");
+    assert_ends(explain(2), 2, "the proof has 2 diffs");
+}
