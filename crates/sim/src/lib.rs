@@ -1,0 +1,3 @@
+//! Deterministic simulation, a model check and synthetic load for the store.
+
+pub mod load;
