@@ -27,6 +27,9 @@ pub struct Args {
     /// Print one JSON object
     #[arg(long)]
     json: bool,
+    /// First wait, at most this long, until every node is ready
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    wait: Option<Duration>,
 }
 
 #[derive(Serialize)]
@@ -146,7 +149,9 @@ impl Samples {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let overview = args.target.run(async |client| survey(&client).await)?;
+    let overview = args
+        .target
+        .run(async |client| survey(&client, args.wait).await)?;
     let text = if args.json {
         serde_json::to_string_pretty(&overview)?
     } else {
@@ -166,9 +171,27 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-async fn survey(client: &Client) -> anyhow::Result<Overview> {
+async fn until_ready(client: &Client, node: &NodeName) {
+    while !client
+        .status(node)
+        .await
+        .is_ok_and(|status| status.is_ready())
+    {
+        tokio::time::sleep(SAMPLE_GAP / 4).await;
+    }
+}
+
+async fn survey(client: &Client, wait: Option<Duration>) -> anyhow::Result<Overview> {
     let cluster = client.cluster().context("there is no cluster")?;
     let members = cluster.members();
+    if let Some(wait) = wait {
+        let all_ready = join_all(
+            members
+                .iter()
+                .map(|member| until_ready(client, &member.name)),
+        );
+        let _ = tokio::time::timeout(wait, all_ready).await;
+    }
     let sampling = join_all(
         members
             .iter()

@@ -1,10 +1,254 @@
-//! `regraft store`.
+//! `regraft store`: one circuit's replicas, without a job around them. All output is JSON lines.
 
+mod lines;
+mod read;
+mod save;
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-#[derive(clap::Args)]
-pub struct Args {}
+use anyhow::Context;
+use regraft_circuit::{Program, read_qasm};
+use regraft_diff::root_id;
+use regraft_node::{Client, GroupSpec, NodeName};
+use regraft_rules::Library;
+use regraft_store::{GroupId, Input};
+use serde_json::{Value, json};
 
-pub fn run(_args: Args) -> anyhow::Result<ExitCode> {
-    anyhow::bail!("`store` is not built yet")
+use super::cluster::Target;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Save a circuit as a new group, which no worker searches
+    Create {
+        /// An OpenQASM file
+        input: PathBuf,
+        #[command(flatten)]
+        rules: Rules,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Print a circuit's gates with their IDs; needs no cluster
+    Gates {
+        /// An OpenQASM file
+        input: PathBuf,
+        #[command(flatten)]
+        rules: Rules,
+    },
+    /// Print the IDs of the diffs and selections on standard input; needs no cluster
+    Id(Rules),
+    /// Save the diffs and selections on standard input, and print each acknowledgement
+    Save {
+        #[command(flatten)]
+        group: Group,
+        /// Send each line once, to this replica only
+        #[arg(long, value_name = "NAME")]
+        node: Option<NodeName>,
+        #[command(flatten)]
+        rules: Rules,
+    },
+    /// List the saved diffs that one replica shows, each after its parents
+    Contents(OneReplica),
+    /// Print one replica's merge results
+    Merges(OneReplica),
+    /// Print the digest of what one replica shows
+    Digest(OneReplica),
+    /// Read the best selection from a majority
+    Best {
+        #[command(flatten)]
+        group: Group,
+        /// Read again at this interval until interrupted
+        #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+        every: Option<std::time::Duration>,
+    },
+}
+
+#[derive(clap::Args)]
+struct Rules {
+    /// The group's rule library [default: the built-in one]
+    #[arg(long, value_name = "FILE")]
+    rules: Option<PathBuf>,
+}
+
+impl Rules {
+    fn load(&self) -> anyhow::Result<std::sync::Arc<Library>> {
+        Ok(Library::resolve(self.rules.as_deref())?)
+    }
+}
+
+#[derive(clap::Args)]
+struct Group {
+    /// A group's ID, or ID@NODE,NODE,... as `store create` prints it, which spares the catalogue
+    group: String,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl Group {
+    fn run<T>(
+        &self,
+        work: impl AsyncFnOnce(Client, GroupSpec) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        self.target.run(async |client| {
+            let spec = self
+                .resolve(&client)
+                .await
+                .with_context(|| format!("group {:?}", self.group))?;
+            work(client, spec).await
+        })
+    }
+
+    async fn resolve(&self, client: &Client) -> anyhow::Result<GroupSpec> {
+        if let Some((id, names)) = self.group.split_once('@') {
+            let replicas = names
+                .split(',')
+                .map(str::parse)
+                .collect::<Result<_, String>>();
+            return Ok(GroupSpec {
+                id: id.parse()?,
+                replicas: replicas.map_err(anyhow::Error::msg)?,
+            });
+        }
+        let id: GroupId = self.group.parse()?;
+        client
+            .read_catalogue()
+            .await
+            .context("cannot read the catalogue")?;
+        let catalogue = client.catalogue();
+        let spec = catalogue
+            .borrow()
+            .circuits()
+            .map(|listing| &listing.spec)
+            .find(|spec| spec.id == id)
+            .cloned();
+        spec.context("it is not in the catalogue")
+    }
+}
+
+#[derive(clap::Args)]
+struct OneReplica {
+    #[command(flatten)]
+    group: Group,
+    /// The replica's node
+    #[arg(long, value_name = "NAME")]
+    node: NodeName,
+}
+
+/// Exits with 1 if the cluster refused a request or could not be reached.
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let outcome = match args.action {
+        Action::Create {
+            input,
+            rules,
+            target,
+        } => create(&input, &*rules.load()?, &target),
+        Action::Gates { input, rules } => gates(&input, &*rules.load()?),
+        Action::Id(rules) => return save::name(&*rules.load()?),
+        Action::Save { group, node, rules } => {
+            let library = rules.load()?;
+            return group.run(async |client, spec| {
+                save::save(&client, &spec, node.as_ref(), library).await
+            });
+        }
+        Action::Contents(one) => one
+            .group
+            .run(async |client, spec| read::contents(&client, &one.node, spec.id).await),
+        Action::Merges(one) => one
+            .group
+            .run(async |client, spec| read::merges(&client, &one.node, spec.id).await),
+        Action::Digest(one) => one
+            .group
+            .run(async |client, spec| read::digest(&client, &one.node, spec.id).await),
+        Action::Best { group, every } => {
+            group.run(async |client, spec| read::best(&client, &spec, every).await)
+        }
+    };
+    match outcome.map_err(anyhow::Error::downcast::<regraft_node::Error>) {
+        Ok(()) => Ok(ExitCode::SUCCESS),
+        Err(Ok(error)) => print(&failure(&error)).map(|()| ExitCode::FAILURE),
+        Err(Err(other)) => Err(other),
+    }
+}
+
+fn read_program(path: &Path, library: &Library) -> anyhow::Result<Program> {
+    let name = || path.display().to_string();
+    read_qasm(&std::fs::read(path).with_context(name)?, library.gate_set()).with_context(name)
+}
+
+fn create(path: &Path, library: &Library, target: &Target) -> anyhow::Result<()> {
+    let Program { circuit, frame } = read_program(path, library)?;
+    let mut frame_bytes = Vec::new();
+    frame.encode(&mut frame_bytes);
+    let input = Input {
+        library,
+        circuit: &circuit,
+        frame: &frame_bytes,
+        coupling: None,
+    };
+    let (id, batches) = input.pack(rand::random());
+    let job = format!("store-{}", &id.to_string()[..12]);
+    let spec = target.run(async |client| {
+        let spec = client
+            .found(
+                &job,
+                &path.file_stem().unwrap_or_default().to_string_lossy(),
+                id,
+            )
+            .await?;
+        client.save_input(&spec, batches).await?;
+        Ok(spec)
+    })?;
+    let names: Vec<_> = spec.replicas.iter().map(NodeName::as_str).collect();
+    print(&json!({
+        "group": format!("{id}@{}", names.join(",")),
+        "job": job,
+        "replicas": names,
+        "root": root_id(&circuit, library.id()).to_string(),
+        "cost": library.gate_set().cost_of(&circuit),
+    }))
+}
+
+fn gates(path: &Path, library: &Library) -> anyhow::Result<()> {
+    let circuit = read_program(path, library)?.circuit;
+    let (root, kinds) = (root_id(&circuit, library.id()), library.gate_set());
+    let listed = circuit
+        .gates
+        .iter()
+        .enumerate()
+        .filter(|(_, gate)| gate.op.kind.is_gate());
+    for (index, gate) in listed {
+        let angle = kinds
+            .has_angle(gate.op.kind)
+            .then(|| gate.op.angle.to_string());
+        print(
+            &json!({"id": format!("{root}:{index}"), "gate": kinds.name(gate.op.kind), "wires": gate.wires(), "angle": angle}),
+        )?;
+    }
+    Ok(())
+}
+
+/// The line that says why the cluster did not carry out a request.
+fn failure(error: &regraft_node::Error) -> Value {
+    use regraft_node::Error::{Deleted, Protocol, Refused, TimedOut, Unreachable};
+    use regraft_store::Refusal;
+
+    let status = match error {
+        Refused(Refusal::Invalid(_)) | Protocol(_) => "invalid",
+        Refused(Refusal::Missing(_)) => "missing",
+        Refused(Refusal::Busy) => "busy",
+        Refused(Refusal::Unknown | Refusal::NoQuorum) | Unreachable { .. } | TimedOut => "unknown",
+        Deleted => "deleted",
+    };
+    json!({"status": status, "error": error.to_string()})
+}
+
+fn print(line: &Value) -> anyhow::Result<()> {
+    Ok(std::io::stdout().write_all(format!("{line}\n").as_bytes())?)
 }

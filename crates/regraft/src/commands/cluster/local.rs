@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use futures_util::future::join_all;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
@@ -25,6 +25,7 @@ use super::{Target, warn_if_few_replicas};
 const PORTS: Range<u16> = 10_000..32_000;
 const READY_TIMEOUT: Duration = Duration::from_secs(300);
 const STOP_TIMEOUT: Duration = Duration::from_secs(30);
+const START_ATTEMPTS: usize = 4;
 const POLL: Duration = Duration::from_millis(25);
 
 /// One node's folder, which holds `pid`, `log` and `data`.
@@ -96,19 +97,20 @@ impl NodeFolder {
 
     fn last_words(&self) -> String {
         let log = fs::read_to_string(self.path.join("log")).unwrap_or_default();
-        log.lines().last().unwrap_or("its log is empty").to_owned()
+        let line = log.lines().last().unwrap_or("its log is empty");
+        line.trim_start_matches("error: ").to_owned()
     }
 }
 
 /// Starts those of the `nodes` nodes in `dir` that are down, and waits until all are ready.
 pub fn up(dir: &Path, nodes: usize, threads: Option<usize>) -> anyhow::Result<()> {
     let dir = std::path::absolute(dir)?;
-    let cluster = Cluster::init(&dir, plan_members(&dir, nodes, threads)?)?;
+    let mut cluster = Cluster::init(&dir, plan_members(&dir, nodes, threads)?)?;
     let target = Target {
         cluster: cluster.path().to_owned(),
         timeout: Duration::from_secs(5),
     };
-    let started = target.run(async |client| start_all(&client, &cluster, &dir).await)?;
+    let started = target.run(async |client| start_all(&client, &mut cluster, &dir).await)?;
     println!(
         "{nodes} nodes are ready ({started} started now): --cluster {}",
         cluster.path().display()
@@ -161,7 +163,7 @@ fn load_local(dir: &Path) -> anyhow::Result<Vec<Member>> {
     Ok(cluster.members().to_vec())
 }
 
-/// The nodes that `dir` has already, and new ones up to `nodes`, each with a port that it can use.
+/// The nodes that `dir` has already, and new ones up to `nodes`.
 fn plan_members(dir: &Path, nodes: usize, threads: Option<usize>) -> anyhow::Result<Vec<Member>> {
     let mut members = if Cluster::file_in(dir).exists() {
         load_local(dir)?
@@ -187,14 +189,10 @@ fn plan_members(dir: &Path, nodes: usize, threads: Option<usize>) -> anyhow::Res
             threads: Some(share),
         });
     }
-    for index in 0..nodes {
-        let is_down = NodeFolder::new(dir, &members[index]).claim()?.is_some();
-        if is_down && TcpListener::bind(members[index].listen_address()).is_err() {
-            members[index].port = free_port(&members)?;
-        }
-        if let Some(threads) = threads {
-            members[index].search = threads > 0;
-            members[index].threads = (threads > 0).then_some(threads);
+    if let Some(threads) = threads {
+        for member in &mut members {
+            member.search = threads > 0;
+            member.threads = (threads > 0).then_some(threads);
         }
     }
     Ok(members)
@@ -211,43 +209,77 @@ fn free_port(members: &[Member]) -> anyhow::Result<u16> {
         .context("no port is free")
 }
 
+/// Gives `node` another port if something else has taken its own.
+fn move_if_blocked(cluster: &mut Cluster, dir: &Path, node: &NodeName) -> anyhow::Result<()> {
+    let mut members = cluster.members().to_vec();
+    let port = free_port(&members)?;
+    let blocked = |member: &&mut Member| {
+        member.name == *node && TcpListener::bind(member.listen_address()).is_err()
+    };
+    if let Some(member) = members.iter_mut().find(blocked) {
+        member.port = port;
+        *cluster = Cluster::init(dir, members)?;
+    }
+    Ok(())
+}
+
+/// A node that is not ready yet.
+struct Starting {
+    folder: NodeFolder,
+    child: Option<Child>,
+    attempts: usize,
+}
+
+impl Starting {
+    /// Starts the node if it is not running. It may need more than one attempt: another cluster may
+    /// have picked the same port, or the node's last process may still have been dying.
+    fn keep_running(&mut self, cluster: &mut Cluster, dir: &Path) -> anyhow::Result<()> {
+        if let Some(child) = &mut self.child {
+            if child.try_wait()?.is_none() {
+                return Ok(());
+            }
+            ensure!(
+                self.attempts < START_ATTEMPTS,
+                "{}",
+                self.folder.last_words()
+            );
+            move_if_blocked(cluster, dir, &self.folder.name)?;
+        }
+        self.child = self.folder.start(cluster)?;
+        self.attempts += usize::from(self.child.is_some());
+        Ok(())
+    }
+}
+
 /// Returns how many nodes it started.
-async fn start_all(client: &Client, cluster: &Cluster, dir: &Path) -> anyhow::Result<usize> {
-    let mut waiting: Vec<(NodeFolder, Option<Child>)> = cluster
-        .members()
-        .iter()
-        .map(|member| (NodeFolder::new(dir, member), None))
-        .collect();
+async fn start_all(client: &Client, cluster: &mut Cluster, dir: &Path) -> anyhow::Result<usize> {
+    let starting = |member| Starting {
+        folder: NodeFolder::new(dir, member),
+        child: None,
+        attempts: 0,
+    };
+    let mut waiting: Vec<_> = cluster.members().iter().map(starting).collect();
     let (deadline, mut started) = (Instant::now() + READY_TIMEOUT, 0);
-    while let Some((first, _)) = waiting.first() {
+    while let Some(Starting { folder, .. }) = waiting.first() {
         ensure!(
             Instant::now() < deadline,
             "{} is not ready; see {}",
-            first.name,
-            first.path.join("log").display()
+            folder.name,
+            folder.path.join("log").display()
         );
-        for (folder, child) in &mut waiting {
-            // A node that was being killed just now held its lock a moment ago, so look again.
-            if let Some(child) = child {
-                if child.try_wait()?.is_some() {
-                    bail!("{} did not start: {}", folder.name, folder.last_words());
-                }
-            } else {
-                *child = folder
-                    .start(cluster)
-                    .with_context(|| format!("cannot start {}", folder.name))?;
-                started += usize::from(child.is_some());
-            }
+        for node in &mut waiting {
+            node.keep_running(cluster, dir)
+                .with_context(|| format!("cannot start {}", node.folder.name))?;
         }
         tokio::time::sleep(POLL).await;
-        let mut statuses = join_all(
-            waiting
-                .iter()
-                .map(|(folder, _)| client.status(&folder.name)),
-        )
-        .await
-        .into_iter();
-        waiting.retain(|_| !matches!(statuses.next(), Some(Ok(status)) if status.is_ready()));
+        let statuses = join_all(waiting.iter().map(|node| client.status(&node.folder.name))).await;
+        let mut ready = statuses
+            .into_iter()
+            .map(|status| status.is_ok_and(|status| status.is_ready()));
+        started += waiting
+            .extract_if(.., |_| ready.next() == Some(true))
+            .filter(|node| node.attempts > 0)
+            .count();
     }
     Ok(started)
 }

@@ -1,0 +1,96 @@
+//! The `store` commands that only read.
+
+use std::time::Duration;
+
+use anyhow::bail;
+use regraft_circuit::Cost;
+use regraft_diff::DiffId;
+use regraft_node::{Client, Error, GroupSpec, NodeName};
+use regraft_store::{Digest, GroupId, Refusal, Request, Response};
+use serde_json::{Value, json};
+
+use super::lines::gate_name;
+use super::print;
+
+/// Lists the diffs that one start of one replica shows.
+pub async fn contents(client: &Client, node: &NodeName, group: GroupId) -> anyhow::Result<()> {
+    let mut cursor = None;
+    loop {
+        let Response::Contents(page) = client.ask(node, group, Request::Contents(cursor)).await?
+        else {
+            bail!(Error::wrong_answer());
+        };
+        if cursor
+            .replace(page.next)
+            .is_some_and(|earlier| earlier.start != page.next.start)
+        {
+            bail!(Error::Refused(Refusal::Unknown));
+        }
+        for diff in page.items {
+            let parents: Vec<_> = diff.parents.iter().map(DiffId::to_string).collect();
+            print(&json!({"id": diff.id.to_string(), "parents": parents}))?;
+        }
+        if !page.more {
+            return Ok(());
+        }
+    }
+}
+
+pub async fn merges(client: &Client, node: &NodeName, group: GroupId) -> anyhow::Result<()> {
+    let Response::Merges(merges) = client.ask(node, group, Request::Merges).await? else {
+        bail!(Error::wrong_answer());
+    };
+    let side = |diffs: &[(Cost, DiffId)]| -> Value {
+        diffs
+            .iter()
+            .map(|(gain, id)| json!({"id": id.to_string(), "gain": gain}))
+            .collect()
+    };
+    let edges = merges.edges.iter();
+    let edges = edges.map(|merge| json!({"edge": gate_name(merge.edge), "before": side(&merge.before), "after": side(&merge.after)}));
+    print(&json!({
+        "digest": digest_json(merges.digest),
+        "selection": merges.selection.map(|id| id.to_string()),
+        "edges": edges.collect::<Value>(),
+        "truncated": merges.truncated,
+    }))
+}
+
+pub async fn digest(client: &Client, node: &NodeName, group: GroupId) -> anyhow::Result<()> {
+    let Response::Digest(digest) = client.ask(node, group, Request::Digest).await? else {
+        bail!(Error::wrong_answer());
+    };
+    print(&digest_json(digest))
+}
+
+fn digest_json(digest: Digest) -> Value {
+    json!({
+        "diffs": digest.diffs,
+        "diff_sum": format!("{:032x}", digest.diff_sum),
+        "selections": digest.selections,
+        "selection_sum": format!("{:032x}", digest.selection_sum),
+    })
+}
+
+/// Prints the best once, or at each `interval`, and never worse than it printed before.
+pub async fn best(
+    client: &Client,
+    group: &GroupSpec,
+    interval: Option<Duration>,
+) -> anyhow::Result<()> {
+    let mut seen = None;
+    loop {
+        let best = client.read_best(group, seen).await;
+        seen = best.rank;
+        print(&json!({
+            "selection": seen.map(|rank| rank.id.to_string()),
+            "number": seen.map_or(0, |rank| rank.number.0),
+            "cost": seen.map(|rank| rank.cost),
+            "stale": best.stale,
+        }))?;
+        let Some(interval) = interval else {
+            return Ok(());
+        };
+        tokio::time::sleep(interval).await;
+    }
+}

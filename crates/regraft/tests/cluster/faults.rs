@@ -1,0 +1,128 @@
+//! Nodes that die, pause, lose their disks and come back.
+
+use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
+use serde_json::json;
+
+use crate::harness::{Cluster, eventually, strings};
+
+#[test]
+fn saved_diffs_survive_the_loss_of_two_of_their_three_holders() {
+    let cluster = Cluster::new(5);
+    let group = cluster.create_pairs(200);
+    let replicas = group.replicas();
+    replicas[3..].iter().for_each(|node| cluster.kill(node));
+    let saved = group.save(&group.cancellations(0..200));
+    assert!(
+        saved
+            .iter()
+            .all(|answer| strings(&answer["holders"]) == replicas[..3])
+    );
+
+    replicas[..2].iter().for_each(|node| cluster.destroy(node));
+    cluster.up(5);
+    group.expect_contents(&replicas, &saved);
+}
+
+#[test]
+fn restarting_every_node_loses_nothing() {
+    let cluster = Cluster::new(6);
+    let group = cluster.create_pairs(100);
+    let mut saved = group.save(&group.cancellations(0..50));
+    assert!(cluster.down().status.success());
+    cluster.up(6);
+    saved.extend(group.save(&group.cancellations(50..100)));
+    group.expect_contents(&group.replicas(), &saved);
+}
+
+#[test]
+fn a_damaged_log_and_listing_are_repaired_from_peers() {
+    let cluster = Cluster::new(5);
+    let group = cluster.create_pairs(100);
+    let saved = group.save(&group.cancellations(0..100));
+    group.expect_contents(&["node0"], &saved);
+    cluster.kill("node0");
+    for name in ["log", "listing"] {
+        let path = group.folder("node0").join(name);
+        let mut bytes = std::fs::read(&path).unwrap();
+        let middle = bytes.len() / 2;
+        bytes[middle] ^= 1;
+        std::fs::write(path, bytes).unwrap();
+    }
+    cluster.up(5);
+    group.expect_contents(&["node0"], &saved);
+}
+
+#[test]
+fn saving_goes_on_with_two_replicas_paused_and_waits_with_three() {
+    let cluster = Cluster::new(5);
+    let group = cluster.create_pairs(30);
+    let replicas = group.replicas();
+    replicas[..2]
+        .iter()
+        .for_each(|node| cluster.signal(node, SIGSTOP));
+    let mut saved: Vec<_> = (0..10)
+        .flat_map(|pair| group.save(&group.cancellations(pair..pair + 1)))
+        .collect();
+    assert_eq!(group.best()["stale"], false);
+
+    cluster.signal(replicas[2], SIGSTOP);
+    let unsaved = group.store("save", &["--timeout", "1s"], &group.cancellations(10..11));
+    assert_eq!(unsaved[0]["status"], "unknown");
+    assert_eq!(group.best()["stale"], true);
+    group.expect_contents(&replicas[3..], &saved);
+
+    replicas[..3]
+        .iter()
+        .for_each(|node| cluster.signal(node, SIGCONT));
+    saved.extend(group.save(&group.cancellations(10..30)));
+    group.expect_contents(&replicas, &saved);
+}
+
+#[test]
+fn a_group_can_be_founded_while_two_of_five_nodes_are_dead() {
+    let cluster = Cluster::new(5);
+    cluster.kill("node1");
+    cluster.kill("node3");
+    let group = cluster.create_pairs(10);
+    let saved = group.save(&group.cancellations(0..10));
+    cluster.up(5);
+    group.expect_contents(&["node1", "node3"], &saved);
+}
+
+#[test]
+fn a_new_group_avoids_dead_nodes_when_there_are_others() {
+    let cluster = Cluster::new(7);
+    cluster.kill("node0");
+    cluster.kill("node1");
+    let group = cluster.create_pairs(1);
+    let mut replicas = group.replicas();
+    replicas.sort_unstable();
+    assert_eq!(replicas, ["node2", "node3", "node4", "node5", "node6"]);
+}
+
+#[test]
+fn a_wiped_node_says_unknown_until_it_has_caught_up() {
+    let cluster = Cluster::new(5);
+    let group = cluster.create_pairs(10);
+    let saved = group.save(&group.cancellations(0..10));
+    cluster.destroy("node0");
+    ["node1", "node2"]
+        .iter()
+        .for_each(|node| cluster.signal(node, SIGSTOP));
+    std::thread::scope(|scope| {
+        scope.spawn(|| cluster.up(5));
+        let ask = || group.store("digest", &["--node", "node0"], &[]).remove(0);
+        eventually("node0 answers", || {
+            !ask()["error"].to_string().contains("cannot reach")
+        });
+        let answer = ask();
+        ["node1", "node2"]
+            .iter()
+            .for_each(|node| cluster.signal(node, SIGCONT));
+        assert_eq!(
+            answer,
+            json!({"status": "unknown", "error": "the replica does not know yet"})
+        );
+    });
+    group.expect_contents(&["node0"], &saved);
+}

@@ -1,0 +1,232 @@
+//! A cluster of real processes, driven only through the command line.
+
+use std::io::{Seek, Write};
+use std::path::PathBuf;
+use std::process::{Command, Output};
+use std::time::{Duration, Instant};
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use serde_json::{Value, json};
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+pub fn regraft() -> Command {
+    Command::new(env!("CARGO_BIN_EXE_regraft"))
+}
+
+pub fn succeed(command: &mut Command) -> Output {
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{command:?}: {output:?}");
+    output
+}
+
+/// Polls until `condition` holds.
+pub fn eventually(what: &str, mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + PATIENCE;
+    while !condition() {
+        assert!(Instant::now() < deadline, "never happened: {what}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+/// Runs `command` with `input` as its lines, and returns the lines that it prints.
+pub fn exchange(command: &mut Command, input: &[Value]) -> Vec<Value> {
+    let mut file = tempfile::tempfile().unwrap();
+    input
+        .iter()
+        .for_each(|line| writeln!(file, "{line}").unwrap());
+    file.rewind().unwrap();
+    let output = command.stdin(file).output().unwrap();
+    let lines = serde_json::Deserializer::from_slice(&output.stdout).into_iter();
+    let mut lines: Vec<Value> = lines.map(Result::unwrap).collect();
+    let failed = lines.iter().any(|line| line.get("error").is_some());
+    assert_eq!(
+        output.status.code(),
+        Some(failed.into()),
+        "{command:?}: {output:?}"
+    );
+    lines.sort_by_key(|line| line["line"].as_u64());
+    lines
+}
+
+/// Nodes that store and do not search. They are stopped when this is dropped.
+pub struct Cluster(tempfile::TempDir);
+
+impl Cluster {
+    pub fn new(nodes: usize) -> Self {
+        let cluster = Self(tempfile::tempdir().unwrap());
+        cluster.up(nodes);
+        cluster
+    }
+
+    pub fn up(&self, nodes: usize) {
+        succeed(
+            regraft()
+                .args([
+                    "cluster",
+                    "up",
+                    "--threads",
+                    "0",
+                    "--nodes",
+                    &nodes.to_string(),
+                    "--dir",
+                ])
+                .arg(self.0.path()),
+        );
+    }
+
+    pub fn down(&self) -> Output {
+        regraft()
+            .args(["cluster", "down", "--dir"])
+            .arg(self.0.path())
+            .output()
+            .unwrap()
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    pub fn command(&self, args: &[&str]) -> Command {
+        let mut command = regraft();
+        command
+            .args(args)
+            .arg("--cluster")
+            .arg(self.path("cluster.toml"));
+        command
+    }
+
+    pub fn status(&self) -> Value {
+        serde_json::from_slice(&succeed(&mut self.command(&["status", "--json"])).stdout).unwrap()
+    }
+
+    pub fn signal(&self, node: &str, signal: Signal) {
+        let pid = std::fs::read_to_string(self.path(node).join("pid")).unwrap();
+        kill(Pid::from_raw(pid.trim().parse().unwrap()), signal).unwrap();
+    }
+
+    /// Kills a node and waits until it is gone.
+    pub fn kill(&self, node: &str) {
+        self.signal(node, Signal::SIGKILL);
+        std::fs::File::open(self.path(node).join("pid"))
+            .unwrap()
+            .lock()
+            .unwrap();
+    }
+
+    /// Kills a node and loses its disk.
+    pub fn destroy(&self, node: &str) {
+        self.kill(node);
+        std::fs::remove_dir_all(self.path(node)).unwrap();
+    }
+
+    /// A new group whose circuit is `body` on two qubits.
+    pub fn create(&self, body: &str) -> Group<'_> {
+        let file = self.path("circuit.qasm");
+        std::fs::write(
+            &file,
+            format!("OPENQASM 2.0;\ninclude \"qelib1.inc\";\nqreg q[2];\n{body}"),
+        )
+        .unwrap();
+        let created = exchange(self.command(&["store", "create"]).arg(file), &[]).remove(0);
+        Group {
+            cluster: self,
+            created,
+        }
+    }
+
+    /// A new group whose circuit is `pairs` pairs of cx that cancel.
+    pub fn create_pairs(&self, pairs: usize) -> Group<'_> {
+        self.create(&"cx q[0],q[1];\n".repeat(2 * pairs))
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.down();
+    }
+}
+
+/// The strings of a JSON array.
+pub fn strings(array: &Value) -> Vec<&str> {
+    array
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|item| item.as_str().unwrap())
+        .collect()
+}
+
+pub struct Group<'a> {
+    cluster: &'a Cluster,
+    /// What `store create` printed.
+    pub created: Value,
+}
+
+impl Group<'_> {
+    pub fn field(&self, name: &str) -> &str {
+        self.created[name].as_str().unwrap()
+    }
+
+    pub fn replicas(&self) -> Vec<&str> {
+        strings(&self.created["replicas"])
+    }
+
+    /// The folder of the replica at `node`.
+    pub fn folder(&self, node: &str) -> PathBuf {
+        self.cluster
+            .path(node)
+            .join("data/groups")
+            .join(self.field("group").split('@').next().unwrap())
+    }
+
+    /// The ID of the input's gate `index`.
+    pub fn gate(&self, index: usize) -> String {
+        format!("{}:{index}", self.field("root"))
+    }
+
+    /// The diffs that cancel the given pairs of [`Cluster::create_pairs`].
+    pub fn cancellations(&self, pairs: std::ops::Range<usize>) -> Vec<Value> {
+        let cancel = |pair| json!({"rule": "cx 0 1; cx 0 1 -> nothing", "consumes": [self.gate(2 * pair), self.gate(2 * pair + 1)]});
+        pairs.map(cancel).collect()
+    }
+
+    pub fn store(&self, action: &str, options: &[&str], input: &[Value]) -> Vec<Value> {
+        exchange(
+            self.cluster
+                .command(&["store", action, self.field("group")])
+                .args(options),
+            input,
+        )
+    }
+
+    /// Saves `lines`, all of which must be acknowledged by three replicas.
+    pub fn save(&self, lines: &[Value]) -> Vec<Value> {
+        let answers = self.store("save", &[], lines);
+        assert_eq!(answers.len(), lines.len());
+        for answer in &answers {
+            assert_eq!(answer["status"], "saved", "{answer}");
+            assert!(strings(&answer["holders"]).len() >= 3, "{answer}");
+        }
+        answers
+    }
+
+    /// Waits until each of `nodes` shows exactly the acknowledged diffs.
+    pub fn expect_contents(&self, nodes: &[&str], acknowledged: &[Value]) {
+        let ids = |lines: &[Value]| {
+            let mut ids: Vec<_> = lines.iter().map(|line| line["id"].to_string()).collect();
+            ids.sort();
+            ids
+        };
+        for node in nodes {
+            eventually(&format!("{node} shows what was saved"), || {
+                ids(&self.store("contents", &["--node", node], &[])) == ids(acknowledged)
+            });
+        }
+    }
+
+    pub fn best(&self) -> Value {
+        self.store("best", &[], &[]).remove(0)
+    }
+}

@@ -1,0 +1,6 @@
+//! Real node processes on real sockets, seen as a user sees them.
+
+mod faults;
+mod harness;
+mod operations;
+mod store;

@@ -1,0 +1,105 @@
+//! The `store` commands on a healthy cluster.
+
+use serde_json::{Value, json};
+
+use crate::harness::{Cluster, eventually, exchange, regraft};
+
+fn name(line: &Value) -> Value {
+    exchange(regraft().args(["store", "id"]), std::slice::from_ref(line)).remove(0)
+}
+
+#[test]
+fn a_child_is_neither_saved_nor_shown_before_its_parent() {
+    let cluster = Cluster::new(5);
+    let group = cluster.create("rz(pi/8) q[0]; rz(pi/4) q[0]; rz(0.5) q[0];");
+    let merge = |angles, consumes| json!({"rule": "rz(a) 0; rz(b) 0 -> rz(a+b) 0", "angles": angles, "consumes": consumes});
+    let parent = merge(["pi/8", "pi/4"], json!([group.gate(0), group.gate(1)]));
+    let child = merge(
+        ["3*pi/8", "0.5"],
+        json!([name(&parent)["made"][0], group.gate(2)]),
+    );
+    assert_eq!(
+        group.store("save", &[], std::slice::from_ref(&child))[0]["status"],
+        "missing"
+    );
+    group.expect_contents(&group.replicas(), &[]);
+
+    let saved = group.save(&[child, parent]);
+    group.expect_contents(&group.replicas(), &saved);
+    let listed = group.store("contents", &["--node", "node0"], &[]);
+    assert_eq!(
+        listed[1],
+        json!({"id": saved[0]["id"], "parents": [saved[1]["id"]]})
+    );
+}
+
+#[test]
+fn a_diff_across_emptied_wires_consumes_their_placeholders() {
+    let cluster = Cluster::new(5);
+    let group = cluster.create("cx q[0],q[1]; h q[1]; h q[1]; x q[0]; x q[0]; cx q[0],q[1];");
+    let inner = group.save(&[
+        json!({"rule": "h 0; h 0 -> nothing", "consumes": [group.gate(1), group.gate(2)]}),
+        json!({"rule": "x 0; x 0 -> nothing", "consumes": [group.gate(3), group.gate(4)]}),
+    ]);
+    let mut outer =
+        json!({"rule": "cx 0 1; cx 0 1 -> nothing", "consumes": [group.gate(0), group.gate(5)]});
+    assert_eq!(
+        group.store("save", &[], std::slice::from_ref(&outer))[0]["status"],
+        "invalid"
+    );
+    outer["placeholders"] = json!([
+        {"id": inner[0]["placeholders"][0]["id"], "gate": 1, "port": 1},
+        {"id": inner[1]["placeholders"][0]["id"], "gate": 1, "port": 0},
+    ]);
+    assert_eq!(
+        group.save(&[outer])[0]["gain"],
+        json!({"two_qubit": 2, "gates": 2})
+    );
+}
+
+#[test]
+fn replicas_agree_on_digests_merges_and_the_best() {
+    let cluster = Cluster::new(5);
+    let group = cluster.create_pairs(4);
+    let saved = group.save(&group.cancellations(0..4));
+    assert_eq!(group.save(&group.cancellations(0..1))[0]["duplicate"], true);
+    let select = |two_qubit| json!({"parent": null, "number": 1, "added": [saved[0]["id"]], "cost": {"two_qubit": two_qubit, "gates": 6}});
+    assert_eq!(
+        group.store("save", &[], &[select(0)])[0]["status"],
+        "invalid"
+    );
+    group.save(&[select(6)]);
+    assert!(group.best()["cost"]["two_qubit"].as_i64().unwrap() <= 6);
+
+    for action in ["digest", "merges"] {
+        eventually("all replicas give one answer", || {
+            let answers: Vec<_> = group
+                .replicas()
+                .iter()
+                .map(|node| group.store(action, &["--node", node], &[]))
+                .collect();
+            answers
+                .iter()
+                .all(|answer| *answer == answers[0] && answer[0].get("error").is_none())
+        });
+    }
+}
+
+#[test]
+fn a_bad_line_is_reported_and_the_rest_are_saved() {
+    let cluster = Cluster::new(1);
+    let group = cluster.create_pairs(1);
+    let lines = [
+        json!("text"),
+        json!({"rule": "h 0 -> nothing", "consumes": [group.gate(0)]}),
+        json!({"rule": "h 0; h 0 -> nothing", "consumes": ["root", "1"]}),
+        json!({"rule": "h 0; h 0 -> nothing", "consumes": [group.gate(0), group.gate(1)]}),
+        group.cancellations(0..1).remove(0),
+    ];
+    let answers = group.store("save", &[], &lines);
+    let statuses: Vec<_> = answers.iter().map(|answer| &answer["status"]).collect();
+    assert_eq!(
+        statuses,
+        ["malformed", "malformed", "malformed", "invalid", "saved"]
+    );
+}
