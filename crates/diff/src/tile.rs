@@ -1,9 +1,10 @@
 //! Snapshots of a selection's graph, and the tiles of it that workers search.
 
-use std::collections::HashMap;
-
 use regraft_circuit::codec::{DecodeError, Reader, put_signed, put_varint};
 use regraft_circuit::{Circuit, Cost};
+use rustc_hash::FxHashMap;
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::id::{DiffId, GateId};
 
@@ -50,7 +51,7 @@ impl Snapshot {
     /// Writes each diff's ID once, at its first use.
     fn encode(&self, out: &mut Vec<u8>) {
         self.circuit.encode(out);
-        let mut known: HashMap<DiffId, usize> = HashMap::new();
+        let mut known: FxHashMap<DiffId, usize> = FxHashMap::default();
         for id in &self.ids {
             let count = known.len();
             let place = *known.entry(id.diff).or_insert(count);
@@ -82,8 +83,7 @@ impl Snapshot {
 }
 
 impl Tile {
-    /// Appends the tile's wire form.
-    pub fn encode(&self, out: &mut Vec<u8>) {
+    fn encode(&self, out: &mut Vec<u8>) {
         self.gates.encode(out);
         put_varint(out, self.candidates.len() as u64);
         for candidate in &self.candidates {
@@ -97,8 +97,7 @@ impl Tile {
         }
     }
 
-    /// Reads what [`Self::encode`] wrote.
-    pub fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+    fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
         let gates = Snapshot::decode(reader)?;
         let size = gates.ids.len();
         let mut candidates = Vec::new();
@@ -121,5 +120,21 @@ impl Tile {
             });
         }
         Ok(Self { gates, candidates })
+    }
+}
+
+impl Serialize for Tile {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut bytes = Vec::new();
+        self.encode(&mut bytes);
+        serializer.serialize_bytes(&bytes)
+    }
+}
+
+impl<'de> Deserialize<'de> for Tile {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut reader = Reader::new(<&[u8]>::deserialize(deserializer)?);
+        let tile = Self::decode(&mut reader).map_err(D::Error::custom)?;
+        reader.finish().map(|()| tile).map_err(D::Error::custom)
     }
 }

@@ -1,1 +1,23 @@
 //! A job: its client, extractors, workers and scheduling.
+//!
+//! A client ([`optimize`]) saves each circuit in the store and announces it. On every node,
+//! [`serve`] runs a [`Steward`] beside each replica and a worker on each core. Workers lease tiles
+//! from stewards and save the diffs that they find, stewards turn saved diffs into selections, and
+//! the client's [`Follower`] checks those and writes the result.
+
+mod announcement;
+mod client;
+mod files;
+mod follower;
+mod learned;
+pub mod protocol;
+pub mod report;
+mod service;
+mod steward;
+mod stewards;
+mod worker;
+
+pub use client::{CouplingChoice, Limit, Options, Place, Standing, fetch, optimize};
+pub use follower::Follower;
+pub use service::serve;
+pub use steward::{News, Rate, Reading, Steward};

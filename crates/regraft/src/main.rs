@@ -1,6 +1,7 @@
 //! The `regraft` program.
 
 mod commands;
+mod display;
 
 use std::process::ExitCode;
 

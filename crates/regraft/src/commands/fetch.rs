@@ -1,10 +1,28 @@
 //! `regraft fetch`.
 
+use std::path::PathBuf;
 use std::process::ExitCode;
 
-#[derive(clap::Args)]
-pub struct Args {}
+use super::cluster::Target;
+use crate::display;
 
-pub fn run(_args: Args) -> anyhow::Result<ExitCode> {
-    anyhow::bail!("`fetch` is not built yet")
+#[derive(clap::Args)]
+pub struct Args {
+    /// The job, as `optimize` and `status` print it
+    job: String,
+    #[command(flatten)]
+    target: Target,
+    /// The folder for results, proofs and reports
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    /// Print the report as JSON instead of a summary
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let report = args
+        .target
+        .run(async |client| regraft_job::fetch(&client, &args.job, &args.out).await)?;
+    display::summary(&report, &args.out, args.json)
 }

@@ -1,10 +1,124 @@
 //! `regraft optimize`.
 
+use std::num::NonZero;
+use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use regraft_job::{Limit, Options, Place, Standing};
+use regraft_node::Cluster;
+use regraft_rules::Library;
+use tokio::signal::unix::{SignalKind, signal};
+
+use super::verify::read_coupling;
+use crate::display;
+
+/// What a shell reports for a program that Ctrl-C ended.
+const EXIT_INTERRUPTED: u8 = 130;
+const MAX_TIME: Duration = Duration::from_secs(30 * 24 * 3_600);
 
 #[derive(clap::Args)]
-pub struct Args {}
+pub struct Args {
+    /// OpenQASM files, or folders of them
+    #[arg(required = true, value_name = "INPUT")]
+    inputs: Vec<PathBuf>,
+    /// The folder for results, proofs and reports
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    /// When to be done, with reading, checking and writing included
+    #[arg(long, default_value = "20m", value_parser = parse_time)]
+    time: Duration,
+    /// Instead of a time: tries for each circuit, with results that repeat byte for byte
+    #[arg(long, value_name = "N", conflicts_with_all = ["time", "cluster"])]
+    tries: Option<u64>,
+    /// A rule library: a file, or the name of a built-in one
+    #[arg(long, value_name = "FILE")]
+    rules: Option<PathBuf>,
+    /// Run on the cluster that this file describes
+    #[arg(long, value_name = "FILE")]
+    cluster: Option<PathBuf>,
+    /// The cores to use on this machine [default: all]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
+    threads: Option<u16>,
+    /// Seeds the search
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    seed: u64,
+    /// Keep gates on the qubit pairs of this file, or with `input` on those that each input uses
+    #[arg(long, value_name = "FILE|input")]
+    coupling: Option<PathBuf>,
+    /// Start from the rewrites in this file, and leave the best ones there for the next run
+    #[arg(long, value_name = "FILE")]
+    rewrites: Option<PathBuf>,
+    /// Print the report as JSON instead of a summary
+    #[arg(long)]
+    json: bool,
+}
 
-pub fn run(_args: Args) -> anyhow::Result<ExitCode> {
-    anyhow::bail!("`optimize` is not built yet")
+fn parse_time(text: &str) -> Result<Duration, String> {
+    let time = humantime::parse_duration(text)
+        .map_err(|error| format!("{error}; write a time such as 30s or 20m"))?;
+    (time <= MAX_TIME)
+        .then_some(time)
+        .ok_or_else(|| "the limit is 30 days".into())
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let standing = Arc::new(Standing::new(Instant::now()));
+    let threads = args.threads.map_or_else(
+        || std::thread::available_parallelism().map_or(1, NonZero::get),
+        usize::from,
+    );
+    rayon::ThreadPoolBuilder::new()
+        .num_threads(threads)
+        .build_global()?;
+    let options = Options {
+        inputs: args.inputs,
+        out: args.out.clone(),
+        library: Library::resolve(args.rules.as_deref())?,
+        place: match &args.cluster {
+            Some(path) => Place::Cluster(Box::new(Cluster::load(path)?)),
+            None => Place::Here,
+        },
+        limit: args.tries.map_or(Limit::Time(args.time), Limit::Tries),
+        threads,
+        seed: args.seed,
+        coupling: args.coupling.as_deref().map(read_coupling).transpose()?,
+        rewrites: args.rewrites,
+    };
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(threads.clamp(2, 8))
+        .enable_all()
+        .build()?;
+    let time = args.tries.is_none().then_some(args.time);
+    let report = runtime.block_on(async {
+        let signals = tokio::spawn(interrupt_on_signal(standing.clone())?);
+        let progress = display::Progress::show(standing.clone(), time);
+        let report = regraft_job::optimize(options, standing).await;
+        progress.finish();
+        anyhow::Ok((report?, signals.is_finished()))
+    });
+    runtime.shutdown_background();
+    let (report, interrupted) = report?;
+    let code = display::summary(&report, &args.out, args.json)?;
+    Ok(if interrupted {
+        ExitCode::from(EXIT_INTERRUPTED)
+    } else {
+        code
+    })
+}
+
+/// Ends once Ctrl-C, or a scheduler's request to terminate, has been passed on to the job.
+fn interrupt_on_signal(standing: Arc<Standing>) -> std::io::Result<impl Future<Output = ()>> {
+    let (mut interrupt, mut terminate) = (
+        signal(SignalKind::interrupt())?,
+        signal(SignalKind::terminate())?,
+    );
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+        standing.interrupt();
+    })
 }

@@ -8,6 +8,7 @@ use std::process::ExitCode;
 use anyhow::{Context, anyhow};
 use regraft_check::{Checker, Verified, verify};
 use regraft_circuit::{Angle, Coupling, Program, read_qasm_with_phase};
+use regraft_job::CouplingChoice;
 use regraft_rules::Library;
 use serde_json::json;
 
@@ -46,13 +47,15 @@ pub fn read_program(path: &Path, library: &Library) -> anyhow::Result<(Program, 
         .map_err(|error| anyhow!("{}: {error}", path.display()))
 }
 
-fn read_coupling(path: &Path, input: &Program) -> anyhow::Result<Coupling> {
+/// What a `--coupling` argument stands for.
+pub fn read_coupling(path: &Path) -> anyhow::Result<CouplingChoice> {
     if path == "input" {
-        return Ok(Coupling::of_circuit(&input.circuit));
+        return Ok(CouplingChoice::Input);
     }
     let text =
         std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-    Coupling::parse(&text).with_context(|| path.display().to_string())
+    let coupling = Coupling::parse(&text).with_context(|| path.display().to_string())?;
+    Ok(CouplingChoice::Fixed(coupling.into()))
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
@@ -71,17 +74,14 @@ fn check(args: &Args) -> anyhow::Result<ExitCode> {
         || read_program(&args.output, &library),
     );
     let ((input, input_phase), (output, output_phase)) = (input?, output?);
-    let coupling = args
-        .coupling
-        .as_deref()
-        .map(|path| read_coupling(path, &input))
-        .transpose()?;
+    let coupling = args.coupling.as_deref().map(read_coupling).transpose()?;
+    let coupling = coupling.map(|choice| choice.for_circuit(&input.circuit));
     let verdict = verify(
         &Checker::new(library),
         &input,
         &output,
         &proof,
-        coupling.as_ref(),
+        coupling.as_deref(),
     );
 
     let mut out = std::io::stdout().lock();

@@ -1,0 +1,60 @@
+//! What a client says about its job in the catalogue.
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use regraft_circuit::Cost;
+use regraft_node::{GroupSpec, Job};
+use regraft_store::Wire;
+use serde::{Deserialize, Serialize};
+
+/// One note about a job. Notes are stored, so a new format gets a new variant.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Announcement {
+    /// These circuits are saved, and may be searched.
+    Open(Part),
+    /// The client wants no more search.
+    Closed,
+}
+
+impl Wire for Announcement {}
+
+/// Some of a job's circuits. They are announced as they are saved, so that work starts at once.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Part {
+    /// When the job was submitted, in milliseconds of Unix time.
+    pub submitted_ms: u64,
+    /// When search ends, likewise. It needs no client to be alive.
+    pub until_ms: u64,
+    pub seed: u64,
+    /// How many inputs the whole job has, and roughly how many gates.
+    pub job_circuits: u32,
+    pub job_gates: u64,
+    pub circuits: Vec<Entry>,
+}
+
+/// One saved circuit.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Entry {
+    pub name: String,
+    pub spec: GroupSpec,
+    pub cost: Cost,
+    /// Whether the group's notes hold the rewrites that the job starts from.
+    pub has_rewrites: bool,
+}
+
+impl Announcement {
+    /// Those of `job` that this release can read.
+    pub fn of(job: &Job) -> impl Iterator<Item = Self> {
+        job.announcements
+            .iter()
+            .filter_map(|bytes| Self::from_bytes(bytes).ok())
+    }
+}
+
+/// The wall clock, by which machines agree on when a job ends. A wrong one costs only search time.
+pub(crate) fn unix_ms() -> u64 {
+    SystemTime::now()
+        .duration_since(UNIX_EPOCH)
+        .unwrap_or(Duration::ZERO)
+        .as_millis() as u64
+}

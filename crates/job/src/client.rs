@@ -1,0 +1,140 @@
+//! The client of a job: it reads the inputs, saves them, follows the results and writes them out.
+
+mod fetch;
+mod inputs;
+mod lockstep;
+mod outcome;
+mod standing;
+mod timed;
+mod timetable;
+mod track;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use regraft_check::Checker;
+use regraft_circuit::{Circuit, Coupling};
+use regraft_diff::Rewrite;
+use regraft_node::{Client, Cluster, Host};
+use regraft_rules::Library;
+
+pub use self::fetch::fetch;
+use self::inputs::InputFile;
+pub use self::standing::Standing;
+use crate::learned;
+use crate::report::Report;
+
+/// Where a job runs.
+pub enum Place {
+    /// In this process.
+    Here,
+    /// On the nodes of a cluster.
+    Cluster(Box<Cluster>),
+}
+
+/// When a job ends, unless it runs out of things to try.
+#[derive(Clone, Copy, Debug)]
+pub enum Limit {
+    /// After this long, reading, checking and writing included.
+    Time(Duration),
+    /// After this many tries for each circuit. The results then depend on nothing but the inputs,
+    /// the library and the seed. Only for [`Place::Here`].
+    Tries(u64),
+}
+
+/// The pairs of qubits that a result's gates may act on.
+#[derive(Clone, Debug)]
+pub enum CouplingChoice {
+    /// The pairs that each input acts on.
+    Input,
+    /// The same pairs for every input.
+    Fixed(Arc<Coupling>),
+}
+
+impl CouplingChoice {
+    /// The pairs for one input.
+    pub fn for_circuit(&self, input: &Circuit) -> Arc<Coupling> {
+        match self {
+            Self::Input => Arc::new(Coupling::of_circuit(input)),
+            Self::Fixed(coupling) => coupling.clone(),
+        }
+    }
+}
+
+/// What to optimise, and how.
+pub struct Options {
+    /// OpenQASM files, and folders of them.
+    pub inputs: Vec<PathBuf>,
+    /// The folder for results, proofs and reports.
+    pub out: PathBuf,
+    /// The rules.
+    pub library: Arc<Library>,
+    /// Where to run.
+    pub place: Place,
+    /// When to stop.
+    pub limit: Limit,
+    /// How many cores this process uses.
+    pub threads: usize,
+    /// Seeds the search.
+    pub seed: u64,
+    /// What keeps a routed circuit routed.
+    pub coupling: Option<CouplingChoice>,
+    /// The file of rewrites to start from, and to leave the best in.
+    pub rewrites: Option<PathBuf>,
+}
+
+/// What the work on every circuit of one job shares.
+struct Session {
+    options: Options,
+    checker: Arc<Checker>,
+    /// What [`Options::rewrites`] held.
+    rewrites: Vec<Arc<Rewrite>>,
+    standing: Arc<Standing>,
+}
+
+/// Runs a job to its end, and writes its results and reports. Needs a multi-threaded runtime.
+///
+/// An input that cannot be read is listed among the report's failures, and holds up no other. An
+/// error means that the job could not start, or that its report could not be written.
+pub async fn optimize(options: Options, standing: Arc<Standing>) -> anyhow::Result<Report> {
+    let inputs: Vec<InputFile> = inputs::list(&options.inputs, &options.out)?;
+    let checker = Arc::new(Checker::new(options.library.clone()));
+    let rewrites = options
+        .rewrites
+        .as_ref()
+        .map(|path| learned::load(path, &checker))
+        .transpose()?;
+    let session = Arc::new(Session {
+        options,
+        checker,
+        rewrites: rewrites.unwrap_or_default(),
+        standing,
+    });
+    session.standing.expect(inputs.len());
+    let (mut report, outcomes) = match (&session.options.place, session.options.limit) {
+        (Place::Here, Limit::Tries(tries)) => (
+            Report::default(),
+            tokio::task::block_in_place(|| lockstep::run(&session, &inputs, tries)),
+        ),
+        (Place::Here, Limit::Time(time)) => {
+            let host = Host::in_process();
+            crate::serve(&host, session.options.threads);
+            let ended = timed::run(&session, host.client(), inputs, time).await;
+            host.shut_down();
+            ended?
+        }
+        (Place::Cluster(cluster), Limit::Time(time)) => {
+            timed::run(&session, Client::connect(cluster)?, inputs, time).await?
+        }
+        (Place::Cluster(_), Limit::Tries(_)) => {
+            anyhow::bail!("a budget of tries needs a run on one machine")
+        }
+    };
+    report.library = session.options.library.id().to_string();
+    let earnings = outcome::conclude(&mut report, outcomes, &session.options.out)?;
+    if let Some(path) = &session.options.rewrites {
+        earnings.save(path, &session.checker, &session.rewrites)?;
+    }
+    Ok(report)
+}

@@ -1,0 +1,159 @@
+//! Writes the results of a job that another client submitted, finished or not.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use futures::{StreamExt, stream};
+use regraft_circuit::codec::Reader;
+use regraft_circuit::{Frame, Program};
+use regraft_node::{Client, GroupSpec};
+use regraft_store::{Libraries, Root};
+use tokio::task::block_in_place;
+
+use super::Standing;
+use super::outcome::{Finished, Subject, conclude, failure};
+use super::track::{Track, counters};
+use crate::announcement::Announcement;
+use crate::report::{Failure, Report, StopReason};
+
+/// How many circuits are fetched, and held in memory, at once.
+const UNDER_WAY: usize = 16;
+/// How often a stale read is made again, while replicas may be coming back.
+const LOOKS: u32 = 4;
+const PAUSE: Duration = Duration::from_millis(500);
+const COUNTER_PATIENCE: Duration = Duration::from_secs(3);
+
+/// Checks the best saved result of each circuit of `job`, and writes it into `out` with its proof
+/// and the reports. Needs a multi-threaded runtime.
+pub async fn fetch(client: &Client, job: &str, out: &Path) -> anyhow::Result<Report> {
+    let started = Instant::now();
+    client
+        .read_catalogue()
+        .await
+        .context("cannot reach the cluster")?;
+    let (groups, expected) = groups_of(client, job)?;
+    std::fs::create_dir_all(out).with_context(|| format!("cannot write in {}", out.display()))?;
+    let mut report = Report {
+        job: Some(job.into()),
+        ..Report::default()
+    };
+    if let Some(missing @ 1..) = expected.checked_sub(groups.len()) {
+        let error = format!("{missing} of the job's {expected} inputs are not in the store");
+        report.failures.push(Failure {
+            name: String::new(),
+            error,
+        });
+    }
+    let libraries = Arc::new(Libraries::default());
+    let tasks = stream::iter(groups).map(|(name, spec)| {
+        let (client, libraries, out) = (client.clone(), libraries.clone(), out.to_owned());
+        let file = name.clone();
+        let task =
+            tokio::spawn(async move { fetch_one(&client, &libraries, &file, &spec, &out).await });
+        async move {
+            let fetched = task.await.unwrap_or_else(|panic| Err(panic.into()));
+            fetched
+                .with_context(|| name.clone())
+                .map_err(|error| failure(&name, &error))
+        }
+    });
+    let fetched: Vec<_> = tasks.buffer_unordered(UNDER_WAY).collect().await;
+    report.library = fetched
+        .iter()
+        .flatten()
+        .map(|(_, library)| library.clone())
+        .next()
+        .unwrap_or_default();
+    report.seconds = Some(started.elapsed().as_secs_f64());
+    let outcomes = fetched
+        .into_iter()
+        .map(|fetched| fetched.map(|(finished, _)| finished));
+    conclude(&mut report, outcomes.collect(), out)?;
+    Ok(report)
+}
+
+/// The group of each circuit by name, and how many inputs the job had.
+fn groups_of(client: &Client, id: &str) -> anyhow::Result<(BTreeMap<String, GroupSpec>, usize)> {
+    let catalogue = client.catalogue();
+    let catalogue = catalogue.borrow();
+    let Some(job) = catalogue.jobs().get(id) else {
+        bail!("there is no job {id}; `regraft status` lists the jobs");
+    };
+    ensure!(!job.deleted, "job {id} was deleted");
+    let listed = job
+        .circuits
+        .iter()
+        .map(|listing| (listing.name.clone(), listing.spec.clone()));
+    let (mut groups, mut expected): (BTreeMap<_, _>, _) = (listed.collect(), 0);
+    // A circuit whose first upload failed is listed twice. The announced group is the whole one.
+    for announcement in Announcement::of(job) {
+        if let Announcement::Open(part) = announcement {
+            expected = part.job_circuits as usize;
+            groups.extend(
+                part.circuits
+                    .into_iter()
+                    .map(|entry| (entry.name, entry.spec)),
+            );
+        }
+    }
+    Ok((groups, expected))
+}
+
+/// Also returns the ID of the circuit's library.
+async fn fetch_one(
+    client: &Client,
+    libraries: &Libraries,
+    name: &str,
+    spec: &GroupSpec,
+    out: &Path,
+) -> anyhow::Result<(Finished, String)> {
+    ensure!(
+        Path::new(name).file_name().is_some_and(|file| file == name),
+        "that is not a file name"
+    );
+    let name = format!("{}.qasm", name.strip_suffix(".qasm").unwrap_or(name));
+    let root = client.root(spec).await?;
+    let blobs = |ids| client.blobs(spec, ids);
+    let (library, circuit, frame, coupling) = tokio::try_join!(
+        blobs(&root.library_text),
+        blobs(&root.circuit),
+        blobs(&root.frame),
+        blobs(&root.coupling)
+    )?;
+    let mut subject = block_in_place(move || {
+        let program = Program {
+            circuit: Root::decode_circuit(&circuit)?,
+            frame: Frame::decode(&mut Reader::new(&frame))?,
+        };
+        let checker = libraries.checker(&library).map_err(anyhow::Error::msg)?;
+        anyhow::Ok(Subject::new(
+            name,
+            program,
+            checker,
+            Root::decode_coupling(&coupling)?.map(Arc::new),
+        ))
+    })?;
+    let standing = Standing::new(Instant::now());
+    let mut track = Track::new(client, spec, &mut subject.follower, &standing);
+    for _ in 0..LOOKS {
+        if let Err(cause) = track.look().await {
+            tracing::warn!("cannot follow {}: {cause:#}", spec.id);
+        }
+        if track.fresh {
+            break;
+        }
+        tokio::time::sleep(PAUSE).await;
+    }
+    let stale = !track.fresh;
+    track.finish();
+    let mut finished = block_in_place(|| subject.write(out, StopReason::Fetched, stale))?;
+    let (stats, tallies) = counters(client, spec, COUNTER_PATIENCE).await;
+    finished.count(&subject.follower, stats, tallies);
+    Ok((
+        finished,
+        subject.follower.ledger().library().id().to_string(),
+    ))
+}

@@ -1,0 +1,141 @@
+//! Finds a job's input files, refuses a job that would write over any, and reads them.
+
+use std::cmp::Reverse;
+use std::collections::HashMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::Relaxed;
+
+use anyhow::{Context, anyhow, bail, ensure};
+use regraft_circuit::{Coupling, read_qasm};
+
+use super::Session;
+use super::outcome::Subject;
+
+/// A statement such as `cx q[12],q[34];` and its line end.
+const BYTES_PER_GATE: u64 = 19;
+
+/// One OpenQASM file.
+#[derive(Clone, Debug)]
+pub(super) struct InputFile {
+    pub path: PathBuf,
+    /// The file name of its result.
+    pub name: String,
+    /// A guess from the file's size.
+    pub gates: u64,
+}
+
+fn files_in(folder: &Path) -> std::io::Result<Vec<PathBuf>> {
+    let mut files = Vec::new();
+    for entry in fs::read_dir(folder)? {
+        let path = entry?.path();
+        let hidden = path
+            .file_name()
+            .is_some_and(|name| name.as_encoded_bytes().starts_with(b"."));
+        if !hidden
+            && !path.is_dir()
+            && path
+                .extension()
+                .is_some_and(|ending| ending.eq_ignore_ascii_case("qasm"))
+        {
+            files.push(path);
+        }
+    }
+    Ok(files)
+}
+
+/// The files that `paths` stand for, largest first. Makes the folder `out`.
+pub(super) fn list(paths: &[PathBuf], out: &Path) -> anyhow::Result<Vec<InputFile>> {
+    let mut inputs = Vec::new();
+    for path in paths {
+        let cannot_read = || format!("cannot read {}", path.display());
+        let files = match fs::metadata(path).with_context(cannot_read)?.is_dir() {
+            true => files_in(path).with_context(cannot_read)?,
+            false => vec![path.clone()],
+        };
+        ensure!(!files.is_empty(), "{} holds no .qasm file", path.display());
+        for path in files {
+            let name = format!(
+                "{}.qasm",
+                path.file_stem().unwrap_or_default().to_string_lossy()
+            );
+            let gates = fs::metadata(&path).map_or(0, |metadata| metadata.len() / BYTES_PER_GATE);
+            inputs.push(InputFile { path, name, gates });
+        }
+    }
+    inputs.sort_by(|a, b| (Reverse(a.gates), &a.name).cmp(&(Reverse(b.gates), &b.name)));
+    refuse_clashes(&inputs, out)?;
+    fs::create_dir_all(out)
+        .and_then(|()| tempfile::tempfile_in(out))
+        .with_context(|| format!("cannot write in {}", out.display()))?;
+    // `new/..` names a folder only now that `new` exists.
+    refuse_clashes(&inputs, out)?;
+    Ok(inputs)
+}
+
+fn refuse_clashes(inputs: &[InputFile], out: &Path) -> anyhow::Result<()> {
+    let out_folder = fs::canonicalize(out).ok();
+    let mut by_name = HashMap::new();
+    for input in inputs {
+        // Some file systems do not tell upper case from lower.
+        if let Some(other) = by_name.insert(input.name.to_lowercase(), &input.path) {
+            bail!(
+                "{} and {} would both be written to {}",
+                other.display(),
+                input.path.display(),
+                out.join(&input.name).display()
+            );
+        }
+        // The input may be a link: neither it nor its target may be replaced.
+        let places = [
+            std::path::absolute(&input.path),
+            fs::canonicalize(&input.path),
+        ];
+        let mut folders = places
+            .into_iter()
+            .flatten()
+            .filter_map(|place| fs::canonicalize(place.parent()?).ok());
+        if folders.any(|folder| Some(folder) == out_folder) {
+            bail!(
+                "the input {} is in the output folder; give --out a folder of its own",
+                input.path.display()
+            );
+        }
+    }
+    Ok(())
+}
+
+impl InputFile {
+    /// Reads the file and lowers it into the library's gates.
+    pub fn read(&self, session: &Session) -> anyhow::Result<Subject> {
+        let path = self.path.display();
+        let text = fs::read(&self.path).with_context(|| format!("cannot read {path}"))?;
+        let program = read_qasm(&text, session.options.library.gate_set());
+        let program = program.map_err(|error| anyhow!("{path}: {error}"))?;
+        drop(text);
+        let coupling = session
+            .options
+            .coupling
+            .as_ref()
+            .map(|choice| choice.for_circuit(&program.circuit));
+        if let Some(coupling) = &coupling {
+            let pairs = Coupling::of_circuit(&program.circuit).pairs();
+            if let Some((a, b)) = pairs.into_iter().find(|&(a, b)| !coupling.allows(a, b)) {
+                bail!(
+                    "{path}: it is not routed: qubits {a} and {b} share a gate, but are not coupled"
+                );
+            }
+        }
+        let subject = Subject::new(
+            self.name.clone(),
+            program,
+            session.checker.clone(),
+            coupling,
+        );
+        session
+            .standing
+            .before
+            .fetch_add(subject.before.two_qubit, Relaxed);
+        Ok(subject)
+    }
+}

@@ -1,0 +1,171 @@
+//! A job on a budget of tries. Each circuit's replica, steward, search and follower take turns on one
+//! thread, with no clock, so the same inputs and seed give the same bytes.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use anyhow::{Context, bail};
+use rayon::prelude::*;
+use regraft_search::{Budget, Memory, Searcher, TileSearch};
+use regraft_store::{Batch, Libraries, Output, Record, Replica, Request, Response, Token};
+
+use super::Session;
+use super::inputs::InputFile;
+use super::outcome::{Finished, Outcome, Subject, failure};
+use crate::Steward;
+use crate::learned::Earnings;
+use crate::protocol::{LeaseAsk, Progress, Work};
+use crate::report::StopReason;
+
+/// The steward's clock is made of tries, at about the rate of one core.
+const TRIES_PER_MS: u64 = 2_000;
+
+pub(super) fn run(session: &Session, inputs: &[InputFile], tries: u64) -> Vec<Outcome> {
+    let libraries = Arc::new(Libraries::default());
+    let run_one = |input: &InputFile| {
+        let finished = input
+            .read(session)
+            .and_then(|subject| see_through(session, &libraries, subject, tries));
+        session.standing.finished.fetch_add(1, Relaxed);
+        finished.map_err(|error| failure(&input.name, &error))
+    };
+    inputs.par_iter().with_max_len(1).map(run_one).collect()
+}
+
+fn see_through(
+    session: &Session,
+    libraries: &Arc<Libraries>,
+    mut subject: Subject,
+    tries: u64,
+) -> anyhow::Result<Finished> {
+    let (group, batches) = subject.pack([0; 16]);
+    let mut bench = Bench {
+        replica: Replica::in_memory(group, libraries.clone()),
+        steward: Steward::new(session.options.seed),
+        spent: 0,
+    };
+    bench.save(batches)?;
+    session.standing.workers.fetch_add(1, Relaxed);
+    let stopped = bench.search(session, &subject, tries);
+    session.standing.workers.fetch_sub(1, Relaxed);
+    let mut next = subject.follower.aim(bench.replica.best());
+    while let Some(follow) = next {
+        let Response::Followed(page) = bench.request(Request::Follow(follow))? else {
+            bail!("the replica gave the wrong kind of answer");
+        };
+        next = subject.follower.take(page)?;
+    }
+    let mut finished = subject.write(&session.options.out, stopped?, false)?;
+    finished.earnings = Earnings::of(&subject.follower)?;
+    finished.count(
+        &subject.follower,
+        bench.replica.stats(),
+        vec![bench.steward.tally()],
+    );
+    (finished.workers, finished.report.search_seconds) = (Vec::new(), None);
+    Ok(finished)
+}
+
+struct Bench {
+    replica: Replica,
+    steward: Steward,
+    /// Tries so far.
+    spent: u64,
+}
+
+impl Bench {
+    fn now_ms(&self) -> u64 {
+        self.spent / TRIES_PER_MS
+    }
+
+    fn request(&mut self, request: Request) -> anyhow::Result<Response> {
+        self.replica.request(Token(0), request);
+        self.replica.sync()?;
+        match self.replica.take_outputs().pop() {
+            Some(Output::Reply(_, Response::Refused(refusal))) => Err(refusal.into()),
+            Some(Output::Reply(_, response)) => Ok(response),
+            _ => bail!("the replica did not answer"),
+        }
+    }
+
+    fn save(&mut self, batches: Vec<Batch>) -> anyhow::Result<()> {
+        batches
+            .into_iter()
+            .try_for_each(|batch| self.request(Request::Save(batch)).map(drop))
+    }
+
+    /// Lets the steward weigh every saved diff, and saves every selection that comes of it.
+    fn extract(&mut self) -> anyhow::Result<()> {
+        while let Some(news) = self.steward.reading(true).news(&mut self.replica)? {
+            self.steward.absorb(news, self.now_ms());
+        }
+        while let Some(selection) = self.steward.select() {
+            let id = selection.id();
+            self.save(vec![Record::from(selection).into()])?;
+            self.steward.settle(id, true);
+        }
+        Ok(())
+    }
+
+    fn search(
+        &mut self,
+        session: &Session,
+        subject: &Subject,
+        tries: u64,
+    ) -> anyhow::Result<StopReason> {
+        let (ledger, standing) = (subject.follower.ledger(), &session.standing);
+        let memory = Arc::new(Memory::new(ledger.library().clone()));
+        session
+            .rewrites
+            .iter()
+            .for_each(|rewrite| memory.learn(rewrite.clone()));
+        let mut searcher = Searcher::new(memory, session.options.seed);
+        let (mut ask, mut open) = (LeaseAsk::default(), None::<TileSearch>);
+        self.extract()?;
+        while self.spent < tries {
+            let grant = self
+                .steward
+                .lease(&ask, self.now_ms())
+                .context("the circuit has no extractor")?;
+            if grant.quote.exhausted {
+                return Ok(StopReason::Exhausted);
+            } else if standing.interrupted.load(Relaxed) {
+                return Ok(StopReason::Interrupted);
+            }
+            if let Some(tile) = grant.tile {
+                open = Some(searcher.open(tile, ledger.coupling().cloned(), grant.effort));
+            }
+            let share = Some((grant.lease_ms * TRIES_PER_MS).min(tries - self.spent));
+            let budget = Budget {
+                until: None,
+                tries: share,
+                credits: grant.credits,
+                stop: &standing.interrupted,
+            };
+            let harvest = open
+                .as_mut()
+                .context("a lease came without a tile")?
+                .run(&mut searcher, budget);
+            self.spent += harvest.tries.max(1);
+            self.save(Batch::of_diffs(&harvest.diffs, |_| false))?;
+            self.extract()?;
+            let cost = grant.quote.cost - harvest.gain;
+            let work = Work::of(&harvest, harvest.tries as f64 / (1e3 * TRIES_PER_MS as f64));
+            let (exhausted, effort) = (harvest.exhausted, Some(harvest.effort));
+            self.steward.progress(&Progress {
+                lease: grant.lease,
+                released: !grant.whole,
+                exhausted,
+                effort,
+                work,
+                worker: String::new(),
+            });
+            let now = self.steward.quote().map_or(cost, |quote| quote.cost);
+            standing
+                .removed
+                .fetch_add((grant.quote.cost - now).two_qubit, Relaxed);
+            (ask.held, ask.feed) = (Some((grant.lease, cost)), grant.feed_end);
+        }
+        Ok(StopReason::Tries)
+    }
+}

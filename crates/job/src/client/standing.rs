@@ -1,0 +1,84 @@
+//! How a job stands, for a progress display; and the way to stop it early.
+
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use tokio::sync::Notify;
+
+/// Shared between a running job and whoever started it.
+pub struct Standing {
+    started: Instant,
+    pub(super) job: OnceLock<String>,
+    circuits: AtomicUsize,
+    pub(super) finished: AtomicUsize,
+    pub(super) before: AtomicI64,
+    pub(super) removed: AtomicI64,
+    pub(super) workers: AtomicI64,
+    pub(super) interrupted: AtomicBool,
+    wake: Notify,
+}
+
+impl Standing {
+    /// For a job whose time counts from `started`.
+    pub fn new(started: Instant) -> Self {
+        Self {
+            started,
+            job: OnceLock::new(),
+            circuits: AtomicUsize::new(0),
+            finished: AtomicUsize::new(0),
+            before: AtomicI64::new(0),
+            removed: AtomicI64::new(0),
+            workers: AtomicI64::new(0),
+            interrupted: AtomicBool::new(false),
+            wake: Notify::new(),
+        }
+    }
+
+    /// The time since the job started.
+    pub fn elapsed(&self) -> Duration {
+        self.started.elapsed()
+    }
+
+    /// The job's ID on a cluster, once it has one.
+    pub fn job(&self) -> Option<&str> {
+        self.job.get().map(String::as_str)
+    }
+
+    /// How many inputs are finished, and how many there are.
+    pub fn circuits(&self) -> (usize, usize) {
+        (self.finished.load(Relaxed), self.circuits.load(Relaxed))
+    }
+
+    /// The two-qubit gates of the inputs that have been read, and of their checked best.
+    pub fn two_qubit(&self) -> (i64, i64) {
+        let before = self.before.load(Relaxed);
+        (before, before - self.removed.load(Relaxed))
+    }
+
+    /// How many workers hold a tile.
+    pub fn workers(&self) -> i64 {
+        self.workers.load(Relaxed)
+    }
+
+    /// Makes the job write its checked best and end.
+    pub fn interrupt(&self) {
+        self.interrupted.store(true, Relaxed);
+        self.wake.notify_waiters();
+    }
+
+    pub(super) fn expect(&self, circuits: usize) {
+        self.circuits.store(circuits, Relaxed);
+    }
+
+    pub(super) fn started(&self) -> Instant {
+        self.started
+    }
+
+    pub(super) async fn interruption(&self) {
+        let woken = self.wake.notified();
+        if !self.interrupted.load(Relaxed) {
+            woken.await;
+        }
+    }
+}

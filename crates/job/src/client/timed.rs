@@ -1,0 +1,314 @@
+//! A job with a deadline, on a cluster or in this process.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use futures::future::join_all;
+use regraft_node::{Client, GroupSpec};
+use regraft_store::Wire;
+use tokio::sync::{Semaphore, mpsc};
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout, timeout_at};
+
+use super::Session;
+use super::inputs::InputFile;
+use super::outcome::{Finished, Outcome, Subject, failure};
+use super::timetable::Timetable;
+use super::track::{Track, counters};
+use crate::announcement::{Announcement, Entry, Part, unix_ms};
+use crate::learned::{self, Earnings};
+use crate::report::{Report, Sample, StopReason};
+
+/// How long a cluster has to show that it is there.
+const GREETING: Duration = Duration::from_secs(15);
+/// How many circuits are sent at once.
+const UPLOADS: usize = 32;
+/// How many groups get a copy of the rewrites to start from, to share the load of serving them.
+const REWRITE_HOLDERS: usize = 8;
+const MAX_PART_CIRCUITS: usize = 256;
+const RETRY: Duration = Duration::from_millis(250);
+/// What an interrupted job still spends on the latest selection, and any job on its last words.
+const LAST_LOOK: Duration = Duration::from_secs(1);
+const TIMELINE_SAMPLES: u32 = 400;
+
+struct Job {
+    session: Arc<Session>,
+    client: Client,
+    id: String,
+    timetable: Timetable,
+    /// Every field but `until_ms` and `circuits`.
+    part: Part,
+    readers: Semaphore,
+    uploads: Semaphore,
+    /// Saved circuits, with the end of their search.
+    saved: mpsc::UnboundedSender<(Entry, Instant)>,
+}
+
+/// Returns the report's job, time and timeline, and what became of each input.
+pub(super) async fn run(
+    session: &Arc<Session>,
+    client: Client,
+    inputs: Vec<InputFile>,
+    time: Duration,
+) -> anyhow::Result<(Report, Vec<Outcome>)> {
+    let (standing, clustered) = (&session.standing, client.cluster().is_some());
+    let id = format!(
+        "{}-{:04x}",
+        humantime::format_rfc3339_seconds(std::time::SystemTime::now()),
+        rand::random::<u16>()
+    )
+    .replace([':', 'Z'], "");
+    if clustered {
+        client
+            .with_patience(GREETING.min(time))
+            .read_catalogue()
+            .await
+            .context("cannot reach the cluster")?;
+        standing.job.get_or_init(|| id.clone());
+    }
+    let (saved, to_announce) = mpsc::unbounded_channel();
+    let job = Arc::new(Job {
+        session: session.clone(),
+        client,
+        id,
+        timetable: Timetable::new(
+            standing.started(),
+            time,
+            &inputs,
+            session.options.threads,
+            clustered,
+        ),
+        part: Part {
+            submitted_ms: unix_ms() - standing.elapsed().as_millis() as u64,
+            until_ms: 0,
+            seed: session.options.seed,
+            job_circuits: inputs.len() as u32,
+            job_gates: inputs.iter().map(|input| input.gates).sum(),
+            circuits: Vec::new(),
+        },
+        readers: Semaphore::new(session.options.threads),
+        uploads: Semaphore::new(UPLOADS),
+        saved,
+    });
+    let announcer = tokio::spawn(job.clone().announce(to_announce));
+    let mut timeline = Vec::new();
+    let outcomes = tokio::select! {
+        outcomes = job.run_all(inputs) => outcomes,
+        () = job.record(&mut timeline, time / TIMELINE_SAMPLES) => unreachable!("recording goes on for ever"),
+    };
+    announcer.abort();
+    job.close().await;
+    let seconds = standing.elapsed().as_secs_f64();
+    let (before, _) = standing.two_qubit();
+    timeline.push((seconds, standing.removed.load(Relaxed)));
+    let timeline = timeline.into_iter().map(|(seconds, removed)| Sample {
+        seconds,
+        two_qubit: before - removed,
+    });
+    let job = standing.job().map(str::to_owned);
+    Ok((
+        Report {
+            job,
+            seconds: Some(seconds),
+            timeline: timeline.collect(),
+            ..Report::default()
+        },
+        outcomes,
+    ))
+}
+
+impl Job {
+    async fn run_all(self: &Arc<Self>, inputs: Vec<InputFile>) -> Vec<Outcome> {
+        let mut tasks = Vec::new();
+        for (rank, input) in inputs.into_iter().enumerate() {
+            let (job, name) = (self.clone(), input.name.clone());
+            // Taken here, so that inputs are read in their order: the largest first.
+            self.readers
+                .acquire()
+                .await
+                .expect("it is never closed")
+                .forget();
+            let task = tokio::spawn(async move { job.run_one(input, rank).await });
+            tasks.push(async move {
+                let outcome = task.await.unwrap_or_else(|panic| Err(panic.into()));
+                outcome.map_err(|error| failure(&name, &error))
+            });
+        }
+        let all = join_all(tasks);
+        tokio::pin!(all);
+        tokio::select! {
+            outcomes = &mut all => outcomes,
+            () = self.session.standing.interruption() => tokio::join!(all, self.close()).0,
+        }
+    }
+
+    async fn run_one(&self, input: InputFile, rank: usize) -> anyhow::Result<Finished> {
+        let session = self.session.clone();
+        let subject = spawn_blocking(move || input.read(&session)).await;
+        self.readers.add_permits(1);
+        let finished = async { self.see_through(subject??, rank).await }.await;
+        self.session.standing.finished.fetch_add(1, Relaxed);
+        finished
+    }
+
+    async fn see_through(&self, mut subject: Subject, rank: usize) -> anyhow::Result<Finished> {
+        let (standing, cutoff) = (&*self.session.standing, self.timetable.cutoff);
+        let submitted = tokio::select! {
+            biased;
+            () = standing.interruption() => None,
+            () = tokio::time::sleep_until(cutoff.into()) => None,
+            submitted = self.submit(&subject, rank) => Some(submitted?),
+        };
+        let (mut stopped, mut stale) = (
+            StopReason::Deadline,
+            submitted.is_none() && standing.job().is_some(),
+        );
+        if let Some((spec, search_end)) = &submitted {
+            let mut track = Track::new(&self.client, spec, &mut subject.follower, standing);
+            tokio::select! {
+                _ = timeout_at(cutoff.into(), track.follow(*search_end, self.timetable.poll)) => {}
+                () = standing.interruption() => {
+                    let _late = timeout_at(cutoff.min(Instant::now() + LAST_LOOK).into(), track.look()).await;
+                }
+            }
+            if track.exhausted {
+                stopped = StopReason::Exhausted;
+            }
+            stale = !track.fresh;
+            track.finish();
+        }
+        if stopped == StopReason::Deadline && standing.interrupted.load(Relaxed) {
+            stopped = StopReason::Interrupted;
+        }
+        self.write(subject, submitted.map(|(spec, _)| spec), stopped, stale)
+            .await
+    }
+
+    async fn write(
+        &self,
+        subject: Subject,
+        spec: Option<GroupSpec>,
+        stopped: StopReason,
+        stale: bool,
+    ) -> anyhow::Result<Finished> {
+        let session = self.session.clone();
+        let writing = spawn_blocking(move || {
+            let mut finished = subject.write(&session.options.out, stopped, stale)?;
+            if session.options.rewrites.is_some() {
+                finished.earnings = Earnings::of(&subject.follower)?;
+            }
+            anyhow::Ok((finished, subject))
+        });
+        let (stats, tallies) = match spec {
+            Some(spec) => counters(&self.client, &spec, self.spare_time()).await,
+            None => Default::default(),
+        };
+        let (mut finished, subject) = writing.await??;
+        finished.count(&subject.follower, stats, tallies);
+        spawn_blocking(move || drop(subject));
+        Ok(finished)
+    }
+
+    /// How long something that the results do not need may take.
+    fn spare_time(&self) -> Duration {
+        (self
+            .timetable
+            .deadline
+            .saturating_duration_since(Instant::now())
+            / 2)
+        .min(3 * LAST_LOOK)
+    }
+
+    /// Saves the circuit in a group of its own, trying again for as long as that may help.
+    async fn submit(&self, subject: &Subject, rank: usize) -> anyhow::Result<(GroupSpec, Instant)> {
+        let has_rewrites = rank < REWRITE_HOLDERS && !self.session.rewrites.is_empty();
+        let spec = loop {
+            let permit = self.uploads.acquire().await?;
+            let (group, batches) = tokio::task::block_in_place(|| subject.pack(rand::random()));
+            let saved = async {
+                let spec = self.client.found(&self.id, &subject.name, group).await?;
+                self.client.save_input(&spec, batches).await?;
+                for note in learned::to_notes(if has_rewrites {
+                    &self.session.rewrites
+                } else {
+                    &[]
+                }) {
+                    self.client.save_note(&spec, note).await?;
+                }
+                Ok::<_, regraft_node::Error>(spec)
+            };
+            match saved.await {
+                Ok(spec) => break spec,
+                Err(cause) if cause.is_permanent() => {
+                    return Err(cause).context("the cluster refused the circuit");
+                }
+                Err(cause) => tracing::warn!(%cause, "cannot save {} yet", subject.name),
+            }
+            drop(permit);
+            sleep(RETRY).await;
+        };
+        let search_end = self.timetable.search_end(Instant::now());
+        let cost = subject.follower.chosen().cost();
+        let entry = Entry {
+            name: subject.name.clone(),
+            spec: spec.clone(),
+            cost,
+            has_rewrites,
+        };
+        self.saved.send((entry, search_end))?;
+        Ok((spec, search_end))
+    }
+
+    /// Tells the nodes of saved circuits, as many in one note as are waiting.
+    async fn announce(self: Arc<Self>, mut saved: mpsc::UnboundedReceiver<(Entry, Instant)>) {
+        let mut waiting = Vec::new();
+        while saved.recv_many(&mut waiting, MAX_PART_CIRCUITS).await > 0 {
+            let (circuits, ends): (Vec<Entry>, Vec<Instant>) = waiting.drain(..).unzip();
+            let left = ends
+                .iter()
+                .map(|end| end.saturating_duration_since(Instant::now()))
+                .min();
+            let until_ms = unix_ms() + left.unwrap_or_default().as_millis() as u64;
+            let note = Announcement::Open(Part {
+                until_ms,
+                circuits,
+                ..self.part.clone()
+            })
+            .to_bytes();
+            while let Err(cause) = self.client.announce(&self.id, note.clone().into()).await {
+                tracing::warn!(%cause, "cannot announce the job yet");
+                sleep(RETRY).await;
+            }
+        }
+    }
+
+    /// Stops the workers, if it can be done quickly. Otherwise they stop at the end of the search.
+    async fn close(&self) {
+        let closing = self
+            .client
+            .announce(&self.id, Announcement::Closed.to_bytes().into());
+        if !matches!(timeout(self.spare_time(), closing).await, Ok(Ok(()))) {
+            tracing::debug!("the job could not be closed");
+        }
+    }
+
+    /// Notes the seconds and the two-qubit gates removed, whenever those have changed.
+    async fn record(&self, timeline: &mut Vec<(f64, i64)>, longest_gap: Duration) {
+        let standing = &self.session.standing;
+        timeline.push((0.0, 0));
+        loop {
+            sleep(
+                (standing.elapsed() / 20)
+                    .min(longest_gap)
+                    .max(Duration::from_millis(20)),
+            )
+            .await;
+            let removed = standing.removed.load(Relaxed);
+            if timeline.last().is_some_and(|&(_, last)| last != removed) {
+                timeline.push((standing.elapsed().as_secs_f64(), removed));
+            }
+        }
+    }
+}

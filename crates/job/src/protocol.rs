@@ -1,0 +1,181 @@
+//! What workers and clients ask of a circuit's steward, and what it answers.
+
+use std::collections::BTreeMap;
+
+use regraft_circuit::Cost;
+use regraft_diff::{DiffId, Tile};
+use regraft_search::{Effort, Harvest};
+use regraft_store::{Batch, Wire};
+use serde::{Deserialize, Serialize};
+
+use crate::report::GainCounts;
+use crate::steward::Rate;
+
+/// Names a lease. No two stewards, and no two starts of one, use the same names.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LeaseName {
+    /// The steward that granted it.
+    pub steward: u64,
+    /// How many it had granted before.
+    pub number: u64,
+}
+
+/// A place in one steward's feed.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct FeedCursor {
+    /// The steward.
+    pub steward: u64,
+    /// How much of its feed has been read.
+    pub position: u64,
+}
+
+/// A request to a steward.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Ask {
+    /// Answered by [`Answer::Grant`].
+    Lease(LeaseAsk),
+    /// Answered by [`Answer::Quote`]. Sent once the diffs that it speaks of are saved.
+    Progress(Progress),
+    /// Answered by [`Answer::Quote`].
+    Quote,
+    /// Answered by [`Answer::Tally`], by any replica's steward.
+    Tally,
+}
+
+/// Asks for a tile.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LeaseAsk {
+    /// The lease that the worker holds on this circuit, and the cost of its tile by now.
+    pub held: Option<(LeaseName, Cost)>,
+    /// How many workers are likely to come, for a steward that has not met them yet.
+    pub expected_workers: u32,
+    /// How much of the feed the worker's process has read.
+    pub feed: FeedCursor,
+}
+
+/// What a worker has done under a lease since its last report.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Progress {
+    /// The lease.
+    pub lease: LeaseName,
+    /// Whether the tile is given back.
+    pub released: bool,
+    /// Whether nothing is left to try in the tile.
+    pub exhausted: bool,
+    /// How hard the search now has to try, if there has been any search.
+    pub effort: Option<Effort>,
+    /// The worker's name.
+    pub worker: String,
+    /// Its counts.
+    pub work: Work,
+}
+
+/// The work of one worker on one circuit.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Work {
+    /// When it began, in milliseconds after the job was submitted.
+    pub began_ms: u64,
+    /// The processor time spent searching.
+    pub search_s: f64,
+    /// Diffs published.
+    pub diffs: u64,
+    /// Diffs folded into their parents before that.
+    pub folded: u64,
+    /// Diffs that placed a known rewrite.
+    pub reused: u64,
+    /// A few of the diffs, by which a client tells whether the worker has a part in the result.
+    pub samples: Vec<DiffId>,
+}
+
+impl Work {
+    const MAX_SAMPLES: usize = 4;
+
+    /// The work behind one harvest.
+    pub fn of(harvest: &Harvest, search_s: f64) -> Self {
+        Self {
+            began_ms: 0,
+            search_s,
+            diffs: harvest.diffs.len() as u64,
+            folded: harvest.folded,
+            reused: harvest.reused,
+            samples: harvest
+                .diffs
+                .last()
+                .map(|placed| placed.id)
+                .into_iter()
+                .collect(),
+        }
+    }
+
+    /// Adds later work.
+    pub fn add(&mut self, later: &Self) {
+        self.search_s += later.search_s;
+        self.diffs += later.diffs;
+        self.folded += later.folded;
+        self.reused += later.reused;
+        self.samples.extend(&later.samples);
+        self.samples
+            .drain(..self.samples.len().saturating_sub(Self::MAX_SAMPLES));
+    }
+}
+
+/// A steward's reply.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Answer {
+    /// A lease.
+    Grant(Box<Grant>),
+    /// How the circuit is doing, unless this steward has never extracted it.
+    Quote(Option<Quote>),
+    /// What the steward has counted.
+    Tally(Tally),
+    /// This replica is not extracting: an earlier one is alive, or it does not hold the root yet.
+    Elsewhere,
+}
+
+/// A lease on a tile. It is a hint: safety never rests on it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Grant {
+    /// The lease.
+    pub lease: LeaseName,
+    /// The tile, or `None` if the worker should go on with the one that it holds.
+    pub tile: Option<Tile>,
+    /// Whether the tile is the whole circuit.
+    pub whole: bool,
+    /// How long to search before publishing.
+    pub lease_ms: u64,
+    /// The most diffs to publish.
+    pub credits: u32,
+    /// How hard earlier leases had to try.
+    pub effort: Effort,
+    /// Saved rewrites that the worker's process has not been sent.
+    pub feed: Batch,
+    /// Where the feed goes on.
+    pub feed_end: FeedCursor,
+    /// How the circuit is doing.
+    pub quote: Quote,
+}
+
+/// How a circuit is doing.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Quote {
+    /// What search has lately been worth here.
+    pub rate: Rate,
+    /// The cost of the extractor's graph, which a saved selection will soon match.
+    pub cost: Cost,
+    /// How many workers hold a lease.
+    pub workers: u32,
+    /// Whether nothing is left to try.
+    pub exhausted: bool,
+}
+
+/// What one steward has counted since its node started.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Tally {
+    /// The work of each worker.
+    pub workers: BTreeMap<String, Work>,
+    /// Where the gain of the saved diffs went.
+    pub gain: GainCounts,
+}
+
+impl Wire for Ask {}
+impl Wire for Answer {}

@@ -1,0 +1,201 @@
+//! `report.json`: what a job did to each circuit.
+
+use regraft_check::Summary;
+use regraft_circuit::WrittenCounts;
+use serde::{Deserialize, Serialize};
+
+/// The version of the report's layout.
+pub const REPORT_VERSION: u32 = 1;
+
+/// The outcome of one batch.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Report {
+    /// [`REPORT_VERSION`].
+    pub version: u32,
+    /// The name by which `fetch` finds the job. Absent without a cluster.
+    pub job: Option<String>,
+    /// The ID of the rule library.
+    pub library: String,
+    /// The wall time. Absent from a run on a budget of tries, whose bytes must repeat.
+    pub seconds: Option<f64>,
+    /// The sums over all circuits.
+    pub totals: Totals,
+    /// The batch's checked two-qubit count over time.
+    pub timeline: Vec<Sample>,
+    /// One entry for each circuit that came back, in order of name.
+    pub circuits: Vec<CircuitReport>,
+    /// The inputs that did not.
+    pub failures: Vec<Failure>,
+    /// What each worker did, as far as the extractors that are still running know.
+    pub workers: Vec<WorkerReport>,
+}
+
+/// The sums over a batch.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Totals {
+    /// Two-qubit gates in the lowered inputs.
+    pub two_qubit_before: i64,
+    /// Two-qubit gates in the results.
+    pub two_qubit_after: i64,
+    /// The mean over circuits of the share of two-qubit gates removed, in percent.
+    pub mean_cut_percent: f64,
+    /// The size of all proofs.
+    pub proof_bytes: u64,
+}
+
+/// The checked two-qubit count at one moment.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Sample {
+    /// Time since the command started.
+    pub seconds: f64,
+    /// The count.
+    pub two_qubit: i64,
+}
+
+/// The size of a circuit.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Counts {
+    /// Two-qubit gates.
+    pub two_qubit: i64,
+    /// All gates.
+    pub gates: i64,
+    /// The longest chain of gates.
+    pub depth: u64,
+}
+
+/// What became of a circuit's diffs.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct DiffCounts {
+    /// Sent to the store.
+    pub proposed: u64,
+    /// Of those, the ones that it already held.
+    pub duplicate: u64,
+    /// Distinct saved diffs.
+    pub saved: u64,
+    /// Saved diffs that were found across a seam, and so have two or more diffs as parents.
+    pub merged: u64,
+    /// Diffs that workers folded into their parents before publishing.
+    pub folded: u64,
+    /// Diffs that placed a rewrite found earlier.
+    pub reused: u64,
+    /// Diffs in the result.
+    pub chosen: u64,
+}
+
+/// Where the two-qubit gain of distinct saved diffs went.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct GainCounts {
+    /// All of it.
+    pub saved: i64,
+    /// The part that was never chosen: it lost to an overlapping diff, or would close a cycle.
+    pub redone: i64,
+    /// The part that was chosen, and later evicted.
+    pub undone: i64,
+}
+
+/// Why work on a circuit ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StopReason {
+    /// The time ran out.
+    Deadline,
+    /// The budget of tries ran out.
+    Tries,
+    /// Nothing was left to try.
+    Exhausted,
+    /// The user stopped the job.
+    Interrupted,
+    /// The result was fetched from a job that may still be running.
+    Fetched,
+}
+
+/// The outcome for one circuit.
+#[derive(Clone, Debug, Serialize)]
+pub struct CircuitReport {
+    /// The input's file name.
+    pub name: String,
+    /// The input as written.
+    pub written: WrittenCounts,
+    /// The input, lowered into the library's gates.
+    pub before: Counts,
+    /// The result.
+    pub after: Counts,
+    /// Pairs of qubits that share a gate in the result, and none in the input.
+    pub new_qubit_pairs: u64,
+    /// What became of the diffs.
+    pub diffs: DiffCounts,
+    /// What became of their gain.
+    pub gain: GainCounts,
+    /// The proof's size, where its gains fell and which rules earned them.
+    pub proof: Summary,
+    /// The core-seconds that workers spent on the circuit. Absent on a budget of tries.
+    pub search_seconds: Option<f64>,
+    /// Why work ended.
+    pub stopped: StopReason,
+    /// The result is right, but a better one may be saved: too few replicas answered at the end, or
+    /// there was no time to check it.
+    pub stale: bool,
+}
+
+/// An input that gave no result.
+#[derive(Clone, Debug, Serialize)]
+pub struct Failure {
+    /// The input's file name.
+    pub name: String,
+    /// The file, the line and the cause.
+    pub error: String,
+}
+
+/// One search thread's part in the job.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct WorkerReport {
+    /// The node's name and the thread's number.
+    pub name: String,
+    /// When the thread took its first tile, in seconds after the job was submitted.
+    pub first_tile_seconds: f64,
+    /// The processor time that it spent searching.
+    pub search_seconds: f64,
+    /// The diffs that it published.
+    pub diffs: u64,
+    /// Whether some of them are in a result. Only a sample is looked up.
+    pub in_result: bool,
+}
+
+impl Totals {
+    /// Sums over `circuits`.
+    pub fn of(circuits: &[CircuitReport]) -> Self {
+        let cuts = circuits
+            .iter()
+            .filter(|circuit| circuit.before.two_qubit > 0)
+            .map(|circuit| {
+                100.0 * (1.0 - circuit.after.two_qubit as f64 / circuit.before.two_qubit as f64)
+            });
+        Self {
+            two_qubit_before: circuits
+                .iter()
+                .map(|circuit| circuit.before.two_qubit)
+                .sum(),
+            two_qubit_after: circuits.iter().map(|circuit| circuit.after.two_qubit).sum(),
+            mean_cut_percent: cuts.clone().sum::<f64>() / cuts.count().max(1) as f64,
+            proof_bytes: circuits.iter().map(|circuit| circuit.proof.bytes).sum(),
+        }
+    }
+}
+
+impl std::ops::AddAssign for GainCounts {
+    fn add_assign(&mut self, other: Self) {
+        self.saved += other.saved;
+        self.redone += other.redone;
+        self.undone += other.undone;
+    }
+}
+
+impl WorkerReport {
+    /// Adds the same worker's part in another circuit.
+    pub(crate) fn add(&mut self, other: &Self) {
+        self.first_tile_seconds = self.first_tile_seconds.min(other.first_tile_seconds);
+        self.search_seconds += other.search_seconds;
+        self.diffs += other.diffs;
+        self.in_result |= other.in_result;
+    }
+}

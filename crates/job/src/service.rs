@@ -1,0 +1,69 @@
+//! What a node runs on top of its replicas, and how others call it.
+
+use std::sync::Arc;
+
+use regraft_node::{
+    BoxFuture, Bytes, Client, GroupHandle, GroupSpec, Host, NodeName, Reading, Service,
+};
+use regraft_store::{GroupId, Wire};
+
+use crate::protocol::{Answer, Ask};
+use crate::stewards::Stewards;
+use crate::worker::Crew;
+
+/// Starts a steward for each of the host's replicas, and `threads` workers. They run until the host
+/// stops. Must be called within a runtime.
+pub fn serve(host: &Host, threads: usize) {
+    let stewards = Arc::new(Stewards::new());
+    let crew = Crew::start(host, stewards.clone(), threads);
+    host.set_service(Arc::new(JobService { stewards, crew }));
+}
+
+struct JobService {
+    stewards: Arc<Stewards>,
+    crew: Arc<Crew>,
+}
+
+impl Service for JobService {
+    fn group_ready(&self, group: GroupHandle) {
+        self.stewards.start(group);
+    }
+
+    fn group_deleted(&self, group: GroupId) {
+        self.stewards.stop(group);
+    }
+
+    fn call(self: Arc<Self>, group: GroupId, request: Bytes) -> BoxFuture<'static, Bytes> {
+        Box::pin(async move { self.stewards.answer(group, &request).await.into() })
+    }
+
+    fn readings(&self) -> Vec<Reading> {
+        self.crew.readings()
+    }
+}
+
+/// Asks the steward on one node. `None` if it cannot be reached, or is not the one to ask.
+pub(crate) async fn ask_node(
+    client: &Client,
+    node: &NodeName,
+    group: GroupId,
+    ask: &Ask,
+) -> Option<Answer> {
+    let reply = client
+        .call_service(node, group, ask.to_bytes().into())
+        .await
+        .ok()?;
+    Answer::from_bytes(&reply)
+        .ok()
+        .filter(|answer| !matches!(answer, Answer::Elsewhere))
+}
+
+/// Asks the first steward of `group` that will answer.
+pub(crate) async fn ask_steward(client: &Client, group: &GroupSpec, ask: &Ask) -> Option<Answer> {
+    for node in &group.replicas {
+        if let Some(answer) = ask_node(client, node, group.id, ask).await {
+            return Some(answer);
+        }
+    }
+    None
+}

@@ -1,0 +1,110 @@
+//! What a core-second on one circuit has lately been worth.
+
+use regraft_circuit::Cost;
+use serde::{Deserialize, Serialize};
+
+/// Other gates only break ties, but removing them is a sign of two-qubit gains to come.
+const OTHER_GATE_WORTH: f64 = 0.02;
+/// The share of its cost that a circuit is assumed to yield in any stretch of its history. It sends
+/// workers to untouched circuits first, and keeps a stalled one from starving.
+const ASSUMED_SHARE: f64 = 0.002;
+
+/// A gain, and the core-seconds that it took.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Rate {
+    /// In two-qubit gates.
+    pub gain: f64,
+    /// Time that is leased but not yet reported counts too, so each worker that arrives lowers the
+    /// rate, and a herd does not form.
+    pub seconds: f64,
+}
+
+impl Rate {
+    /// The rate of a circuit that nobody has searched.
+    pub fn untouched(cost: Cost) -> Self {
+        Payoff::new(cost).rate(0.0)
+    }
+
+    /// The gain for each core-second.
+    pub fn per_second(self) -> f64 {
+        self.gain / (self.seconds + 1e-9)
+    }
+}
+
+/// A circuit's cost against the search time spent on it.
+pub(crate) struct Payoff {
+    /// (core-seconds spent, cost then), oldest first, at geometrically growing distances.
+    history: Vec<(f64, f64)>,
+    spent_s: f64,
+    cost: f64,
+}
+
+fn worth(cost: Cost) -> f64 {
+    cost.two_qubit as f64 + OTHER_GATE_WORTH * cost.gates as f64
+}
+
+impl Payoff {
+    pub fn new(cost: Cost) -> Self {
+        Self {
+            history: vec![(0.0, worth(cost))],
+            spent_s: 0.0,
+            cost: worth(cost),
+        }
+    }
+
+    pub fn spent_s(&self) -> f64 {
+        self.spent_s
+    }
+
+    /// Notes that `search_s` more have been spent, and that the circuit now costs `cost`.
+    pub fn record(&mut self, search_s: f64, cost: Cost) {
+        self.spent_s += search_s;
+        self.cost = worth(cost);
+        if self
+            .history
+            .last()
+            .is_some_and(|&(at, _)| self.spent_s > at * 1.05)
+        {
+            self.history.push((self.spent_s, self.cost));
+        }
+    }
+
+    /// The rate over the later half of the time spent, with `leased_s` still under way.
+    pub fn rate(&self, leased_s: f64) -> Rate {
+        let later = self
+            .history
+            .partition_point(|&(at, _)| at <= self.spent_s / 2.0);
+        let (since_s, cost_then) = self.history[later - 1];
+        let gain = (cost_then - self.cost).max(0.0) + ASSUMED_SHARE * self.cost;
+        Rate {
+            gain,
+            seconds: self.spent_s - since_s + leased_s,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn cost(two_qubit: i64) -> Cost {
+        Cost {
+            two_qubit,
+            gates: 0,
+        }
+    }
+
+    #[test]
+    fn untouched_beats_paying_beats_stalled_and_none_is_worthless() {
+        let untouched = Payoff::new(cost(10));
+        let (mut paying, mut stalled) = (Payoff::new(cost(1000)), Payoff::new(cost(1000)));
+        for second in 1..=20 {
+            paying.record(1.0, cost(1000 - 10 * second));
+            stalled.record(1.0, cost(500));
+        }
+        assert!(untouched.rate(0.0).per_second() > paying.rate(0.0).per_second());
+        assert!(paying.rate(0.0).per_second() > 10.0 * stalled.rate(0.0).per_second());
+        assert!(stalled.rate(0.0).per_second() > 0.0);
+        assert!(paying.rate(30.0).per_second() < paying.rate(0.0).per_second() / 3.0);
+    }
+}

@@ -1,0 +1,267 @@
+//! The workers of one process, and what they share.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use regraft_check::Checker;
+use regraft_node::{Catalogue, Client, GroupSpec, Host, NodeName, Reading};
+use regraft_search::{Harvest, Memory};
+use regraft_store::{GroupId, Libraries, Root};
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+
+use super::Worker;
+use super::outbox::Outbox;
+use super::venue::{OpenJob, Setting, Venue};
+use crate::announcement::Announcement;
+use crate::learned;
+use crate::stewards::Stewards;
+
+/// Workers stop searching while this much waits to be saved.
+const MAX_OUTBOX_BYTES: usize = 256 << 20;
+/// On a node, saving must never wait for a search thread.
+#[cfg(target_os = "linux")]
+const NICENESS: i32 = 15;
+/// How often circuits whose time is over are forgotten.
+const SWEEP: Duration = Duration::from_secs(5);
+
+/// A library, and the rewrites that this process has met for it.
+type Knowledge = (Arc<Checker>, Arc<Memory>);
+
+/// See the module.
+pub(crate) struct Crew {
+    pub(super) runtime: Handle,
+    pub(super) client: Client,
+    pub(super) node: NodeName,
+    pub(super) stewards: Arc<Stewards>,
+    pub(super) threads: usize,
+    /// The circuits that are open, or `None` once the node has stopped.
+    venues: watch::Sender<Option<Arc<Vec<Arc<Venue>>>>>,
+    libraries: Arc<Libraries>,
+    memories: tokio::sync::Mutex<HashMap<[u8; 16], Knowledge>>,
+    pub(super) outbox_bytes: AtomicUsize,
+    search_us: AtomicU64,
+    tries: AtomicU64,
+    diffs: AtomicU64,
+}
+
+/// The jobs that have been read from the catalogue.
+#[derive(Default)]
+struct Board {
+    /// For each, how many of its announcements.
+    jobs: HashMap<String, (usize, Option<Arc<OpenJob>>)>,
+    venues: BTreeMap<GroupId, Arc<Venue>>,
+}
+
+impl Board {
+    fn read(&mut self, catalogue: &Catalogue) {
+        for (id, job) in catalogue.jobs() {
+            let (read, open) = self.jobs.entry(id.clone()).or_default();
+            let mut closed = job.deleted;
+            if std::mem::replace(read, job.announcements.len()) != job.announcements.len() {
+                for announcement in Announcement::of(job) {
+                    let Announcement::Open(part) = announcement else {
+                        closed = true;
+                        continue;
+                    };
+                    let open = open.get_or_insert_with(|| Arc::new(OpenJob::new(&part)));
+                    for entry in part.circuits {
+                        let venue = self.venues.entry(entry.spec.id);
+                        venue.or_insert_with(|| {
+                            Arc::new(Venue::new(open.clone(), entry, part.until_ms))
+                        });
+                    }
+                }
+            }
+            if let Some(open) = open.as_ref().filter(|_| closed) {
+                open.closed.store(true, Relaxed);
+            }
+        }
+        self.venues.retain(|_, venue| venue.is_open());
+    }
+}
+
+impl Crew {
+    /// Starts `threads` workers, which take part in every job that `host` hears of.
+    pub fn start(host: &Host, stewards: Arc<Stewards>, threads: usize) -> Arc<Self> {
+        let crew = Arc::new(Self {
+            runtime: Handle::current(),
+            client: host.client(),
+            node: host.name().clone(),
+            stewards,
+            threads,
+            venues: watch::Sender::new(Some(Arc::default())),
+            libraries: host.libraries().clone(),
+            memories: Default::default(),
+            outbox_bytes: AtomicUsize::new(0),
+            search_us: AtomicU64::new(0),
+            tries: AtomicU64::new(0),
+            diffs: AtomicU64::new(0),
+        });
+        tokio::spawn(crew.clone().follow_catalogue(host.clone()));
+        for number in 0..threads {
+            let name = format!("{}/{number}", host.name());
+            let worker = Worker {
+                crew: crew.clone(),
+                name,
+                searcher: None,
+                outbox: Outbox::default(),
+            };
+            let started = std::thread::Builder::new()
+                .name("search".into())
+                .spawn(move || {
+                    worker.crew.give_way();
+                    worker.run();
+                });
+            if let Err(cause) = started {
+                tracing::error!(%cause, "cannot start a search thread");
+            }
+        }
+        crew
+    }
+
+    /// Lowers the calling thread's priority, if this is a node of a cluster.
+    fn give_way(&self) {
+        #[cfg(target_os = "linux")]
+        if self.client.cluster().is_some()
+            && let Err(cause) =
+                rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS)
+        {
+            tracing::debug!(%cause, "search runs at the node's own priority");
+        }
+    }
+
+    async fn follow_catalogue(self: Arc<Self>, host: Host) {
+        let (mut catalogue, mut board) = (self.client.catalogue(), Board::default());
+        loop {
+            board.read(&catalogue.borrow_and_update());
+            self.venues
+                .send_replace(Some(Arc::new(board.venues.values().cloned().collect())));
+            tokio::select! {
+                _ = catalogue.changed() => {}
+                () = tokio::time::sleep(SWEEP) => {}
+                _ = host.stopped() => break,
+            }
+        }
+        board
+            .venues
+            .values()
+            .for_each(|venue| venue.job.closed.store(true, Relaxed));
+        self.venues.send_replace(None);
+    }
+
+    /// The circuits that were open a moment ago.
+    pub(super) fn venues(&self) -> Arc<Vec<Arc<Venue>>> {
+        self.venues.borrow().clone().unwrap_or_default()
+    }
+
+    /// Waits until some circuit is open. False once the node has stopped.
+    pub(super) async fn wait_for_work(&self) -> bool {
+        let mut venues = self.venues.subscribe();
+        let found = venues.wait_for(|venues| {
+            venues
+                .as_ref()
+                .is_none_or(|all| all.iter().any(|venue| venue.is_open()))
+        });
+        found.await.is_ok_and(|venues| venues.is_some())
+    }
+
+    pub(super) fn has_outbox_room(&self) -> bool {
+        self.outbox_bytes.load(Relaxed) < MAX_OUTBOX_BYTES
+    }
+
+    /// Fetches the library and the coupling of a circuit, the first time that they are needed.
+    pub(super) async fn setting(&self, venue: &Venue) -> anyhow::Result<Setting> {
+        let spec = &venue.entry.spec;
+        let fetch = || async {
+            let root = self.client.root(spec).await?;
+            let coupling = Root::decode_coupling(&self.client.blobs(spec, &root.coupling).await?)?;
+            let (checker, memory) = self.memory(spec, &root).await?;
+            anyhow::Ok(Setting {
+                checker,
+                memory,
+                coupling: coupling.map(Arc::new),
+            })
+        };
+        let setting = venue.setting.get_or_try_init(fetch).await?;
+        self.prime(venue, setting).await;
+        Ok(setting.clone())
+    }
+
+    async fn memory(&self, spec: &GroupSpec, root: &Root) -> anyhow::Result<Knowledge> {
+        let mut memories = self.memories.lock().await;
+        if let Some(known) = memories.get(&root.library) {
+            return Ok(known.clone());
+        }
+        let (text, libraries) = (
+            self.client.blobs(spec, &root.library_text).await?,
+            self.libraries.clone(),
+        );
+        let build = move || {
+            let checker = libraries.checker(&text).map_err(anyhow::Error::msg)?;
+            let memory = Arc::new(Memory::new(checker.library().clone()));
+            anyhow::Ok((checker, memory))
+        };
+        let known = tokio::task::spawn_blocking(build).await??;
+        // Memories outlive their jobs, so that a night starts from the last, until another library
+        // needs the room.
+        memories.retain(|_, (_, memory)| Arc::strong_count(memory) > 1);
+        Ok(memories.entry(root.library).or_insert(known).clone())
+    }
+
+    /// Learns the rewrites that the client sent with the job, once, from any group that has them.
+    async fn prime(&self, venue: &Venue, setting: &Setting) {
+        let venues = self.venues();
+        let holders = venues
+            .iter()
+            .filter(|other| other.entry.has_rewrites && Arc::ptr_eq(&other.job, &venue.job));
+        let Some(holder) = rand::seq::IteratorRandom::choose(holders, &mut rand::rng()) else {
+            return;
+        };
+        if !venue.job.primed.swap(true, Relaxed) {
+            let client = self.client.with_patience(Duration::from_secs(5));
+            let notes = client.notes(&holder.entry.spec).await.unwrap_or_default();
+            let Setting {
+                checker, memory, ..
+            } = setting.clone();
+            let learn = move || {
+                learned::from_notes(&checker, &notes)
+                    .into_iter()
+                    .for_each(|rewrite| memory.learn(rewrite))
+            };
+            let _panicked = tokio::task::spawn_blocking(learn).await;
+        }
+    }
+
+    pub(super) fn count(&self, harvest: &Harvest, search_s: f64) {
+        self.search_us.fetch_add((search_s * 1e6) as u64, Relaxed);
+        self.tries.fetch_add(harvest.tries, Relaxed);
+        self.diffs.fetch_add(harvest.diffs.len() as u64, Relaxed);
+    }
+
+    /// Numbers for the node's status and metrics.
+    pub fn readings(&self) -> Vec<Reading> {
+        let search_s = self.search_us.load(Relaxed) as f64 / 1e6;
+        vec![
+            Reading::gauge("workers", "Search threads", self.threads as f64),
+            Reading::gauge(
+                "outbox_bytes",
+                "Diffs that wait to be saved",
+                self.outbox_bytes.load(Relaxed) as f64,
+            ),
+            Reading::counter("search_seconds", "Processor time spent searching", search_s),
+            Reading::counter(
+                "tries",
+                "Tries of the search",
+                self.tries.load(Relaxed) as f64,
+            ),
+            Reading::counter(
+                "found_diffs",
+                "Diffs found",
+                self.diffs.load(Relaxed) as f64,
+            ),
+        ]
+    }
+}

@@ -1,0 +1,212 @@
+//! Which circuit a worker searches next. There is no queue and no master: each worker compares what
+//! a few circuits have lately paid for a core-second, and moves when another pays clearly more.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use rand::seq::IndexedRandom;
+use regraft_circuit::Cost;
+use regraft_store::Record;
+use tokio::time::{sleep, timeout};
+
+use super::Crew;
+use super::outbox::Delivery;
+use super::venue::{Setting, Venue};
+use crate::protocol::{Answer, Ask, Grant, LeaseAsk, LeaseName};
+use crate::service::ask_steward;
+use crate::steward::Rate;
+
+/// Moving costs a worker its tile, so the other circuit must pay this many times more.
+const INERTIA: f64 = 1.3;
+/// How much a point of the mean cut is worth, against a point of the batch's total.
+const MEAN_CUT_WEIGHT: f64 = 0.1;
+/// A quote older than this says nothing about where to go.
+const QUOTE_LIFE: Duration = Duration::from_secs(12);
+/// The time that a worker is taken to spend on a circuit that it has just asked for.
+const ARRIVAL_S: f64 = 0.3;
+/// A circuit whose diffs have waited this long to be saved gets no more workers until they are.
+const MAX_UNSAVED: Duration = Duration::from_secs(4);
+const SHUN: Duration = Duration::from_millis(500);
+/// How long to wait for a steward, before trying another circuit.
+const LEASE_TIMEOUT: Duration = Duration::from_secs(15);
+const IDLE: Duration = Duration::from_millis(50);
+
+/// The lease that a worker is leaving.
+pub(super) struct Held {
+    pub venue: Arc<Venue>,
+    pub lease: LeaseName,
+    pub cost: Cost,
+    /// What must be saved before another tile of the same circuit is worth having.
+    pub published: Option<Delivery>,
+}
+
+/// A lease, and all that it takes to begin.
+pub(super) struct Leased {
+    pub venue: Arc<Venue>,
+    pub setting: Setting,
+    pub grant: Box<Grant>,
+}
+
+fn size(venue: &Arc<Venue>) -> f64 {
+    venue.entry.cost.gates as f64 + 1.0
+}
+
+impl Crew {
+    /// Tries until it has a lease, or no circuit is open.
+    pub(super) async fn next_lease(self: &Arc<Self>, held: Option<Held>) -> Option<Leased> {
+        if let Some(published) = held.as_ref().and_then(|held| held.published.clone()) {
+            let _late = timeout(MAX_UNSAVED, published).await;
+        }
+        loop {
+            let venues = self.venues();
+            if !venues.iter().any(|venue| venue.is_open()) {
+                return None;
+            }
+            let Some(venue) = self.choose(&venues, held.as_ref().map(|held| &held.venue)) else {
+                sleep(IDLE).await;
+                continue;
+            };
+            let held = held
+                .as_ref()
+                .filter(|held| Arc::ptr_eq(&held.venue, &venue));
+            let leased = timeout(LEASE_TIMEOUT, self.lease(&venue, held))
+                .await
+                .ok()
+                .flatten();
+            let mut state = venue.state.lock();
+            state.arriving -= 1;
+            if leased.is_some() {
+                self.sample(&venues);
+                return leased;
+            }
+            state.shunned_until = Some(Instant::now() + SHUN);
+        }
+    }
+
+    /// Picks a circuit, and counts the worker as arriving there.
+    fn choose(&self, venues: &[Arc<Venue>], current: Option<&Arc<Venue>>) -> Option<Arc<Venue>> {
+        let usable: Vec<(&Arc<Venue>, Option<f64>)> = venues
+            .iter()
+            .filter_map(|venue| Some((venue, self.worth(venue)?)))
+            .collect();
+        let is_current =
+            |venue: &Arc<Venue>| current.is_some_and(|current| Arc::ptr_eq(current, venue));
+        let chosen = if usable.iter().any(|(venue, _)| is_current(venue)) {
+            let pull = |&(venue, worth): &(&Arc<Venue>, Option<f64>)| match is_current(venue) {
+                true => worth.map_or(f64::MIN_POSITIVE, |worth| worth * INERTIA),
+                false => worth.unwrap_or(0.0),
+            };
+            usable.iter().max_by(|a, b| pull(a).total_cmp(&pull(b)))
+        } else {
+            // Workers that start together must spread out, and size is all that they know.
+            usable
+                .choose_weighted(&mut rand::rng(), |(venue, _)| size(venue))
+                .ok()
+        };
+        let (venue, _) = chosen?;
+        venue.state.lock().arriving += 1;
+        Some(Arc::clone(venue))
+    }
+
+    /// `None` if the circuit cannot be searched now; else what a second there is worth, if known.
+    fn worth(&self, venue: &Venue) -> Option<Option<f64>> {
+        // A process always knows how the circuits that it extracts are doing, so each circuit has
+        // workers that will notice if it has had no first pass.
+        if self.is_home(venue) {
+            venue.hear(self.stewards.quote(venue.entry.spec.id));
+        }
+        let state = venue.state.lock();
+        let quote = state
+            .quote
+            .filter(|(_, at)| at.elapsed() < QUOTE_LIFE)
+            .map(|(quote, _)| quote);
+        let shunned = state
+            .shunned_until
+            .is_some_and(|until| Instant::now() < until);
+        let clogged = state
+            .unsaved
+            .first()
+            .is_some_and(|(sent, _)| sent.elapsed() >= MAX_UNSAVED);
+        let exhausted = quote.flatten().is_some_and(|quote| quote.exhausted);
+        if shunned || clogged || exhausted || !venue.is_open() || !self.has_outbox_room() {
+            return None;
+        }
+        Some(quote.map(|quote| {
+            let mut rate =
+                quote.map_or_else(|| Rate::untouched(venue.entry.cost), |quote| quote.rate);
+            rate.seconds += ARRIVAL_S * f64::from(state.arriving);
+            let mean_gates = venue.job.gates as f64 / f64::from(venue.job.circuits);
+            rate.per_second()
+                * (1.0 + MEAN_CUT_WEIGHT * mean_gates / (venue.entry.cost.gates as f64 + 1.0))
+        }))
+    }
+
+    fn is_home(&self, venue: &Venue) -> bool {
+        venue.entry.spec.replicas.first() == Some(&self.node)
+    }
+
+    /// Asks, in the background, how one circuit drawn by size and one drawn evenly are doing.
+    fn sample(&self, venues: &[Arc<Venue>]) {
+        let mut rng = rand::rng();
+        let drawn = [
+            venues.choose_weighted(&mut rng, size).ok(),
+            venues.choose(&mut rng),
+        ];
+        for venue in drawn
+            .into_iter()
+            .flatten()
+            .filter(|venue| venues.len() > 1 && !self.is_home(venue))
+        {
+            let (client, venue) = (self.client.with_patience(QUOTE_LIFE), venue.clone());
+            self.runtime.spawn(async move {
+                if let Some(Answer::Quote(quote)) =
+                    ask_steward(&client, &venue.entry.spec, &Ask::Quote).await
+                {
+                    venue.hear(quote);
+                }
+            });
+        }
+    }
+
+    async fn lease(&self, venue: &Arc<Venue>, held: Option<&Held>) -> Option<Leased> {
+        let setting = self.setting(venue).await;
+        let setting = setting
+            .inspect_err(|cause| tracing::debug!("cannot join a circuit: {cause:#}"))
+            .ok()?;
+        let nodes = self.client.cluster().map_or(1, |cluster| {
+            cluster
+                .members()
+                .iter()
+                .filter(|member| member.search)
+                .count()
+        });
+        let share = if venue.job.circuits == 1 {
+            1.0
+        } else {
+            (size(venue) / venue.job.gates as f64).min(1.0)
+        };
+        let ask = Ask::Lease(LeaseAsk {
+            held: held.map(|held| (held.lease, held.cost)),
+            expected_workers: (share * (nodes * self.threads) as f64).round() as u32,
+            feed: venue.state.lock().feed,
+        });
+        let Answer::Grant(mut grant) = ask_steward(&self.client, &venue.entry.spec, &ask).await?
+        else {
+            return None;
+        };
+        venue.hear(Some(grant.quote));
+        venue.state.lock().feed = grant.feed_end;
+        // The feed holds only saved rewrites, which replicas have checked.
+        for record in grant.feed.records.drain(..) {
+            if let Record::Rewrite(rewrite) = record {
+                venue.holds([rewrite.id()]);
+                setting.memory.learn(rewrite);
+            }
+        }
+        Some(Leased {
+            venue: venue.clone(),
+            setting,
+            grant,
+        })
+    }
+}

@@ -1,0 +1,113 @@
+//! What the workers of one process know about one circuit.
+
+use std::collections::{BTreeSet, HashSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use regraft_check::Checker;
+use regraft_circuit::Coupling;
+use regraft_diff::RewriteId;
+use regraft_search::Memory;
+use tokio::sync::OnceCell;
+
+use crate::announcement::{Entry, Part, unix_ms};
+use crate::protocol::{FeedCursor, Quote};
+
+/// When this many rewrites are known to be saved, they are forgotten, and sent again if needed.
+const MAX_SAVED_REWRITES: usize = 50_000;
+
+/// A job that has been announced.
+pub(super) struct OpenJob {
+    pub seed: u64,
+    pub submitted_ms: u64,
+    pub circuits: u32,
+    pub gates: u64,
+    pub closed: AtomicBool,
+    /// Set once the rewrites that the job starts from have been asked for.
+    pub primed: AtomicBool,
+}
+
+impl OpenJob {
+    pub fn new(part: &Part) -> Self {
+        Self {
+            seed: part.seed,
+            submitted_ms: part.submitted_ms,
+            circuits: part.job_circuits.max(1),
+            gates: part.job_gates.max(1),
+            closed: AtomicBool::new(false),
+            primed: AtomicBool::new(false),
+        }
+    }
+}
+
+/// What it takes to search a circuit's tiles.
+#[derive(Clone)]
+pub(super) struct Setting {
+    pub checker: Arc<Checker>,
+    pub memory: Arc<Memory>,
+    pub coupling: Option<Arc<Coupling>>,
+}
+
+/// A circuit that may be searched.
+pub(super) struct Venue {
+    pub job: Arc<OpenJob>,
+    pub entry: Entry,
+    until_ms: u64,
+    pub setting: OnceCell<Setting>,
+    pub state: Mutex<VenueState>,
+}
+
+#[derive(Default)]
+pub(super) struct VenueState {
+    /// What its steward last said, and when. An inner `None` means that nobody has searched it.
+    pub quote: Option<(Option<Quote>, Instant)>,
+    /// How many of this process's workers are asking for a tile.
+    pub arriving: u32,
+    /// No steward answered, so it is left alone until then.
+    pub shunned_until: Option<Instant>,
+    /// When each harvest that is not saved yet was sent.
+    pub unsaved: BTreeSet<(Instant, u64)>,
+    pub feed: FeedCursor,
+    pub saved_rewrites: HashSet<RewriteId>,
+}
+
+impl Venue {
+    pub fn new(job: Arc<OpenJob>, entry: Entry, until_ms: u64) -> Self {
+        Self {
+            job,
+            entry,
+            until_ms,
+            setting: OnceCell::new(),
+            state: Mutex::default(),
+        }
+    }
+
+    pub fn time_left(&self) -> Duration {
+        Duration::from_millis(self.until_ms.saturating_sub(unix_ms()))
+    }
+
+    pub fn is_open(&self) -> bool {
+        !self.job.closed.load(Relaxed) && !self.time_left().is_zero()
+    }
+
+    /// Whether it is too late for a diff to reach any result.
+    pub fn is_over(&self, grace: Duration) -> bool {
+        unix_ms() > self.until_ms.saturating_add(grace.as_millis() as u64)
+            || self.job.closed.load(Relaxed)
+    }
+
+    pub fn hear(&self, quote: Option<Quote>) {
+        self.state.lock().quote = Some((quote, Instant::now()));
+    }
+
+    /// Notes that the circuit's group holds these rewrites, so that diffs can go without them.
+    pub fn holds(&self, rewrites: impl IntoIterator<Item = RewriteId>) {
+        let saved = &mut self.state.lock().saved_rewrites;
+        if saved.len() > MAX_SAVED_REWRITES {
+            saved.clear();
+        }
+        saved.extend(rewrites);
+    }
+}

@@ -1,0 +1,133 @@
+//! What a person sees of a job: a progress line while it runs, and a summary at the end.
+
+use std::io::{IsTerminal, Write};
+use std::path::Path;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::Duration;
+
+use indicatif::{HumanBytes, HumanCount, ProgressBar, ProgressStyle};
+use regraft_job::Standing;
+use regraft_job::report::Report;
+use tokio::task::JoinHandle;
+
+/// Some inputs gave no result. The others did.
+const EXIT_SOME_FAILED: u8 = 1;
+const REDRAW: Duration = Duration::from_millis(100);
+/// The gap between progress lines in a log.
+const LOG_GAP: Duration = Duration::from_secs(10);
+
+/// A progress line on standard error.
+pub struct Progress {
+    bar: ProgressBar,
+    task: JoinHandle<()>,
+}
+
+fn cut_percent(before: i64, after: i64) -> f64 {
+    100.0 * (before - after) as f64 / before.max(1) as f64
+}
+
+fn change(before: i64, after: i64) -> String {
+    let cut = cut_percent(before, after);
+    format!(
+        "{} -> {} two-qubit gates (-{cut:.1}%)",
+        HumanCount(before as u64),
+        HumanCount(after as u64)
+    )
+}
+
+fn line(standing: &Standing, time: Option<Duration>) -> String {
+    let ((before, now), (finished, circuits)) = (standing.two_qubit(), standing.circuits());
+    let left =
+        time.map(|time| Duration::from_secs(time.saturating_sub(standing.elapsed()).as_secs()));
+    let left = left
+        .map(|left| format!(", {} left", humantime::format_duration(left)))
+        .unwrap_or_default();
+    format!(
+        "{}, {} workers, {finished}/{circuits} done{left}",
+        change(before, now),
+        standing.workers()
+    )
+}
+
+impl Progress {
+    /// Shows `standing` until [`Progress::finish`]. Must be called within a runtime.
+    pub fn show(standing: Arc<Standing>, time: Option<Duration>) -> Self {
+        let style =
+            ProgressStyle::with_template("{spinner} {wide_msg}").expect("the template is valid");
+        let bar = ProgressBar::new_spinner().with_style(style);
+        let shown = bar.clone();
+        let task = tokio::spawn(async move {
+            let (mut named, mut next_log) = (false, LOG_GAP);
+            loop {
+                if let Some(job) = standing.job().filter(|_| !named) {
+                    shown.suspend(|| note(format_args!("job {job}")));
+                    named = true;
+                }
+                if std::io::stderr().is_terminal() {
+                    shown.set_message(line(&standing, time));
+                    shown.tick();
+                } else if standing.elapsed() >= next_log {
+                    note(format_args!("{}", line(&standing, time)));
+                    next_log += LOG_GAP;
+                }
+                tokio::time::sleep(REDRAW).await;
+            }
+        });
+        Self { bar, task }
+    }
+
+    /// Takes the line away.
+    pub fn finish(self) {
+        self.task.abort();
+        self.bar.finish_and_clear();
+    }
+}
+
+/// A closed standard error must not cost a job its results.
+fn note(text: std::fmt::Arguments<'_>) {
+    let _closed = writeln!(std::io::stderr(), "{text}");
+}
+
+/// Prints how a job ended, and returns the exit code for that.
+pub fn summary(report: &Report, out: &Path, json: bool) -> anyhow::Result<ExitCode> {
+    for failure in &report.failures {
+        note(format_args!("error: {}", failure.error));
+    }
+    for circuit in report.circuits.iter().filter(|circuit| circuit.stale) {
+        note(format_args!(
+            "warning: {} is stale: it is checked, but a better result may be saved",
+            circuit.name
+        ));
+    }
+    let (totals, mut stdout) = (&report.totals, std::io::stdout().lock());
+    if json {
+        serde_json::to_writer_pretty(&mut stdout, report)?;
+        writeln!(stdout)?;
+    } else if !report.circuits.is_empty() {
+        write!(
+            stdout,
+            "{}",
+            change(totals.two_qubit_before, totals.two_qubit_after)
+        )?;
+        if report.circuits.len() > 1 {
+            write!(
+                stdout,
+                " in {} circuits, with a mean cut of {:.1}%",
+                report.circuits.len(),
+                totals.mean_cut_percent
+            )?;
+        }
+        writeln!(
+            stdout,
+            "\nresults, reports and {} of proofs are in {}",
+            HumanBytes(totals.proof_bytes),
+            out.display()
+        )?;
+    }
+    Ok(if report.failures.is_empty() {
+        ExitCode::SUCCESS
+    } else {
+        ExitCode::from(EXIT_SOME_FAILED)
+    })
+}
