@@ -1,0 +1,178 @@
+//! Targets that read circuits, rewrites, tiles and proofs as bytes.
+
+use std::sync::Arc;
+
+use regraft_check::{explain, verify_circuits, write_proof};
+use regraft_circuit::codec::{DecodeError, Reader, put_bytes, put_varint};
+use regraft_circuit::simulate::equal_up_to_phase;
+use regraft_circuit::{Circuit, Cost, Frame, Gate, read_qasm, write_qasm};
+use regraft_diff::{Candidate, Rewrite, Tile};
+
+use crate::sample::SAMPLE;
+use crate::text::qasm_seeds;
+
+const MAX_SIMULATED_WIRES: u32 = 8;
+
+fn encoded(encode: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    encode(&mut bytes);
+    bytes
+}
+
+/// Decodes a value that has one encoding, and checks that it is the one that was read.
+fn canonical<T>(
+    reader: &mut Reader,
+    decode: fn(&mut Reader) -> Result<T, DecodeError>,
+    encode: fn(&T, &mut Vec<u8>),
+) -> Option<T> {
+    let start = reader.rest();
+    let value = decode(reader).ok()?;
+    assert_eq!(
+        encoded(|out| encode(&value, out)),
+        start[..start.len() - reader.rest().len()]
+    );
+    Some(value)
+}
+
+pub fn program_seeds() -> Vec<Vec<u8>> {
+    let store = |source: Vec<u8>| {
+        let program =
+            read_qasm(&source, SAMPLE.checker.library().gate_set()).expect("a valid seed");
+        [
+            encoded(|out| program.circuit.encode(out)),
+            encoded(|out| program.frame.encode(out)),
+        ]
+        .concat()
+    };
+    qasm_seeds().into_iter().map(store).collect()
+}
+
+/// A circuit and a frame, as a client gets them from a store and writes them out.
+pub fn program(bytes: &[u8]) -> bool {
+    let reader = &mut Reader::new(bytes);
+    let Some(circuit) = canonical(reader, Circuit::decode, Circuit::encode) else {
+        return false;
+    };
+    let Some(frame) = canonical(reader, Frame::decode, Frame::encode) else {
+        return false;
+    };
+    write_qasm(
+        &frame,
+        &circuit,
+        SAMPLE.checker.library().gate_set(),
+        &mut std::io::sink(),
+    )
+    .is_ok()
+}
+
+pub fn rewrite_seeds() -> Vec<Vec<u8>> {
+    SAMPLE
+        .diffs
+        .iter()
+        .map(|placed| encoded(|out| placed.rewrite.encode(out)))
+        .collect()
+}
+
+/// The sides of a rewrite that passes the checker are equal.
+pub fn rewrite(bytes: &[u8]) -> bool {
+    let Some(rewrite) = canonical(&mut Reader::new(bytes), Rewrite::decode, Rewrite::encode) else {
+        return false;
+    };
+    let Ok(checked) = SAMPLE.checker.check(Arc::new(rewrite)) else {
+        return false;
+    };
+    let (before, after) = (checked.rewrite().before(), checked.rewrite().after());
+    // The simulator is exact only for angles that a float holds well.
+    let is_modest = |gate: &Gate| gate.op.angle.radians().abs() < 1e3;
+    if before.wires <= MAX_SIMULATED_WIRES && before.gates.iter().all(is_modest) {
+        assert!(equal_up_to_phase(
+            SAMPLE.checker.library().gate_set(),
+            before,
+            after
+        ));
+    }
+    true
+}
+
+pub fn tile_seeds() -> Vec<Vec<u8>> {
+    let gates = SAMPLE
+        .chosen
+        .snapshot(&SAMPLE.ledger)
+        .expect("memory does not fail");
+    let candidate = Candidate {
+        replaces: vec![0, 2],
+        gates: gates.clone(),
+        gain: Cost::new(-1, 3),
+    };
+    vec![encoded(|out| {
+        Tile {
+            gates,
+            candidates: vec![candidate],
+        }
+        .encode(out)
+    })]
+}
+
+pub fn tile(bytes: &[u8]) -> bool {
+    let Ok(tile) = Tile::decode(&mut Reader::new(bytes)) else {
+        return false;
+    };
+    let again = Tile::decode(&mut Reader::new(&encoded(|out| tile.encode(out))))
+        .expect("a tile reads back");
+    assert_eq!(
+        (again.gates.circuit, again.gates.ids),
+        (tile.gates.circuit, tile.gates.ids)
+    );
+    true
+}
+
+/// The magic line, the version and two IDs.
+const PROOF_HEADER_BYTES: usize = 47;
+
+/// The same proof with `convert` applied to each column.
+fn map_columns(
+    proof: &[u8],
+    convert: impl Fn(&[u8]) -> std::io::Result<Vec<u8>>,
+) -> Option<Vec<u8>> {
+    let (header, blocks) = proof.split_at_checked(PROOF_HEADER_BYTES)?;
+    let (mut out, mut reader) = (header.to_vec(), Reader::new(blocks));
+    while let Ok(tag) = reader.byte() {
+        out.push(tag);
+        let columns = match tag {
+            1 => 4,
+            2 => 2,
+            _ => continue,
+        };
+        put_varint(&mut out, reader.varint().ok()?);
+        for _ in 0..columns {
+            put_bytes(&mut out, &convert(reader.bytes().ok()?).ok()?);
+        }
+    }
+    Some(out)
+}
+
+pub fn proof_seeds() -> Vec<Vec<u8>> {
+    let proof = encoded(|out| drop(write_proof(&SAMPLE.ledger, &SAMPLE.chosen, out)));
+    vec![
+        map_columns(&proof, |column| zstd::decode_all(column)).expect("a valid proof"),
+        proof,
+    ]
+}
+
+/// Tries the bytes as they are, and with their columns compressed, so that changes reach the
+/// numbers inside. No proof may lead to an output that lacks a gate.
+pub fn proof(bytes: &[u8]) -> bool {
+    let (checker, input) = (&SAMPLE.checker, SAMPLE.ledger.root());
+    let mut wrong = SAMPLE.output.clone();
+    wrong.gates.pop();
+    let packed = map_columns(bytes, |column| zstd::bulk::compress(column, 1));
+    [Some(bytes), packed.as_deref()]
+        .into_iter()
+        .flatten()
+        .any(|proof| {
+            assert!(verify_circuits(checker, input, &wrong, proof, None).is_err());
+            let explained = explain(checker, input, proof, 1, |wire| wire.to_string());
+            verify_circuits(checker, input, &SAMPLE.output, proof, None).is_ok()
+                && explained.is_ok()
+        })
+}

@@ -1,0 +1,42 @@
+//! What must hold for any bytes given to each parser and decoder, with valid inputs to start from.
+//!
+//! No target may panic. Where bytes are accepted, a target also checks what that should mean: that
+//! they read back the same, or that a simulator agrees. This crate's test mutates the seeds for a
+//! few seconds, and `fuzz/run` hands the same targets to libFuzzer.
+
+mod bytes;
+mod replica;
+mod sample;
+mod text;
+
+/// One parser or decoder, and its properties.
+pub struct Target {
+    /// The name that `fuzz/run` takes.
+    pub name: &'static str,
+    /// Panics if a property fails. Returns whether the input was accepted.
+    pub run: fn(&[u8]) -> bool,
+    /// Inputs that are accepted.
+    pub seeds: fn() -> Vec<Vec<u8>>,
+}
+
+macro_rules! targets {
+    ($($module:ident::$name:ident: $seeds:ident),* $(,)?) => {
+        &[$(Target { name: stringify!($name), run: $module::$name, seeds: $module::$seeds }),*]
+    };
+}
+
+/// Every target.
+pub const TARGETS: &[Target] = targets![
+    text::qasm: qasm_seeds,
+    text::angle: angle_seeds,
+    text::rules: rules_seeds,
+    text::quartz: quartz_seeds,
+    text::lists: lists_seeds,
+    bytes::program: program_seeds,
+    bytes::rewrite: rewrite_seeds,
+    bytes::tile: tile_seeds,
+    bytes::proof: proof_seeds,
+    replica::request: request_seeds,
+    replica::response: response_seeds,
+    replica::peer: peer_seeds,
+];
