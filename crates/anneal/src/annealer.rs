@@ -28,14 +28,29 @@ pub struct Tuning {
     pub cold: f64,
     /// The chance that a move which matches, and is not downhill, is taken.
     pub chance: f64,
+    ///
+    pub down: f64,
+    ///
+    pub up: f64,
+    ///
+    pub f0: f64,
+    ///
+    pub fu: f64,
+    ///
+    pub alpha: f64,
 }
 
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            hot: knob("HOT", 0.35),
-            cold: knob("COLD", 0.2),
-            chance: knob("CHANCE", 0.6),
+            hot: knob("HOT", 0.25),
+            cold: knob("COLD", 0.13),
+            down: knob("DOWN", 1.),
+            up: knob("UP", 2.),
+            f0: knob("F0", 1.),
+            fu: knob("FU", 1.),
+            alpha: knob("ALPHA", 1.),
+            chance: knob("CHANCE", 0.3),
         }
     }
 }
@@ -50,19 +65,24 @@ pub struct Annealer {
     scratch: Scratch,
     log: Log,
     tries: u64,
+    ///
+    pub dbg: [u64; 4],
 }
 
 impl Annealer {
     /// An annealer with about 5 MB of working memory, which all its walks share.
     pub fn new(matcher: Arc<Matcher>, seed: u64) -> Self {
+        let mut scratch = Scratch::default();
+        scratch.odds = vec![(0, 1000); matcher.trie.leaves.len()];
         Self {
             tuning: Tuning::default(),
             matcher,
             rng: Rng::with_seed(seed),
             window: Window::default(),
-            scratch: Scratch::default(),
+            scratch,
             log: Log::default(),
             tries: 0,
+            dbg: [0; 4],
         }
     }
 
@@ -190,7 +210,6 @@ impl Annealer {
             rng: &mut self.rng,
             pairs,
             allowance: 0,
-            chance: (self.tuning.chance * 1000.0) as i32,
         };
         for _ in 0..TRIES_PER_ROUND {
             let slot = finder.rng.u16(1..=finder.window.slots.highest);
@@ -205,5 +224,21 @@ impl Annealer {
             }
         }
         self.tries += TRIES_PER_ROUND;
+        if self.tries % (1 << 14) == 0 {
+            let (f0, alpha, fu) = (self.tuning.f0, self.tuning.alpha, self.tuning.fu);
+            for (leaf, (offers, chance)) in
+                self.matcher.trie.leaves.iter().zip(&mut self.scratch.odds)
+            {
+                let f = f64::from(*offers) / self.tries as f64;
+                let (base, f0) = if leaf.rise < 0 {
+                    (self.tuning.down, 1e9)
+                } else if leaf.rise == 0 {
+                    (self.tuning.chance, f0)
+                } else {
+                    (self.tuning.up, fu)
+                };
+                *chance = (1000. * base * if f > f0 { (f0 / f).powf(alpha) } else { 1. }) as i32;
+            }
+        }
     }
 }

@@ -19,6 +19,7 @@ pub(crate) struct Scratch {
     clock: i32,
     /// How many trie nodes have been entered.
     pub work: u64,
+    pub odds: Vec<(u32, i32)>,
     pub stats: [u64; 4],
 }
 
@@ -30,6 +31,7 @@ impl Default for Scratch {
             wires: Table::default(),
             clock: 0,
             work: 0,
+            odds: vec![],
             stats: [0; 4],
         }
     }
@@ -44,7 +46,6 @@ pub(crate) struct Finder<'a> {
     pub pairs: Option<&'a Coupling>,
     /// The greatest rise that this try accepts.
     pub allowance: Energy,
-    pub chance: i32,
 }
 
 impl<'a> Finder<'a> {
@@ -148,13 +149,15 @@ impl<'a> Finder<'a> {
     #[inline]
     fn pick(&mut self, node: &Node) -> Option<&'a Move> {
         let matcher = self.matcher;
-        for leaf in &matcher.trie.leaves[node.leaves.start as usize..node.leaves.end as usize] {
+        for at in node.leaves.start as usize..node.leaves.end as usize {
+            let leaf = matcher.trie.leaves[at];
             if leaf.rise > self.allowance {
                 break;
             }
             self.scratch.stats[0] += 1;
-            if leaf.rise >= 0 {
-                self.scratch.clock -= self.chance;
+            {
+                self.scratch.odds[at].0 += 1;
+                self.scratch.clock -= self.scratch.odds[at].1;
                 if self.scratch.clock >= 0 {
                     continue;
                 }

@@ -6,13 +6,20 @@ use regraft_circuit::{GateSet, Kind};
 use regraft_rules::{AngleExpr, Library, MAX_VARIABLES, Pattern, Rule, RuleIx};
 use rustc_hash::FxHashSet;
 
-use crate::colour::Colours;
+use crate::colour::{Colour, Colours};
 use crate::moves::{Energy, MAX_LEFT, Move, Tidy};
 use crate::trace::Trace;
 use crate::trie::{DETAILS, Draft, Growth, Key, Leaf, Plan, Trie};
 
 /// The energy of the dearest gate.
 pub(crate) const UNIT: Energy = 1000;
+
+/// The energy of a gate that costs nothing.
+const LEAST_ENERGY: Energy = 400;
+
+/// The energy of a flip. Flips pass through nearly everything, so cheap ones would be made in
+/// pairs and roam the window, filling the proof with steps that gain nothing.
+const FLIP_ENERGY: Energy = 900;
 
 pub(crate) fn knob(name: &str, default: f64) -> f64 {
     std::env::var(name).map_or(default, |value| value.parse().unwrap())
@@ -49,7 +56,7 @@ impl Matcher {
             library: Arc::clone(&library),
         };
         let gates = library.gate_set();
-        let energies: Vec<Energy> = gates.kinds().map(|kind| energy_of(gates, kind)).collect();
+        let energies: Vec<Energy> = gates.kinds().map(|kind| matcher.energy_of(kind)).collect();
         let energy = |side: &[Pattern]| -> Energy {
             side.iter()
                 .map(|gate| energies[usize::from(gate.kind.0)])
@@ -110,11 +117,50 @@ impl Matcher {
             .map_or(0, |turns| self.constant(turns))
     }
 
+    /// Free gates get some energy too: otherwise they pile up and get in the way of matches.
+    fn energy_of(&self, kind: Kind) -> Energy {
+        let gates = self.library.gate_set();
+        let dearest = gates
+            .kinds()
+            .map(|kind| gates.cost(kind).two_qubit)
+            .max()
+            .unwrap_or(0)
+            .max(1);
+        let share = gates.cost(kind).two_qubit * i64::from(UNIT) / dearest;
+        let least = if self.is_flip(kind) {
+            FLIP_ENERGY
+        } else {
+            LEAST_ENERGY
+        };
+        (share as Energy).max(knob(&format!("E_{}", gates.name(kind)), least.into()) as Energy)
+    }
+
+    /// Whether a one-qubit gate undoes itself and commutes with others, as the Pauli gates do.
+    fn is_flip(&self, kind: Kind) -> bool {
+        let cancels = |rule: &Rule| match &rule.left[..] {
+            [a, b] => a == b && a.kind == kind && a.arity() == 1 && rule.right.is_empty(),
+            _ => false,
+        };
+        self.colours.of(kind)[0] != Colour::RIGID && self.library.rules().iter().any(cancels)
+    }
+
     /// Whether a side has two rotations that merge.
     fn is_untidy(&self, side: &Trace) -> bool {
-        let spot = |gate: usize| (side.gates[gate].kind, side.gates[gate].wires, side.runs[gate]);
-        let merges = |gate: &usize| self.tidy[usize::from(side.gates[*gate].kind.0)].merge.is_some();
-        (0..side.gates.len()).filter(merges).any(|a| (0..a).any(|b| spot(a) == spot(b)))
+        let spot = |gate: usize| {
+            (
+                side.gates[gate].kind,
+                side.gates[gate].wires,
+                side.runs[gate],
+            )
+        };
+        let merges = |gate: &usize| {
+            self.tidy[usize::from(side.gates[*gate].kind.0)]
+                .merge
+                .is_some()
+        };
+        (0..side.gates.len())
+            .filter(merges)
+            .any(|a| (0..a).any(|b| spot(a) == spot(b)))
     }
 
     fn compile(&self, index: RuleIx, rule: &Rule) -> Option<(Move, Signature)> {
@@ -142,18 +188,6 @@ impl Matcher {
             .collect();
         Some((compiled, (growths, angles, right.sorted(rename))))
     }
-}
-
-/// Free gates get some energy too: otherwise they pile up and get in the way of matches.
-fn energy_of(gates: &GateSet, kind: Kind) -> Energy {
-    let dearest = gates
-        .kinds()
-        .map(|kind| gates.cost(kind).two_qubit)
-        .max()
-        .unwrap_or(0)
-        .max(1);
-    let share = gates.cost(kind).two_qubit * i64::from(UNIT) / dearest;
-    (share as Energy).max(knob(&format!("E_{}", gates.name(kind)), 400.0) as Energy)
 }
 
 fn is_rotation(gates: &GateSet, kind: Kind) -> bool {
