@@ -6,6 +6,10 @@ use std::time::Instant;
 use regraft_circuit::codec::Reader;
 use regraft_circuit::{Circuit, GateSet, read_qasm, read_qasm_with_phase, write_qasm};
 
+// The allocator of the `regraft` program.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn timed<T>(what: &str, work: impl FnOnce() -> T) -> T {
     let start = Instant::now();
     let result = work();

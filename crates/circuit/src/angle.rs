@@ -7,13 +7,13 @@ use std::hash::{Hash, Hasher};
 use std::ops::{Add, Neg, Sub};
 use std::sync::Arc;
 
-use dashu_base::{ExtendedGcd, RemEuclid, Sign};
+use dashu_base::{ExtendedGcd, RemEuclid};
 use dashu_int::{IBig, UBig};
 use dashu_ratio::RBig;
 
 use crate::Version;
 use crate::codec::{DecodeError, Reader, put_varint};
-use crate::real::{Atom, Real, scatter};
+use crate::real::{Atom, Rational, Real, low_word, scatter};
 
 /// An exact angle, modulo 2π: a rational multiple of π, plus a rational, plus rational multiples
 /// of symbols and of formulas such as `sqrt(2)`.
@@ -157,15 +157,13 @@ impl Angle {
             .rest
             .as_ref()
             .map_or_else(Real::default, |rest| rest.radians.clone());
-        if self.turns == 0 {
-            return rest;
-        }
-        let mut pi = RBig::from_parts(self.turns.into(), UBig::ONE << 63);
+        // Negating twice sends a half turn to π rather than -π.
+        let turns = -i128::from(self.turns.wrapping_neg() as i64);
+        let mut pi = Rational::scaled(turns, -63, 0);
         if let Some(more) = rest.pi_part() {
-            pi += more;
-        }
-        if pi > RBig::ONE {
-            pi -= RBig::from(2);
+            pi = &pi + more;
+            let excess = ((pi.to_big() - RBig::ONE) / UBig::from(2u8)).ceil();
+            pi = &pi + &RBig::from(excess * -2).into();
         }
         rest.with_pi_part(pi)
     }
@@ -176,17 +174,12 @@ impl Angle {
 /// Modulo 1, a fraction is in just one way the sum of a fraction with an odd denominator and a
 /// fraction over a power of two. The units come from the second alone, so adding a quarter turn to
 /// an angle changes its `turns` and never its rest.
-fn split_turns(half_turns: &RBig) -> (u64, RBig) {
-    let (numerator, denominator) = (half_turns.numerator(), half_turns.denominator());
-    if let (Ok(numerator), Ok(denominator)) =
-        (i128::try_from(numerator), u64::try_from(denominator))
-        && denominator.is_power_of_two()
-    {
-        return (
-            (numerator as u64) << denominator.leading_zeros(),
-            RBig::ZERO,
-        );
+fn split_turns(half_turns: &Rational) -> (u64, Rational) {
+    if let Some(turns) = half_turns.as_fixed_point() {
+        return (turns, Rational::ZERO);
     }
+    let half_turns = half_turns.to_big();
+    let (numerator, denominator) = (half_turns.numerator(), half_turns.denominator());
     let twos = denominator.trailing_zeros().unwrap_or(0);
     let odd = denominator >> twos;
     let (_, inverse, _) = (UBig::ONE << (twos + 1)).gcd_ext(&odd);
@@ -194,21 +187,10 @@ fn split_turns(half_turns: &RBig) -> (u64, RBig) {
     if &odd_part << 1 > IBig::from(odd.clone()) {
         odd_part -= &odd;
     }
-    let dyadic = half_turns - RBig::from_parts(&odd_part << 1, odd.clone());
+    let dyadic = &half_turns - RBig::from_parts(&odd_part << 1, odd.clone());
     let unit = RBig::from_parts(IBig::ONE, UBig::ONE << 63);
     let units = (&dyadic / &unit + RBig::from_parts(IBig::ONE, 2u8.into())).floor();
-    (low_word(&units), half_turns - unit * units)
-}
-
-/// `number` modulo 2⁶⁴.
-fn low_word(number: &IBig) -> u64 {
-    let (sign, words) = number.as_sign_words();
-    let magnitude = words.first().copied().unwrap_or(0);
-    if sign == Sign::Negative {
-        magnitude.wrapping_neg()
-    } else {
-        magnitude
-    }
+    (low_word(&units), (half_turns - unit * units).into())
 }
 
 fn shadow_of(real: &Real) -> u64 {
@@ -221,20 +203,13 @@ fn shadow_of(real: &Real) -> u64 {
 
 /// Multiplies by `factor` modulo 2⁶⁴, which respects sums. Two has no inverse there, so the factor
 /// is first scaled by a power of two that is shared by a whole band of denominators.
-fn term_shadow(atom: u64, factor: &RBig) -> u64 {
-    const BAND_BITS: usize = 28;
-    if factor.is_zero() {
-        return 0;
-    }
-    let twos = factor.denominator().trailing_zeros().unwrap_or(0);
-    let band = twos.max(1).next_multiple_of(BAND_BITS);
-    let odd = low_word(&(factor.denominator() >> twos).into());
-    // Each step of Newton's method doubles the correct bits, from three.
-    let inverse = (0..5).fold(odd, |x, _| {
-        x.wrapping_mul(2u64.wrapping_sub(odd.wrapping_mul(x)))
-    });
-    let scaled = low_word(factor.numerator()).wrapping_mul(inverse) << (band - twos);
-    scaled.wrapping_mul(scatter((atom, band)) | 1)
+#[inline]
+fn term_shadow(atom: u64, factor: &Rational) -> u64 {
+    const BAND_BITS: u64 = 28;
+    let (odd, twos) = factor.two_adic();
+    let band = ((-twos).max(1) as u64).next_multiple_of(BAND_BITS);
+    odd.unbounded_shl((band as i64 + twos) as u32)
+        .wrapping_mul(scatter((atom, band)) | 1)
 }
 
 impl Add for &Angle {
@@ -288,8 +263,8 @@ impl fmt::Debug for Angle {
 #[derive(Debug, Clone, Default)]
 pub struct AngleSum {
     turns: u64,
-    rational: RBig,
-    terms: BTreeMap<Atom, RBig>,
+    rational: Rational,
+    terms: BTreeMap<Atom, Rational>,
 }
 
 impl AngleSum {
@@ -302,9 +277,10 @@ impl AngleSum {
     }
 
     pub(crate) fn add_real(&mut self, radians: &Real) {
-        self.rational += radians.rational_part();
+        self.rational = &self.rational + radians.rational_part();
         for (atom, coefficient) in radians.terms() {
-            *self.terms.entry(atom.clone()).or_default() += coefficient;
+            let total = self.terms.entry(atom.clone()).or_default();
+            *total = &*total + coefficient;
         }
     }
 

@@ -3,11 +3,9 @@
 use std::f64::consts::PI;
 use std::sync::Arc;
 
-use dashu_ratio::RBig;
-
 use super::definition::Definition;
 use super::lower::Template;
-use crate::real::{Atom, Real};
+use crate::real::{Atom, Rational, Real};
 use crate::simulate::{Complex64, phase_between};
 use crate::{Angle, Circuit, GateSet};
 
@@ -94,12 +92,12 @@ impl Pair<'_> {
             let slope = wrap(self.phase_at(&step)? - origin) * 8.0;
             terms.push((Atom::Parameter(axis as u32), nearest(slope, SLOPE_GRID)));
         }
-        Some(Real::from_parts(RBig::ZERO, terms))
+        Some(Real::from_parts(Rational::ZERO, terms))
     }
 }
 
-fn fraction(numerator: i64, denominator: u64) -> RBig {
-    RBig::from_parts(numerator.into(), denominator.into())
+fn fraction(numerator: i64, denominator: u64) -> Rational {
+    &Rational::from(numerator) * &Rational::from(denominator as i64).inverse()
 }
 
 fn wrap(radians: f64) -> f64 {

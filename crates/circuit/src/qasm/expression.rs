@@ -2,13 +2,11 @@
 
 use std::str::FromStr;
 
-use dashu_ratio::RBig;
-
 use super::lexer::{Cursor, Token};
 use super::limits::MAX_TERMS;
 use super::{QasmError, Result, Version};
 use crate::Angle;
-use crate::real::{Atom, Function, Real};
+use crate::real::{Atom, Function, Rational, Real};
 
 /// Finds the parameter or symbol with a name.
 pub(super) type Names<'n> = &'n dyn Fn(&str) -> Option<Atom>;
@@ -132,7 +130,7 @@ fn combine(cursor: &Cursor, function: Function, left: Value, right: Value) -> Re
     let real = function
         .apply(&[left.real, right.real])
         .map_err(|error| cursor.error(error))?;
-    let is_whole = || real.as_rational().is_some_and(RBig::is_int);
+    let is_whole = || real.as_rational().is_some_and(Rational::is_whole);
     if cursor.version == Version::Three && is_integer && !is_whole() {
         return Err(cursor.error("integer division with a remainder is not supported: write 1.0/2"));
     }
@@ -169,7 +167,7 @@ fn named(cursor: &mut Cursor, names: Names) -> Result<Real> {
     let (function, operand) = match (name, cursor.version) {
         ("pi" | "π", _) => return Ok(Atom::Pi.into()),
         ("tau" | "τ", Version::Three) => return Ok(Real::pi_times(2.into())),
-        ("euler" | "ℇ", Version::Three) => (Function::Exp, RBig::ONE.into()),
+        ("euler" | "ℇ", Version::Three) => (Function::Exp, Rational::ONE.into()),
         _ => match Function::named(name) {
             Some(function) => (function, in_brackets(cursor, names)?.real),
             None => return Err(cursor.error(format!("unknown parameter or function `{name}`"))),

@@ -67,6 +67,12 @@ pub(crate) fn is_identifier(text: &str) -> bool {
     lexer.next() == Some(Ok(Token::Name)) && lexer.slice() == text
 }
 
+/// The same as `a == b`, and faster on the few bytes of a name.
+#[inline]
+pub(super) fn same_text(a: &str, b: &str) -> bool {
+    a.len() == b.len() && a.bytes().zip(b.bytes()).all(|(a, b)| a == b)
+}
+
 /// A position in a file, with the next token already read.
 pub(super) struct Cursor<'a> {
     lexer: Lexer<'a, Token>,

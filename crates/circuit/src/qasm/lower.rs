@@ -2,14 +2,13 @@
 
 use std::sync::Arc;
 
-use dashu_ratio::RBig;
 use smallvec::SmallVec;
 
 use super::definition::{Body, Call, Definition};
 use super::limits::{MAX_CALLS_IN_GATE, MAX_GATES};
 use super::routes::{Route, as_eighths};
 use crate::matrix::Shape;
-use crate::real::{Real, RealError};
+use crate::real::{Rational, Real, RealError};
 use crate::{Angle, Gate, GateSet, Kind, NO_WIRE, Op};
 
 #[derive(Debug, thiserror::Error)]
@@ -156,7 +155,7 @@ impl Template {
     }
 
     fn add_rotation_phase(&mut self, angle: &Real) -> Result<(), LowerError> {
-        self.add_phase(|| Ok(angle.scaled(&RBig::from_parts((-1).into(), 2u8.into()))))
+        self.add_phase(|| Ok(angle.scaled(&Rational::scaled(-1, -1, 0))))
     }
 
     fn add_phase(

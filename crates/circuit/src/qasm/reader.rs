@@ -10,7 +10,7 @@ use super::definition::{Body, Definition};
 use super::equivalence::phase_over;
 use super::fences::Fences;
 use super::frame::{Frame, Program, WrittenCounts};
-use super::lexer::{Cursor, Token};
+use super::lexer::{Cursor, Token, same_text};
 use super::limits::{MAX_CALLS_IN_FILE, MAX_GATES};
 use super::lower::{LowerError, Template};
 use super::registers::{Holds, Operand, Registers, rounds};
@@ -51,6 +51,7 @@ fn read(source: &[u8], gate_set: &GateSet, tracks_phase: bool) -> Result<(Progra
         declarations: Vec::new(),
         recent: vec![
             Recent {
+                hash: 0,
                 head: "",
                 gate: None,
                 template: Template::new(tracks_phase)
@@ -84,13 +85,15 @@ fn header(cursor: &mut Cursor) -> Result<Version> {
 }
 
 const BYTES_FOR_EACH_SLOT: usize = 16;
-const MAX_SLOTS: usize = 1 << 12;
+const MAX_SLOTS: usize = 1 << 10;
 
 /// The lowering of a recent call. Files repeat a few calls, such as `rz(pi/4)`, on many qubits.
 #[derive(Clone)]
 struct Recent<'a> {
     /// The name and the arguments, as written.
     head: &'a str,
+    /// The hash of `head`, which saves looking far back in the file to tell that it differs.
+    hash: u64,
     gate: Option<Arc<Definition>>,
     template: Template,
 }
@@ -119,8 +122,11 @@ struct Reader<'a> {
 impl<'a> Reader<'a> {
     fn statement(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
         let head = cursor.head();
-        let slot = FxBuildHasher.hash_one(head) as usize & (self.recent.len() - 1);
-        if let Some(head) = head.filter(|&head| head == self.recent[slot].head) {
+        let hash = FxBuildHasher.hash_one(head);
+        let slot = hash as usize & (self.recent.len() - 1);
+        let recent = &self.recent[slot];
+        if let Some(head) = head.filter(|&head| hash == recent.hash && same_text(head, recent.head))
+        {
             cursor.take_head(head);
             return self.apply(cursor, slot);
         }
@@ -137,6 +143,7 @@ impl<'a> Reader<'a> {
                 self.keep(cursor)
             }
             _ => {
+                self.recent[slot].hash = hash;
                 self.lower(cursor, head.unwrap_or(""), slot)?;
                 self.apply(cursor, slot)
             }

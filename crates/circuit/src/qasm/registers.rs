@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::Result;
-use super::lexer::{Cursor, Token};
+use super::lexer::{Cursor, Token, same_text};
 use super::limits::MAX_WIRES;
 
 /// Marks a classical bit while a file is read, since the number of qubits is not known yet.
@@ -104,6 +104,8 @@ pub(super) struct Registers<'a> {
     holding: [Vec<u32>; 2],
     /// The number of qubits, and of bits.
     totals: [u32; 2],
+    /// The name and the position of the register of the last operand.
+    last: (&'a str, u32),
 }
 
 const HARDWARE: &str = "$";
@@ -176,8 +178,12 @@ impl<'a> Registers<'a> {
             "a classical bit"
         };
         let name = cursor.expect(Token::Name, wanted)?;
-        let unknown = || cursor.error(format!("unknown register `{name}`"));
-        let position = *self.by_name.get(name).ok_or_else(unknown)?;
+        if !same_text(name, self.last.0) {
+            let unknown = || cursor.error(format!("unknown register `{name}`"));
+            let (&name, &position) = self.by_name.get_key_value(name).ok_or_else(unknown)?;
+            self.last = (name, position);
+        }
+        let position = self.last.1;
         let (register, first) = (
             &self.list[position as usize],
             self.firsts[position as usize],

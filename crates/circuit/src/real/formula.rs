@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use dashu_base::{BitTest, Inverse};
+use dashu_base::BitTest;
 use dashu_ratio::RBig;
 
-use super::{Atom, MAX_BITS, Real, RealError};
+use super::{Atom, MAX_BITS, Rational, Real, RealError};
 
 /// The most formulas inside one another.
 pub(super) const MAX_DEPTH: u32 = 24;
@@ -128,8 +128,8 @@ impl Formula {
 }
 
 /// The rational `a / b`, if there is one and `b` is not rational itself.
-fn ratio(a: &Real, b: &Real) -> Option<RBig> {
-    let ratio = &a.terms.first()?.1 / &b.terms.first()?.1;
+fn ratio(a: &Real, b: &Real) -> Option<Rational> {
+    let ratio = &a.terms.first()?.1 * &b.terms.first()?.1.inverse();
     (b.scaled(&ratio) == *a).then_some(ratio)
 }
 
@@ -140,7 +140,7 @@ fn exact_product(a: &Real, b: &Real) -> Option<Real> {
         (None, [(Atom::Formula(formula), coefficient)])
             if formula.function == Function::Quotient && a.rational.is_zero() =>
         {
-            Some(formula.operands[0].scaled(&(ratio(b, &formula.operands[1])? * coefficient)))
+            Some(formula.operands[0].scaled(&(&ratio(b, &formula.operands[1])? * coefficient)))
         }
         _ => None,
     };
@@ -149,7 +149,7 @@ fn exact_product(a: &Real, b: &Real) -> Option<Real> {
 
 fn exact_quotient(a: &Real, b: &Real) -> Option<Real> {
     match b.as_rational() {
-        Some(divisor) => Some(a.scaled(&divisor.inv())),
+        Some(divisor) => Some(a.scaled(&divisor.inverse())),
         None if a.is_zero() && b.is_constant() => Some(Real::default()),
         None => ratio(a, b).map(Real::from),
     }
@@ -157,12 +157,15 @@ fn exact_quotient(a: &Real, b: &Real) -> Option<Real> {
 
 /// The power written without a power sign, which some readers lack, wherever that is possible.
 fn simpler_power(base: &Real, exponent: &Real) -> Result<Option<Real>, RealError> {
-    let whole = exponent.as_rational().filter(|exponent| exponent.is_int());
+    let whole = exponent
+        .as_rational()
+        .map(Rational::to_big)
+        .filter(RBig::is_int);
     let whole = whole.and_then(|exponent| i32::try_from(exponent.numerator()).ok());
     if let Some(whole) = whole
         && let Some(power) = natural_power(base, whole.unsigned_abs() as usize)?
     {
-        let inverse = |power| Function::Quotient.apply(&[RBig::ONE.into(), power]);
+        let inverse = |power| Function::Quotient.apply(&[Rational::ONE.into(), power]);
         return if whole < 0 { inverse(power) } else { Ok(power) }.map(Some);
     }
     if !base.is_constant() || !exponent.is_constant() {
@@ -175,21 +178,20 @@ fn simpler_power(base: &Real, exponent: &Real) -> Result<Option<Real>, RealError
 }
 
 fn natural_power(base: &Real, exponent: usize) -> Result<Option<Real>, RealError> {
-    if let Some(base) = base.as_rational() {
+    if let Some(base) = base.as_rational().map(Rational::to_big) {
         let bits = base.numerator().bit_len().max(base.denominator().bit_len());
         if (bits - 1).saturating_mul(exponent) > MAX_BITS {
             return Err(RealError::TooManyBits);
         }
         let numerator = base.numerator().pow(exponent);
-        return Ok(Some(
-            RBig::from_parts(numerator, base.denominator().pow(exponent)).into(),
-        ));
+        let power = RBig::from_parts(numerator, base.denominator().pow(exponent));
+        return Ok(Some(Rational::from(power).into()));
     }
     if exponent > MAX_REPEATED_FACTORS {
         return Ok(None);
     }
     let times_base = |power, _| Function::Product.apply(&[power, base.clone()]);
     (0..exponent)
-        .try_fold(RBig::ONE.into(), times_base)
+        .try_fold(Rational::ONE.into(), times_base)
         .map(Some)
 }

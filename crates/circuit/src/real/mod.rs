@@ -5,6 +5,7 @@
 
 mod bytes;
 mod formula;
+mod rational;
 mod text;
 
 use std::cmp::Ordering;
@@ -12,11 +13,10 @@ use std::hash::BuildHasher;
 use std::ops::Add;
 use std::sync::Arc;
 
-use dashu_base::BitTest;
-use dashu_ratio::RBig;
 use rustc_hash::FxBuildHasher;
 
 pub(crate) use formula::{Formula, Function};
+pub(crate) use rational::{Rational, low_word};
 
 /// The most bits in a numerator or a denominator.
 pub(crate) const MAX_BITS: usize = 1 << 15;
@@ -52,13 +52,13 @@ pub(crate) enum Atom {
 /// An exact real number.
 #[derive(Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Real {
-    rational: RBig,
+    rational: Rational,
     /// Sorted by atom, with no zero coefficient.
-    terms: Box<[(Atom, RBig)]>,
+    terms: Box<[(Atom, Rational)]>,
 }
 
-impl From<RBig> for Real {
-    fn from(rational: RBig) -> Real {
+impl From<Rational> for Real {
+    fn from(rational: Rational) -> Real {
         Real {
             rational,
             terms: Box::default(),
@@ -69,15 +69,18 @@ impl From<RBig> for Real {
 impl From<Atom> for Real {
     fn from(atom: Atom) -> Real {
         Real {
-            rational: RBig::ZERO,
-            terms: Box::new([(atom, RBig::ONE)]),
+            rational: Rational::ZERO,
+            terms: Box::new([(atom, Rational::ONE)]),
         }
     }
 }
 
 impl Real {
     /// Builds a number from terms that are sorted by atom.
-    pub fn from_parts(rational: RBig, terms: impl IntoIterator<Item = (Atom, RBig)>) -> Real {
+    pub fn from_parts(
+        rational: Rational,
+        terms: impl IntoIterator<Item = (Atom, Rational)>,
+    ) -> Real {
         let terms = terms
             .into_iter()
             .filter(|(_, coefficient)| !coefficient.is_zero())
@@ -85,28 +88,28 @@ impl Real {
         Real { rational, terms }
     }
 
-    pub fn pi_times(coefficient: RBig) -> Real {
-        Real::from_parts(RBig::ZERO, [(Atom::Pi, coefficient)])
+    pub fn pi_times(coefficient: Rational) -> Real {
+        Real::from_parts(Rational::ZERO, [(Atom::Pi, coefficient)])
     }
 
-    pub fn rational_part(&self) -> &RBig {
+    pub fn rational_part(&self) -> &Rational {
         &self.rational
     }
 
-    pub fn terms(&self) -> &[(Atom, RBig)] {
+    pub fn terms(&self) -> &[(Atom, Rational)] {
         &self.terms
     }
 
     pub fn is_zero(&self) -> bool {
-        self.as_rational().is_some_and(RBig::is_zero)
+        self.as_rational().is_some_and(Rational::is_zero)
     }
 
-    pub fn as_rational(&self) -> Option<&RBig> {
+    pub fn as_rational(&self) -> Option<&Rational> {
         self.terms.is_empty().then_some(&self.rational)
     }
 
     /// The coefficient of π, unless it is zero.
-    pub fn pi_part(&self) -> Option<&RBig> {
+    pub fn pi_part(&self) -> Option<&Rational> {
         self.terms
             .first()
             .filter(|(atom, _)| *atom == Atom::Pi)
@@ -114,7 +117,7 @@ impl Real {
     }
 
     /// The same number with another coefficient of π.
-    pub fn with_pi_part(self, coefficient: RBig) -> Real {
+    pub fn with_pi_part(self, coefficient: Rational) -> Real {
         let others = self.terms.into_iter().filter(|(atom, _)| *atom != Atom::Pi);
         Real::from_parts(
             self.rational,
@@ -122,32 +125,31 @@ impl Real {
         )
     }
 
-    pub fn scaled(&self, factor: &RBig) -> Real {
+    pub fn scaled(&self, factor: &Rational) -> Real {
         let terms = self
             .terms
             .iter()
-            .map(|(atom, own)| (atom.clone(), product(own, factor)));
-        Real::from_parts(product(&self.rational, factor), terms)
+            .map(|(atom, own)| (atom.clone(), own * factor));
+        Real::from_parts(&self.rational * factor, terms)
     }
 
     pub fn negated(mut self) -> Real {
         let coefficients = self.terms.iter_mut().map(|(_, coefficient)| coefficient);
         for number in coefficients.chain([&mut self.rational]) {
-            *number = -std::mem::take(number);
+            *number = number.negated();
         }
         self
     }
 
     /// Whether a float can hold the number, with room to spare.
     pub fn is_finite(&self) -> bool {
-        let is_small = |number: &RBig| number.numerator().bit_len() < 512;
-        (is_small(&self.rational) && self.terms.iter().all(|(_, factor)| is_small(factor)))
+        (self.rational.is_modest() && self.terms.iter().all(|(_, factor)| factor.is_modest()))
             || self.approximate().abs() <= 1e300
     }
 
     /// The number itself, unless it is past the limit on bits.
     pub fn bounded(self) -> Result<Real, RealError> {
-        let fit = fits(&self.rational) && self.terms.iter().all(|(_, factor)| fits(factor));
+        let fit = self.rational.fits() && self.terms.iter().all(|(_, factor)| factor.fits());
         if fit {
             Ok(self)
         } else {
@@ -171,7 +173,7 @@ impl Real {
             let term = match atom {
                 Atom::Parameter(position) => arguments[*position as usize].scaled(coefficient),
                 Atom::Formula(formula) => formula.substitute(arguments)?.scaled(coefficient),
-                _ => Real::from_parts(RBig::ZERO, [(atom.clone(), coefficient.clone())]),
+                _ => Real::from_parts(Rational::ZERO, [(atom.clone(), coefficient.clone())]),
             };
             sum = if sum.is_zero() { term } else { &sum + &term };
         }
@@ -186,9 +188,9 @@ impl Real {
                 Atom::Symbol(_) | Atom::Parameter(_) => scatter(atom) as f64 / u64::MAX as f64,
                 Atom::Formula(formula) => formula.approximate(),
             };
-            value * coefficient.to_f64().value()
+            value * coefficient.approximate()
         });
-        self.rational.to_f64().value() + terms.sum::<f64>()
+        self.rational.approximate() + terms.sum::<f64>()
     }
 }
 
@@ -196,29 +198,6 @@ impl Real {
 pub(crate) fn scatter(value: impl std::hash::Hash) -> u64 {
     let hash = FxBuildHasher.hash_one((1u8, value));
     FxBuildHasher.hash_one(hash ^ hash >> 31)
-}
-
-fn fits(number: &RBig) -> bool {
-    number.numerator().bit_len() <= MAX_BITS && number.denominator().bit_len() <= MAX_BITS
-}
-
-// Most operands are 0 or ±1, and the general operations look for a common divisor even then.
-fn product(a: &RBig, b: &RBig) -> RBig {
-    if a.is_zero() || b.is_one() {
-        a.clone()
-    } else if *b == RBig::NEG_ONE {
-        -a
-    } else {
-        a * b
-    }
-}
-
-fn sum(a: &RBig, b: &RBig) -> RBig {
-    match (a.is_zero(), b.is_zero()) {
-        (true, _) => b.clone(),
-        (_, true) => a.clone(),
-        _ => a + b,
-    }
 }
 
 impl Add for &Real {
@@ -234,6 +213,6 @@ impl Add for &Real {
             },
             _ => ours.next().or_else(|| theirs.next()).cloned(),
         });
-        Real::from_parts(sum(&self.rational, &other.rational), merged)
+        Real::from_parts(&self.rational + &other.rational, merged)
     }
 }

@@ -3,19 +3,19 @@
 use std::f64::consts::PI;
 use std::fmt::{self, Display, Formatter};
 
-use dashu_base::{Abs, BitTest, Sign, UnsignedAbs};
+use dashu_base::BitTest;
 use dashu_int::{IBig, UBig};
 use dashu_ratio::RBig;
 
-use super::{Atom, Formula, Function, MAX_BITS, Real, RealError};
+use super::{Atom, Formula, Function, MAX_BITS, Rational, Real, RealError};
 use crate::Version;
 
 /// How close, as a share of its size, a decimal must be to a simple multiple of π to be read as it.
 const CLOSENESS: f64 = 1e-15;
 /// A simple multiple of π is k·π/(m·2ʲ), with k of this many bits at most...
 const SIMPLE_NUMERATOR_BITS: u32 = 12;
-/// ...m odd and at most this...
-const SIMPLE_ODD_DIVISOR: u32 = 15;
+/// ...m one of these...
+const SIMPLE_ODD_DIVISORS: [u8; 8] = [1, 3, 5, 7, 9, 11, 13, 15];
 /// ...and a size below this.
 const SIMPLE_SIZE: f64 = 1024.0;
 /// Whole numbers with more bits get a decimal point, since readers hold integers in a machine word.
@@ -76,81 +76,80 @@ impl Function {
     }
 }
 
-fn simple_multiple_of_pi(value: f64) -> Option<RBig> {
+fn simple_multiple_of_pi(value: f64) -> Option<Rational> {
     const DROPPED_BITS: u32 = f64::MANTISSA_DIGITS - SIMPLE_NUMERATOR_BITS;
     if !value.is_normal() || value >= SIMPLE_SIZE {
         return None;
     }
     let half_turns = value / PI;
-    (1..=SIMPLE_ODD_DIVISOR).step_by(2).find_map(|divisor| {
+    let shortened = |multiple: f64| {
+        f64::from_bits(
+            (multiple.to_bits() + (1 << (DROPPED_BITS - 1))) >> DROPPED_BITS << DROPPED_BITS,
+        )
+    };
+    let divisor = SIMPLE_ODD_DIVISORS.into_iter().find(|&divisor| {
         let multiple = half_turns * f64::from(divisor);
-        let short =
-            (multiple.to_bits() + (1 << (DROPPED_BITS - 1))) >> DROPPED_BITS << DROPPED_BITS;
-        let short = f64::from_bits(short);
-        let is_close = (multiple - short).abs() <= multiple * CLOSENESS;
-        is_close.then(|| {
-            RBig::try_from(short)
-                .ok()
-                .map(|short| short / UBig::from(divisor))
-        })?
-    })
+        (multiple - shortened(multiple)).abs() <= multiple * CLOSENESS
+    })?;
+    let short = RBig::try_from(shortened(half_turns * f64::from(divisor))).ok()?;
+    Some((short / UBig::from(divisor)).into())
 }
 
-fn exact_decimal(text: &str) -> Option<RBig> {
+fn exact_decimal(text: &str) -> Option<Rational> {
     if text.len() > 2 * MAX_BITS {
         return None;
     }
-    let (digits, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
-    let (whole, fraction) = digits.split_once('.').unwrap_or((digits, ""));
-    let exponent = exponent
-        .parse::<i32>()
-        .ok()?
-        .checked_sub(fraction.len() as i32)?;
-    let places = Some(exponent.unsigned_abs() as usize).filter(|&places| places <= MAX_BITS)?;
-    let short = (whole.bytes().chain(fraction.bytes())).try_fold(0u64, |sum, digit| {
-        sum.checked_mul(10)?.checked_add((digit - b'0').into())
+    let (digits, exponent) = match text.bytes().position(|byte| matches!(byte, b'e' | b'E')) {
+        Some(mark) => (&text[..mark], text[mark + 1..].parse::<i32>().ok()?),
+        None => (text, 0),
+    };
+    let point = digits.bytes().position(|byte| byte == b'.');
+    let (whole, fraction) = point.map_or((digits, ""), |point| {
+        (&digits[..point], &digits[point + 1..])
     });
-    let digits = match short {
-        Some(short) => IBig::from(short),
-        None => [whole, fraction].concat().parse().ok()?,
-    };
-    let scale = match 10u128.checked_pow(places as u32) {
-        Some(scale) => UBig::from(scale),
-        None => UBig::from(10u8).pow(places),
-    };
-    Some(if exponent < 0 {
-        RBig::from_parts(digits, scale)
-    } else {
-        (digits * scale).into()
-    })
+    let exponent = i64::from(exponent) - fraction.len() as i64;
+    if exponent.unsigned_abs() > MAX_BITS as u64 {
+        return None;
+    }
+    let append = |sum: u64, digit: u8| sum.checked_mul(10)?.checked_add((digit - b'0').into());
+    Some(
+        match whole.bytes().chain(fraction.bytes()).try_fold(0, append) {
+            Some(short) => Rational::scaled(short.into(), exponent, exponent),
+            None => {
+                let long: IBig = [whole, fraction].concat().parse().ok()?;
+                &Rational::from(RBig::from(long)) * &Rational::scaled(1, exponent, exponent)
+            }
+        },
+    )
 }
 
 fn write_sum(f: &mut Formatter, real: &Real, version: Version) -> fmt::Result {
-    let sign = |number: &RBig, first| match (number.sign(), first) {
-        (Sign::Negative, _) => "-",
-        (Sign::Positive, true) => "",
-        (Sign::Positive, false) => "+",
+    let sign = |number: &Rational, first| match (number.is_negative(), first) {
+        (true, _) => "-",
+        (false, true) => "",
+        (false, false) => "+",
     };
     for (position, (atom, coefficient)) in real.terms.iter().enumerate() {
         f.write_str(sign(coefficient, position == 0))?;
-        write_term(f, atom, &coefficient.clone().abs(), version)?;
+        write_term(f, atom, coefficient, version)?;
     }
     if real.terms.is_empty() || !real.rational.is_zero() {
         f.write_str(sign(&real.rational, real.terms.is_empty()))?;
-        write_rational(f, &real.rational.clone().abs())?;
+        write_magnitude(f, &real.rational)?;
     }
     Ok(())
 }
 
-fn write_term(f: &mut Formatter, atom: &Atom, factor: &RBig, version: Version) -> fmt::Result {
+/// Writes a term without its sign.
+fn write_term(f: &mut Formatter, atom: &Atom, factor: &Rational, version: Version) -> fmt::Result {
     let atom = fmt::from_fn(|f| match atom {
         Atom::Pi => f.write_str("pi"),
         Atom::Symbol(name) => f.write_str(name),
         Atom::Parameter(position) => write!(f, "angle_{position}"),
         Atom::Formula(formula) => write_formula(f, formula, version),
     });
-    let numerator = factor.numerator().unsigned_abs();
-    let has_factor_five = factor.denominator() % 5u8 == 0;
+    let (numerator, denominator) = factor.magnitude();
+    let has_factor_five = &denominator % 5u8 == 0;
     if numerator.bit_len()
         > if has_factor_five {
             INTEGER_BITS / 2
@@ -158,15 +157,15 @@ fn write_term(f: &mut Formatter, atom: &Atom, factor: &RBig, version: Version) -
             FLOAT_BITS
         }
     {
-        write_rational(f, factor)?;
+        write_magnitude(f, factor)?;
         return write!(f, "*{atom}");
     }
     if !numerator.is_one() {
         write!(f, "{}*", whole(&numerator))?;
     }
     write!(f, "{atom}")?;
-    if !factor.is_int() {
-        write!(f, "/{}", whole(factor.denominator()))?;
+    if !denominator.is_one() {
+        write!(f, "/{}", whole(&denominator))?;
     }
     Ok(())
 }
@@ -190,29 +189,26 @@ fn whole(number: &UBig) -> impl Display {
 }
 
 /// Writes a decimal if one would be read back as `number`, and otherwise a fraction.
-fn write_rational(f: &mut Formatter, number: &RBig) -> fmt::Result {
+fn write_magnitude(f: &mut Formatter, number: &Rational) -> fmt::Result {
     let reads_back = |text: &String| {
         text.parse()
             .is_ok_and(|x| simple_multiple_of_pi(x).is_none())
     };
     match decimal(number).filter(reads_back) {
         Some(text) => f.write_str(&text),
-        None => write!(f, "{}.0/{}.0", number.numerator(), number.denominator()),
+        None => {
+            let (numerator, denominator) = number.magnitude();
+            write!(f, "{numerator}.0/{denominator}.0")
+        }
     }
 }
 
-/// The digits of a number that is not negative, if they end.
-fn decimal(number: &RBig) -> Option<String> {
+/// The digits of a number without its sign, if they end.
+fn decimal(number: &Rational) -> Option<String> {
     const MOST_LEADING_ZEROS: usize = 4;
-    let twos = number.denominator().trailing_zeros()?;
-    let odd = number.denominator() >> twos;
-    let fives = ((odd.bit_len() - 1) as f64 / 5f64.log2()).ceil() as usize;
-    let five = UBig::from(5u8);
-    if five.pow(fives) != odd {
-        return None;
-    }
-    let places = twos.max(fives);
-    let digits = ((number.numerator() << (places - twos)) * five.pow(places - fives)).to_string();
+    let (digits, places) = number.decimal()?;
+    let digits =
+        u128::try_from(&digits).map_or_else(|_| digits.to_string(), |short| short.to_string());
     let point_after = |count| match digits.split_at(count) {
         (whole, "") => [whole, ".0"].concat(),
         (whole, fraction) => [whole, ".", fraction].concat(),
