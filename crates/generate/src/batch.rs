@@ -1,5 +1,7 @@
 //! Batches: many circuits, a few of them huge.
 
+use regraft_circuit::limits;
+
 use crate::{Family, Recipe, RecipeError, Shape};
 
 /// Everything that decides a batch.
@@ -30,6 +32,9 @@ impl Batch {
     pub fn recipes(&self) -> Result<Vec<Recipe>, RecipeError> {
         if !(1..=Self::MAX_CIRCUITS.min(self.gates)).contains(&self.circuits) {
             return Err(RecipeError::Circuits);
+        }
+        if self.gates / self.circuits > limits::MAX_GATES {
+            return Err(RecipeError::Gates);
         }
         let mut rng = fastrand::Rng::with_seed(self.seed);
         let first_family = rng.usize(..Family::ALL.len());
@@ -65,8 +70,7 @@ impl Batch {
     fn sizes(&self) -> Vec<usize> {
         const LARGEST_SHARE: usize = 15;
         let count = self.circuits;
-        let largest =
-            (self.gates / LARGEST_SHARE).max(self.gates.saturating_mul(3) / (count + 2)) as f64;
+        let largest = (self.gates / LARGEST_SHARE).max(3 * self.gates / (count + 2)) as f64;
         let sizes = |exponent: f64| {
             (0..count).map(move |rank| {
                 let taper = 1.0 - rank as f64 / count as f64;
@@ -76,7 +80,7 @@ impl Batch {
         let (mut too_flat, mut fits) = (0.0, 64.0);
         for _ in 0..60 {
             let middle = f64::midpoint(too_flat, fits);
-            let overflows = sizes(middle).fold(0, usize::saturating_add) > self.gates;
+            let overflows = sizes(middle).sum::<usize>() > self.gates;
             if overflows {
                 too_flat = middle
             } else {

@@ -10,7 +10,7 @@ pub enum Shape {
     Balanced,
     /// Few qubits and great depth
     Deep,
-    /// Many qubits, 40 gates each
+    /// Many qubits, 40 gates each, and little depth
     Wide,
     /// Half of the gates on one small group of qubits
     HotSpot,
@@ -44,7 +44,8 @@ const BUSY_QUBITS: u32 = 8;
 /// The share of blocks that one of the busy qubits controls.
 const BUSY_SHARE: f64 = 0.3;
 
-/// Sweeps over the qubits again and again, so that all of them are used and blocks overlap.
+/// Sweeps over the qubits again and again, so that all of them are used. The blocks of one sweep
+/// can run side by side, and straddle those of the sweep before.
 pub(crate) struct Placer {
     shape: Shape,
     qubits: u32,
@@ -82,12 +83,7 @@ impl Placer {
             (self.qubits - widest) / 2 + builder.rng.u32(..=widest - width)
         } else {
             let first = self.next.min(self.qubits - width);
-            let overlap = builder.rng.u32(..=width / 4);
-            self.next = if first + width == self.qubits {
-                0
-            } else {
-                first + width - overlap
-            };
+            self.next = (first + width) % self.qubits;
             first
         };
         let mut qubits: Vec<u32> = (first..first + width)
@@ -96,7 +92,8 @@ impl Placer {
         // Each busy qubit is half as busy as the one before.
         let rank = builder.rng.u32(..).trailing_zeros().min(BUSY_QUBITS - 1);
         let busy = (2 * rank + 1) * self.qubits / (2 * BUSY_QUBITS);
-        if builder.rng.f64() < BUSY_SHARE && !builder.is_routed() && !qubits.contains(&busy) {
+        let has_busy_qubits = self.shape != Shape::Wide && !builder.is_routed();
+        if has_busy_qubits && builder.rng.f64() < BUSY_SHARE && !qubits.contains(&busy) {
             qubits[0] = busy;
         }
         qubits
