@@ -76,7 +76,7 @@ fn fuzz<T: PartialEq + std::fmt::Debug>(
 #[test]
 fn every_value_has_one_encoding() {
     for sample in SAMPLES {
-        let program = common::read(&sample).unwrap();
+        let program = common::read(sample).unwrap();
         fuzz(&program.circuit, Circuit::encode, Circuit::decode);
         fuzz(&program.frame, Frame::encode, Frame::decode);
     }

@@ -299,6 +299,13 @@ fn spelling_does_not_change_the_result() {
 }
 
 #[test]
+fn qubits_are_numbered_before_bits() {
+    let frame = program("qreg r[1];").frame;
+    let names = [3, 4, 5, 7].map(|wire| frame.wire_name(wire).unwrap_or_default());
+    assert_eq!(names, ["q[3]", "r[0]", "c[0]", ""]);
+}
+
+#[test]
 fn a_file_may_have_no_gates() {
     assert_eq!(written(&program(""), &GateSet::nam()), HEADER_2);
     assert_eq!(read("OPENQASM 2.0;").unwrap().circuit, Circuit::new(0));

@@ -69,6 +69,18 @@ impl Frame {
             .sum()
     }
 
+    /// What the file calls `wire`, such as `q[3]`.
+    pub fn wire_name(&self, wire: u32) -> Option<String> {
+        let mut index = wire;
+        for register in self.holding(Holds::Qubits).chain(self.holding(Holds::Bits)) {
+            if index < register.size {
+                return Some(register.wire_name(index).to_string());
+            }
+            index -= register.size;
+        }
+        None
+    }
+
     /// The gates of the file before lowering.
     pub fn written(&self) -> WrittenCounts {
         self.written
