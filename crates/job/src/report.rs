@@ -1,8 +1,12 @@
 //! `report.json`: what a job did to each circuit.
 
+mod html;
+
 use regraft_check::Summary;
 use regraft_circuit::WrittenCounts;
 use serde::{Deserialize, Serialize};
+
+pub use html::render_html;
 
 /// The version of the report's layout.
 pub const REPORT_VERSION: u32 = 1;

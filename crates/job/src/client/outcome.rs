@@ -14,7 +14,7 @@ use crate::learned::Earnings;
 use crate::protocol::Tally;
 use crate::report::{
     CircuitReport, Counts, DiffCounts, Failure, GainCounts, REPORT_VERSION, Report, StopReason,
-    Totals, WorkerReport,
+    Totals, WorkerReport, render_html,
 };
 
 /// One circuit, from its reading to its writing.
@@ -189,5 +189,6 @@ pub(super) fn conclude(
         &out.join("report.json"),
         &serde_json::to_vec_pretty(report)?,
     )?;
+    files::replace(&out.join("report.html"), render_html(report).as_bytes())?;
     Ok(earnings)
 }
