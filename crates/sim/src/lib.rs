@@ -1,3 +1,4 @@
 //! Deterministic simulation, a model check and synthetic load for the store.
 
 pub mod load;
+pub mod simulation;

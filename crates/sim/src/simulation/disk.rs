@@ -1,0 +1,222 @@
+//! A disk that loses what is not synced, and fails when told to.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use fastrand::Rng;
+use regraft_store::{Disk, File};
+
+/// What a disk would hold after a clean power loss: each file's synced bytes.
+pub type Image = BTreeMap<String, Vec<u8>>;
+
+/// A way for a write or a sync to fail.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Failure {
+    /// The machine loses power part-way through.
+    Power,
+    /// A write stops part-way, and so does every later one until space is made.
+    Full,
+    /// A sync reports an error.
+    Sync,
+}
+
+#[derive(Default)]
+struct Contents {
+    written: Vec<u8>,
+    synced: Vec<u8>,
+}
+
+#[derive(Default)]
+struct State {
+    files: BTreeMap<String, Contents>,
+    scratch_files: u64,
+    /// A failure, and how many writes and syncs succeed before it.
+    failure: Option<(Failure, u32)>,
+    failed: Option<Failure>,
+}
+
+impl State {
+    fn step(&mut self, is_sync: bool) -> io::Result<()> {
+        match &mut self.failure {
+            Some((_, left @ 1..)) => *left -= 1,
+            Some((Failure::Full, _)) if is_sync => {}
+            Some((Failure::Sync, _)) if !is_sync => {}
+            Some((failure, _)) => {
+                let failure = *failure;
+                self.failed = Some(failure);
+                self.failure.take_if(|_| failure != Failure::Full);
+                return Err(io::Error::other(format!("{failure:?}")));
+            }
+            None => {}
+        }
+        Ok(())
+    }
+}
+
+/// One machine's disk. Clones share it.
+#[derive(Clone, Default)]
+pub struct SimDisk(Arc<Mutex<State>>);
+
+impl SimDisk {
+    /// A new disk that holds `image`.
+    pub fn with_image(image: Image) -> Self {
+        let disk = Self::default();
+        let contents = |(name, synced): (String, Vec<u8>)| {
+            (
+                name,
+                Contents {
+                    written: synced.clone(),
+                    synced,
+                },
+            )
+        };
+        disk.state().files = image.into_iter().map(contents).collect();
+        disk
+    }
+
+    /// What is synced.
+    pub fn image(&self) -> Image {
+        let state = self.state();
+        let lasting = state.files.iter().filter(|(name, _)| !is_scratch(name));
+        lasting
+            .map(|(name, file)| (name.clone(), file.synced.clone()))
+            .collect()
+    }
+
+    /// Sets the failure that strikes after some more writes and syncs, or clears it.
+    pub fn arm(&self, failure: Option<(Failure, u32)>) {
+        self.state().failure = failure;
+    }
+
+    /// The failure that has struck since this was last asked.
+    pub fn take_failed(&self) -> Option<Failure> {
+        self.state().failed.take()
+    }
+
+    /// Leaves each file as it was synced, or with some of the later changes: perhaps torn, perhaps
+    /// with a hole where the disk wrote out of order.
+    pub fn lose_power(&self, random: &mut Rng) {
+        for file in self.state().files.values_mut() {
+            let same = file
+                .synced
+                .iter()
+                .zip(&file.written)
+                .take_while(|(a, b)| a == b)
+                .count();
+            if random.bool() {
+                file.written
+                    .truncate(random.usize(same..=file.written.len()));
+                if random.u8(..4) == 0 {
+                    let first = random.usize(same..=file.written.len());
+                    let end = random.usize(first..=file.written.len());
+                    file.written[first..end].fill(0);
+                }
+                file.synced.clone_from(&file.written);
+            }
+            file.written.clone_from(&file.synced);
+        }
+    }
+
+    /// Flips one bit of one file.
+    pub fn flip_a_bit(&self, random: &mut Rng) {
+        let mut state = self.state();
+        let files: Vec<_> = state
+            .files
+            .values_mut()
+            .filter(|file| !file.written.is_empty())
+            .collect();
+        if let Some(file) = random.choice(files) {
+            let (at, bit) = (random.usize(..file.written.len()), 1 << random.u8(..8));
+            file.written[at] ^= bit;
+            file.synced
+                .iter_mut()
+                .skip(at)
+                .take(1)
+                .for_each(|byte| *byte ^= bit);
+        }
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.0
+            .lock()
+            .unwrap_or_else(std::sync::PoisonError::into_inner)
+    }
+}
+
+fn is_scratch(name: &str) -> bool {
+    name.starts_with('~')
+}
+
+impl Disk for SimDisk {
+    fn open(&mut self, name: &str) -> io::Result<Box<dyn File>> {
+        self.state().files.entry(name.to_owned()).or_default();
+        Ok(Box::new(SimFile {
+            disk: self.clone(),
+            name: name.to_owned(),
+        }))
+    }
+
+    fn scratch(&mut self) -> io::Result<Box<dyn File>> {
+        self.state().scratch_files += 1;
+        let name = format!("~{}", self.state().scratch_files);
+        self.open(&name)
+    }
+}
+
+struct SimFile {
+    disk: SimDisk,
+    name: String,
+}
+
+impl SimFile {
+    fn with<T>(&self, act: impl FnOnce(&mut Contents) -> T) -> T {
+        act(self
+            .disk
+            .state()
+            .files
+            .get_mut(&self.name)
+            .expect("an open file exists"))
+    }
+}
+
+impl File for SimFile {
+    fn size(&self) -> u64 {
+        self.with(|file| file.written.size())
+    }
+
+    fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.with(|file| file.written.read(offset, buffer))
+    }
+
+    fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let outcome = self.disk.state().step(false);
+        let length = if outcome.is_ok() {
+            bytes.len()
+        } else {
+            bytes.len() / 2
+        };
+        self.with(|file| file.written.extend_from_slice(&bytes[..length]));
+        outcome
+    }
+
+    fn truncate(&mut self, size: u64) -> io::Result<()> {
+        self.disk.state().step(false)?;
+        self.with(|file| file.written.truncate(size as usize));
+        Ok(())
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        self.disk.state().step(true)?;
+        self.with(|file| file.synced.clone_from(&file.written));
+        Ok(())
+    }
+}
+
+impl Drop for SimFile {
+    fn drop(&mut self) {
+        if is_scratch(&self.name) {
+            self.disk.state().files.remove(&self.name);
+        }
+    }
+}

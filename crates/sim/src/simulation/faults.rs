@@ -1,0 +1,183 @@
+//! What is done to the cluster. Anything goes, except that at most two disks are lost at a time.
+
+use anyhow::Result;
+
+use super::disk::{Failure, Image, SimDisk};
+use super::network::Weather;
+use super::{HOSTS, REPLICAS, World};
+
+/// The promises allow this many disks to be lost and not yet made good.
+const MAX_LOST_DISKS: usize = 2;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fault {
+    Weather,
+    CutOneWay,
+    Partition,
+    Pause,
+    ClockJump,
+    Kill,
+    PowerLoss,
+    PowerLossInAWrite,
+    PowerLossEverywhere,
+    FullDisk,
+    FailedSync,
+    Wipe,
+    RollBack,
+    FlipBit,
+    ChangeExtractors,
+}
+
+impl Fault {
+    pub const ALL: [Self; 15] = [
+        Self::Weather,
+        Self::CutOneWay,
+        Self::Partition,
+        Self::Pause,
+        Self::ClockJump,
+        Self::Kill,
+        Self::PowerLoss,
+        Self::PowerLossInAWrite,
+        Self::PowerLossEverywhere,
+        Self::FullDisk,
+        Self::FailedSync,
+        Self::Wipe,
+        Self::RollBack,
+        Self::FlipBit,
+        Self::ChangeExtractors,
+    ];
+}
+
+impl World {
+    /// One millisecond of bad luck and of repairs.
+    pub(super) fn misbehave(&mut self) -> Result<()> {
+        if self.random.u64(..self.climate.fault_gap_ms) == 0
+            && let Some(&fault) = self.random.choice(&self.climate.faults)
+        {
+            let seat = self.random.usize(..REPLICAS);
+            self.inflict(fault, seat);
+        }
+        if self.random.u64(..2 * self.climate.repair_ms) == 0 && !self.network.cuts.is_empty() {
+            self.trace(format_args!("the network heals"));
+            self.network.cuts.clear();
+        }
+        for seat in 0..REPLICAS {
+            let machine = &mut self.machines[seat];
+            if self.random.u64(..500) == 0 {
+                machine.backups.push(machine.disk.image());
+            }
+            if machine.process.is_none() && self.random.u64(..self.climate.repair_ms) == 0 {
+                if self.random.bool() {
+                    machine.disk.arm(None);
+                }
+                self.start(seat)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Strikes at the worst moment: at the replicas that have just acknowledged something.
+    pub(super) fn ambush(&mut self, mut holders: Vec<usize>) {
+        if self.healed || self.random.u8(..100) >= self.climate.ambushes {
+            return;
+        }
+        self.random.shuffle(&mut holders);
+        for (place, seat) in holders.into_iter().enumerate() {
+            self.inflict(
+                if place < MAX_LOST_DISKS {
+                    Fault::Wipe
+                } else {
+                    Fault::PowerLoss
+                },
+                seat,
+            );
+        }
+    }
+
+    fn inflict(&mut self, fault: Fault, seat: usize) {
+        let others_lost = (0..REPLICAS).filter(|&other| other != seat && self.machines[other].lost);
+        let loses_disk = matches!(fault, Fault::Wipe | Fault::RollBack | Fault::FlipBit);
+        if loses_disk && others_lost.count() >= MAX_LOST_DISKS {
+            return;
+        }
+        self.trace(format_args!("{fault:?} at replica {seat}"));
+        self.tally.faults += 1;
+        self.tally.lost_disks += u64::from(loses_disk);
+        let (machine, random) = (&mut self.machines[seat], &mut self.random);
+        machine.lost |= loses_disk;
+        match fault {
+            Fault::Weather => {
+                self.network.weather = Weather {
+                    loss: random.u8(..25),
+                    repeats: random.u8(..15),
+                    stragglers: random.u8(..15),
+                    delay_ms: random.u64(..30),
+                };
+            }
+            Fault::CutOneWay => {
+                let inward = random.bool();
+                let others = (0..HOSTS).filter(|_| random.u8(..4) > 0);
+                self.network
+                    .cuts
+                    .extend(others.map(|other| if inward { (other, seat) } else { (seat, other) }));
+            }
+            Fault::Partition => {
+                let sides: Vec<bool> = (0..HOSTS).map(|_| random.bool()).collect();
+                let pairs = (0..HOSTS).flat_map(|a| (0..HOSTS).map(move |b| (a, b)));
+                self.network.cuts = pairs.filter(|&(a, b)| sides[a] != sides[b]).collect();
+            }
+            Fault::Pause => machine.busy_until_ms = self.now_ms + random.u64(..1_000),
+            Fault::ClockJump => machine.clock_offset_ms = random.u64(..100_000),
+            Fault::Kill => machine.kill(),
+            Fault::PowerLoss => machine.lose_power(random),
+            Fault::PowerLossInAWrite => machine.disk.arm(Some((Failure::Power, random.u32(..8)))),
+            Fault::PowerLossEverywhere => self
+                .machines
+                .iter_mut()
+                .for_each(|each| each.lose_power(random)),
+            Fault::FullDisk => machine.disk.arm(Some((Failure::Full, random.u32(..8)))),
+            Fault::FailedSync => machine.disk.arm(Some((Failure::Sync, random.u32(..8)))),
+            Fault::Wipe | Fault::RollBack => {
+                let backup = random
+                    .choice(&machine.backups)
+                    .filter(|_| fault == Fault::RollBack);
+                machine.disk = SimDisk::with_image(backup.map_or_else(Image::new, Image::clone));
+                machine.kill();
+            }
+            Fault::FlipBit => {
+                machine.rotten = true;
+                machine.disk.flip_a_bit(random);
+            }
+            Fault::ChangeExtractors => {
+                let leaders = [seat, random.usize(..REPLICAS)];
+                for (seat, machine) in self.machines.iter_mut().enumerate() {
+                    machine.extracts = leaders.contains(&seat);
+                }
+            }
+        }
+    }
+
+    /// Ends all faults. A process with a damaged disk starts again, as it would on finding out.
+    pub(super) fn heal(&mut self) -> Result<()> {
+        self.trace(format_args!("all faults end"));
+        self.healed = true;
+        self.network.cuts.clear();
+        self.network.weather = Weather::default();
+        for seat in 0..REPLICAS {
+            let machine = &mut self.machines[seat];
+            machine.disk.arm(None);
+            machine.extracts = seat == 0;
+            // A failure that has struck but not yet come out would stop the process later.
+            let doomed = machine
+                .process
+                .as_mut()
+                .is_some_and(|at| at.replica.sync().is_err());
+            machine.disk.take_failed();
+            if machine.process.is_none() || machine.rotten || doomed {
+                machine.kill();
+                self.start(seat)?;
+            }
+        }
+        Ok(())
+    }
+}

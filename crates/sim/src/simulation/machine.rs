@@ -1,0 +1,230 @@
+//! One simulated node: the real replica and the real steward, driven as a node drives them.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, LazyLock};
+
+use anyhow::{Result, bail};
+use fastrand::Rng;
+use regraft_diff::{Selection, SelectionId, Snapshot};
+use regraft_job::Steward;
+use regraft_job::protocol::LeaseAsk;
+use regraft_store::{
+    Config, GroupId, Libraries, Limits, Message, Output, Record, Refusal, Replica, Request,
+    Response, Seat, StartId, Stop, Token, Wire,
+};
+
+use super::disk::{Failure, Image, SimDisk};
+use super::network::{Host, Packet};
+
+/// The token of the steward's saves has this bit set.
+const STEWARD: u64 = 1 << 63;
+
+static LIBRARIES: LazyLock<Arc<Libraries>> = LazyLock::new(Arc::default);
+
+/// The settings of the replica in `seat` of a group of `size`.
+pub fn config(group: GroupId, seat: usize, size: usize, start: u64, limits: &Limits) -> Config {
+    let (seat, start) = (Seat(seat as u8), StartId(start));
+    Config {
+        group,
+        seat,
+        size,
+        start,
+        libraries: LIBRARIES.clone(),
+        limits: limits.clone(),
+    }
+}
+
+/// What a node does that others can see.
+pub enum Act {
+    Send(Host, Packet),
+    /// Its steward has been told that a selection is saved.
+    Saved(Selection),
+}
+
+pub struct Process {
+    pub replica: Replica,
+    pub start: StartId,
+    steward: Steward,
+    proposed: BTreeMap<Token, (SelectionId, Selection)>,
+    /// For each request that is being served: who asked, and under which token.
+    callers: BTreeMap<Token, (Host, Token)>,
+    tokens: u64,
+    /// Whether inputs have been fed and the sync that follows them has yet to end.
+    syncing: bool,
+}
+
+#[derive(Default)]
+pub struct Machine {
+    pub process: Option<Process>,
+    pub disk: SimDisk,
+    /// Earlier states of the disk, to roll back to.
+    pub backups: Vec<Image>,
+    /// Whether the disk has been wiped, rolled back or damaged, and not made good since.
+    pub lost: bool,
+    /// Whether that happened under the running process, which cannot know.
+    pub rotten: bool,
+    pub inbox: Vec<(Host, Packet)>,
+    pub busy_until_ms: u64,
+    pub clock_offset_ms: u64,
+    pub extracts: bool,
+}
+
+impl Machine {
+    pub fn start(&mut self, config: Config, random: &mut Rng) -> Result<()> {
+        let start = config.start;
+        self.rotten = false;
+        match Replica::open(config, Box::new(self.disk.clone())) {
+            Ok(replica) => {
+                let steward = Steward::new(start.0);
+                let (proposed, callers) = Default::default();
+                let process = Process {
+                    replica,
+                    start,
+                    steward,
+                    proposed,
+                    callers,
+                    tokens: 0,
+                    syncing: true,
+                };
+                self.process = Some(process);
+                Ok(())
+            }
+            Err(stop) => self.halt(stop, random),
+        }
+    }
+
+    pub fn kill(&mut self) {
+        self.process = None;
+        self.inbox.clear();
+    }
+
+    pub fn lose_power(&mut self, random: &mut Rng) {
+        self.kill();
+        self.disk.lose_power(random);
+    }
+
+    /// A tile from the steward, if it is at work.
+    pub fn lease(&mut self, now_ms: u64) -> Option<Snapshot> {
+        let ask = LeaseAsk {
+            held: None,
+            expected_workers: 3,
+            feed: Default::default(),
+        };
+        let grant = self
+            .process
+            .as_mut()?
+            .steward
+            .lease(&ask, now_ms + self.clock_offset_ms)?;
+        Some(grant.tile?.gates)
+    }
+
+    /// Takes the next half of a turn. A sync takes time, so a crash can fall between the halves.
+    pub fn step(&mut self, now_ms: u64, random: &mut Rng) -> Result<Vec<Act>> {
+        let clock_ms = now_ms + self.clock_offset_ms;
+        let Some(process) = self
+            .process
+            .as_mut()
+            .filter(|_| self.busy_until_ms <= now_ms)
+        else {
+            return Ok(Vec::new());
+        };
+        let outcome = if std::mem::take(&mut process.syncing) {
+            process.replica.sync()
+        } else if !self.inbox.is_empty()
+            || process.replica.next_tick_ms() <= clock_ms
+            || random.u8(..32) == 0
+        {
+            process.replica.tick(clock_ms);
+            self.inbox
+                .drain(..)
+                .try_for_each(|(from, packet)| process.feed(from, packet))?;
+            process.syncing = true;
+            self.busy_until_ms = now_ms + random.u64(1..6);
+            process.extract(self.extracts, clock_ms)
+        } else {
+            return Ok(Vec::new());
+        };
+        if let Err(stop) = outcome {
+            self.halt(stop, random)?;
+            return Ok(Vec::new());
+        }
+        self.lost &= self.rotten || !process.replica.is_ready();
+        let outputs = process.replica.take_outputs();
+        outputs
+            .into_iter()
+            .filter_map(|output| process.act(output).transpose())
+            .collect()
+    }
+
+    /// A replica may stop only because of something that was done to its disk.
+    fn halt(&mut self, stop: Stop, random: &mut Rng) -> Result<()> {
+        match (self.disk.take_failed(), &stop) {
+            (Some(Failure::Power), Stop::Disk(_)) => self.lose_power(random),
+            (Some(_), Stop::Disk(_)) => self.kill(),
+            (None, Stop::Disk(_)) if self.lost => self.kill(),
+            _ => bail!("a replica stopped for no good reason: {stop}"),
+        }
+        Ok(())
+    }
+}
+
+impl Process {
+    fn feed(&mut self, from: Host, packet: Packet) -> Result<()> {
+        match packet {
+            Packet::Peer(bytes) => self.replica.receive(Message::from_bytes(&bytes)?),
+            Packet::Request(token, bytes) => {
+                self.tokens += 1;
+                self.callers.insert(Token(self.tokens), (from, token));
+                self.replica
+                    .request(Token(self.tokens), Request::from_bytes(&bytes)?);
+            }
+            Packet::Reply(..) => unreachable!("nodes ask nothing"),
+        }
+        Ok(())
+    }
+
+    fn extract(&mut self, extracts: bool, clock_ms: u64) -> Result<(), Stop> {
+        if !extracts {
+            self.steward.rest();
+            return Ok(());
+        }
+        if let Some(news) = self.steward.reading(true).news(&mut self.replica)? {
+            self.steward.absorb(news, clock_ms);
+        }
+        if let Some(selection) = self.steward.propose(clock_ms) {
+            self.tokens += 1;
+            let token = Token(STEWARD | self.tokens);
+            self.replica
+                .request(token, Request::Save(Record::from(selection.clone()).into()));
+            self.proposed.insert(token, (selection.id(), selection));
+        }
+        Ok(())
+    }
+
+    fn act(&mut self, output: Output) -> Result<Option<Act>> {
+        let (token, response) = match output {
+            Output::Send(seat, message) => {
+                return Ok(Some(Act::Send(
+                    seat.index(),
+                    Packet::Peer(message.to_bytes()),
+                )));
+            }
+            Output::Reply(token, response) => (token, response),
+        };
+        if let Some((host, token)) = self.callers.remove(&token) {
+            return Ok(Some(Act::Send(
+                host,
+                Packet::Reply(token, response.to_bytes()),
+            )));
+        }
+        let Some((id, selection)) = self.proposed.remove(&token) else {
+            bail!("a request was answered twice");
+        };
+        if let Response::Refused(Refusal::Invalid(cause)) = response {
+            bail!("promise 4: an extractor made an invalid selection: {cause}");
+        }
+        let saved = matches!(response, Response::Saved(_));
+        self.steward.settle(id, saved);
+        Ok(saved.then_some(Act::Saved(selection)))
+    }
+}

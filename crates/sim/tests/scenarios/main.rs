@@ -1,0 +1,27 @@
+//! One story for each rule of the store.
+
+mod group;
+mod recovery;
+mod saving;
+
+use std::sync::Arc;
+
+use regraft_sim::load::{Load, Shape};
+use regraft_store::Limits;
+
+use group::Group;
+
+fn load() -> Arc<Load> {
+    Load::new(Shape {
+        writers: 4,
+        regions: 2,
+        region_gates: 20,
+        hot_regions: 1,
+        gains: 10,
+        gain_every: 10,
+    })
+}
+
+fn five(load: &Load) -> Group {
+    Group::running(load.pack([0; 16]), 5, Limits::default())
+}

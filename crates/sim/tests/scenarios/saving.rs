@@ -1,0 +1,277 @@
+//! Saving, waiting, push-back and reading.
+
+use fastrand::Rng;
+use regraft_diff::{Placed, Selection};
+use regraft_sim::simulation::Workload;
+use regraft_store::{
+    Batch, BestAnswer, Follow, Limits, MAX_BLOB_BYTES, Record, RecordId, Refusal, Request,
+    Response, Seat,
+};
+
+use crate::{Group, five, load};
+
+fn batch(diffs: &[Placed]) -> Batch {
+    Batch::of_diffs(diffs, |_| false).remove(0)
+}
+
+/// A selection that adds `diffs` to `parent`.
+fn select(workload: &Workload, parent: Option<&Selection>, diffs: &[Placed]) -> Selection {
+    let gates = workload.library.gate_set();
+    let before = parent.map_or(gates.cost_of(&workload.root.circuit), |parent| parent.cost);
+    Selection {
+        parent: parent.map(Selection::id),
+        number: parent.map_or(1, |parent| parent.number + 1),
+        removed: Vec::new(),
+        added: diffs.iter().map(|placed| placed.id).collect(),
+        cost: before - diffs.iter().map(|placed| placed.rewrite.gain(gates)).sum(),
+    }
+}
+
+fn searched(limits: Limits) -> (Workload, Group, Vec<Placed>) {
+    let mut random = Rng::with_seed(1);
+    let workload = Workload::new(200, &mut random);
+    let group = Group::running((workload.group, workload.input.clone()), 5, limits);
+    let diffs = workload.search(&mut workload.root.clone(), 30, &mut random);
+    assert_eq!(diffs.len(), 30);
+    (workload, group, diffs)
+}
+
+#[test]
+fn three_replicas_save_and_two_neither_save_nor_show() {
+    let load = load();
+    let (mut group, mut writer) = (five(&load), load.writer(0));
+    group.cut_off = vec![3, 4];
+    assert_eq!(
+        group.save(0, writer.batch(5)).unwrap().holders,
+        [Seat(0), Seat(1), Seat(2)]
+    );
+    group.cut_off = vec![2, 3, 4];
+    let held = writer.batch(5);
+    assert_eq!(group.save(0, held.clone()), Err(Refusal::NoQuorum));
+    assert_eq!(
+        group.save(1, held),
+        Err(Refusal::NoQuorum),
+        "a duplicate waits for the first copy"
+    );
+    assert_eq!([0, 1].map(|seat| group.digest(seat).unwrap().diffs), [5, 5]);
+    group.cut_off.clear();
+    group.wait(5_000);
+    assert_eq!(group.agreed().diffs, 10);
+}
+
+#[test]
+fn smaller_groups_save_at_a_majority() {
+    let load = load();
+    for (size, majority) in [(1, 1), (2, 2), (3, 2), (4, 3)] {
+        let mut group = Group::running(load.pack([0; 16]), size, Limits::default());
+        group.cut_off = (majority..size).collect();
+        assert_eq!(
+            group
+                .save(0, load.writer(0).batch(3))
+                .unwrap()
+                .holders
+                .len(),
+            majority
+        );
+        group.cut_off.push(0);
+        assert_eq!(group.save(0, load.writer(1).batch(3)).is_ok(), size == 1);
+    }
+}
+
+#[test]
+fn a_diff_from_many_workers_is_stored_and_sent_once() {
+    let load = load();
+    let (mut group, batch) = (five(&load), load.writer(0).batch(20));
+    assert_eq!(group.save(0, batch.clone()).unwrap().new_diffs, 20);
+    let (messages, disk_bytes) = (group.messages, group.replica(3).stats().disk_bytes);
+    for seat in 0..5 {
+        assert_eq!(group.save(seat, batch.clone()).unwrap().duplicate_diffs, 20);
+    }
+    assert_eq!(
+        (group.messages, group.replica(3).stats().disk_bytes),
+        (messages, disk_bytes)
+    );
+}
+
+#[test]
+fn children_wait_unseen_for_a_parent_that_enters_elsewhere() {
+    let load = load();
+    let (mut group, mut writer) = (five(&load), load.writer(0));
+    let (parents, mut children) = (writer.batch(50), writer.batch(50));
+    children.records.reverse();
+    let token = group.send(0, Request::Save(children));
+    assert!(group.reply(token).is_none() && group.agreed().diffs < 10);
+    group.save(4, parents).unwrap();
+    assert!(matches!(group.reply(token), Some(Response::Saved(_))));
+    assert_eq!(
+        (group.agreed().diffs, group.replica(0).stats().waiting_bytes),
+        (100, 0)
+    );
+}
+
+#[test]
+fn a_parent_that_never_comes_costs_bounded_memory() {
+    let (workload, mut group, diffs) = searched(Limits {
+        room_bytes: 10_000,
+        ..Limits::default()
+    });
+    let mut random = Rng::with_seed(2);
+    let mut tokens = Vec::new();
+    for _ in 0..500 {
+        tokens.push(group.send(0, Request::Save(batch(&[workload.orphan(&mut random)]))));
+        assert!(group.replica(0).stats().waiting_bytes <= 10_000);
+    }
+    group.save(0, batch(&diffs)).unwrap();
+    group.wait(3_000);
+    for token in tokens {
+        assert!(matches!(
+            group.reply(token),
+            Some(Response::Refused(Refusal::Missing(RecordId::Diff(_))))
+        ));
+    }
+    assert_eq!(group.replica(0).stats().waiting_bytes, 0);
+}
+
+#[test]
+fn overload_is_pushed_back_before_anything_is_taken_and_spares_selections() {
+    let (workload, mut group, diffs) = searched(Limits {
+        unsaved_bytes: 2_000,
+        ..Limits::default()
+    });
+    group.save(0, batch(&diffs[..20])).unwrap();
+    group.cut_off = vec![0];
+    group.send(0, Request::Save(Record::Blob(vec![0; 2_500]).into()));
+    assert_eq!(group.save(0, batch(&diffs[20..])), Err(Refusal::Busy));
+    let token = group.send(
+        0,
+        Request::Save(Record::from(select(&workload, None, &diffs[..20])).into()),
+    );
+    group.cut_off.clear();
+    assert_eq!(group.agreed().diffs, 20);
+    assert!(matches!(group.reply(token), Some(Response::Saved(_))));
+}
+
+#[test]
+fn invalid_records_are_refused() {
+    let (workload, mut group, _) = searched(Limits::default());
+    let mut random = Rng::with_seed(3);
+    let mut batches: Vec<Batch> = (0..40).map(|_| workload.forgery(&mut random)).collect();
+    batches.push(Record::Note(vec![0; MAX_BLOB_BYTES + 1]).into());
+    batches.extend(Workload::new(20, &mut random).input);
+    for batch in batches {
+        assert!(matches!(group.save(1, batch), Err(Refusal::Invalid(_))));
+    }
+    let digest = group.agreed();
+    assert_eq!((digest.diffs, digest.selections), (2, 0));
+}
+
+#[test]
+fn a_read_gets_a_held_selection_saved_or_says_that_it_could_not() {
+    let (workload, mut group, diffs) = searched(Limits::default());
+    group.save(0, batch(&diffs)).unwrap();
+    let selection = select(&workload, None, &diffs);
+    group.cut_off = vec![0];
+    assert_eq!(
+        group.save(0, Record::from(selection.clone()).into()),
+        Err(Refusal::NoQuorum)
+    );
+    let best = |group: &mut Group| match group.ask(0, Request::Best) {
+        Ok(Response::Best(answer)) => answer,
+        other => panic!("{other:?}"),
+    };
+    assert_eq!(
+        best(&mut group),
+        BestAnswer {
+            best: None,
+            settled: false
+        }
+    );
+    group.cut_off.clear();
+    assert_eq!(
+        best(&mut group),
+        BestAnswer {
+            best: Some(selection.rank()),
+            settled: true
+        }
+    );
+}
+
+#[test]
+fn following_crosses_a_fork_in_pages_from_any_replicas() {
+    let (workload, mut group, diffs) = searched(Limits {
+        page_bytes: 500,
+        ..Limits::default()
+    });
+    group.save(0, batch(&diffs)).unwrap();
+    let trunk = select(&workload, None, &diffs[..1]);
+    let [short, long] = [5, 30].map(|end| select(&workload, Some(&trunk), &diffs[1..end]));
+    for selection in [&trunk, &long, &short] {
+        group
+            .save(2, Record::from(selection.clone()).into())
+            .unwrap();
+    }
+    assert_eq!(group.replica(4).best(), Some(long.rank()));
+    let (mut next, mut records, mut pages) = (
+        Some(Follow {
+            from: Some(short.id()),
+            to: long.id(),
+            skip: 0,
+        }),
+        Vec::new(),
+        0,
+    );
+    while let Some(follow) = next {
+        let Ok(Response::Followed(page)) = group.ask(pages % 5, Request::Follow(follow)) else {
+            panic!()
+        };
+        records.extend(page.batch.records);
+        (next, pages) = (page.next, pages + 1);
+    }
+    let mut expected =
+        Batch::of_diffs(&diffs[1..], |rewrite| rewrite == diffs[0].diff.rewrite).remove(0);
+    expected
+        .records
+        .sort_by_key(|record| matches!(record, Record::Diff(_)));
+    expected.records.push(long.into());
+    assert!(pages > 5 && Batch { records }.encode() == expected.encode());
+}
+
+#[test]
+fn the_order_of_arrival_changes_no_merge_result() {
+    let (workload, mut forwards, mut diffs) = searched(Limits::default());
+    let mut random = Rng::with_seed(4);
+    let selection = Record::from(select(&workload, None, &diffs));
+    (0..10)
+        .for_each(|_| diffs.extend(workload.search(&mut workload.root.clone(), 20, &mut random)));
+    let mut backwards = Group::running(
+        (workload.group, workload.input.clone()),
+        1,
+        Limits::default(),
+    );
+    let mut all = batch(&diffs);
+    all.records.push(selection);
+    let [first, second] = [&mut forwards, &mut backwards].map(|group| {
+        group.save(0, all.clone()).unwrap();
+        all.records.reverse();
+        let Ok(Response::Merges(merges)) = group.ask(0, Request::Merges) else {
+            panic!()
+        };
+        merges
+    });
+    assert!(first.edges.len() > 10 && first == second);
+}
+
+#[test]
+fn traffic_for_each_diff_is_constant_and_an_idle_group_is_silent() {
+    let load = load();
+    let (mut group, mut writer) = (five(&load), load.writer(0));
+    let bytes = [0, 1, 2].map(|_| {
+        let before = group.message_bytes;
+        (0..200).for_each(|round| drop(group.save(round % 5, writer.batch(16)).unwrap()));
+        group.message_bytes - before
+    });
+    assert!(bytes[2] < bytes[0] * 11 / 10, "{bytes:?}");
+    let messages = group.messages;
+    group.wait(100_000);
+    assert_eq!(group.messages, messages);
+}

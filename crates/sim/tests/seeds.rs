@@ -1,0 +1,63 @@
+//! The simulation keeps every promise, and notices when the store does not.
+
+use rayon::prelude::*;
+use regraft_sim::simulation::{Tally, simulate};
+
+#[test]
+fn four_hundred_seeds_keep_every_promise() {
+    let run = |seed| simulate(seed, false).unwrap_or_else(|error| panic!("{error:#}"));
+    let tallies: Vec<Tally> = (0..400).into_par_iter().map(run).collect();
+    let mean = |count: fn(&Tally) -> u64| tallies.iter().map(count).sum::<u64>() / 400;
+    // The runs must have had something to get wrong.
+    assert!(mean(|run| run.diffs) >= 50 && mean(|run| run.selections) >= 5);
+    assert!(mean(|run| run.lost_disks) >= 3 && mean(|run| run.stale_reads) >= 1);
+    assert!(mean(|run| run.forgeries_refused) >= 3 && mean(|run| run.merge_results) >= 10);
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..20 {
+        assert_eq!(
+            simulate(seed, false).unwrap(),
+            simulate(seed, false).unwrap()
+        );
+    }
+}
+
+#[cfg(debug_assertions)]
+mod planted {
+    use regraft_store::planted::{Bug, plant};
+
+    fn is_caught(bug: Bug, broken: &str) {
+        plant(Some(bug));
+        let error = (0..400).find_map(|seed| super::simulate(seed, false).err());
+        let error = format!("{:#}", error.expect("no seed caught the bug"));
+        println!("{bug:?}: {error}");
+        assert!(error.contains(broken), "{error}");
+    }
+
+    #[test]
+    fn acknowledging_before_the_sync_is_caught() {
+        is_caught(Bug::AcknowledgeBeforeSync, "promise 1");
+    }
+
+    #[test]
+    fn saving_at_two_is_caught() {
+        is_caught(Bug::SaveAtTwo, "promise 1");
+    }
+
+    #[test]
+    fn skipping_catch_up_is_caught() {
+        is_caught(Bug::SkipCatchUp, "promise 1");
+    }
+
+    #[test]
+    fn exposing_an_orphan_is_caught() {
+        is_caught(Bug::ExposeOrphan, "promise 3");
+    }
+
+    #[test]
+    fn skipping_the_cycle_check_is_caught() {
+        is_caught(Bug::SkipCycleCheck, "promise 4");
+    }
+}
