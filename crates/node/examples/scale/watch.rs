@@ -78,7 +78,7 @@ impl Sample {
             self.most(|_, group| group.stats.waiting_bytes) as f64 / MIB,
             self.growth(earlier, |node| node.received_bytes as f64)
                 .sum::<f64>()
-                / diffs.max(1.0),
+                / if diffs > 0.0 { diffs } else { f64::INFINITY },
             self.most(|_, group| group.stats.disk_bytes) as f64 / saved.max(1) as f64,
             self.most(|_, group| group.stats.selections),
             lag.as_secs_f64() * 1e3,
