@@ -23,7 +23,7 @@ struct Matcher {
     binders: [Option<u8>; MAX_VARIABLES],
 }
 
-/// A rewrite whose proof has been replayed. Only [`Checker::check`] makes one.
+/// A rewrite whose proof has been replayed. Only a [`Checker`] makes one.
 #[derive(Clone, Debug)]
 pub struct CheckedRewrite {
     rewrite: Arc<Rewrite>,
@@ -134,10 +134,16 @@ impl Checker {
     /// Checks that the steps are instances of listed rules and lead from `before` to `after`.
     pub fn check(&self, rewrite: Arc<Rewrite>) -> Result<CheckedRewrite, Invalid> {
         self.replay(rewrite.before(), rewrite.after(), rewrite.steps(), |_| {})?;
-        Ok(CheckedRewrite {
+        Ok(self.recall(rewrite))
+    }
+
+    /// Takes a rewrite on trust. Only for one that passed [`Checker::check`] with this library on
+    /// this machine, and comes back from storage that is checksummed.
+    pub fn recall(&self, rewrite: Arc<Rewrite>) -> CheckedRewrite {
+        CheckedRewrite {
             rewrite,
             library: self.library.id(),
-        })
+        }
     }
 
     /// Does the work of `check`, and shows each step to `watch`.

@@ -55,8 +55,10 @@ pub struct Ledger<S = MemoryShelf> {
 }
 
 impl<S: Shelf> Ledger<S> {
-    /// A history of just `root`, kept on `shelf`, which must be empty. With a `coupling`, a diff
-    /// may make two-qubit gates only on its pairs.
+    /// A history of `root`. With a `coupling`, a diff may make two-qubit gates only on its pairs.
+    ///
+    /// The shelf must hold no rewrites. It may hold the diffs of an earlier ledger of this root, if
+    /// that ledger's rewrites are added again, in the same order, before anything else is done.
     pub fn new(
         checker: Arc<Checker>,
         root: Arc<Circuit>,
@@ -66,7 +68,7 @@ impl<S: Shelf> Ledger<S> {
         assert_eq!(
             shelf.count(Table::Rewrites),
             0,
-            "a ledger starts on an empty shelf"
+            "a ledger numbers its own rewrites"
         );
         Self {
             root_id: root_id(&root, checker.library().id()),

@@ -19,8 +19,7 @@ pub enum Table {
 
 /// Append-only storage for a ledger's entries, which are opaque bytes.
 ///
-/// A shelf is an index of what was checked and not the record of it: a ledger starts on an empty
-/// one. It must return exactly the bytes it was given, or an error.
+/// It must return exactly the bytes that it was given, or an error.
 pub trait Shelf {
     /// An entry's bytes, borrowed from the shelf or shared with its cache.
     type Bytes<'a>: Deref<Target = [u8]>

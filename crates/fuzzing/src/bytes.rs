@@ -1,12 +1,12 @@
-//! Targets that read circuits, rewrites, tiles and proofs as bytes.
+//! Targets that read circuits, rewrites and proofs as bytes.
 
 use std::sync::Arc;
 
 use regraft_check::{explain, verify_circuits, write_proof};
 use regraft_circuit::codec::{DecodeError, Reader, put_bytes, put_varint};
 use regraft_circuit::simulate::equal_up_to_phase;
-use regraft_circuit::{Circuit, Cost, Frame, Gate, read_qasm, write_qasm};
-use regraft_diff::{Candidate, Rewrite, Tile};
+use regraft_circuit::{Circuit, Frame, Gate, read_qasm, write_qasm};
+use regraft_diff::Rewrite;
 
 use crate::sample::SAMPLE;
 use crate::text::qasm_seeds;
@@ -91,38 +91,6 @@ pub fn rewrite(bytes: &[u8]) -> bool {
             after
         ));
     }
-    true
-}
-
-pub fn tile_seeds() -> Vec<Vec<u8>> {
-    let gates = SAMPLE
-        .chosen
-        .snapshot(&SAMPLE.ledger)
-        .expect("memory does not fail");
-    let candidate = Candidate {
-        replaces: vec![0, 2],
-        gates: gates.clone(),
-        gain: Cost::new(-1, 3),
-    };
-    vec![encoded(|out| {
-        Tile {
-            gates,
-            candidates: vec![candidate],
-        }
-        .encode(out)
-    })]
-}
-
-pub fn tile(bytes: &[u8]) -> bool {
-    let Ok(tile) = Tile::decode(&mut Reader::new(bytes)) else {
-        return false;
-    };
-    let again = Tile::decode(&mut Reader::new(&encoded(|out| tile.encode(out))))
-        .expect("a tile reads back");
-    assert_eq!(
-        (again.gates.circuit, again.gates.ids),
-        (tile.gates.circuit, tile.gates.ids)
-    );
     true
 }
 

@@ -5,6 +5,7 @@
 //! few seconds, and `fuzz/run` hands the same targets to libFuzzer.
 
 mod bytes;
+mod lease;
 mod replica;
 mod sample;
 mod text;
@@ -34,9 +35,9 @@ pub const TARGETS: &[Target] = targets![
     text::lists: lists_seeds,
     bytes::program: program_seeds,
     bytes::rewrite: rewrite_seeds,
-    bytes::tile: tile_seeds,
     bytes::proof: proof_seeds,
     replica::request: request_seeds,
     replica::response: response_seeds,
+    lease::lease: lease_seeds,
     replica::peer: peer_seeds,
 ];

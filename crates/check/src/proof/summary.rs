@@ -18,7 +18,7 @@ pub struct Summary {
     /// The steps of those rewrites, each rewrite counted once.
     pub steps: u64,
     /// The two-qubit cost removed from each of up to [`Summary::BINS`] equal runs of the input's
-    /// gates. A diff counts where the input gate lay that its first gate descends from.
+    /// gates. A diff's gain is spread over the runs that the gates it consumes stem from.
     pub gain_by_position: Vec<i64>,
     /// The two-qubit cost that each of those runs had.
     pub cost_by_position: Vec<i64>,
@@ -42,6 +42,26 @@ impl Summary {
     pub const BINS: usize = 64;
     /// The most rules listed.
     pub const RULES: usize = 20;
+
+    /// Spreads a diff's gain evenly over the runs of the gates that it consumes, and appends to
+    /// `runs` those of the gates that it makes.
+    pub(super) fn attribute(
+        &mut self,
+        runs: &mut Vec<u8>,
+        consumed: &[u32],
+        made: usize,
+        gain: i64,
+    ) {
+        let (count, mut given) = (consumed.len() as i64, 0);
+        for (&gate, so_far) in consumed.iter().zip(1..).take_while(|_| gain != 0) {
+            let due = (gain * so_far + gain.signum() * count / 2) / count;
+            self.gain_by_position[usize::from(runs[gate as usize])] += due - given;
+            given = due;
+        }
+        for gate in 0..made {
+            runs.push(runs[consumed[(2 * gate + 1) * consumed.len() / (2 * made)] as usize]);
+        }
+    }
 }
 
 /// The rules that earned most, given the uses of each rule of `library`.

@@ -104,9 +104,12 @@ fn list<S: Shelf>(
         diffs: Vec::new(),
     };
     let mut numbers: Vec<Option<u32>> = vec![None; ledger.rewrite_count() as usize];
-    // For each chosen diff: the number of its first gate, and its run of the input.
-    let mut places = vec![(0_u32, 0_u8); ledger.diff_count() as usize];
-    let mut gates = root.gates.len() as u32;
+    // The number of each chosen diff's first gate, and for every gate the run that it stems from.
+    let mut firsts = vec![0; ledger.diff_count() as usize];
+    let mut runs: Vec<u8> = (0..root.gates.len())
+        .map(|gate| (gate / run) as u8)
+        .collect();
+    let mut consumed = Vec::new();
     for ix in chosen.diffs() {
         let (rewrite, spent) = ledger.spent(ix)?;
         let number = *numbers[rewrite.0 as usize].get_or_insert(listing.rewrites.len() as u32);
@@ -125,22 +128,32 @@ fn list<S: Shelf>(
                     }
                 })?);
         }
-        let GateIx { diff, index } = spent[0].gate;
-        let (first, bin) = if diff == DiffIx::ROOT {
-            (0, (index as usize / run) as u8)
-        } else {
-            places[diff.0 as usize]
+        let number_of = |GateIx { diff, index }| {
+            if diff == DiffIx::ROOT {
+                index
+            } else {
+                firsts[diff.0 as usize] + index
+            }
         };
+        consumed.clear();
+        consumed.extend(
+            spent
+                .iter()
+                .filter(|spent| spent.placeholder_on.is_none())
+                .map(|spent| number_of(spent.gate)),
+        );
         listing.diffs.push(Placement {
             rewrite: number,
-            anchor: first + index,
+            anchor: consumed[0],
         });
-        places[ix.0 as usize] = (gates, bin);
+        firsts[ix.0 as usize] = u32::try_from(runs.len())
+            .ok()
+            .filter(|&first| first < 1 << 31)
+            .ok_or(Invalid::Full)?;
 
         let listed = &mut listing.rewrites[number as usize];
         listed.placements += 1;
-        gates = gates.checked_add(listed.made).ok_or(Invalid::Full)?;
-        summary.gain_by_position[usize::from(bin)] += listed.gain;
+        summary.attribute(&mut runs, &consumed, listed.made as usize, listed.gain);
         let mut parents = spent
             .iter()
             .map(|spent| spent.gate.diff)

@@ -27,7 +27,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let library = Library::resolve(args.rules.as_deref())?;
     let proof = read_file(&args.proof)?;
     let (input, _) = read_program(&args.input, &library)?;
-    let wire_name = |wire| format!("q{wire}");
+    let wire_name = |wire| input.frame.wire_name(wire).unwrap_or_default();
     match explain(
         &Checker::new(library),
         &input.circuit,

@@ -94,7 +94,7 @@ pub(super) fn timeline(samples: &[Sample]) -> Option<Markup> {
 /// For each stretch of a circuit, what it held and what was removed there.
 pub(super) fn strip(held: &[i64], removed: &[i64]) -> Markup {
     let tallest = held.iter().copied().max().unwrap_or(0).max(1);
-    // A gain counts in the stretch where its diff starts, so it can exceed what that stretch held.
+    // Gains are placed only roughly, so one can exceed what its stretch held.
     let outline = |values: &[i64]| {
         let stairs = values
             .iter()
