@@ -9,16 +9,20 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use regraft_store::{Refusal, Request, Response, Wire};
-use tokio::time::{sleep, timeout};
+use regraft_store::{Refusal, Request, Response, Wire, quorum};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Client, store_response};
 use crate::protocol::Call;
 use crate::transport::Health;
 use crate::{Error, GroupSpec, NodeName};
 
-/// How long a node that answers pings may sit on a request before the next is asked as well.
-const HEDGE: Duration = Duration::from_secs(3);
+/// The share of the client's patience for which a node that answers pings may sit on a request
+/// before the next is asked as well. Any sooner, and an overloaded group gets everything twice.
+const HEDGE_SHARE: u32 = 3;
+/// After a save this slow, the writer's next goes to another replica. Writers thereby gather at the
+/// quick replicas, and nothing is sent twice.
+const SLOW_SAVE: Duration = Duration::from_millis(50);
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LAST_PAUSE: Duration = Duration::from_millis(500);
 const MAX_FAVOURITES: usize = 4096;
@@ -42,11 +46,6 @@ struct Errand<'a> {
     group: &'a GroupSpec,
     call: Call,
     encoded: OnceLock<Bytes>,
-}
-
-/// Whether asking elsewhere or later cannot help.
-fn is_final(error: &Error) -> bool {
-    error.is_permanent() || matches!(error, Error::Refused(Refusal::Missing(_)))
 }
 
 impl Client {
@@ -83,6 +82,7 @@ impl Client {
         let group = errand.group;
         let mut seats = self.seats_in_order(group).into_iter();
         let mut attempts = FuturesUnordered::new();
+        let (began, mut missing) = (Instant::now(), 0);
         loop {
             let next = seats.next();
             attempts
@@ -100,10 +100,25 @@ impl Client {
             };
             match outcome {
                 Ok(response) => {
-                    self.set_favourite(group, seat);
+                    let slow =
+                        matches!(response, Response::Saved(_)) && began.elapsed() > SLOW_SAVE;
+                    let step = if slow {
+                        rand::random_range(1..group.replicas.len().max(2))
+                    } else {
+                        0
+                    };
+                    self.set_favourite(group, (seat + step) % group.replicas.len());
                     return Some(Ok(response));
                 }
-                Err(error) if is_final(&error) => return Some(Err(error)),
+                Err(error) if error.is_permanent() => return Some(Err(error)),
+                // One replica may only be behind, but what a majority lacks was not saved.
+                Err(error @ Error::Refused(Refusal::Missing(_))) => {
+                    missing += 1;
+                    if missing == quorum(group.replicas.len()) {
+                        return Some(Err(error));
+                    }
+                    *last = error;
+                }
                 // What a replica says tells more than that another is down.
                 Err(Error::Unreachable { .. }) if matches!(last, Error::Refused(_)) => {}
                 Err(error @ Error::Refused(Refusal::Busy)) => {
@@ -129,14 +144,15 @@ impl Client {
 
     /// Waits until it is worth asking another node than `node`.
     async fn stalls(&self, node: &NodeName) {
+        let hedge = self.patience / HEDGE_SHARE;
         match self
             .shared
             .network
             .as_ref()
             .filter(|_| self.local(node).is_none())
         {
-            Some(network) => _ = timeout(HEDGE, network.link(node).reaches(Health::Quiet)).await,
-            None => sleep(HEDGE).await,
+            Some(network) => _ = timeout(hedge, network.link(node).reaches(Health::Quiet)).await,
+            None => sleep(hedge).await,
         }
     }
 

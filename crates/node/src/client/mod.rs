@@ -116,7 +116,8 @@ impl Client {
         self.health(node) == Health::Down
     }
 
-    /// Saves every record of `batch`. [`Refusal::Missing`] and [`Refusal::Invalid`] come back at once.
+    /// Saves every record of `batch`. [`Refusal::Invalid`] comes back at once, and
+    /// [`Refusal::Missing`] when a majority has waited for the missing record in vain.
     pub async fn save(&self, group: &GroupSpec, batch: Batch) -> Result<Receipt, Error> {
         match self.ask_any(group, Request::Save(batch)).await? {
             Response::Saved(receipt) => Ok(receipt),

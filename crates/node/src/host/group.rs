@@ -219,13 +219,15 @@ impl Driver {
                 .origin()
                 .map(|origin| origin.library.gate_set().cost_of(&origin.circuit))
         };
+        let mut stats = replica.stats();
+        stats.pushed_back += self.group.inbox().pushed_back();
         let new = GroupStatus {
             id: old.id,
             ready: replica.is_ready(),
             version: replica.version(),
             input_cost: old.input_cost.or_else(input_cost),
             best: replica.best(),
-            stats: replica.stats(),
+            stats,
         };
         if new != old {
             self.status.send_replace(new);

@@ -1,6 +1,7 @@
 //! The bounded queues in front of one replica's thread.
 
 use std::collections::VecDeque;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex};
@@ -76,6 +77,7 @@ pub(super) struct Inbox {
     /// `None` once closed.
     lanes: Mutex<Option<[Lane; 3]>>,
     filled: Condvar,
+    pushed_back: AtomicU64,
 }
 
 impl Inbox {
@@ -83,6 +85,7 @@ impl Inbox {
         Self {
             lanes: Mutex::new(Some(Default::default())),
             filled: Condvar::new(),
+            pushed_back: AtomicU64::new(0),
         }
     }
 
@@ -92,6 +95,8 @@ impl Inbox {
         let mut lanes = self.lanes.lock();
         let lane = &mut lanes.as_mut().ok_or(Error::Deleted)?[index];
         if lane.weight >= LANES[index].held {
+            let is_request = matches!(input, Input::Request(..));
+            self.pushed_back.fetch_add(is_request.into(), Relaxed);
             return Err(Refusal::Busy.into());
         }
         lane.weight += weight;
@@ -122,6 +127,11 @@ impl Inbox {
         Some(round)
     }
 
+    /// How many requests have found their lane full.
+    pub fn pushed_back(&self) -> u64 {
+        self.pushed_back.load(Relaxed)
+    }
+
     /// Drops all that waits, and ends the thread's loop.
     pub fn close(&self) {
         *self.lanes.lock() = None;
@@ -145,6 +155,7 @@ mod tests {
         let blob = || request(Request::Save(Record::Blob(vec![0; 1 << 20]).into()));
         let taken = (0..100).take_while(|_| inbox.push(blob()).is_ok()).count();
         assert_eq!(taken, LANES[2].held >> 20);
+        assert_eq!(inbox.pushed_back(), 1);
 
         inbox.push(request(Request::Best)).unwrap();
         let round = inbox.take_round(Instant::now()).unwrap();

@@ -22,16 +22,16 @@ use super::outbox::Outbox;
 use super::{MAX_MESSAGE_BYTES, Traffic, tune};
 use crate::cluster::{Keys, NodeName};
 
-const TICK: Duration = Duration::from_millis(50);
+const TICK: Duration = Duration::from_millis(25);
 /// Silent ticks, with a call waiting, after which it is worth asking another node too.
-const QUIET_TICKS: u32 = 3;
-const PING_TICKS: u32 = 5;
+const QUIET_TICKS: u32 = 5;
+const PING_TICKS: u32 = 10;
 /// Silent ticks after which calls fail. The connection stays, in case the peer wakes.
-const DOWN_TICKS: u32 = 30;
+const DOWN_TICKS: u32 = 60;
 /// Silent ticks after which the connection is given up for a new one.
-const CLOSE_TICKS: u32 = 160;
+const CLOSE_TICKS: u32 = 320;
 /// How long a peer is pinged after it was last told something.
-const WATCH_TICKS: u32 = 100;
+const WATCH_TICKS: u32 = 200;
 const FIRST_RETRY: Duration = Duration::from_millis(25);
 const LAST_RETRY: Duration = Duration::from_millis(500);
 /// How long an unused connection stays open.
@@ -279,14 +279,15 @@ impl Link {
 
     /// Pings and judges the peer. Ends well when the link is idle, and badly on long silence.
     async fn watch(self: &Arc<Self>, session: &Session) -> io::Result<()> {
-        let mut silent_ticks = 0;
+        // How many of the silent ticks had a call waiting.
+        let (mut silent_ticks, mut urgent_ticks) = (0, 0);
         while silent_ticks < CLOSE_TICKS {
             let watched = self
                 .watch_ticks_left
                 .fetch_update(Relaxed, Relaxed, |n| n.checked_sub(1))
                 .is_ok();
             if !watched && !session.has_calls() && self.health() == Health::Up {
-                silent_ticks = 0;
+                (silent_ticks, urgent_ticks) = (0, 0);
                 if timeout(IDLE / 8, self.wanted.notified()).await.is_err() && self.retire_if_idle()
                 {
                     return Ok(());
@@ -295,19 +296,23 @@ impl Link {
             }
             sleep(TICK).await;
             if session.heard.swap(false, Relaxed) {
-                silent_ticks = 0;
+                (silent_ticks, urgent_ticks) = (0, 0);
                 continue;
             }
             silent_ticks += 1;
-            let urgent = session.has_calls();
-            if (urgent && silent_ticks < QUIET_TICKS) || silent_ticks % PING_TICKS == 0 {
+            urgent_ticks = if session.has_calls() {
+                urgent_ticks + 1
+            } else {
+                0
+            };
+            if urgent_ticks == 1 || silent_ticks % PING_TICKS == 0 {
                 session
                     .outbox
                     .offer(Frame::signal(Kind::Ping, CONTROL_LANE));
             }
             if silent_ticks >= DOWN_TICKS {
                 self.mark_down("it does not answer".into());
-            } else if silent_ticks >= if urgent { QUIET_TICKS } else { 2 * PING_TICKS } {
+            } else if urgent_ticks >= QUIET_TICKS || silent_ticks >= 2 * PING_TICKS {
                 self.set_health(self.health().max(Health::Quiet));
             }
         }
