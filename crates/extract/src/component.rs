@@ -4,7 +4,8 @@
 //! chosen descendants of its chosen members. So any compatible subset of it can be chosen while
 //! everything outside stays as it is.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
 
 use regraft_circuit::Cost;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -33,7 +34,9 @@ struct Gathering<'a> {
     members: Vec<DiffIx>,
     joined: FxHashSet<DiffIx>,
     invited: FxHashSet<DiffIx>,
-    neighbours: VecDeque<DiffIx>,
+    /// By how close they arrived to the seed, so that one worker's diffs stay together.
+    neighbours: BinaryHeap<Reverse<(u64, DiffIx)>>,
+    seed_arrival: u64,
     parents: VecDeque<DiffIx>,
     work: usize,
 }
@@ -87,12 +90,17 @@ impl Gathering<'_> {
     fn invite_around(&mut self, diff: DiffIx) {
         let (pool, entry) = (self.pool, self.pool.entry(diff));
         let near = entry.spent.iter().chain(&entry.watched).copied();
+        // Neighbouring gates mostly have the same claims.
+        let mut last_claims: &[DiffIx] = &[];
         for gate in near.chain(pool.made(diff)) {
-            if self.neighbours.len() >= Set::CAPACITY {
-                break;
+            let claims = pool.claims.get(gate);
+            if !claims.is_empty() && std::mem::replace(&mut last_claims, claims) != claims {
+                claims.iter().for_each(|&other| self.invite(other));
             }
-            let listed = pool.claims.get(gate).iter().chain(pool.watchers.get(gate));
-            listed.rev().for_each(|&other| self.invite(other));
+            pool.watchers
+                .get(gate)
+                .iter()
+                .for_each(|&other| self.invite(other));
         }
         for &gate in &entry.watched {
             pool.spender(gate)
@@ -114,14 +122,16 @@ impl Gathering<'_> {
     fn invite(&mut self, diff: DiffIx) {
         self.work += 1;
         if self.invited.insert(diff) {
-            self.neighbours.push_back(diff);
+            let distance = self.pool.entry(diff).arrival.abs_diff(self.seed_arrival);
+            self.neighbours.push(Reverse((distance, diff)));
         }
     }
 
     fn next_invited(&mut self) -> Option<DiffIx> {
         let small = self.members.len() < PARENTS_JOIN_BELOW;
         self.neighbours
-            .pop_front()
+            .pop()
+            .map(|Reverse((_, diff))| diff)
             .or_else(|| self.parents.pop_front().filter(|_| small))
     }
 }
@@ -135,7 +145,8 @@ impl Component {
             members: Vec::new(),
             joined: FxHashSet::default(),
             invited: FxHashSet::default(),
-            neighbours: VecDeque::from([seed]),
+            neighbours: BinaryHeap::from([Reverse((0, seed))]),
+            seed_arrival: pool.entry(seed).arrival,
             parents: VecDeque::new(),
             work: 0,
         };

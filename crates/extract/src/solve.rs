@@ -12,7 +12,7 @@ const MAX_EXACT_MEMBERS: usize = 40;
 /// and gives up after this many branches, which is enough for any twelve.
 const MAX_BRANCHES: usize = 1 << 13;
 /// The most cycles to meet in one component.
-const MAX_CYCLES: usize = 16;
+const MAX_CYCLES: usize = 64;
 /// The most passes of one greedy climb.
 const MAX_PASSES: usize = 8;
 
@@ -179,43 +179,29 @@ impl<'a, F: FnMut(Set) -> Result<(), Cyclic>> Solver<'a, F> {
         }
     }
 
-    /// Forces in each of the members `starts`, alone and then with the diffs that arrived after it,
-    /// repairs the rest greedily, and keeps what is better.
+    /// Forces in each of the members `starts`, and each longest run of compatible arrivals that has
+    /// one of them; repairs the rest greedily; and keeps what is better. A worker's diffs arrive
+    /// together and fit together, and often win only together.
     pub fn search_locally(&mut self, starts: Set) {
         self.propose(self.climb(self.chosen, Set::EMPTY));
-        let mut covered = Set::EMPTY;
+        let mut run = Set::EMPTY;
+        for place in self.problem.possible.iter() {
+            if let Some(conflict) = (self.problem.members[place].excludes & run).iter().last() {
+                self.force(run, starts);
+                run = run.iter().filter(|&member| member > conflict).collect();
+            }
+            run.insert(place);
+        }
+        self.force(run, starts);
         for start in (starts & self.problem.possible).iter() {
-            if !self.chosen.contains(start) {
-                self.force(Set::from_iter([start]));
-            }
-            if !covered.contains(start) {
-                let (run, line) = self.line_from(start);
-                covered |= run;
-                self.force(run);
-                self.force(line);
-            }
+            self.force(Set::from_iter([start]), starts);
         }
     }
 
-    /// Two compatible sets of unchosen members that arrived from `start` on: the run up to the first
-    /// conflict, and the line that passes over conflicts. A worker's diffs arrive together and fit
-    /// together, and often win only together.
-    fn line_from(&self, start: usize) -> (Set, Set) {
-        let (mut run, mut line) = (None, Set::EMPTY);
-        for place in (self.problem.possible - self.chosen)
-            .iter()
-            .filter(|&place| place >= start)
-        {
-            if self.problem.members[place].excludes.meets(line) {
-                run.get_or_insert(line);
-            } else {
-                line.insert(place);
-            }
+    fn force(&mut self, forced: Set, starts: Set) {
+        if !(forced - self.chosen).meets(starts) {
+            return;
         }
-        (run.unwrap_or(line), line)
-    }
-
-    fn force(&mut self, forced: Set) {
         self.work += 2 * self.problem.members.len();
         let set = forced
             .iter()

@@ -23,6 +23,8 @@ use growth::Growth;
 
 /// Tiles are disjoint while open leases cover no more than this share of the gates.
 const MAX_LEASED_PERCENT: usize = 80;
+/// Each gate asked for pays for passing over this many, which keeps cost in proportion to tiles.
+const PASSES_FOR_EACH_GATE: usize = 2;
 
 /// Names one lease of one extractor.
 #[derive(
@@ -48,6 +50,8 @@ pub(crate) struct Sweep {
     /// The gates in each open lease, when it was cut.
     open: FxHashMap<LeaseId, usize>,
     leased_gates: usize,
+    /// How many more gates the front may pass over without leasing them.
+    passes_left: usize,
     last_lease: LeaseId,
     rng: SmallRng,
 }
@@ -58,6 +62,7 @@ impl Sweep {
             front: Front::new(graph),
             open: FxHashMap::default(),
             leased_gates: 0,
+            passes_left: 0,
             last_lease: LeaseId::default(),
             rng: SmallRng::seed_from_u64(seed),
         }
@@ -73,16 +78,13 @@ impl Sweep {
         // Lease zero marks gates that were never leased.
         self.last_lease = LeaseId(self.last_lease.0.wrapping_add(1).max(1));
         let (lease, wanted) = (self.last_lease, wanted.max(1));
-        let mut shared = !self.open.is_empty()
-            && (self.leased_gates + wanted.min(total)) * 100 > total * MAX_LEASED_PERCENT;
-        let nodes = if wanted >= total {
-            graph.order()
+        let covered = self.leased_gates + wanted.min(total);
+        let crowded = !self.open.is_empty() && covered * 100 > total * MAX_LEASED_PERCENT;
+        self.passes_left = (self.passes_left + PASSES_FOR_EACH_GATE * wanted.min(total)).min(total);
+        let (nodes, shared) = if wanted >= total {
+            (graph.order(), crowded)
         } else {
-            self.cut(graph, wanted, shared).unwrap_or_else(|| {
-                shared = true;
-                self.front.start_lap(graph, &mut self.rng);
-                self.grow(graph, wanted, shared)
-            })
+            self.cut(graph, wanted, total, crowded)
         };
         nodes
             .iter()
@@ -109,22 +111,29 @@ impl Sweep {
         self.leased_gates -= self.open.remove(&lease).unwrap_or(0);
     }
 
-    /// The next tile, from this lap or the next. Scraps left between open leases are passed over.
-    fn cut(&mut self, graph: &Graph, wanted: usize, shared: bool) -> Option<Vec<Node>> {
-        let mut lapped = false;
+    /// The next tile, and whether it is shared. Leased gates, and the scraps left between them, are
+    /// passed over for as long as that is paid for.
+    fn cut(
+        &mut self,
+        graph: &Graph,
+        wanted: usize,
+        total: usize,
+        crowded: bool,
+    ) -> (Vec<Node>, bool) {
         loop {
-            if self.front.is_done() {
-                if std::mem::replace(&mut lapped, true) {
-                    return None;
-                }
-                self.front.start_lap(graph, &mut self.rng);
+            if self.front.gates_ahead() == 0 {
+                self.front.start_lap(graph, total, &mut self.rng);
             }
+            let (shared, ahead) = (crowded || self.passes_left == 0, self.front.gates_ahead());
             let nodes = self.grow(graph, wanted, shared);
-            let unseen = nodes
-                .iter()
-                .any(|&node| self.front.lease(node) == LeaseId::default());
-            if unseen || gates_among(graph, &nodes) * 4 >= wanted {
-                return Some(nodes);
+            let gates = gates_among(graph, &nodes);
+            let is_new = |&node: &Node| self.front.lease(node) == LeaseId::default();
+            let taken = gates * 4 >= wanted || gates > 0 && (shared || nodes.iter().any(is_new));
+            let passed = ahead - self.front.gates_ahead() - if taken { gates } else { 0 };
+            assert!(taken || passed > 0, "the front moves while gates are ahead");
+            self.passes_left = self.passes_left.saturating_sub(passed);
+            if taken {
+                return (nodes, shared);
             }
         }
     }

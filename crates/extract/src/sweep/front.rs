@@ -17,8 +17,8 @@ struct Mark {
     lap: u32,
     /// The last lease that held it, or the gates that it replaced.
     lease: LeaseId,
-    /// The longest path from the gate to an output, as of the start of the lap. Going by this, a
-    /// gate that waits on an idle wire joins the tile of the gates that it waits for.
+    /// The longest path from the gate to an output. Going by this, a gate
+    /// that waits on an idle wire joins the tile of the gates that it waits for.
     urgency: u32,
 }
 
@@ -45,6 +45,8 @@ pub(super) struct Front {
     queue: BinaryHeap<(u32, u32, u32)>,
     lap: u32,
     gates_ahead: usize,
+    /// Gates made since urgency was last measured. They have that of the gates that they replaced.
+    unmeasured_gates: usize,
 }
 
 impl Front {
@@ -57,6 +59,7 @@ impl Front {
             queue: BinaryHeap::new(),
             lap: 0,
             gates_ahead: 0,
+            unmeasured_gates: graph.len(),
         };
         graph
             .nodes()
@@ -65,10 +68,6 @@ impl Front {
             .filter(|&wire| front.wires[wire as usize].first.is_some())
             .collect();
         front
-    }
-
-    pub fn is_done(&self) -> bool {
-        self.queue.is_empty()
     }
 
     pub fn gates_ahead(&self) -> usize {
@@ -103,9 +102,13 @@ impl Front {
         self.marks[node.index()].lap == self.lap
     }
 
-    pub fn start_lap(&mut self, graph: &Graph, rng: &mut SmallRng) {
+    /// Puts the front before all `gates` of the graph.
+    pub fn start_lap(&mut self, graph: &Graph, gates: usize, rng: &mut SmallRng) {
         self.lap = self.lap.wrapping_add(1);
-        self.measure_urgency(graph);
+        self.gates_ahead = gates;
+        if self.unmeasured_gates >= graph.len() / 2 {
+            self.measure_urgency(graph);
+        }
         self.queue.clear();
         for place in 0..self.used.len() {
             let number = self.used[place];
@@ -115,13 +118,12 @@ impl Front {
         }
     }
 
-    /// One pass from the outputs back, which also counts the gates.
+    /// One pass from the outputs back.
     fn measure_urgency(&mut self, graph: &Graph) {
         let mut unmeasured = vec![0_u8; graph.capacity()];
         let mut ready = Vec::new();
-        self.gates_ahead = 0;
+        self.unmeasured_gates = 0;
         for node in graph.nodes() {
-            self.gates_ahead += usize::from(graph.op(node).kind.is_gate());
             self.marks[node.index()].urgency = 0;
             match graph.successors(node).count() {
                 0 => ready.push(node),
@@ -191,6 +193,7 @@ impl Front {
                 self.gates_ahead -= usize::from(graph.op(node).kind.is_gate());
             }
         }
+        self.unmeasured_gates += turnover.fresh.len();
         self.marks.resize(graph.capacity(), heir);
         for &node in &turnover.fresh {
             self.marks[node.index()] = heir;
@@ -215,14 +218,19 @@ impl Front {
     fn mend(&mut self, graph: &Graph, fresh: &[Node]) {
         let gates = fresh.iter().filter(|&&node| graph.op(node).kind.is_gate());
         self.gates_ahead += gates.count();
-        let mut overtaken = fresh.to_vec();
-        overtaken.retain(|&node| graph.successors(node).any(|next| self.is_swept(next)));
-        while let Some(node) = overtaken.pop() {
-            if !self.is_swept(node) {
-                self.pass(graph, node);
-                overtaken.extend(graph.predecessors(node));
+        let mut behind = fresh.to_vec();
+        behind.retain(|&node| graph.successors(node).any(|next| self.is_swept(next)));
+        let mut overtaken = Vec::new();
+        while let Some(node) = behind.pop() {
+            if std::mem::replace(&mut self.marks[node.index()].lap, self.lap) != self.lap {
+                overtaken.push(node);
+                behind.extend(graph.predecessors(node));
             }
         }
+        // Only now that all are marked does each wire's last swept gate show.
+        overtaken
+            .into_iter()
+            .for_each(|node| self.pass(graph, node));
         for &node in fresh {
             for (side, &wire) in graph.wires(node).iter().enumerate() {
                 let port = Port::new(node, side);

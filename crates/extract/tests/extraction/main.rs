@@ -1,0 +1,5 @@
+//! The extractor against the checker, the simulator and brute force.
+
+mod choice;
+mod tiles;
+mod world;

@@ -1,0 +1,202 @@
+//! Tiles, leases and merge candidates.
+
+use std::collections::{HashMap, HashSet, VecDeque};
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use regraft_circuit::simulate::equal_up_to_phase;
+use regraft_circuit::{Circuit, Cost};
+use regraft_diff::{GateId, Snapshot, Tile};
+use regraft_extract::CANDIDATES_FOR_EACH_EDGE;
+
+use crate::world::{View, World, circuit, lanes, library, random_circuit};
+
+/// No path leaves the tile and comes back, and its gates are in the whole graph's order on each wire.
+fn assert_convex(whole: &Snapshot, tile: &Snapshot) {
+    let inside: HashSet<&GateId> = tile.ids.iter().collect();
+    let mut entered = vec![false; whole.circuit.wires as usize];
+    let mut left = entered.clone();
+    for (gate, id) in whole.circuit.gates.iter().zip(&whole.ids) {
+        let any = |flags: &[bool]| gate.wires().iter().any(|&wire| flags[wire as usize]);
+        let (follows_tile, follows_outsider) = (any(&entered), any(&left));
+        assert!(!(inside.contains(id) && follows_outsider));
+        for &wire in gate.wires() {
+            entered[wire as usize] = follows_tile || inside.contains(id);
+            left[wire as usize] = follows_tile && !inside.contains(id);
+        }
+    }
+    let mut expected = lanes(whole);
+    expected
+        .iter_mut()
+        .for_each(|lane| lane.retain(|(id, _)| inside.contains(id)));
+    assert_eq!(lanes(tile), expected);
+}
+
+/// A candidate and the gates that it replaces have the same effect, wherever both are in time order.
+fn assert_candidates_fit(tile: &Tile) {
+    let gate_set = library().gate_set();
+    for candidate in &tile.candidates {
+        let gates = candidate
+            .replaces
+            .iter()
+            .map(|&place| tile.gates.circuit.gates[place as usize].clone());
+        let replaced = Circuit {
+            wires: tile.gates.circuit.wires,
+            gates: gates.collect(),
+        };
+        assert_eq!(
+            candidate.gain,
+            gate_set.cost_of(&replaced) - gate_set.cost_of(&candidate.gates.circuit)
+        );
+        assert!(
+            replaced.wires > 8 || equal_up_to_phase(gate_set, &replaced, &candidate.gates.circuit)
+        );
+    }
+    assert!(tile.candidates.is_sorted_by(|a, b| a.gain >= b.gain));
+}
+
+#[test]
+fn tiles_stay_convex_and_disjoint_while_the_graph_changes() {
+    let mut candidates = 0;
+    for seed in 0..12 {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let (wires, reach) = [(5, 4), (60, 2), (60, 59)][seed as usize % 3];
+        let mut world = World::new(random_circuit(rng, wires, reach, 1_500));
+        let mut held: Vec<(_, Tile)> = Vec::new();
+        for _ in 0..200 {
+            let (lease, tile) = world.extractor.lease(100);
+            assert_convex(&world.extractor.snapshot(), &tile.gates);
+            assert_candidates_fit(&tile);
+            candidates += tile.candidates.len();
+            assert!((1..=100).contains(&library().gate_set().cost_of(&tile.gates.circuit).gates));
+            let leased: HashSet<&GateId> =
+                held.iter().flat_map(|(_, tile)| &tile.gates.ids).collect();
+            assert!(
+                tile.gates.ids.iter().all(|id| !leased.contains(id)),
+                "seed {seed}"
+            );
+            held.push((lease, tile));
+            if held.len() > 8 {
+                let (lease, tile) = held.swap_remove(rng.random_range(0..held.len()));
+                let mut view = View::new(&tile.gates);
+                (0..8)
+                    .filter_map(|_| view.step(rng))
+                    .for_each(|placed| world.offer(&placed));
+                world.select();
+                world.extractor.release(lease);
+            }
+        }
+        world.assert_sound();
+    }
+    assert!(candidates > 100);
+}
+
+#[test]
+fn tiles_stay_convex_when_diffs_lie_across_their_cuts() {
+    for seed in 0..100 {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let mut world = World::new(random_circuit(rng, 4, 3, 100));
+        for _ in 0..50 {
+            let whole = world.extractor.snapshot();
+            let (lease, tile) = world.extractor.lease(rng.random_range(1..20));
+            assert_convex(&whole, &tile.gates);
+            let mut view = View::new(&whole);
+            let diffs = (0..4).filter_map(|_| view.scramble(rng));
+            diffs.for_each(|placed| world.extractor.offer(placed));
+            if rng.random() {
+                world.extractor.release(lease);
+            }
+        }
+        assert!(world.extractor.stats().chosen > 0);
+    }
+}
+
+#[test]
+fn every_gate_is_leased_once_before_any_twice_and_cuts_move() {
+    let rng = &mut SmallRng::seed_from_u64(1);
+    for (wires, reach) in [(4, 3), (200, 1)] {
+        let mut world = World::new(random_circuit(rng, wires, reach, 20_000));
+        let mut held = VecDeque::new();
+        let laps = [(); 2].map(|()| {
+            let mut tile_of = HashMap::new();
+            while tile_of.len() < world.root.ids.len() {
+                let (lease, tile) = world.extractor.lease(400);
+                tile.gates
+                    .ids
+                    .iter()
+                    .for_each(|&id| assert_eq!(tile_of.insert(id, lease), None));
+                held.push_back(lease);
+                if held.len() > 10 {
+                    world.extractor.release(held.pop_front().unwrap());
+                }
+            }
+            tile_of
+        });
+        let lanes = lanes(&world.root);
+        let edges = || lanes.iter().flat_map(|lane| lane.windows(2));
+        let is_cut =
+            |lap: usize, edge: &[(GateId, _)]| laps[lap][&edge[0].0] != laps[lap][&edge[1].0];
+        let cut = edges().filter(|edge| is_cut(0, edge)).count();
+        let cut_twice = edges()
+            .filter(|edge| is_cut(0, edge) && is_cut(1, edge))
+            .count();
+        // Tiles of neighbouring lines would cut over half the edges of the wide circuit.
+        assert!(cut * 8 < edges().count(), "{cut} edges cut");
+        assert!(cut_twice * 2 < cut, "{cut_twice} of {cut} edges cut twice");
+    }
+}
+
+#[test]
+fn a_small_circuit_is_shared_whole() {
+    for text in ["", "h 0", "h 0; cx 0 1; x 1"] {
+        let mut world = World::new(circuit(text));
+        for _ in 0..3 {
+            assert_eq!(lanes(&world.extractor.lease(3).1.gates), lanes(&world.root));
+        }
+    }
+}
+
+#[test]
+fn a_candidate_undoes_what_it_evicts() {
+    let mut world = World::new(circuit("x 0; x 0; x 0"));
+    let [winner, loser] = [(0, ""), (1, "h 0; h 0")].map(|(place, after)| {
+        View::new(&world.root).apply("x 0; x 0", after, world.root.ids[place])
+    });
+    world.offer(&winner);
+    world.offer(&loser);
+    world.select();
+    let (_, tile) = world.extractor.lease(10);
+    let [candidate] = &tile.candidates[..] else {
+        panic!("{:?}", tile.candidates)
+    };
+    assert_eq!(
+        (candidate.gain, &candidate.replaces[..]),
+        (Cost::new(0, -2), &[0, 1][..])
+    );
+    assert_eq!(
+        candidate.gates.ids,
+        [world.root.ids[0]]
+            .into_iter()
+            .chain(loser.made())
+            .collect::<Vec<_>>()
+    );
+    world.assert_sound();
+}
+
+#[test]
+fn candidates_on_one_edge_are_capped_and_ranked() {
+    let mut world = World::new(circuit("x 0; x 0; h 0"));
+    let mut view = View::new(&world.root);
+    let even = view.apply("x 0; x 0", "h 0; h 0", world.root.ids[0]);
+    world.offer(&even);
+    for gate in even.made() {
+        world.offer(&view.clone().apply("h 0", "h 0; h 0; h 0", gate));
+    }
+    assert_eq!(world.select(), 0);
+    let (_, tile) = world.extractor.lease(10);
+    assert_eq!(
+        tile.candidates[0].gates.ids,
+        even.made().collect::<Vec<_>>()
+    );
+    assert!(tile.candidates.len() <= CANDIDATES_FOR_EACH_EDGE);
+}
