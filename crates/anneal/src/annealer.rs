@@ -11,6 +11,9 @@ use crate::log::Log;
 use crate::matcher::{Matcher, UNIT, knob};
 use crate::moves::Energy;
 use crate::spell::spell;
+use crate::erase::erase_loops;
+use crate::trim::gainful;
+use crate::untangle::untangle;
 use crate::window::{MAX_WINDOW_GATES, Window};
 
 /// How many tries share one temperature and one look at the stop signal.
@@ -190,7 +193,14 @@ impl Annealer {
             return Vec::new();
         }
         let library = &self.matcher.library;
-        let steps = spell(&self.matcher, circuit, &self.log).trim(library, circuit, drift);
+        let colours = &self.matcher.colours;
+        let moves = erase_loops(&self.matcher, circuit, &self.log);
+        let mut history = spell(&moves, colours, circuit);
+        let all = history.standing();
+        let kept = gainful(&history, &all, drift);
+        self.dbg = [moves.records.len(), moves.standing().len(), all.len(), kept.len()].map(|x| x as u64);
+        let kept = untangle(&mut history, colours, kept).or_else(|| { untangle(&mut history, colours, all) });
+        let steps = history.steps(&kept.expect("the window has no cycle"));
         // Exact replay refuses steps that held only for the shadows of their angles.
         fold_steps(library, circuit, &steps).unwrap_or_default()
     }

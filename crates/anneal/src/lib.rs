@@ -8,7 +8,10 @@
 
 mod annealer;
 mod colour;
+mod erase;
 mod find;
+mod history;
+mod lane;
 mod log;
 mod matcher;
 mod moves;
@@ -17,6 +20,7 @@ mod splice;
 mod trace;
 mod trie;
 mod trim;
+mod untangle;
 mod window;
 
 pub use annealer::{Annealer, Tuning};

@@ -6,7 +6,7 @@ use regraft_circuit::{GateSet, Kind};
 use regraft_rules::{AngleExpr, Library, MAX_VARIABLES, Pattern, Rule, RuleIx};
 use rustc_hash::FxHashSet;
 
-use crate::colour::{Colour, Colours};
+use crate::colour::Colours;
 use crate::moves::{Energy, MAX_LEFT, Move, Tidy};
 use crate::trace::Trace;
 use crate::trie::{DETAILS, Draft, Growth, Key, Leaf, Plan, Trie};
@@ -141,7 +141,8 @@ impl Matcher {
             [a, b] => a == b && a.kind == kind && a.arity() == 1 && rule.right.is_empty(),
             _ => false,
         };
-        self.colours.of(kind)[0] != Colour::RIGID && self.library.rules().iter().any(cancels)
+        let passes = |other| other != kind && self.colours.of(other).iter().any(|colour| colour.mixes_with(self.colours.of(kind)[0]));
+        self.library.gate_set().kinds().any(passes) && self.library.rules().iter().any(cancels)
     }
 
     /// Whether a side has two rotations that merge.

@@ -1,233 +1,48 @@
-//! Spells a log out as steps: before each move, the swaps that bring its gates together.
+//! Spells moves out as steps: before each move, the swaps that bring its gates together.
 
-use arrayvec::ArrayVec;
-use regraft_circuit::{Circuit, Kind};
-use regraft_rules::{MAX_GATES, MAX_VARIABLES, MAX_WIRES, Pattern, RuleIx};
+use regraft_circuit::Circuit;
 
-use crate::colour::{Colour, contact};
-use crate::log::{Entry, Log};
-use crate::matcher::Matcher;
-use crate::trim::{History, Shadow};
+use crate::colour::Colours;
+use crate::history::History;
+use crate::lane::{Mover, first_lanes};
 
-/// Where a gate goes when a move's gates are brought together. The order is that of time.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Goal {
-    Before,
-    /// The gate's place in the rule's left side.
-    Matched(u8),
-    After,
-    Open,
-}
-
-/// What the gates looked at so far do on one wire.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Wire {
-    Untouched,
-    /// They all have this colour. Mixed colours count as rigid.
-    Holds(Colour),
-}
-
-/// The window as a list in time order, which changes only by listed rules.
-struct Speller<'a> {
-    matcher: &'a Matcher,
-    history: History,
-    /// The numbers in the log of the live gates.
-    order: Vec<u32>,
-    /// For each number in the log, the gate's number in the history.
-    numbers: Vec<u32>,
-    goals: Vec<Goal>,
-    wires: Vec<Wire>,
-}
-
-/// The steps that lead from `circuit` through the moves of `log`.
-pub(crate) fn spell(matcher: &Matcher, circuit: &Circuit, log: &Log) -> History {
-    let count = circuit.gates.len() as u32;
-    let mut speller = Speller {
-        matcher,
-        history: History::new(circuit),
-        order: (0..count).collect(),
-        numbers: (0..count).collect(),
-        goals: Vec::new(),
-        wires: vec![Wire::Untouched; circuit.wires as usize],
-    };
-    for entry in log.entries(&matcher.library) {
-        let start = speller.gather(&entry);
-        speller.apply(&entry, start);
-    }
-    speller.history
-}
-
-impl Speller<'_> {
-    fn gate(&self, position: usize) -> Shadow {
-        self.history
-            .gate(self.numbers[self.order[position] as usize])
-    }
-
-    /// Makes the entry's gates neighbours in the list, and returns the position of the first.
-    fn gather(&mut self, entry: &Entry) -> usize {
-        let matched = (0..)
-            .zip(entry.matched)
-            .map(|(place, &gate)| (gate, Goal::Matched(place)));
-        let side = |(gate, after)| (gate, if after { Goal::After } else { Goal::Before });
-        let fixed: Vec<(usize, Goal)> = (matched.chain(entry.placed().map(side)))
-            .map(|(gate, goal)| (position_of(&self.order, gate), goal))
-            .collect();
-        let positions = |skip| {
-            fixed
-                .iter()
-                .filter(move |(_, goal)| *goal != skip)
-                .map(|&(at, _)| at)
-        };
-        let start = positions(Goal::Before).min().unwrap_or(0);
-        let end = positions(Goal::After).max().unwrap_or(0) + 1;
-        self.goals.clear();
-        self.goals.resize(end - start, Goal::Open);
-        for &(position, goal) in fixed.iter().filter(|(at, _)| (start..end).contains(at)) {
-            self.goals[position - start] = goal;
-        }
-        self.find_ancestors(start);
-        self.settle_the_rest(start);
-        for next in 1..self.goals.len() {
-            let mut at = next;
-            while at > 0 && self.goals[at - 1] > self.goals[at] {
-                self.goals.swap(at - 1, at);
-                self.swap(start + at - 1);
-                at -= 1;
-            }
-        }
-        start + self.goals.partition_point(|&goal| goal == Goal::Before)
-    }
-
-    /// Sends before the move every gate that cannot pass it, or cannot pass such a gate.
-    fn find_ancestors(&mut self, start: usize) {
-        self.wires.fill(Wire::Untouched);
-        for at in (0..self.goals.len()).rev() {
-            let gate = self.gate(start + at);
-            let ports = || gate.wires().iter().zip(self.matcher.colours.of(gate.kind));
-            let blocked =
-                |wire: Wire, own: Colour| matches!(wire, Wire::Holds(c) if !c.mixes_with(own));
-            if self.goals[at] == Goal::Open
-                && ports().any(|(&w, own)| blocked(self.wires[usize::from(w)], own))
-            {
-                self.goals[at] = Goal::Before;
-            }
-            if self.goals[at] < Goal::After {
-                for (&wire, own) in ports() {
-                    let wire = &mut self.wires[usize::from(wire)];
-                    *wire = Wire::Holds(if blocked(*wire, own) {
-                        Colour::RIGID
-                    } else {
-                        own
-                    });
-                }
-            }
-        }
-    }
-
-    /// Leaves the other gates on the side of the move where they are, so far as wires tell.
-    fn settle_the_rest(&mut self, start: usize) {
-        self.wires.fill(Wire::Untouched);
-        for at in 0..self.goals.len() {
-            let gate = self.gate(start + at);
-            if self.goals[at] == Goal::Open {
-                let late = gate
-                    .wires()
-                    .iter()
-                    .any(|&w| self.wires[usize::from(w)] != Wire::Untouched);
-                self.goals[at] = if late { Goal::After } else { Goal::Before };
-            }
-            if self.goals[at] != Goal::Before {
-                gate.wires()
-                    .iter()
-                    .for_each(|&w| self.wires[usize::from(w)] = Wire::Holds(Colour::RIGID));
-            }
-        }
-    }
-
-    /// Exchanges the gates at `position` and the next, by a step if they share a wire.
-    fn swap(&mut self, position: usize) {
-        let (earlier, later) = (self.gate(position), self.gate(position + 1));
-        let [first, second] = [position, position + 1].map(|at| self.order[at] as usize);
-        self.order.swap(position, position + 1);
-        let contact = contact(earlier.wires(), later.wires());
-        if contact == [None; 2] {
-            return;
-        }
-        debug_assert!(
-            self.matcher
-                .colours
-                .commute(earlier.kind, later.kind, contact)
-        );
-        match self.matcher.colours.swap(earlier.kind, later.kind, contact) {
-            Some(rule) => {
-                let consumed = [self.numbers[first], self.numbers[second]];
-                let made = self.history.step(rule, &consumed, &[later, earlier]);
-                (self.numbers[second], self.numbers[first]) = (made[0], made[1]);
-            }
-            None => self.numbers.swap(first, second),
-        }
-    }
-
-    /// Applies the entry's rule to its gates, which stand from `start` on.
-    fn apply(&mut self, entry: &Entry, start: usize) {
-        let consumed: ArrayVec<u32, MAX_GATES> = entry
-            .matched
-            .iter()
-            .map(|&gate| self.numbers[gate as usize])
-            .collect();
-        let right = self.right_side(entry.rule, &consumed);
-        let first = self.numbers.len() as u32;
-        self.numbers
-            .extend(self.history.step(entry.rule, &consumed, &right));
-        self.order.splice(
-            start..start + consumed.len(),
-            first..self.numbers.len() as u32,
-        );
-    }
-
-    fn right_side(&self, rule: RuleIx, consumed: &[u32]) -> ArrayVec<Shadow, MAX_GATES> {
-        let rule = &self.matcher.library.rules()[rule.0 as usize];
-        let (mut wires, mut variables) = ([0; MAX_WIRES], [0; MAX_VARIABLES]);
-        for (pattern, &number) in rule.left.iter().zip(consumed) {
-            let gate = self.history.gate(number);
-            for (&wire, &real) in pattern.wires().iter().zip(gate.wires()) {
-                wires[usize::from(wire)] = real;
-            }
-            if let Some(variable) = pattern.angle.as_variable() {
-                variables[variable] = gate.angle;
-            }
-        }
-        let place = |pattern: &Pattern| {
-            let real = |wire: u8| {
-                wires
-                    .get(usize::from(wire))
-                    .copied()
-                    .unwrap_or(Shadow::NO_WIRE)
+/// The steps that lead from `circuit` through the standing records of `moves`.
+pub(crate) fn spell<'a>(moves: &History<'a>, colours: &Colours, circuit: &Circuit) -> History<'a> {
+    let mut steps = History::new(moves.library, circuit);
+    let mut lanes = first_lanes(moves, colours);
+    let mut mover = Mover::new(colours);
+    // Each swap gives its gates new numbers among the steps.
+    let mut numbers: Vec<u32> = (0..moves.gates.len() as u32).collect();
+    for record in moves.standing() {
+        for wire in moves.wires_of(record) {
+            let swapped = |earlier: u32, later: u32| {
+                let pair = [earlier, later].map(|gate| gate as usize);
+                [numbers[pair[0]], numbers[pair[1]]] = swap(&mut steps, colours, wire, pair.map(|gate| numbers[gate]));
             };
-            let kind: Kind = pattern.kind;
-            Shadow {
-                kind,
-                wires: pattern.wires.map(real),
-                angle: pattern.angle.eval_turns(&variables),
-            }
-        };
-        rule.right.iter().map(place).collect()
+            let applied = mover.apply(moves, record, (wire, &mut lanes[usize::from(wire)]), swapped);
+            applied.expect("the eraser keeps every move possible");
+        }
+        let consumed = moves.consumed(record).iter().map(|&gate| numbers[gate as usize]);
+        let step = steps.push(moves.records[record as usize].rule, consumed, [].into_iter());
+        for (gate, number) in moves.made(record).zip(steps.made(step)) {
+            numbers[gate as usize] = number;
+        }
     }
+    steps
 }
 
-/// Where a live gate stands. Whole blocks are compared at once.
-fn position_of(order: &[u32], gate: u32) -> usize {
-    const BLOCK: usize = 16;
-    let (blocks, _) = order.as_chunks::<BLOCK>();
-    let holds = |block: &[u32; BLOCK]| {
-        block
-            .iter()
-            .fold(false, |any, &other| any | (other == gate))
+/// Adds the step that swaps two neighbours on `wire`, and returns their new numbers.
+pub(crate) fn swap(steps: &mut History, colours: &Colours, wire: u16, [earlier, later]: [u32; 2]) -> [u32; 2] {
+    let (first, second) = (steps.gate(earlier), steps.gate(later));
+    let mut contact = [None; 2];
+    if let Some(port) = second.port_on(wire) {
+        contact[port] = first.port_on(wire).map(|port| port as u8);
+    }
+    let Some(rule) = colours.swap(first.kind, second.kind, contact) else {
+        debug_assert_eq!(first, second, "only copies of a one-qubit gate swap without a rule");
+        return [later, earlier];
     };
-    let start = BLOCK * blocks.iter().position(holds).unwrap_or(blocks.len());
-    start
-        + order[start..]
-            .iter()
-            .position(|&other| other == gate)
-            .expect("a log names live gates")
+    let step = steps.push(rule, [earlier, later].into_iter(), [].into_iter());
+    let made = steps.made(step).start;
+    [made + 1, made]
 }
