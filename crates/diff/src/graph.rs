@@ -111,9 +111,16 @@ pub struct Graph {
 impl Graph {
     /// The graph of `circuit`. Node `i` is gate `i`.
     pub fn new(circuit: &Circuit) -> Graph {
-        let mut links: Vec<Links> = Vec::with_capacity(circuit.gates.len());
+        Graph::laid_out(circuit, (0..).map(Node))
+    }
+
+    /// The graph of `circuit` with each gate at the node given for it, so that a large graph can
+    /// keep neighbours close in memory. `nodes` must be a permutation.
+    pub fn laid_out(circuit: &Circuit, nodes: impl Iterator<Item = Node>) -> Graph {
+        let mut links = vec![Links::unlinked(VACANT, [NO_WIRE; 2]); circuit.gates.len()];
+        let mut ops = vec![Op::plain(Kind::PLACEHOLDER); circuit.gates.len()];
         let mut last = vec![Port::NONE; circuit.wires as usize];
-        for (node, gate) in (0..).map(Node).zip(&circuit.gates) {
+        for (node, gate) in nodes.zip(&circuit.gates) {
             let mut new = Links::unlinked(ORIGIN, gate.wires);
             for (side, &wire) in gate.wires().iter().enumerate() {
                 let port = Port::new(node, side);
@@ -124,12 +131,13 @@ impl Graph {
                     new.label = new.label.max(earlier.label + LAYER);
                 }
             }
-            links.push(new);
+            links[node.index()] = new;
+            ops[node.index()] = gate.op.clone();
         }
         Graph {
             wire_count: circuit.wires,
             links,
-            ops: circuit.gates.iter().map(|gate| gate.op.clone()).collect(),
+            ops,
             vacant: Vec::new(),
             edit: splice::Edit::default(),
             search: order::Search::default(),

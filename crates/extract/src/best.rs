@@ -39,10 +39,16 @@ pub(crate) struct Best {
 }
 
 impl Best {
-    /// `gates[i]` names gate `i` of the circuit.
-    pub fn new(circuit: &Circuit, gates: Vec<GateIx>) -> Best {
+    /// The graph of `circuit`, whose gate `i` is named `names[i]`.
+    pub fn new(pool: &mut Pool, circuit: &Circuit, names: &[GateIx]) -> Best {
+        let nodes = by_wire(circuit);
+        let mut gates = vec![GateIx::default(); names.len()];
+        for (&node, &gate) in nodes.iter().zip(names) {
+            gates[node.index()] = gate;
+            pool.set_holder(gate, Holder::Live(node));
+        }
         Best {
-            graph: Graph::new(circuit),
+            graph: Graph::laid_out(circuit, nodes.into_iter()),
             gates,
             trail: Vec::new(),
             turnover: Turnover::default(),
@@ -221,4 +227,23 @@ fn with_placeholders<'a>(before: &'a Circuit, entry: &Entry) -> (Cow<'a, Circuit
         names.push(name);
     }
     (Cow::Owned(circuit), names)
+}
+
+/// A node for each gate, such that the gates that begin on one wire are consecutive. In a wide
+/// circuit neighbouring lines are unrelated, and in their order every step would miss the cache.
+fn by_wire(circuit: &Circuit) -> Vec<Node> {
+    let mut starts = vec![0; circuit.wires as usize];
+    circuit
+        .gates
+        .iter()
+        .for_each(|gate| starts[gate.wires[0] as usize] += 1);
+    let mut total = 0;
+    for start in &mut starts {
+        total += std::mem::replace(start, total);
+    }
+    let nodes = circuit.gates.iter().map(|gate| {
+        let next = &mut starts[gate.wires[0] as usize];
+        Node(std::mem::replace(next, *next + 1))
+    });
+    nodes.collect()
 }

@@ -67,11 +67,11 @@ impl Extractor {
         seed: u64,
     ) -> Extractor {
         let Snapshot { circuit, ids } = snapshot;
-        let (pool, gates) = Pool::new(&ids);
+        let (mut pool, gates) = Pool::new(&ids);
         drop(ids);
-        let best = Best::new(&circuit, gates);
+        let best = Best::new(&mut pool, &circuit, &gates);
         let changes = Changes::new(base, library.gate_set().cost_of(&circuit));
-        drop(circuit);
+        drop((circuit, gates));
         Extractor {
             library,
             pool,

@@ -192,7 +192,7 @@ pub(crate) struct Pool {
 }
 
 impl Pool {
-    /// A pool that knows only frozen gates, `ids[i]` at node `i`, and each one's local name.
+    /// A pool that knows only the frozen gates `ids`, and their local names. Each needs a holder.
     pub fn new(ids: &[GateId]) -> (Pool, Vec<GateIx>) {
         let mut pool = Pool::default();
         let mut lengths = Vec::new();
@@ -212,9 +212,6 @@ impl Pool {
         }
         for (maker, length) in pool.makers.iter_mut().zip(lengths) {
             maker.holders = vec![PackedHolder::NOBODY; length].into();
-        }
-        for (node, &gate) in (0..).map(Node).zip(&gates) {
-            pool.set_holder(gate, Holder::Live(node));
         }
         (pool, gates)
     }

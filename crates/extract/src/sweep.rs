@@ -130,7 +130,10 @@ impl Sweep {
             let is_new = |&node: &Node| self.front.lease(node) == LeaseId::default();
             let taken = gates * 4 >= wanted || gates > 0 && (shared || nodes.iter().any(is_new));
             let passed = ahead - self.front.gates_ahead() - if taken { gates } else { 0 };
-            assert!(taken || passed > 0, "the front moves while gates are ahead");
+            assert!(
+                passed > 0 || !nodes.is_empty(),
+                "the front moves while gates are ahead"
+            );
             self.passes_left = self.passes_left.saturating_sub(passed);
             if taken {
                 return (nodes, shared);
