@@ -27,7 +27,7 @@ pub fn explain(
         .iter()
         .filter(|block| (block.first..block.first + block.count).contains(&rewrite))
     {
-        block.for_each(|position, stated| {
+        block.for_each(checker.library(), |position, stated| {
             if position == rewrite {
                 text = describe(checker, &site, &stated, &wire_name);
             }

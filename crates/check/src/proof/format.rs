@@ -2,17 +2,18 @@
 //!
 //! A block is a few columns, each of one kind of number and compressed by itself.
 
+use std::cmp::Reverse;
 use std::io::{self, Read};
 
 use regraft_circuit::Circuit;
 use regraft_circuit::codec::{DecodeError, Reader, put_bytes, put_signed, put_varint};
 use regraft_diff::{DiffId, MAX_REWRITE_GATES, MAX_REWRITE_STEPS, Rewrite, Step};
-use regraft_rules::{LibraryId, RuleIx};
+use regraft_rules::{Library, LibraryId, MAX_RULES, RuleIx};
 
 use super::ProofError;
 
 const MAGIC: &[u8] = b"regraft proof\n";
-pub(super) const VERSION: u64 = 1;
+pub(super) const VERSION: u64 = 2;
 
 /// The most bytes that one column may unpack to.
 const MAX_COLUMN_BYTES: u64 = 64 << 20;
@@ -21,6 +22,9 @@ const COMPRESSION_LEVEL: i32 = 3;
 const REWRITES: u8 = 1;
 const DIFFS: u8 = 2;
 const END: u8 = 0;
+
+const OVERSIZED: DecodeError = DecodeError::Invalid("a rewrite over its size limit");
+const BAD_ANCHOR: DecodeError = DecodeError::Invalid("an anchor out of range");
 
 /// One diff: which of the proof's rewrites, and the number of the gate that its first gate matches.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -92,7 +96,7 @@ pub(super) fn total<const COLUMNS: usize>(blocks: &[Block<COLUMNS>]) -> usize {
     blocks.last().map_or(0, |last| last.first + last.count)
 }
 
-/// Columns: sides and step counts; rules' low bytes; rules' remaining bits; anchors.
+/// Columns: sides and step counts; the rules in use, commonest first; steps' rules; steps' anchors.
 pub(super) type RewriteBlock<'a> = Block<'a, 4>;
 /// Columns: rewrites; anchors.
 pub(super) type DiffBlock<'a> = Block<'a, 2>;
@@ -148,56 +152,90 @@ pub(super) fn decode_sides(reader: &mut Reader) -> Result<[Circuit; 2], DecodeEr
         if sizes.u32()? as usize > 2 * MAX_REWRITE_GATES
             || sizes.u32()? as usize > MAX_REWRITE_GATES
         {
-            return Err(DecodeError::Invalid("a rewrite over its size limit"));
+            return Err(OVERSIZED);
         }
         Circuit::decode(reader)
     };
     Ok([side()?, side()?])
 }
 
-pub(super) fn pack_rewrites(rewrites: &[Rewrite]) -> io::Result<Vec<u8>> {
+/// How many gates a step of `rule` makes. A rule that is not listed is refused later, by name.
+#[inline]
+fn gates_made(library: &Library, rule: RuleIx) -> u32 {
+    library.rule(rule).map_or(0, |rule| rule.right.len() as u32)
+}
+
+/// `rewrites` must have been checked against `library`.
+pub(super) fn pack_rewrites(library: &Library, rewrites: &[Rewrite]) -> io::Result<Vec<u8>> {
     let mut columns = [const { Vec::new() }; 4];
-    let [sides, low, high, anchors] = &mut columns;
+    let [sides, table, rules, ages] = &mut columns;
+    let mut uses = vec![0_u32; library.rules().len()];
+    rewrites
+        .iter()
+        .flat_map(Rewrite::steps)
+        .for_each(|step| uses[step.rule.0 as usize] += 1);
+    let mut used: Vec<_> = (0..uses.len()).filter(|&rule| uses[rule] > 0).collect();
+    used.sort_by_key(|&rule| Reverse(uses[rule]));
+    let mut ranks = vec![0; uses.len()];
+    for (rule, rank) in used.into_iter().zip(0..) {
+        put_varint(table, rule as u64);
+        ranks[rule] = rank;
+    }
     for rewrite in rewrites {
         rewrite.before().encode(sides);
         rewrite.after().encode(sides);
         put_varint(sides, rewrite.steps().len() as u64);
-        let mut last = 0;
+        let mut numbered = rewrite.before().gates.len() as u32;
         for step in rewrite.steps() {
-            low.push(step.rule.0 as u8);
-            put_varint(high, (step.rule.0 >> 8).into());
-            put_anchor(anchors, step.anchor, &mut last);
+            put_varint(rules, ranks[step.rule.0 as usize]);
+            put_varint(ages, (numbered - 1 - step.anchor).into());
+            numbered += gates_made(library, step.rule);
         }
     }
     pack(REWRITES, rewrites.len(), &columns)
+}
+
+/// Each rule of a block's table, with the number of gates that it makes.
+fn read_table(library: &Library, column: &[u8]) -> Result<Vec<(RuleIx, u32)>, DecodeError> {
+    let (mut reader, mut table) = (Reader::new(column), Vec::new());
+    while !reader.is_empty() && table.len() < MAX_RULES {
+        let rule = RuleIx(reader.u32()?);
+        table.push((rule, gates_made(library, rule)));
+    }
+    reader.finish().map(|()| table)
 }
 
 impl RewriteBlock<'_> {
     /// Passes each rewrite, with its number, to `take`.
     pub fn for_each(
         &self,
+        library: &Library,
         mut take: impl FnMut(usize, Stated) -> Result<(), ProofError>,
     ) -> Result<(), ProofError> {
-        let columns = self.unpack()?;
-        let mut readers = columns.each_ref().map(|column| Reader::new(column));
+        let [sides, table, rules, ages] = &self.unpack()?;
+        let table = read_table(library, table)?;
+        let mut readers = [sides, rules, ages].map(|column| Reader::new(column));
         let mut steps = Vec::new();
         for number in self.first..self.first + self.count {
-            let [reader, low, high, anchors] = &mut readers;
+            let [reader, rules, ages] = &mut readers;
             let start = reader.rest();
             let sides = decode_sides(reader)?;
             let side_bytes = &start[..start.len() - reader.rest().len()];
             let count = reader.u32()? as usize;
             if count > MAX_REWRITE_STEPS {
-                return Err(DecodeError::Invalid("a rewrite over its size limit").into());
+                return Err(OVERSIZED.into());
             }
             steps.clear();
-            let mut last = 0;
+            let mut numbered = sides[0].gates.len() as u32;
             for _ in 0..count {
-                let rule = RuleIx(high.u32()?.saturating_mul(256) | u32::from(low.byte()?));
-                steps.push(Step {
-                    rule,
-                    anchor: read_anchor(anchors, &mut last)?,
-                });
+                let &(rule, made) = table
+                    .get(rules.u32()? as usize)
+                    .ok_or(DecodeError::Invalid("a rule outside its table"))?;
+                let anchor = numbered
+                    .checked_sub(ages.u32()?.saturating_add(1))
+                    .ok_or(BAD_ANCHOR)?;
+                steps.push(Step { rule, anchor });
+                numbered += made;
             }
             take(
                 number,
@@ -210,20 +248,6 @@ impl RewriteBlock<'_> {
         }
         Ok(readers.iter().try_for_each(Reader::finish)?)
     }
-}
-
-fn put_anchor(out: &mut Vec<u8>, anchor: u32, last: &mut u32) {
-    put_signed(
-        out,
-        i64::from(anchor) - i64::from(std::mem::replace(last, anchor)),
-    );
-}
-
-#[inline]
-fn read_anchor(reader: &mut Reader, last: &mut u32) -> Result<u32, DecodeError> {
-    *last = u32::try_from(reader.signed()?.saturating_add(i64::from(*last)))
-        .map_err(|_| DecodeError::Invalid("an anchor out of range"))?;
-    Ok(*last)
 }
 
 pub(super) fn pack_diffs(diffs: &[Placement]) -> io::Result<Vec<u8>> {
@@ -241,7 +265,8 @@ pub(super) fn pack_diffs(diffs: &[Placement]) -> io::Result<Vec<u8>> {
             },
         );
         fresh = fresh.max(diff.rewrite + 1);
-        put_anchor(anchors, diff.anchor, &mut last);
+        put_signed(anchors, i64::from(diff.anchor) - last);
+        last = diff.anchor.into();
     }
     pack(DIFFS, diffs.len(), &columns)
 }
@@ -254,17 +279,13 @@ impl DiffBlock<'_> {
     ) -> Result<(), ProofError> {
         let columns = self.unpack()?;
         let [mut rewrites, mut anchors] = columns.each_ref().map(|column| Reader::new(column));
-        let (mut fresh, mut last) = (0, 0);
+        let (mut fresh, mut anchor) = (0, 0_u32);
         for number in self.first..self.first + self.count {
             let rewrite = rewrites.u32()?.checked_sub(1).unwrap_or(fresh);
             fresh = fresh.max(rewrite.saturating_add(1));
-            take(
-                number,
-                Placement {
-                    rewrite,
-                    anchor: read_anchor(&mut anchors, &mut last)?,
-                },
-            )?;
+            anchor = u32::try_from(anchors.signed()?.saturating_add(anchor.into()))
+                .map_err(|_| BAD_ANCHOR)?;
+            take(number, Placement { rewrite, anchor })?;
         }
         Ok(rewrites.finish().and(anchors.finish())?)
     }

@@ -85,7 +85,7 @@ pub(super) fn open<'a>(
 
 fn prove_block(checker: &Checker, block: &RewriteBlock) -> Result<Vec<Proved>, ProofError> {
     let mut proved = Vec::new();
-    block.for_each(|number, stated| {
+    block.for_each(checker.library(), |number, stated| {
         let ([before, after], mut phase) = (&stated.sides, Angle::ZERO);
         let replayed = checker.replay(before, after, stated.steps, |step| {
             if step.rule.phase != AngleExpr::ZERO {

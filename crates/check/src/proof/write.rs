@@ -7,6 +7,7 @@ use rayon::prelude::*;
 use regraft_circuit::Gate;
 use regraft_circuit::codec::Reader;
 use regraft_diff::Rewrite;
+use regraft_rules::Library;
 
 use super::format::{self, Placement};
 use super::summary::{Summary, best_rules};
@@ -44,19 +45,21 @@ pub fn write_proof<S: Shelf>(
     chosen: &Chosen,
     mut out: impl Write,
 ) -> Result<Summary, CheckError> {
-    let mut summary = Summary::default();
+    let (library, mut summary) = (ledger.library(), Summary::default());
     let listing = list(ledger, chosen, &mut summary)?;
     let mut emit = |bytes: &[u8]| {
         summary.bytes += bytes.len() as u64;
         out.write_all(bytes)
     };
-    emit(&format::header(ledger.library().id(), ledger.root_id()))?;
+    emit(&format::header(library.id(), ledger.root_id()))?;
     let (mut rest, mut steps) = (listing.rewrites.as_slice(), 0);
-    let uses = Mutex::new(vec![0; ledger.library().rules().len()]);
+    let uses = Mutex::new(vec![0; library.rules().len()]);
     while !rest.is_empty() {
         let blocks = take_blocks(ledger, &mut rest)?;
-        let packed: io::Result<Vec<_>> =
-            blocks.par_iter().map(|block| pack(block, &uses)).collect();
+        let packed: io::Result<Vec<_>> = blocks
+            .par_iter()
+            .map(|block| pack(library, block, &uses))
+            .collect();
         for (bytes, block_steps) in packed? {
             steps += block_steps;
             emit(&bytes)?;
@@ -74,10 +77,7 @@ pub fn write_proof<S: Shelf>(
         diffs: listing.diffs.len() as u64,
         rewrites: listing.rewrites.len() as u64,
         steps,
-        rules: best_rules(
-            ledger.library(),
-            &uses.into_inner().expect("packing does not panic"),
-        ),
+        rules: best_rules(library, &uses.into_inner().expect("packing does not panic")),
         ..summary
     })
 }
@@ -191,14 +191,18 @@ fn take_blocks<'a, S: Shelf>(
 }
 
 /// Makes one block, adds its steps to the `uses` of each rule, and counts them.
-fn pack((listed, bytes): &Encoded, uses: &Mutex<Vec<u64>>) -> io::Result<(Vec<u8>, u64)> {
+fn pack(
+    library: &Library,
+    (listed, bytes): &Encoded,
+    uses: &Mutex<Vec<u64>>,
+) -> io::Result<(Vec<u8>, u64)> {
     let mut reader = Reader::new(bytes);
     let rewrites: Result<Vec<_>, _> = listed
         .iter()
         .map(|_| Rewrite::decode(&mut reader))
         .collect();
     let rewrites = rewrites.map_err(io::Error::other)?;
-    let block = format::pack_rewrites(&rewrites)?;
+    let block = format::pack_rewrites(library, &rewrites)?;
     let (mut uses, mut steps) = (uses.lock().expect("packing does not panic"), 0);
     for (rewrite, listed) in rewrites.iter().zip(*listed) {
         steps += rewrite.steps().len() as u64;

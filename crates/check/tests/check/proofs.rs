@@ -29,17 +29,22 @@ impl Forgery {
     /// `diffs` are pairs of a rewrite's number and an anchor.
     fn new(input: &Circuit, rewrites: &[Arc<Rewrite>], diffs: &[(u32, u32)]) -> Self {
         let mut columns = [const { Vec::new() }; 6];
-        let [sides, low, high, anchors, numbers, places] = &mut columns;
+        let [sides, table, rules, ages, numbers, places] = &mut columns;
+        let mut listed = 0;
         for rewrite in rewrites {
             rewrite.before().encode(sides);
             rewrite.after().encode(sides);
             put_varint(sides, rewrite.steps().len() as u64);
-            let mut last = 0;
+            let mut numbered = rewrite.before().gates.len();
             for step in rewrite.steps() {
-                low.push((step.rule.0 % 256) as u8);
-                put_varint(high, (step.rule.0 / 256).into());
-                put_signed(anchors, i64::from(step.anchor) - last);
-                last = step.anchor.into();
+                put_varint(table, step.rule.0.into());
+                put_varint(rules, listed);
+                put_varint(ages, (numbered - 1 - step.anchor as usize) as u64);
+                numbered += CHECKER
+                    .library()
+                    .rule(step.rule)
+                    .map_or(0, |rule| rule.right.len());
+                listed += 1;
             }
         }
         let mut last = 0;
@@ -58,7 +63,7 @@ impl Forgery {
     fn bytes(&self) -> Vec<u8> {
         let library = CHECKER.library().id();
         let mut out = [
-            &b"regraft proof\n\x01"[..],
+            &b"regraft proof\n\x02"[..],
             &library.0,
             &root_id(&self.input, library).0,
         ]
