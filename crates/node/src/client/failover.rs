@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use regraft_store::{Refusal, Request, Response, Wire, quorum};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use super::{Client, store_response};
 use crate::protocol::Call;
@@ -20,9 +20,6 @@ use crate::{Error, GroupSpec, NodeName};
 /// The share of the client's patience for which a node that answers pings may sit on a request
 /// before the next is asked as well. Any sooner, and an overloaded group gets everything twice.
 const HEDGE_SHARE: u32 = 3;
-/// After a save this slow, the writer's next goes to another replica. Writers thereby gather at the
-/// quick replicas, and nothing is sent twice.
-const SLOW_SAVE: Duration = Duration::from_millis(50);
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LAST_PAUSE: Duration = Duration::from_millis(500);
 const MAX_FAVOURITES: usize = 4096;
@@ -82,7 +79,7 @@ impl Client {
         let group = errand.group;
         let mut seats = self.seats_in_order(group).into_iter();
         let mut attempts = FuturesUnordered::new();
-        let (began, mut missing) = (Instant::now(), 0);
+        let mut missing = 0;
         loop {
             let next = seats.next();
             attempts
@@ -100,14 +97,7 @@ impl Client {
             };
             match outcome {
                 Ok(response) => {
-                    let slow =
-                        matches!(response, Response::Saved(_)) && began.elapsed() > SLOW_SAVE;
-                    let step = if slow {
-                        rand::random_range(1..group.replicas.len().max(2))
-                    } else {
-                        0
-                    };
-                    self.set_favourite(group, (seat + step) % group.replicas.len());
+                    self.set_favourite(group, seat);
                     return Some(Ok(response));
                 }
                 Err(error) if error.is_permanent() => return Some(Err(error)),

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 use regraft_store::{Message, Refusal, Request, Response, Seat};
@@ -41,15 +41,21 @@ const LANES: [Quota; 3] = [
         per_round: 128 << 10,
     },
 ];
+const URGENT: usize = 0;
+const PEERS: usize = 1;
+const BULK: usize = 2;
+/// A replica this far behind its peers' messages turns writers away, and they move to the others.
+/// Their acknowledgements would have to wait behind that backlog.
+const MAX_LAG: Duration = Duration::from_millis(100);
 /// The weight of an input beside its records.
 const OVERHEAD: usize = 256;
 
 impl Input {
     fn lane(&self) -> usize {
         match self {
-            Self::Request(request, _) if request.is_urgent() => 0,
-            Self::Message(_) | Self::Nudge(_) => 1,
-            Self::Request(..) => 2,
+            Self::Request(request, _) if request.is_urgent() => URGENT,
+            Self::Message(_) | Self::Nudge(_) => PEERS,
+            Self::Request(..) => BULK,
         }
     }
 
@@ -60,7 +66,7 @@ impl Input {
                 Self::Request(
                     Request::Blob(_) | Request::Follow(_) | Request::Contents(_) | Request::Merges,
                     _,
-                ) => LANES[2].per_round / 2,
+                ) => LANES[BULK].per_round / 2,
                 Self::Message(message) => message.weight(),
                 Self::Request(..) | Self::Nudge(_) => 0,
             }
@@ -69,8 +75,14 @@ impl Input {
 
 #[derive(Default)]
 struct Lane {
-    inputs: VecDeque<(Input, usize)>,
+    inputs: VecDeque<Queued>,
     weight: usize,
+}
+
+struct Queued {
+    input: Input,
+    weight: usize,
+    since: Instant,
 }
 
 pub(super) struct Inbox {
@@ -89,18 +101,32 @@ impl Inbox {
         }
     }
 
-    /// Queues `input`, unless its lane is full or the inbox is closed.
+    /// Queues `input`, unless it must be pushed back or the inbox is closed.
     pub fn push(&self, input: Input) -> Result<(), Error> {
+        self.push_at(input, Instant::now())
+    }
+
+    fn push_at(&self, input: Input, now: Instant) -> Result<(), Error> {
         let (index, weight) = (input.lane(), input.weight());
         let mut lanes = self.lanes.lock();
-        let lane = &mut lanes.as_mut().ok_or(Error::Deleted)?[index];
-        if lane.weight >= LANES[index].held {
+        let lanes = lanes.as_mut().ok_or(Error::Deleted)?;
+        let lags = lanes[PEERS]
+            .inputs
+            .front()
+            .is_some_and(|oldest| now > oldest.since + MAX_LAG);
+        let is_write = index == BULK && matches!(input, Input::Request(Request::Save(_), _));
+        let lane = &mut lanes[index];
+        if lane.weight >= LANES[index].held || (lags && is_write) {
             let is_request = matches!(input, Input::Request(..));
             self.pushed_back.fetch_add(is_request.into(), Relaxed);
             return Err(Refusal::Busy.into());
         }
         lane.weight += weight;
-        lane.inputs.push_back((input, weight));
+        lane.inputs.push_back(Queued {
+            input,
+            weight,
+            since: now,
+        });
         self.filled.notify_one();
         Ok(())
     }
@@ -118,7 +144,7 @@ impl Inbox {
         for (lane, quota) in lanes.as_mut()?.iter_mut().zip(&LANES) {
             let before = lane.weight;
             while before - lane.weight < quota.per_round
-                && let Some((input, weight)) = lane.inputs.pop_front()
+                && let Some(Queued { input, weight, .. }) = lane.inputs.pop_front()
             {
                 lane.weight -= weight;
                 round.push(input);
@@ -127,7 +153,7 @@ impl Inbox {
         Some(round)
     }
 
-    /// How many requests have found their lane full.
+    /// How many requests have been pushed back.
     pub fn pushed_back(&self) -> u64 {
         self.pushed_back.load(Relaxed)
     }
@@ -154,7 +180,7 @@ mod tests {
         let inbox = Inbox::new();
         let blob = || request(Request::Save(Record::Blob(vec![0; 1 << 20]).into()));
         let taken = (0..100).take_while(|_| inbox.push(blob()).is_ok()).count();
-        assert_eq!(taken, LANES[2].held >> 20);
+        assert_eq!(taken, LANES[BULK].held >> 20);
         assert_eq!(inbox.pushed_back(), 1);
 
         inbox.push(request(Request::Best)).unwrap();
@@ -167,5 +193,19 @@ mod tests {
             ]
         ));
         inbox.push(blob()).unwrap();
+    }
+
+    #[test]
+    fn a_replica_that_lags_its_peers_turns_away_only_writers() {
+        let (inbox, start) = (Inbox::new(), Instant::now());
+        let write = || request(Request::Save(Record::Blob(vec![1]).into()));
+        inbox.push_at(Input::Nudge(Seat(1)), start).unwrap();
+        inbox.push_at(write(), start + MAX_LAG / 2).unwrap();
+
+        let late = start + 2 * MAX_LAG;
+        assert_eq!(inbox.push_at(write(), late), Err(Refusal::Busy.into()));
+        inbox.push_at(request(Request::Best), late).unwrap();
+        inbox.take_round(start).unwrap();
+        inbox.push_at(write(), late).unwrap();
     }
 }
