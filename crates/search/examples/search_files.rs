@@ -55,32 +55,42 @@ fn search(file: &PathBuf, library: &Arc<Library>, args: &Args) -> Result<String>
         candidates: Vec::new(),
     };
     let mut searcher = Searcher::new(Arc::new(Memory::new(library.clone())), args.seed);
-    let start = Instant::now();
+    let start = thread_seconds();
     let mut search = searcher.open(tile, None, Effort::default());
     let name = file.file_stem().unwrap_or_default().to_string_lossy();
     let mut line = format!("{name:23} {:8}", start_cost.two_qubit);
     let (mut cost, mut diffs, mut reused, mut tries, mut bytes) = (start_cost, 0, 0, 0, 0);
     let mut rewrites = HashSet::new();
     for share in [1.0 / 16.0, 0.25, 1.0] {
-        let until = Some(start + Duration::from_secs_f64(args.seconds * share));
-        let budget = Budget {
-            until,
-            tries: None,
-            credits: u32::MAX,
-            stop: &AtomicBool::new(false),
-        };
-        let harvest = search.run(&mut searcher, budget);
-        cost = cost - harvest.gain;
-        diffs += harvest.diffs.len();
-        reused += harvest.reused;
-        tries += harvest.tries;
-        for placed in &harvest.diffs {
-            let mut encoded = Vec::new();
-            if rewrites.insert(placed.rewrite.id()) {
-                placed.rewrite.encode(&mut encoded);
+        while let Ok(left) =
+            Duration::try_from_secs_f64(start + args.seconds * share - thread_seconds() - 0.01)
+        {
+            let until = Some(Instant::now() + left + Duration::from_millis(10));
+            let budget = Budget {
+                until,
+                tries: None,
+                credits: u32::MAX,
+                stop: &AtomicBool::new(false),
+            };
+            let harvest = search.run(&mut searcher, budget);
+            if share == 1.0 && std::env::var("E").is_ok() {
+                eprintln!("{name} {:.1?}", harvest.effort);
             }
-            // A proof names each consumed gate in about two bytes.
-            bytes += encoded.len() + 2 * (1 + placed.diff.spent().count());
+            cost = cost - harvest.gain;
+            diffs += harvest.diffs.len();
+            reused += harvest.reused;
+            tries += harvest.tries;
+            for placed in &harvest.diffs {
+                let mut encoded = Vec::new();
+                if rewrites.insert(placed.rewrite.id()) {
+                    placed.rewrite.encode(&mut encoded);
+                }
+                // A proof names each consumed gate in about two bytes.
+                bytes += encoded.len() + 2 * (1 + placed.diff.spent().count());
+            }
+            if harvest.exhausted {
+                break;
+            }
         }
         line += &format!(" {:8}", cost.two_qubit);
     }
@@ -90,4 +100,10 @@ fn search(file: &PathBuf, library: &Arc<Library>, args: &Args) -> Result<String>
         "{line} {:8} {diffs:8} {reused:8} {rewrites:8} {millions:7} {bytes:6}",
         cost.gates
     ))
+}
+
+/// Processor time, which other work on the machine disturbs less than it does the clock.
+fn thread_seconds() -> f64 {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
 }

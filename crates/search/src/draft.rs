@@ -21,6 +21,8 @@ pub(crate) struct Draft {
     pub cost: Cost,
     /// The diffs not yet harvested, parents first.
     pub diffs: Vec<Placed>,
+    /// How many windows each gate has been in.
+    pub wear: Vec<u32>,
     ids: Vec<GateId>,
     /// Built at first use, which spares the first pass its upkeep.
     sites: Option<Sites>,
@@ -34,6 +36,7 @@ impl Draft {
             tile: Tokened::new(&gates.circuit),
             coupling,
             diffs: Vec::new(),
+            wear: vec![0; gates.ids.len()],
             ids: gates.ids,
             sites: None,
         }
@@ -79,6 +82,9 @@ impl Draft {
         for (node, id) in made.iter().zip(ids) {
             self.ids[node.index()] = id;
         }
+        self.wear.resize(self.ids.len(), 0);
+        made.iter()
+            .for_each(|node| self.wear[node.index()] = knob!("FRESH", 0) as u32);
         self.tile.note(made);
         if let Some(sites) = &mut self.sites {
             sites.note(&self.tile, made);

@@ -1,95 +1,166 @@
-//! How hard to search: which sizes of window and lengths of walk have been paying.
+//! How hard to search: the size of window, length of walk and temperature that have been paying.
+//!
+//! Each walk draws its settings at random around a centre, so that equal time goes to settings on
+//! either side of it. Every win then pulls the centre a little towards its own settings, and so the
+//! centre climbs to where the gain for each try is highest, and follows that place as it moves.
 
+use rand::{Rng, RngExt};
+use rand_distr::StandardNormal;
 use serde::{Deserialize, Serialize};
 
 use crate::window::Outline;
 
-/// Each level's walks are twice as long as those of the level below.
-const LEVELS: usize = 16;
-/// Tries for each gate of the window at the lowest level.
-const SHORTEST_WALK: u64 = 16;
+/// One setting of a walk. All but the last are base-two logarithms.
+struct Dial {
+    start: f32,
+    least: f32,
+    most: f32,
+    /// The standard deviation of the draws.
+    spread: f32,
+    /// Whether a walk's time is proportional to the setting.
+    costs_time: bool,
+}
 
-/// What recent search of one circuit has gained at each length of walk. The default suits a
-/// circuit that has not been searched.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+const GATES: usize = 0;
+const TRIES_A_GATE: usize = 1;
+const HEAT: usize = 2;
+const NARROWNESS: usize = 3;
+
+const DIALS: [Dial; 4] = [
+    Dial {
+        start: 6.0,
+        least: 4.5,
+        most: 11.0,
+        spread: 0.7,
+        costs_time: true,
+    },
+    Dial {
+        start: 4.0,
+        least: 2.0,
+        most: 14.0,
+        spread: 1.0,
+        costs_time: true,
+    },
+    Dial {
+        start: 0.0,
+        least: -1.5,
+        most: 1.0,
+        spread: 0.25,
+        costs_time: false,
+    },
+    Dial {
+        start: 1.0,
+        least: -1.0,
+        most: 8.0,
+        spread: 1.0,
+        costs_time: false,
+    },
+];
+
+/// What the search of one circuit has learnt about how to search it. The default suits a circuit
+/// that has not been searched.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Effort {
-    levels: [Record; LEVELS],
+    centre: [f32; 4],
+    /// The running mean worth of a win.
+    usual_worth: f32,
     /// The tries since the last gain.
     stalled: u64,
 }
 
-/// Sums in which old walks count for less and less.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-struct Record {
-    gain: f32,
-    tries: f32,
+impl Default for Effort {
+    fn default() -> Self {
+        Self {
+            centre: DIALS.map(|dial| dial.start),
+            usual_worth: 1.0,
+            stalled: 0,
+        }
+    }
 }
 
-/// One kind of walk.
+/// The settings of one walk.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Plan {
-    pub level: usize,
-    pub outline: Outline,
-    pub tries_a_gate: u64,
+pub(crate) struct Plan([f32; 4]);
+
+impl Plan {
+    pub fn outline(self) -> Outline {
+        Outline {
+            gates: self.0[GATES].exp2() as usize,
+            narrowness: self.0[NARROWNESS],
+        }
+    }
+
+    pub fn tries_a_gate(self) -> u64 {
+        self.0[TRIES_A_GATE].exp2().ceil() as u64
+    }
+
+    /// The factor on the annealer's own temperatures.
+    pub fn heat(self) -> f64 {
+        self.0[HEAT].exp2().into()
+    }
 }
 
 impl Effort {
     /// Takes in what another lease on the same circuit has learnt.
     pub fn merge(&mut self, other: &Effort) {
-        for (own, other) in self.levels.iter_mut().zip(&other.levels) {
-            own.gain = (own.gain + other.gain) / 2.0;
-            own.tries = (own.tries + other.tries) / 2.0;
+        for (own, other) in self.centre.iter_mut().zip(other.centre) {
+            *own = (*own + other) / 2.0;
         }
+        self.usual_worth = (self.usual_worth + other.usual_worth) / 2.0;
         self.stalled = other.stalled;
     }
 
-    /// Shares the tries out between levels by their gain for each try.
-    pub(crate) fn plan(&self) -> Plan {
-        let best = self
-            .levels
-            .iter()
-            .map(|record| record.gain / (record.tries + 1e4))
-            .fold(0.0, f32::max);
-        let mut choice = (0, f32::MIN);
-        for (level, record) in self.levels.iter().enumerate() {
-            let walk = (60 * (SHORTEST_WALK << level)) as f32;
-            let rate = (record.gain + 1.0) / (record.tries + 2.0 * walk);
-            let share = (rate / (best + 1e-12))
-                .min(1.0)
-                .powf(knob!("SHARP", 2) as f32);
-            let due = share / (record.tries + knob!("ENTRY", 8) as f32 * walk);
-            if due > choice.1 {
-                choice = (level, due);
-            }
+    pub(crate) fn plan(&self, rng: &mut impl Rng) -> Plan {
+        let mut plan = Plan(std::array::from_fn(|at| {
+            let dial = &DIALS[at];
+            // Dear walks are drawn less often, in proportion to their time.
+            let shift = if dial.costs_time {
+                -std::f32::consts::LN_2 * dial.spread
+            } else {
+                0.0
+            };
+            let draw = (rng.sample::<f32, _>(StandardNormal) + shift).clamp(-3.0, 3.0);
+            self.centre[at].clamp(dial.least, dial.most) + dial.spread * draw
+        }));
+        if knob!("LEVEL", -1) >= 0.0 {
+            plan.0[1] = 4.0 + knob!("LEVEL", -1) as f32;
         }
-        let level = if knob!("LEVEL", -1) >= 0.0 {
-            knob!("LEVEL", -1) as usize
-        } else {
-            choice.0
-        };
-        let gates = knob!("GATES", 60) * knob!("GROW", 1.1).powi(level as i32);
-        Plan {
-            level,
-            outline: Outline {
-                gates: gates as usize,
-                narrowness: knob!("NARROW", 1) as f32,
-            },
-            tries_a_gate: SHORTEST_WALK << level,
+        if knob!("GATES", -1) >= 0.0 {
+            plan.0[0] = knob!("GATES", -1).log2() as f32;
         }
+        if knob!("HEAT", -1) >= 0.0 {
+            plan.0[2] = knob!("HEAT", -1).log2() as f32;
+        }
+        if knob!("NARROW", -1) >= 0.0 {
+            plan.0[3] = knob!("NARROW", -1) as f32;
+        }
+        plan
     }
 
-    pub(crate) fn record(&mut self, plan: Plan, gain: i64, tries: u64) {
-        let total: f32 = self.levels.iter().map(|record| record.gain).sum();
-        let spent: f32 = self.levels.iter().map(|record| record.tries).sum();
-        let _ = total;
-        let keep = 1.0 - knob!("FADE", 0.75) as f32 * tries as f32 / (spent + tries as f32 + 1.0);
-        for record in &mut self.levels {
-            record.gain *= keep;
-            record.tries *= keep;
+    /// Notes a walk that took `tries` and found wins of this `worth`, or none.
+    pub(crate) fn record(&mut self, plan: Plan, worth: f32, tries: u64) {
+        if worth <= 0.0 {
+            self.stalled += tries;
+            self.centre[TRIES_A_GATE] += knob!("CREEP", 0.001) as f32;
+            self.centre[GATES] += knob!("CREEPG", 0.0003) as f32;
+        } else {
+            self.stalled = 0;
+            let rate = knob!("RATE", 0.03) as f32;
+            let pull = rate * (worth / self.usual_worth).min(4.0);
+            self.usual_worth += rate * (worth.min(8.0 * self.usual_worth) - self.usual_worth);
+            let bias = [
+                knob!("BIASG", 0.1) as f32,
+                knob!("BIAS", 0.2) as f32,
+                knob!("BIASH", 0) as f32,
+                0.0,
+            ];
+            for ((centre, drawn), bias) in self.centre.iter_mut().zip(plan.0).zip(bias) {
+                *centre += pull * (drawn + bias - *centre);
+            }
         }
-        self.levels[plan.level].gain += gain as f32;
-        self.levels[plan.level].tries += tries as f32;
-        self.stalled = if gain > 0 { 0 } else { self.stalled + tries };
+        for (centre, dial) in self.centre.iter_mut().zip(DIALS) {
+            *centre = centre.clamp(dial.least, dial.most);
+        }
     }
 
     /// Whether so much has failed that more is not worth trying on `gates` gates.

@@ -70,6 +70,21 @@ impl Placer<'_, '_> {
         Some(Places { shape, anchors })
     }
 
+    /// At how many of the places a rewrite could stand at once.
+    pub fn packing(&self, places: &Places) -> usize {
+        let (mut taken, mut matched) = (FxHashSet::default(), Vec::new());
+        let is_free = |&&anchor: &&Node| {
+            let free = places.shape.fits(&self.draft.tile, anchor, &mut matched)
+                && matched.iter().all(|node| !taken.contains(node));
+            if free {
+                taken.extend(matched.iter().copied());
+            }
+            free
+        };
+        let sample = &places.anchors[..places.len().min(4 * MAX_SAMPLES)];
+        sample.iter().filter(is_free).count() * places.len() / sample.len().max(1)
+    }
+
     /// Places `known` at each of its places that is still free. Returns the gates made.
     pub fn spread(&mut self, known: &Known, places: &Places) -> Vec<Node> {
         let mut made = Vec::new();

@@ -24,6 +24,7 @@ const BATCH_GATES: usize = 1 << 14;
 pub struct Searcher {
     memory: Arc<Memory>,
     annealer: Annealer,
+    tuning: regraft_anneal::Tuning,
     instances: Instances,
     rng: SmallRng,
 }
@@ -59,6 +60,8 @@ pub struct TileSearch {
     until_sweep: i64,
     /// How many of the memory's announcements the tile has taken.
     heard: u64,
+    contest: Vec<(f64, usize, Arc<regraft_diff::Rewrite>)>,
+    contest_walks: f64,
 }
 
 impl Searcher {
@@ -67,6 +70,7 @@ impl Searcher {
         let mut rng = SmallRng::seed_from_u64(seed);
         Self {
             annealer: Annealer::new(memory.matcher.clone(), rng.random()),
+            tuning: Default::default(),
             memory,
             instances: Instances::default(),
             rng,
@@ -94,6 +98,8 @@ impl Searcher {
             unswept: Vec::new(),
             until_sweep: 0,
             heard,
+            contest: Vec::new(),
+            contest_walks: 0.0,
         }
     }
 }
@@ -161,18 +167,17 @@ impl<'b> Run<'_, 'b> {
         } else if self.tile.effort.is_exhausted(self.tile.draft.cost.gates) {
             return false;
         } else {
-            let (plan, cost, tries) = (
-                self.tile.effort.plan(),
-                self.tile.draft.cost,
+            let (plan, tries) = (
+                self.tile.effort.plan(&mut self.searcher.rng),
                 self.meter.tries,
             );
-            let others = self.anneal(plan);
+            let worth = self.anneal(plan);
             let tries = self.meter.tries - tries;
-            self.tile.effort.record(
-                plan,
-                (cost - self.tile.draft.cost).two_qubit - others,
-                tries,
-            );
+            self.tile.effort.record(plan, worth, tries);
+            self.tile.contest_walks -= 1.0;
+            if self.tile.contest_walks <= 0.0 || self.meter.is_spent() {
+                self.decide();
+            }
             self.tile.until_sweep -= tries as i64;
         }
         true
@@ -242,7 +247,7 @@ impl<'b> Run<'_, 'b> {
         let draft = &self.tile.draft;
         let graph = &draft.tile.graph;
         let draws =
-            (0..32).map(|_| Node(self.searcher.rng.random_range(0..graph.capacity() as u32)));
+            (0..64).map(|_| Node(self.searcher.rng.random_range(0..graph.capacity() as u32)));
         let mut gates = draws.filter(|&node| graph.is_live(node) && graph.op(node).kind.is_gate());
         let is_costly = |node: &Node| {
             draft
@@ -253,57 +258,52 @@ impl<'b> Run<'_, 'b> {
                 > 0
         };
         let first = gates.next()?;
-        std::iter::once(first)
+        let costly = std::iter::once(first)
             .chain(gates)
-            .find(is_costly)
+            .filter(is_costly)
+            .take(knob!("DRAWS", 1) as usize);
+        costly
+            .min_by_key(|node| draft.wear[node.index()])
             .or(Some(first))
     }
 
-    /// Walks one window. Returns the gain that came from other threads meanwhile.
-    fn anneal(&mut self, plan: Plan) -> i64 {
+    /// Walks one window, and returns the worth of its wins.
+    fn anneal(&mut self, plan: Plan) -> f32 {
         self.meter.tries += 1;
         let Some(anchor) = self.anchor() else {
-            return 0;
+            return 0.0;
         };
         let window = Window::grow(
             &self.tile.draft.tile,
             anchor,
-            plan.outline,
+            plan.outline(),
             &mut self.searcher.rng,
         );
         let gates = window.nodes.len() as u64;
-        self.meter.tries += gates;
-        let mut tries = gates * plan.tries_a_gate;
+        self.meter.tries += 2 * gates;
+        let mut tries = gates * plan.tries_a_gate();
         if knob!("ALPHA", 0) > 0.0 {
             let count = self.placer().occurrences(&window.cutting.circuit).max(1) as f64;
             let boost = count
                 .powf(knob!("ALPHA", 0))
                 .min(knob!("MAXWALK", 2e6) / tries as f64)
                 .max(1.0);
-            if !self
-                .searcher
-                .rng
-                .random_bool(boost.powf(-knob!("REJECT", 1)))
-            {
-                return 0;
-            }
             tries = (tries as f64 * boost) as u64;
         }
         let tries = tries.min(self.meter.tries_left());
-        let draft = &self.tile.draft;
-        let fenced = window.fenced(&draft.tile);
-        if knob!("CONVEX", 0) > 0.0 && fenced.nodes.len() > window.nodes.len() {
-            return 0;
+        let draft = &mut self.tile.draft;
+        for node in &window.nodes {
+            draft.wear[node.index()] += 1;
         }
+        let fenced = window.fenced(&draft.tile, tries / 2);
         let pairs = draft
             .coupling
             .as_ref()
             .map(|coupling| window.pairs(&draft.tile, coupling));
         let annealer = &mut self.searcher.annealer;
-        if knob!("HOT", 0) > 0.0 {
-            annealer.tuning.hot = knob!("HOT", 0);
-            annealer.tuning.cold = knob!("COLD", 0);
-        }
+        annealer.tuning.hot = self.searcher.tuning.hot * plan.heat();
+        annealer.tuning.cold =
+            self.searcher.tuning.cold * plan.heat().powf(knob!("COLDP", 1)) * knob!("COLD", 1);
         let stop = || self.meter.is_late();
         let wins = if knob!("DRIFT", 0) > 0.0 {
             annealer.drift(&fenced.circuit, pairs.as_ref(), tries, &stop)
@@ -311,53 +311,93 @@ impl<'b> Run<'_, 'b> {
             annealer.walk(&fenced.circuit, pairs.as_ref(), tries, &stop)
         };
         self.meter.tries += tries;
-        let others = self.take_news();
+        self.take_news();
+        let mut worth = 0.0;
         for win in wins {
             let consumed = win
                 .consumed
                 .iter()
                 .filter_map(|&place| fenced.nodes[place as usize]);
-            self.commit(&consumed.collect::<Vec<_>>(), win);
+            worth += self.offer(&consumed.collect::<Vec<_>>(), win);
         }
-        others
+        worth
     }
 
-    /// Places a new win where it was found, and wherever else it fits.
-    fn commit(&mut self, consumed: &[Node], win: Win) {
+    fn offer(&mut self, consumed: &[Node], win: Win) -> f32 {
         let gain = win.rewrite.gain(self.tile.draft.library.gate_set());
+        let steps = win.rewrite.steps().len() as f64;
         if knob!("DRIFT", 0) == 0.0
             && gain.two_qubit == 0
-            && win.rewrite.steps().len() as f64 > knob!("TIDY", 8) * gain.gates as f64
+            && steps > knob!("TIDY", 8) * gain.gates as f64
         {
-            return;
+            return 0.0;
         }
         let rewrite = Arc::new(win.rewrite);
-        let memory = self.searcher.memory.clone();
-        let diffs = self.meter.diffs;
-        let known = if knob!("REUSE", 1) > 0.0 {
-            memory.remember(rewrite.clone())
+        let places = if knob!("REUSE", 1) > 0.0 {
+            self.placer().places(rewrite.before())
         } else {
             None
         };
-        let places =
-            known.and_then(|known| Some((self.placer().places(known.rewrite.before())?, known)));
-        let made = match places {
-            Some((places, known)) => {
-                if places.len() > 1 {
-                    memory.announce(known.clone());
-                }
-                self.placer().spread(&known, &places)
-            }
-            None => self
-                .tile
-                .draft
-                .place(&rewrite, consumed, &mut self.meter)
-                .unwrap_or_default(),
+        let Some(places) = places.filter(|_| gain > Cost::ZERO) else {
+            let made = self.tile.draft.place(&rewrite, consumed, &mut self.meter);
+            return made.map_or(0.0, |_| gain.two_qubit as f32);
         };
-        self.reused += u64::from(self.meter.diffs - diffs).saturating_sub(1);
-        if knob!("REUSE", 1) > 0.0 {
-            let anchors = self.placer().surroundings(made);
-            self.settle(&anchors);
+        let mut count = places.len();
+        if count >= 4 && knob!("HOLD", 0) > 0.0 {
+            count = self.placer().packing(&places);
+            let value = (gain.two_qubit as f64 + knob!("GW", 0.02) * gain.gates as f64)
+                * count as f64
+                * (count as f64 / places.len() as f64).powf(knob!("BETA", 1))
+                / (consumed.len() as f64).powf(knob!("FOOT", 0));
+            if self.tile.contest.is_empty() {
+                self.tile.contest_walks = 0.0;
+            }
+            if self.tile.contest.iter().all(|other| other.0 < value) {
+                self.tile.contest_walks = self
+                    .tile
+                    .contest_walks
+                    .max((count as f64 * knob!("HOLD", 0)).min(knob!("MAXHOLD", 200)));
+            }
+            self.tile.contest.push((value, count, rewrite));
+        } else {
+            count = self.commit(rewrite, &places);
         }
+        let total = gain.two_qubit as f64 * count as f64;
+        (gain.two_qubit as f64 * (count as f64).powf(knob!("POW", 0.5))
+            / (1.0 + steps / (knob!("PRICE", 1000) * total + 1e-9))) as f32
+    }
+
+    fn decide(&mut self) {
+        let mut contest = std::mem::take(&mut self.tile.contest);
+        contest.sort_by(|a, b| b.0.total_cmp(&a.0));
+        for (_, count, rewrite) in contest {
+            if let Some(places) = self.placer().places(rewrite.before())
+                && self.placer().packing(&places) as f64 >= knob!("KEEP", 0.7) * count as f64
+            {
+                self.commit(rewrite, &places);
+            }
+        }
+    }
+
+    /// Places a new win wherever it fits.
+    fn commit(
+        &mut self,
+        rewrite: Arc<regraft_diff::Rewrite>,
+        places: &crate::reuse::Places,
+    ) -> usize {
+        let memory = self.searcher.memory.clone();
+        let diffs = self.meter.diffs;
+        let Some(known) = memory.remember(rewrite) else {
+            return 0;
+        };
+        if places.len() > 1 {
+            memory.announce(known.clone());
+        }
+        let made = self.placer().spread(&known, places);
+        let count = self.meter.diffs - diffs;
+        self.reused += u64::from(count).saturating_sub(1);
+        let anchors = self.placer().surroundings(made);
+        self.settle(&anchors);
+        count as usize
     }
 }

@@ -21,6 +21,12 @@ impl Token {
         let quarters = op.angle.as_turns().filter(|turns| turns << 2 == 0);
         Token(u16::from(op.kind.0) << 3 | quarters.map_or(4, |turns| (turns >> 62) as u16))
     }
+
+    /// A number from 1 to 15 for a port of such a gate. In a small gate set they mostly differ.
+    pub fn digit(self, side: usize) -> u32 {
+        let (kind, angle) = (u32::from(self.0 >> 3), u32::from(self.0 & 7));
+        1 + (kind + 2 * angle + 11 * side as u32) % 15
+    }
 }
 
 /// A graph, with each gate's token at hand for matching.

@@ -10,12 +10,12 @@ use std::collections::BinaryHeap;
 use rand::{Rng, RngExt};
 use regraft_circuit::{Circuit, Coupling, Gate, Kind, NO_WIRE, Op};
 use regraft_diff::graph::{Node, Port};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 use crate::shape::Tokened;
 
 /// The most wires, so that a set of them fits in a word.
-const MAX_WIRES: usize = 64;
+const MAX_WIRES: usize = 128;
 
 /// Some gates of a tile as a circuit of their own, with a wire for each unbroken stretch of a qubit.
 pub(crate) struct Cutting {
@@ -64,18 +64,11 @@ pub(crate) struct Outline {
     pub narrowness: f32,
 }
 
-/// A gate beside a growing window.
-struct Neighbour {
-    node: Node,
-    distance: f32,
-    /// How many of its edges lead into the window.
-    edges: u8,
-}
-
 pub(crate) struct Window {
     /// In time order.
     pub nodes: Vec<Node>,
     pub cutting: Cutting,
+    inside: FxHashSet<Node>,
 }
 
 /// A window as the annealer takes it.
@@ -85,77 +78,100 @@ pub(crate) struct Fenced {
     pub nodes: Vec<Option<Node>>,
 }
 
+/// A window as it grows.
+struct Growth<'a> {
+    tile: &'a Tokened,
+    narrowness: f32,
+    inside: FxHashSet<Node>,
+    qubits: FxHashSet<u32>,
+    wires: usize,
+    /// Gates beside the window, nearest first, by the bits of their non-negative price.
+    frontier: BinaryHeap<Reverse<(u32, Node)>>,
+    /// How far each of those is from the anchor, in two-qubit gates.
+    distances: FxHashMap<Node, f32>,
+}
+
+impl Growth<'_> {
+    fn neighbours(&self, node: Node) -> impl Iterator<Item = Node> + use<'_> {
+        self.tile
+            .edges(node)
+            .filter_map(|(_, _, end)| end)
+            .map(Port::node)
+    }
+
+    fn edges_inside(&self, node: Node) -> usize {
+        self.neighbours(node)
+            .filter(|next| self.inside.contains(next))
+            .count()
+    }
+
+    /// Takes the gate in, and offers its neighbours.
+    fn take(&mut self, node: Node, rng: &mut impl Rng) {
+        let tile = self.tile;
+        self.wires = self.wires + tile.graph.wires(node).len() - self.edges_inside(node);
+        self.qubits.extend(tile.graph.wires(node));
+        self.inside.insert(node);
+        let distance = self.distances.get(&node).copied().unwrap_or(0.0);
+        for next in tile
+            .edges(node)
+            .filter_map(|(_, _, end)| end)
+            .map(Port::node)
+        {
+            if !tile.graph.op(next).kind.is_gate() || self.inside.contains(&next) {
+                continue;
+            }
+            let wires = tile.graph.wires(next);
+            let step = if wires.len() == 2 {
+                0.5 + rng.random::<f32>()
+            } else {
+                0.0
+            };
+            let distance = *self.distances.entry(next).or_insert(distance + step);
+            let price = if wires.len() == 1 {
+                0.0
+            } else if wires.iter().all(|qubit| self.qubits.contains(qubit)) {
+                distance - knob!("CLOSING", 1) as f32 * (self.edges_inside(next) - 1) as f32
+            } else {
+                distance + self.narrowness
+            };
+            self.frontier
+                .push(Reverse((price.max(0.0).to_bits(), next)));
+        }
+    }
+}
+
 impl Window {
     /// Grows a window from `anchor`, nearest gates first.
     pub fn grow(tile: &Tokened, anchor: Node, outline: Outline, rng: &mut impl Rng) -> Window {
-        let mut nodes = Vec::with_capacity(outline.gates + 8);
-        let mut qubits: Vec<u32> = Vec::new();
-        let mut frontier = vec![Neighbour {
-            node: anchor,
-            distance: 0.0,
-            edges: 0,
-        }];
-        let jitter = knob!("JITTER", 1.0) as f32;
-        let closing = knob!("CLOSING", 1.0) as f32;
-        loop {
-            let price = |beside: &Neighbour| match *tile.graph.wires(beside.node) {
-                [a, b] if qubits.contains(&a) && qubits.contains(&b) => {
-                    beside.distance - closing * f32::from(beside.edges.saturating_sub(1))
-                }
-                [_, _] => beside.distance + outline.narrowness,
-                _ => f32::MIN,
-            };
-            let priced = frontier.iter().map(price).enumerate();
-            let Some((at, price)) = priced.min_by(|a, b| a.1.total_cmp(&b.1)) else {
-                break;
-            };
-            let limit = if price == f32::MIN {
-                outline.gates * 3 / 2
-            } else {
-                outline.gates
-            };
-            if nodes.len() >= limit {
-                break;
+        let mut growth = Growth {
+            tile,
+            narrowness: outline.narrowness,
+            inside: FxHashSet::with_capacity_and_hasher(2 * outline.gates, FxBuildHasher),
+            qubits: FxHashSet::default(),
+            wires: 0,
+            frontier: BinaryHeap::from([Reverse((0, anchor))]),
+            distances: FxHashMap::with_capacity_and_hasher(2 * outline.gates, FxBuildHasher),
+        };
+        let mut nodes = Vec::new();
+        while let Some(Reverse((_, node))) = growth.frontier.pop() {
+            if growth.inside.contains(&node) {
+                continue;
             }
-            let Neighbour { node, distance, .. } = frontier.swap_remove(at);
-            nodes.push(node);
-            let known = qubits.len();
-            for &qubit in tile.graph.wires(node) {
-                if !qubits.contains(&qubit) {
-                    qubits.push(qubit);
-                }
-            }
-            let distance = if known > 0 && qubits.len() > known {
-                distance + knob!("CARRY", 0.0) as f32 * outline.narrowness
-            } else {
-                distance
-            };
-            for next in tile
-                .edges(node)
-                .filter_map(|(_, _, end)| end)
-                .map(Port::node)
+            // A full window still takes the gates that add no wire, up to a point.
+            let adds_wire = growth.edges_inside(node) < tile.graph.wires(node).len();
+            let is_full = nodes.len() >= outline.gates || growth.wires == MAX_WIRES;
+            if nodes.len() < outline.gates * knob!("OVER", 5) as usize / 4
+                && !(is_full && adds_wire)
             {
-                if let Some(beside) = frontier.iter_mut().find(|beside| beside.node == next) {
-                    beside.edges += 1;
-                } else if tile.graph.op(next).kind.is_gate() && !nodes.contains(&next) {
-                    let is_wide = tile.graph.wires(next).len() == 2;
-                    let step = if is_wide {
-                        1.0 + jitter * (rng.random::<f32>() - 0.5)
-                    } else {
-                        0.0
-                    };
-                    frontier.push(Neighbour {
-                        node: next,
-                        distance: distance + step,
-                        edges: 1,
-                    });
-                }
+                growth.take(node, rng);
+                nodes.push(node);
             }
         }
         tile.graph.sort(&mut nodes);
         Window {
             cutting: cut_out(tile, &nodes),
             nodes,
+            inside: growth.inside,
         }
     }
 
@@ -176,8 +192,8 @@ impl Window {
 
     /// The window, with a fence from the end of each wire to the start of each that it is known to
     /// lead to. A path that is missed can only cost a win, which is refused when it is placed.
-    pub fn fenced(&self, tile: &Tokened) -> Fenced {
-        let sources = self.sources(tile);
+    pub fn fenced(&self, tile: &Tokened, visits: u64) -> Fenced {
+        let sources = self.sources(tile, visits);
         let circuit = &self.cutting.circuit;
         let mut fenced = Fenced {
             circuit: Circuit::new(circuit.wires),
@@ -207,7 +223,7 @@ impl Window {
 
     /// For each wire, the set of wires whose ends lead to its start outside the window: along its
     /// own qubit, or by a short path.
-    fn sources(&self, tile: &Tokened) -> Vec<u64> {
+    fn sources(&self, tile: &Tokened, visits: u64) -> Vec<u128> {
         let ends = &self.cutting.ends[..self.cutting.ends.len().min(MAX_WIRES)];
         let entries: Vec<Option<Node>> = ends
             .iter()
@@ -219,23 +235,24 @@ impl Window {
             .map(|&node| tile.graph.label(node))
             .max()
             .unwrap_or(0);
-        let mut reached: FxHashMap<Node, u64> = FxHashMap::default();
+        let mut reached: FxHashMap<Node, u128> = FxHashMap::default();
         let mut queue = BinaryHeap::new();
-        let reach = |reached: &mut FxHashMap<Node, u64>, queue: &mut BinaryHeap<_>, port, wires| {
-            let Some(node) = tile.beside(port, true).map(Port::node) else {
-                return;
+        let reach =
+            |reached: &mut FxHashMap<Node, u128>, queue: &mut BinaryHeap<_>, port, wires| {
+                let Some(node) = tile.beside(port, true).map(Port::node) else {
+                    return;
+                };
+                if tile.graph.label(node) <= latest && !self.inside.contains(&node) {
+                    *reached.entry(node).or_insert_with(|| {
+                        queue.push(Reverse((tile.graph.label(node), node)));
+                        0
+                    }) |= wires;
+                }
             };
-            if tile.graph.label(node) <= latest && !self.nodes.contains(&node) {
-                *reached.entry(node).or_insert_with(|| {
-                    queue.push(Reverse((tile.graph.label(node), node)));
-                    0
-                }) |= wires;
-            }
-        };
         for (wire, &(_, last)) in ends.iter().enumerate() {
             reach(&mut reached, &mut queue, last, 1 << wire);
         }
-        for _ in 0..knob!("REACH", 4) as usize * self.nodes.len() {
+        for _ in 0..visits {
             let Some(Reverse((_, node))) = queue.pop() else {
                 break;
             };
@@ -248,6 +265,16 @@ impl Window {
             let near = entry.and_then(|node| reached.get(&node).copied());
             near.unwrap_or(0) | same.map_or(0, |other| 1 << other)
         });
-        sources.collect()
+        // A fence that follows from two others is left out.
+        let mut implied: Vec<u128> = Vec::new();
+        let mut needed = Vec::new();
+        for direct in sources {
+            let indirect = (0..implied.len())
+                .filter(|wire| direct >> wire & 1 == 1)
+                .fold(0, |all, wire| all | implied[wire]);
+            implied.push(direct | indirect);
+            needed.push(direct & !indirect);
+        }
+        needed
     }
 }
