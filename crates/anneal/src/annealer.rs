@@ -6,12 +6,12 @@ use fastrand::Rng;
 use regraft_circuit::{Circuit, Cost, Coupling};
 use regraft_diff::{Win, fold_steps};
 
+use crate::erase::erase_loops;
 use crate::find::{Finder, Scratch};
 use crate::log::Log;
 use crate::matcher::{Matcher, UNIT, knob};
 use crate::moves::Energy;
 use crate::spell::spell;
-use crate::erase::erase_loops;
 use crate::trim::gainful;
 use crate::untangle::untangle;
 use crate::window::{MAX_WINDOW_GATES, Window};
@@ -131,11 +131,25 @@ impl Annealer {
     ) -> (Cost, Cost, [u64; 5]) {
         self.window.load(&self.matcher, circuit);
         let mut best = (Cost::ZERO, 0);
-        let start = std::time::Instant::now();
-        while (start.elapsed().as_micros() as u64) < tries {
+        unsafe extern "C" {
+            fn clock_gettime(c: i32, t: *mut [i64; 2]) -> i32;
+        }
+        let now = || {
+            let mut t = [0; 2];
+            unsafe { clock_gettime(3, &mut t) };
+            (t[0] * 1000000 + t[1] / 1000) as u64
+        };
+        let start = now();
+        let mut el = 0;
+        let mut k = 0;
+        while el < tries {
+            k += 1;
+            if k % 16 == 0 {
+                el = now() - start;
+            }
             self.log.truncate(0);
             self.window.numbered = 0;
-            let done = start.elapsed().as_micros() as f64 / tries as f64;
+            let done = el as f64 / tries as f64;
             self.round(
                 None,
                 self.tuning.hot + (self.tuning.cold - self.tuning.hot) * done,
@@ -198,8 +212,15 @@ impl Annealer {
         let mut history = spell(&moves, colours, circuit);
         let all = history.standing();
         let kept = gainful(&history, &all, drift);
-        self.dbg = [moves.records.len(), moves.standing().len(), all.len(), kept.len()].map(|x| x as u64);
-        let kept = untangle(&mut history, colours, kept).or_else(|| { untangle(&mut history, colours, all) });
+        self.dbg = [
+            moves.records.len(),
+            moves.standing().len(),
+            all.len(),
+            kept.len(),
+        ]
+        .map(|x| x as u64);
+        let kept =
+            untangle(&mut history, colours, kept).or_else(|| untangle(&mut history, colours, all));
         let steps = history.steps(&kept.expect("the window has no cycle"));
         // Exact replay refuses steps that held only for the shadows of their angles.
         fold_steps(library, circuit, &steps).unwrap_or_default()

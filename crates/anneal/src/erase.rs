@@ -65,10 +65,16 @@ struct Eraser<'a> {
 /// The moves of `log`, with those of its loops marked as erased.
 pub(crate) fn erase_loops<'a>(matcher: &'a Matcher, circuit: &Circuit, log: &Log) -> History<'a> {
     let history = History::new(&matcher.library, circuit);
-    let track = |lane| Track { lane, past: VecDeque::new() };
+    let track = |lane| Track {
+        lane,
+        past: VecDeque::new(),
+    };
     let mut eraser = Eraser {
         mover: Mover::new(&matcher.colours),
-        tracks: first_lanes(&history, &matcher.colours).into_iter().map(track).collect(),
+        tracks: first_lanes(&history, &matcher.colours)
+            .into_iter()
+            .map(track)
+            .collect(),
         aliases: (0..history.originals).collect(),
         names: (0..history.originals).collect(),
         consumers: vec![NONE; circuit.gates.len()],
@@ -89,22 +95,34 @@ impl Eraser<'_> {
     fn add(&mut self, entry: &Entry) -> u32 {
         let alias = |gate: u32| self.aliases[gate as usize];
         let placed = entry.placed().map(|(gate, after)| (alias(gate), after));
-        let record = self.history.push(entry.rule, entry.matched.iter().copied().map(alias), placed);
+        let record =
+            self.history
+                .push(entry.rule, entry.matched.iter().copied().map(alias), placed);
         let (consumed, made) = (self.history.consumed(record), self.history.made(record));
         self.aliases.extend(made.clone());
         self.names.extend(made.clone());
         self.consumers.resize(self.aliases.len(), NONE);
-        consumed.iter().for_each(|&gate| self.consumers[gate as usize] = record);
-        let hash = |gate: u32| FxBuildHasher.hash_one(FxBuildHasher.hash_one(self.history.gate(gate)));
-        let change = made.map(hash).chain(consumed.iter().map(|&gate| hash(gate).wrapping_neg()));
+        consumed
+            .iter()
+            .for_each(|&gate| self.consumers[gate as usize] = record);
+        let hash =
+            |gate: u32| FxBuildHasher.hash_one(FxBuildHasher.hash_one(self.history.gate(gate)));
+        let change = made
+            .map(hash)
+            .chain(consumed.iter().map(|&gate| hash(gate).wrapping_neg()));
         self.changes.push(change.fold(0, u64::wrapping_add));
         for wire in self.history.wires_of(record) {
             let track = &mut self.tracks[usize::from(wire)];
             if track.past.len() == MEMORY {
-                self.spare.extend(track.past.pop_front().map(|(_, lane)| lane));
+                self.spare
+                    .extend(track.past.pop_front().map(|(_, lane)| lane));
             }
-            track.past.push_back((record, copy(&mut self.spare, &track.lane)));
-            let applied = self.mover.apply(&self.history, record, (wire, &mut track.lane), |_, _| {});
+            track
+                .past
+                .push_back((record, copy(&mut self.spare, &track.lane)));
+            let applied =
+                self.mover
+                    .apply(&self.history, record, (wire, &mut track.lane), |_, _| {});
             applied.expect("the window made this move");
         }
         record
@@ -120,10 +138,16 @@ impl Eraser<'_> {
         while let Some(record) = next
             && self.take_in(record, group)
         {
-            if group.change == 0 && group.inputs.len() == group.outputs.len() && self.erase(group).is_some() {
+            if group.change == 0
+                && group.inputs.len() == group.outputs.len()
+                && self.erase(group).is_some()
+            {
                 return;
             }
-            let parents = group.inputs.iter().map(|&gate| self.history.makers[gate as usize]);
+            let parents = group
+                .inputs
+                .iter()
+                .map(|&gate| self.history.makers[gate as usize]);
             next = parents.filter(|&parent| parent != NONE).max();
         }
     }
@@ -148,13 +172,20 @@ impl Eraser<'_> {
                 }
             }
         }
-        group.inputs.retain(|&gate| !group.records.contains(&self.history.makers[gate as usize]));
+        group
+            .inputs
+            .retain(|&gate| !group.records.contains(&self.history.makers[gate as usize]));
         true
     }
 
     /// Erases the group if its wires come out the same without it.
     fn erase(&mut self, group: &Group) -> Option<()> {
-        let mut wires: Vec<u16> = group.inputs.iter().flat_map(|&gate| self.history.gate(gate).wires()).copied().collect();
+        let mut wires: Vec<u16> = group
+            .inputs
+            .iter()
+            .flat_map(|&gate| self.history.gate(gate).wires())
+            .copied()
+            .collect();
         wires.sort_unstable();
         wires.dedup();
         // For each output, the input that takes its place.
@@ -165,10 +196,17 @@ impl Eraser<'_> {
             self.compare(group, &replayed, &mut twins)?;
             replays.push(replayed);
         }
-        for Replayed { wire, kept, past, lane } in replays {
+        for Replayed {
+            wire,
+            kept,
+            past,
+            lane,
+        } in replays
+        {
             let track = &mut self.tracks[usize::from(wire)];
             self.spare.push(std::mem::replace(&mut track.lane, lane));
-            self.spare.extend(track.past.drain(kept..).map(|(_, lane)| lane));
+            self.spare
+                .extend(track.past.drain(kept..).map(|(_, lane)| lane));
             track.past.extend(past);
         }
         for (&output, input) in group.outputs.iter().zip(twins) {
@@ -176,26 +214,48 @@ impl Eraser<'_> {
             (self.aliases[name as usize], self.names[input as usize]) = (input, name);
             self.consumers[input as usize] = NONE;
         }
-        group.records.iter().for_each(|&record| self.history.records[record as usize].erased = true);
+        group
+            .records
+            .iter()
+            .for_each(|&record| self.history.records[record as usize].erased = true);
         Some(())
     }
 
     fn replay_without(&mut self, group: &Group, wire: u16) -> Option<Replayed> {
         let past = &self.tracks[usize::from(wire)].past;
-        let on_wire = |&&record: &&u32| self.history.consumed(record).iter().any(|&gate| self.history.gate(gate).port_on(wire).is_some());
+        let on_wire = |&&record: &&u32| {
+            self.history
+                .consumed(record)
+                .iter()
+                .any(|&gate| self.history.gate(gate).port_on(wire).is_some())
+        };
         let first = group.records.iter().filter(on_wire).min()?;
         let kept = past.iter().rposition(|(record, _)| record == first)?;
-        let mut replayed = Replayed { wire, kept, past: Vec::new(), lane: copy(&mut self.spare, &past[kept].1) };
-        for &(record, _) in past.range(kept..).filter(|(record, _)| !group.records.contains(record)) {
-            replayed.past.push((record, copy(&mut self.spare, &replayed.lane)));
-            self.mover.apply(&self.history, record, (wire, &mut replayed.lane), |_, _| {})?;
+        let mut replayed = Replayed {
+            wire,
+            kept,
+            past: Vec::new(),
+            lane: copy(&mut self.spare, &past[kept].1),
+        };
+        for &(record, _) in past
+            .range(kept..)
+            .filter(|(record, _)| !group.records.contains(record))
+        {
+            replayed
+                .past
+                .push((record, copy(&mut self.spare, &replayed.lane)));
+            self.mover
+                .apply(&self.history, record, (wire, &mut replayed.lane), |_, _| {})?;
         }
         Some(replayed)
     }
 
     /// Pairs each output on the wire with the first free input like it, and compares the lanes.
     fn compare(&mut self, group: &Group, replayed: &Replayed, twins: &mut [u32]) -> Option<()> {
-        let mut now = copy(&mut self.spare, &self.tracks[usize::from(replayed.wire)].lane);
+        let mut now = copy(
+            &mut self.spare,
+            &self.tracks[usize::from(replayed.wire)].lane,
+        );
         let mut then = copy(&mut self.spare, &replayed.lane);
         let same = now.iter().zip(&then).take_while(|(a, b)| a == b).count();
         for stop in &mut now[same..] {
@@ -205,7 +265,11 @@ impl Eraser<'_> {
             if twins[output] == NONE {
                 let alike = |gate: &u32| self.history.gate(*gate) == self.history.gate(stop.gate);
                 let free = |gate: &u32| group.inputs.contains(gate) && !twins.contains(gate);
-                twins[output] = then[same..].iter().map(|stop| stop.gate).filter(alike).find(free)?;
+                twins[output] = then[same..]
+                    .iter()
+                    .map(|stop| stop.gate)
+                    .filter(alike)
+                    .find(free)?;
             }
             stop.gate = twins[output];
         }

@@ -22,7 +22,11 @@ impl Shadow {
     const NO_WIRE: u16 = u16::MAX;
 
     fn of(gate: &Gate) -> Self {
-        Self { kind: gate.op.kind, wires: gate.wires.map(|wire| wire as u16), angle: gate.op.angle.shadow() }
+        Self {
+            kind: gate.op.kind,
+            wires: gate.wires.map(|wire| wire as u16),
+            angle: gate.op.angle.shadow(),
+        }
     }
 
     #[inline]
@@ -76,7 +80,12 @@ impl<'a> History<'a> {
     }
 
     /// Adds a record and returns its index. `consumed` is in the order of the rule's left side.
-    pub fn push(&mut self, rule: RuleIx, consumed: impl Iterator<Item = u32>, placed: impl Iterator<Item = Placing>) -> u32 {
+    pub fn push(
+        &mut self,
+        rule: RuleIx,
+        consumed: impl Iterator<Item = u32>,
+        placed: impl Iterator<Item = Placing>,
+    ) -> u32 {
         let index = self.records.len() as u32;
         let consumed = append(&mut self.consumed, consumed);
         let placed = append(&mut self.placed, placed);
@@ -91,7 +100,12 @@ impl<'a> History<'a> {
                 variables[variable] = gate.angle;
             }
         }
-        let real = |wire: u8| wires.get(usize::from(wire)).copied().unwrap_or(Shadow::NO_WIRE);
+        let real = |wire: u8| {
+            wires
+                .get(usize::from(wire))
+                .copied()
+                .unwrap_or(Shadow::NO_WIRE)
+        };
         let right = sides.right.iter().map(|pattern| Shadow {
             kind: pattern.kind,
             wires: pattern.wires.map(real),
@@ -99,7 +113,13 @@ impl<'a> History<'a> {
         });
         let made = append(&mut self.gates, right);
         self.makers.resize(self.gates.len(), index);
-        self.records.push(Record { rule, made, erased: false, consumed, placed });
+        self.records.push(Record {
+            rule,
+            made,
+            erased: false,
+            consumed,
+            placed,
+        });
         index
     }
 
@@ -126,7 +146,11 @@ impl<'a> History<'a> {
     /// The wires that a record touches.
     pub fn wires_of(&self, record: u32) -> ArrayVec<u16, MAX_WIRES> {
         let mut wires = ArrayVec::new();
-        for &wire in self.consumed(record).iter().flat_map(|&gate| self.gate(gate).wires()) {
+        for &wire in self
+            .consumed(record)
+            .iter()
+            .flat_map(|&gate| self.gate(gate).wires())
+        {
             if !wires.contains(&wire) {
                 wires.push(wire);
             }
@@ -136,7 +160,11 @@ impl<'a> History<'a> {
 
     /// The records that are not erased.
     pub fn standing(&self) -> Vec<u32> {
-        (0..).zip(&self.records).filter(|(_, record)| !record.erased).map(|(at, _)| at).collect()
+        (0..)
+            .zip(&self.records)
+            .filter(|(_, record)| !record.erased)
+            .map(|(at, _)| at)
+            .collect()
     }
 
     /// Some records as steps, with gates numbered as if there were no others.

@@ -21,7 +21,10 @@ impl Stop {
     #[inline]
     pub fn of(history: &History, colours: &Colours, gate: u32, wire: u16) -> Option<Stop> {
         let shadow = history.gate(gate);
-        Some(Stop { gate, colour: colours.of(shadow.kind)[shadow.port_on(wire)?] })
+        Some(Stop {
+            gate,
+            colour: colours.of(shadow.kind)[shadow.port_on(wire)?],
+        })
     }
 }
 
@@ -55,7 +58,10 @@ pub(crate) struct Mover<'a> {
 
 impl<'a> Mover<'a> {
     pub fn new(colours: &'a Colours) -> Self {
-        Self { colours, goals: Vec::new() }
+        Self {
+            colours,
+            goals: Vec::new(),
+        }
     }
 
     /// Applies the part of `record` that is on `wire`, and tells `swapped` of each pair of
@@ -69,7 +75,12 @@ impl<'a> Mover<'a> {
     ) -> Option<()> {
         let colours = self.colours;
         let stop = |gate| Stop::of(history, colours, gate, wire);
-        let left: ArrayVec<Stop, MAX_GATES> = history.consumed(record).iter().copied().filter_map(stop).collect();
+        let left: ArrayVec<Stop, MAX_GATES> = history
+            .consumed(record)
+            .iter()
+            .copied()
+            .filter_map(stop)
+            .collect();
         let start = self.set_goals(lane, &left, history.placed(record))?;
         let stops = &mut lane[start..];
         for next in 1..self.goals.len() {
@@ -107,10 +118,16 @@ impl<'a> Mover<'a> {
             let matched = left.iter().position(|other| other.gate == stop.gate);
             found += usize::from(matched.is_some());
             let after = match one_run {
-                true => placed.iter().find(|(gate, _)| *gate == stop.gate).map_or(found > 0, |p| p.1),
+                true => placed
+                    .iter()
+                    .find(|(gate, _)| *gate == stop.gate)
+                    .map_or(found > 0, |p| p.1),
                 false => at >= run_end,
             };
-            self.goals.push(matched.map_or(if after { Goal::After } else { Goal::Before }, Goal::Matched));
+            self.goals.push(matched.map_or(
+                if after { Goal::After } else { Goal::Before },
+                Goal::Matched,
+            ));
         }
         (found == left.len()).then_some(start)
     }
@@ -122,7 +139,10 @@ pub(crate) fn are_equal(first: &mut [Stop], second: &mut [Stop]) -> bool {
         return false;
     }
     let differs = |at: &usize| first[*at] != second[*at];
-    let (Some(start), Some(end)) = ((0..first.len()).find(differs), (0..first.len()).rfind(differs)) else {
+    let (Some(start), Some(end)) = (
+        (0..first.len()).find(differs),
+        (0..first.len()).rfind(differs),
+    ) else {
         return true;
     };
     let (first, second) = (&mut first[start..=end], &mut second[start..=end]);

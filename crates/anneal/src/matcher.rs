@@ -56,6 +56,10 @@ impl Matcher {
             library: Arc::clone(&library),
         };
         let gates = library.gate_set();
+        for (index, rule) in (0..).map(RuleIx).zip(library.rules()) {
+            let kind = rule.left[0].kind;
+            matcher.tidy[usize::from(kind.0)].learn(index, rule, gates.has_angle(kind));
+        }
         let energies: Vec<Energy> = gates.kinds().map(|kind| matcher.energy_of(kind)).collect();
         let energy = |side: &[Pattern]| -> Energy {
             side.iter()
@@ -63,12 +67,6 @@ impl Matcher {
                 .sum()
         };
         let (mut draft, mut seen) = (Draft::default(), FxHashSet::default());
-        for (index, rule) in (0..).map(RuleIx).zip(library.rules()) {
-            let kind = rule.left[0].kind;
-            if gates.has_angle(kind) {
-                matcher.tidy[usize::from(kind.0)].learn(index, rule);
-            }
-        }
         for (index, rule) in (0..).map(RuleIx).zip(library.rules()) {
             let Some((compiled, signature)) = matcher.compile(index, rule) else {
                 continue;
@@ -137,15 +135,20 @@ impl Matcher {
 
     /// Whether a one-qubit gate undoes itself and commutes with others, as the Pauli gates do.
     fn is_flip(&self, kind: Kind) -> bool {
-        let cancels = |rule: &Rule| match &rule.left[..] {
-            [a, b] => a == b && a.kind == kind && a.arity() == 1 && rule.right.is_empty(),
-            _ => false,
+        let passes = |other| {
+            other != kind
+                && self
+                    .colours
+                    .of(other)
+                    .iter()
+                    .any(|colour| colour.mixes_with(self.colours.of(kind)[0]))
         };
-        let passes = |other| other != kind && self.colours.of(other).iter().any(|colour| colour.mixes_with(self.colours.of(kind)[0]));
-        self.library.gate_set().kinds().any(passes) && self.library.rules().iter().any(cancels)
+        self.library.gate_set().kinds().any(passes)
+            && self.tidy[usize::from(kind.0)].cancel.is_some()
+            && self.library.gate_set().arity(kind) == 1
     }
 
-    /// Whether a side has two rotations that merge.
+    /// Whether a side has two gates that merge or cancel.
     fn is_untidy(&self, side: &Trace) -> bool {
         let spot = |gate: usize| {
             (
@@ -154,19 +157,22 @@ impl Matcher {
                 side.runs[gate],
             )
         };
-        let merges = |gate: &usize| {
-            self.tidy[usize::from(side.gates[*gate].kind.0)]
-                .merge
-                .is_some()
+        let shrinks = |gate: &usize| {
+            let tidy = self.tidy[usize::from(side.gates[*gate].kind.0)];
+            tidy.merge.or(tidy.cancel).is_some()
         };
         (0..side.gates.len())
-            .filter(merges)
+            .filter(shrinks)
             .any(|a| (0..a).any(|b| spot(a) == spot(b)))
     }
 
     fn compile(&self, index: RuleIx, rule: &Rule) -> Option<(Move, Signature)> {
         let [left, right] = [&rule.left, &rule.right].map(|side| Trace::new(side, &self.colours));
-        if rule.left.len() > MAX_LEFT || has_bystander(&left, &right) || self.is_untidy(&right) {
+        if rule.left.len() > MAX_LEFT
+            || has_bystander(&left, &right)
+            || self.is_untidy(&right)
+            || (rule.left.len() > 2 && self.is_untidy(&left))
+        {
             return None;
         }
         let gates = self.library.gate_set();

@@ -92,23 +92,27 @@ pub(crate) fn ports_on(side: &[Pattern], wire: u8) -> impl Iterator<Item = (usiz
     })
 }
 
-/// The rules that keep one kind of rotation tidy: at most one in a run, and none by zero.
+/// The rules that simplify one kind of gate on its own.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Tidy {
+    /// Adds two rotations. Windows apply it at once.
     pub merge: Option<RuleIx>,
+    /// Drops a rotation by zero. Windows apply it at once.
     pub zero: Option<RuleIx>,
+    /// Drops two copies of a gate.
+    pub cancel: Option<RuleIx>,
 }
 
 impl Tidy {
-    /// Takes note of `rule` if it merges two rotations or drops a zero one.
-    pub fn learn(&mut self, index: RuleIx, rule: &Rule) -> bool {
+    /// Takes note of `rule` if it has one of these shapes.
+    pub fn learn(&mut self, index: RuleIx, rule: &Rule, has_angle: bool) {
         let slot = match (&rule.left[..], &rule.right[..]) {
-            ([gate], []) if gate.arity() == 1 && gate.angle == AngleExpr::ZERO => &mut self.zero,
+            ([a, b], []) if a == b && !has_angle => &mut self.cancel,
+            ([gate], []) if has_angle && gate.angle == AngleExpr::ZERO => &mut self.zero,
             ([a, b], [sum]) if is_merge(a, b, sum) => &mut self.merge,
-            _ => return false,
+            _ => return,
         };
         slot.get_or_insert(index);
-        true
     }
 }
 

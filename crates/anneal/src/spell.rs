@@ -17,13 +17,26 @@ pub(crate) fn spell<'a>(moves: &History<'a>, colours: &Colours, circuit: &Circui
         for wire in moves.wires_of(record) {
             let swapped = |earlier: u32, later: u32| {
                 let pair = [earlier, later].map(|gate| gate as usize);
-                [numbers[pair[0]], numbers[pair[1]]] = swap(&mut steps, colours, wire, pair.map(|gate| numbers[gate]));
+                [numbers[pair[0]], numbers[pair[1]]] =
+                    swap(&mut steps, colours, wire, pair.map(|gate| numbers[gate]));
             };
-            let applied = mover.apply(moves, record, (wire, &mut lanes[usize::from(wire)]), swapped);
+            let applied = mover.apply(
+                moves,
+                record,
+                (wire, &mut lanes[usize::from(wire)]),
+                swapped,
+            );
             applied.expect("the eraser keeps every move possible");
         }
-        let consumed = moves.consumed(record).iter().map(|&gate| numbers[gate as usize]);
-        let step = steps.push(moves.records[record as usize].rule, consumed, [].into_iter());
+        let consumed = moves
+            .consumed(record)
+            .iter()
+            .map(|&gate| numbers[gate as usize]);
+        let step = steps.push(
+            moves.records[record as usize].rule,
+            consumed,
+            [].into_iter(),
+        );
         for (gate, number) in moves.made(record).zip(steps.made(step)) {
             numbers[gate as usize] = number;
         }
@@ -32,14 +45,22 @@ pub(crate) fn spell<'a>(moves: &History<'a>, colours: &Colours, circuit: &Circui
 }
 
 /// Adds the step that swaps two neighbours on `wire`, and returns their new numbers.
-pub(crate) fn swap(steps: &mut History, colours: &Colours, wire: u16, [earlier, later]: [u32; 2]) -> [u32; 2] {
+pub(crate) fn swap(
+    steps: &mut History,
+    colours: &Colours,
+    wire: u16,
+    [earlier, later]: [u32; 2],
+) -> [u32; 2] {
     let (first, second) = (steps.gate(earlier), steps.gate(later));
     let mut contact = [None; 2];
     if let Some(port) = second.port_on(wire) {
         contact[port] = first.port_on(wire).map(|port| port as u8);
     }
     let Some(rule) = colours.swap(first.kind, second.kind, contact) else {
-        debug_assert_eq!(first, second, "only copies of a one-qubit gate swap without a rule");
+        debug_assert_eq!(
+            first, second,
+            "only copies of a one-qubit gate swap without a rule"
+        );
         return [later, earlier];
     };
     let step = steps.push(rule, [earlier, later].into_iter(), [].into_iter());

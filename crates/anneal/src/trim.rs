@@ -33,9 +33,15 @@ pub(crate) fn gainful(history: &History, steps: &[u32], drift: bool) -> Vec<u32>
 /// For each wire, the gates that stand on it after `steps`.
 pub(crate) fn gates_after(history: &History, steps: &[u32]) -> Vec<Vec<u32>> {
     let links = Links::replay(history, steps, |_, _| {});
-    let follow = |&port: &u32| Some(links.ports[port as usize].next).filter(|&next| next < links.ends);
+    let follow =
+        |&port: &u32| Some(links.ports[port as usize].next).filter(|&next| next < links.ends);
     let ends = (links.ends..).take(history.wires);
-    ends.map(|end| std::iter::successors(follow(&end), follow).map(|port| port / 2).collect()).collect()
+    ends.map(|end| {
+        std::iter::successors(follow(&end), follow)
+            .map(|port| port / 2)
+            .collect()
+    })
+    .collect()
 }
 
 fn leader(leaders: &mut [u32], mut step: u32) -> u32 {
@@ -75,10 +81,14 @@ impl Links {
                     need(step, parent);
                 }
             };
-            consumed.iter().for_each(|&gate| need(history.makers[gate as usize]));
+            consumed
+                .iter()
+                .for_each(|&gate| need(history.makers[gate as usize]));
             for wire in 0..rule.wires {
-                let old = ports_on(&rule.left, wire).map(|(gate, port, _)| 2 * consumed[gate] + port as u32);
-                let new = ports_on(&rule.right, wire).map(|(gate, port, _)| 2 * (made + gate as u32) + port as u32);
+                let old = ports_on(&rule.left, wire)
+                    .map(|(gate, port, _)| 2 * consumed[gate] + port as u32);
+                let new = ports_on(&rule.right, wire)
+                    .map(|(gate, port, _)| 2 * (made + gate as u32) + port as u32);
                 links.replace(step, old, new, &mut need);
             }
         }
@@ -87,11 +97,18 @@ impl Links {
 
     fn new(history: &History) -> Self {
         let ends = 2 * history.gates.len() as u32;
-        let mut links = Self { ports: vec![Link::default(); ends as usize + history.wires], ends };
+        let mut links = Self {
+            ports: vec![Link::default(); ends as usize + history.wires],
+            ends,
+        };
         let mut tails: Vec<u32> = (ends..).take(history.wires).collect();
         for gate in 0..history.originals {
             for (port, &wire) in (2 * gate..).zip(history.gate(gate).wires()) {
-                links.join(std::mem::replace(&mut tails[usize::from(wire)], port), port, NONE);
+                links.join(
+                    std::mem::replace(&mut tails[usize::from(wire)], port),
+                    port,
+                    NONE,
+                );
             }
         }
         for (end, tail) in (ends..).zip(tails) {
@@ -101,7 +118,13 @@ impl Links {
     }
 
     /// Replaces one wire's stretch of ports.
-    fn replace(&mut self, step: u32, mut old: impl Iterator<Item = u32>, new: impl Iterator<Item = u32>, need: &mut impl FnMut(u32)) {
+    fn replace(
+        &mut self,
+        step: u32,
+        mut old: impl Iterator<Item = u32>,
+        new: impl Iterator<Item = u32>,
+        need: &mut impl FnMut(u32),
+    ) {
         let first = self.ports[old.next().expect("a left side uses every wire") as usize];
         let mut next = first.next;
         for port in old {

@@ -24,11 +24,17 @@ struct Sweep<'a, 'h> {
 }
 
 /// `steps` and the swaps that make their result a circuit, unless no swaps can.
-pub(crate) fn untangle(history: &mut History, colours: &Colours, mut steps: Vec<u32>) -> Option<Vec<u32>> {
+pub(crate) fn untangle(
+    history: &mut History,
+    colours: &Colours,
+    mut steps: Vec<u32>,
+) -> Option<Vec<u32>> {
     let (mut numbers, mut dense) = (Vec::new(), FxHashMap::default());
     let mut lanes = Vec::new();
     for (wire, gates) in (0..).zip(gates_after(history, &steps)) {
-        let stops = gates.into_iter().filter_map(|gate| Stop::of(history, colours, gate, wire));
+        let stops = gates
+            .into_iter()
+            .filter_map(|gate| Stop::of(history, colours, gate, wire));
         let renumber = |stop: Stop| {
             let gate = *dense.entry(stop.gate).or_insert_with(|| {
                 numbers.push(stop.gate);
@@ -39,7 +45,13 @@ pub(crate) fn untangle(history: &mut History, colours: &Colours, mut steps: Vec<
         lanes.push(stops.map(renumber).collect());
     }
     let first_swap = history.records.len() as u32;
-    let mut sweep = Sweep { taken: vec![0; lanes.len()], history, colours, lanes, numbers };
+    let mut sweep = Sweep {
+        taken: vec![0; lanes.len()],
+        history,
+        colours,
+        lanes,
+        numbers,
+    };
     let ranks = sweep.ranks()?;
     for wire in 0..sweep.lanes.len() {
         sweep.empty(wire, &ranks);
@@ -50,16 +62,27 @@ pub(crate) fn untangle(history: &mut History, colours: &Colours, mut steps: Vec<
 
 impl Sweep<'_, '_> {
     fn wires(&self, gate: u32) -> impl Iterator<Item = usize> {
-        self.history.gate(self.numbers[gate as usize]).wires().iter().map(|&wire| usize::from(wire))
+        self.history
+            .gate(self.numbers[gate as usize])
+            .wires()
+            .iter()
+            .map(|&wire| usize::from(wire))
     }
 
     /// A place in time for each gate, such that only commuting gates are out of order.
     fn ranks(&self) -> Option<Vec<usize>> {
-        let mut runs: Vec<_> = self.lanes.iter().map(|lane| lane.chunk_by(|a, b| a.colour.mixes_with(b.colour))).collect();
-        let mut missing: Vec<usize> = (0..self.numbers.len() as u32).map(|gate| self.wires(gate).count()).collect();
+        let mut runs: Vec<_> = self
+            .lanes
+            .iter()
+            .map(|lane| lane.chunk_by(|a, b| a.colour.mixes_with(b.colour)))
+            .collect();
+        let mut missing: Vec<usize> = (0..self.numbers.len() as u32)
+            .map(|gate| self.wires(gate).count())
+            .collect();
         let mut left_in_run = vec![0; runs.len()];
         let mut ranks = vec![0; missing.len()];
-        let (mut ready, mut cleared): (Vec<u32>, Vec<usize>) = (Vec::new(), (0..runs.len()).collect());
+        let (mut ready, mut cleared): (Vec<u32>, Vec<usize>) =
+            (Vec::new(), (0..runs.len()).collect());
         for rank in 0..ranks.len() {
             for wire in cleared.drain(..) {
                 let run = runs[wire].next().unwrap_or_default();
@@ -114,14 +137,25 @@ impl Sweep<'_, '_> {
             let (lane, gate) = (&self.lanes[wire], self.front(waiting));
             let ahead = (self.taken[wire]..).take_while(|&at| lane[at].gate != gate);
             let rank = |at: usize| ranks[lane[at].gate as usize];
-            falls.extend(ahead.filter(|&at| rank(at) > rank(at + 1)).map(|at| (wire, at)));
+            falls.extend(
+                ahead
+                    .filter(|&at| rank(at) > rank(at + 1))
+                    .map(|at| (wire, at)),
+            );
         }
-        let pair = |&(wire, at): &(usize, usize)| [at, at + 1].map(|at| self.lanes[wire][at].gate as usize);
-        let newest = |fall: &(usize, usize)| pair(fall).map(|gate| self.numbers[gate]).into_iter().max();
-        let (wire, at) = falls.into_iter().max_by_key(newest).expect("ranks fall on every cycle");
+        let pair = |&(wire, at): &(usize, usize)| {
+            [at, at + 1].map(|at| self.lanes[wire][at].gate as usize)
+        };
+        let newest =
+            |fall: &(usize, usize)| pair(fall).map(|gate| self.numbers[gate]).into_iter().max();
+        let (wire, at) = falls
+            .into_iter()
+            .max_by_key(newest)
+            .expect("ranks fall on every cycle");
         let gates = pair(&(wire, at));
         let numbers = gates.map(|gate| self.numbers[gate]);
-        [self.numbers[gates[0]], self.numbers[gates[1]]] = swap(self.history, self.colours, wire as u16, numbers);
+        [self.numbers[gates[0]], self.numbers[gates[1]]] =
+            swap(self.history, self.colours, wire as u16, numbers);
         self.lanes[wire].swap(at, at + 1);
     }
 }

@@ -17,22 +17,44 @@ fn annealer(library: &Arc<Library>, seed: u64) -> Annealer {
 
 fn parse(library: &Library, wires: u32, body: &str) -> Circuit {
     let text = format!("OPENQASM 2.0; include \"qelib1.inc\"; qreg q[{wires}]; {body}");
-    read_qasm(text.as_bytes(), library.gate_set()).unwrap().circuit
+    read_qasm(text.as_bytes(), library.gate_set())
+        .unwrap()
+        .circuit
 }
 
 /// Random gates between neighbours on a line, with plain and awkward angles.
 fn random_window(library: &Library, rng: &mut Rng) -> Circuit {
     let gates = library.gate_set();
-    let angles = ["pi/4", "-pi/4", "pi/2", "-pi/2", "pi", "0", "pi/3", "-pi/3", "0.1", "-0.1"];
+    let angles = [
+        "pi/4", "-pi/4", "pi/2", "-pi/2", "pi", "0", "pi/3", "-pi/3", "0.1", "-0.1",
+    ];
     let mut circuit = Circuit::new(rng.u32(2..7));
     for _ in 0..rng.usize(1..120) {
         let mut kinds = (0..2).map(|_| Kind(rng.u8(..gates.len() as u8)));
-        let kind = kinds.by_ref().max_by_key(|&kind| gates.arity(kind)).unwrap();
+        let kind = kinds
+            .by_ref()
+            .max_by_key(|&kind| gates.arity(kind))
+            .unwrap();
         let angle: Angle = rng.choice(angles).unwrap().parse().unwrap();
-        let op = Op::new(kind, if gates.has_angle(kind) { angle } else { Angle::ZERO });
+        let op = Op::new(
+            kind,
+            if gates.has_angle(kind) {
+                angle
+            } else {
+                Angle::ZERO
+            },
+        );
         let low = rng.u32(..circuit.wires - 1);
-        let [a, b] = if rng.bool() { [low, low + 1] } else { [low + 1, low] };
-        let gate = if gates.arity(kind) == 2 { Gate::two(op, a, b) } else { Gate::one(op, a) };
+        let [a, b] = if rng.bool() {
+            [low, low + 1]
+        } else {
+            [low + 1, low]
+        };
+        let gate = if gates.arity(kind) == 2 {
+            Gate::two(op, a, b)
+        } else {
+            Gate::one(op, a)
+        };
         circuit.gates.push(gate);
     }
     circuit
@@ -43,7 +65,9 @@ fn apply(window: &Circuit, wins: &[Win]) -> Circuit {
     let mut gates = window.gates.clone();
     let mut lanes = vec![Vec::new(); window.wires as usize];
     for (number, gate) in gates.iter().enumerate() {
-        gate.wires().iter().for_each(|&wire| lanes[wire as usize].push(number));
+        gate.wires()
+            .iter()
+            .for_each(|&wire| lanes[wire as usize].push(number));
     }
     for win in wins {
         let (before, after) = (win.rewrite.before(), win.rewrite.after());
@@ -56,21 +80,36 @@ fn apply(window: &Circuit, wins: &[Win]) -> Circuit {
             }
         }
         for gate in &after.gates {
-            gate.wires().iter().for_each(|&wire| stretches[wire as usize].2.push(gates.len()));
+            gate.wires()
+                .iter()
+                .for_each(|&wire| stretches[wire as usize].2.push(gates.len()));
             gates.push(gate.map_wires(|wire| stretches[wire as usize].0));
         }
         for (wire, old, new) in stretches {
             let lane = &mut lanes[wire as usize];
-            let start = lane.windows(old.len()).position(|part| part == old).unwrap();
+            let start = lane
+                .windows(old.len())
+                .position(|part| part == old)
+                .unwrap();
             lane.splice(start..start + old.len(), new);
         }
     }
     let mut result = Circuit::new(window.wires);
     while lanes.iter().any(|lane| !lane.is_empty()) {
-        let is_first = |&number: &usize| gates[number].wires().iter().all(|&wire| lanes[wire as usize][0] == number);
-        let first = lanes.iter().filter_map(|lane| lane.first().copied()).find(is_first);
+        let is_first = |&number: &usize| {
+            gates[number]
+                .wires()
+                .iter()
+                .all(|&wire| lanes[wire as usize][0] == number)
+        };
+        let first = lanes
+            .iter()
+            .filter_map(|lane| lane.first().copied())
+            .find(is_first);
         let gate = &gates[first.expect("the wins leave a cycle")];
-        gate.wires().iter().for_each(|&wire| _ = lanes[wire as usize].remove(0));
+        gate.wires()
+            .iter()
+            .for_each(|&wire| _ = lanes[wire as usize].remove(0));
         result.gates.push(gate.clone());
     }
     result
@@ -99,7 +138,10 @@ fn wins_are_proved_and_keep_the_operation_with_every_built_in_library() {
             assert_eq!(gained > Cost::ZERO, !wins.is_empty());
             (total, gain) = (total + library.gate_set().cost_of(&window), gain + gained);
         }
-        assert!(gain.two_qubit * 4 > total.two_qubit, "only {gain:?} of {total:?}");
+        assert!(
+            gain.two_qubit * 4 > total.two_qubit,
+            "only {gain:?} of {total:?}"
+        );
     }
 }
 
@@ -127,7 +169,10 @@ fn a_routed_window_stays_routed() {
     let mut strays = |pairs| {
         let window = random_window(&library, &mut rng);
         let result = apply(&window, &annealer.walk(&window, pairs, 10_000, &|| false));
-        Coupling::of_circuit(&result).pairs().iter().any(|&(a, b)| !line.allows(a, b))
+        Coupling::of_circuit(&result)
+            .pairs()
+            .iter()
+            .any(|&(a, b)| !line.allows(a, b))
     };
     assert!(!(0..60).any(|_| strays(Some(&line))));
     assert!((0..60).any(|_| strays(None)));
@@ -137,10 +182,18 @@ fn a_routed_window_stays_routed() {
 fn gates_cancel_across_commuting_gates_but_not_across_fences() {
     let library = Library::builtin();
     let (checker, mut annealer) = (Checker::new(Arc::clone(&library)), annealer(&library, 7));
-    let open = parse(&library, 3, "cx q[0],q[1]; t q[0]; cx q[0],q[2]; x q[1]; cx q[0],q[1];");
+    let open = parse(
+        &library,
+        3,
+        "cx q[0],q[1]; t q[0]; cx q[0],q[2]; x q[1]; cx q[0],q[1];",
+    );
     let wins = annealer.walk(&open, None, 1_000, &|| false);
     assert_eq!(judge(&checker, &open, &wins), Cost::new(2, 2));
-    let fenced = parse(&library, 2, "cx q[0],q[1]; barrier q; cx q[0],q[1]; reset q[0]; cx q[0],q[1];");
+    let fenced = parse(
+        &library,
+        2,
+        "cx q[0],q[1]; barrier q; cx q[0],q[1]; reset q[0]; cx q[0],q[1];",
+    );
     assert!(annealer.walk(&fenced, None, 10_000, &|| false).is_empty());
 }
 
@@ -151,18 +204,35 @@ fn the_proof_of_a_long_walk_keeps_only_what_the_gain_needs() {
     let mut window = parse(&library, 5, toffoli);
     let mut annealer = annealer(&library, 8);
     window = apply(&window, &annealer.walk(&window, None, 100_000, &|| false));
-    window.gates.extend(parse(&library, 5, "cx q[3],q[4]; cx q[3],q[4];").gates);
+    window
+        .gates
+        .extend(parse(&library, 5, "cx q[3],q[4]; cx q[3],q[4];").gates);
     let wins = annealer.walk(&window, None, 100_000, &|| false);
-    assert_eq!(wins.iter().map(|win| win.rewrite.steps().len()).sum::<usize>(), 1);
+    assert_eq!(
+        wins.iter()
+            .map(|win| win.rewrite.steps().len())
+            .sum::<usize>(),
+        1
+    );
 }
 
 #[test]
 fn a_seed_decides_the_wins() {
     let library = Library::builtin();
-    let window = parse(&library, 4, "ccx q[0],q[1],q[2]; ccx q[2],q[1],q[3]; ccx q[0],q[1],q[2];");
-    let [first, second] = [9, 9].map(|seed| annealer(&library, seed).walk(&window, None, 50_000, &|| false));
+    let window = parse(
+        &library,
+        4,
+        "ccx q[0],q[1],q[2]; ccx q[2],q[1],q[3]; ccx q[0],q[1],q[2];",
+    );
+    let [first, second] =
+        [9, 9].map(|seed| annealer(&library, seed).walk(&window, None, 50_000, &|| false));
     assert!(!first.is_empty());
-    assert!(first.iter().map(|win| &win.rewrite).eq(second.iter().map(|win| &win.rewrite)));
+    assert!(
+        first
+            .iter()
+            .map(|win| &win.rewrite)
+            .eq(second.iter().map(|win| &win.rewrite))
+    );
 }
 
 #[test]
@@ -170,7 +240,9 @@ fn a_stopped_walk_returns_what_it_has() {
     let library = Library::builtin();
     let window = parse(&library, 2, "cx q[0],q[1]; cx q[0],q[1]; h q[0];");
     let (mut annealer, looks) = (annealer(&library, 10), Cell::new(0));
-    let wins = annealer.walk(&window, None, u64::MAX, &|| looks.replace(looks.get() + 1) >= 3);
+    let wins = annealer.walk(&window, None, u64::MAX, &|| {
+        looks.replace(looks.get() + 1) >= 3
+    });
     assert_eq!(apply(&window, &wins).gates.len(), 1);
     assert!(annealer.tries() < 10_000);
 }
