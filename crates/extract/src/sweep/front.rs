@@ -109,11 +109,6 @@ impl Front {
         if self.unmeasured_gates >= graph.len() / 2 {
             self.measure_urgency(graph);
         }
-        if super::growth::variant().contains("early") {
-            for node in graph.nodes() {
-                self.marks[node.index()].urgency = (1 << 30) + (1 << 23) - (graph.label(node) >> 32) as u32;
-            }
-        }
         self.queue.clear();
         for place in 0..self.used.len() {
             let number = self.used[place];

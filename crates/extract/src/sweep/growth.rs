@@ -7,12 +7,6 @@ use regraft_diff::graph::{Graph, Node, Port};
 use super::LeaseId;
 use super::front::Front;
 
-/// The growth rule under trial.
-pub(super) fn variant() -> &'static str {
-    static VARIANT: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("TILE").unwrap_or_default());
-    &VARIANT
-}
-
 /// One tile being grown. `is_barred` tells the leases whose gates it must leave alone.
 pub(super) struct Growth<'a, F> {
     graph: &'a Graph,
@@ -44,14 +38,6 @@ impl<'a, F: Fn(LeaseId) -> bool> Growth<'a, F> {
 
     /// The tile's nodes in time order: `size` gates, or fewer if the lap ends or leases hem it in.
     pub fn run(mut self, size: usize) -> Vec<Node> {
-        if variant().contains("slab") {
-            while let Some(wire) = self.front.most_urgent_wire() {
-                self.activate(wire);
-            }
-            while let Some(&wire) = self.active.iter().find(|&&wire| { let Some(p) = self.front.next(wire) else {return false}; self.partner(p).is_none_or(|x| x.1) && (self.is_barred)(self.front.lease(p.node())) }) {
-                self.front.pass(self.graph, self.front.next(wire).unwrap().node());
-            }
-        }
         while self.gates < size {
             if let Some(wire) = self.moving.pop_front() {
                 self.advance(wire);
@@ -88,16 +74,6 @@ impl<'a, F: Fn(LeaseId) -> bool> Growth<'a, F> {
         Some((wire, self.front.next(wire) == Some(other)))
     }
 
-    fn priority(&self, node: Node, wire: u32) -> u32 {
-        if !variant().contains("votes") {
-            return self.front.urgency(node);
-        }
-        let ports = std::iter::successors(self.front.next(wire), |&port| self.graph.next(port));
-        let partners = ports.take(16).filter_map(|port| self.partner(port));
-        let score: i32 = partners.map(|(other, _)| if self.front.is_active(other) { 1 } else { -1 }).sum();
-        ((score + 16) as u32) << 24 | self.front.urgency(node)
-    }
-
     /// Takes the wire's next gate into the tile, if nothing blocks it.
     fn advance(&mut self, wire: u32) {
         let Some(port) = self.front.next(wire) else {
@@ -109,7 +85,7 @@ impl<'a, F: Fn(LeaseId) -> bool> Growth<'a, F> {
         }
         match self.partner(port) {
             Some((other, _)) if !self.front.is_active(other) => {
-                self.blocking.push((self.priority(node, other), other))
+                self.blocking.push((self.front.urgency(node), other))
             }
             Some((_, false)) => {}
             _ => {
@@ -135,23 +111,6 @@ impl<'a, F: Fn(LeaseId) -> bool> Growth<'a, F> {
                 .any(|&wire| self.front.is_active(wire));
             if !(self.is_barred)(self.front.lease(node)) && !follows_tile {
                 return Some(at);
-            }
-            if follows_tile && variant().contains("hem") && self.active.len() < 4096 {
-                let mut aside = Vec::new();
-                let mut found = None;
-                while let Some(wire) = self.front.most_urgent_wire() {
-                    aside.push(wire);
-                    if !self.front.is_active(wire) {
-                        let (at, node) = self.first_ready(wire);
-                        if !self.graph.wires(node).iter().any(|&wire| self.front.is_active(wire)) && !(self.is_barred)(self.front.lease(node)) {
-                            found = Some(at);
-                            break;
-                        }
-                    }
-                    if aside.len() > 256 { break; }
-                }
-                aside.into_iter().for_each(|wire| self.front.enqueue(wire));
-                return found;
             }
             if follows_tile {
                 return None;
