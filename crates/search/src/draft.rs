@@ -120,6 +120,6 @@ impl Draft {
     /// The shape of `pattern`, and gates among which is every anchor that it fits.
     pub fn anchors(&mut self, pattern: &Circuit) -> Option<(Shape, Vec<Node>)> {
         let sites = self.sites.get_or_insert_with(|| Sites::new(&self.tile));
-        sites.anchors(&self.tile, &Tokened::new(pattern))
+        sites.anchors(&Tokened::new(pattern))
     }
 }

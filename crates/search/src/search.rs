@@ -60,6 +60,8 @@ pub struct TileSearch {
     until_sweep: i64,
     /// How many of the memory's announcements the tile has taken.
     heard: u64,
+    /// Gates that the latest wins have made, where the next windows go.
+    leads: Vec<Node>,
     contest: Vec<(f64, usize, Arc<regraft_diff::Rewrite>)>,
     contest_walks: f64,
 }
@@ -98,6 +100,7 @@ impl Searcher {
             unswept: Vec::new(),
             until_sweep: 0,
             heard,
+            leads: Vec::new(),
             contest: Vec::new(),
             contest_walks: 0.0,
         }
@@ -246,6 +249,11 @@ impl<'b> Run<'_, 'b> {
     fn anchor(&mut self) -> Option<Node> {
         let draft = &self.tile.draft;
         let graph = &draft.tile.graph;
+        while let Some(lead) = self.tile.leads.pop() {
+            if graph.is_live(lead) && graph.op(lead).kind.is_gate() {
+                return Some(lead);
+            }
+        }
         let draws =
             (0..64).map(|_| Node(self.searcher.rng.random_range(0..graph.capacity() as u32)));
         let mut gates = draws.filter(|&node| graph.is_live(node) && graph.op(node).kind.is_gate());
@@ -261,7 +269,7 @@ impl<'b> Run<'_, 'b> {
         let costly = std::iter::once(first)
             .chain(gates)
             .filter(is_costly)
-            .take(knob!("DRAWS", 1) as usize);
+            .take(knob!("DRAWS", 4) as usize);
         costly
             .min_by_key(|node| draft.wear[node.index()])
             .or(Some(first))
@@ -328,7 +336,7 @@ impl<'b> Run<'_, 'b> {
         let steps = win.rewrite.steps().len() as f64;
         if knob!("DRIFT", 0) == 0.0
             && gain.two_qubit == 0
-            && steps > knob!("TIDY", 8) * gain.gates as f64
+            && steps > knob!("TIDY", 0) * gain.gates as f64
         {
             return 0.0;
         }
@@ -340,6 +348,14 @@ impl<'b> Run<'_, 'b> {
         };
         let Some(places) = places.filter(|_| gain > Cost::ZERO) else {
             let made = self.tile.draft.place(&rewrite, consumed, &mut self.meter);
+            if let Some(made) = &made
+                && gain > Cost::ZERO
+            {
+                self.tile.leads.extend(made.get(made.len() / 2));
+                if let Some(known) = self.searcher.memory.remember(rewrite) {
+                    known.count_placements(1);
+                }
+            }
             return made.map_or(0.0, |_| gain.two_qubit as f32);
         };
         let mut count = places.len();
@@ -395,6 +411,13 @@ impl<'b> Run<'_, 'b> {
         }
         let made = self.placer().spread(&known, places);
         let count = self.meter.diffs - diffs;
+        if known.gain.two_qubit as f64 >= knob!("LEADGAIN", 1) && !made.is_empty() {
+            for _ in 0..knob!("LEADS", 1) as usize {
+                self.tile
+                    .leads
+                    .push(made[self.searcher.rng.random_range(0..made.len())]);
+            }
+        }
         self.reused += u64::from(count).saturating_sub(1);
         let anchors = self.placer().surroundings(made);
         self.settle(&anchors);

@@ -12,7 +12,7 @@ use crate::shape::{Shape, Tokened};
 /// The gates in an arm, at four bits each.
 const ARM_GATES: usize = 8;
 /// The gates at the start of an arm that it is filed under.
-const KEY_GATES: usize = 5;
+const KEY_GATES: usize = 4;
 
 /// The arms of a gate, forwards then backwards for each side. Zero bits follow the end of a wire.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -111,7 +111,8 @@ impl Sites {
     }
 
     /// The shape of `pattern`, and gates of the tile among which is every anchor that it fits.
-    pub fn anchors(&self, tile: &Tokened, pattern: &Tokened) -> Option<(Shape, Vec<Node>)> {
+    /// `None` if the pattern is too thin to hold a key, or too large to have a shape.
+    pub fn anchors(&self, pattern: &Tokened) -> Option<(Shape, Vec<Node>)> {
         let gates = pattern
             .graph
             .nodes()
@@ -128,16 +129,7 @@ impl Sites {
             let named = signature.mask().map(u32::count_ones).iter().sum::<u32>() / 4;
             file.len() + ((file.len() * 64) >> (named - KEY_GATES as u32))
         };
-        let Some((start, wanted, file)) = filed.min_by_key(work) else {
-            // Too small to hold a key. There are few such shapes, and each is new only once.
-            let shape = Shape::new(pattern, pattern.centre())?;
-            let anchors = tile
-                .graph
-                .nodes()
-                .filter(|&node| tile.token(node) == shape.first);
-            let anchors = anchors.collect();
-            return Some((shape, anchors));
-        };
+        let (start, wanted, file) = filed.min_by_key(work)?;
         let mask = wanted.mask();
         let passing = file.iter().filter(|&&(signature, node)| {
             std::array::from_fn(|arm| signature.0[arm] & mask[arm]) == wanted.0
