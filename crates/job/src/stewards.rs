@@ -14,6 +14,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use crate::protocol::{Answer, Ask, Quote};
+use crate::service::outlast_panics;
 use crate::steward::Steward;
 
 /// Requests beyond this many wait in their connections.
@@ -50,23 +51,22 @@ impl Stewards {
     }
 
     pub fn start(&self, group: GroupHandle) {
-        let (calls, inbox) = mpsc::channel(MAX_QUEUED_ASKS);
+        let (calls, mut inbox) = mpsc::channel(MAX_QUEUED_ASKS);
         let desk = Desk {
             calls,
             quote: Arc::default(),
         };
-        let (id, runtime) = (group.id(), self.runtime.clone());
-        let host = StewardHost {
-            steward: Steward::new(rand::random()),
-            group,
-            quote: desk.quote.clone(),
-            epoch: Instant::now(),
-            leads: (false, None),
-            read_version: None,
-            saving: JoinSet::new(),
+        let (id, runtime, quote) = (group.id(), self.runtime.clone(), desk.quote.clone());
+        let work = move || {
+            outlast_panics(|| {
+                let host = StewardHost::new(group.clone(), quote.clone());
+                let _closed = runtime.block_on(host.run(&mut inbox));
+            });
         };
-        let thread = std::thread::Builder::new().name("steward".into());
-        match thread.spawn(move || runtime.block_on(host.run(inbox))) {
+        match std::thread::Builder::new()
+            .name("steward".into())
+            .spawn(work)
+        {
             Ok(_) => drop(self.desks.lock().insert(id, desk)),
             Err(cause) => tracing::error!(%cause, group = %id, "cannot start an extractor"),
         }
@@ -111,8 +111,20 @@ struct StewardHost {
 }
 
 impl StewardHost {
+    fn new(group: GroupHandle, quote: Arc<Mutex<Option<Quote>>>) -> Self {
+        Self {
+            steward: Steward::new(rand::random()),
+            group,
+            quote,
+            epoch: Instant::now(),
+            leads: (false, None),
+            read_version: None,
+            saving: JoinSet::new(),
+        }
+    }
+
     /// Returns once the group is closed.
-    async fn run(mut self, mut inbox: mpsc::Receiver<Call>) -> Result<(), Error> {
+    async fn run(mut self, inbox: &mut mpsc::Receiver<Call>) -> Result<(), Error> {
         let mut changes = self.group.watch();
         let (mut calls, mut last_diff) = (Vec::new(), (0, Instant::now()));
         loop {

@@ -55,6 +55,15 @@ fn thread_seconds() -> f64 {
 }
 
 impl Worker {
+    fn new(crew: Arc<Crew>, name: String) -> Self {
+        Self {
+            crew,
+            name,
+            searcher: None,
+            outbox: Outbox::default(),
+        }
+    }
+
     /// Works until the node stops.
     fn run(mut self) {
         while self.crew.runtime.block_on(self.crew.wait_for_work()) {

@@ -13,10 +13,10 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 use super::Worker;
-use super::outbox::Outbox;
 use super::venue::{OpenJob, Setting, Venue};
 use crate::announcement::Announcement;
 use crate::learned;
+use crate::service::outlast_panics;
 use crate::stewards::Stewards;
 
 /// Workers stop searching while this much waits to be saved.
@@ -103,17 +103,12 @@ impl Crew {
         tokio::spawn(crew.clone().follow_catalogue(host.clone()));
         for number in 0..threads {
             let name = format!("{}/{number}", host.name());
-            let worker = Worker {
-                crew: crew.clone(),
-                name,
-                searcher: None,
-                outbox: Outbox::default(),
-            };
+            let crew = crew.clone();
             let started = std::thread::Builder::new()
                 .name("search".into())
                 .spawn(move || {
-                    worker.crew.give_way();
-                    worker.run();
+                    crew.give_way();
+                    outlast_panics(|| Worker::new(crew.clone(), name.clone()).run());
                 });
             if let Err(cause) = started {
                 tracing::error!(%cause, "cannot start a search thread");

@@ -35,7 +35,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         .enable_all()
         .build()?;
     let outcome = runtime.block_on(serve(&args, &cluster, cores));
-    runtime.shutdown_background();
+    // Extractors may still be waiting on its timers. The end of the process stops them.
+    std::mem::forget(runtime);
     outcome
 }
 

@@ -98,7 +98,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         progress.finish();
         anyhow::Ok((report?, signals.is_finished()))
     });
-    runtime.shutdown_background();
+    // Extractors may still be waiting on its timers. The end of the process stops them.
+    std::mem::forget(runtime);
     let (report, interrupted) = report?;
     let code = display::summary(&report, &args.out, args.json)?;
     Ok(if interrupted {
