@@ -10,6 +10,7 @@ fn four_hundred_seeds_keep_every_promise() {
     let mean = |count: fn(&Tally) -> u64| tallies.iter().map(count).sum::<u64>() / 400;
     // The runs must have had something to get wrong.
     assert!(mean(|run| run.diffs) >= 50 && mean(|run| run.selections) >= 5);
+    assert!(mean(|run| run.resumed) >= 10);
     assert!(mean(|run| run.lost_disks) >= 3 && mean(|run| run.stale_reads) >= 1);
     assert!(mean(|run| run.forgeries_refused) >= 3 && mean(|run| run.merge_results) >= 10);
 }

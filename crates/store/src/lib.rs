@@ -7,6 +7,7 @@
 mod batch;
 mod config;
 mod disk;
+mod frame;
 mod history;
 mod ids;
 mod libraries;
@@ -39,12 +40,12 @@ pub use request::{
     Request, Response, Token,
 };
 pub use root::{Input, Root};
-pub use shelf::DiskShelf;
+
 pub use wire::Wire;
 
 /// The core of the protocol, for the model check.
 pub mod protocol {
     pub use crate::message::Status;
-    pub use crate::roster::Roster;
+    pub use crate::roster::{Heard, Roster};
     pub use crate::vector::{EntryId, Stream, Vector};
 }

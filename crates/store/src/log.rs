@@ -1,35 +1,34 @@
 //! The log: the one file of a replica that must survive.
 //!
-//! It is a run of frames. A frame is its payload's length and a CRC-32, each in four little-endian
-//! bytes, and then the payload. The first payload names the format and the group; each later one is
-//! a [`Frame`]. Entries stand after all that they need, so any prefix of a log is a good log.
+//! The first frame names the format and the group; each later one holds an [`Event`]. Entries stand
+//! after all that they need, so any prefix of a log is a good log.
 
 use std::io;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::frame::{self, Frame, invalid};
 use crate::message::Entry;
 use crate::vector::{EntryId, Stream, Vector};
-use crate::{File, GroupId, Stop, Wire};
+use crate::{File, GroupId, Wire};
 
 const FORMAT: &[u8] = b"regraft log 1\n";
-const HEADER_BYTES: u64 = 8;
 
 /// The most log that a search for one entry reads in vain.
 const SIGNPOST_GAP_BYTES: u64 = 256 << 10;
 
 #[derive(Serialize, Deserialize)]
-pub(crate) enum Frame {
+pub(crate) enum Event {
     /// A replica, this one or a peer, has started.
     Start(Stream),
     /// An entry, all of whose records have passed their checks.
     Entry(Arc<Entry>),
 }
 
-impl Wire for Frame {}
+impl Wire for Event {}
 
-impl Frame {
+impl Event {
     fn head(&self) -> EntryId {
         match self {
             Self::Start(stream) => EntryId {
@@ -41,53 +40,64 @@ impl Frame {
     }
 }
 
+/// A place between two frames, with a fingerprint of all that comes before it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Position {
+    pub offset: u64,
+    fingerprint: u64,
+}
+
+impl Position {
+    fn pass(&mut self, payload_bytes: usize, checksum: u32) {
+        self.offset += (frame::HEADER_BYTES + payload_bytes) as u64;
+        let mixed = self.fingerprint.rotate_left(29) ^ u64::from(checksum);
+        self.fingerprint = mixed.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    }
+}
+
 pub(crate) struct Log {
     file: Box<dyn File>,
     /// Frames that are not in the file yet.
     pending: Vec<u8>,
-    /// All that the frames hold.
+    end: Position,
+    /// All that the events hold.
     held: Vector,
-    /// Offsets of frames, each with what the log holds before it.
-    signposts: Vec<(u64, Vector)>,
+    /// The places of some events, the first among them, each with what the log holds before it.
+    signposts: Vec<(Position, Vector)>,
     /// How much was cut from the end at this start, as torn or damaged.
     pub dropped_bytes: u64,
 }
 
 impl Log {
-    /// Gives each frame to `replay`, and cuts the log at the first one that fails its checksum.
-    pub fn open(
-        file: Box<dyn File>,
-        group: GroupId,
-        mut replay: impl FnMut(&Frame) -> Result<(), Stop>,
-    ) -> Result<Self, Stop> {
+    /// Reads the file through, and cuts it at the first frame that fails its checksum.
+    pub fn open(file: Box<dyn File>, group: GroupId) -> io::Result<Self> {
+        let (end, held, signposts) = Default::default();
         let mut log = Self {
             file,
             pending: Vec::new(),
-            held: Vector::default(),
-            signposts: Vec::new(),
+            end,
+            held,
+            signposts,
             dropped_bytes: 0,
         };
         let title = [FORMAT, &group.0].concat();
-        let mut offset = 0;
-        match log.payload(&mut offset)? {
-            Some(found) if found != title => {
-                return Err(invalid("the log is of another group, or in an unknown format").into());
+        let mut at = Position::default();
+        if let Some(found) = log.frame(&mut at)? {
+            if found.payload() != title {
+                return Err(invalid(
+                    "the log is of another group, or in an unknown format",
+                ));
             }
-            Some(_) => {
-                let mut start = offset;
-                while let Some(frame) = log.frame(&mut offset)? {
-                    replay(&frame)?;
-                    log.index(start, &frame);
-                    start = offset;
-                }
+            log.end = at;
+            while let Some(event) = log.event(&mut at)? {
+                log.index(&event);
+                log.end = at;
             }
-            None => put_frame(&mut log.pending, 0, &title),
         }
-        log.dropped_bytes = log.file.size() - offset;
-        if log.dropped_bytes > 0 {
-            log.file.truncate(offset)?;
-            // Otherwise a power loss could put new frames in front of old ones.
-            log.file.sync()?;
+        log.dropped_bytes = log.file.size() - at.offset;
+        frame::cut(&mut *log.file, at.offset)?;
+        if at.offset == 0 {
+            log.put(&title);
         }
         Ok(log)
     }
@@ -96,24 +106,40 @@ impl Log {
         &self.held
     }
 
-    pub fn size(&self) -> u64 {
-        self.file.size() + self.pending.len() as u64
+    pub fn end(&self) -> Position {
+        self.end
     }
 
-    pub fn append(&mut self, frame: &Frame) {
-        let offset = self.size();
-        self.index(offset, frame);
-        put_frame(&mut self.pending, offset, &frame.to_bytes());
+    /// Every entry of a log that has just been opened, each with the position after it.
+    pub fn entries(&self) -> impl Iterator<Item = io::Result<(Arc<Entry>, Position)>> {
+        let mut at = self.signposts.first().map_or(self.end, |first| first.0);
+        std::iter::from_fn(move || {
+            while at != self.end {
+                match self.known_event(&mut at) {
+                    Ok(Event::Start(_)) => {}
+                    Ok(Event::Entry(entry)) => return Some(Ok((entry, at))),
+                    Err(error) => return Some(Err(error)),
+                }
+            }
+            None
+        })
     }
 
-    /// Hands the pending frames to the file.
-    pub fn write(&mut self) -> io::Result<()> {
-        let pending = std::mem::take(&mut self.pending);
-        if pending.is_empty() {
-            Ok(())
-        } else {
-            self.file.append(&pending)
-        }
+    /// Whether the file begins with the very frames that came before `position`.
+    pub fn reaches(&self, position: Position) -> io::Result<bool> {
+        let passed = self
+            .signposts
+            .partition_point(|(at, _)| at.offset <= position.offset);
+        let Some(&(mut at, _)) = self.signposts[..passed].last() else {
+            return Ok(false);
+        };
+        while at.offset < position.offset && self.frame(&mut at)?.is_some() {}
+        Ok(at == position)
+    }
+
+    pub fn append(&mut self, event: &Event) {
+        self.index(event);
+        self.put(&event.to_bytes());
     }
 
     pub fn sync(&mut self) -> io::Result<()> {
@@ -131,15 +157,12 @@ impl Log {
         let passed = self
             .signposts
             .partition_point(|(_, before)| held.holds_all(before));
-        let Some(&(mut offset, _)) = self.signposts[..passed].last() else {
-            return Ok(Vec::new());
-        };
+        let mut at = self.signposts[..passed]
+            .last()
+            .map_or(self.end, |last| last.0);
         let (mut entries, mut total) = (Vec::new(), 0);
         while total < weight && !held.holds_all(&self.held) {
-            let frame = self
-                .frame(&mut offset)?
-                .ok_or_else(|| invalid("the log is damaged"))?;
-            if let Frame::Entry(entry) = frame
+            if let Event::Entry(entry) = self.known_event(&mut at)?
                 && !held.holds(entry.id)
             {
                 held.raise(entry.id);
@@ -150,60 +173,41 @@ impl Log {
         Ok(entries)
     }
 
-    fn index(&mut self, offset: u64, frame: &Frame) {
-        if self
-            .signposts
-            .last()
-            .is_none_or(|(last, _)| offset - last >= SIGNPOST_GAP_BYTES)
-        {
-            self.signposts.push((offset, self.held.clone()));
-        }
-        self.held.raise(frame.head());
+    fn put(&mut self, payload: &[u8]) {
+        let checksum = frame::put(&mut self.pending, self.end.offset, payload);
+        self.end.pass(payload.len(), checksum);
     }
 
-    fn frame(&self, offset: &mut u64) -> io::Result<Option<Frame>> {
-        let payload = self.payload(offset)?;
-        payload
-            .map(|bytes| Frame::from_bytes(&bytes).map_err(invalid))
+    fn write(&mut self) -> io::Result<()> {
+        let pending = std::mem::take(&mut self.pending);
+        if pending.is_empty() {
+            Ok(())
+        } else {
+            self.file.append(&pending)
+        }
+    }
+
+    /// Notes an event that stands at the end.
+    fn index(&mut self, event: &Event) {
+        let far = |(last, _): &(Position, _)| self.end.offset - last.offset >= SIGNPOST_GAP_BYTES;
+        if self.signposts.last().is_none_or(far) {
+            self.signposts.push((self.end, self.held.clone()));
+        }
+        self.held.raise(event.head());
+    }
+
+    fn frame(&self, at: &mut Position) -> io::Result<Option<Frame>> {
+        let frame = Frame::read(&*self.file, &mut at.offset.clone())?;
+        Ok(frame.inspect(|frame| at.pass(frame.payload().len(), frame.checksum())))
+    }
+
+    fn event(&self, at: &mut Position) -> io::Result<Option<Event>> {
+        self.frame(at)?
+            .map(|frame| Event::from_bytes(frame.payload()).map_err(invalid))
             .transpose()
     }
 
-    /// Reads the frame at `offset` and steps over it, unless it is cut short or damaged.
-    fn payload(&self, offset: &mut u64) -> io::Result<Option<Vec<u8>>> {
-        let Some(room) = self.file.size().checked_sub(*offset + HEADER_BYTES) else {
-            return Ok(None);
-        };
-        let mut header = [[0; 4]; 2];
-        self.file.read(*offset, header.as_flattened_mut())?;
-        let [length, expected] = header.map(u32::from_le_bytes);
-        if length == 0 || u64::from(length) > room || length as usize > 2 * crate::MAX_BATCH_WEIGHT
-        {
-            return Ok(None);
-        }
-        let mut payload = vec![0; length as usize];
-        self.file.read(*offset + HEADER_BYTES, &mut payload)?;
-        if checksum(*offset, &payload) != expected {
-            return Ok(None);
-        }
-        *offset += HEADER_BYTES + u64::from(length);
-        Ok(Some(payload))
+    fn known_event(&self, at: &mut Position) -> io::Result<Event> {
+        self.event(at)?.ok_or_else(|| invalid("the log is damaged"))
     }
-}
-
-fn put_frame(out: &mut Vec<u8>, offset: u64, payload: &[u8]) {
-    out.extend((payload.len() as u32).to_le_bytes());
-    out.extend(checksum(offset, payload).to_le_bytes());
-    out.extend_from_slice(payload);
-}
-
-/// Covers the offset too, so that good bytes in the wrong place fail.
-pub(crate) fn checksum(offset: u64, bytes: &[u8]) -> u32 {
-    let mut hasher = crc32fast::Hasher::new();
-    hasher.update(&offset.to_le_bytes());
-    hasher.update(bytes);
-    hasher.finalize()
-}
-
-pub(crate) fn invalid(cause: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, cause)
 }

@@ -8,7 +8,7 @@ use crate::vector::{EntryId, Stream, Vector};
 use crate::{Seat, quorum};
 
 /// What one start of a replica holds, and what it has heard from its peers.
-#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Roster {
     me: Stream,
     held: Vector,
@@ -17,13 +17,16 @@ pub struct Roster {
     peers: Vec<Option<Heard>>,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Hash)]
-struct Heard {
-    from: Stream,
-    status: Status,
+/// What a replica has heard from the latest start of one peer.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Heard {
+    /// The start.
+    pub from: Stream,
+    /// All that it has vouched for.
+    pub status: Status,
     /// What to copy in order to catch up: an early status that lists this replica's start, and so
     /// was made after it. Later ones are ignored, or a busy group could never be caught up with.
-    target: Option<Status>,
+    pub target: Option<Status>,
 }
 
 impl Roster {
@@ -118,17 +121,17 @@ impl Roster {
         news
     }
 
-    /// What `seat` last said that it has synced.
-    pub fn synced_at(&self, seat: Seat) -> Option<&Vector> {
-        self.peers[seat.index()]
-            .as_ref()
-            .map(|heard| &heard.status.synced)
+    /// What `seat` has said.
+    pub fn heard(&self, seat: Seat) -> Option<&Heard> {
+        self.peers[seat.index()].as_ref()
     }
 
     /// Whether this replica and `seat` are both caught up and have synced the same things.
     pub fn is_level_with(&self, seat: Seat) -> bool {
-        let heard = self.peers[seat.index()].as_ref();
-        self.own.caught_up && heard.is_some_and(|heard| heard.status == self.own)
+        self.own.caught_up
+            && self
+                .heard(seat)
+                .is_some_and(|heard| heard.status == self.own)
     }
 
     /// The replicas that have acknowledged all of `entries`, if they are enough to save it.

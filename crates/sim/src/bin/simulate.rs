@@ -35,6 +35,7 @@ fn main() -> ExitCode {
     total("faults", |tally| tally.faults);
     total("disks lost", |tally| tally.lost_disks);
     total("starts", |tally| tally.starts);
+    total("diffs resumed from an index", |tally| tally.resumed);
     total("diffs saved", |tally| tally.diffs);
     total("selections saved", |tally| tally.selections);
     total("reads of the best", |tally| tally.reads);

@@ -42,6 +42,8 @@ pub struct Tally {
     pub lost_disks: u64,
     /// Starts of a replica.
     pub starts: u64,
+    /// Diffs that a start took from an earlier one's index.
+    pub resumed: u64,
     /// Saved diffs.
     pub diffs: u64,
     /// Saved selections.
@@ -187,7 +189,12 @@ impl World {
             self.random.u64(1..),
             &self.climate.limits,
         );
-        self.machines[seat].start(config, &mut self.random)
+        self.machines[seat].start(config, &mut self.random)?;
+        self.tally.resumed += self.machines[seat]
+            .process
+            .as_ref()
+            .map_or(0, |at| at.replica.stats().resumed);
+        Ok(())
     }
 
     fn step(&mut self) -> Result<()> {

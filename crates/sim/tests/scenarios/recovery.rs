@@ -2,7 +2,7 @@
 
 use fastrand::Rng;
 use regraft_sim::simulation::{Failure, SimDisk, config};
-use regraft_store::{GroupId, Limits, Record, Refusal, Replica, Request, Stop, Token};
+use regraft_store::{Disk, GroupId, Limits, Record, Refusal, Replica, Request, Stop, Token};
 
 use crate::{Group, five, load};
 
@@ -113,4 +113,44 @@ fn another_groups_log_is_refused_and_left_alone() {
         .is_err()
     );
     assert_eq!(group.disks[0].image(), image);
+}
+
+#[test]
+fn a_start_resumes_its_index_only_as_far_as_the_log_agrees() {
+    let load = load();
+    let limits = Limits {
+        cache_bytes: 8 << 10,
+        ..Limits::default()
+    };
+    let (mut group, mut writer) = (
+        Group::running(load.pack([0; 16]), 5, limits),
+        load.writer(0),
+    );
+    let mut write = |group: &mut Group| {
+        (0..100).for_each(|round| drop(group.save(round % 5, writer.batch(20)).unwrap()))
+    };
+    write(&mut group);
+    let old_log = group.disks[2].image()["log"].clone();
+    write(&mut group);
+    let (digest, merges) = (
+        group.agreed(),
+        format!("{:?}", group.ask(0, Request::Merges)),
+    );
+    let peers_log = group.disks[3].image()["log"].clone();
+    for (log, expected) in [
+        (None, 3_000..4_000),
+        (Some(old_log), 1_500..2_001),
+        (Some(peers_log), 0..1),
+    ] {
+        group.replicas[2] = None;
+        if let Some(bytes) = log {
+            let mut file = group.disks[2].open("log").unwrap();
+            file.truncate(0).and_then(|()| file.append(&bytes)).unwrap();
+        }
+        group.start(2);
+        let resumed = group.replica(2).stats().resumed;
+        assert!(expected.contains(&resumed), "{resumed}");
+        assert_eq!(group.agreed(), digest);
+        assert_eq!(format!("{:?}", group.ask(2, Request::Merges)), merges);
+    }
 }

@@ -3,6 +3,7 @@
 //! Each record comes after all that it needs, so any earlier [`Mark`] describes a set that holds its
 //! ancestors. The saved set is such a mark.
 
+mod checkpoint;
 mod follow;
 mod merges;
 mod selections;
@@ -110,6 +111,10 @@ pub(crate) struct History {
     scratch: Scratch,
     pub blobs: Stack,
     pub notes: Stack,
+    /// The diffs' table, until the root comes and the ledger takes it.
+    diffs: Option<Stack>,
+    /// Where the log ended at the last checkpoint.
+    checkpoint_offset: u64,
     pub rooted: Option<Rooted>,
     pub mark: Mark,
 }
@@ -121,6 +126,8 @@ impl History {
         Self {
             blobs: stack(),
             notes: stack(),
+            diffs: Some(Stack::lasting(&scratch, config.limits.cache_bytes)),
+            checkpoint_offset: 0,
             rooted: None,
             mark: Mark::default(),
             scratch,
@@ -132,8 +139,8 @@ impl History {
         self.scratch.bytes()
     }
 
-    /// Checks `record` and adds it. A selection that has `passed` before, in an earlier start, is
-    /// not checked again. A refused record changes nothing.
+    /// Checks `record` and adds it. A proof or a selection that has `passed` before, in an earlier
+    /// start, is not checked again. A refused record changes nothing.
     pub fn add(&mut self, record: &Record, passed: bool) -> Result<Outcome, Fault> {
         let outcome = match record {
             Record::Blob(bytes) => match add_bytes(&mut self.blobs, bytes)? {
@@ -145,7 +152,7 @@ impl History {
                 None => Outcome::Duplicate,
             },
             Record::Root(root) => self.add_root(root)?,
-            Record::Rewrite(rewrite) => self.add_rewrite(rewrite)?,
+            Record::Rewrite(rewrite) => self.add_rewrite(rewrite, passed)?,
             Record::Diff(diff) => self.add_diff(diff)?,
             Record::Selection(selection) => self.add_selection(selection, passed)?,
         };
@@ -198,7 +205,8 @@ impl History {
             Root::decode_coupling(&self.join(&root.coupling)?).map_err(Fault::invalid)?;
         let (circuit, coupling) = (Arc::new(circuit), coupling.map(Arc::new));
         let cache_bytes = self.config.limits.cache_bytes;
-        let shelf = DiskShelf::on(&self.scratch, cache_bytes);
+        let diffs = self.diffs.take().expect("only one root is taken");
+        let shelf = DiskShelf::new(diffs, Stack::new(&self.scratch, cache_bytes / 2));
         let ledger = Ledger::new(checker, circuit.clone(), coupling.clone(), shelf);
         self.rooted = Some(Rooted {
             selections: Selections::new(&ledger, Stack::new(&self.scratch, cache_bytes / 4)),
@@ -228,8 +236,14 @@ impl History {
         Ok(bytes)
     }
 
-    fn add_rewrite(&mut self, rewrite: &Arc<Rewrite>) -> Result<Outcome, Fault> {
-        if !self.rooted()?.ledger.add_rewrite(rewrite)?.new {
+    fn add_rewrite(&mut self, rewrite: &Arc<Rewrite>, passed: bool) -> Result<Outcome, Fault> {
+        let ledger = &mut self.rooted()?.ledger;
+        let added = if passed {
+            ledger.add_checked(&ledger.checker().recall(rewrite.clone()))?
+        } else {
+            ledger.add_rewrite(rewrite)?
+        };
+        if !added.new {
             return Ok(Outcome::Duplicate);
         }
         self.mark.rewrites += 1;

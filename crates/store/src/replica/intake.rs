@@ -9,7 +9,7 @@ use super::saving::Promise;
 use super::{Replica, Stop};
 use crate::batch::BatchWriter;
 use crate::history::{Fault, Outcome};
-use crate::log::Frame;
+use crate::log::Event;
 use crate::message::{Body, Entry};
 use crate::room::{Party, Room};
 use crate::vector::{EntryId, Vector};
@@ -33,6 +33,7 @@ pub(super) struct Intake {
     writer: BatchWriter,
     weight: usize,
     proposed: u64,
+    pub has_rewrites: bool,
     /// What was held when the last entry was made.
     last_held: Vector,
 }
@@ -47,6 +48,7 @@ impl Intake {
             writer: BatchWriter::default(),
             weight: 0,
             proposed: 0,
+            has_rewrites: false,
             last_held: Vector::default(),
         }
     }
@@ -194,6 +196,7 @@ impl Replica {
             self.seal();
         }
         self.intake.weight += record.weight();
+        self.intake.has_rewrites |= matches!(record, Record::Rewrite(_));
         if self.log.is_some() {
             self.intake.writer.push(record);
         }
@@ -217,10 +220,11 @@ impl Replica {
             batch: ByteBuf::from(std::mem::take(&mut self.intake.writer).bytes),
         });
         self.intake.last_held.clone_from(held);
+        self.intake.has_rewrites = false;
         self.roster.hold(entry.id);
         for seat in self.roster.peers() {
             self.send(seat, Body::Entry(entry.clone()));
         }
-        self.append(&Frame::Entry(entry));
+        self.append(&Event::Entry(entry));
     }
 }

@@ -17,15 +17,16 @@ use std::sync::Arc;
 use regraft_check::CheckError;
 use serde::{Deserialize, Serialize};
 
+use crate::frame::invalid;
 use crate::history::{Fault, History, Mark, Outcome};
-use crate::log::{Frame, Log, invalid};
+use crate::log::{Event, Log};
 use crate::message::Entry;
 use crate::planted::Bug;
 use crate::roster::Roster;
 use crate::vector::{Stream, Vector};
 use crate::{
-    Batch, Config, Disk, GroupId, Libraries, Limits, MAX_REPLICAS, MemoryDisk, Message, RecordId,
-    Refusal, Request, Response, Seat, StartId, Token,
+    Batch, Config, Disk, GroupId, Libraries, Limits, MAX_REPLICAS, MemoryDisk, Message, Record,
+    RecordId, Refusal, Request, Response, Seat, StartId, Token,
 };
 
 /// Something for the caller to send.
@@ -95,6 +96,8 @@ pub struct Stats {
     pub disk_bytes: u64,
     /// The bytes that were cut from the log at this start, as torn or damaged.
     pub dropped_bytes: u64,
+    /// The diffs that this start took from the last one's index, without checking them again.
+    pub resumed: u64,
 }
 
 /// One replica. Set its clock, feed it, send its outputs, call [`Replica::sync`], and send its
@@ -124,16 +127,26 @@ impl Replica {
     /// Reads the log on `disk`. The replica answers "unknown" until it has caught up, which begins
     /// with the first [`Replica::sync`].
     pub fn open(config: Config, mut disk: Box<dyn Disk>) -> Result<Self, Stop> {
-        let (group, file) = (config.group, disk.open("log")?);
+        let mut log = Log::open(disk.open("log")?, config.group)?;
         let mut history = History::new(config.clone(), disk);
-        let mut proposed = 0;
-        let mut log = Log::open(file, group, |frame| match frame {
-            Frame::Start(_) => Ok(()),
-            Frame::Entry(entry) => {
-                proposed += entry.proposed;
-                apply(&mut history, entry, true, |_| ())
+        let indexed = history.resume(&log)?;
+        let mut counts = Stats {
+            resumed: history.mark.digest.diffs,
+            dropped_bytes: log.dropped_bytes,
+            ..Stats::default()
+        };
+        for entry in log.entries() {
+            let (entry, end) = entry?;
+            let mut batch = decode(&entry)?;
+            if end.offset <= indexed {
+                batch
+                    .records
+                    .retain(|record| !matches!(record, Record::Diff(_)));
             }
-        })?;
+            apply(&mut history, &batch, true, |_| ())?;
+            history.reached(end);
+            counts.proposed += entry.proposed;
+        }
         let me = Stream {
             seat: config.seat,
             start: config.start,
@@ -142,10 +155,11 @@ impl Replica {
             !log.held().lists(me),
             "a group is opened once under each start ID"
         );
-        log.append(&Frame::Start(me));
-        let mut replica = Self::new(config, history, Some(log));
-        replica.counts.proposed = proposed;
-        Ok(replica)
+        log.append(&Event::Start(me));
+        Ok(Self {
+            counts,
+            ..Self::new(config, history, Some(log))
+        })
     }
 
     /// The only replica of a group that need not outlive the process. It keeps no log.
@@ -287,7 +301,7 @@ impl Replica {
             waiting_bytes: (self.intake.room.weight() + self.peers.room.weight()) as u64,
             unsaved_bytes: self.unsaved_bytes(),
             disk_bytes: self.log_size() + self.history.disk_bytes(),
-            dropped_bytes: self.log.as_ref().map_or(0, |log| log.dropped_bytes),
+
             ..self.counts
         }
     }
@@ -312,12 +326,12 @@ impl Replica {
     }
 
     fn log_size(&self) -> u64 {
-        self.log.as_ref().map_or(0, Log::size)
+        self.log.as_ref().map_or(0, |log| log.end().offset)
     }
 
-    fn append(&mut self, frame: &Frame) {
+    fn append(&mut self, event: &Event) {
         if let Some(log) = &mut self.log {
-            log.append(frame);
+            log.append(event);
         }
     }
 
@@ -330,21 +344,24 @@ impl Replica {
     }
 }
 
+fn decode(entry: &Entry) -> Result<Batch, Stop> {
+    Batch::decode(&entry.batch)
+        .map_err(|error| Stop::Disagreement(Refusal::Invalid(error.to_string())))
+}
+
 /// Adds an entry's records to `history`, and tells `arrived` of the new ones.
 fn apply(
     history: &mut History,
-    entry: &Entry,
+    batch: &Batch,
     passed: bool,
     mut arrived: impl FnMut(RecordId),
 ) -> Result<(), Stop> {
-    let invalid = |cause| Stop::Disagreement(Refusal::Invalid(cause));
-    let batch = Batch::decode(&entry.batch).map_err(|error| invalid(error.to_string()))?;
     for record in &batch.records {
         match history.add(record, passed) {
             Ok(Outcome::New(Some(id))) => arrived(id),
             Ok(_) => {}
             Err(Fault::Disk(error)) => return Err(error.into()),
-            Err(Fault::Invalid(cause)) => return Err(invalid(cause)),
+            Err(Fault::Invalid(cause)) => return Err(Stop::Disagreement(Refusal::Invalid(cause))),
             Err(Fault::Missing(need)) => return Err(Stop::Disagreement(Refusal::Missing(need))),
         }
     }

@@ -6,8 +6,8 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use super::{Output, Replica, Stop, apply};
-use crate::log::Frame;
+use super::{Output, Replica, Stop, apply, decode};
+use crate::log::Event;
 use crate::message::{Body, Entry, Status};
 use crate::room::{Party, Room};
 use crate::vector::{EntryId, Stream, Vector};
@@ -145,7 +145,7 @@ impl Replica {
     fn hear_status(&mut self, from: Stream, status: &Status) -> Result<(), Stop> {
         let was_caught_up = self.roster.status().caught_up;
         for start in self.roster.hear(from, status) {
-            self.append(&Frame::Start(start));
+            self.append(&Event::Start(start));
         }
         if self.roster.status().caught_up != was_caught_up {
             self.announce();
@@ -183,15 +183,19 @@ impl Replica {
                 self.park(need, entry);
                 continue;
             }
+            // The index names rewrites by number, so a start must meet them in the same order.
+            if self.intake.has_rewrites {
+                self.seal();
+            }
             let (awaited, arrived) = (!self.intake.room.is_empty(), &mut self.intake.arrived);
             let note = |id| arrived.extend(awaited.then_some(id));
-            apply(&mut self.history, &entry, false, note)?;
+            apply(&mut self.history, &decode(&entry)?, false, note)?;
             self.counts.proposed += entry.proposed;
             self.roster.hold(entry.id);
             ready.extend(std::iter::from_fn(|| {
                 Some(self.peers.room.wake(entry.id)?.1)
             }));
-            self.append(&Frame::Entry(entry));
+            self.append(&Event::Entry(entry));
         }
         self.wake_records()
     }
@@ -214,7 +218,7 @@ impl Replica {
         let synced = self
             .roster
             .peers()
-            .filter_map(|at| Some((at, self.roster.synced_at(at)?)));
+            .filter_map(|at| Some((at, &self.roster.heard(at)?.status.synced)));
         synced.filter(|(_, synced)| !self.roster.held().holds_all(synced))
     }
 

@@ -66,6 +66,7 @@ impl Replica {
             && (news || Bug::AcknowledgeBeforeSync.is_planted())
         {
             log.sync()?;
+            self.history.reached(log.end());
         }
         self.acknowledge()
     }

@@ -1,6 +1,6 @@
 //! Append-only tables that keep their newest part in memory and the rest on disk.
 //!
-//! These files are an index of the log and are built again at each start, so they are never synced.
+//! These files are an index of the log and can be built again from it, so they are never synced.
 //! They are checksummed all the same: a flipped bit must not change what a check decides.
 
 mod blocks;
@@ -9,15 +9,19 @@ mod run;
 mod spill;
 
 use std::io;
+use std::sync::Mutex;
 
 use regraft_check::{Key, Shelf, Table};
 
 use blocks::Blocks;
-pub use blocks::Bytes;
+use blocks::Bytes;
 use index::Index;
 pub(crate) use spill::Scratch;
 
-use crate::{Disk, Limits};
+use spill::Spill;
+
+/// The file that keeps the diffs from one start to the next.
+const DIFFS_FILE: &str = "index";
 
 /// A list of byte strings, each also filed under its content hash.
 pub(crate) struct Stack {
@@ -28,10 +32,30 @@ pub(crate) struct Stack {
 impl Stack {
     /// A list that keeps about `cache_bytes` of entries in memory.
     pub fn new(scratch: &Scratch, cache_bytes: usize) -> Self {
+        Self::on(scratch, None, cache_bytes)
+    }
+
+    /// The same, in the one file that the next start can [resume](Stack::resume).
+    pub fn lasting(scratch: &Scratch, cache_bytes: usize) -> Self {
+        Self::on(scratch, Some(DIFFS_FILE), cache_bytes)
+    }
+
+    fn on(scratch: &Scratch, name: Option<&'static str>, cache_bytes: usize) -> Self {
         Self {
-            blocks: Blocks::new(scratch.clone(), cache_bytes),
+            blocks: Blocks::new(Spill::new(scratch.clone(), name), cache_bytes),
             index: Index::new(scratch.clone(), cache_bytes / 128),
         }
+    }
+
+    /// Fills a new lasting list with what the last start left, as far as `accept` takes its bookmarks.
+    pub fn resume(
+        &mut self,
+        scratch: &Scratch,
+        accept: impl FnMut(&[u8]) -> io::Result<bool>,
+    ) -> io::Result<()> {
+        let file = scratch.file(Some(DIFFS_FILE))?;
+        self.blocks
+            .resume(file, accept, |key, number| self.index.insert(key, number))
     }
 
     pub fn count(&self) -> u32 {
@@ -54,19 +78,24 @@ impl Stack {
 }
 
 /// A ledger's shelf with bounded memory: past its cache, about two bytes for each diff.
-pub struct DiskShelf([Stack; 2]);
+pub(crate) struct DiskShelf {
+    /// By [`Table`].
+    stacks: [Stack; 2],
+    /// What to put in front of the next diff. A ledger lends its shelf only for reading.
+    bookmark: Mutex<Option<Vec<u8>>>,
+}
 
 impl DiskShelf {
-    /// An empty shelf that spills to scratch files on `disk`.
-    pub fn new(disk: Box<dyn Disk>, limits: &Limits) -> Self {
-        Self::on(&Scratch::new(disk), limits.cache_bytes)
+    pub fn new(diffs: Stack, rewrites: Stack) -> Self {
+        Self {
+            stacks: [diffs, rewrites],
+            bookmark: Mutex::default(),
+        }
     }
 
-    pub(crate) fn on(scratch: &Scratch, cache_bytes: usize) -> Self {
-        Self([
-            Stack::new(scratch, cache_bytes),
-            Stack::new(scratch, cache_bytes / 2),
-        ])
+    /// Puts a bookmark after the diffs so far.
+    pub fn bookmark(&self, bytes: Vec<u8>) {
+        *self.bookmark.lock().expect("no holder panics") = Some(bytes);
     }
 }
 
@@ -74,19 +103,23 @@ impl Shelf for DiskShelf {
     type Bytes<'a> = Bytes<'a>;
 
     fn count(&self, table: Table) -> u32 {
-        self.0[table as usize].count()
+        self.stacks[table as usize].count()
     }
 
     fn push(&mut self, table: Table, key: Key, entry: &[u8]) -> io::Result<()> {
-        self.0[table as usize].push(key, entry)
+        let bookmark = self.bookmark.get_mut().expect("no holder panics");
+        if let Some(bytes) = bookmark.take_if(|_| table == Table::Diffs) {
+            self.stacks[table as usize].blocks.bookmark(&bytes);
+        }
+        self.stacks[table as usize].push(key, entry)
     }
 
     fn find(&self, table: Table, key: &Key) -> io::Result<Option<u32>> {
-        self.0[table as usize].find(key)
+        self.stacks[table as usize].find(key)
     }
 
     fn entry(&self, table: Table, number: u32) -> io::Result<(Key, Bytes<'_>)> {
-        self.0[table as usize].entry(number)
+        self.stacks[table as usize].entry(number)
     }
 }
 

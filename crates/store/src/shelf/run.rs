@@ -2,13 +2,14 @@
 
 use std::io;
 
-use super::spill::{CHECKSUM_BYTES, Scratch, Spill};
+use super::spill::{Scratch, Spill};
+use crate::frame::HEADER_BYTES;
 
 /// The first four bytes of an entry's key in the high half, and the entry's number in the low.
 pub type Item = u64;
 
 const PAGE_ITEMS: usize = 128;
-const PAGE_BYTES: u64 = (PAGE_ITEMS * size_of::<Item>() + CHECKSUM_BYTES) as u64;
+const PAGE_BYTES: u64 = (PAGE_ITEMS * size_of::<Item>() + HEADER_BYTES) as u64;
 
 /// With five bits set for each item, about one absent key in sixty passes the filter.
 const ITEMS_PER_FILTER_WORD: usize = 6;
@@ -31,7 +32,7 @@ impl Run {
     /// An empty run with a filter for `capacity` items.
     pub fn new(scratch: Scratch, capacity: usize) -> Self {
         Self {
-            spill: Spill::new(scratch),
+            spill: Spill::new(scratch, None),
             lasts: Vec::with_capacity(capacity.div_ceil(PAGE_ITEMS)),
             filter: vec![0; capacity / ITEMS_PER_FILTER_WORD + 1],
             open: Vec::new(),
@@ -69,10 +70,11 @@ impl Run {
 
     pub fn page(&self, page: usize) -> io::Result<Vec<Item>> {
         let start = page as u64 * PAGE_BYTES;
-        let bytes = self
+        let frame = self
             .spill
             .read(start..self.spill.size().min(start + PAGE_BYTES))?;
-        Ok(bytes
+        Ok(frame
+            .payload()
             .as_chunks()
             .0
             .iter()

@@ -1,19 +1,16 @@
-//! Checksummed pieces in scratch files.
+//! Files of frames that are never synced.
 
 use std::io;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
-use crate::log::{checksum, invalid};
+use crate::frame::{self, Frame, invalid};
 use crate::{Disk, File};
-
-/// What the checksum adds to each piece.
-pub const CHECKSUM_BYTES: usize = 4;
 
 const WRITE_BYTES: usize = 128 << 10;
 
-/// Hands out a replica's scratch files, and counts their bytes.
+/// Hands out a replica's files other than its log, and counts their bytes.
 #[derive(Clone)]
 pub struct Scratch(Arc<(Mutex<Box<dyn Disk>>, AtomicU64)>);
 
@@ -22,40 +19,58 @@ impl Scratch {
         Self(Arc::new((Mutex::new(disk), AtomicU64::new(0))))
     }
 
-    /// The size of all open scratch files.
+    /// The size of all that is in use.
     pub fn bytes(&self) -> u64 {
         self.0.1.load(Ordering::Relaxed)
     }
+
+    /// The file of that name, or a nameless one.
+    pub fn file(&self, name: Option<&str>) -> io::Result<Box<dyn File>> {
+        let mut disk = self.0.0.lock().expect("no holder panics");
+        match name {
+            Some(name) => disk.open(name),
+            None => disk.scratch(),
+        }
+    }
 }
 
-/// A run of pieces. Its file is made at the first write, so a small group needs none.
+/// A run of frames. Its file is opened at the first write, so a small group needs none.
 pub struct Spill {
     scratch: Scratch,
+    name: Option<&'static str>,
     file: Option<Box<dyn File>>,
     written: u64,
     pending: Vec<u8>,
 }
 
 impl Spill {
-    pub fn new(scratch: Scratch) -> Self {
+    /// An empty run. With a `name` it outlives the process, and replaces any earlier one.
+    pub fn new(scratch: Scratch, name: Option<&'static str>) -> Self {
         Self {
             scratch,
+            name,
             file: None,
             written: 0,
             pending: Vec::new(),
         }
     }
 
-    /// Where the next piece will begin.
+    /// Makes an empty run go on from the first `size` bytes of `file`.
+    pub fn resume(&mut self, file: Box<dyn File>, size: u64) {
+        self.file = Some(file);
+        self.count(size);
+    }
+
+    /// Where the next frame will begin.
     pub fn size(&self) -> u64 {
         self.written + self.pending.len() as u64
     }
 
-    pub fn push(&mut self, piece: &[u8]) -> io::Result<()> {
-        let sum = checksum(self.size(), piece);
-        self.pending.extend_from_slice(piece);
-        self.pending.extend(sum.to_le_bytes());
-        if self.pending.len() >= WRITE_BYTES {
+    pub fn push(&mut self, payload: &[u8]) -> io::Result<()> {
+        let offset = self.size();
+        frame::put(&mut self.pending, offset, payload);
+        // Writes grow with the file, so a short one holds little back.
+        if self.pending.len() >= WRITE_BYTES.min(self.written as usize / 16) {
             self.write()
         } else {
             Ok(())
@@ -63,33 +78,30 @@ impl Spill {
     }
 
     pub fn write(&mut self) -> io::Result<()> {
-        let (disk, total) = &*self.scratch.0;
         let file = match &mut self.file {
             Some(file) => file,
-            none => none.insert(disk.lock().expect("no holder panics").scratch()?),
+            none => none.insert(self.scratch.file(self.name)?),
         };
         let pending = std::mem::take(&mut self.pending);
+        frame::cut(&mut **file, self.written)?;
         file.append(&pending)?;
-        self.written += pending.len() as u64;
-        total.fetch_add(pending.len() as u64, Ordering::Relaxed);
+        self.count(pending.len() as u64);
         Ok(())
     }
 
-    /// The piece that fills `span` together with its checksum.
-    pub fn read(&self, span: Range<u64>) -> io::Result<Vec<u8>> {
+    /// The frame that fills `span`.
+    pub fn read(&self, span: Range<u64>) -> io::Result<Frame> {
         let mut bytes = vec![0; (span.end - span.start) as usize];
         match &self.file {
             Some(file) if span.start < self.written => file.read(span.start, &mut bytes)?,
             _ => self.pending.read(span.start - self.written, &mut bytes)?,
         }
-        let (piece, sum) = bytes
-            .split_last_chunk()
-            .expect("a piece ends in its checksum");
-        if checksum(span.start, piece) != u32::from_le_bytes(*sum) {
-            return Err(invalid("the index is damaged"));
-        }
-        bytes.truncate(bytes.len() - CHECKSUM_BYTES);
-        Ok(bytes)
+        Frame::check(span.start, bytes).ok_or_else(|| invalid("the index is damaged"))
+    }
+
+    fn count(&mut self, bytes: u64) {
+        self.written += bytes;
+        self.scratch.0.1.fetch_add(bytes, Ordering::Relaxed);
     }
 }
 

@@ -1,0 +1,42 @@
+//! Explores every state of the model within the given bounds.
+
+use std::time::Instant;
+
+use clap::Parser;
+use regraft_sim::model::Bounds;
+use stateright::{Checker, Model};
+
+/// Checks saving, catch-up and reading the best, exhaustively.
+#[derive(Parser)]
+struct Args {
+    /// How often a single replica restarts, with or without its disk.
+    #[arg(long, default_value_t = 2)]
+    restarts: u8,
+    /// Let all five restart at once.
+    #[arg(long)]
+    blackout: bool,
+    /// How many acknowledgements arrive late.
+    #[arg(long, default_value_t = 1)]
+    late: u8,
+    /// Leave out most states.
+    #[arg(long)]
+    quick: bool,
+}
+
+fn main() -> std::io::Result<()> {
+    let args = Args::parse();
+    let mut bounds = Bounds::default();
+    (bounds.restarts, bounds.blackout, bounds.late_statuses) =
+        (args.restarts, args.blackout, args.late);
+    bounds.quick = args.quick;
+    let began = Instant::now();
+    let threads = std::thread::available_parallelism()?.get();
+    let checker = bounds.checker().threads(threads).spawn_dfs().join();
+    println!(
+        "{} states in {:.0} s",
+        checker.unique_state_count(),
+        began.elapsed().as_secs_f64()
+    );
+    checker.assert_properties();
+    Ok(())
+}

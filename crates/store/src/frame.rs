@@ -1,0 +1,78 @@
+//! The checksummed frames that every file is made of.
+//!
+//! A frame is its payload's length and a CRC-32, each in four little-endian bytes, and then the
+//! payload. The CRC covers the frame's offset too, so good bytes in the wrong place fail.
+
+use std::io;
+
+use crate::{File, MAX_BATCH_WEIGHT};
+
+pub(crate) const HEADER_BYTES: usize = 8;
+
+/// No payload comes near this. It bounds what a damaged length can make a reader allocate.
+const MAX_PAYLOAD_BYTES: u64 = 2 * MAX_BATCH_WEIGHT as u64;
+
+fn checksum(offset: u64, payload: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(&offset.to_le_bytes());
+    hasher.update(payload);
+    hasher.finalize()
+}
+
+/// Appends the frame that will stand at `offset`. Returns its checksum.
+pub(crate) fn put(out: &mut Vec<u8>, offset: u64, payload: &[u8]) -> u32 {
+    let sum = checksum(offset, payload);
+    out.extend((payload.len() as u32).to_le_bytes());
+    out.extend(sum.to_le_bytes());
+    out.extend_from_slice(payload);
+    sum
+}
+
+/// A whole frame that has passed its checksum.
+pub(crate) struct Frame(Vec<u8>);
+
+impl Frame {
+    /// Takes the bytes that were read at `offset`, unless they are damaged.
+    pub fn check(offset: u64, bytes: Vec<u8>) -> Option<Self> {
+        let frame = Self(bytes);
+        (frame.checksum() == checksum(offset, frame.payload())).then_some(frame)
+    }
+
+    /// Reads the frame at `offset` and steps over it, unless it is cut short or damaged.
+    pub fn read(file: &dyn File, offset: &mut u64) -> io::Result<Option<Self>> {
+        let Some(room) = file.size().checked_sub(*offset + HEADER_BYTES as u64) else {
+            return Ok(None);
+        };
+        let mut length = [0; 4];
+        file.read(*offset, &mut length)?;
+        let length = u64::from(u32::from_le_bytes(length));
+        if !(1..=room.min(MAX_PAYLOAD_BYTES)).contains(&length) {
+            return Ok(None);
+        }
+        let mut bytes = vec![0; HEADER_BYTES + length as usize];
+        file.read(*offset, &mut bytes)?;
+        Ok(Self::check(*offset, bytes).inspect(|frame| *offset += frame.0.len() as u64))
+    }
+
+    pub fn checksum(&self) -> u32 {
+        u32::from_le_bytes([self.0[4], self.0[5], self.0[6], self.0[7]])
+    }
+
+    pub fn payload(&self) -> &[u8] {
+        &self.0[HEADER_BYTES..]
+    }
+}
+
+pub(crate) fn invalid(cause: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, cause)
+}
+
+/// Cuts `file` to `size`, and syncs if that changes it: otherwise a power loss could leave new
+/// frames in front of old ones.
+pub(crate) fn cut(file: &mut dyn File, size: u64) -> io::Result<()> {
+    if file.size() > size {
+        file.truncate(size)?;
+        file.sync()?;
+    }
+    Ok(())
+}
