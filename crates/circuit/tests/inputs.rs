@@ -35,8 +35,8 @@ fn tiny_and_irrational_rotations_survive() {
          rz(pi/33554432) q[1]; rz(1.0e-13) q[2]; rz(pi/1208925819614629174706176.0) q[3];"
     );
     assert_eq!(
-        lowered("rz(sqrt(2)) q[0]; rz(1/pi) q[0]; rz(2^0.5) q[0];"),
-        "rz(sqrt(2.0)) q[0]; rz(((1.0)/(pi))) q[0]; rz(exp(ln(2.0)/2)) q[0];"
+        lowered("rz(2^0.5) q[0]; rz(1/pi) q[0]; rz(2^0.25) q[0];"),
+        "rz(sqrt(2.0)) q[0]; rz(((1.0)/(pi))) q[0]; rz(exp(ln(2.0)/4)) q[0];"
     );
 }
 

@@ -168,6 +168,9 @@ fn simpler_power(base: &Real, exponent: &Real) -> Result<Option<Real>, RealError
         let inverse = |power| Function::Quotient.apply(&[Rational::ONE.into(), power]);
         return if whole < 0 { inverse(power) } else { Ok(power) }.map(Some);
     }
+    if exponent.as_rational() == Some(&Rational::scaled(1, -1, 0)) {
+        return Function::Sqrt.apply(std::slice::from_ref(base)).map(Some);
+    }
     if !base.is_constant() || !exponent.is_constant() {
         return Ok(None);
     }

@@ -1,0 +1,68 @@
+"""Times what each pass adds to the run of the program, on a generated circuit."""
+
+import argparse
+import math
+import subprocess
+from collections.abc import Callable
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from time import perf_counter
+from unittest.mock import patch
+
+from pytket.circuit import Circuit, OpType
+from qiskit import QuantumCircuit, qasm2
+from qiskit.converters import circuit_to_dag
+
+from regraft import Report, optimize
+from regraft._program import program
+from regraft.pytket import RegraftPass as PytketPass
+from regraft.qiskit import RegraftPass as QiskitPass
+
+TYPES = {"h": OpType.H, "x": OpType.X, "rz": OpType.Rz, "cx": OpType.CX}
+
+
+def generated(gates: int) -> QuantumCircuit:
+    with TemporaryDirectory() as folder:
+        path = Path(folder, "circuit.qasm")
+        subprocess.run([program(), "generate", f"--gates={gates}", "--out", path], check=True)
+        return qasm2.load(path)
+
+
+def to_pytket(circuit: QuantumCircuit) -> Circuit:
+    result = Circuit(circuit.num_qubits)
+    for gate in circuit.data:
+        qubits = [circuit.find_bit(qubit).index for qubit in gate.qubits]
+        result.add_gate(TYPES[gate.name], [angle / math.pi for angle in gate.params], qubits)
+    return result
+
+
+def measure(name: str, run_pass: Callable[[], object]) -> None:
+    marks = [perf_counter()]
+
+    def timed(source: Path, out: Path, **options: float) -> Report:
+        marks.append(perf_counter())
+        report = optimize(source, out, **options)  # type: ignore[arg-type]
+        marks.append(perf_counter())
+        return report
+
+    with patch("regraft._exchange.optimize", timed):
+        run_pass()
+    start, sent, returned = marks
+    back = perf_counter() - returned
+    print(f"{name}: out {sent - start:.2f} s, program {returned - sent:.2f} s, back {back:.2f} s")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--gates", type=int, default=500_000)
+    parser.add_argument("--time", type=float, default=10)
+    parser.add_argument("--threads", type=int)
+    args = parser.parse_args()
+    circuit = generated(args.gates)
+    dag, tket = circuit_to_dag(circuit), to_pytket(circuit)
+    measure("qiskit", lambda: QiskitPass(time=args.time, threads=args.threads).run(dag))
+    measure("pytket", lambda: PytketPass(time=args.time, threads=args.threads).apply(tket))
+
+
+if __name__ == "__main__":
+    main()

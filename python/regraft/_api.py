@@ -1,0 +1,109 @@
+"""Optimises and verifies OpenQASM files."""
+
+import os
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from tempfile import NamedTemporaryFile
+from typing import TypedDict, Unpack
+
+from regraft._program import RegraftError, StrPath, run
+from regraft._results import Report, Verification
+
+Coupling = StrPath | Iterable[tuple[int, int]] | None
+
+
+class Options(TypedDict, total=False):
+    """How to search. Each option means what the flag of that name means to `regraft optimize`."""
+
+    time: float | None
+    """Seconds for the whole batch."""
+    tries: int | None
+    """Instead of a time: tries for each circuit, with results that repeat."""
+    rules: StrPath | None
+    """A rule library: a file, or the name of a built-in one."""
+    coupling: Coupling
+    """The allowed qubit pairs: `"input"` for those that each input uses, a file, or the pairs."""
+    cluster: StrPath | None
+    """The `cluster.toml` of the cluster to run on."""
+    rewrites: StrPath | None
+    """A file that carries the best rewrites from one run to the next."""
+    threads: int | None
+    seed: int | None
+
+
+class CircuitsFailedError(RegraftError):
+    """Some inputs gave no result. The others did, and `report` lists both."""
+
+    def __init__(self, report: Report) -> None:
+        super().__init__(report)
+        self.report = report
+
+    def __str__(self) -> str:
+        return "\n".join(failure.error for failure in self.report.failures)
+
+
+class InvalidProofError(RegraftError):
+    """The proof does not show that the output equals the input."""
+
+
+def check_names(options: Options) -> None:
+    """Fails on a misspelt option, as a call with plain keyword parameters would."""
+    if unknown := options.keys() - Options.__optional_keys__:
+        raise TypeError(f"unknown option {min(unknown)!r}")
+
+
+def optimize(
+    inputs: StrPath | Iterable[StrPath], out: StrPath, **options: Unpack[Options]
+) -> Report:
+    """Optimises files, or folders of them, and writes each result and its proof into `out`.
+
+    Raises:
+        CircuitsFailedError: some inputs could not be read. The others are done.
+        RegraftError: nothing could be done.
+    """
+    check_names(options)
+    paths = [inputs] if isinstance(inputs, str | os.PathLike) else list(inputs)
+    seconds = options.get("time")
+    time = None if seconds is None else f"{round(seconds * 1000)}ms"
+    with _as_flag(options.get("coupling")) as coupling:
+        flags = {**options, "out": out, "time": time, "coupling": coupling}
+        report = Report.from_json(run("optimize", paths, flags), Path(out))
+    if report.failures:
+        raise CircuitsFailedError(report)
+    return report
+
+
+def verify(
+    original: StrPath,
+    output: StrPath,
+    proof: StrPath,
+    *,
+    rules: StrPath | None = None,
+    coupling: Coupling = None,
+    threads: int | None = None,
+) -> Verification:
+    """Checks that `proof` leads from `original` to `output`.
+
+    Raises:
+        InvalidProofError: it does not.
+        RegraftError: a file could not be read.
+    """
+    with _as_flag(coupling) as pairs:
+        flags = {"rules": rules, "coupling": pairs, "threads": threads}
+        verdict = run("verify", [original, output, proof], flags)
+    if not verdict["valid"]:
+        raise InvalidProofError(verdict["error"])
+    return Verification.from_json(verdict)
+
+
+@contextmanager
+def _as_flag(coupling: Coupling) -> Iterator[StrPath | None]:
+    """The value for `--coupling`, which takes pairs only in a file."""
+    if coupling is None or isinstance(coupling, str | os.PathLike):
+        yield coupling
+        return
+    with NamedTemporaryFile("w", prefix="regraft-", suffix=".pairs") as file:
+        file.writelines(f"{a} {b}\n" for a, b in coupling)
+        file.flush()
+        yield file.name

@@ -1,0 +1,162 @@
+"""Carries a compiler's circuit to the program and back, as OpenQASM 3.
+
+Gates go by name. Any other operation stays here, and is sent as a `delay` on its wires whose length
+is its number, so that nothing crosses it and the very same object comes back. Classical wires are
+sent as spare qubits. Parameters go as inputs called `s0`, `s1`, and so on.
+"""
+
+import math
+import os
+import re
+from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from fractions import Fraction
+from functools import cache
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from typing import Any, Generic, TypeVar
+
+from regraft._api import Options, check_names, optimize, verify
+from regraft._results import CircuitReport
+
+Angle = Any
+"""A float, or one of the compiler's own expressions."""
+
+Operation = TypeVar("Operation")
+
+PASS_SECONDS = 10.0
+
+_TERM = re.compile(r"[+-]?(?:e-|[^+-])+")
+_FACTOR = re.compile(r"([*/]?)([^*/]+)")
+_GATE = re.compile(r"(\w+)(?:\((.*)\))? q\[(\d+)\](?:,q\[(\d+)\])?;")
+
+
+def pass_options(options: Options) -> Options:
+    """The options with the defaults of a pass, in a form that can be used more than once."""
+    check_names(options)
+    options = options.copy()
+    if options.get("time") is None and options.get("tries") is None:
+        options["time"] = PASS_SECONDS
+    coupling = options.get("coupling")
+    if not (coupling is None or isinstance(coupling, str | os.PathLike)):
+        options["coupling"] = list(coupling)
+    return options
+
+
+class Exchange(Generic[Operation]):
+    """One circuit on its way out. Angles are in units of a half turn if `in_half_turns`."""
+
+    def __init__(
+        self, qubits: Sequence[Hashable], *, in_half_turns: bool = False, definitions: str = ""
+    ) -> None:
+        self._qubits = qubits
+        self._wires = {qubit: f"q[{index}]" for index, qubit in enumerate(qubits)}
+        self._symbols: dict[Hashable, str] = {}
+        self._expressions: list[Angle] = []
+        self._kept: list[Operation] = []
+        self._lines: list[str] = []
+        self._in_half_turns = in_half_turns
+        self._definitions = definitions
+
+    def linear(self, constant: float, terms: Iterable[tuple[float, Angle]]) -> str:
+        """The text for a constant plus multiples of expressions, which are treated as unrelated."""
+        parts = [f"{constant!r}*pi" if self._in_half_turns else repr(constant)]
+        for factor, expression in terms:
+            if expression not in self._symbols:
+                self._symbols[expression] = f"s{len(self._expressions)}"
+                self._expressions.append(expression)
+            parts.append(f"{factor!r}*{self._symbols[expression]}")
+        return "+".join(parts)
+
+    def gate(self, name: str, angles: Sequence[str], qubits: Iterable[Hashable]) -> None:
+        """Appends a gate that the program knows, with angles from `linear`."""
+        head = f"{name}({','.join(angles)})" if angles else name
+        self._lines.append(f"{head} {','.join(map(self._wires.__getitem__, qubits))};\n")
+
+    def keep(self, operation: Operation, wires: Iterable[Hashable]) -> None:
+        """Appends an operation that must stay as it is, in its place on each of `wires`."""
+        # A statement needs a wire, so operations that have none share a spare one.
+        names = [
+            self._wires.setdefault(wire, f"q[{len(self._wires)}]") for wire in [*wires] or [()]
+        ]
+        self._lines.append(f"delay[{len(self._kept)}dt] {','.join(names)};\n")
+        self._kept.append(operation)
+
+    def run(
+        self,
+        options: Options,
+        make_gate: Callable[[str, list[Angle], list[Any]], Operation],
+        append_all: Callable[[Iterable[Operation]], None],
+    ) -> tuple[CircuitReport, Angle]:
+        """Optimises the circuit and gives the result to `append_all`, while its proof is checked.
+
+        Returns the report, and the global phase to add to the result.
+        """
+        with TemporaryDirectory(prefix="regraft-") as folder, ThreadPoolExecutor(1) as checker:
+            source = Path(folder, "circuit.qasm")
+            source.write_text(self._text(), encoding="utf-8")
+            (report,) = optimize(source, Path(folder, "out"), **options).circuits
+            verdict = checker.submit(
+                verify,
+                source,
+                report.output,
+                report.proof,
+                rules=options.get("rules"),
+                coupling=options.get("coupling"),
+                threads=options.get("threads"),
+            )
+            append_all(self._read(report.output, make_gate))
+            return report, self._evaluate(verdict.result().global_phase)
+
+    def _text(self) -> str:
+        inputs = [f"input float[64] {name};\n" for name in self._symbols.values()]
+        register = f"qubit[{len(self._wires)}] q;\n"
+        return "".join(["OPENQASM 3.0;\n", self._definitions, *inputs, register, *self._lines])
+
+    def _read(
+        self, path: Path, make_gate: Callable[[str, list[Angle], list[Any]], Operation]
+    ) -> Iterator[Operation]:
+        evaluate = cache(self._evaluate)
+
+        @cache
+        def operation(line: str) -> Operation:
+            if gate := _GATE.fullmatch(line):
+                name, angle, *wires = gate.groups()
+                qubits = [self._qubits[int(wire)] for wire in wires if wire]
+                return make_gate(name, [evaluate(angle)] if angle else [], qubits)
+            return self._kept[int(line.removeprefix("delay[").partition("dt]")[0])]
+
+        _, _, statements = path.read_text(encoding="utf-8").partition("] q;\n")
+        return map(operation, statements.splitlines())
+
+    def _evaluate(self, text: str) -> Angle:
+        """The value of a sum that the program wrote, such as `3*pi/4-s0/2+0.1`."""
+        constant, parts = 0.0, []
+        for term in _TERM.findall(text):
+            factor, name = _split_term(term)
+            if name == "pi":
+                constant += factor if self._in_half_turns else factor * math.pi
+            elif name:
+                parts.append(self._expressions[int(name[1:])] * factor)
+            else:
+                constant += factor / math.pi if self._in_half_turns else factor
+        return balanced_sum([*parts, constant] if constant or not parts else parts)
+
+
+def _split_term(term: str) -> tuple[float, str]:
+    """The numeric factor of a product such as `-3*pi/4`, and the name in it, if any."""
+    if term[-1].isdigit() and not any(mark in term for mark in "*/s"):
+        return float(term), ""
+    factor, name = Fraction(-1 if term[0] == "-" else 1), ""
+    for sign, text in _FACTOR.findall(term.lstrip("+-")):
+        if text[0].isalpha():
+            name = text
+        else:
+            factor = factor / Fraction(text) if sign == "/" else factor * Fraction(text)
+    return float(factor), name
+
+
+def balanced_sum(parts: Sequence[Angle]) -> Angle:
+    """The sum of one or more parts. Adding them one by one would take quadratic time."""
+    half = len(parts) // 2
+    return balanced_sum(parts[:half]) + balanced_sum(parts[half:]) if half else parts[0]

@@ -1,0 +1,100 @@
+"""What the program reports, as typed values."""
+
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Self
+
+from regraft._program import Json
+
+
+@dataclass(frozen=True)
+class Counts:
+    """The size of a circuit in the gates of the rule library."""
+
+    two_qubit: int
+    gates: int
+
+    @classmethod
+    def from_json(cls, counts: Json) -> Self:
+        return cls(counts["two_qubit"], counts["gates"])
+
+
+@dataclass(frozen=True)
+class CircuitReport:
+    """The result for one input file."""
+
+    name: str
+    output: Path
+    proof: Path
+    before: Counts
+    after: Counts
+    new_qubit_pairs: int
+    stopped: str
+    """Why the search ended, such as `deadline` or `exhausted`."""
+    stale: bool
+    """The result is checked, but the cluster may hold a better one."""
+
+    @classmethod
+    def from_json(cls, circuit: Json, folder: Path) -> Self:
+        output = folder / circuit["name"]
+        return cls(
+            name=circuit["name"],
+            output=output,
+            proof=output.with_suffix(".proof"),
+            before=Counts.from_json(circuit["before"]),
+            after=Counts.from_json(circuit["after"]),
+            new_qubit_pairs=circuit["new_qubit_pairs"],
+            stopped=circuit["stopped"],
+            stale=circuit["stale"],
+        )
+
+
+@dataclass(frozen=True)
+class Failure:
+    """An input file that gave no result."""
+
+    name: str
+    error: str
+
+
+@dataclass(frozen=True)
+class Report:
+    """The results of one batch."""
+
+    circuits: tuple[CircuitReport, ...]
+    failures: tuple[Failure, ...]
+    job: str | None
+    """The name to give `regraft fetch`, if the batch ran on a cluster."""
+    json: Json = field(repr=False)
+    """All of `report.json`."""
+
+    @classmethod
+    def from_json(cls, report: Json, folder: Path) -> Self:
+        return cls(
+            circuits=tuple(CircuitReport.from_json(each, folder) for each in report["circuits"]),
+            failures=tuple(Failure(each["name"], each["error"]) for each in report["failures"]),
+            job=report["job"],
+            json=report,
+        )
+
+
+@dataclass(frozen=True)
+class Verification:
+    """What a valid proof shows."""
+
+    before: Counts
+    after: Counts
+    steps: int
+    new_qubit_pairs: int
+    global_phase: str
+    """The exact expression for p, where the input is exp(i * p) times the output."""
+
+    @classmethod
+    def from_json(cls, verdict: Json) -> Self:
+        return cls(
+            before=Counts.from_json(verdict["before"]),
+            after=Counts.from_json(verdict["after"]),
+            steps=verdict["steps"],
+            new_qubit_pairs=verdict["new_qubit_pairs"],
+            global_phase=verdict["global_phase"],
+        )

@@ -1,0 +1,77 @@
+"""The API on files."""
+
+import pickle
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+import regraft
+from regraft._program import program
+
+HEADER = 'OPENQASM 2.0;\ninclude "qelib1.inc";\nqreg q[3];\n'
+# Three cx that are two, if the second may join q[0] and q[2].
+CHAIN = HEADER + "cx q[0],q[1]; cx q[1],q[2]; cx q[0],q[1];\n"
+
+
+@pytest.fixture
+def chain(tmp_path: Path) -> Path:
+    path = tmp_path / "-a chain.v1.qasm"
+    path.write_text(CHAIN)
+    return path
+
+
+@pytest.fixture
+def cluster(tmp_path: Path) -> Iterator[Path]:
+    folder = tmp_path / "cluster"
+    up = ["cluster", "up", "--nodes=3", "--threads=1"]
+    subprocess.run([program(), *up, "--dir", folder], check=True)
+    yield folder / "cluster.toml"
+    subprocess.run([program(), "cluster", "down", "--dir", folder], check=True)
+
+
+def test_a_result_is_cheaper_and_verifies(chain: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.chdir(chain.parent)
+    (result,) = regraft.optimize(chain.name, "out", tries=50_000).circuits
+    assert (result.before.two_qubit, result.after.two_qubit, result.new_qubit_pairs) == (3, 2, 1)
+    assert regraft.verify(chain.name, result.output, result.proof).after == result.after
+
+
+def test_a_cluster_does_the_same(chain: Path, cluster: Path) -> None:
+    report = regraft.optimize([chain], chain.parent / "out", time=5, cluster=cluster)
+    (result,) = report.circuits
+    assert report.job is not None
+    assert regraft.verify(chain, result.output, result.proof).after.two_qubit == 2
+
+
+def test_coupling_is_kept_and_checked(chain: Path) -> None:
+    line = [(0, 1), (1, 2)]
+    (routed,) = regraft.optimize(chain, chain.parent / "a", tries=50_000, coupling=line).circuits
+    assert regraft.verify(chain, routed.output, routed.proof, coupling="input").new_qubit_pairs == 0
+    (free,) = regraft.optimize(chain, chain.parent / "b", tries=50_000).circuits
+    with pytest.raises(regraft.InvalidProofError):
+        regraft.verify(chain, free.output, free.proof, coupling=line)
+
+
+def test_a_changed_output_is_refused(chain: Path) -> None:
+    (result,) = regraft.optimize(chain, chain.parent / "out", tries=1000).circuits
+    result.output.write_text(result.output.read_text() + "x q[0];\n")
+    with pytest.raises(regraft.InvalidProofError):
+        regraft.verify(chain, result.output, result.proof)
+
+
+def test_a_bad_input_does_not_stop_the_others(chain: Path) -> None:
+    (chain.parent / "bad.qasm").write_text(HEADER + "mystery q[0];\n")
+    with pytest.raises(regraft.CircuitsFailedError, match=r"bad\.qasm.*4.*mystery") as caught:
+        regraft.optimize(chain.parent, chain.parent / "out", tries=1000)
+    # Qiskit runs passes in other processes, and errors come back pickled.
+    report = pickle.loads(pickle.dumps(caught.value)).report
+    assert [circuit.output.exists() for circuit in report.circuits] == [True]
+
+
+def test_bad_usage_is_explained(chain: Path) -> None:
+    with pytest.raises(regraft.RegraftError, match=r"missing\.rules"):
+        regraft.optimize(chain, chain.parent / "out", rules="missing.rules")
+    with pytest.raises(TypeError, match="seconds"):
+        regraft.optimize(chain, chain.parent / "out", seconds=1)  # type: ignore[call-arg]

@@ -1,0 +1,88 @@
+"""The pytket pass. Unitaries are compared entry by entry, which counts the global phase."""
+
+import numpy as np
+import pytest
+from pytket.circuit import Bit, CircBox, Circuit, OpType, Qubit
+from pytket.circuit.logic_exp import if_bit
+from pytket.passes import DecomposeBoxes, SequencePass
+from sympy import Symbol, sin
+
+from regraft.pytket import RegraftPass
+
+# Gate names, by their numbers of angles and of qubits.
+GATES = {
+    (1, 0): "Phase",
+    (0, 1): "noop H X Y Z S Sdg T Tdg V Vdg SX SXdg",
+    (1, 1): "Rx Ry Rz U1",
+    (2, 1): "U2 PhasedX",
+    (3, 1): "U3 TK1",
+    (0, 2): "CX CY CZ CH CS CSdg CSX ECR SWAP ZZMax ISWAPMax",
+    (1, 2): "CRx CRy CRz CU1 XXPhase YYPhase ZZPhase",
+    (3, 2): "CU3",
+    (0, 3): "CCX CSWAP BRIDGE",
+}
+
+
+def optimized(circuit: Circuit, rules: str | None = None) -> Circuit:
+    result = circuit.copy()
+    RegraftPass(tries=100_000, rules=rules).apply(result)
+    return result
+
+
+def assert_same_unitary(a: Circuit, b: Circuit) -> None:
+    np.testing.assert_allclose(a.get_unitary(), b.get_unitary(), atol=1e-10)
+
+
+@pytest.mark.parametrize(
+    ("rules", "basis"), [(None, "H X Rz CX"), ("rz-sx-x-cz", "Rz SX X CZ")], ids=str
+)
+def test_every_known_gate_keeps_its_matrix(rules: str | None, basis: str) -> None:
+    circuit, rng = Circuit(3).add_phase(0.3), np.random.default_rng(1)
+    for (angles, qubits), names in GATES.items():
+        for name in names.split():
+            wires = rng.permutation(3)[:qubits].tolist()
+            circuit.add_gate(OpType[name], rng.uniform(-5, 5, angles).tolist(), wires)
+    result = optimized(circuit, rules)
+    assert_same_unitary(result, circuit)
+    assert {command.op.type.name for command in result} <= set(basis.split())
+
+
+def test_symbols_merge() -> None:
+    a, b = Symbol("a"), Symbol("gamma")
+    circuit = Circuit(2).ZZPhase(a / 2 + 0.1, 0, 1).ZZPhase(b - a, 0, 1).Ry(2 * sin(a) * b, 0)
+    result = optimized(circuit)
+    assert result.n_2qb_gates() == 2
+    for each in [circuit, result]:
+        each.symbol_substitution({a: 2.7, b: -1.3})
+    assert_same_unitary(result, circuit)
+
+
+def test_an_implicit_permutation_is_kept() -> None:
+    circuit = Circuit(3).H(0).SWAP(0, 1).CX(1, 2).SWAP(1, 2).T(2).CX(0, 2).CX(0, 2)
+    circuit.replace_SWAPs()
+    result = optimized(circuit)
+    assert result.n_2qb_gates() == 1
+    assert result.implicit_qubit_permutation() == circuit.implicit_qubit_permutation()
+    assert_same_unitary(result, circuit)
+
+
+def test_units_and_other_operations_come_back_as_they_were() -> None:
+    circuit = Circuit("mine")
+    a, b = Qubit("grid", 1, 2), Qubit("node", 7)
+    circuit.add_qubit(a)
+    circuit.add_qubit(b)
+    bits = circuit.add_c_register("c", 3)
+    circuit.qubit_create(a)
+    circuit.H(a).add_barrier([a, b]).H(a).Rz(0.5, a, opgroup="tuned").Measure(a, bits[0])
+    circuit.X(b, condition=if_bit(bits[0])).add_circbox(CircBox(Circuit(2).CX(0, 1)), [a, b])
+    circuit.add_c_and(bits[0], bits[1], bits[2]).Reset(b).Measure(b, Bit("c", 1))
+    circuit.add_conditional_barrier([a], [bits[2]], 1, "")
+    circuit.qubit_discard(b)
+    assert optimized(circuit) == circuit
+
+
+def test_it_composes_with_other_passes() -> None:
+    box = CircBox(Circuit(2).CX(0, 1).T(0))
+    circuit = Circuit(2).add_circbox(box, [0, 1]).add_circbox(box, [0, 1])
+    assert SequencePass([DecomposeBoxes(), RegraftPass(tries=10_000)]).apply(circuit)
+    assert circuit == Circuit(2).Rz(0.5, 0).add_phase(0.25)
