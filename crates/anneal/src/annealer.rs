@@ -36,23 +36,27 @@ pub struct Tuning {
     ///
     pub up: f64,
     ///
-    pub f0: f64,
+    pub k: f64,
     ///
-    pub fu: f64,
+    pub hops: f64,
     ///
-    pub alpha: f64,
+    pub boost: f64,
+///
+pub fdown: f64,
+///
+pub fchance: f64,
 }
 
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            hot: knob("HOT", 0.25),
-            cold: knob("COLD", 0.13),
+            hot: knob("HOT", 0.28),
+            cold: knob("COLD", 0.16),
             down: knob("DOWN", 1.),
             up: knob("UP", 2.),
-            f0: knob("F0", 1.),
-            fu: knob("FU", 1.),
-            alpha: knob("ALPHA", 1.),
+            k: knob("K", 0.),
+            hops: knob("HOPS", 3.),
+            boost: knob("BOOST", 0.), fdown: knob("FDOWN", 1.), fchance: knob("FCHANCE", 0.6),
             chance: knob("CHANCE", 0.3),
         }
     }
@@ -67,6 +71,7 @@ pub struct Annealer {
     window: Window,
     scratch: Scratch,
     log: Log,
+ focus: Vec<u16>,
     tries: u64,
     ///
     pub dbg: [u64; 4],
@@ -75,14 +80,12 @@ pub struct Annealer {
 impl Annealer {
     /// An annealer with about 5 MB of working memory, which all its walks share.
     pub fn new(matcher: Arc<Matcher>, seed: u64) -> Self {
-        let mut scratch = Scratch::default();
-        scratch.odds = vec![(0, 1000); matcher.trie.leaves.len()];
         Self {
             tuning: Tuning::default(),
             matcher,
             rng: Rng::with_seed(seed),
             window: Window::default(),
-            scratch,
+            scratch: Scratch::default(), focus: vec![],
             log: Log::default(),
             tries: 0,
             dbg: [0; 4],
@@ -141,10 +144,10 @@ impl Annealer {
         };
         let start = now();
         let mut el = 0;
-        let mut k = 0;
+        let mut k = 0; let cpu = knob("CPU", 0.) > 0.;
         while el < tries {
             k += 1;
-            if k % 16 == 0 {
+            if !cpu { el = (25 * self.tries + 50 * self.scratch.work + 100 * self.scratch.stats[1] + 250 * self.scratch.stats[2]) / 1000; } else if k % 16 == 0 {
                 el = now() - start;
             }
             self.log.truncate(0);
@@ -240,36 +243,55 @@ impl Annealer {
             scratch: &mut self.scratch,
             rng: &mut self.rng,
             pairs,
-            allowance: 0,
+            allowance: 0, chances: [0; 3],
         };
-        for _ in 0..TRIES_PER_ROUND {
-            let slot = finder.rng.u16(1..=finder.window.slots.highest);
-            finder.allowance = (-scale * (1.0 - finder.rng.f32()).ln()) as Energy;
+        let t = self.tuning;
+        finder.chances = [t.down, t.chance, t.up].map(|x| (x * 1000.) as i32);
+        let near = [t.fdown, t.fchance, t.up].map(|x| (x * 1000.) as i32);
+        let far = finder.chances;
+        let (mut left, mut excess) = (0i32, 0);
+        let mut done = 0;
+        while done < TRIES_PER_ROUND || left > 0 {
+            done += 1;
+            let mut slot;
+            let draw = -scale * (1.0 - finder.rng.f32()).ln();
+            if left > 0 {
+                left -= 1;
+                let w = &*finder.window;
+                let at = finder.rng.usize(..self.focus.len());
+                slot = self.focus[at];
+                if w.ports[2 * slot].code == 0 { self.focus.swap_remove(at); if self.focus.is_empty() { left = 0; } continue; }
+                let mut bits = finder.rng.u64(..);
+                for _ in 0..(bits & 255) * t.hops as u64 >> 8 {
+                    bits >>= 12;
+                    let mut port = 2 * slot + (bits & 1) as u16;
+                    if w.ports[port].run == 0 { port ^= 1; }
+                    let run = match (bits >> 1 & 7) * 3 >> 3 { 2 => w.ports[port].run, side => w.beside(port, side as usize) };
+                    if let Some(p) = w.members(run).nth(((bits >> 4 & 255) as usize * w.runs[run].len as usize) >> 8) { slot = p / 2; }
+                }
+                finder.allowance = draw as Energy;
+                finder.chances = near;
+            } else {
+                slot = finder.rng.u16(1..=finder.window.slots.highest);
+                finder.allowance = (draw + scale * t.boost as f32) as Energy;
+                finder.chances = far;
+                excess = 0;
+                self.focus.clear();
+            }
             if let Some(found) = finder.find(slot) {
-                finder
-                    .window
-                    .splice(&self.matcher, &finder.scratch.site, found, &mut self.log);
+                let gain = finder.window.gain;
+                let made = finder.window.splice(&self.matcher, &finder.scratch.site, found, &mut self.log);
+                let d = gain - finder.window.gain;
+                let rise = d.two_qubit * 600 + d.gates * 400;
+                excess += rise;
+                self.focus.extend(made);
+                if excess <= 0 || self.focus.is_empty() { left = 0; } else if rise > 0 { left = t.k as i32; }
+                if done > 100000 { left = 0; }
                 if finder.window.gain > best.0 || (drift && finder.window.gain == best.0) {
                     *best = (finder.window.gain, self.log.len());
                 }
             }
         }
-        self.tries += TRIES_PER_ROUND;
-        if self.tries % (1 << 14) == 0 {
-            let (f0, alpha, fu) = (self.tuning.f0, self.tuning.alpha, self.tuning.fu);
-            for (leaf, (offers, chance)) in
-                self.matcher.trie.leaves.iter().zip(&mut self.scratch.odds)
-            {
-                let f = f64::from(*offers) / self.tries as f64;
-                let (base, f0) = if leaf.rise < 0 {
-                    (self.tuning.down, 1e9)
-                } else if leaf.rise == 0 {
-                    (self.tuning.chance, f0)
-                } else {
-                    (self.tuning.up, fu)
-                };
-                *chance = (1000. * base * if f > f0 { (f0 / f).powf(alpha) } else { 1. }) as i32;
-            }
-        }
+        self.tries += done;
     }
 }

@@ -19,7 +19,6 @@ pub(crate) struct Scratch {
     clock: i32,
     /// How many trie nodes have been entered.
     pub work: u64,
-    pub odds: Vec<(u32, i32)>,
     pub stats: [u64; 4],
 }
 
@@ -31,7 +30,6 @@ impl Default for Scratch {
             wires: Table::default(),
             clock: 0,
             work: 0,
-            odds: vec![],
             stats: [0; 4],
         }
     }
@@ -46,6 +44,7 @@ pub(crate) struct Finder<'a> {
     pub pairs: Option<&'a Coupling>,
     /// The greatest rise that this try accepts.
     pub allowance: Energy,
+ pub chances: [i32; 3],
 }
 
 impl<'a> Finder<'a> {
@@ -156,8 +155,7 @@ impl<'a> Finder<'a> {
             }
             self.scratch.stats[0] += 1;
             {
-                self.scratch.odds[at].0 += 1;
-                self.scratch.clock -= self.scratch.odds[at].1;
+                self.scratch.clock -= self.chances[(leaf.rise.signum() + 1) as usize];
                 if self.scratch.clock >= 0 {
                     continue;
                 }

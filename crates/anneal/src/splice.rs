@@ -137,7 +137,7 @@ impl Window {
     }
 
     /// Replaces the matched gates, which must be convex, with the move's right side.
-    pub fn splice(&mut self, matcher: &Matcher, site: &Site, found: &Move, log: &mut Log) {
+    pub fn splice(&mut self, matcher: &Matcher, site: &Site, found: &Move, log: &mut Log) -> ArrayVec<Slot, MAX_GATES> {
         let matched = found
             .places
             .iter()
@@ -174,6 +174,7 @@ impl Window {
         for &tail in &tails {
             self.tidy_run(matcher, tail, log);
         }
+        made
     }
 
     /// Clears the emptied runs of a cut, splits its run if need be, and returns the run after which
