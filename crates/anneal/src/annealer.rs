@@ -144,7 +144,7 @@ impl Annealer {
         };
         let start = now();
         let mut el = 0;
-        let mut k = 0; let cpu = knob("CPU", 0.) > 0.;
+        let mut k = 0; let tele = knob("TELE", 0.) as i32; let gadgets = knob("GAD", 0.); let cpu = knob("CPU", 0.) > 0.;
         while el < tries {
             k += 1;
             if !cpu { el = (25 * self.tries + 50 * self.scratch.work + 100 * self.scratch.stats[1] + 250 * self.scratch.stats[2]) / 1000; } else if k % 16 == 0 {
@@ -152,6 +152,14 @@ impl Annealer {
             }
             self.log.truncate(0);
             self.window.numbered = 0;
+            if tele > 0 && k % tele == 0 {
+                let (c, gain) = (self.window.circuit(circuit.wires), self.window.gain);
+                let gs = self.matcher.library.gate_set();
+                let d = teleport(&c, gs, &mut self.rng, gadgets);
+                self.window.load(&self.matcher, &d);
+                self.window.gain = gain + gs.cost_of(&c) - gs.cost_of(&d);
+                for slot in 1..=self.window.slots.highest { self.window.tidy(&self.matcher, slot, &mut self.log); }
+            }
             let done = el as f64 / tries as f64;
             self.round(
                 None,
@@ -294,4 +302,44 @@ impl Annealer {
         }
         self.tries += done;
     }
+}
+
+fn teleport(c: &Circuit, gs: &regraft_circuit::GateSet, rng: &mut Rng, gadgets: f64) -> Circuit {
+    use regraft_circuit::*;
+    let [h, x, rz, cx] = ["h", "x", "rz", "cx"].map(|n| gs.kind(n).unwrap());
+    let mut val: Vec<u64> = (0..c.wires).map(|_| rng.u64(..) & !1).collect();
+    let mut spots: rustc_hash::FxHashMap<u64, Vec<(usize, u32, u64)>> = Default::default();
+    for w in 0..c.wires { spots.entry(val[w as usize]).or_default().push((0, w, 0)); }
+    let mut rots = vec![]; let mut states = vec![val.clone()];
+    let mut last = vec![[usize::MAX; 2]; c.wires as usize]; let mut gads = vec![];
+    for (i, g) in c.gates.iter().enumerate() {
+        let w = *g.wires().last().unwrap() as usize;
+        let k = g.op.kind;
+        if k == h { val[w] = rng.u64(..) & !1 } else if k == x { val[w] ^= 1 } else if k == cx { val[w] ^= val[g.wires[0] as usize] }
+        if k == rz { rots.push((i, val[w])); } else { spots.entry(val[w] & !1).or_default().push((i + 1, w as u32, val[w] & 1)); }
+        let [a, b] = last[w];
+        if k == cx && a != usize::MAX && c.gates[a] == *g && c.gates[b].op.kind == rz && states[a][w] == val[w] && states[a][g.wires[0] as usize] == val[g.wires[0] as usize] { gads.push((a, b, i, states[b][w])); }
+        for &u in g.wires() { last[u as usize] = [last[u as usize][1], i]; }
+        states.push(val.clone());
+    }
+    let mut ins: Vec<Vec<Gate>> = vec![vec![]; c.gates.len() + 1];
+    let mut gone = vec![false; c.gates.len()];
+    let signed = |i: usize, flip: bool| Op::new(rz, if flip { -&c.gates[i].op.angle } else { c.gates[i].op.angle.clone() });
+    if !gads.is_empty() && rng.f64() < gadgets {
+        let (a, b, e, p) = gads[rng.usize(..gads.len())];
+        let mut opts = vec![];
+        for (t, g) in c.gates.iter().enumerate() { if t >= a && t <= e { continue; } for &u in g.wires() { let s = &states[t + 1]; for v in 0..c.wires { if (s[u as usize] ^ s[v as usize] ^ p) < 2 { opts.push((t + 1, u, v, s[u as usize] ^ s[v as usize] ^ p)); } } } }
+        if !opts.is_empty() {
+            let (t, mut u, mut v, f) = opts[rng.usize(..opts.len())];
+            if rng.bool() { std::mem::swap(&mut u, &mut v); }
+            gone[a] = true; gone[b] = true; gone[e] = true;
+            ins[t].extend([Gate::two(Op::plain(cx), u, v), Gate::one(signed(b, f == 1), v), Gate::two(Op::plain(cx), u, v)]);
+        }
+    } else { for (i, p) in rots {
+        let s = &spots[&(p & !1)];
+        if s.len() > 1 && rng.f64() < 0.5 { let (t, w, f) = s[rng.usize(..s.len())]; gone[i] = true; ins[t].push(Gate::one(signed(i, f != p & 1), w)); }
+    } }
+    let mut out = Circuit::new(c.wires);
+    for (i, v) in ins.into_iter().enumerate() { out.gates.extend(v); if i < gone.len() && !gone[i] { out.gates.push(c.gates[i].clone()); } }
+    out
 }

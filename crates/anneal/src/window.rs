@@ -143,6 +143,11 @@ pub(crate) struct Window {
 }
 
 impl Window {
+    pub fn circuit(&self, wires: u32) -> Circuit {
+        let mut slots: Vec<Slot> = (1..=self.slots.highest).filter(|&s| self.ports[2 * s].code != TAKEN).collect();
+        slots.sort_by_key(|&s| self.gates[s].label);
+        Circuit { wires, gates: slots.iter().map(|&s| regraft_circuit::Gate { op: regraft_circuit::Op::new(Kind(self.gates[s].kind), regraft_circuit::Angle::from_turns(self.gates[s].angle)), wires: [0, 1].map(|p| u32::from(self.ports[2 * s + p].wire).wrapping_sub(1)) }).collect() }
+    }
     /// Starts again from `circuit`, whose gates keep their numbers.
     pub fn load(&mut self, matcher: &Matcher, circuit: &Circuit) {
         self.slots.clear();
