@@ -55,7 +55,7 @@ pub(crate) struct Entry {
     /// and the stream's last entry holds every ancestor of every record here.
     pub after: Vec<EntryId>,
     /// How many diffs clients offered its maker since its last entry, duplicates included.
-    pub proposed: u64,
+    pub proposed: u32,
     /// An encoded [`Batch`](crate::Batch).
     pub batch: ByteBuf,
 }

@@ -25,7 +25,19 @@ pub struct EntryId {
 /// How many entries of each stream a replica holds. A stream listed with none says that the
 /// replica knows of that start.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(try_from = "Vec<EntryId>")]
 pub struct Vector(Vec<EntryId>);
+
+impl TryFrom<Vec<EntryId>> for Vector {
+    type Error = &'static str;
+
+    fn try_from(heads: Vec<EntryId>) -> Result<Self, Self::Error> {
+        let sorted = heads.is_sorted_by(|a, b| a.stream < b.stream);
+        sorted
+            .then_some(Self(heads))
+            .ok_or("the streams are out of order")
+    }
+}
 
 impl Vector {
     /// The last entry of each stream, in the streams' order.

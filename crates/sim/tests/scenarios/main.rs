@@ -1,5 +1,6 @@
 //! One story for each rule of the store.
 
+mod bad_bytes;
 mod group;
 mod recovery;
 mod saving;

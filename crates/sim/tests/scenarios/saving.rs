@@ -275,3 +275,25 @@ fn traffic_for_each_diff_is_constant_and_an_idle_group_is_silent() {
     group.wait(100_000);
     assert_eq!(group.messages, messages);
 }
+
+#[test]
+fn a_group_that_has_rested_goes_on_from_its_best() {
+    let (workload, mut group, diffs) = searched(Limits {
+        heartbeat_ms: 500,
+        ..Limits::default()
+    });
+    group.save(0, batch(&diffs)).unwrap();
+    let first = select(&workload, None, &diffs[..20]);
+    group.save(0, Record::from(first.clone()).into()).unwrap();
+    let graph = group.replica(1).snapshot().unwrap();
+    group.wait(2_000);
+    assert_eq!(group.replica(1).snapshot().unwrap(), graph);
+    assert_eq!(group.replica(1).unchosen(100).unwrap().len(), 10);
+    group
+        .save(
+            2,
+            Record::from(select(&workload, Some(&first), &diffs[20..])).into(),
+        )
+        .unwrap();
+    assert_eq!(group.agreed().selections, 2);
+}

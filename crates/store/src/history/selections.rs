@@ -84,6 +84,11 @@ impl Selections {
         }
     }
 
+    /// Drops the live graph. It is built again when it is next needed.
+    pub fn rest(&mut self) {
+        self.live = None;
+    }
+
     /// Where a selection is, if it is held.
     pub fn find(&self, id: Option<SelectionId>) -> Result<Option<Place>, CheckError> {
         match id {

@@ -32,7 +32,7 @@ pub(super) struct Intake {
     /// The next entry of this replica's stream: its records, their weight, and the diffs offered.
     writer: BatchWriter,
     weight: usize,
-    proposed: u64,
+    proposed: u32,
     pub has_rewrites: bool,
     /// What was held when the last entry was made.
     last_held: Vector,
@@ -119,7 +119,7 @@ impl Replica {
                 if let Record::Diff(_) = record {
                     admission.receipt.new_diffs += u32::from(outcome != Outcome::Duplicate);
                     admission.receipt.duplicate_diffs += u32::from(outcome == Outcome::Duplicate);
-                    self.intake.proposed += 1;
+                    self.intake.proposed = self.intake.proposed.saturating_add(1);
                     self.counts.proposed += 1;
                 }
                 let complete = admission.left == 0;

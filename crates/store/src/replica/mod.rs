@@ -118,6 +118,8 @@ pub struct Replica {
     /// The replica's own clock, which never goes back, and the caller's at the last tick.
     now_ms: u64,
     caller_ms: Option<u64>,
+    /// How many records were held at the last tick, and since when.
+    quiet_since: (u64, u64),
     counts: Stats,
     outputs: Vec<Output>,
     stopped: Option<Stop>,
@@ -145,7 +147,7 @@ impl Replica {
             }
             apply(&mut history, &batch, true, |_| ())?;
             history.reached(end);
-            counts.proposed += entry.proposed;
+            counts.proposed += u64::from(entry.proposed);
         }
         let me = Stream {
             seat: config.seat,
@@ -204,6 +206,7 @@ impl Replica {
             ready: false,
             now_ms: 0,
             caller_ms: None,
+            quiet_since: (0, 0),
             counts: Stats::default(),
             outputs: Vec::new(),
             stopped: None,
@@ -235,6 +238,7 @@ impl Replica {
             replica.expire_admissions();
             replica.expire_waiters();
             replica.prompt_peers();
+            replica.rest_if_idle();
             replica.advance_merging()
         });
     }
@@ -322,6 +326,19 @@ impl Replica {
             self.reply(token, Response::Founded);
         } else {
             self.refuse(token, Refusal::Unknown);
+        }
+    }
+
+    /// Gives back the live graph of a group that has stopped growing, as a finished job's has.
+    fn rest_if_idle(&mut self) {
+        let (records, since_ms) = self.quiet_since;
+        if records != self.history.mark.records {
+            self.quiet_since = (self.history.mark.records, self.now_ms);
+        } else if let Some(rooted) = &mut self.history.rooted
+            && self.now_ms - since_ms >= self.limits.heartbeat_ms
+        {
+            rooted.selections.rest();
+            self.quiet_since.1 = self.now_ms;
         }
     }
 

@@ -190,7 +190,7 @@ impl Replica {
             let (awaited, arrived) = (!self.intake.room.is_empty(), &mut self.intake.arrived);
             let note = |id| arrived.extend(awaited.then_some(id));
             apply(&mut self.history, &decode(&entry)?, false, note)?;
-            self.counts.proposed += entry.proposed;
+            self.counts.proposed += u64::from(entry.proposed);
             self.roster.hold(entry.id);
             ready.extend(std::iter::from_fn(|| {
                 Some(self.peers.room.wake(entry.id)?.1)

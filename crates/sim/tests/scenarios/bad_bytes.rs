@@ -1,0 +1,130 @@
+//! Mutated encodings of real traffic: nothing panics, and nothing invalid gets in.
+
+use fastrand::Rng;
+use regraft_diff::Selection;
+use regraft_sim::simulation::Workload;
+use regraft_store::{
+    Batch, Follow, Limits, Message, Output, Record, Request, Response, Token, Wire,
+};
+
+use crate::Group;
+
+/// Set `REGRAFT_FUZZ_ROUNDS` for a longer search.
+fn rounds() -> u64 {
+    std::env::var("REGRAFT_FUZZ_ROUNDS").map_or(60, |rounds| rounds.parse().unwrap())
+}
+
+fn mutate(bytes: &[u8], random: &mut Rng) -> Vec<u8> {
+    let mut bytes = bytes.to_vec();
+    for _ in 0..random.u8(1..3) {
+        let at = random.usize(..bytes.len());
+        match random.u8(..8) {
+            0 => bytes.truncate(at + 1),
+            1 => drop(bytes.splice(
+                at..=at,
+                [0xff; 9].into_iter().take(random.usize(..10)).chain([1]),
+            )),
+            2 => bytes[at] = random.u8(..),
+            3 => bytes[at] = random.u8(..6),
+            _ => bytes[at] ^= 1 << random.u8(..8),
+        }
+    }
+    bytes
+}
+
+/// A group of `size`, and requests of every kind for it.
+fn scene(size: usize, random: &mut Rng) -> (Group, Vec<Request>) {
+    let workload = Workload::new(40, random);
+    let group = Group::running(
+        (workload.group, workload.input.clone()),
+        size,
+        Limits::default(),
+    );
+    let diffs = workload.search(&mut workload.root.clone(), 6, random);
+    let gates = workload.library.gate_set();
+    let gain = diffs.iter().map(|placed| placed.rewrite.gain(gates)).sum();
+    let (added, cost) = (
+        diffs.iter().map(|placed| placed.id).collect(),
+        gates.cost_of(&workload.root.circuit) - gain,
+    );
+    let selection = Selection {
+        parent: None,
+        number: 1,
+        removed: Vec::new(),
+        added,
+        cost,
+    };
+    let follow = Request::Follow(Follow {
+        from: None,
+        to: selection.id(),
+        skip: 0,
+    });
+    let batches = Batch::of_diffs(&diffs, |_| false)
+        .into_iter()
+        .chain([Record::from(selection).into()]);
+    let mut requests: Vec<Request> = batches.chain(workload.input).map(Request::Save).collect();
+    requests.extend([
+        follow,
+        Request::Contents(None),
+        Request::Merges,
+        Request::Best,
+        Request::Root,
+    ]);
+    (group, requests)
+}
+
+#[test]
+fn mutated_requests_are_answered_and_leave_a_log_that_every_replica_accepts() {
+    let mut decoded = 0;
+    for seed in 0..rounds() {
+        let mut random = Rng::with_seed(seed);
+        let (mut group, requests) = scene(2, &mut random);
+        let mut tokens = Vec::new();
+        for request in requests {
+            let bytes = request.to_bytes();
+            let mutants: Vec<_> = (0..200).map(|_| mutate(&bytes, &mut random)).collect();
+            for mutant in mutants
+                .iter()
+                .filter_map(|mutant| Request::from_bytes(mutant).ok())
+            {
+                tokens.push(group.send(random.usize(..2), mutant));
+            }
+            let reply = group.ask(0, request).unwrap().to_bytes();
+            (0..200).for_each(|_| drop(Response::from_bytes(&mutate(&reply, &mut random))));
+        }
+        group.wait(5_000);
+        decoded += tokens.len() as u64;
+        assert!(tokens.into_iter().all(|token| group.reply(token).is_some()));
+        group.start(1);
+        assert!(group.agreed().selections > 0);
+    }
+    assert!(
+        decoded > 100 * rounds(),
+        "too few mutants got past the decoder to test anything"
+    );
+}
+
+#[test]
+fn mutated_peer_messages_at_worst_stop_the_replica() {
+    let mut stopped = 0;
+    for seed in 0..10 * rounds() {
+        let mut random = Rng::with_seed(seed);
+        let (mut group, requests) = scene(2, &mut random);
+        group.replica(0).request(Token(0), requests[0].clone());
+        group.replica(0).sync().unwrap();
+        for output in group.replica(0).take_outputs() {
+            let Output::Send(_, message) = output else {
+                continue;
+            };
+            let mutants = (0..5).map(|_| mutate(&message.to_bytes(), &mut random));
+            let mutants = mutants.filter_map(|mutant| Message::from_bytes(&mutant).ok());
+            mutants.for_each(|mutant| group.replica(1).receive(mutant));
+        }
+        group.replica(1).tick(10_000);
+        if group.replica(1).sync().is_err() {
+            assert!(group.replica(1).take_outputs().is_empty());
+            stopped += 1;
+        }
+    }
+    assert!(stopped > 0, "no invalid entry was noticed");
+}
