@@ -163,7 +163,7 @@ impl Annealer {
             let done = el as f64 / tries as f64;
             self.round(
                 None,
-                self.tuning.hot + (self.tuning.cold - self.tuning.hot) * done,
+                if done > 0.96 { self.tuning.cold * (1. - done) * 25. } else { self.tuning.hot + (self.tuning.cold - self.tuning.hot) * done },
                 false,
                 &mut best,
             );

@@ -60,6 +60,7 @@ impl Matcher {
             let kind = rule.left[0].kind;
             matcher.tidy[usize::from(kind.0)].learn(index, rule, gates.has_angle(kind));
         }
+let per_run = knob("RUN", 0.) as i32;
         let energies: Vec<Energy> = gates.kinds().map(|kind| matcher.energy_of(kind)).collect();
         let energy = |side: &[Pattern]| -> Energy {
             side.iter()
@@ -72,7 +73,8 @@ impl Matcher {
                 continue;
             };
             if !seen.contains(&signature) {
-                let rise = energy(&rule.right) - energy(&rule.left);
+                let runs = |side: &[Pattern]| { let t = Trace::new(side, &matcher.colours); (0..rule.wires).map(|w| crate::moves::ports_on(side, w).map(|(g, p, _)| t.runs[g][p]).max().unwrap_or(0) as i32).sum::<i32>() };
+ let rise = energy(&rule.right) - energy(&rule.left) + per_run * (runs(&rule.right) - runs(&rule.left));
                 draft.insert(
                     &signature.0,
                     Leaf {
