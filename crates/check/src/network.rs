@@ -31,7 +31,9 @@ pub(crate) struct Network<T> {
 impl<T: Clone> Network<T> {
     /// Empty wires, with room for `gates`. `filler` is the value of slots that hold no gate.
     pub fn new(wires: u32, gates: usize, filler: T) -> Self {
-        let (markers, slots) = (wires as usize + 1, wires as usize + 1 + gates);
+        // A replacement inserts before it removes: without spare room the first would double every list.
+        let markers = wires as usize + 1;
+        let slots = markers + gates + gates / 16 + 32;
         let mut values = Vec::with_capacity(slots);
         values.resize(markers, filler);
         let rings = || {

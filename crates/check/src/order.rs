@@ -109,3 +109,27 @@ impl Order {
         false
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn equal_labels_do_not_hide_a_cycle() {
+        // The second gate comes after the first on wire 0, and before it on wire 1.
+        let mut network = Network::new(3, 0, ());
+        let mut cursors: Vec<_> = network.ends().collect();
+        let start = cursors[1];
+        let first = network.insert((), [0, 1], &mut cursors);
+        cursors[1] = start;
+        let second = network.insert((), [0, 1], &mut cursors);
+        // Enough other gates that a repair has time to finish.
+        for _ in 0..100 {
+            network.insert((), [2, regraft_circuit::NO_WIRE], &mut cursors);
+        }
+        let mut order = Order::new(&network);
+        order.labels[second as usize] = order.labels[first as usize];
+        order.pending.extend([first, second]);
+        assert!(!order.is_acyclic(&network));
+    }
+}

@@ -34,7 +34,7 @@ impl Replay {
             op: Op::plain(Kind::FENCE),
             number: 0,
         };
-        let network = Network::new(circuit.wires, circuit.gates.len() + 32, filler);
+        let network = Network::new(circuit.wires, circuit.gates.len(), filler);
         let mut replay = Self {
             cursors: network.ends().collect(),
             network,

@@ -155,3 +155,12 @@ fn a_diff_keeps_to_the_coupling() {
         Invalid::Coupling(3, 1)
     );
 }
+
+#[test]
+fn a_root_gate_with_a_wire_too_many_is_never_consumed() {
+    let mut root = circuit(2, "h 0; h 0");
+    root.gates[1].wires[1] = 1;
+    let mut ledger = ledger(root);
+    let placed = on_root(&ledger, CANCEL_H, &[0, 1]);
+    assert_eq!(fault(&mut ledger, &placed), Mismatch::Op);
+}

@@ -10,8 +10,8 @@ use regraft_check::{
 };
 use regraft_circuit::codec::{put_bytes, put_signed, put_varint};
 use regraft_circuit::simulate::equal_up_to_phase;
-use regraft_circuit::{Angle, Circuit, Coupling};
-use regraft_diff::{Rewrite, Step, root_id};
+use regraft_circuit::{Angle, Circuit, Coupling, Gate, Op};
+use regraft_diff::{Placed, Rewrite, Step, root_id};
 use regraft_rules::{Library, RuleIx};
 
 use crate::random::{random_circuit, random_history};
@@ -381,4 +381,55 @@ fn damage_to_a_real_proof_or_its_output_never_panics_or_proves_a_falsehood() {
             }
         }
     }
+}
+
+#[test]
+fn an_output_gate_must_have_all_its_wires() {
+    let forgery = Forgery::new(&circuit(2, "cx 0 1"), &[], &[]);
+    assert_eq!(
+        forgery.verify("cx 0"),
+        Err(ProofError::Output(Difference::Gate(0)))
+    );
+}
+
+#[test]
+fn a_long_proof_spans_blocks_and_returns_to_early_rewrites() {
+    let (pairs, distinct) = (140_000_u32, 30_000);
+    let rz = |turns: u32| {
+        Gate::one(
+            Op::new(
+                gate_set().kind("rz").unwrap(),
+                Angle::from_turns(turns.into()),
+            ),
+            0,
+        )
+    };
+    let line = |gates| Circuit { wires: 1, gates };
+    let angle = |pair| 1 + pair % distinct;
+    let mut ledger = ledger(line(
+        (0..2 * pairs).map(|gate| rz(angle(gate / 2))).collect(),
+    ));
+    let merge = |pair| {
+        let [before, after] = [vec![rz(angle(pair)); 2], vec![rz(2 * angle(pair))]].map(line);
+        let rewrite = Rewrite::new(before, after, vec![step(MERGE, 0)]).unwrap();
+        let placed = Placed::new(
+            rewrite.into(),
+            gates(ledger.root_id(), &[2 * pair, 2 * pair + 1]),
+            Vec::new(),
+        );
+        ledger.add_placed(&placed).unwrap();
+        placed
+    };
+    let diffs: Vec<_> = (0..pairs).map(merge).collect();
+    let (mut chosen, mut proof) = (Chosen::new(&ledger), Vec::new());
+    chosen
+        .apply(&ledger, &selection(&chosen, &[], &Vec::from_iter(&diffs)))
+        .unwrap();
+    write_proof(&ledger, &chosen, &mut proof).unwrap();
+    let output = line((0..pairs).map(|pair| rz(2 * angle(pair))).collect());
+    let verified = verify_circuits(&CHECKER, ledger.root(), &output, &proof, None).unwrap();
+    assert_eq!(
+        (verified.diffs, verified.rewrites),
+        (pairs.into(), distinct.into())
+    );
 }

@@ -191,3 +191,12 @@ fn a_ledger_keeps_the_first_valid_proof() {
     assert!(!again.new);
     assert_eq!(ledger.rewrite(again.ix).unwrap(), proofs[1]);
 }
+
+#[test]
+fn one_gate_cannot_match_two() {
+    let rule = "cx 0 1; cx 2 3; cx 0 3 -> cx 0 3; cx 0 1; cx 2 3";
+    assert_eq!(
+        fault(2, "cx 0 1; cx 0 1", "cx 0 1", &[step(rule, 0)]),
+        at_step(0, Mismatch::Wiring)
+    );
+}

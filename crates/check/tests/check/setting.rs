@@ -27,6 +27,7 @@ cx 0 1; cx 1 2 -> cx 1 2; cx 0 1; cx 0 2
 h 0; h 1; cx 0 1 -> cx 1 0; h 0; h 1
 x 0; cx 0 1 -> cx 0 1; x 0; x 1
 rz(pi/2) 0; h 0; rz(pi/2) 0 -> h 0; rz(-pi/2) 0; h 0
+cx 0 1; cx 2 3; cx 0 3 -> cx 0 3; cx 0 1; cx 2 3
 ";
 
 pub const CANCEL_H: &str = "h 0; h 0 -> nothing";
