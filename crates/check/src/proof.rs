@@ -29,6 +29,11 @@ pub enum ProofError {
     /// The file cannot be decoded.
     #[error("the proof is damaged: {0}")]
     Damaged(#[from] DecodeError),
+    /// Checking would take far more memory than an honest proof of this size needs.
+    #[error(
+        "the proof unpacks past its limit of 512 MiB, plus 1 KiB for each of its bytes and each input gate"
+    )]
+    TooLarge,
     /// The proof names another library.
     #[error("the proof was made with another rule library")]
     OtherLibrary,

@@ -53,6 +53,12 @@ impl Replay {
         self.slots.len()
     }
 
+    /// Roughly the memory in use.
+    pub fn memory_bytes(&self) -> usize {
+        size_of_val(self.slots.as_slice())
+            + self.network.slots() * (size_of::<Numbered>() + 4 * size_of::<Port>())
+    }
+
     #[inline]
     fn push(&mut self, op: Op, wires: [u32; 2]) {
         let gate = Numbered {

@@ -17,6 +17,8 @@ pub(super) const VERSION: u64 = 2;
 
 /// The most bytes that one column may unpack to.
 const MAX_COLUMN_BYTES: u64 = 64 << 20;
+/// The most gates that the input and the diffs may number. Ports then fit in 32 bits.
+pub(super) const MAX_NUMBERED_GATES: usize = 2_000_000_000;
 const COMPRESSION_LEVEL: i32 = 3;
 
 const REWRITES: u8 = 1;
@@ -103,6 +105,7 @@ pub(super) type DiffBlock<'a> = Block<'a, 2>;
 
 /// A proof, split into its blocks.
 pub(super) struct ProofFile<'a> {
+    pub bytes: usize,
     pub library: LibraryId,
     pub root: DiffId,
     pub rewrites: Vec<RewriteBlock<'a>>,
@@ -128,6 +131,7 @@ impl<'a> ProofFile<'a> {
         }
         reader.finish()?;
         Ok(Self {
+            bytes: bytes.len(),
             library,
             root,
             rewrites,

@@ -6,19 +6,53 @@ use hashbrown::HashSet;
 use rayon::prelude::*;
 use regraft_circuit::codec::{DecodeError, Reader};
 use regraft_circuit::{Angle, AngleSum, Circuit, Cost, Coupling, Kind, Program};
-use regraft_diff::{MAX_REWRITE_GATES, root_id};
+use regraft_diff::root_id;
 use regraft_rules::AngleExpr;
 
 use super::ProofError;
-use super::format::{Placement, ProofFile, RewriteBlock, decode_sides};
+use super::format::{MAX_NUMBERED_GATES, Placement, ProofFile, RewriteBlock, decode_sides};
 use crate::checker::Checker;
-use crate::error::{Invalid, Mismatch};
+use crate::error::Mismatch;
 use crate::replay::Replay;
 use crate::shape::Shape;
 
 /// How many rewrites are kept ready to place, and the most gates that they may hold.
 const READY_REWRITES: usize = 1 << 13;
 const READY_GATES: usize = 1 << 21;
+
+/// The memory that a proof may take up, and how much of that its rewrites have taken. A few
+/// compressed bytes can spell any number of valid rewrites or diffs.
+struct Allowance {
+    bytes: usize,
+    rewrite_bytes: AtomicUsize,
+}
+
+impl Allowance {
+    fn new(input: &Circuit, file: &ProofFile) -> Self {
+        Self {
+            bytes: (512 << 20) + 1024 * (file.bytes + input.gates.len()),
+            rewrite_bytes: AtomicUsize::new(0),
+        }
+    }
+
+    fn keep_rewrite(&self, bytes: usize) -> Result<(), ProofError> {
+        let taken = self.rewrite_bytes.fetch_add(bytes, Ordering::Relaxed) + bytes;
+        if taken <= self.bytes {
+            Ok(())
+        } else {
+            Err(ProofError::TooLarge)
+        }
+    }
+
+    fn keep_graph(&self, replay: &Replay) -> Result<(), ProofError> {
+        let taken = self.rewrite_bytes.load(Ordering::Relaxed) + replay.memory_bytes();
+        if taken <= self.bytes && replay.numbered() <= MAX_NUMBERED_GATES {
+            Ok(())
+        } else {
+            Err(ProofError::TooLarge)
+        }
+    }
+}
 
 /// What a valid proof shows.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -61,6 +95,7 @@ pub(super) struct Placer {
     proved: Vec<Proved>,
     ready: Vec<Option<Ready>>,
     ready_gates: usize,
+    allowance: Allowance,
 }
 
 /// Reads a proof, and checks that it is for this library and input.
@@ -83,7 +118,11 @@ pub(super) fn open<'a>(
     Ok(file)
 }
 
-fn prove_block(checker: &Checker, block: &RewriteBlock) -> Result<Vec<Proved>, ProofError> {
+fn prove_block(
+    checker: &Checker,
+    block: &RewriteBlock,
+    allowance: &Allowance,
+) -> Result<Vec<Proved>, ProofError> {
     let mut proved = Vec::new();
     block.for_each(checker.library(), |number, stated| {
         let ([before, after], mut phase) = (&stated.sides, Angle::ZERO);
@@ -93,6 +132,7 @@ fn prove_block(checker: &Checker, block: &RewriteBlock) -> Result<Vec<Proved>, P
             }
         });
         replayed.map_err(|cause| ProofError::Rewrite { number, cause })?;
+        allowance.keep_rewrite(size_of::<Proved>() + stated.side_bytes.len())?;
         proved.push(Proved {
             sides: stated.side_bytes.into(),
             phase,
@@ -107,12 +147,13 @@ fn prove_block(checker: &Checker, block: &RewriteBlock) -> Result<Vec<Proved>, P
 impl Placer {
     /// Checks every rewrite of the proof, on all cores. The first fault in the file is reported.
     pub fn new(checker: &Checker, input: &Circuit, file: &ProofFile) -> Result<Self, ProofError> {
+        let allowance = Allowance::new(input, file);
         let first_fault = AtomicUsize::new(usize::MAX);
         let prove = |block: &RewriteBlock| {
             if block.first > first_fault.load(Ordering::Relaxed) {
                 return Ok(Vec::new());
             }
-            prove_block(checker, block).inspect_err(|_| {
+            prove_block(checker, block, &allowance).inspect_err(|_| {
                 first_fault.fetch_min(block.first, Ordering::Relaxed);
             })
         };
@@ -138,6 +179,7 @@ impl Placer {
             proved,
             ready,
             ready_gates: 0,
+            allowance,
         })
     }
 
@@ -175,14 +217,7 @@ impl Placer {
         diff: Placement,
         watch: impl FnOnce(&Replay),
     ) -> Result<(), ProofError> {
-        if self.replay.numbered()
-            > u32::MAX as usize / 2 - 2 * MAX_REWRITE_GATES - Circuit::MAX_WIRES as usize
-        {
-            return Err(ProofError::Rewrite {
-                number: diff.rewrite as usize,
-                cause: Invalid::Full,
-            });
-        }
+        self.allowance.keep_graph(&self.replay)?;
         let position = self.make_ready(diff.rewrite)?;
         let Ready {
             sides: [before, after],

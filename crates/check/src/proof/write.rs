@@ -146,10 +146,10 @@ fn list<S: Shelf>(
             rewrite: number,
             anchor: consumed[0],
         });
-        firsts[ix.0 as usize] = u32::try_from(runs.len())
-            .ok()
-            .filter(|&first| first < 1 << 31)
-            .ok_or(Invalid::Full)?;
+        if runs.len() > format::MAX_NUMBERED_GATES {
+            return Err(Invalid::Full.into());
+        }
+        firsts[ix.0 as usize] = runs.len() as u32;
 
         let listed = &mut listing.rewrites[number as usize];
         listed.placements += 1;

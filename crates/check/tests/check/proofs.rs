@@ -433,3 +433,28 @@ fn a_long_proof_spans_blocks_and_returns_to_early_rewrites() {
         (pairs.into(), distinct.into())
     );
 }
+
+#[test]
+fn a_short_proof_cannot_grow_a_graph_without_end() {
+    // Each diff splits 1,000 quarter turns off a rotation and leaves it as it was, for the next.
+    let split = |number: u32| {
+        step(
+            "rz(a) 0 -> rz(a-pi/2) 0; rz(pi/2) 0",
+            (2 * number).saturating_sub(1),
+        )
+    };
+    let steps: Vec<_> = (0..1000).map(split).collect();
+    let grow = rewrite(
+        1,
+        "rz 0 1",
+        &format!("rz 0 1;{}", "rz 0 2;".repeat(1000)),
+        &steps,
+    );
+    let diffs: Vec<_> = (0..1_000_000_u32)
+        .map(|number| (0, (1001 * number).saturating_sub(1000)))
+        .collect();
+    assert_eq!(
+        Forgery::new(&circuit(1, "rz 0 1"), &[grow], &diffs).verify(""),
+        Err(ProofError::TooLarge)
+    );
+}
