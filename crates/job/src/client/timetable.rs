@@ -5,11 +5,11 @@ use std::time::{Duration, Instant};
 use super::inputs::InputFile;
 
 /// Writing one gate of a result, with its share of the proof, on a slow core.
-const WRITE_S_PER_GATE: f64 = 0.5e-6;
+const WRITE_S_PER_GATE: f64 = 0.6e-6;
 /// Saving, selecting and checking the last leases' diffs, for each gate of the largest circuit.
 const DRAIN_S_PER_GATE: f64 = 0.8e-6;
 /// Proofs and leases grow with the time spent, so each stage also gets a share of it.
-const WRITE_SHARE: f64 = 0.008;
+const WRITE_SHARE: f64 = 0.014;
 const DRAIN_SHARE: f64 = 0.006;
 const LEAST_S: f64 = 0.03;
 /// A cluster's last steps also wait for disks and the network.
