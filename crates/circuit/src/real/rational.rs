@@ -121,23 +121,11 @@ impl Rational {
 
     /// The digits without the sign, and how many of them follow the point, if they end.
     pub fn decimal(&self) -> Option<(UBig, usize)> {
-        let Factors {
-            numerator,
-            denominator,
-            twos,
-            fives,
-        } = self.factors();
-        let places = (-twos).max(-fives).max(0);
-        let whole = Factors {
-            numerator,
-            denominator,
-            twos: twos + places,
-            fives: fives + places,
-        };
-        whole
-            .denominator
-            .is_one()
-            .then(|| (whole.expand().0.unsigned_abs(), places as usize))
+        let mut factors = Some(self.factors()).filter(|factors| factors.denominator.is_one())?;
+        let places = (-factors.twos).max(-factors.fives).max(0);
+        factors.twos += places;
+        factors.fives += places;
+        Some((factors.expand().0.unsigned_abs(), places as usize))
     }
 
     /// The number as an odd word times a power of two, in arithmetic modulo 2⁶⁴.
