@@ -7,14 +7,15 @@ use regraft_circuit::{Circuit, Cost, Coupling};
 use regraft_diff::{Win, fold_steps};
 
 use crate::erase::erase_loops;
-use crate::find::{Finder, Scratch};
+use crate::find::Finder;
+use crate::kinds::Energy;
+use crate::kinds::UNIT;
 use crate::log::Log;
-use crate::matcher::{Matcher, UNIT, knob};
-use crate::moves::Energy;
+use crate::matcher::{Matcher, knob};
 use crate::spell::spell;
 use crate::trim::gainful;
 use crate::untangle::untangle;
-use crate::window::{MAX_WINDOW_GATES, Window};
+use crate::window::{MAX_WINDOW_GATES, TAKEN, Window};
 
 /// How many tries share one temperature and one look at the stop signal.
 const TRIES_PER_ROUND: u64 = 256;
@@ -41,10 +42,10 @@ pub struct Tuning {
     pub hops: f64,
     ///
     pub boost: f64,
-///
-pub fdown: f64,
-///
-pub fchance: f64,
+    ///
+    pub fdown: f64,
+    ///
+    pub fchance: f64,
 }
 
 impl Default for Tuning {
@@ -56,7 +57,9 @@ impl Default for Tuning {
             up: knob("UP", 2.),
             k: knob("K", 0.),
             hops: knob("HOPS", 3.),
-            boost: knob("BOOST", 0.), fdown: knob("FDOWN", 1.), fchance: knob("FCHANCE", 0.6),
+            boost: knob("BOOST", 0.),
+            fdown: knob("FDOWN", 1.),
+            fchance: knob("FCHANCE", 0.6),
             chance: knob("CHANCE", 0.3),
         }
     }
@@ -69,9 +72,9 @@ pub struct Annealer {
     matcher: Arc<Matcher>,
     rng: Rng,
     window: Window,
-    scratch: Scratch,
+    finder: Finder,
     log: Log,
- focus: Vec<u16>,
+    tails: Vec<f32>,
     tries: u64,
     ///
     pub dbg: [u64; 4],
@@ -84,8 +87,11 @@ impl Annealer {
             tuning: Tuning::default(),
             matcher,
             rng: Rng::with_seed(seed),
-            window: Window::default(),
-            scratch: Scratch::default(), focus: vec![],
+            window: Window::new(),
+            finder: Finder::new(Rng::with_seed(!seed)),
+            tails: (0..4096)
+                .map(|at| -((at as f32 + 0.5) / 4096.0).ln())
+                .collect(),
             log: Log::default(),
             tries: 0,
             dbg: [0; 4],
@@ -144,26 +150,29 @@ impl Annealer {
         };
         let start = now();
         let mut el = 0;
-        let mut k = 0; let tele = knob("TELE", 0.) as i32; let gadgets = knob("GAD", 0.); let cpu = knob("CPU", 0.) > 0.;
+        let mut k = 0;
+        let cpu = knob("CPU", 0.) > 0.;
         while el < tries {
             k += 1;
-            if !cpu { el = (25 * self.tries + 50 * self.scratch.work + 100 * self.scratch.stats[1] + 250 * self.scratch.stats[2]) / 1000; } else if k % 16 == 0 {
+            if !cpu {
+                el = (20 * self.tries
+                    + 45 * self.finder.work
+                    + 100 * self.dbg[1]
+                    + 250 * self.dbg[2])
+                    / 1000;
+            } else if k % 16 == 0 {
                 el = now() - start;
             }
             self.log.truncate(0);
             self.window.numbered = 0;
-            if tele > 0 && k % tele == 0 {
-                let (c, gain) = (self.window.circuit(circuit.wires), self.window.gain);
-                let gs = self.matcher.library.gate_set();
-                let d = teleport(&c, gs, &mut self.rng, gadgets);
-                self.window.load(&self.matcher, &d);
-                self.window.gain = gain + gs.cost_of(&c) - gs.cost_of(&d);
-                for slot in 1..=self.window.slots.highest { self.window.tidy(&self.matcher, slot, &mut self.log); }
-            }
             let done = el as f64 / tries as f64;
             self.round(
                 None,
-                if done > 0.96 { self.tuning.cold * (1. - done) * 25. } else { self.tuning.hot + (self.tuning.cold - self.tuning.hot) * done },
+                if done > 0.96 {
+                    self.tuning.cold * (1. - done) * 25.
+                } else {
+                    self.tuning.hot + (self.tuning.cold - self.tuning.hot) * done
+                },
                 false,
                 &mut best,
             );
@@ -173,12 +182,12 @@ impl Annealer {
                 }
             }
         }
-        let s = std::mem::take(&mut self.scratch.stats);
+        let s = self.dbg;
         (
             best.0,
             self.window.gain,
             [
-                std::mem::take(&mut self.scratch.work),
+                std::mem::take(&mut self.finder.work),
                 s[0],
                 s[1],
                 s[2],
@@ -245,101 +254,34 @@ impl Annealer {
         best: &mut (Cost, usize),
     ) {
         let scale = (temperature * f64::from(UNIT)) as f32;
-        let mut finder = Finder {
-            matcher: &self.matcher,
-            window: &mut self.window,
-            scratch: &mut self.scratch,
-            rng: &mut self.rng,
-            pairs,
-            allowance: 0, chances: [0; 3],
-        };
-        let t = self.tuning;
-        finder.chances = [t.down, t.chance, t.up].map(|x| (x * 1000.) as i32);
-        let near = [t.fdown, t.fchance, t.up].map(|x| (x * 1000.) as i32);
-        let far = finder.chances;
-        let (mut left, mut excess) = (0i32, 0);
-        let mut done = 0;
-        while done < TRIES_PER_ROUND || left > 0 {
-            done += 1;
-            let mut slot;
-            let draw = -scale * (1.0 - finder.rng.f32()).ln();
-            if left > 0 {
-                left -= 1;
-                let w = &*finder.window;
-                let at = finder.rng.usize(..self.focus.len());
-                slot = self.focus[at];
-                if w.ports[2 * slot].code == 0 { self.focus.swap_remove(at); if self.focus.is_empty() { left = 0; } continue; }
-                let mut bits = finder.rng.u64(..);
-                for _ in 0..(bits & 255) * t.hops as u64 >> 8 {
-                    bits >>= 12;
-                    let mut port = 2 * slot + (bits & 1) as u16;
-                    if w.ports[port].run == 0 { port ^= 1; }
-                    let run = match (bits >> 1 & 7) * 3 >> 3 { 2 => w.ports[port].run, side => w.beside(port, side as usize) };
-                    if let Some(p) = w.members(run).nth(((bits >> 4 & 255) as usize * w.runs[run].len as usize) >> 8) { slot = p / 2; }
-                }
-                finder.allowance = draw as Energy;
-                finder.chances = near;
-            } else {
-                slot = finder.rng.u16(1..=finder.window.slots.highest);
-                finder.allowance = (draw + scale * t.boost as f32) as Energy;
-                finder.chances = far;
-                excess = 0;
-                self.focus.clear();
+        let (t, window) = (self.tuning, &mut self.window);
+        self.finder.terms.chances = [t.down, t.chance, t.up].map(|x| (x * 1000.) as i32);
+        for _ in 0..TRIES_PER_ROUND {
+            let bits = self.rng.u64(..);
+            let slot = 1 + ((bits >> 32) * u64::from(window.slots.highest) >> 32) as u16;
+            let codes = [0, 1].map(|port| window.ports[2 * slot + port].code);
+            if codes[0] == TAKEN {
+                continue;
             }
-            if let Some(found) = finder.find(slot) {
-                let gain = finder.window.gain;
-                let made = finder.window.splice(&self.matcher, &finder.scratch.site, found, &mut self.log);
-                let d = gain - finder.window.gain;
-                let rise = d.two_qubit * 600 + d.gates * 400;
-                excess += rise;
-                self.focus.extend(made);
-                if excess <= 0 || self.focus.is_empty() { left = 0; } else if rise > 0 { left = t.k as i32; }
-                if done > 100000 { left = 0; }
-                if finder.window.gain > best.0 || (drift && finder.window.gain == best.0) {
-                    *best = (finder.window.gain, self.log.len());
+            self.finder.terms.allowance =
+                (scale * self.tails[(bits >> 1) as usize % 4096]) as Energy;
+            let anchor = 2 * slot + (u16::from(codes[0] == codes[1]) & bits as u16);
+            self.finder.search(&self.matcher.trie, window, anchor);
+            while !self.finder.drawn.is_empty() {
+                let found = self
+                    .finder
+                    .drawn
+                    .swap_remove(self.rng.usize(..self.finder.drawn.len()));
+                self.dbg[1] += 1;
+                if window.apply(&self.matcher, &found, pairs, &mut self.rng, &mut self.log) {
+                    self.dbg[2] += 1;
+                    if window.gain > best.0 || (drift && window.gain == best.0) {
+                        *best = (window.gain, self.log.len());
+                    }
+                    break;
                 }
             }
         }
-        self.tries += done;
+        self.tries += TRIES_PER_ROUND;
     }
-}
-
-fn teleport(c: &Circuit, gs: &regraft_circuit::GateSet, rng: &mut Rng, gadgets: f64) -> Circuit {
-    use regraft_circuit::*;
-    let [h, x, rz, cx] = ["h", "x", "rz", "cx"].map(|n| gs.kind(n).unwrap());
-    let mut val: Vec<u64> = (0..c.wires).map(|_| rng.u64(..) & !1).collect();
-    let mut spots: rustc_hash::FxHashMap<u64, Vec<(usize, u32, u64)>> = Default::default();
-    for w in 0..c.wires { spots.entry(val[w as usize]).or_default().push((0, w, 0)); }
-    let mut rots = vec![]; let mut states = vec![val.clone()];
-    let mut last = vec![[usize::MAX; 2]; c.wires as usize]; let mut gads = vec![];
-    for (i, g) in c.gates.iter().enumerate() {
-        let w = *g.wires().last().unwrap() as usize;
-        let k = g.op.kind;
-        if k == h { val[w] = rng.u64(..) & !1 } else if k == x { val[w] ^= 1 } else if k == cx { val[w] ^= val[g.wires[0] as usize] }
-        if k == rz { rots.push((i, val[w])); } else { spots.entry(val[w] & !1).or_default().push((i + 1, w as u32, val[w] & 1)); }
-        let [a, b] = last[w];
-        if k == cx && a != usize::MAX && c.gates[a] == *g && c.gates[b].op.kind == rz && states[a][w] == val[w] && states[a][g.wires[0] as usize] == val[g.wires[0] as usize] { gads.push((a, b, i, states[b][w])); }
-        for &u in g.wires() { last[u as usize] = [last[u as usize][1], i]; }
-        states.push(val.clone());
-    }
-    let mut ins: Vec<Vec<Gate>> = vec![vec![]; c.gates.len() + 1];
-    let mut gone = vec![false; c.gates.len()];
-    let signed = |i: usize, flip: bool| Op::new(rz, if flip { -&c.gates[i].op.angle } else { c.gates[i].op.angle.clone() });
-    if !gads.is_empty() && rng.f64() < gadgets {
-        let (a, b, e, p) = gads[rng.usize(..gads.len())];
-        let mut opts = vec![];
-        for (t, g) in c.gates.iter().enumerate() { if t >= a && t <= e { continue; } for &u in g.wires() { let s = &states[t + 1]; for v in 0..c.wires { if (s[u as usize] ^ s[v as usize] ^ p) < 2 { opts.push((t + 1, u, v, s[u as usize] ^ s[v as usize] ^ p)); } } } }
-        if !opts.is_empty() {
-            let (t, mut u, mut v, f) = opts[rng.usize(..opts.len())];
-            if rng.bool() { std::mem::swap(&mut u, &mut v); }
-            gone[a] = true; gone[b] = true; gone[e] = true;
-            ins[t].extend([Gate::two(Op::plain(cx), u, v), Gate::one(signed(b, f == 1), v), Gate::two(Op::plain(cx), u, v)]);
-        }
-    } else { for (i, p) in rots {
-        let s = &spots[&(p & !1)];
-        if s.len() > 1 && rng.f64() < 0.5 { let (t, w, f) = s[rng.usize(..s.len())]; gone[i] = true; ins[t].push(Gate::one(signed(i, f != p & 1), w)); }
-    } }
-    let mut out = Circuit::new(c.wires);
-    for (i, v) in ins.into_iter().enumerate() { out.gates.extend(v); if i < gone.len() && !gone[i] { out.gates.push(c.gates[i].clone()); } }
-    out
 }

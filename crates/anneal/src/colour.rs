@@ -1,11 +1,12 @@
 //! Which gates commute, as far as the library's two-gate swaps can prove it.
 
+use bytemuck::Zeroable;
 use regraft_circuit::Kind;
 use regraft_rules::{AngleExpr, Library, Pattern, Rule, RuleIx};
 use rustc_hash::FxHashMap;
 
 /// A class of ports. Two gates commute when they have one colour on every wire that they share.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Zeroable)]
 pub(crate) struct Colour(u16);
 
 impl Colour {

@@ -1,188 +1,197 @@
-//! One try: walks the trie from a gate, and picks one of the moves that match there.
+//! Walks the trie from one gate, and draws among the moves that match there.
 
+use arrayvec::ArrayVec;
 use fastrand::Rng;
-use regraft_circuit::Coupling;
 
-use crate::matcher::Matcher;
-use crate::moves::{Energy, Move};
-use crate::splice::Site;
-use crate::trie::{Filled, Key, Node};
-use crate::window::{MAX_LIVE_GATES, PortIx, RunIx, Slot, TAKEN, Table, Window};
+use crate::kinds::Energy;
+use crate::moves::MAX_LEFT;
+use crate::trie::{Filled, Key, Node, Trie};
+use crate::window::{Port, PortIx, Run, RunIx, TAKEN, Table, Window};
 
-/// What a finder keeps between tries.
-pub(crate) struct Scratch {
-    pub site: Site,
-    registers: [RunIx; 256],
-    /// 1 for each wire of the partial match.
-    wires: Table<u8>,
-    /// Counts down the chances of the moves passed over; the move that ends it is taken.
-    clock: i32,
+/// A chance of this much is about certain.
+pub(crate) const CERTAIN: i32 = 1000;
+
+/// The most moves that one try draws.
+const MAX_DRAWN: usize = 4;
+
+/// A move, and the port by which each of its gates was found.
+#[derive(Clone, Copy)]
+pub(crate) struct Match {
+    pub index: u32,
+    pub ports: [PortIx; MAX_LEFT],
+}
+
+/// What a try may take.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Terms {
+    /// The greatest rise in energy.
+    pub allowance: Energy,
+    /// The chance that a move which matches is drawn: downhill, level and uphill.
+    pub chances: [i32; 3],
+}
+
+/// Finds moves, one gate at a time.
+pub(crate) struct Finder {
+    pub terms: Terms,
+    /// The moves that the last search drew.
+    pub drawn: ArrayVec<Match, MAX_DRAWN>,
     /// How many trie nodes have been entered.
     pub work: u64,
-    pub stats: [u64; 4],
+    path: [PortIx; MAX_LEFT],
+    registers: [RunIx; 256],
+    /// Counts down the chances of the moves passed over; the move that ends it is drawn.
+    clock: i32,
+    rng: Rng,
 }
 
-impl Default for Scratch {
-    fn default() -> Self {
+/// One search.
+struct Search<'a> {
+    finder: &'a mut Finder,
+    trie: &'a Trie,
+    ports: &'a mut Table<Port>,
+    runs: &'a mut Table<Run>,
+    /// 1 for each wire of the partial match.
+    wires: &'a mut Table<u8>,
+}
+
+impl Finder {
+    pub fn new(rng: Rng) -> Self {
         Self {
-            site: Site::default(),
-            registers: [0; 256],
-            wires: Table::default(),
-            clock: 0,
+            terms: Terms::default(),
+            drawn: ArrayVec::new(),
             work: 0,
-            stats: [0; 4],
+            path: [0; MAX_LEFT],
+            registers: [0; 256],
+            clock: 0,
+            rng,
         }
+    }
+
+    /// Draws among the matches that start at `anchor`.
+    #[inline]
+    pub fn search(&mut self, trie: &Trie, window: &mut Window, anchor: PortIx) {
+        self.drawn.clear();
+        let Some(root) = trie.probes.first() else {
+            return;
+        };
+        let mut search = Search {
+            finder: self,
+            trie,
+            ports: &mut window.ports,
+            runs: &mut window.runs,
+            wires: &mut window.in_match,
+        };
+        let port = search.ports[anchor];
+        search.open(1, port);
+        for key in [port.code, port.exact] {
+            search.enter(trie.child(root, key), anchor, 0);
+        }
+        search.close(port);
     }
 }
 
-/// The search for one move.
-pub(crate) struct Finder<'a> {
-    pub matcher: &'a Matcher,
-    pub window: &'a mut Window,
-    pub scratch: &'a mut Scratch,
-    pub rng: &'a mut Rng,
-    pub pairs: Option<&'a Coupling>,
-    /// The greatest rise that this try accepts.
-    pub allowance: Energy,
- pub chances: [i32; 3],
-}
-
-impl<'a> Finder<'a> {
-    /// A move whose match starts at `slot` and can be applied. It is left in the scratch's site.
+impl Search<'_> {
+    /// Adds the wire of `port` to the match.
     #[inline]
-    pub fn find(&mut self, slot: Slot) -> Option<&'a Move> {
-        let trie = &self.matcher.trie;
-        let (port, root) = (self.window.ports[2 * slot], trie.probes.first()?);
-        if port.code == TAKEN {
-            return None;
+    fn open(&mut self, register: u8, port: Port) {
+        self.finder.registers[usize::from(register)] = port.run;
+        (self.runs[port.run].register, self.wires[port.wire]) = (register, 1);
+    }
+
+    #[inline]
+    fn close(&mut self, port: Port) {
+        (self.runs[port.run].register, self.wires[port.wire]) = (0, 0);
+    }
+
+    #[inline]
+    fn run(&mut self, register: u8) -> &mut Run {
+        &mut self.runs[self.finder.registers[usize::from(register)]]
+    }
+
+    #[inline]
+    fn holds(&mut self, filled: Filled) -> bool {
+        self.run(filled.register).len == u16::from(filled.len)
+    }
+
+    /// Adds the gate of `port` to the match, if it leads to a node that this try has use for.
+    #[inline(always)]
+    fn enter(&mut self, node: Option<&Node>, port: PortIx, depth: usize) {
+        if let Some(node) = node
+            && (node.floor <= self.finder.terms.allowance) & self.holds(node.filled)
+        {
+            self.finder.work += 1;
+            self.finder.path[depth] = port;
+            if !node.leaves.is_empty() {
+                self.draw(node);
+            }
+            if node.floor_below <= self.finder.terms.allowance {
+                self.descend(node, port, depth + 1);
+            }
         }
-        self.scratch.registers[1] = port.run;
-        self.window.runs[port.run].register = 1;
-        self.scratch.wires[port.wire] = 1;
-        let mut from = |key| self.enter(trie.child(root, key)?, 2 * slot, 0);
-        let found = from(port.exact).or_else(|| from(port.code));
-        self.scratch.wires[port.wire] = 0;
-        self.window.runs[port.run].register = 0;
-        found
     }
 
-    #[inline]
-    fn holds(&self, filled: Filled) -> bool {
-        let run = self.scratch.registers[usize::from(filled.register)];
-        self.window.runs[run].len == u16::from(filled.len)
-    }
-
-    /// Adds the gate of `port` to the match, looks at what follows, and takes it out again.
-    #[inline]
-    fn enter(&mut self, node: &Node, port: PortIx, depth: usize) -> Option<&'a Move> {
-        if (node.floor > self.allowance) | !self.holds(node.filled) {
-            return None;
-        }
-        self.visit(node, port, depth)
-    }
-
-    fn visit(&mut self, node: &Node, port: PortIx, depth: usize) -> Option<&'a Move> {
-        let (window, scratch) = (&mut *self.window, &mut *self.scratch);
-        scratch.work += 1;
-        scratch.site.slots[depth] = port / 2;
-        let codes =
-            [port, port ^ 1].map(|port| std::mem::replace(&mut window.ports[port].code, TAKEN));
-        let other = window.ports[port ^ 1];
+    /// Marks the latest gate and its runs, looks at what follows, and takes the marks off again.
+    fn descend(&mut self, node: &Node, port: PortIx, depth: usize) {
+        let (own, other) = (self.ports[port], self.ports[port ^ 1]);
+        (self.ports[port].code, self.ports[port ^ 1].code) = (TAKEN, TAKEN);
         if node.opens != 0 {
-            scratch.registers[usize::from(node.opens)] = other.run;
-            window.runs[other.run].register = node.opens;
-            scratch.wires[other.wire] = 1;
+            self.open(node.opens, other);
         }
         for load in &node.loads {
-            let run = window.runs[scratch.registers[usize::from(load.from)]].beside
-                [usize::from(load.side & 1)];
-            scratch.registers[usize::from(load.into)] = run;
-            window.runs[run].register = load.into;
+            let run = self.run(load.from).beside[usize::from(load.side & 1)];
+            self.finder.registers[usize::from(load.into)] = run;
+            self.runs[run].register = load.into;
         }
-        let found = self.pick(node).or_else(|| self.probe(node, depth + 1));
-        let (window, scratch) = (&mut *self.window, &mut *self.scratch);
+        self.probe(node, depth);
         for load in &node.loads {
-            window.runs[scratch.registers[usize::from(load.into)]].register = 0;
+            self.run(load.into).register = 0;
         }
         if node.opens != 0 {
-            window.runs[other.run].register = 0;
-            scratch.wires[other.wire] = 0;
+            self.close(other);
         }
-        [window.ports[port].code, window.ports[port ^ 1].code] = codes;
-        found
+        (self.ports[port].code, self.ports[port ^ 1].code) = (own.code, other.code);
     }
 
     /// Tries every gate that could extend the match.
-    #[inline]
-    fn probe(&mut self, node: &Node, depth: usize) -> Option<&'a Move> {
-        let trie = &self.matcher.trie;
+    #[inline(always)]
+    fn probe(&mut self, node: &Node, depth: usize) {
+        let trie = self.trie;
         for probe in &trie.probes[node.probes.start as usize..node.probes.end as usize] {
-            if probe.floor > self.allowance {
+            if probe.floor > self.finder.terms.allowance {
                 break;
-            } else if !self.holds(probe.filled) {
-                continue;
             }
-            let mut port =
-                self.window.runs[self.scratch.registers[usize::from(probe.register)]].head;
+            let mut port = self.run(probe.register).head * u16::from(self.holds(probe.filled));
             while port != 0 {
-                let (own, other) = (self.window.ports[port], self.window.ports[port ^ 1]);
-                let detail = self.window.runs[other.run].register + self.scratch.wires[other.wire];
-                if let Some(child) = trie.child(probe, own.code + Key::from(detail))
-                    && let Some(found) = self.enter(child, port, depth)
-                {
-                    return Some(found);
-                }
-                if (own.exact != 0) & (own.code != TAKEN)
-                    && let Some(child) = trie.child(probe, own.exact)
-                    && let Some(found) = self.enter(child, port, depth)
-                {
-                    return Some(found);
+                let (own, other) = (self.ports[port], self.ports[port ^ 1]);
+                let detail = self.runs[other.run].register + self.wires[other.wire];
+                self.enter(trie.child(probe, own.code + Key::from(detail)), port, depth);
+                if (own.exact != 0) & (own.code != TAKEN) {
+                    self.enter(trie.child(probe, own.exact), port, depth);
                 }
                 port = own.next;
             }
         }
-        None
     }
 
     /// Gives each move that ends at `node` its chance.
-    #[inline]
-    fn pick(&mut self, node: &Node) -> Option<&'a Move> {
-        let matcher = self.matcher;
-        for at in node.leaves.start as usize..node.leaves.end as usize {
-            let leaf = matcher.trie.leaves[at];
-            if leaf.rise > self.allowance {
-                break;
-            }
-            self.scratch.stats[0] += 1;
-            {
-                self.scratch.clock -= self.chances[(leaf.rise.signum() + 1) as usize];
-                if self.scratch.clock >= 0 {
-                    continue;
+    fn draw(&mut self, node: &Node) {
+        let finder = &mut *self.finder;
+        let leaves = &self.trie.leaves[node.leaves.start as usize..node.leaves.end as usize];
+        for leaf in leaves
+            .iter()
+            .take_while(|leaf| leaf.rise <= finder.terms.allowance)
+        {
+            finder.clock -= finder.terms.chances[(leaf.rise.signum() + 1) as usize];
+            if finder.clock < 0 {
+                finder.clock = finder.rng.i32(0..2 * CERTAIN);
+                let found = Match {
+                    index: leaf.index,
+                    ports: finder.path,
+                };
+                if finder.drawn.try_push(found).is_err() {
+                    finder.drawn[finder.rng.usize(..MAX_DRAWN)] = found;
                 }
-                self.scratch.clock = self.rng.i32(0..2000);
-            }
-            let found = &matcher.moves[leaf.index as usize];
-            self.scratch.stats[1] += 1;
-            if self.fits(found) {
-                self.scratch.stats[2] += 1;
-                return Some(found);
             }
         }
-        None
-    }
-
-    #[inline(never)]
-    fn fits(&mut self, found: &Move) -> bool {
-        let (window, site) = (&mut *self.window, &mut self.scratch.site);
-        if !window.bind(site, found) || window.slots.in_use() + found.right.len() > MAX_LIVE_GATES {
-            return false;
-        }
-        window.cut(site, found, self.rng);
-        let wire = |wire: u8| u32::from(site.cuts[usize::from(wire)].wire) - 1;
-        let routed = self.pairs.is_none_or(|pairs| {
-            let mut gates = found.right.iter().filter(|gate| gate.arity() == 2);
-            gates.all(|gate| pairs.allows(wire(gate.wires[0]), wire(gate.wires[1])))
-        });
-        routed && window.is_convex(site)
     }
 }

@@ -2,18 +2,20 @@
 
 use arrayvec::ArrayVec;
 use fastrand::Rng;
-use regraft_circuit::{Cost, Kind};
-use regraft_rules::{MAX_GATES, MAX_VARIABLES, MAX_WIRES, Pattern};
+use regraft_circuit::{Coupling, Kind};
+use regraft_rules::{AngleExpr, MAX_GATES, MAX_VARIABLES, MAX_WIRES, Pattern};
 
+use crate::find::Match;
 use crate::log::Log;
 use crate::matcher::Matcher;
-use crate::moves::{MAX_LEFT, Move};
-use crate::window::{Label, PortIx, RunIx, SPACING, Slot, TAKEN, Window, members};
+use crate::moves::{MAX_LEFT, MatchedPort, Move};
+use crate::trie::Key;
+use crate::window::{Label, MAX_LIVE_GATES, PortIx, RunIx, SPACING, Slot, TAKEN, Window, members};
 
 /// Where one wire of a move lies in the window.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Cut {
-    pub wire: u16,
+struct Cut {
+    wire: u16,
     /// The first and last run of the match.
     runs: [RunIx; 2],
     /// If the move splits a run: its other gates go after the move when their labels reach this.
@@ -21,35 +23,78 @@ pub(crate) struct Cut {
 }
 
 /// A match that is ready to be applied.
-#[derive(Default)]
-pub(crate) struct Site {
-    /// In the order of matching.
-    pub slots: [Slot; MAX_LEFT],
-    pub variables: [u64; MAX_VARIABLES],
-    pub cuts: ArrayVec<Cut, MAX_WIRES>,
+struct Site {
+    /// The port by which each gate was found.
+    ports: [PortIx; MAX_LEFT],
+    variables: [u64; MAX_VARIABLES],
+    cuts: ArrayVec<Cut, MAX_WIRES>,
+}
+
+impl Site {
+    /// Whether `pairs` has the wires of every two-qubit gate that a move makes.
+    fn is_routed(&self, found: &Move, pairs: &Coupling) -> bool {
+        let wire = |wire: u8| u32::from(self.cuts[usize::from(wire)].wire) - 1;
+        let mut gates = found.right.iter().filter(|gate| gate.arity() == 2);
+        gates.all(|gate| pairs.allows(wire(gate.wires[0]), wire(gate.wires[1])))
+    }
+
+    #[inline]
+    fn port(&self, port: MatchedPort) -> PortIx {
+        self.ports[usize::from(port / 2)] ^ PortIx::from(port % 2)
+    }
 }
 
 impl Window {
-    /// Binds the variables of a move that the trie has found, and tests the remaining angles.
-    #[inline]
-    pub fn bind(&self, site: &mut Site, found: &Move) -> bool {
-        let angle = |place: u8| self.gates[site.slots[usize::from(place)]].angle;
+    /// Applies a move that the trie has found at `ports`, unless its angles do not fit, it needs a
+    /// pair of wires that `pairs` lacks, or its gates cannot be brought together.
+    pub fn apply(
+        &mut self,
+        matcher: &Matcher,
+        found: &Match,
+        pairs: Option<&Coupling>,
+        rng: &mut Rng,
+        log: &mut Log,
+    ) -> bool {
+        let (ports, found) = (found.ports, &matcher.moves[found.index as usize]);
+        let angle = |place: u8| self.gates[ports[usize::from(place)] / 2].angle;
         let variables = found.binders.map(angle);
-        let fits = found
-            .tests
-            .iter()
-            .all(|(place, expr)| expr.eval_turns(&variables) == angle(*place));
-        site.variables = variables;
-        fits
+        let fits = |(place, expr): &(u8, AngleExpr)| expr.eval_turns(&variables) == angle(*place);
+        if !found.tests.iter().all(fits) || self.slots.in_use() + found.right.len() > MAX_LIVE_GATES
+        {
+            return false;
+        }
+        let mut site = Site {
+            ports,
+            variables,
+            cuts: ArrayVec::new(),
+        };
+        let matched = &ports[..found.left.len()];
+        self.mark(matched, |_| [TAKEN; 2]);
+        self.cut(&mut site, found, rng);
+        let possible =
+            pairs.is_none_or(|pairs| site.is_routed(found, pairs)) && self.is_convex(&site);
+        if possible {
+            self.splice(matcher, &site, found, log);
+        } else {
+            self.mark(matched, |kind| matcher.kinds[kind].codes);
+        }
+        possible
+    }
+
+    /// Sets the codes of the gates of some ports.
+    #[inline]
+    fn mark(&mut self, ports: &[PortIx], codes: impl Fn(Kind) -> [Key; 2]) {
+        for &port in ports {
+            [self.ports[port & !1].code, self.ports[port | 1].code] =
+                codes(Kind(self.gates[port / 2].kind));
+        }
     }
 
     /// Finds the ends of a move's wires, and draws where to split the runs that it must split.
     #[inline]
-    pub fn cut(&self, site: &mut Site, found: &Move, rng: &mut Rng) {
-        site.cuts.clear();
+    fn cut(&self, site: &mut Site, found: &Move, rng: &mut Rng) {
         for stretch in &found.stretches {
-            let port =
-                |end: u8| self.ports[2 * site.slots[usize::from(end / 2)] + u16::from(end % 2)];
+            let port = |end: u8| self.ports[site.port(end)];
             let [first, last] = stretch.ends.map(port);
             let len = self.runs[first.run].len;
             let pivot = (first.run == last.run && !stretch.keeps_run && len > 1).then(|| {
@@ -67,7 +112,7 @@ impl Window {
 
     /// Whether the matched gates can be brought together: no gate must come both after and before
     /// them. Their ports must be marked as taken.
-    pub fn is_convex(&mut self, site: &Site) -> bool {
+    fn is_convex(&mut self, site: &Site) -> bool {
         self.search += 2;
         let (is_before, is_after) = (self.search, self.search + 1);
         let mut latest = Label::MIN;
@@ -137,11 +182,22 @@ impl Window {
     }
 
     /// Replaces the matched gates, which must be convex, with the move's right side.
-    pub fn splice(&mut self, matcher: &Matcher, site: &Site, found: &Move, log: &mut Log) -> ArrayVec<Slot, MAX_GATES> {
-        let matched = found
-            .places
+    fn splice(&mut self, matcher: &Matcher, site: &Site, found: &Move, log: &mut Log) {
+        for port in found
+            .left
             .iter()
-            .map(|&place| site.slots[usize::from(place)]);
+            .map(|&port| site.port(port))
+            .filter(|port| port % 2 == 1)
+        {
+            let gate = &mut self.gates[port / 2];
+            let turn = matcher.kinds[Kind(gate.kind)]
+                .turn
+                .expect("only a gate that turns matches either way round");
+            log.begin(turn, [gate.number].into_iter());
+            gate.number = self.numbered;
+            self.numbered += 1;
+        }
+        let matched = found.left.iter().map(|&port| site.port(port) / 2);
         log.begin(
             found.rule,
             matched.clone().map(|slot| self.gates[slot].number),
@@ -174,7 +230,6 @@ impl Window {
         for &tail in &tails {
             self.tidy_run(matcher, tail, log);
         }
-        made
     }
 
     /// Clears the emptied runs of a cut, splits its run if need be, and returns the run after which
@@ -250,7 +305,7 @@ impl Window {
     #[inline]
     fn tidy_run(&mut self, matcher: &Matcher, run: RunIx, log: &mut Log) {
         let merges = |&port: &PortIx| {
-            matcher.tidy[usize::from(self.gates[port / 2].kind)]
+            matcher.kinds[Kind(self.gates[port / 2].kind)]
                 .merge
                 .is_some()
         };
@@ -263,11 +318,11 @@ impl Window {
     #[inline]
     pub fn tidy(&mut self, matcher: &Matcher, slot: Slot, log: &mut Log) {
         let kind = self.gates[slot].kind;
-        let (tidy, own) = (matcher.tidy[usize::from(kind)], self.ports[2 * slot]);
+        let (tidy, own) = (&matcher.kinds[Kind(kind)], self.ports[2 * slot]);
         let Some(merge) = tidy.merge.filter(|_| own.code != TAKEN) else {
             return;
         };
-        let cost: Cost = matcher.library.gate_set().cost(Kind(kind));
+        let cost = tidy.cost;
         let alike = |window: &Self, port| port != 2 * slot && window.ports[port].code == own.code;
         while let Some(port) = { self.members(own.run).find(|&port| alike(self, port)) } {
             let (other, gate) = (self.gates[port / 2], &mut self.gates[slot]);

@@ -14,8 +14,11 @@ pub(crate) struct Trace<'a> {
     pub gates: &'a [Pattern],
     /// For each gate, all the gates that must come before it.
     earlier: ArrayVec<GateMask, MAX_GATES>,
+    later: ArrayVec<GateMask, MAX_GATES>,
+    /// For each gate, the gates that share a wire with it.
+    neighbours: ArrayVec<GateMask, MAX_GATES>,
     /// For each gate and port, the number of its run along the wire.
-    pub runs: ArrayVec<[usize; 2], MAX_GATES>,
+    pub runs: ArrayVec<[u8; 2], MAX_GATES>,
 }
 
 impl<'a> Trace<'a> {
@@ -23,6 +26,16 @@ impl<'a> Trace<'a> {
         let mut trace = Self {
             gates,
             earlier: ArrayVec::new(),
+            later: gates.iter().map(|_| 0).collect(),
+            neighbours: gates
+                .iter()
+                .map(|gate| {
+                    gate.wires()
+                        .iter()
+                        .flat_map(|&wire| ports_on(gates, wire))
+                        .fold(0, |all, (other, ..)| all | 1 << other)
+                })
+                .collect(),
             runs: ArrayVec::new(),
         };
         let mut last_run = [(0, Colour::RIGID); MAX_WIRES];
@@ -35,11 +48,12 @@ impl<'a> Trace<'a> {
                 .filter(blocks)
                 .map(|other| trace.earlier[other] | 1 << other);
             trace.earlier.push(earlier.fold(0, |all, some| all | some));
+            bits(trace.earlier[index]).for_each(|other| trace.later[other] |= 1 << index);
             let mut runs = [0; 2];
             for (port, &wire) in gate.wires().iter().enumerate() {
                 let (number, colour) = &mut last_run[usize::from(wire)];
                 let own = colours.of(gate.kind)[port];
-                *number += usize::from(!own.mixes_with(*colour));
+                *number += u8::from(!own.mixes_with(*colour));
                 (*colour, runs[port]) = (own, *number);
             }
             trace.runs.push(runs);
@@ -54,23 +68,31 @@ impl<'a> Trace<'a> {
 
     /// The gates that can come last.
     pub fn lasts(&self) -> impl Iterator<Item = usize> {
-        let followed = self.earlier.iter().fold(0, |all, some| all | some);
-        (0..self.gates.len()).filter(move |&gate| followed >> gate & 1 == 0)
+        (0..self.gates.len()).filter(|&gate| self.later[gate] == 0)
     }
 
     /// How many gates one run holds.
-    pub fn run_len(&self, wire: u8, run: usize) -> usize {
+    pub fn run_len(&self, wire: u8, run: u8) -> usize {
         ports_on(self.gates, wire)
             .filter(|&(gate, port, _)| self.runs[gate][port] == run)
             .count()
     }
 
-    /// Whether no other gate must stand between two gates of `set`.
-    pub fn is_convex(&self, set: GateMask) -> bool {
-        let gates = || self.earlier.iter().enumerate();
-        let inside = gates().filter(|(gate, _)| set >> gate & 1 == 1);
-        let before = inside.fold(0, |all, (_, earlier)| all | earlier) & !set;
-        gates().all(|(gate, earlier)| before >> gate & 1 == 0 || earlier & set == 0)
+    /// The gates that share a wire with `set` and can join it with no other gate coming between.
+    pub fn fringe(&self, set: GateMask) -> impl Iterator<Item = usize> {
+        let around = |masks: &[GateMask]| bits(set).fold(0, |all, gate| all | masks[gate]) & !set;
+        let (before, after) = (around(&self.earlier), around(&self.later));
+        let near = if set == 0 {
+            self.all()
+        } else {
+            around(&self.neighbours)
+        };
+        bits(near)
+            .filter(move |&gate| self.earlier[gate] & after == 0 && self.later[gate] & before == 0)
+    }
+
+    pub fn all(&self) -> GateMask {
+        ((1_u64 << self.gates.len()) - 1) as GateMask
     }
 
     /// The gates after `rename`, in the one order that all equal traces share.
@@ -83,4 +105,13 @@ impl<'a> Trace<'a> {
         }
         sorted
     }
+}
+
+/// The gates in a set.
+pub(crate) fn bits(mut set: GateMask) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let gate = (set != 0).then(|| set.trailing_zeros() as usize);
+        set &= set.wrapping_sub(1);
+        gate
+    })
 }

@@ -4,15 +4,12 @@
 //! in *registers*. A trie node *probes* some registers: each gate in such a run gives a *key* (its
 //! kind, its port, and the register of its other run), and a key selects a child.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use arrayvec::ArrayVec;
 use regraft_circuit::Kind;
-use regraft_rules::{MAX_WIRES, Pattern};
 
-use crate::moves::{Energy, MAX_LEFT};
-use crate::trace::{GateMask, Trace};
+use crate::kinds::Energy;
 
 /// A slot for a run. Register 0 holds a run that is always empty.
 pub(crate) type Register = u8;
@@ -32,14 +29,14 @@ pub(crate) fn port_code(kind: Kind, port: usize) -> Key {
 }
 
 /// A run that lies inside a match must hold nothing else.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Filled {
     pub register: Register,
     pub len: u8,
 }
 
 /// Fills a register with a neighbour of another register's run.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Load {
     pub into: Register,
     pub from: Register,
@@ -48,10 +45,8 @@ pub(crate) struct Load {
 }
 
 /// How a match grows by one gate.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Growth {
-    /// How often such a gate is found. Rare gates are looked for first.
-    commonness: u8,
     /// Where the gate is found.
     pub probe: Register,
     pub key: Key,
@@ -60,165 +55,6 @@ pub(crate) struct Growth {
     /// The register that takes the run at the gate's other port, if its wire is new.
     pub opens: Register,
     pub loads: ArrayVec<Load, 4>,
-}
-
-/// The runs of one wire that a partial match has touched.
-#[derive(Clone, Copy)]
-struct Reach {
-    /// The first and last run, by their number in the trace.
-    runs: [usize; 2],
-    /// Their registers.
-    inner: [Register; 2],
-    /// The registers of the runs beyond them.
-    outer: [Register; 2],
-}
-
-/// The most equally good plans that are followed. Only very symmetric sides have more.
-const MAX_TIES: usize = 12;
-
-/// Part of a left side, in an order in which it can be matched.
-#[derive(Clone, Default)]
-pub(crate) struct Plan {
-    /// The gates so far.
-    pub order: ArrayVec<usize, MAX_LEFT>,
-    /// The rule's wires, as they were met.
-    pub wires: ArrayVec<u8, MAX_WIRES>,
-    taken: GateMask,
-    reaches: [Option<Reach>; MAX_WIRES],
-    registers: Register,
-}
-
-impl Plan {
-    /// The least way to match all of `left`. Sides that are equal up to commutation and renaming
-    /// get equal growths. `constant` gives the detail of a one-qubit gate.
-    pub fn of(left: &Trace, constant: &dyn Fn(&Pattern) -> Key) -> Option<(Plan, Vec<Growth>)> {
-        let mut plans: ArrayVec<Plan, MAX_TIES> = [Plan::default()].into_iter().collect();
-        let mut growths = Vec::new();
-        for _ in left.gates {
-            let mut least: Option<Growth> = None;
-            for plan in std::mem::take(&mut plans) {
-                for gate in plan.candidates(left) {
-                    for port in 0..left.gates[gate].arity() {
-                        let Some((grown, growth)) = plan.grow(left, gate, port, constant) else {
-                            continue;
-                        };
-                        if least.as_ref().is_none_or(|least| growth < *least) {
-                            least = Some(growth.clone());
-                            plans.clear();
-                        }
-                        if least == Some(growth) && !plans.is_full() {
-                            plans.push(grown);
-                        }
-                    }
-                }
-            }
-            growths.push(least?);
-        }
-        let plan = plans.swap_remove(0);
-        (Key::from(plan.registers) + 1 < DETAILS).then_some((plan, growths))
-    }
-
-    fn candidates(&self, left: &Trace) -> impl Iterator<Item = usize> {
-        (0..left.gates.len())
-            .filter(|gate| self.taken >> gate & 1 == 0 && left.is_convex(self.taken | 1 << gate))
-    }
-
-    /// Adds `gate`, to be found through `port`.
-    fn grow(
-        &self,
-        left: &Trace,
-        gate: usize,
-        port: usize,
-        constant: &dyn Fn(&Pattern) -> Key,
-    ) -> Option<(Plan, Growth)> {
-        let pattern = &left.gates[gate];
-        let known = |port: usize| self.reaches[usize::from(pattern.wires[port])].is_some();
-        if if self.taken == 0 {
-            port != 0
-        } else {
-            !known(port)
-        } {
-            return None;
-        }
-        let mut plan = self.clone();
-        let mut loads = ArrayVec::new();
-        let (probe, first) = plan.touch(left, gate, port, &mut loads)?;
-        let (mut second, mut opens) = (Filled::default(), 0);
-        let mut detail = constant(pattern);
-        let mut commonness = if detail == 0 { 4 } else { 2 };
-        if pattern.arity() == 2 {
-            let register;
-            (register, second) = plan.touch(left, gate, 1 - port, &mut loads)?;
-            (detail, opens, commonness) = match known(1 - port) {
-                true => (Key::from(register) + 1, 0, 2),
-                false => (0, register, if self.taken == 0 { 0 } else { 6 }),
-            };
-        }
-        commonness -= u8::from(first.len + second.len > 0);
-        plan.order.push(gate);
-        plan.taken |= 1 << gate;
-        let key = port_code(pattern.kind, port) + detail;
-        Some((
-            plan,
-            Growth {
-                commonness,
-                probe,
-                key,
-                filled: [first, second],
-                opens,
-                loads,
-            },
-        ))
-    }
-
-    /// Extends the match to the run of one port, and returns that run's register.
-    fn touch(
-        &mut self,
-        left: &Trace,
-        gate: usize,
-        port: usize,
-        loads: &mut ArrayVec<Load, 4>,
-    ) -> Option<(Register, Filled)> {
-        let (wire, run) = (left.gates[gate].wires[port], left.runs[gate][port]);
-        let mut load = |registers: &mut Register, from, side: usize| {
-            *registers += 1;
-            loads.push(Load {
-                into: *registers,
-                from,
-                side: side as u8,
-            });
-            *registers
-        };
-        let Some(reach) = &mut self.reaches[usize::from(wire)] else {
-            self.registers += 1;
-            let own = self.registers;
-            let outer = [0, 1].map(|side| load(&mut self.registers, own, side));
-            self.reaches[usize::from(wire)] = Some(Reach {
-                runs: [run; 2],
-                inner: [own; 2],
-                outer,
-            });
-            self.wires.push(wire);
-            return Some((own, Filled::default()));
-        };
-        if let Some(side) = reach.runs.iter().position(|&end| end == run) {
-            return Some((reach.inner[side], Filled::default()));
-        }
-        let side = [reach.runs[0] - 1, reach.runs[1] + 1]
-            .iter()
-            .position(|&next| next == run)?;
-        let mut filled = Filled::default();
-        if reach.runs[0] != reach.runs[1] {
-            let len = left.run_len(wire, reach.runs[side]) as u8;
-            filled = Filled {
-                register: reach.inner[side],
-                len,
-            };
-        }
-        (reach.runs[side], reach.inner[side]) = (run, reach.outer[side]);
-        reach.outer[side] = load(&mut self.registers, reach.inner[side], side);
-        Some((reach.inner[side], filled))
-    }
 }
 
 /// A move that ends at a node.
@@ -231,7 +67,7 @@ pub(crate) struct Leaf {
 /// A trie under construction.
 #[derive(Default)]
 pub(crate) struct Draft {
-    children: BTreeMap<Growth, Draft>,
+    children: Vec<(Growth, Draft)>,
     leaves: Vec<Leaf>,
     /// The least rise of any move here or below.
     floor: Energy,
@@ -240,6 +76,20 @@ pub(crate) struct Draft {
 }
 
 impl Draft {
+    pub fn child(&self, growth: &Growth) -> Option<&Draft> {
+        let same = |other: &Growth| (other.probe, other.key) == (growth.probe, growth.key);
+        self.children
+            .iter()
+            .find(|(other, _)| same(other))
+            .map(|(_, child)| child)
+    }
+
+    pub fn probes(&self, register: Register) -> bool {
+        self.children
+            .iter()
+            .any(|(growth, _)| growth.probe == register)
+    }
+
     pub fn insert(&mut self, growths: &[Growth], leaf: Leaf) {
         let fresh = self.children.is_empty() && self.leaves.is_empty();
         self.floor = if fresh {
@@ -250,7 +100,12 @@ impl Draft {
         let Some((growth, rest)) = growths.split_first() else {
             return self.leaves.push(leaf);
         };
-        let child = self.children.entry(growth.clone()).or_default();
+        let known = self.children.iter().position(|(other, _)| other == growth);
+        let at = known.unwrap_or_else(|| {
+            self.children.push((growth.clone(), Draft::default()));
+            self.children.len() - 1
+        });
+        let child = &mut self.children[at].1;
         child.insert(rest, leaf);
         let other = if growth.opens == 0 {
             (growth.key % DETAILS).saturating_sub(1)
@@ -264,7 +119,10 @@ impl Draft {
 /// A partial match, with what makes it and what may follow.
 #[derive(Clone, Debug)]
 pub(crate) struct Node {
+    /// The least rise of any move here or below.
     pub floor: Energy,
+    /// The least rise of any move below.
+    pub floor_below: Energy,
     pub filled: Filled,
     pub opens: Register,
     pub loads: ArrayVec<Load, 4>,
@@ -306,7 +164,11 @@ impl Trie {
             let (leaves, probes) = (trie.leaves.len(), trie.probes.len());
             trie.leaves.extend(&draft.leaves);
             trie.leaves[leaves..].sort_by_key(|leaf| leaf.rise);
-            let mut children: Vec<_> = draft.children.iter().collect();
+            let mut children: Vec<_> = draft
+                .children
+                .iter()
+                .map(|(growth, child)| (growth, child))
+                .collect();
             children.sort_by_key(|(growth, _)| growth.probe);
             for group in children.chunk_by(|a, b| a.0.probe == b.0.probe) {
                 trie.push_probe(group);
@@ -347,6 +209,11 @@ impl Trie {
         self.keys.push(growth.map_or(0, |growth| growth.key));
         self.nodes.push(Node {
             floor: draft.floor,
+            floor_below: draft
+                .children
+                .iter()
+                .map(|(_, child)| child.floor)
+                .fold(Energy::MAX, Energy::min),
             filled: growth.map_or_else(Filled::default, |growth| growth.filled[1]),
             opens: growth.map_or(0, |growth| growth.opens),
             loads: loads

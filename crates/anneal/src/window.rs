@@ -6,11 +6,12 @@
 
 use std::ops::{Index, IndexMut};
 
+use bytemuck::{Zeroable, zeroed_box};
 use regraft_circuit::{Circuit, Cost, Kind};
 
 use crate::colour::Colour;
 use crate::matcher::Matcher;
-use crate::trie::{Key, Register, port_code};
+use crate::trie::{Key, Register};
 
 /// The most gates in a window, and the most wires.
 pub const MAX_WINDOW_GATES: usize = 10_000;
@@ -34,18 +35,8 @@ pub(crate) const SPACING: Label = 1 << 20;
 pub(crate) const TAKEN: Key = 0;
 
 /// An array that any 16-bit index fits, so that no access needs a check.
-pub(crate) struct Table<T>(Box<[T; 1 << 16]>);
-
-impl<T: Clone + Default> Default for Table<T> {
-    fn default() -> Self {
-        let items = vec![T::default(); 1 << 16].into_boxed_slice();
-        Self(
-            items
-                .try_into()
-                .unwrap_or_else(|_| unreachable!("the lengths are equal")),
-        )
-    }
-}
+#[derive(Zeroable)]
+pub(crate) struct Table<T>([T; 1 << 16]);
 
 impl<T> Index<u16> for Table<T> {
     type Output = T;
@@ -63,7 +54,7 @@ impl<T> IndexMut<u16> for Table<T> {
     }
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Zeroable)]
 pub(crate) struct Gate {
     /// The angle's shadow.
     pub angle: u64,
@@ -75,7 +66,7 @@ pub(crate) struct Gate {
     pub kind: u8,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Zeroable)]
 pub(crate) struct Port {
     pub code: Key,
     /// For a rotation by one of the library's constants, the key that says so; otherwise 0.
@@ -88,7 +79,7 @@ pub(crate) struct Port {
     pub prev: PortIx,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Zeroable)]
 pub(crate) struct Run {
     /// The runs before and after. Each wire starts and ends with an empty, rigid run.
     pub beside: [RunIx; 2],
@@ -126,11 +117,12 @@ impl Pool {
 }
 
 /// The state of a walk.
-#[derive(Default)]
 pub(crate) struct Window {
-    pub gates: Table<Gate>,
-    pub ports: Table<Port>,
-    pub runs: Table<Run>,
+    pub gates: Box<Table<Gate>>,
+    pub ports: Box<Table<Port>>,
+    pub runs: Box<Table<Run>>,
+    /// 1 for each wire of a partial match.
+    pub in_match: Box<Table<u8>>,
     pub slots: Pool,
     run_pool: Pool,
     /// How many gates have been numbered.
@@ -143,11 +135,21 @@ pub(crate) struct Window {
 }
 
 impl Window {
-    pub fn circuit(&self, wires: u32) -> Circuit {
-        let mut slots: Vec<Slot> = (1..=self.slots.highest).filter(|&s| self.ports[2 * s].code != TAKEN).collect();
-        slots.sort_by_key(|&s| self.gates[s].label);
-        Circuit { wires, gates: slots.iter().map(|&s| regraft_circuit::Gate { op: regraft_circuit::Op::new(Kind(self.gates[s].kind), regraft_circuit::Angle::from_turns(self.gates[s].angle)), wires: [0, 1].map(|p| u32::from(self.ports[2 * s + p].wire).wrapping_sub(1)) }).collect() }
+    pub fn new() -> Self {
+        Self {
+            gates: zeroed_box(),
+            ports: zeroed_box(),
+            runs: zeroed_box(),
+            in_match: zeroed_box(),
+            slots: Pool::default(),
+            run_pool: Pool::default(),
+            numbered: 0,
+            gain: Cost::ZERO,
+            search: 0,
+            stack: Vec::new(),
+        }
     }
+
     /// Starts again from `circuit`, whose gates keep their numbers.
     pub fn load(&mut self, matcher: &Matcher, circuit: &Circuit) {
         self.slots.clear();
@@ -191,7 +193,7 @@ impl Window {
         };
         self.numbered += 1;
         for port in 0..2 {
-            let code = port_code(kind, port);
+            let code = matcher.kinds[kind].codes[port];
             self.ports[2 * slot + port as u16] = Port {
                 code,
                 ..Port::default()
@@ -205,8 +207,8 @@ impl Window {
     #[inline]
     pub fn note_angle(&mut self, matcher: &Matcher, slot: Slot) {
         let Gate { angle, kind, .. } = self.gates[slot];
-        let detail = if matcher.is_rotation[usize::from(kind)] {
-            matcher.constant(angle)
+        let detail = if matcher.kinds[Kind(kind)].is_rotation {
+            matcher.kinds.detail(angle)
         } else {
             0
         };
