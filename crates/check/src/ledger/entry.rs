@@ -1,4 +1,6 @@
 //! A diff as it lies on the shelf: varints, with earlier diffs named by their distance back.
+//!
+//! A store keeps these bytes across restarts, so a change here needs a new version of its checkpoint.
 
 use regraft_circuit::codec::{DecodeError, Reader, put_varint};
 use smallvec::SmallVec;
