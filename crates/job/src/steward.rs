@@ -5,39 +5,26 @@
 
 mod extraction;
 mod feed;
+mod leases;
 mod payoff;
 mod terms;
 
-use std::collections::BTreeMap;
-
 use regraft_circuit::Cost;
 use regraft_diff::{Selection, SelectionId};
-use regraft_extract::LeaseId;
 use regraft_search::Effort;
 use regraft_store::{Batch, Record};
 
 use self::extraction::Extraction;
 pub use self::extraction::{News, Reading};
 use self::feed::Feed;
+use self::leases::Leases;
 use self::payoff::Payoff;
 pub use self::payoff::Rate;
 use self::terms::Terms;
 use crate::protocol::{FeedCursor, Grant, LeaseAsk, LeaseName, Progress, Quote, Tally, Work};
 
-/// A lease lapses when it is overdue by its own length and this much.
-const LEASE_GRACE_MS: u64 = 4_000;
 /// An extractor that nobody has needed for this long gives its memory back.
 const IDLE_MS: u64 = 20_000;
-
-struct Lease {
-    tile: LeaseId,
-    gates: usize,
-    whole: bool,
-    length_ms: u64,
-    lapses_ms: u64,
-    /// Whether its worker has gone on to another tile here.
-    superseded: bool,
-}
 
 /// See the module. Feed it [`News`], save what it proposes, and pass it workers' requests.
 pub struct Steward {
@@ -45,7 +32,7 @@ pub struct Steward {
     extraction: Option<Extraction>,
     read_diffs: u32,
     last_needed_ms: u64,
-    leases: BTreeMap<LeaseName, Lease>,
+    leases: Leases,
     granted: u64,
     feed: Feed,
     effort: Effort,
@@ -64,7 +51,7 @@ impl Steward {
             extraction: None,
             read_diffs: 0,
             last_needed_ms: 0,
-            leases: BTreeMap::new(),
+            leases: Leases::default(),
             granted: 0,
             feed: Feed::default(),
             effort: Effort::default(),
@@ -119,14 +106,8 @@ impl Steward {
     /// Lets leases lapse, and returns a selection if it is time for one. Save it, then call
     /// [`Steward::settle`]; no other is proposed until then.
     pub fn propose(&mut self, now_ms: u64) -> Option<Selection> {
-        let lapsed = self
-            .leases
-            .iter()
-            .filter(|(_, lease)| lease.lapses_ms < now_ms);
-        for name in lapsed.map(|(&name, _)| name).collect::<Vec<_>>() {
-            self.release(name);
-        }
         let extraction = self.extraction.as_mut()?;
+        self.leases.lapse(now_ms, &mut extraction.extractor);
         let selection = extraction.propose(now_ms);
         let busy = extraction.saving || !self.leases.is_empty();
         self.note_cost();
@@ -170,57 +151,27 @@ impl Steward {
     pub fn rest(&mut self) {
         self.tally = self.tally();
         self.extraction = None;
-        self.leases.clear();
+        self.leases = Leases::default();
         self.feed.clear();
     }
 
     /// Grants a lease, unless there is no extractor.
     pub fn lease(&mut self, ask: &LeaseAsk, now_ms: u64) -> Option<Grant> {
-        let held = ask.held.and_then(|(name, cost)| {
-            let lease = self.leases.get_mut(&name)?;
-            lease.superseded = true;
-            Some((name, cost, lease.whole))
-        });
         let spent_s = self.payoff.as_ref()?.spent_s();
         let expected = if spent_s == 0.0 {
             ask.expected_workers as usize
         } else {
             0
         };
-        let gates = self.extraction.as_ref()?.extractor.gate_count();
-        let terms = Terms::new(gates, expected.max(self.workers() + 1), spent_s);
-        let whole = terms.tile_gates >= gates;
-        let kept = match held {
-            // A worker that is level with the best keeps its own line, and the walk that it is on.
-            Some((name, cost, true)) if whole && cost.two_qubit == self.cost.two_qubit => {
-                self.leases.remove(&name)
-            }
-            Some((name, _, true)) => {
-                self.release(name);
-                None
-            }
-            _ => None,
-        };
-        let (id, tile) = match kept {
-            Some(lease) => (lease.tile, None),
-            None => {
-                let (id, tile) = self.extraction.as_mut()?.extractor.lease(terms.tile_gates);
-                (id, Some(tile))
-            }
-        };
+        let workers = self.leases.workers(ask.held.map(|(name, _)| name)) + 1;
+        let extractor = &mut self.extraction.as_mut()?.extractor;
+        let terms = Terms::new(extractor.gate_count(), workers.max(expected), spent_s);
         let name = LeaseName {
             steward: self.name,
             number: self.granted,
         };
-        let lease = Lease {
-            tile: id,
-            gates: tile.as_ref().map_or(gates, |tile| tile.gates.ids.len()),
-            whole,
-            length_ms: terms.lease_ms,
-            lapses_ms: now_ms + 2 * terms.lease_ms + LEASE_GRACE_MS,
-            superseded: false,
-        };
-        self.leases.insert(name, lease);
+        let (lease, tile) = self.leases.grant(name, ask, terms, extractor, now_ms);
+        let (whole, lease_ms) = (lease.whole, lease.owed_ms);
         self.granted += 1;
         self.last_needed_ms = now_ms;
         let read = if ask.feed.steward == self.name {
@@ -233,7 +184,7 @@ impl Steward {
             lease: name,
             tile,
             whole,
-            lease_ms: terms.lease_ms,
+            lease_ms,
             credits: terms.credits,
             effort: self.effort.clone(),
             feed: Batch {
@@ -262,8 +213,8 @@ impl Steward {
         if let Some(payoff) = &mut self.payoff {
             payoff.record(progress.work.search_s, self.cost);
         }
-        if let Some(lease) = self.leases.get_mut(&progress.lease) {
-            lease.length_ms = 0;
+        if let Some(lease) = self.leases.get_mut(progress.lease) {
+            lease.owed_ms = 0;
             if progress.exhausted && progress.work.diffs == 0 {
                 self.exhausted_gates.0 += if lease.whole {
                     self.exhausted_gates.1
@@ -272,31 +223,21 @@ impl Steward {
                 };
             }
         }
-        if progress.released {
-            self.release(progress.lease);
+        if let Some(extraction) = self.extraction.as_mut().filter(|_| progress.released) {
+            self.leases
+                .release(progress.lease, &mut extraction.extractor);
         }
-    }
-
-    fn release(&mut self, name: LeaseName) {
-        if let Some((lease, extraction)) = self.leases.remove(&name).zip(self.extraction.as_mut()) {
-            extraction.extractor.release(lease.tile);
-        }
-    }
-
-    fn workers(&self) -> usize {
-        self.leases
-            .values()
-            .filter(|lease| !lease.superseded)
-            .count()
     }
 
     /// How the circuit is doing, once an extractor has seen it.
     pub fn quote(&self) -> Option<Quote> {
-        let leased_ms: u64 = self.leases.values().map(|lease| lease.length_ms).sum();
         Some(Quote {
-            rate: self.payoff.as_ref()?.rate(leased_ms as f64 / 1e3),
+            rate: self
+                .payoff
+                .as_ref()?
+                .rate(self.leases.owed_ms() as f64 / 1e3),
             cost: self.cost,
-            workers: self.workers() as u32,
+            workers: self.leases.workers(None) as u32,
             exhausted: self.exhausted_gates.0 >= self.exhausted_gates.1,
         })
     }

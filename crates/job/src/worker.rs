@@ -89,6 +89,12 @@ impl Worker {
         } = leased;
         let (lease, lease_ms, credits) = (grant.lease, grant.lease_ms, grant.credits);
         let Some(tile) = grant.tile else {
+            if last
+                .as_ref()
+                .is_some_and(|last| last.exhausted && !last.whole)
+            {
+                std::thread::sleep(Duration::from_millis(lease_ms));
+            }
             return last.map(|last| Stint {
                 lease,
                 lease_ms,
