@@ -51,9 +51,9 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            hot: knob("HOT", 0.28),
-            cold: knob("COLD", 0.16),
-            down: knob("DOWN", 1.),
+            hot: knob("HOT", 0.3) * knob("S", 1.),
+            cold: knob("COLD", 0.2) * knob("S", 1.),
+            down: knob("DOWN", 2.),
             up: knob("UP", 2.),
             k: knob("K", 0.),
             hops: knob("HOPS", 3.),
@@ -273,8 +273,8 @@ impl Annealer {
                     .drawn
                     .swap_remove(self.rng.usize(..self.finder.drawn.len()));
                 self.dbg[1] += 1;
-                if window.apply(&self.matcher, &found, pairs, &mut self.rng, &mut self.log) {
-                    self.dbg[2] += 1;
+                if window.apply(&self.matcher, &found, self.finder.terms.allowance, pairs, &mut self.rng, &mut self.log) {
+                    self.dbg[2] += 1; self.dbg[3] += u64::from(found.uphill);
                     if window.gain > best.0 || (drift && window.gain == best.0) {
                         *best = (window.gain, self.log.len());
                     }

@@ -18,6 +18,7 @@ const MAX_DRAWN: usize = 4;
 #[derive(Clone, Copy)]
 pub(crate) struct Match {
     pub index: u32,
+    pub uphill: bool,
     pub ports: [PortIx; MAX_LEFT],
 }
 
@@ -185,7 +186,7 @@ impl Search<'_> {
             if finder.clock < 0 {
                 finder.clock = finder.rng.i32(0..2 * CERTAIN);
                 let found = Match {
-                    index: leaf.index,
+                    index: leaf.index, uphill: leaf.rise > 0,
                     ports: finder.path,
                 };
                 if finder.drawn.try_push(found).is_err() {
