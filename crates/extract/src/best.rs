@@ -3,12 +3,13 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use regraft_circuit::{Circuit, Gate};
-use regraft_diff::Snapshot;
+use regraft_circuit::{Circuit, Gate, Kind, NO_WIRE, Op};
 use regraft_diff::graph::{Graph, Node, Port};
+use regraft_diff::{GateId, Snapshot};
 
 use crate::exchange::Exchange;
 use crate::pool::{DiffIx, Entry, GateIx, Holder, Pool};
+use crate::sweep::Item;
 
 /// Why an exchange cannot be made.
 #[derive(Debug)]
@@ -66,6 +67,34 @@ impl Best {
         Snapshot {
             circuit: self.graph.circuit_of(nodes),
             ids: ids.collect(),
+        }
+    }
+
+    /// A tile's gates with their IDs. The fences of its outline have no ID, and their clock is a
+    /// wire after the circuit's own, if the limit on wires leaves room for it.
+    pub fn tile(&self, pool: &Pool, items: &[Item]) -> Snapshot {
+        let wires = self.graph.wire_count();
+        let clock = if wires < Circuit::MAX_WIRES {
+            wires
+        } else {
+            NO_WIRE
+        };
+        let (gates, ids): (Vec<Gate>, _) = (items.iter())
+            .map(|&item| match item {
+                Item::Gate(node) => (self.graph.gate(node), pool.gate_id(self.gate(node))),
+                Item::Exit(wire) | Item::Entry(wire) => (
+                    Gate::two(Op::plain(Kind::FENCE), wire, clock),
+                    GateId::default(),
+                ),
+            })
+            .unzip();
+        let has_clock = clock != NO_WIRE && items.iter().any(|item| item.node().is_none());
+        Snapshot {
+            circuit: Circuit {
+                wires: wires + u32::from(has_clock),
+                gates,
+            },
+            ids,
         }
     }
 

@@ -9,6 +9,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::best::Best;
 use crate::exchange::{Exchange, Reach};
 use crate::pool::{DiffIx, Pool};
+use crate::sweep::Item;
 
 /// The most merge candidates of one tile that share a boundary edge.
 pub const CANDIDATES_FOR_EACH_EDGE: usize = 2;
@@ -22,9 +23,9 @@ const MAX_WEIGHED: usize = 1024;
 /// The gates in all candidates tried for a tile are at most the tile's own, and this many more.
 const SPARE_GATES: usize = 256;
 
-/// The candidates that lie inside the tile `nodes`, by falling gain and then by ID.
-pub(crate) fn for_tile(best: &mut Best, pool: &mut Pool, nodes: &[Node]) -> Vec<Candidate> {
-    let mut ranked: Vec<_> = (unchosen_near(best, pool, nodes).into_iter())
+/// The candidates that lie inside the tile, by falling gain and then by ID.
+pub(crate) fn for_tile(best: &mut Best, pool: &mut Pool, items: &[Item]) -> Vec<Candidate> {
+    let mut ranked: Vec<_> = (unchosen_near(best, pool, items).into_iter())
         .filter_map(|diff| Some((pool.id(diff), Exchange::to_take(pool, diff, REACH)?)))
         .collect();
     if ranked.is_empty() {
@@ -32,10 +33,14 @@ pub(crate) fn for_tile(best: &mut Best, pool: &mut Pool, nodes: &[Node]) -> Vec<
     }
     ranked.sort_unstable_by_key(|(id, exchange)| (Reverse(exchange.gain), *id));
     let mut picker = Picker {
-        places: nodes.iter().copied().zip(0..).collect(),
+        places: items
+            .iter()
+            .zip(0..)
+            .filter_map(|(item, place)| Some((item.node()?, place)))
+            .collect(),
         uses: FxHashMap::default(),
     };
-    let mut gates_left = nodes.len() + SPARE_GATES;
+    let mut gates_left = items.len() + SPARE_GATES;
     let mut candidates = Vec::new();
     for (_, exchange) in ranked {
         let size: usize = exchange
@@ -56,10 +61,10 @@ pub(crate) fn for_tile(best: &mut Best, pool: &mut Pool, nodes: &[Node]) -> Vec<
 }
 
 /// Unchosen diffs that want a gate of the tile, or a gate that the tile's makers consumed.
-fn unchosen_near(best: &Best, pool: &Pool, nodes: &[Node]) -> FxHashSet<DiffIx> {
+fn unchosen_near(best: &Best, pool: &Pool, items: &[Item]) -> FxHashSet<DiffIx> {
     let mut found = FxHashSet::default();
     let mut makers = FxHashSet::default();
-    for &node in nodes {
+    for node in items.iter().filter_map(|item| item.node()) {
         if pool.claims.is_empty() || found.len() >= MAX_WEIGHED {
             break;
         }

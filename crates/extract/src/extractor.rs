@@ -154,8 +154,8 @@ impl Extractor {
     pub fn lease(&mut self, gates: usize) -> (LeaseId, Tile) {
         let cut = self.sweep.lease(&self.best.graph, gates, self.gate_count());
         let tile = Tile {
-            gates: self.best.snapshot(&self.pool, &cut.nodes),
-            candidates: candidates::for_tile(&mut self.best, &mut self.pool, &cut.nodes),
+            gates: self.best.tile(&self.pool, &cut.items),
+            candidates: candidates::for_tile(&mut self.best, &mut self.pool, &cut.items),
         };
         self.stats.tiles += 1;
         self.stats.shared_tiles += u64::from(cut.shared);

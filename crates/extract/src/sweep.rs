@@ -1,15 +1,18 @@
 //! Tiles and their leases.
 //!
-//! A front sweeps the graph from its inputs to its outputs, lap after lap, and each tile is what
-//! lies between two positions of the front. That makes every tile convex, and puts the tiles of a
-//! lap in an order that no edge goes against, so their results cannot close a cycle with each
-//! other. The next tile is always the part that has waited longest.
+//! A front sweeps the graph from its inputs to its outputs, lap after lap, and a tile is what lies
+//! between two positions of the front. Such tiles are convex and no edge goes against their order,
+//! so their results cannot close a cycle with each other; and the next is always the part that has
+//! waited longest. A tile's cut edges are two for each of its wires, so the front moves on as few
+//! wires as it can.
 //!
-//! A tile's cut edges are two for each of its wires. So the front moves on as few wires as it can,
-//! and takes on another only when all of those are blocked.
+//! Two things depart from that: a tile leaves out gates that another holds, and it takes in the
+//! [far side](far_side) of its long edges. Its [outline] then has fences for the paths outside.
 
+mod far_side;
 mod front;
 mod growth;
+mod outline;
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -19,12 +22,18 @@ use serde::{Deserialize, Serialize};
 
 use crate::best::Turnover;
 use front::Front;
-use growth::Growth;
+use growth::{Grown, Growth};
+pub(crate) use outline::Item;
+use outline::outline;
 
 /// Tiles are disjoint while open leases cover no more than this share of the gates.
 const MAX_LEASED_PERCENT: usize = 80;
 /// Each gate asked for pays for passing over this many, which keeps cost in proportion to tiles.
-const PASSES_FOR_EACH_GATE: usize = 2;
+const PASSES_FOR_EACH_GATE: usize = 3;
+
+fn knob(name: &str, default: usize) -> usize {
+    std::env::var(name).map_or(default, |text| text.parse().unwrap())
+}
 
 /// Names one lease of one extractor.
 #[derive(
@@ -32,15 +41,35 @@ const PASSES_FOR_EACH_GATE: usize = 2;
 )]
 pub struct LeaseId(pub u32);
 
+impl LeaseId {
+    /// Marks gates that no lease has held.
+    const NEVER: LeaseId = LeaseId(0);
+}
+
 /// A leased part of the graph.
 pub(crate) struct Cut {
     pub lease: LeaseId,
     /// In time order.
-    pub nodes: Vec<Node>,
+    pub items: Vec<Item>,
     pub gates: usize,
     /// The edges that enter or leave it.
     pub edges: usize,
     pub shared: bool,
+}
+
+/// The leases whose gates a new tile leaves out.
+#[derive(Clone, Copy)]
+struct Barred<'a> {
+    /// The open ones, unless room has run out.
+    open: Option<&'a FxHashMap<LeaseId, usize>>,
+    /// And those after this one: their gates have had their turn in this lap, as a far side.
+    last_of_last_lap: LeaseId,
+}
+
+impl Barred<'_> {
+    fn bars(self, lease: LeaseId) -> bool {
+        lease > self.last_of_last_lap || self.open.is_some_and(|open| open.contains_key(&lease))
+    }
 }
 
 /// See the [module](self).
@@ -53,6 +82,8 @@ pub(crate) struct Sweep {
     /// How many more gates the front may pass over without leasing them.
     passes_left: usize,
     last_lease: LeaseId,
+    last_of_last_lap: LeaseId,
+    laps: usize,
     rng: SmallRng,
 }
 
@@ -63,7 +94,9 @@ impl Sweep {
             open: FxHashMap::default(),
             leased_gates: 0,
             passes_left: 0,
-            last_lease: LeaseId::default(),
+            last_lease: LeaseId::NEVER,
+            last_of_last_lap: LeaseId::NEVER,
+            laps: 0,
             rng: SmallRng::seed_from_u64(seed),
         }
     }
@@ -75,89 +108,136 @@ impl Sweep {
 
     /// Leases up to `wanted` of the graph's `total` gates. Fences and placeholders do not count.
     pub fn lease(&mut self, graph: &Graph, wanted: usize, total: usize) -> Cut {
-        // Lease zero marks gates that were never leased.
-        self.last_lease = LeaseId(self.last_lease.0.wrapping_add(1).max(1));
-        let (lease, wanted) = (self.last_lease, wanted.max(1));
-        let covered = self.leased_gates + wanted.min(total);
-        let crowded = !self.open.is_empty() && covered * 100 > total * MAX_LEASED_PERCENT;
-        self.passes_left = (self.passes_left + PASSES_FOR_EACH_GATE * wanted.min(total)).min(total);
-        let (nodes, shared) = if wanted >= total {
-            (graph.order(), crowded)
+        let wanted = wanted.max(1).min(total);
+        let crowded = !self.open.is_empty()
+            && (self.leased_gates + wanted) * 100 > total * MAX_LEASED_PERCENT;
+        self.passes_left = (self.passes_left + PASSES_FOR_EACH_GATE * wanted).min(total);
+        let cut = if wanted == total {
+            let items = graph.order().into_iter().map(Item::Gate).collect();
+            Cut {
+                lease: self.next_lease(),
+                items,
+                gates: total,
+                edges: 0,
+                shared: crowded,
+            }
         } else {
             self.cut(graph, wanted, total, crowded)
         };
-        nodes
-            .iter()
-            .for_each(|&node| self.front.set_lease(node, lease));
-        let gates = gates_among(graph, &nodes);
-        self.leased_gates += gates;
-        self.open.insert(lease, gates);
-        let neighbours = nodes
-            .iter()
-            .flat_map(|&node| graph.predecessors(node).chain(graph.successors(node)));
-        let edges = neighbours
-            .filter(|&node| self.front.lease(node) != lease)
-            .count();
-        Cut {
-            lease,
-            nodes,
-            gates,
-            edges,
-            shared,
-        }
+        self.leased_gates += cut.gates;
+        self.open.insert(cut.lease, cut.gates);
+        cut
     }
 
     pub fn release(&mut self, lease: LeaseId) {
         self.leased_gates -= self.open.remove(&lease).unwrap_or(0);
     }
 
-    /// The next tile, and whether it is shared. Leased gates, and the scraps left between them, are
-    /// passed over for as long as that is paid for.
-    fn cut(
-        &mut self,
-        graph: &Graph,
-        wanted: usize,
-        total: usize,
-        crowded: bool,
-    ) -> (Vec<Node>, bool) {
+    fn next_lease(&mut self) -> LeaseId {
+        self.last_lease.0 += 1;
+        self.last_lease
+    }
+
+    /// The next tile. Leased gates, and a scrap at the end of a lap, are passed over for as long as
+    /// that is paid for; after that the tile is shared.
+    fn cut(&mut self, graph: &Graph, wanted: usize, total: usize, crowded: bool) -> Cut {
         loop {
             if self.front.gates_ahead() == 0 {
                 self.front.start_lap(graph, total, &mut self.rng);
+                self.last_of_last_lap = self.last_lease;
+                self.laps += 1;
             }
             let (shared, ahead) = (crowded || self.passes_left == 0, self.front.gates_ahead());
-            let nodes = self.grow(graph, wanted, shared);
-            let gates = gates_among(graph, &nodes);
-            let is_new = |&node: &Node| self.front.lease(node) == LeaseId::default();
-            let taken = gates * 4 >= wanted || gates > 0 && (shared || nodes.iter().any(is_new));
-            let passed = ahead - self.front.gates_ahead() - if taken { gates } else { 0 };
+            let lease = self.next_lease();
+            let (near, far) = self.grow(graph, lease, wanted, shared);
+            let passed = ahead - self.front.gates_ahead() - near.gates;
+            self.passes_left = self.passes_left.saturating_sub(passed);
+            if near.gates > 0 && (near.is_new || shared || (near.gates + far.len()) * 4 >= wanted) {
+                return self.describe(graph, lease, near, far, shared);
+            }
             assert!(
-                passed > 0 || !nodes.is_empty(),
+                self.front.gates_ahead() < ahead,
                 "the front moves while gates are ahead"
             );
-            self.passes_left = self.passes_left.saturating_sub(passed);
-            if taken {
-                return (nodes, shared);
-            }
+            self.passes_left = self.passes_left.saturating_sub(near.gates);
         }
     }
 
-    /// Sizes vary at random, which moves the cuts from lap to lap. No lap ends on a sliver.
-    fn grow(&mut self, graph: &Graph, wanted: usize, shared: bool) -> Vec<Node> {
-        let (ahead, least) = (self.front.gates_ahead(), wanted - wanted / 2);
+    /// The gates that the front moves over, and their far side. Sizes vary at random, which moves
+    /// the cuts from lap to lap, and no lap ends on a sliver.
+    fn grow(
+        &mut self,
+        graph: &Graph,
+        lease: LeaseId,
+        wanted: usize,
+        shared: bool,
+    ) -> (Grown, Vec<Node>) {
+        let ahead = self.front.gates_ahead();
         let size = if ahead <= wanted {
-            usize::MAX
+            wanted + 1
         } else {
             self.rng
-                .random_range(least.min(ahead / 3 + 1)..=wanted.min(ahead - ahead / 3))
+                .random_range(wanted.div_ceil(2).min(ahead / 3 + 1)..=wanted.min(ahead - ahead / 3))
         };
-        let is_barred = |lease| !shared && self.open.contains_key(&lease);
-        Growth::new(graph, &mut self.front, is_barred).run(size)
+        let barred = Barred {
+            open: (!shared).then_some(&self.open),
+            last_of_last_lap: self.last_of_last_lap,
+        };
+        let mut growth = Growth::new(graph, &mut self.front, barred, lease);
+        growth.grow_to(size.div_ceil(2));
+        let reach = if (self.laps - 1) % knob("EVERY", 1) == 0 {
+            knob("REACH", 24)
+        } else {
+            0
+        };
+        let long_edges =
+            far_side::across_long_edges(graph, growth.front(), barred, &growth.grown.nodes).len();
+        let far_size = if ahead <= wanted {
+            0
+        } else {
+            (reach * long_edges).min(size / 2)
+        };
+        growth.grow_to(size - far_size);
+        let near = growth.finish();
+        let starts = far_side::across_long_edges(graph, &self.front, barred, &near.nodes);
+        let far = far_side::grow(graph, &mut self.front, barred, lease, starts, far_size);
+        (near, far)
     }
-}
 
-fn gates_among(graph: &Graph, nodes: &[Node]) -> usize {
-    nodes
-        .iter()
-        .filter(|&&node| graph.op(node).kind.is_gate())
-        .count()
+    fn describe(
+        &self,
+        graph: &Graph,
+        lease: LeaseId,
+        near: Grown,
+        far: Vec<Node>,
+        shared: bool,
+    ) -> Cut {
+        let Grown {
+            mut nodes,
+            gates,
+            holes,
+            ..
+        } = near;
+        let gates = gates
+            + far
+                .iter()
+                .filter(|&&node| graph.op(node).kind.is_gate())
+                .count();
+        let in_order = far.is_empty();
+        nodes.extend(far);
+        if !in_order {
+            graph.sort(&mut nodes);
+        }
+        let is_inside = |node| self.front.lease(node) == lease;
+        let outline = outline(graph, &nodes, is_inside, |node| {
+            !self.front.is_swept(node) || holes.contains(&node)
+        });
+        Cut {
+            lease,
+            items: outline.items,
+            gates,
+            edges: outline.cut_edges,
+            shared,
+        }
+    }
 }

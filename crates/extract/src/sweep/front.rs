@@ -98,7 +98,7 @@ impl Front {
         self.wires[wire as usize].active = active;
     }
 
-    fn is_swept(&self, node: Node) -> bool {
+    pub fn is_swept(&self, node: Node) -> bool {
         self.marks[node.index()].lap == self.lap
     }
 

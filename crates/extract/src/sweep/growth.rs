@@ -3,60 +3,92 @@
 use std::collections::{BinaryHeap, VecDeque};
 
 use regraft_diff::graph::{Graph, Node, Port};
+use rustc_hash::FxHashSet;
 
-use super::LeaseId;
 use super::front::Front;
+use super::{Barred, LeaseId};
 
-/// One tile being grown. `is_barred` tells the leases whose gates it must leave alone.
-pub(super) struct Growth<'a, F> {
+/// After passing over this many gates, and half as many as the tile has, growth starts again from one
+/// wire. The wires that it has taken on were for another tile's gates.
+const PASSES_BEFORE_RESTART: usize = 64;
+
+/// One tile being grown.
+pub(super) struct Growth<'a> {
     graph: &'a Graph,
     front: &'a mut Front,
-    is_barred: F,
+    barred: Barred<'a>,
+    lease: LeaseId,
     /// The wires taken on so far.
     active: Vec<u32>,
     /// Active wires that may be able to move.
     moving: VecDeque<u32>,
     /// Other wires that block an active one, by the urgency of the gate that they share.
     blocking: BinaryHeap<(u32, u32)>,
-    nodes: Vec<Node>,
-    gates: usize,
+    passes: usize,
+    pub grown: Grown,
 }
 
-impl<'a, F: Fn(LeaseId) -> bool> Growth<'a, F> {
-    pub fn new(graph: &'a Graph, front: &'a mut Front, is_barred: F) -> Self {
+/// The gates that the front has moved over for one tile.
+#[derive(Default)]
+pub(super) struct Grown {
+    /// The tile, in time order.
+    pub nodes: Vec<Node>,
+    pub gates: usize,
+    /// Whether any of it has never been leased.
+    pub is_new: bool,
+    /// The barred gates passed over that descend from the tile.
+    pub holes: FxHashSet<Node>,
+}
+
+impl<'a> Growth<'a> {
+    pub fn new(graph: &'a Graph, front: &'a mut Front, barred: Barred<'a>, lease: LeaseId) -> Self {
         Growth {
             graph,
             front,
-            is_barred,
+            barred,
+            lease,
             active: Vec::new(),
             moving: VecDeque::new(),
             blocking: BinaryHeap::new(),
-            nodes: Vec::new(),
-            gates: 0,
+            passes: 0,
+            grown: Grown::default(),
         }
     }
 
-    /// The tile's nodes in time order: `size` gates, or fewer if the lap ends or leases hem it in.
-    pub fn run(mut self, size: usize) -> Vec<Node> {
-        while self.gates < size {
-            if let Some(wire) = self.moving.pop_front() {
+    pub fn front(&self) -> &Front {
+        self.front
+    }
+
+    /// Goes on until the tile has `size` gates, or the lap ends.
+    pub fn grow_to(&mut self, size: usize) {
+        while self.grown.gates < size {
+            if self.passes > PASSES_BEFORE_RESTART + self.grown.gates / 2 {
+                self.drop_wires();
+            } else if let Some(wire) = self.moving.pop_front() {
                 self.advance(wire);
-            } else if let Some(wire) = self
-                .blocking
-                .pop()
-                .map(|(_, wire)| wire)
-                .or_else(|| self.seed())
-            {
+            } else if let Some((_, wire)) = self.blocking.pop() {
+                self.activate(wire);
+            } else if let Some(wire) = self.front.most_urgent_wire() {
                 self.activate(wire);
             } else {
                 break;
             }
         }
-        for wire in self.active {
+    }
+
+    pub fn finish(mut self) -> Grown {
+        self.drop_wires();
+        self.grown
+    }
+
+    fn drop_wires(&mut self) {
+        for wire in self.active.drain(..) {
             self.front.set_active(wire, false);
             self.front.enqueue(wire);
         }
-        self.nodes
+        self.moving.clear();
+        self.blocking.clear();
+        self.passes = 0;
     }
 
     fn activate(&mut self, wire: u32) {
@@ -67,69 +99,39 @@ impl<'a, F: Fn(LeaseId) -> bool> Growth<'a, F> {
         }
     }
 
-    /// The other wire of the gate at `port`, and whether the front has reached the gate there.
-    fn partner(&self, port: Port) -> Option<(u32, bool)> {
-        let other = Port::new(port.node(), 1 - port.side());
-        let &wire = self.graph.wires(port.node()).get(other.side())?;
-        Some((wire, self.front.next(wire) == Some(other)))
-    }
-
-    /// Takes the wire's next gate into the tile, if nothing blocks it.
+    /// Moves the front over the wire's next gate, if nothing blocks it.
     fn advance(&mut self, wire: u32) {
         let Some(port) = self.front.next(wire) else {
             return;
         };
-        let node = port.node();
-        if (self.is_barred)(self.front.lease(node)) {
-            return;
-        }
-        match self.partner(port) {
-            Some((other, _)) if !self.front.is_active(other) => {
+        let (node, opposite) = (port.node(), Port::new(port.node(), 1 - port.side()));
+        match self.graph.wires(node).get(opposite.side()) {
+            Some(&other) if !self.front.is_active(other) => {
                 self.blocking.push((self.front.urgency(node), other))
             }
-            Some((_, false)) => {}
+            Some(&other) if self.front.next(other) != Some(opposite) => {}
             _ => {
                 self.front.pass(self.graph, node);
-                self.nodes.push(node);
-                self.gates += usize::from(self.graph.op(node).kind.is_gate());
                 self.moving.extend(self.graph.wires(node));
+                self.take_or_leave(node);
             }
         }
     }
 
-    /// A wire on which to start, or to start again when the tile can grow no further. Barred gates
-    /// in the way are passed over, unless they follow the tile: it would no longer be convex.
-    fn seed(&mut self) -> Option<u32> {
-        loop {
-            let wire = self.front.most_urgent_wire()?;
-            let (at, node) = self.first_ready(wire);
-            self.front.enqueue(wire);
-            let follows_tile = self
-                .graph
-                .wires(node)
-                .iter()
-                .any(|&wire| self.front.is_active(wire));
-            if !(self.is_barred)(self.front.lease(node)) && !follows_tile {
-                return Some(at);
+    fn take_or_leave(&mut self, node: Node) {
+        let (grown, last_lease) = (&mut self.grown, self.front.lease(node));
+        if self.barred.bars(last_lease) {
+            self.passes += 1;
+            let follows =
+                |prev| self.front.lease(prev) == self.lease || grown.holes.contains(&prev);
+            if self.graph.predecessors(node).any(follows) {
+                grown.holes.insert(node);
             }
-            if follows_tile {
-                return None;
-            }
-            self.front.pass(self.graph, node);
-        }
-    }
-
-    /// The wire's next gate, or else a gate that it waits for and that waits for none; with its wire.
-    fn first_ready(&self, mut wire: u32) -> (u32, Node) {
-        loop {
-            let port = self
-                .front
-                .next(wire)
-                .expect("a wire that is waited for has a gate ahead");
-            match self.partner(port) {
-                Some((other, false)) => wire = other,
-                _ => return (wire, port.node()),
-            }
+        } else {
+            self.front.set_lease(node, self.lease);
+            grown.nodes.push(node);
+            grown.gates += usize::from(self.graph.op(node).kind.is_gate());
+            grown.is_new |= last_lease == LeaseId::NEVER;
         }
     }
 }
