@@ -51,6 +51,9 @@ struct Args {
         default_value = "lines,pieces,leases,shared"
     )]
     ways: Vec<Way>,
+    /// Seeds the cuts.
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
 }
 
 fn search(searcher: &mut Searcher, tile: Tile, effort: Effort, tries: u64) -> Harvest {
@@ -159,7 +162,7 @@ fn main() -> anyhow::Result<()> {
         let id = root_id(&circuit, library.id());
         let root = Snapshot::of_root(circuit, id);
         for &way in &args.ways {
-            let mut extractor = Extractor::new(Arc::clone(&library), root.clone(), None, 0);
+            let mut extractor = Extractor::new(Arc::clone(&library), root.clone(), None, args.seed);
             let before = extractor.cost().two_qubit;
             match way {
                 Way::Lines => alone(

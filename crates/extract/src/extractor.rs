@@ -146,17 +146,23 @@ impl Extractor {
         self.changes.next_selection()
     }
 
-    /// Leases a convex tile of at most `gates` gates, and on average three quarters of that: the part
+    /// Leases a tile of at most `gates` gates, and on average three quarters of that: the part
     /// that has gone longest without one. With `gates` at least [`Self::gate_count`] it is the whole circuit.
+    ///
+    /// A tile is convex, or else has fences that stand for the paths which leave it and come back.
+    /// Those fences have no ID of their own, and join a wire after the circuit's last.
     ///
     /// The tile avoids open leases as long as they leave a fifth of the circuit free. Cuts can move
     /// only into free gates, so ask for well under an equal share for each worker.
     pub fn lease(&mut self, gates: usize) -> (LeaseId, Tile) {
         let cut = self.sweep.lease(&self.best.graph, gates, self.gate_count());
-        let tile = Tile {
+        let mut tile = Tile {
             gates: self.best.tile(&self.pool, &cut.items),
             candidates: candidates::for_tile(&mut self.best, &mut self.pool, &cut.items),
         };
+        for candidate in &mut tile.candidates {
+            candidate.gates.circuit.wires = tile.gates.circuit.wires;
+        }
         self.stats.tiles += 1;
         self.stats.shared_tiles += u64::from(cut.shared);
         self.stats.tile_gates += cut.gates as u64;

@@ -7,7 +7,7 @@
 //! wires as it can.
 //!
 //! Two things depart from that: a tile leaves out gates that another holds, and it takes in the
-//! [far side](far_side) of its long edges. Its [outline] then has fences for the paths outside.
+//! far side of its long edges. Its outline then has fences for the paths outside.
 
 mod far_side;
 mod front;
@@ -16,7 +16,7 @@ mod outline;
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use regraft_diff::graph::{Graph, Node};
+use regraft_diff::graph::Graph;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -30,10 +30,6 @@ use outline::outline;
 const MAX_LEASED_PERCENT: usize = 80;
 /// Each gate asked for pays for passing over this many, which keeps cost in proportion to tiles.
 const PASSES_FOR_EACH_GATE: usize = 3;
-
-fn knob(name: &str, default: usize) -> usize {
-    std::env::var(name).map_or(default, |text| text.parse().unwrap())
-}
 
 /// Names one lease of one extractor.
 #[derive(
@@ -79,11 +75,10 @@ pub(crate) struct Sweep {
     /// The gates in each open lease, when it was cut.
     open: FxHashMap<LeaseId, usize>,
     leased_gates: usize,
-    /// How many more gates the front may pass over without leasing them.
-    passes_left: usize,
+    /// How many more gates the front may pass over without leasing them. It can be a debt.
+    passes_left: isize,
     last_lease: LeaseId,
     last_of_last_lap: LeaseId,
-    laps: usize,
     rng: SmallRng,
 }
 
@@ -96,7 +91,6 @@ impl Sweep {
             passes_left: 0,
             last_lease: LeaseId::NEVER,
             last_of_last_lap: LeaseId::NEVER,
-            laps: 0,
             rng: SmallRng::seed_from_u64(seed),
         }
     }
@@ -111,7 +105,8 @@ impl Sweep {
         let wanted = wanted.max(1).min(total);
         let crowded = !self.open.is_empty()
             && (self.leased_gates + wanted) * 100 > total * MAX_LEASED_PERCENT;
-        self.passes_left = (self.passes_left + PASSES_FOR_EACH_GATE * wanted).min(total);
+        self.passes_left =
+            (self.passes_left + (PASSES_FOR_EACH_GATE * wanted) as isize).min(total as isize);
         let cut = if wanted == total {
             let items = graph.order().into_iter().map(Item::Gate).collect();
             Cut {
@@ -145,99 +140,43 @@ impl Sweep {
             if self.front.gates_ahead() == 0 {
                 self.front.start_lap(graph, total, &mut self.rng);
                 self.last_of_last_lap = self.last_lease;
-                self.laps += 1;
             }
-            let (shared, ahead) = (crowded || self.passes_left == 0, self.front.gates_ahead());
-            let lease = self.next_lease();
-            let (near, far) = self.grow(graph, lease, wanted, shared);
-            let passed = ahead - self.front.gates_ahead() - near.gates;
-            self.passes_left = self.passes_left.saturating_sub(passed);
-            if near.gates > 0 && (near.is_new || shared || (near.gates + far.len()) * 4 >= wanted) {
-                return self.describe(graph, lease, near, far, shared);
+            let (shared, lease) = (crowded || self.passes_left <= 0, self.next_lease());
+            let barred = Barred {
+                open: (!shared).then_some(&self.open),
+                last_of_last_lap: self.last_of_last_lap,
+            };
+            let size = tile_size(&mut self.rng, wanted, self.front.gates_ahead());
+            let grown = Growth::new(graph, &mut self.front, barred, lease).run(size);
+            self.passes_left -= grown.passed_over as isize;
+            if grown.gates > 0 && (grown.is_new || shared || grown.gates * 4 >= wanted) {
+                return self.describe(graph, lease, grown, shared);
             }
-            assert!(
-                self.front.gates_ahead() < ahead,
-                "the front moves while gates are ahead"
-            );
-            self.passes_left = self.passes_left.saturating_sub(near.gates);
+            self.passes_left -= grown.gates as isize;
         }
     }
 
-    /// The gates that the front moves over, and their far side. Sizes vary at random, which moves
-    /// the cuts from lap to lap, and no lap ends on a sliver.
-    fn grow(
-        &mut self,
-        graph: &Graph,
-        lease: LeaseId,
-        wanted: usize,
-        shared: bool,
-    ) -> (Grown, Vec<Node>) {
-        let ahead = self.front.gates_ahead();
-        let size = if ahead <= wanted {
-            wanted + 1
-        } else {
-            self.rng
-                .random_range(wanted.div_ceil(2).min(ahead / 3 + 1)..=wanted.min(ahead - ahead / 3))
-        };
-        let barred = Barred {
-            open: (!shared).then_some(&self.open),
-            last_of_last_lap: self.last_of_last_lap,
-        };
-        let mut growth = Growth::new(graph, &mut self.front, barred, lease);
-        growth.grow_to(size.div_ceil(2));
-        let reach = if (self.laps - 1) % knob("EVERY", 1) == 0 {
-            knob("REACH", 24)
-        } else {
-            0
-        };
-        let long_edges =
-            far_side::across_long_edges(graph, growth.front(), barred, &growth.grown.nodes).len();
-        let far_size = if ahead <= wanted {
-            0
-        } else {
-            (reach * long_edges).min(size / 2)
-        };
-        growth.grow_to(size - far_size);
-        let near = growth.finish();
-        let starts = far_side::across_long_edges(graph, &self.front, barred, &near.nodes);
-        let far = far_side::grow(graph, &mut self.front, barred, lease, starts, far_size);
-        (near, far)
-    }
-
-    fn describe(
-        &self,
-        graph: &Graph,
-        lease: LeaseId,
-        near: Grown,
-        far: Vec<Node>,
-        shared: bool,
-    ) -> Cut {
-        let Grown {
-            mut nodes,
-            gates,
-            holes,
-            ..
-        } = near;
-        let gates = gates
-            + far
-                .iter()
-                .filter(|&&node| graph.op(node).kind.is_gate())
-                .count();
-        let in_order = far.is_empty();
-        nodes.extend(far);
-        if !in_order {
-            graph.sort(&mut nodes);
+    fn describe(&self, graph: &Graph, lease: LeaseId, mut grown: Grown, shared: bool) -> Cut {
+        if grown.has_far_side {
+            graph.sort(&mut grown.nodes);
         }
         let is_inside = |node| self.front.lease(node) == lease;
-        let outline = outline(graph, &nodes, is_inside, |node| {
-            !self.front.is_swept(node) || holes.contains(&node)
-        });
+        let may_descend = |node| !self.front.is_swept(node) || grown.holes.contains(&node);
+        let outline = outline(graph, &grown.nodes, is_inside, may_descend);
         Cut {
             lease,
             items: outline.items,
-            gates,
+            gates: grown.gates,
             edges: outline.cut_edges,
             shared,
         }
     }
+}
+
+/// Sizes vary at random, which moves the cuts from lap to lap, and no lap ends on a sliver.
+fn tile_size(rng: &mut SmallRng, wanted: usize, ahead: usize) -> usize {
+    if ahead <= wanted {
+        return wanted;
+    }
+    rng.random_range(wanted.div_ceil(2).min(ahead / 3 + 1)..=wanted.min(ahead - ahead / 3))
 }

@@ -5,12 +5,16 @@ use std::collections::{BinaryHeap, VecDeque};
 use regraft_diff::graph::{Graph, Node, Port};
 use rustc_hash::FxHashSet;
 
+use super::far_side::FarSide;
 use super::front::Front;
 use super::{Barred, LeaseId};
 
 /// After passing over this many gates, and half as many as the tile has, growth starts again from one
 /// wire. The wires that it has taken on were for another tile's gates.
 const PASSES_BEFORE_RESTART: usize = 64;
+
+/// A far side may add this many cut edges for each wire of the near one, in proportion to its size.
+const FAR_EDGES_FOR_EACH_WIRE: f64 = 0.3;
 
 /// One tile being grown.
 pub(super) struct Growth<'a> {
@@ -25,19 +29,29 @@ pub(super) struct Growth<'a> {
     /// Other wires that block an active one, by the urgency of the gate that they share.
     blocking: BinaryHeap<(u32, u32)>,
     passes: usize,
-    pub grown: Grown,
+    grown: Grown,
 }
 
-/// The gates that the front has moved over for one tile.
+/// The gates of one tile.
 #[derive(Default)]
 pub(super) struct Grown {
-    /// The tile, in time order.
     pub nodes: Vec<Node>,
+    /// Whether `nodes` has any that the front has yet to reach. If not, it is in time order.
+    pub has_far_side: bool,
     pub gates: usize,
+    /// The gates left out because an open lease holds them.
+    pub passed_over: usize,
     /// Whether any of it has never been leased.
     pub is_new: bool,
     /// The barred gates passed over that descend from the tile.
     pub holes: FxHashSet<Node>,
+}
+
+impl Grown {
+    fn add(&mut self, graph: &Graph, node: Node) {
+        self.nodes.push(node);
+        self.gates += usize::from(graph.op(node).kind.is_gate());
+    }
 }
 
 impl<'a> Growth<'a> {
@@ -55,12 +69,27 @@ impl<'a> Growth<'a> {
         }
     }
 
-    pub fn front(&self) -> &Front {
-        self.front
+    /// Grows a tile of `size` gates, or fewer if the lap ends. Its first half may have a far side.
+    pub fn run(mut self, size: usize) -> Grown {
+        self.grow_to(size.div_ceil(2));
+        let far_side = FarSide {
+            graph: self.graph,
+            barred: self.barred,
+            lease: self.lease,
+            room: size - self.grown.gates,
+            edges_for_each_gate: FAR_EDGES_FOR_EACH_WIRE * self.active.len() as f64 / size as f64,
+        };
+        for node in far_side.take(self.front, &self.grown.nodes) {
+            self.grown.add(self.graph, node);
+            self.grown.has_far_side = true;
+        }
+        self.grow_to(size);
+        self.drop_wires();
+        self.grown
     }
 
     /// Goes on until the tile has `size` gates, or the lap ends.
-    pub fn grow_to(&mut self, size: usize) {
+    fn grow_to(&mut self, size: usize) {
         while self.grown.gates < size {
             if self.passes > PASSES_BEFORE_RESTART + self.grown.gates / 2 {
                 self.drop_wires();
@@ -71,14 +100,14 @@ impl<'a> Growth<'a> {
             } else if let Some(wire) = self.front.most_urgent_wire() {
                 self.activate(wire);
             } else {
+                assert_eq!(
+                    self.front.gates_ahead(),
+                    0,
+                    "every wire with gates ahead is queued"
+                );
                 break;
             }
         }
-    }
-
-    pub fn finish(mut self) -> Grown {
-        self.drop_wires();
-        self.grown
     }
 
     fn drop_wires(&mut self) {
@@ -122,6 +151,7 @@ impl<'a> Growth<'a> {
         let (grown, last_lease) = (&mut self.grown, self.front.lease(node));
         if self.barred.bars(last_lease) {
             self.passes += 1;
+            grown.passed_over += usize::from(last_lease <= self.barred.last_of_last_lap);
             let follows =
                 |prev| self.front.lease(prev) == self.lease || grown.holes.contains(&prev);
             if self.graph.predecessors(node).any(follows) {
@@ -129,8 +159,7 @@ impl<'a> Growth<'a> {
             }
         } else {
             self.front.set_lease(node, self.lease);
-            grown.nodes.push(node);
-            grown.gates += usize::from(self.graph.op(node).kind.is_gate());
+            grown.add(self.graph, node);
             grown.is_new |= last_lease == LeaseId::NEVER;
         }
     }

@@ -11,25 +11,53 @@ use regraft_extract::CANDIDATES_FOR_EACH_EDGE;
 
 use crate::world::{View, World, circuit, lanes, library, random_circuit};
 
-/// No path leaves the tile and comes back, and its gates are in the whole graph's order on each wire.
-fn assert_convex(whole: &Snapshot, tile: &Snapshot) {
-    let inside: HashSet<&GateId> = tile.ids.iter().collect();
-    let mut entered = vec![false; whole.circuit.wires as usize];
-    let mut left = entered.clone();
-    for (gate, id) in whole.circuit.gates.iter().zip(&whole.ids) {
-        let any = |flags: &[bool]| gate.wires().iter().any(|&wire| flags[wire as usize]);
-        let (follows_tile, follows_outsider) = (any(&entered), any(&left));
-        assert!(!(inside.contains(id) && follows_outsider));
-        for &wire in gate.wires() {
-            entered[wire as usize] = follows_tile || inside.contains(id);
-            left[wire as usize] = follows_tile && !inside.contains(id);
+/// For each gate of `snapshot` that is in `places`, the places of its ancestors there.
+fn ancestors(snapshot: &Snapshot, places: &HashMap<GateId, u32>) -> HashMap<GateId, u128> {
+    let mut upstream = vec![0; snapshot.circuit.wires as usize];
+    let mut found = HashMap::new();
+    for (gate, id) in snapshot.circuit.gates.iter().zip(&snapshot.ids) {
+        let mut all = gate
+            .wires()
+            .iter()
+            .fold(0, |all, &wire| all | upstream[wire as usize]);
+        if let Some(place) = places.get(id) {
+            found.insert(*id, all);
+            all |= 1 << place;
         }
+        gate.wires()
+            .iter()
+            .for_each(|&wire| upstream[wire as usize] = all);
     }
-    let mut expected = lanes(whole);
-    expected
-        .iter_mut()
-        .for_each(|lane| lane.retain(|(id, _)| inside.contains(id)));
-    assert_eq!(lanes(tile), expected);
+    found
+}
+
+/// The IDs of a tile's gates, without the fences of its outline.
+fn real_ids(tile: &Tile) -> impl Iterator<Item = &GateId> {
+    tile.gates.ids.iter().filter(|&&id| id != GateId::default())
+}
+
+/// The tile's neighbours are exactly the circuit's, and it shows every path between its gates.
+/// Returns whether it does so without fences, which means that it is convex.
+fn assert_faithful(whole: &Snapshot, tile: &Tile) -> bool {
+    let places: HashMap<GateId, u32> = real_ids(tile).copied().zip(0..).collect();
+    let edges = |snapshot| {
+        let lanes = lanes(snapshot);
+        let pairs = lanes
+            .iter()
+            .enumerate()
+            .flat_map(|(wire, lane)| lane.windows(2).map(move |pair| (wire, pair[0], pair[1])));
+        pairs
+            .filter(|(_, from, to)| places.contains_key(&from.0) && places.contains_key(&to.0))
+            .collect::<Vec<_>>()
+    };
+    assert_eq!(edges(&tile.gates), edges(whole));
+    let shown = ancestors(&tile.gates, &places);
+    assert!(
+        ancestors(whole, &places)
+            .iter()
+            .all(|(id, all)| all & !shown[id] == 0)
+    );
+    places.len() == tile.gates.ids.len()
 }
 
 /// A candidate and the gates that it replaces have the same effect, wherever both are in time order.
@@ -56,7 +84,7 @@ fn assert_candidates_fit(tile: &Tile) {
 }
 
 #[test]
-fn tiles_stay_convex_and_disjoint_while_the_graph_changes() {
+fn tiles_stay_faithful_and_disjoint_while_the_graph_changes() {
     let mut candidates = 0;
     for seed in 0..12 {
         let rng = &mut SmallRng::seed_from_u64(seed);
@@ -65,14 +93,14 @@ fn tiles_stay_convex_and_disjoint_while_the_graph_changes() {
         let mut held: Vec<(_, Tile)> = Vec::new();
         for _ in 0..200 {
             let (lease, tile) = world.extractor.lease(100);
-            assert_convex(&world.extractor.snapshot(), &tile.gates);
+            assert_faithful(&world.extractor.snapshot(), &tile);
             assert_candidates_fit(&tile);
             candidates += tile.candidates.len();
             assert!((1..=100).contains(&library().gate_set().cost_of(&tile.gates.circuit).gates));
             let leased: HashSet<&GateId> =
-                held.iter().flat_map(|(_, tile)| &tile.gates.ids).collect();
+                held.iter().flat_map(|(_, tile)| real_ids(tile)).collect();
             assert!(
-                tile.gates.ids.iter().all(|id| !leased.contains(id)),
+                real_ids(&tile).all(|id| !leased.contains(id)),
                 "seed {seed}"
             );
             held.push((lease, tile));
@@ -92,14 +120,14 @@ fn tiles_stay_convex_and_disjoint_while_the_graph_changes() {
 }
 
 #[test]
-fn tiles_stay_convex_when_diffs_lie_across_their_cuts() {
+fn tiles_stay_faithful_when_diffs_lie_across_their_cuts() {
     for seed in 0..100 {
         let rng = &mut SmallRng::seed_from_u64(seed);
         let mut world = World::new(random_circuit(rng, 4, 3, 100));
         for _ in 0..50 {
             let whole = world.extractor.snapshot();
             let (lease, tile) = world.extractor.lease(rng.random_range(1..20));
-            assert_convex(&whole, &tile.gates);
+            assert_faithful(&whole, &tile);
             let mut view = View::new(&whole);
             let diffs = (0..4).filter_map(|_| view.scramble(rng));
             diffs.for_each(|placed| world.extractor.offer(placed));
@@ -121,10 +149,7 @@ fn every_gate_is_leased_once_before_any_twice_and_cuts_move() {
             let mut tile_of = HashMap::new();
             while tile_of.len() < world.root.ids.len() {
                 let (lease, tile) = world.extractor.lease(400);
-                tile.gates
-                    .ids
-                    .iter()
-                    .for_each(|&id| assert_eq!(tile_of.insert(id, lease), None));
+                real_ids(&tile).for_each(|&id| assert_eq!(tile_of.insert(id, lease), None));
                 held.push_back(lease);
                 if held.len() > 10 {
                     world.extractor.release(held.pop_front().unwrap());
@@ -144,6 +169,49 @@ fn every_gate_is_leased_once_before_any_twice_and_cuts_move() {
         assert!(cut * 8 < edges().count(), "{cut} edges cut");
         assert!(cut_twice * 2 < cut, "{cut_twice} of {cut} edges cut twice");
     }
+}
+
+#[test]
+fn tiles_of_an_even_circuit_are_convex() {
+    let mut world = World::new(random_circuit(&mut SmallRng::seed_from_u64(2), 6, 5, 3_000));
+    for _ in 0..100 {
+        let (lease, tile) = world.extractor.lease(100);
+        assert!(assert_faithful(&world.root, &tile));
+        world.extractor.release(lease);
+    }
+}
+
+#[test]
+fn a_gate_and_its_distant_mirror_image_share_a_tile() {
+    // A ripple down 300 qubits and back, with a spare qubit beside each that idles in between.
+    let stage = |bit| {
+        format!(
+            "cx {0} {1}; h {0}; x {0}; cx {0} {2}; h {2}; x {2};",
+            bit,
+            bit + 301,
+            bit + 1
+        )
+    };
+    let mut ripple = circuit(&(0..300).map(|bit| stage(bit).repeat(2)).collect::<String>());
+    let half = ripple.gates.len();
+    ripple.gates.extend(ripple.gates.clone().into_iter().rev());
+    let mut world = World::new(ripple);
+    let (mut leased, mut mirrored) = (HashSet::new(), 0);
+    while leased.len() < 2 * half {
+        let (_, tile) = world.extractor.lease(120);
+        assert_faithful(&world.root, &tile);
+        let inside: HashSet<usize> = real_ids(&tile).map(|id| id.index as usize).collect();
+        mirrored += inside
+            .iter()
+            .filter(|&index| inside.contains(&(2 * half - 1 - index)))
+            .count();
+        leased.extend(inside);
+    }
+    assert!(
+        mirrored > half,
+        "{mirrored} of {} gates met their image",
+        2 * half
+    );
 }
 
 #[test]
