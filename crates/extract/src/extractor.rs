@@ -171,6 +171,11 @@ impl Extractor {
         (cut.lease, tile)
     }
 
+    /// Whether open leases leave room for a tile of `gates` that overlaps none of them.
+    pub fn has_room(&self, gates: usize) -> bool {
+        self.sweep.has_room(gates, self.gate_count())
+    }
+
     /// Ends a lease. An unknown or ended one is ignored.
     pub fn release(&mut self, lease: LeaseId) {
         self.sweep.release(lease);
@@ -206,7 +211,8 @@ impl Extractor {
     fn make(&mut self, exchange: &Exchange) -> Result<(), Refusal> {
         self.best.open(&mut self.pool, exchange)?;
         self.best.commit();
-        self.sweep.follow(&self.best.graph, &self.best.turnover);
+        self.sweep
+            .follow(&self.best.graph, &self.best.turnover, exchange.gain.gates);
         self.changes.record(&self.pool, exchange);
         for &diff in &exchange.removed {
             self.set_fate(diff, Fate::Evicted);

@@ -29,7 +29,7 @@ use outline::outline;
 /// Tiles are disjoint while open leases cover no more than this share of the gates.
 const MAX_LEASED_PERCENT: usize = 80;
 /// Each gate asked for pays for passing over this many, which keeps cost in proportion to tiles.
-const PASSES_FOR_EACH_GATE: usize = 3;
+const PASSES_FOR_EACH_GATE: usize = 6;
 
 /// Names one lease of one extractor.
 #[derive(
@@ -72,7 +72,7 @@ impl Barred<'_> {
 #[derive(Debug)]
 pub(crate) struct Sweep {
     front: Front,
-    /// The gates in each open lease, when it was cut.
+    /// The gates in each open lease.
     open: FxHashMap<LeaseId, usize>,
     leased_gates: usize,
     /// How many more gates the front may pass over without leasing them. It can be a debt.
@@ -95,16 +95,25 @@ impl Sweep {
         }
     }
 
-    /// Takes note of an exchange that was just committed.
-    pub fn follow(&mut self, graph: &Graph, turnover: &Turnover) {
-        self.front.follow(graph, turnover);
+    /// Takes note of an exchange that was just committed, and that removed `gates_removed` on balance.
+    pub fn follow(&mut self, graph: &Graph, turnover: &Turnover, gates_removed: i64) {
+        let lease = self.front.follow(graph, turnover);
+        if let Some(gates) = self.open.get_mut(&lease) {
+            let left = gates.saturating_add_signed(-gates_removed as isize);
+            self.leased_gates = self.leased_gates + left - std::mem::replace(gates, left);
+        }
+    }
+
+    /// Whether open leases leave room for `wanted` more of the graph's `total` gates.
+    pub fn has_room(&self, wanted: usize, total: usize) -> bool {
+        self.open.is_empty()
+            || (self.leased_gates + wanted.min(total)) * 100 <= total * MAX_LEASED_PERCENT
     }
 
     /// Leases up to `wanted` of the graph's `total` gates. Fences and placeholders do not count.
     pub fn lease(&mut self, graph: &Graph, wanted: usize, total: usize) -> Cut {
         let wanted = wanted.max(1).min(total);
-        let crowded = !self.open.is_empty()
-            && (self.leased_gates + wanted) * 100 > total * MAX_LEASED_PERCENT;
+        let crowded = !self.has_room(wanted, total);
         self.passes_left =
             (self.passes_left + (PASSES_FOR_EACH_GATE * wanted) as isize).min(total as isize);
         let cut = if wanted == total {

@@ -178,8 +178,8 @@ impl Front {
         }
     }
 
-    /// Hands the marks of the gates that went to those that came.
-    pub fn follow(&mut self, graph: &Graph, turnover: &Turnover) {
+    /// Hands the marks of the gates that went to those that came. Returns the lease among them.
+    pub fn follow(&mut self, graph: &Graph, turnover: &Turnover) -> LeaseId {
         let mut heir = Mark {
             lap: self.lap,
             ..Mark::default()
@@ -202,6 +202,7 @@ impl Front {
         if heir.lap != self.lap {
             self.mend(graph, &turnover.fresh);
         }
+        heir.lease
     }
 
     fn note_wire_starts(&mut self, graph: &Graph, node: Node) {

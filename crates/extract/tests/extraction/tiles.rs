@@ -215,6 +215,24 @@ fn a_gate_and_its_distant_mirror_image_share_a_tile() {
 }
 
 #[test]
+fn room_follows_the_gates_that_leases_still_hold() {
+    let mut world = World::new(circuit(&"h 0;".repeat(1_000)));
+    let mut tiles = Vec::new();
+    while world.extractor.has_room(200) {
+        tiles.push(world.extractor.lease(200).1.gates);
+    }
+    let free = 1_000 - tiles.iter().map(|tile| tile.ids.len()).sum::<usize>();
+    for tile in &tiles {
+        let mut view = View::new(tile);
+        tile.ids
+            .chunks_exact(2)
+            .for_each(|pair| world.offer(&view.apply("h 0; h 0", "", pair[0])));
+    }
+    assert!(world.extractor.has_room(free / 2) && !world.extractor.has_room(free));
+    assert_eq!(world.extractor.stats().shared_tiles, 0);
+}
+
+#[test]
 fn a_small_circuit_is_shared_whole() {
     for text in ["", "h 0", "h 0; cx 0 1; x 1"] {
         let mut world = World::new(circuit(text));
