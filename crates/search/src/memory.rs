@@ -9,7 +9,7 @@ use regraft_anneal::Matcher;
 use regraft_diff::Rewrite;
 use regraft_rules::Library;
 
-use crate::first_pass::Carrying;
+use crate::first_pass::PassRules;
 use crate::index::{Index, Known};
 
 /// When the known rewrites take more than this, the less useful half is forgotten.
@@ -21,7 +21,7 @@ const MAX_NEWS: usize = 256;
 pub struct Memory {
     pub(crate) library: Arc<Library>,
     pub(crate) matcher: Arc<Matcher>,
-    pub(crate) carrying: Carrying,
+    pub(crate) pass_rules: PassRules,
     pub(crate) index: RwLock<Index>,
     news: Mutex<News>,
 }
@@ -38,7 +38,7 @@ impl Memory {
     pub fn new(library: Arc<Library>) -> Self {
         Self {
             matcher: Arc::new(Matcher::new(library.clone())),
-            carrying: Carrying::new(&library),
+            pass_rules: PassRules::new(&library),
             library,
             index: RwLock::default(),
             news: Mutex::default(),

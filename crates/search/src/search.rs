@@ -52,8 +52,7 @@ pub struct Harvest {
 pub struct TileSearch {
     draft: Draft,
     effort: Effort,
-    /// The gates that the first pass has yet to carry, last first.
-    uncarried: Vec<Node>,
+    first_pass: crate::first_pass::FirstPass,
     /// The gates at which known rewrites have yet to be looked up, last first.
     unswept: Vec<Node>,
     /// The tries that may still go to walks before the whole tile is swept again.
@@ -86,15 +85,11 @@ impl Searcher {
         coupling: Option<Arc<Coupling>>,
         effort: Effort,
     ) -> TileSearch {
-        let gates = (0..tile.gates.ids.len() as u32).rev().map(Node);
+        let gates = (0..tile.gates.ids.len() as u32).map(Node);
         let mut heard = 0;
         self.memory.news(&mut heard);
         TileSearch {
-            uncarried: if knob!("FIRST", 1) > 0.0 {
-                gates.collect()
-            } else {
-                Vec::new()
-            },
+            first_pass: crate::first_pass::FirstPass::new(gates.collect()),
             draft: Draft::new(self.memory.library.clone(), tile.gates, coupling),
             effort,
             unswept: Vec::new(),
@@ -159,12 +154,15 @@ impl<'b> Run<'_, 'b> {
 
     /// Does the next piece of work, cheapest kind first. Returns false if there is none.
     fn advance(&mut self) -> bool {
-        if !self.tile.uncarried.is_empty() {
+        if !self.tile.first_pass.is_done() {
             self.carry();
         } else if !self.tile.unswept.is_empty() {
             self.sweep();
         } else if self.tile.until_sweep <= 0 && knob!("REUSE", 1) > 0.0 {
             self.tile.unswept = self.tile.draft.tile.graph.order();
+            if knob!("AGAIN", 1) > 0.0 {
+                self.tile.first_pass = crate::first_pass::FirstPass::new(self.tile.unswept.clone());
+            }
             self.tile.unswept.reverse();
             self.tile.until_sweep = 1 + 2 * self.tile.unswept.len() as i64;
         } else if self.tile.effort.is_exhausted(self.tile.draft.cost.gates) {
@@ -187,23 +185,14 @@ impl<'b> Run<'_, 'b> {
     }
 
     fn carry(&mut self) {
-        let TileSearch {
-            draft, uncarried, ..
-        } = self.tile;
-        for _ in 0..BATCH_GATES / 8 {
-            let Some(node) = uncarried.pop_if(|_| self.meter.has_credit()) else {
-                break;
-            };
-            self.meter.tries += 1;
-            if draft.tile.graph.is_live(node) {
-                self.searcher.memory.carrying.carry(
-                    draft,
-                    node,
-                    &mut self.searcher.instances,
-                    &mut self.meter,
-                );
-            }
-        }
+        let mut placer = Placer {
+            draft: &mut self.tile.draft,
+            cache: &mut self.searcher.instances,
+            meter: &mut self.meter,
+        };
+        self.tile
+            .first_pass
+            .advance(&self.searcher.memory.pass_rules, &mut placer);
     }
 
     fn sweep(&mut self) {

@@ -77,6 +77,12 @@ impl Tokened {
         }
     }
 
+    /// The gates along the wire from `port`, nearest first.
+    pub fn along(&self, port: Port, forwards: bool) -> impl Iterator<Item = Port> + '_ {
+        let beside = move |at: &Port| self.beside(*at, forwards);
+        std::iter::successors(beside(&port), beside)
+    }
+
     /// The gate's ports.
     #[inline]
     pub fn ports(&self, node: Node) -> impl Iterator<Item = Port> + use<> {

@@ -21,7 +21,9 @@ struct Signature([u32; 4]);
 impl Signature {
     fn of(circuit: &Tokened, node: Node) -> Self {
         Self(std::array::from_fn(|arm| {
-            let ports = along(circuit, Port::new(node, arm / 2), arm % 2 == 0);
+            let ports = circuit
+                .along(Port::new(node, arm / 2), arm % 2 == 0)
+                .take(ARM_GATES);
             let digits = ports.map(|port| circuit.token(port.node()).digit(port.side()));
             digits
                 .enumerate()
@@ -45,11 +47,6 @@ impl Signature {
         self.0
             .map(|arm| u32::MAX.unbounded_shr(arm.leading_zeros() / 4 * 4))
     }
-}
-
-fn along(circuit: &Tokened, port: Port, forwards: bool) -> impl Iterator<Item = Port> + '_ {
-    let beside = move |at: &Port| circuit.beside(*at, forwards);
-    std::iter::successors(beside(&port), beside).take(ARM_GATES)
 }
 
 fn is_filed(circuit: &Tokened, node: Node) -> bool {
@@ -101,7 +98,7 @@ impl Sites {
         let mut changed = own.clone();
         for (port, forwards, end) in made.iter().flat_map(|&node| tile.edges(node)) {
             if end.is_some_and(|end| own.binary_search(&end.node()).is_err()) {
-                changed.extend(along(tile, port, forwards).map(Port::node));
+                changed.extend(tile.along(port, forwards).take(ARM_GATES).map(Port::node));
             }
         }
         changed.retain(|&node| is_filed(tile, node));

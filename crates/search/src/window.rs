@@ -27,18 +27,19 @@ pub(crate) struct Cutting {
 /// `nodes` must be in time order.
 pub(crate) fn cut_out(tile: &Tokened, nodes: &[Node]) -> Cutting {
     let mut ends: Vec<(Port, Port)> = Vec::new();
+    let mut wire_ending_at = FxHashMap::default();
     let mut gates = Vec::with_capacity(nodes.len());
     for &node in nodes {
         let mut wires = [NO_WIRE; 2];
         for port in tile.ports(node) {
-            let earlier = tile.beside(port, false);
-            let wire = ends
-                .iter()
-                .position(|&(_, last)| Some(last) == earlier)
-                .unwrap_or_else(|| {
-                    ends.push((port, port));
-                    ends.len() - 1
-                });
+            let continued = tile
+                .beside(port, false)
+                .and_then(|earlier| wire_ending_at.remove(&earlier));
+            let wire = continued.unwrap_or_else(|| {
+                ends.push((port, port));
+                ends.len() - 1
+            });
+            wire_ending_at.insert(port, wire);
             ends[wire].1 = port;
             wires[port.side()] = wire as u32;
         }

@@ -1,0 +1,111 @@
+//! Finding rotations that act on the same parity of earlier values, and the gates between them.
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use regraft_diff::graph::{Node, Port};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::PassRules;
+use crate::shape::Tokened;
+
+/// The most gates that a rotation is moved past. They all become part of its diff.
+const MAX_PASSED: usize = 1024;
+/// The most wires that the parity may be spread over on the way.
+const MAX_WIRES: usize = 8;
+
+/// The value of each wire, as a sum of random words: one for each value that is no sum of others.
+pub(super) struct Parities {
+    values: FxHashMap<u32, u64>,
+    /// The values that have been rotated, with inverses counted as the same.
+    rotated: FxHashSet<u64>,
+    rng: SmallRng,
+}
+
+impl Default for Parities {
+    fn default() -> Self {
+        Self {
+            values: FxHashMap::default(),
+            rotated: FxHashSet::default(),
+            rng: SmallRng::seed_from_u64(0),
+        }
+    }
+}
+
+impl Parities {
+    fn value(&mut self, wire: u32) -> &mut u64 {
+        self.values.entry(wire).or_insert_with(|| self.rng.random())
+    }
+
+    /// Takes the next gate in time order. If it rotates a value that was rotated before, returns
+    /// that earlier rotation, the gates that carry the value from there, and this one.
+    pub fn route(
+        &mut self,
+        rules: &PassRules,
+        tile: &Tokened,
+        node: Node,
+        tries: &mut u64,
+    ) -> Option<Vec<Node>> {
+        let (gadgets, kind, wires) = (
+            rules.gadgets?,
+            tile.graph.op(node).kind,
+            tile.graph.wires(node),
+        );
+        if kind == gadgets.turn {
+            let value = *self.value(wires[0]);
+            if !self.rotated.insert(value.min(!value)) {
+                let mut gates = vec![node];
+                let found = trace_back(rules, tile, &mut gates);
+                *tries += gates.len() as u64 / 16;
+                gates.reverse();
+                return found.map(|()| gates);
+            }
+        } else if kind == gadgets.xor {
+            let added = *self.value(wires[0]);
+            *self.value(wires[1]) ^= added;
+        } else if gadgets.flip.is_some_and(|(flip, _)| kind == flip) {
+            *self.value(wires[0]) ^= u64::MAX;
+        } else if !tile.graph.is_placeholder(node) {
+            for (side, wire) in wires.iter().enumerate() {
+                if rules.swap((kind, side), (gadgets.xor, 0)).is_none() {
+                    self.values.remove(wire);
+                }
+            }
+        }
+        None
+    }
+}
+
+/// Follows the value that `gates[0]` rotates back in time, adding each gate met, until it stands
+/// alone on a wire with a rotation.
+fn trace_back(rules: &PassRules, tile: &Tokened, gates: &mut Vec<Node>) -> Option<()> {
+    let (gadgets, graph) = (rules.gadgets?, &tile.graph);
+    // The next gate back on each wire of the sum.
+    let mut heads = vec![tile.beside(Port::new(gates[0], 0), false)?];
+    let mut most = knob!("LONE", 32) as usize;
+    while gates.len() <= most && heads.len() <= knob!("WIRES", MAX_WIRES) as usize {
+        let node = heads
+            .iter()
+            .map(|head| head.node())
+            .max_by_key(|&node| graph.label(node))?;
+        gates.push(node);
+        let kind = graph.op(node).kind;
+        if kind == gadgets.turn && heads.len() == 1 {
+            return Some(());
+        }
+        let ports = [0, 1].map(|side| Port::new(node, side));
+        let mut held = ports.map(|port| heads.contains(&port));
+        if kind == gadgets.xor {
+            held[0] ^= held[1];
+        } else if gadgets.flip.is_none_or(|(flip, _)| kind != flip) {
+            rules.swap((kind, usize::from(held[1])), (gadgets.xor, 0))?;
+        }
+        heads.retain(|head| head.node() != node);
+        for (port, _) in ports.into_iter().zip(held).filter(|&(_, held)| held) {
+            heads.push(tile.beside(port, false)?);
+        }
+        if heads.len() > 1 {
+            most = knob!("PASSED", MAX_PASSED) as usize;
+        }
+    }
+    None
+}

@@ -1,0 +1,155 @@
+//! The rules that the first pass uses, recognised in the library by their form.
+
+use regraft_circuit::{Cost, Kind, Op};
+use regraft_rules::{AngleExpr, Library, Pattern, Rule, RuleIx};
+use rustc_hash::FxHashMap;
+
+/// A kind of gate, and one of its sides.
+pub(super) type Face = (Kind, usize);
+
+#[derive(Default)]
+pub(crate) struct PassRules {
+    /// Two gates that meet on one wire, the earlier first, change places.
+    swaps: FxHashMap<[Face; 2], RuleIx>,
+    /// Two gates on the same wires become one or none. Filed under the later gate's first wire.
+    merges: FxHashMap<[Face; 2], RuleIx>,
+    /// A gate does nothing.
+    drops: FxHashMap<Op, RuleIx>,
+    pub(super) gadgets: Option<GadgetRules>,
+}
+
+/// The rules for moving a rotation on a parity. They fix what the kinds do: `xor` adds its first
+/// wire to its second, `turn` is a phase that depends on one wire, and a flip inverts a wire.
+#[derive(Clone, Copy)]
+pub(super) struct GadgetRules {
+    pub xor: Kind,
+    pub turn: Kind,
+    /// `xor 0 1; turn 1 -> xor 1 0; turn 0; xor 1 0; xor 0 1`
+    pub sprout: RuleIx,
+    /// `xor 0 1; xor 1 2 -> xor 0 2; xor 1 2; xor 0 1`
+    pub branch: RuleIx,
+    /// `xor 0 1; turn 1; xor 0 1 -> xor 1 0; turn 0; xor 1 0`
+    pub mirror: RuleIx,
+    /// The flip's kind, and `flip 0; turn(a) 0 -> turn(-a) 0; flip 0`.
+    pub flip: Option<(Kind, RuleIx)>,
+}
+
+impl PassRules {
+    pub fn new(library: &Library) -> Self {
+        let mut rules = Self {
+            gadgets: GadgetRules::find(library),
+            ..Self::default()
+        };
+        for (ix, rule) in (0..).map(RuleIx).zip(library.rules()) {
+            match &rule.left[..] {
+                [gate] if rule.right.is_empty() && gate.angle.as_constant().is_some() => {
+                    rules.drops.entry(gate.gate(&[]).op).or_insert(ix);
+                }
+                [earlier, later] if holds_for_all_angles(library, rule) => {
+                    let mut shared = meetings(earlier, later);
+                    let (first, count) = (shared.next(), 1 + shared.count());
+                    let Some(meeting) = first else { continue };
+                    if count == 1 && rule.right == [*later, *earlier] {
+                        rules.swaps.entry(meeting).or_insert(ix);
+                    } else if rule.right.len() < 2
+                        && [earlier.arity(), later.arity()] == [count; 2]
+                        && rule.gain(library.gate_set()) > Cost::ZERO
+                    {
+                        rules.merges.entry(meeting).or_insert(ix);
+                    }
+                }
+                _ => {}
+            }
+        }
+        rules
+    }
+
+    pub(super) fn swap(&self, earlier: Face, later: Face) -> Option<RuleIx> {
+        self.swaps.get(&[earlier, later]).copied()
+    }
+
+    pub(super) fn merge(&self, earlier: Face, later: Face) -> Option<RuleIx> {
+        self.merges.get(&[earlier, later]).copied()
+    }
+
+    pub(super) fn drop(&self, op: &Op) -> Option<RuleIx> {
+        self.drops.get(op).copied()
+    }
+}
+
+impl GadgetRules {
+    fn find(library: &Library) -> Option<Self> {
+        let short = (0..).map(RuleIx).zip(library.rules());
+        let short = short.filter(|(_, rule)| rule.left.len() <= 3 && rule.right.len() <= 4);
+        let by_form: FxHashMap<_, _> = short.map(|(ix, rule)| (form(rule), ix)).collect();
+        let listed = |left: &[Pattern], right: &[Pattern]| {
+            by_form.get(&[left.to_vec(), right.to_vec()]).copied()
+        };
+        let kinds = || library.gate_set().kinds();
+        let a = AngleExpr::variable(0);
+        let minus_a = AngleExpr {
+            coefficients: a.coefficients.map(|factor| -factor),
+            ..a
+        };
+        let one = |kind, angle, wire| Pattern {
+            kind,
+            wires: [wire, Pattern::NO_WIRE],
+            angle,
+        };
+        kinds()
+            .flat_map(|xor| kinds().map(move |turn| (xor, turn)))
+            .find_map(|(xor, turn)| {
+                let x = |from, to| Pattern {
+                    kind: xor,
+                    wires: [from, to],
+                    angle: AngleExpr::ZERO,
+                };
+                let t = |wire| one(turn, a, wire);
+                Some(Self {
+                    xor,
+                    turn,
+                    sprout: listed(&[x(0, 1), t(1)], &[x(1, 0), t(0), x(1, 0), x(0, 1)])?,
+                    branch: listed(&[x(0, 1), x(1, 2)], &[x(0, 2), x(1, 2), x(0, 1)])?,
+                    mirror: listed(&[x(0, 1), t(1), x(0, 1)], &[x(1, 0), t(0), x(1, 0)])?,
+                    flip: kinds().find_map(|kind| {
+                        let flip = one(kind, AngleExpr::ZERO, 0);
+                        Some((kind, listed(&[flip, t(0)], &[one(turn, minus_a, 0), flip])?))
+                    }),
+                })
+            })
+    }
+}
+
+/// Both sides, with the wires numbered in the order of their first use.
+fn form(rule: &Rule) -> [Vec<Pattern>; 2] {
+    let mut used: Vec<u8> = Vec::new();
+    for wire in rule.left.iter().flat_map(Pattern::wires) {
+        if !used.contains(wire) {
+            used.push(*wire);
+        }
+    }
+    let rename = |wire| {
+        used.iter()
+            .position(|&other| other == wire)
+            .map_or(wire, |at| at as u8)
+    };
+    let renamed = |gate: &Pattern| Pattern {
+        wires: gate.wires.map(rename),
+        ..*gate
+    };
+    [&rule.left, &rule.right].map(|side| side.iter().map(renamed).collect())
+}
+
+/// Whether each angle on the left is a variable of its own.
+fn holds_for_all_angles(library: &Library, rule: &Rule) -> bool {
+    let has_angle = |gate: &&Pattern| library.gate_set().has_angle(gate.kind);
+    rule.left.iter().filter(has_angle).count() == rule.variables()
+}
+
+/// How the two gates meet on each wire that they share, in the order of the later one's ports.
+fn meetings<'a>(earlier: &'a Pattern, later: &'a Pattern) -> impl Iterator<Item = [Face; 2]> + 'a {
+    later.wires().iter().enumerate().filter_map(|(side, wire)| {
+        let earlier_side = earlier.wires().iter().position(|other| other == wire)?;
+        Some([(earlier.kind, earlier_side), (later.kind, side)])
+    })
+}
