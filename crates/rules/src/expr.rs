@@ -5,10 +5,10 @@ use std::fmt;
 use regraft_circuit::Angle;
 
 /// The most angle variables that one rule may have.
-pub const MAX_VARIABLES: usize = 4;
+pub const MAX_VARIABLES: usize = 8;
 
 /// The variables' names, in order.
-pub(crate) const VARIABLE_NAMES: [char; MAX_VARIABLES] = ['a', 'b', 'c', 'd'];
+pub(crate) const VARIABLE_NAMES: [char; MAX_VARIABLES] = ['a', 'b', 'c', 'd', 'e', 'f', 'g', 'h'];
 
 /// Pi in turns, where 2^64 is a whole turn.
 pub(crate) const PI: u64 = 1 << 63;

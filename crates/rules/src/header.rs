@@ -204,7 +204,7 @@ pub(crate) fn check_shape(left: &[Pattern], right: &[Pattern]) -> Result<u8, Str
     )?;
     require(
         (bound + 1).is_power_of_two(),
-        "skips a variable: use a, then b, c and d",
+        "skips a variable: use a, then b, and so on",
     )?;
     Ok(wires.count_ones() as u8)
 }

@@ -19,5 +19,6 @@ pub use generate::generate;
 pub use header::Definition;
 pub use import::{ImportReport, import_quartz};
 pub use library::{Library, LibraryError, LibraryId, MAX_RULES};
+pub use normal::{NoRule, Normaliser};
 pub use rule::{MAX_GATES, MAX_WIRES, Pattern, Rule, RuleIx};
 pub use source::{MAX_TEXT_BYTES, from_file, generate_from};

@@ -6,7 +6,7 @@ use regraft_circuit::Kind;
 use crate::header::{Header, check_shape, is_connected};
 use crate::order::Order;
 use crate::sound::phase_between;
-use crate::{AngleExpr, MAX_VARIABLES, Pattern};
+use crate::{AngleExpr, Library, MAX_VARIABLES, Pattern, Rule};
 
 /// The left and right side of a rule that is yet to be checked.
 pub(crate) type Sides = [Vec<Pattern>; 2];
@@ -33,7 +33,7 @@ fn merge_rotations(header: &Header, order: &Order, side: Vec<Pattern>) -> Vec<Pa
 }
 
 /// The same equation with rotations merged, and without gates that both sides start or end with.
-pub(crate) fn tidy(header: &Header, order: &Order, sides: Sides) -> Sides {
+fn tidy(header: &Header, order: &Order, sides: Sides) -> Sides {
     let mut sides = sides.map(|side| merge_rotations(header, order, side));
     while let Some(positions) = order.shared_end(&sides[0], &sides[1]) {
         for (side, at) in sides.iter_mut().zip(positions) {
@@ -130,7 +130,7 @@ pub(crate) fn normalise(order: &Order, sides: &Sides) -> Option<Sides> {
 }
 
 /// The same rule with one constant that merely passes through it turned into a variable.
-pub(crate) fn loosen(header: &Header, sides: &Sides) -> Option<Sides> {
+fn loosen(header: &Header, sides: &Sides) -> Option<Sides> {
     let wires = check_shape(&sides[0], &sides[1]).ok()?;
     let in_use = sides[0]
         .iter()
@@ -156,4 +156,55 @@ pub(crate) fn loosen(header: &Header, sides: &Sides) -> Option<Sides> {
         }
     }
     None
+}
+
+/// Puts equations over one library's gates into the form that generated rules have.
+pub struct Normaliser {
+    pub(crate) header: Header,
+    pub(crate) order: Order,
+}
+
+impl Normaliser {
+    /// For the gates of `library`.
+    pub fn new(library: &Library) -> Self {
+        Self::over(library.header.clone())
+    }
+
+    pub(crate) fn over(header: Header) -> Self {
+        Self {
+            order: Order::new(&header),
+            header,
+        }
+    }
+
+    /// A number for the axis of a gate's port, if it has one. Ports on one axis commute.
+    pub fn axis(&self, kind: Kind, port: usize) -> Option<usize> {
+        self.order.axis(kind, port)
+    }
+
+    /// The most general rule that says `left -> right` and no more, spelled in one way whatever the
+    /// order of its gates and the names of its wires and variables.
+    pub fn rule(&self, left: &[Pattern], right: &[Pattern]) -> Result<Rule, NoRule> {
+        let sides = tidy(&self.header, &self.order, [left.to_vec(), right.to_vec()]);
+        if sides[0] == sides[1] {
+            return Err(NoRule::Trivial);
+        }
+        let mut sides = normalise(&self.order, &sides).ok_or(NoRule::Unmatchable)?;
+        while let Some(looser) = loosen(&self.header, &sides) {
+            sides = normalise(&self.order, &looser).ok_or(NoRule::Unmatchable)?;
+        }
+        let [left, right] = sides;
+        self.header.admit(left, right).map_err(NoRule::Refused)
+    }
+}
+
+/// Why an equation makes no rule.
+#[derive(Debug, PartialEq, Eq)]
+pub enum NoRule {
+    /// Its sides differ only by the order of their gates, or by merged rotations.
+    Trivial,
+    /// Its left side is empty or in pieces, or does not bind all its wires and variables.
+    Unmatchable,
+    /// It was not proved, for this cause.
+    Refused(String),
 }

@@ -32,6 +32,10 @@ impl Order {
         }
     }
 
+    pub fn axis(&self, kind: Kind, port: usize) -> Option<usize> {
+        self.axes.get(usize::from(kind.0))?[port]
+    }
+
     /// The gates that can be moved to the front, with their positions.
     pub fn firsts<'a>(&self, gates: &'a [Pattern]) -> impl Iterator<Item = (usize, &'a Pattern)> {
         self.outermost(gates.iter().enumerate())

@@ -174,7 +174,7 @@ fn parse_angle(text: &str) -> Result<AngleExpr, String> {
     read().ok_or_else(|| {
         format!(
             "{} is not a rule's angle: that is a sum of terms such as a, 2*b and 3*pi/4, \
-             with variables a to d (127 times at most) and a power of two up to 2^63 under pi",
+             with variables a to h (127 times at most) and a power of two up to 2^63 under pi",
             quoted(text)
         )
     })

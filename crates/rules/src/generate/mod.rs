@@ -4,7 +4,7 @@ mod family;
 mod fingerprint;
 
 use crate::collection::Collection;
-use crate::order::Order;
+use crate::normal::Normaliser;
 use crate::{Library, LibraryError, text};
 use family::Family;
 
@@ -21,28 +21,29 @@ pub(crate) fn generate_with(
 ) -> Result<Library, LibraryError> {
     let mut families = Vec::new();
     let (header, listed) = text::parse(recipe, Some(&mut families))?;
-    let order = Order::new(&header);
-    let mut collection = Collection::new(&header, &order, listed);
+    let normaliser = Normaliser::over(header);
+    let mut collection = Collection::new(&normaliser, listed);
     collection.add_swaps();
     add(&mut collection).map_err(LibraryError::Invalid)?;
     for (line, family) in families {
         enumerate(family, &mut collection).map_err(|cause| LibraryError::Line { line, cause })?;
     }
     let rules = collection.rules;
-    Library::assemble(header, rules)
+    Library::assemble(normaliser.header, rules)
 }
 
 /// Offers each ordered pair of equal circuits of a family that differ at both ends.
 fn enumerate(family: &str, collection: &mut Collection) -> Result<(), String> {
-    let order = collection.order;
-    for class in Family::parse(collection.header, order, family)?.classes()? {
+    let Normaliser { header, order } = collection.normaliser;
+    for class in Family::parse(header, order, family)?.classes()? {
         for (later, one) in class.iter().enumerate() {
             for other in class[..later]
                 .iter()
                 .filter(|other| order.shared_end(one, other).is_none())
             {
-                collection.offer(one, other);
-                collection.offer(other, one);
+                // A direction that cannot be matched, or a chance likeness, makes no rule.
+                collection.offer(one, other).ok();
+                collection.offer(other, one).ok();
             }
             collection.check_size()?;
         }

@@ -8,11 +8,11 @@ use std::fmt;
 
 use itertools::Itertools;
 
-use crate::collection::{Collection, Offer};
+use crate::collection::Collection;
 use crate::generate::generate_with;
 use crate::header::Header;
 use crate::text::quoted;
-use crate::{Library, LibraryError, Pattern};
+use crate::{Library, LibraryError, NoRule, Pattern};
 use ecc::{Member, NamedGate};
 
 /// Each circuit is paired with at most so many of its class, the first ones.
@@ -45,7 +45,7 @@ impl ImportReport {
         let mut circuits = Vec::new();
         for member in members {
             match member {
-                Ok(gates) => circuits.push(patterns(collection.header, gates)),
+                Ok(gates) => circuits.push(patterns(&collection.normaliser.header, gates)),
                 Err(cause) => self.leave_out(format!("circuits in which {cause}"), 1, name),
             }
         }
@@ -62,16 +62,16 @@ impl ImportReport {
         }
     }
 
-    fn note(&mut self, offer: Offer, class: &str) {
+    fn note(&mut self, offer: Result<bool, NoRule>, class: &str) {
         let what = match offer {
-            Offer::Added => return self.imported += 1,
-            Offer::Known => {
+            Ok(true) => return self.imported += 1,
+            Ok(false) | Err(NoRule::Trivial) => {
                 "rules that only repeat another, up to names, order or shared gates".into()
             }
-            Offer::Unmatchable => {
+            Err(NoRule::Unmatchable) => {
                 "rules whose left side is empty, in pieces, or short of a wire or a symbol".into()
             }
-            Offer::Refused(cause) => format!("rules of which each {cause}"),
+            Err(NoRule::Refused(cause)) => format!("rules of which each {cause}"),
         };
         self.leave_out(what, 1, class);
     }
