@@ -4,7 +4,7 @@
 //! copies that differ only in them. Walks use those copies constantly and gain nothing by them.
 
 use regraft_circuit::{Cost, GateSet};
-use regraft_rules::{Pattern, Rule};
+use regraft_rules::{NoRule, Normaliser, Pattern, Rule};
 
 const HALF_TURN: u64 = 1 << 63;
 
@@ -36,4 +36,22 @@ fn only_signs_differ(rule: &Rule) -> bool {
         .iter()
         .map(unsigned)
         .eq(rule.right.iter().map(unsigned))
+}
+
+/// Whether `rule` is a simpler one, or no rule at all, with constant turns split off on the way.
+pub fn is_dressed(gates: &GateSet, normaliser: &Normaliser, rule: &Rule) -> bool {
+    let bare = |side: &[Pattern]| -> Vec<Pattern> {
+        let mut side = side.to_vec();
+        side.iter_mut().for_each(|gate| gate.angle.constant = 0);
+        side
+    };
+    let (left, right) = (bare(&rule.left), bare(&rule.right));
+    let constants = |side: &[Pattern]| {
+        side.iter()
+            .filter(|gate| gate.angle.as_constant().is_some_and(|turns| turns != 0))
+            .count()
+    };
+    rule.gain(gates) <= Cost::ZERO
+        && constants(&rule.right) > constants(&rule.left)
+        && !matches!(normaliser.rule(&left, &right), Err(NoRule::Refused(_)))
 }

@@ -55,8 +55,8 @@ fn main() -> anyhow::Result<()> {
         .iter()
         .map(|family| format!("enumerate {family}\n"))
         .join("");
-    let start = generate(&recipe)?;
-    let candidates = generate(&format!("{fixed}\n{families}"))?;
+    let start = generate(fixed)?;
+    let candidates = generate(&format!("{recipe}\n{families}"))?;
     let mut library = Arc::new(with_rules(&start, candidates.rules())?);
     let read =
         |path: &PathBuf| anyhow::Ok(read_qasm(&fs::read(path)?, library.gate_set())?.circuit);
@@ -111,11 +111,15 @@ fn lines<'a>(library: &Library, rules: impl Iterator<Item = &'a Rule>) -> String
 
 /// `library`, and those of `more` that it lacks and that are worth trying.
 fn with_rules(library: &Library, more: &[Rule]) -> anyhow::Result<Library> {
+    let normaliser = Normaliser::new(library);
     let mut known: FxHashSet<&Rule> = library.rules().iter().collect();
     let fresh = lines(
         library,
-        more.iter()
-            .filter(|rule| !frame::is_shuffle(library.gate_set(), rule) && known.insert(rule)),
+        more.iter().filter(|rule| {
+            !frame::is_shuffle(library.gate_set(), rule)
+                && !frame::is_dressed(library.gate_set(), &normaliser, rule)
+                && known.insert(rule)
+        }),
     );
     Ok(Library::parse(&format!("{}{fresh}", library.text()))?)
 }

@@ -32,12 +32,14 @@ pub(crate) fn generate_with(
     Library::assemble(normaliser.header, rules)
 }
 
-/// Offers each ordered pair of equal circuits of a family that differ at both ends.
+/// Offers each ordered pair of equal circuits of a family that differ at both ends, and of which
+/// one is as short as can be.
 fn enumerate(family: &str, collection: &mut Collection) -> Result<(), String> {
     let Normaliser { header, order } = collection.normaliser;
     for class in Family::parse(header, order, family)?.classes()? {
+        let shortest = class.partition_point(|circuit| circuit.len() == class[0].len());
         for (later, one) in class.iter().enumerate() {
-            for other in class[..later]
+            for other in class[..later.min(shortest)]
                 .iter()
                 .filter(|other| order.shared_end(one, other).is_none())
             {
