@@ -18,6 +18,10 @@ use regraft_diff::{DiffId, GateId, Placed, Rewrite, Snapshot};
 use regraft_extract::{Extractor, LeaseId};
 use regraft_rules::Library;
 
+/// The program's allocator.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// The gates that a diff consumes, at most.
 const DIFF_GATES: usize = 12;
 /// The gates in the hot region.
@@ -67,7 +71,9 @@ fn window(graph: &Graph, start: Node) -> (Vec<Node>, Circuit) {
     let (mut nodes, mut before) = (Vec::new(), Circuit::new(0));
     let mut ends: Vec<(u32, Option<Port>)> = Vec::new();
     let mut next = Some(start);
-    while let Some(node) = next.filter(|_| nodes.len() < DIFF_GATES) {
+    while let Some(node) =
+        next.filter(|&node| nodes.len() < DIFF_GATES && graph.op(node).kind.is_gate())
+    {
         let mut side = 0;
         before.gates.push(graph.gate(node).map_wires(|wire| {
             let place = ends
@@ -105,7 +111,7 @@ fn harvest(
     let mut diffs = Vec::new();
     for _ in 0..count {
         let start = Node(rng.random_range(0..graph.capacity() as u32));
-        if !graph.is_live(start) || graph.is_placeholder(start) {
+        if !graph.is_live(start) || !graph.op(start).kind.is_gate() {
             continue;
         }
         let (nodes, before) = window(&graph, start);
@@ -157,12 +163,7 @@ fn main() {
     let bytes_a_gate = || (resident_bytes() - idle) / args.gates as f64;
     println!("set up in {setup:.2?}, {:.0} bytes a gate", bytes_a_gate());
 
-    let tile_gates = if args.hot {
-        HOT_GATES
-    } else {
-        args.gates * 2 / 3 / args.workers
-    };
-    let hot = Snapshot::clone(&extractor.lease(HOT_GATES).1.gates);
+    let hot = args.hot.then(|| extractor.lease(HOT_GATES).1.gates);
     let mut held: Vec<(LeaseId, Snapshot)> = Vec::new();
     let total = (args.gates as f64 * args.diffs_per_gate) as u64;
     println!("   offered  diffs/s choosing  tile gates/s  diffs/s in all  bytes a gate");
@@ -170,15 +171,23 @@ fn main() {
         let (mut choosing, mut tiling, start) = (Duration::ZERO, Duration::ZERO, extractor.stats());
         while extractor.stats().offered < total * tenth / 10 {
             while held.len() < args.workers && !args.hot {
-                let (lease, tile) = timed(&mut tiling, || extractor.lease(tile_gates));
+                let (lease, tile) = timed(&mut tiling, || {
+                    extractor.lease(extractor.gate_count() * 2 / 3 / args.workers)
+                });
                 held.push((lease, tile.gates));
             }
-            let diffs = if args.hot {
-                harvest(gate_set, &hot, 8, 0.05, rng)
+            let diffs = if let Some(hot) = &hot {
+                harvest(gate_set, hot, 8, 0.05, rng)
             } else {
                 // Leases last about equally long, so it is one of the oldest that ends.
                 let place = rng.random_range(0..args.workers.div_ceil(4));
-                let diffs = harvest(gate_set, &held[place].1, tile_gates / 25, 1.0, rng);
+                let diffs = harvest(
+                    gate_set,
+                    &held[place].1,
+                    held[place].1.ids.len() / 20,
+                    1.0,
+                    rng,
+                );
                 if !rng.random_bool(args.shared) {
                     extractor.release(held.remove(place).0);
                 }
@@ -202,5 +211,14 @@ fn main() {
             bytes_a_gate(),
         );
     }
-    println!("{:?}", extractor.stats());
+    let stats = extractor.stats();
+    println!(
+        "{} diffs chosen, {} evictions, {} refused; {} of {} tiles shared; {:.3} cut edges a gate",
+        stats.chosen,
+        stats.evicted,
+        stats.refused,
+        stats.shared_tiles,
+        stats.tiles,
+        stats.cut_edges as f64 / stats.tile_gates as f64,
+    );
 }
