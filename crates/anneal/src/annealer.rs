@@ -4,65 +4,63 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use regraft_circuit::{Circuit, Cost, Coupling};
-use regraft_diff::{Win, fold_steps};
+use regraft_diff::Win;
 
-use crate::erase::erase_loops;
 use crate::find::Finder;
-use crate::kinds::Energy;
-use crate::kinds::UNIT;
 use crate::log::Log;
 use crate::matcher::{Matcher, knob};
-use crate::spell::spell;
-use crate::trim::gainful;
-use crate::untangle::untangle;
+use crate::prove::prove;
+use crate::thermostat::Thermostat;
 use crate::window::{MAX_WINDOW_GATES, TAKEN, Window};
 
 /// How many tries share one temperature and one look at the stop signal.
-const TRIES_PER_ROUND: u64 = 256;
+const TRIES_A_ROUND: u64 = 256;
 
-/// A walk ends when its log has this many words, so that its proof stays within a rewrite's caps.
-const MAX_LOG_WORDS: usize = 1 << 22;
+/// A walk cools early enough to end within this many moves. That bounds its memory, the time that
+/// its proof takes, and the proof's length.
+const MAX_MOVES: usize = 1 << 20;
 
-/// The settings of a walk.
+/// The part of a walk in which it goes from its last temperature down to zero.
+const QUENCH: f64 = 0.04;
+
+/// A walk that is stopped still gets this many tries for each gate, at zero temperature.
+const SETTLING_TRIES: u64 = 8;
+
+/// The nominal temperatures of a walk, in units of the dearest gate. The defaults suit any library:
+/// the annealer scales them if far too many tries go uphill, or far too few.
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {
-    /// The first temperature, in units of the dearest gate.
+    /// The temperature at the start.
     pub hot: f64,
-    /// The last temperature.
+    /// The temperature before the final quench.
     pub cold: f64,
-    /// The chance that a move which matches, and is not downhill, is taken.
-    pub chance: f64,
-    ///
-    pub down: f64,
-    ///
-    pub up: f64,
-    ///
-    pub k: f64,
-    ///
-    pub hops: f64,
-    ///
-    pub boost: f64,
-    ///
-    pub fdown: f64,
-    ///
-    pub fchance: f64,
 }
 
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            hot: knob("HOT", 0.3) * knob("S", 1.),
-            cold: knob("COLD", 0.2) * knob("S", 1.),
-            down: knob("DOWN", 2.),
-            up: knob("UP", 2.),
-            k: knob("K", 0.),
-            hops: knob("HOPS", 3.),
-            boost: knob("BOOST", 0.),
-            fdown: knob("FDOWN", 1.),
-            fchance: knob("FCHANCE", 0.6),
-            chance: knob("CHANCE", 0.3),
+            hot: knob("HOT", 0.29),
+            cold: knob("COLD", 0.19),
         }
     }
+}
+
+impl Tuning {
+    /// The temperature when this much of a walk is done.
+    fn at(self, done: f64) -> f64 {
+        (self.hot + (self.cold - self.hot) * done) * ((1.0 - done) / QUENCH).min(1.0)
+    }
+}
+
+/// What a walk is asked for.
+#[derive(Clone, Copy)]
+struct Task<'a> {
+    window: &'a Circuit,
+    pairs: Option<&'a Coupling>,
+    tries: u64,
+    stop: &'a dyn Fn() -> bool,
+    /// Whether a circuit as cheap as the best replaces it.
+    drift: bool,
 }
 
 /// One thread's annealer. With the same seed and calls, it gives the same results.
@@ -71,36 +69,43 @@ pub struct Annealer {
     pub tuning: Tuning,
     matcher: Arc<Matcher>,
     rng: Rng,
-    window: Window,
+    thermostat: Thermostat,
     finder: Finder,
+    window: Window,
     log: Log,
-    tails: Vec<f32>,
+    /// The greatest gain of this walk, and how many moves of the log lead to it.
+    best: (Cost, usize),
     tries: u64,
     ///
-    pub dbg: [u64; 4],
+    pub moves: u64,
 }
 
 impl Annealer {
-    /// An annealer with about 5 MB of working memory, which all its walks share.
+    /// An annealer whose walks all share its working memory, so that they start quickly.
     pub fn new(matcher: Arc<Matcher>, seed: u64) -> Self {
+        let mut rng = Rng::with_seed(seed);
         Self {
             tuning: Tuning::default(),
             matcher,
-            rng: Rng::with_seed(seed),
+            thermostat: Thermostat::new(),
+            finder: Finder::new(rng.fork()),
+            rng,
             window: Window::new(),
-            finder: Finder::new(Rng::with_seed(!seed)),
-            tails: (0..4096)
-                .map(|at| -((at as f32 + 0.5) / 4096.0).ln())
-                .collect(),
             log: Log::default(),
+            best: (Cost::ZERO, 0),
             tries: 0,
-            dbg: [0; 4],
+            moves: 0,
         }
     }
 
     /// How many tries all walks so far have used.
     pub fn tries(&self) -> u64 {
         self.tries
+    }
+
+    ///
+    pub fn work(&self) -> u64 {
+        self.finder.work
     }
 
     /// Anneals `window` for about `tries` tries, or until `stop` says so, and returns the way to
@@ -116,7 +121,13 @@ impl Annealer {
         tries: u64,
         stop: &dyn Fn() -> bool,
     ) -> Vec<Win> {
-        self.run(window, pairs, tries, stop, false)
+        self.run(Task {
+            window,
+            pairs,
+            tries,
+            stop,
+            drift: false,
+        })
     }
 
     /// Like [`Annealer::walk`], but ends at the last of the cheapest circuits, so that wins which
@@ -128,160 +139,85 @@ impl Annealer {
         tries: u64,
         stop: &dyn Fn() -> bool,
     ) -> Vec<Win> {
-        self.run(window, pairs, tries, stop, true)
+        self.run(Task {
+            window,
+            pairs,
+            tries,
+            stop,
+            drift: true,
+        })
     }
 
-    #[doc(hidden)]
-    pub fn free(
-        &mut self,
-        circuit: &Circuit,
-        tries: u64,
-        uses: &mut [u64],
-    ) -> (Cost, Cost, [u64; 5]) {
-        self.window.load(&self.matcher, circuit);
-        let mut best = (Cost::ZERO, 0);
-        unsafe extern "C" {
-            fn clock_gettime(c: i32, t: *mut [i64; 2]) -> i32;
-        }
-        let now = || {
-            let mut t = [0; 2];
-            unsafe { clock_gettime(3, &mut t) };
-            (t[0] * 1000000 + t[1] / 1000) as u64
-        };
-        let start = now();
-        let mut el = 0;
-        let mut k = 0;
-        let cpu = knob("CPU", 0.) > 0.;
-        while el < tries {
-            k += 1;
-            if !cpu {
-                el = (20 * self.tries
-                    + 45 * self.finder.work
-                    + 100 * self.dbg[1]
-                    + 250 * self.dbg[2])
-                    / 1000;
-            } else if k % 16 == 0 {
-                el = now() - start;
-            }
-            self.log.truncate(0);
-            self.window.numbered = 0;
-            let done = el as f64 / tries as f64;
-            self.round(
-                None,
-                if done > 0.96 {
-                    self.tuning.cold * (1. - done) * 25.
-                } else {
-                    self.tuning.hot + (self.tuning.cold - self.tuning.hot) * done
-                },
-                false,
-                &mut best,
-            );
-            if !uses.is_empty() {
-                for e in self.log.entries(&self.matcher.library) {
-                    uses[e.rule.0 as usize] += 1;
-                }
-            }
-        }
-        let s = self.dbg;
-        (
-            best.0,
-            self.window.gain,
-            [
-                std::mem::take(&mut self.finder.work),
-                s[0],
-                s[1],
-                s[2],
-                s[3],
-            ],
-        )
-    }
-
-    fn run(
-        &mut self,
-        circuit: &Circuit,
-        pairs: Option<&Coupling>,
-        tries: u64,
-        stop: &dyn Fn() -> bool,
-        drift: bool,
-    ) -> Vec<Win> {
-        if circuit.gates.is_empty()
-            || circuit.gates.len().max(circuit.wires as usize) > MAX_WINDOW_GATES
-        {
+    fn run(&mut self, task: Task) -> Vec<Win> {
+        let gates = task.window.gates.len();
+        if gates == 0 || gates.max(task.window.wires as usize) > MAX_WINDOW_GATES {
             self.tries += 1;
             return Vec::new();
         }
-        self.window.load(&self.matcher, circuit);
-        self.log.truncate(0);
-        for slot in 1..=self.window.slots.highest {
-            self.window.tidy(&self.matcher, slot, &mut self.log);
-        }
-        let mut best = (self.window.gain, self.log.len());
+        self.log.clear();
+        self.window.load(&self.matcher, task.window, &mut self.log);
+        self.best = (self.window.gain, self.log.len());
         let start = self.tries;
-        while self.tries - start < tries && self.log.len() < MAX_LOG_WORDS && !stop() {
-            let done = (self.tries - start) as f64 / tries as f64;
-            let temperature = self.tuning.hot + (self.tuning.cold - self.tuning.hot) * done;
-            self.round(pairs, temperature, drift, &mut best);
+        loop {
+            let done = ((self.tries - start) as f64 / task.tries as f64)
+                .max(self.log.len() as f64 / MAX_MOVES as f64);
+            if done >= 1.0 {
+                break;
+            } else if (task.stop)() {
+                let rounds = (SETTLING_TRIES * gates as u64).div_ceil(TRIES_A_ROUND);
+                (0..rounds).for_each(|_| self.round(task, 0.0));
+                break;
+            }
+            self.round(task, self.tuning.at(done));
         }
-        self.log.truncate(best.1);
-        if best.1 == 0 {
-            return Vec::new();
-        }
-        let library = &self.matcher.library;
-        let colours = &self.matcher.colours;
-        let moves = erase_loops(&self.matcher, circuit, &self.log);
-        let mut history = spell(&moves, colours, circuit);
-        let all = history.standing();
-        let kept = gainful(&history, &all, drift);
-        self.dbg = [
-            moves.records.len(),
-            moves.standing().len(),
-            all.len(),
-            kept.len(),
-        ]
-        .map(|x| x as u64);
-        let kept =
-            untangle(&mut history, colours, kept).or_else(|| untangle(&mut history, colours, all));
-        let steps = history.steps(&kept.expect("the window has no cycle"));
-        // Exact replay refuses steps that held only for the shadows of their angles.
-        fold_steps(library, circuit, &steps).unwrap_or_default()
+        self.moves += self.log.len() as u64;
+        prove(
+            &self.matcher,
+            task.window,
+            &self.log,
+            self.best.1,
+            task.drift,
+        )
     }
 
-    fn round(
-        &mut self,
-        pairs: Option<&Coupling>,
-        temperature: f64,
-        drift: bool,
-        best: &mut (Cost, usize),
-    ) {
-        let scale = (temperature * f64::from(UNIT)) as f32;
-        let (t, window) = (self.tuning, &mut self.window);
-        self.finder.terms.chances = [t.down, t.chance, t.up].map(|x| (x * 1000.) as i32);
-        for _ in 0..TRIES_PER_ROUND {
+    fn round(&mut self, task: Task, temperature: f64) {
+        self.thermostat.set(temperature);
+        let (mut live, mut uphill) = (0, 0);
+        for _ in 0..TRIES_A_ROUND {
             let bits = self.rng.u64(..);
-            let slot = 1 + ((bits >> 32) * u64::from(window.slots.highest) >> 32) as u16;
-            let codes = [0, 1].map(|port| window.ports[2 * slot + port].code);
-            if codes[0] == TAKEN {
-                continue;
-            }
-            self.finder.terms.allowance =
-                (scale * self.tails[(bits >> 1) as usize % 4096]) as Energy;
-            let anchor = 2 * slot + (u16::from(codes[0] == codes[1]) & bits as u16);
-            self.finder.search(&self.matcher.trie, window, anchor);
-            while !self.finder.drawn.is_empty() {
-                let found = self
-                    .finder
-                    .drawn
-                    .swap_remove(self.rng.usize(..self.finder.drawn.len()));
-                self.dbg[1] += 1;
-                if window.apply(&self.matcher, &found, self.finder.terms.allowance, pairs, &mut self.rng, &mut self.log) {
-                    self.dbg[2] += 1; self.dbg[3] += u64::from(found.uphill);
-                    if window.gain > best.0 || (drift && window.gain == best.0) {
-                        *best = (window.gain, self.log.len());
-                    }
-                    break;
-                }
+            let slot = 1 + (((bits >> 32) * u64::from(self.window.slots.highest)) >> 32) as u16;
+            let codes = [0, 1].map(|port| self.window.ports[2 * slot + port].code);
+            if codes[0] != TAKEN {
+                let anchor = 2 * slot + (u16::from(codes[0] == codes[1]) & bits as u16);
+                let allowance = self.thermostat.allowance(bits >> 1);
+                self.finder
+                    .search(&self.matcher.trie, &mut self.window, anchor, allowance);
+                live += 1;
+                uphill += u64::from(!self.finder.drawn.is_empty() && self.take_a_move(task));
             }
         }
-        self.tries += TRIES_PER_ROUND;
+        self.tries += TRIES_A_ROUND;
+        self.thermostat.observe(live, uphill);
+    }
+
+    /// Applies one of the moves drawn, if any can be applied, and tells whether it went uphill.
+    fn take_a_move(&mut self, task: Task) -> bool {
+        let (drawn, window) = (&mut self.finder.drawn, &mut self.window);
+        while !drawn.is_empty() {
+            let found = drawn.swap_remove(self.rng.usize(..drawn.len()));
+            if window.apply(
+                &self.matcher,
+                &found,
+                task.pairs,
+                &mut self.rng,
+                &mut self.log,
+            ) {
+                if window.gain > self.best.0 || (task.drift && window.gain == self.best.0) {
+                    self.best = (window.gain, self.log.len());
+                }
+                return found.uphill;
+            }
+        }
+        false
     }
 }

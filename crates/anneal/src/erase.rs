@@ -12,7 +12,7 @@ use rustc_hash::FxBuildHasher;
 
 use crate::history::{History, NONE};
 use crate::lane::{Lane, Mover, are_equal, first_lanes};
-use crate::log::{Entry, Log};
+use crate::log::Entry;
 use crate::matcher::{Matcher, knob};
 
 /// How many of a wire's latest moves can be replayed.
@@ -62,8 +62,12 @@ struct Eraser<'a> {
     depth: usize,
 }
 
-/// The moves of `log`, with those of its loops marked as erased.
-pub(crate) fn erase_loops<'a>(matcher: &'a Matcher, circuit: &Circuit, log: &Log) -> History<'a> {
+/// The moves of a log, with those of its loops marked as erased.
+pub(crate) fn erase_loops<'a, 'l>(
+    matcher: &'a Matcher,
+    circuit: &Circuit,
+    entries: impl Iterator<Item = Entry<'l>>,
+) -> History<'a> {
     let history = History::new(&matcher.library, circuit);
     let track = |lane| Track {
         lane,
@@ -84,7 +88,7 @@ pub(crate) fn erase_loops<'a>(matcher: &'a Matcher, circuit: &Circuit, log: &Log
         depth: knob("DEPTH", 32.) as usize,
     };
     let mut group = Group::default();
-    for entry in log.entries(&matcher.library) {
+    for entry in entries {
         let record = eraser.add(&entry);
         eraser.look_for_loop(record, &mut group);
     }

@@ -22,18 +22,11 @@ pub(crate) struct Match {
     pub ports: [PortIx; MAX_LEFT],
 }
 
-/// What a try may take.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Terms {
-    /// The greatest rise in energy.
-    pub allowance: Energy,
-    /// The chance that a move which matches is drawn: downhill, level and uphill.
-    pub chances: [i32; 3],
-}
-
 /// Finds moves, one gate at a time.
 pub(crate) struct Finder {
-    pub terms: Terms,
+    /// The greatest rise in energy that this search accepts.
+    allowance: Energy,
+    chances: [i32; 3],
     /// The moves that the last search drew.
     pub drawn: ArrayVec<Match, MAX_DRAWN>,
     /// How many trie nodes have been entered.
@@ -58,7 +51,9 @@ struct Search<'a> {
 impl Finder {
     pub fn new(rng: Rng) -> Self {
         Self {
-            terms: Terms::default(),
+            allowance: 0,
+            chances: [("DOWN", 2.), ("CHANCE", 0.3), ("UP", 2.)]
+                .map(|(n, d)| (crate::matcher::knob(n, d) * 1000.) as i32),
             drawn: ArrayVec::new(),
             work: 0,
             path: [0; MAX_LEFT],
@@ -70,7 +65,8 @@ impl Finder {
 
     /// Draws among the matches that start at `anchor`.
     #[inline]
-    pub fn search(&mut self, trie: &Trie, window: &mut Window, anchor: PortIx) {
+    pub fn search(&mut self, trie: &Trie, window: &mut Window, anchor: PortIx, allowance: Energy) {
+        self.allowance = allowance;
         self.drawn.clear();
         let Some(root) = trie.probes.first() else {
             return;
@@ -118,14 +114,14 @@ impl Search<'_> {
     #[inline(always)]
     fn enter(&mut self, node: Option<&Node>, port: PortIx, depth: usize) {
         if let Some(node) = node
-            && (node.floor <= self.finder.terms.allowance) & self.holds(node.filled)
+            && (node.floor <= self.finder.allowance) & self.holds(node.filled)
         {
             self.finder.work += 1;
             self.finder.path[depth] = port;
             if !node.leaves.is_empty() {
                 self.draw(node);
             }
-            if node.floor_below <= self.finder.terms.allowance {
+            if node.floor_below <= self.finder.allowance {
                 self.descend(node, port, depth + 1);
             }
         }
@@ -158,7 +154,7 @@ impl Search<'_> {
     fn probe(&mut self, node: &Node, depth: usize) {
         let trie = self.trie;
         for probe in &trie.probes[node.probes.start as usize..node.probes.end as usize] {
-            if probe.floor > self.finder.terms.allowance {
+            if probe.floor > self.finder.allowance {
                 break;
             }
             let mut port = self.run(probe.register).head * u16::from(self.holds(probe.filled));
@@ -180,13 +176,14 @@ impl Search<'_> {
         let leaves = &self.trie.leaves[node.leaves.start as usize..node.leaves.end as usize];
         for leaf in leaves
             .iter()
-            .take_while(|leaf| leaf.rise <= finder.terms.allowance)
+            .take_while(|leaf| leaf.rise <= finder.allowance)
         {
-            finder.clock -= finder.terms.chances[(leaf.rise.signum() + 1) as usize];
+            finder.clock -= finder.chances[(leaf.rise.signum() + 1) as usize];
             if finder.clock < 0 {
                 finder.clock = finder.rng.i32(0..2 * CERTAIN);
                 let found = Match {
-                    index: leaf.index, uphill: leaf.rise > 0,
+                    index: leaf.index,
+                    uphill: leaf.rise > 0,
                     ports: finder.path,
                 };
                 if finder.drawn.try_push(found).is_err() {

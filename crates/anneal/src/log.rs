@@ -26,12 +26,14 @@ pub(crate) struct Log {
     words: Vec<u32>,
     /// Where the last entry counts its placed gates.
     counter: usize,
+    len: usize,
 }
 
 impl Log {
     /// Starts an entry.
     #[inline]
     pub fn begin(&mut self, rule: RuleIx, matched: impl Iterator<Item = u32>) {
+        self.len += 1;
         self.counter = self.words.len() + 1;
         self.words.extend([rule.0, 0]);
         self.words.extend(matched);
@@ -44,13 +46,14 @@ impl Log {
         self.words.push(number << 1 | u32::from(after));
     }
 
-    /// The size in words, which also marks the present end for [`Log::truncate`].
+    /// How many entries there are.
     pub fn len(&self) -> usize {
-        self.words.len()
+        self.len
     }
 
-    pub fn truncate(&mut self, len: usize) {
-        self.words.truncate(len);
+    pub fn clear(&mut self) {
+        self.words.clear();
+        self.len = 0;
     }
 
     pub fn entries<'a>(&'a self, library: &'a Library) -> impl Iterator<Item = Entry<'a>> {

@@ -22,7 +22,7 @@ pub struct Matcher {
     pub(crate) colours: Colours,
     pub(crate) kinds: Kinds,
     pub(crate) moves: Vec<Move>,
-    pub(crate) trie: Trie, pub(crate) m: f64,
+    pub(crate) trie: Trie,
 }
 
 /// What makes two moves the same: their left sides, the angles there, and their right sides.
@@ -46,15 +46,13 @@ impl Matcher {
             colours,
             kinds,
             moves: Vec::new(),
-            trie: Trie::default(), m: 0.,
+            trie: Trie::default(),
         };
         let (mut draft, mut seen) = (Draft::default(), FxHashSet::default());
-        let m = knob("M", 1.); matcher.m = m;
- for (_, index) in rules {
+        for (rise, index) in rules {
             if let Some((compiled, signature)) = matcher.compile(index, &draft)
                 && !seen.contains(&signature)
             {
-                let rise = compiled.least_rise(&matcher.kinds, m);
                 draft.insert(
                     &signature.0,
                     Leaf {

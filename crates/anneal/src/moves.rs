@@ -2,9 +2,9 @@
 
 use arrayvec::ArrayVec;
 use regraft_circuit::{Cost, Kind};
-use regraft_rules::{AngleExpr, Library, MAX_GATES, MAX_VARIABLES, MAX_WIRES, Pattern, Rule, RuleIx};
+use regraft_rules::{AngleExpr, Library, MAX_VARIABLES, MAX_WIRES, Pattern, Rule, RuleIx};
 
-use crate::kinds::{Energy, Kinds};
+use crate::kinds::Kinds;
 
 /// The most gates that a move matches. Rules with a longer left side are not tried.
 pub(crate) const MAX_LEFT: usize = 16;
@@ -20,16 +20,12 @@ pub(crate) struct Stretch {
     pub ends: [MatchedPort; 2],
     /// Whether both sides lie within one run, which then need not be split.
     pub keeps_run: bool,
-    /// At each end, a rotation of the right side that may merge with one outside.
-    pub merging: [Option<Kind>; 2],
 }
 
 /// A rule whose left gates are numbered in the order in which the trie matches them.
 pub(crate) struct Move {
     pub rule: RuleIx,
     pub gain: Cost,
-    /// The change in energy if nothing merges.
-    pub rise: Energy,
     /// For each gate of the rule's left side, its port 0.
     pub left: ArrayVec<MatchedPort, MAX_LEFT>,
     pub stretches: ArrayVec<Stretch, MAX_WIRES>,
@@ -41,12 +37,6 @@ pub(crate) struct Move {
 }
 
 impl Move {
-    /// The change in energy if every rotation merges that may.
-    pub fn least_rise(&self, kinds: &Kinds, m: f64) -> Energy {
-        let merging = self.stretches.iter().flat_map(|stretch| stretch.merging).flatten();
-        self.rise - (merging.map(|kind| kinds[kind].energy).sum::<Energy>() as f64 * m) as Energy
-    }
-
     /// `order` lists the left gates as they are matched, each with the port by which it is found.
     pub fn new(library: &Library, kinds: &Kinds, index: RuleIx, order: &[(u8, u8)]) -> Self {
         let (rule, gates) = (&library.rules()[index.0 as usize], library.gate_set());
@@ -65,7 +55,6 @@ impl Move {
         Self {
             rule: index,
             gain: rule.gain(gates),
-            rise: kinds.energy(&rule.right) - kinds.energy(&rule.left),
             stretches: (0..rule.wires)
                 .map(|wire| stretch(rule, wire, &left, kinds))
                 .collect(),
@@ -83,15 +72,7 @@ fn stretch(rule: &Rule, wire: u8, matched: &[MatchedPort], kinds: &Kinds) -> Str
     let colour = |&(_, port, kind): &(usize, usize, Kind)| kinds[kind].colours[port];
     let mut both = left.iter().copied().chain(ports_on(&rule.right, wire));
     let keeps_run = both.all(|port| colour(&port).mixes_with(colour(&left[0])));
-    let right: ArrayVec<_, MAX_GATES> = ports_on(&rule.right, wire).collect();
-    let rotation = |ports: &mut dyn Iterator<Item = &(usize, usize, Kind)>| {
-        let end = ports.next()?;
-        let mut run = std::iter::once(end).chain(ports.take_while(|port| colour(port).mixes_with(colour(end))));
-        run.find(|port| kinds[port.2].merge.is_some()).map(|port| port.2)
-    };
-    let first = rotation(&mut right.iter()).filter(|&kind| rotation(&mut left.iter()) != Some(kind));
-    let last = rotation(&mut right.iter().rev()).filter(|&kind| rotation(&mut left.iter().rev()) != Some(kind));
-    Stretch { ends, keeps_run, merging: [first, last.filter(|_| !keeps_run)] }
+    Stretch { ends, keeps_run }
 }
 
 /// The gate, port and kind of everything on one wire of a side.

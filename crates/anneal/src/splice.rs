@@ -6,7 +6,6 @@ use regraft_circuit::{Coupling, Kind};
 use regraft_rules::{AngleExpr, MAX_GATES, MAX_VARIABLES, MAX_WIRES, Pattern};
 
 use crate::find::Match;
-use crate::kinds::Energy;
 use crate::log::Log;
 use crate::matcher::Matcher;
 use crate::moves::{MAX_LEFT, MatchedPort, Move};
@@ -52,7 +51,7 @@ impl Window {
         &mut self,
         matcher: &Matcher,
         found: &Match,
-        allowance: Energy, pairs: Option<&Coupling>,
+        pairs: Option<&Coupling>,
         rng: &mut Rng,
         log: &mut Log,
     ) -> bool {
@@ -72,33 +71,14 @@ impl Window {
         let matched = &ports[..found.left.len()];
         self.mark(matched, |_| [TAKEN; 2]);
         self.cut(&mut site, found, rng);
-        let possible = self.rise(matcher, &site, found) <= allowance && pairs.is_none_or(|pairs| site.is_routed(found, pairs)) && self.is_convex(&site);
+        let possible =
+            pairs.is_none_or(|pairs| site.is_routed(found, pairs)) && self.is_convex(&site);
         if possible {
             self.splice(matcher, &site, found, log);
         } else {
             self.mark(matched, |kind| matcher.kinds[kind].codes);
         }
         possible
-    }
-
-    /// The change in energy, less that of the new rotations which will merge with old ones.
-    #[inline]
-    fn rise(&self, matcher: &Matcher, site: &Site, found: &Move) -> Energy {
-        let mut rise = found.rise;
-        for (cut, stretch) in site.cuts.iter().zip(&found.stretches) {
-            for (side, kind) in stretch.merging.into_iter().enumerate() {
-                let Some(kind) = kind else { continue };
-                let code = matcher.kinds[kind].codes[0];
-                let mut merges = false;
-                let mut look = |slot: Slot| merges |= self.ports[2 * slot].code == code;
-                match stretch.keeps_run {
-                    true => self.members(cut.runs[0]).for_each(|port| look(port / 2)),
-                    false => self.neighbours(cut, side, look),
-                }
-                rise -= (matcher.kinds[kind].energy as f64 * matcher.m) as Energy * Energy::from(merges);
-            }
-        }
-        rise
     }
 
     /// Sets the codes of the gates of some ports.

@@ -10,6 +10,7 @@ use bytemuck::{Zeroable, zeroed_box};
 use regraft_circuit::{Circuit, Cost, Kind};
 
 use crate::colour::Colour;
+use crate::log::Log;
 use crate::matcher::Matcher;
 use crate::trie::{Key, Register};
 
@@ -150,8 +151,8 @@ impl Window {
         }
     }
 
-    /// Starts again from `circuit`, whose gates keep their numbers.
-    pub fn load(&mut self, matcher: &Matcher, circuit: &Circuit) {
+    /// Starts again from `circuit`, whose gates keep their numbers, and merges its rotations.
+    pub fn load(&mut self, matcher: &Matcher, circuit: &Circuit, log: &mut Log) {
         self.slots.clear();
         self.run_pool.clear();
         (self.numbered, self.gain, self.search) = (0, Cost::ZERO, 0);
@@ -178,6 +179,7 @@ impl Window {
                 );
             }
         }
+        (1..=self.slots.highest).for_each(|slot| self.tidy(matcher, slot, log));
     }
 
     /// A gate that is on no wire yet.
