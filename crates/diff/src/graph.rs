@@ -97,6 +97,14 @@ impl Links {
     }
 }
 
+/// A table with an entry for each of `nodes`, and some room to grow. An edit adds gates before it
+/// frees any, and without the room the first would copy the whole table.
+pub fn node_table<T: Clone>(entry: T, nodes: usize) -> Vec<T> {
+    let mut table = Vec::with_capacity(nodes + nodes / 16 + 64);
+    table.resize(nodes, entry);
+    table
+}
+
 /// An editable circuit. See the [module](self).
 #[derive(Clone, Debug)]
 pub struct Graph {
@@ -117,8 +125,8 @@ impl Graph {
     /// The graph of `circuit` with each gate at the node given for it, so that a large graph can
     /// keep neighbours close in memory. `nodes` must be a permutation.
     pub fn laid_out(circuit: &Circuit, nodes: impl Iterator<Item = Node>) -> Graph {
-        let mut links = vec![Links::unlinked(VACANT, [NO_WIRE; 2]); circuit.gates.len()];
-        let mut ops = vec![Op::plain(Kind::PLACEHOLDER); circuit.gates.len()];
+        let mut links = node_table(Links::unlinked(VACANT, [NO_WIRE; 2]), circuit.gates.len());
+        let mut ops = node_table(Op::plain(Kind::PLACEHOLDER), circuit.gates.len());
         let mut last = vec![Port::NONE; circuit.wires as usize];
         for (node, gate) in nodes.zip(&circuit.gates) {
             let mut new = Links::unlinked(ORIGIN, gate.wires);

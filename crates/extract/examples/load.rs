@@ -18,10 +18,6 @@ use regraft_diff::{DiffId, GateId, Placed, Rewrite, Snapshot};
 use regraft_extract::{Extractor, LeaseId};
 use regraft_rules::Library;
 
-/// The program's allocator.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// The gates that a diff consumes, at most.
 const DIFF_GATES: usize = 12;
 /// The gates in the hot region.

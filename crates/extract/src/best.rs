@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use regraft_circuit::{Circuit, Gate, Kind, NO_WIRE, Op};
-use regraft_diff::graph::{Graph, Node, Port};
+use regraft_diff::graph::{Graph, Node, Port, node_table};
 use regraft_diff::{GateId, Snapshot};
 
 use crate::exchange::Exchange;
@@ -43,7 +43,7 @@ impl Best {
     /// The graph of `circuit`, whose gate `i` is named `names[i]`.
     pub fn new(pool: &mut Pool, circuit: &Circuit, names: &[GateIx]) -> Best {
         let nodes = by_wire(circuit);
-        let mut gates = vec![GateIx::default(); names.len()];
+        let mut gates = node_table(GateIx::default(), names.len());
         for (&node, &gate) in nodes.iter().zip(names) {
             gates[node.index()] = gate;
             pool.set_holder(gate, Holder::Live(node));

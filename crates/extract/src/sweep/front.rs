@@ -6,7 +6,7 @@ use std::collections::BinaryHeap;
 
 use rand::RngExt;
 use rand::rngs::SmallRng;
-use regraft_diff::graph::{Graph, Node, Port};
+use regraft_diff::graph::{Graph, Node, Port, node_table};
 
 use super::LeaseId;
 use crate::best::Turnover;
@@ -53,7 +53,7 @@ impl Front {
     /// A front that has just finished a lap.
     pub fn new(graph: &Graph) -> Front {
         let mut front = Front {
-            marks: vec![Mark::default(); graph.capacity()],
+            marks: node_table(Mark::default(), graph.capacity()),
             wires: vec![Wire::default(); graph.wire_count() as usize],
             used: Vec::new(),
             queue: BinaryHeap::new(),
