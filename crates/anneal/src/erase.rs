@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
+use std::mem::replace;
 
 use regraft_circuit::Circuit;
 use rustc_hash::FxBuildHasher;
@@ -13,7 +14,10 @@ use rustc_hash::FxBuildHasher;
 use crate::history::{History, NONE};
 use crate::lane::{Lane, Mover, are_equal, first_lanes};
 use crate::log::Entry;
-use crate::matcher::{Matcher, knob};
+use crate::matcher::Matcher;
+
+/// The most moves in one loop. Longer ones are too rare to pay for the search.
+const MAX_LOOP: usize = 12;
 
 /// How many of a wire's latest moves can be replayed.
 const MEMORY: usize = 64;
@@ -28,13 +32,24 @@ struct Track {
 #[derive(Default)]
 struct Group {
     records: Vec<u32>,
-    /// The gates that it takes from outside.
-    inputs: Vec<u32>,
-    /// The gates that it leaves.
-    outputs: Vec<u32>,
     /// The sum of its moves' changes.
     change: u64,
-    pending: Vec<u32>,
+    /// The moves outside it that made its inputs.
+    parents: Vec<u32>,
+    /// The gates that it takes from outside, once it looks like a loop.
+    inputs: Vec<u32>,
+    /// The gates that it leaves, likewise.
+    outputs: Vec<u32>,
+}
+
+/// What the search for loops keeps for each move.
+struct Note {
+    /// A hash of the gates that it makes, minus one of those that it consumes.
+    change: u64,
+    /// The latest move whose group has it as a member.
+    member_of: u32,
+    /// The latest move whose group has it as a parent.
+    parent_of: u32,
 }
 
 /// A wire as it would be without a group.
@@ -56,10 +71,8 @@ struct Eraser<'a> {
     names: Vec<u32>,
     /// The record that consumed each gate.
     consumers: Vec<u32>,
-    /// For each record, a hash of the gates that it makes minus one of those that it consumes.
-    changes: Vec<u64>,
+    notes: Vec<Note>,
     spare: Vec<Lane>,
-    depth: usize,
 }
 
 /// The moves of a log, with those of its loops marked as erased.
@@ -82,10 +95,9 @@ pub(crate) fn erase_loops<'a, 'l>(
         aliases: (0..history.originals).collect(),
         names: (0..history.originals).collect(),
         consumers: vec![NONE; circuit.gates.len()],
-        changes: Vec::new(),
+        notes: Vec::new(),
         spare: Vec::new(),
         history,
-        depth: knob("DEPTH", 32.) as usize,
     };
     let mut group = Group::default();
     for entry in entries {
@@ -114,7 +126,11 @@ impl Eraser<'_> {
         let change = made
             .map(hash)
             .chain(consumed.iter().map(|&gate| hash(gate).wrapping_neg()));
-        self.changes.push(change.fold(0, u64::wrapping_add));
+        self.notes.push(Note {
+            change: change.fold(0, u64::wrapping_add),
+            member_of: NONE,
+            parent_of: NONE,
+        });
         for wire in self.history.wires_of(record) {
             let track = &mut self.tracks[usize::from(wire)];
             if track.past.len() == MEMORY {
@@ -132,54 +148,78 @@ impl Eraser<'_> {
         record
     }
 
-    /// Grows a group back from `record`, latest parent first, until it can be erased.
-    fn look_for_loop(&mut self, record: u32, group: &mut Group) {
+    /// Grows a group back from `latest`, latest parent first, until it can be erased.
+    fn look_for_loop(&mut self, latest: u32, group: &mut Group) {
         group.records.clear();
-        group.inputs.clear();
-        group.outputs.clear();
+        group.parents.clear();
         group.change = 0;
-        let mut next = Some(record);
+        let mut next = Some(latest);
         while let Some(record) = next
-            && self.take_in(record, group)
+            && self.take_in(record, latest, group)
         {
-            if group.change == 0
-                && group.inputs.len() == group.outputs.len()
-                && self.erase(group).is_some()
-            {
+            if group.change == 0 && self.list_ends(latest, group) && self.erase(group).is_some() {
                 return;
             }
-            let parents = group
-                .inputs
-                .iter()
-                .map(|&gate| self.history.makers[gate as usize]);
-            next = parents.filter(|&parent| parent != NONE).max();
+            group
+                .parents
+                .retain(|&parent| self.notes[parent as usize].member_of != latest);
+            next = group.parents.iter().copied().max();
         }
     }
 
     /// Adds a move and all that builds on it, unless the group gets too large.
-    fn take_in(&self, record: u32, group: &mut Group) -> bool {
-        group.pending.clear();
-        group.pending.push(record);
-        while let Some(record) = group.pending.pop() {
-            if group.records.contains(&record) {
-                continue;
-            } else if group.records.len() == self.depth {
+    fn take_in(&mut self, record: u32, latest: u32, group: &mut Group) -> bool {
+        let mut done = group.records.len();
+        group.records.push(record);
+        self.notes[record as usize].member_of = latest;
+        while let Some(&record) = group.records.get(done) {
+            done += 1;
+            group.change = group
+                .change
+                .wrapping_add(self.notes[record as usize].change);
+            for gate in self.history.made(record) {
+                let consumer = self.consumers[gate as usize];
+                if consumer != NONE
+                    && replace(&mut self.notes[consumer as usize].member_of, latest) != latest
+                {
+                    group.records.push(consumer);
+                }
+            }
+            if group.records.len() > MAX_LOOP {
                 return false;
             }
-            group.records.push(record);
-            group.change = group.change.wrapping_add(self.changes[record as usize]);
-            group.inputs.extend(self.history.consumed(record));
-            for gate in self.history.made(record) {
-                match self.consumers[gate as usize] {
-                    NONE => group.outputs.push(gate),
-                    consumer => group.pending.push(consumer),
+            for &gate in self.history.consumed(record) {
+                let maker = self.history.makers[gate as usize];
+                if maker != NONE
+                    && replace(&mut self.notes[maker as usize].parent_of, latest) != latest
+                {
+                    group.parents.push(maker);
                 }
             }
         }
-        group
-            .inputs
-            .retain(|&gate| !group.records.contains(&self.history.makers[gate as usize]));
         true
+    }
+
+    /// Lists the group's inputs and outputs, and tells whether they are as many.
+    fn list_ends(&self, latest: u32, group: &mut Group) -> bool {
+        let maker = |gate: u32| self.notes.get(self.history.makers[gate as usize] as usize);
+        let consumed = group
+            .records
+            .iter()
+            .flat_map(|&record| self.history.consumed(record));
+        group.inputs.clear();
+        group.inputs.extend(
+            consumed.filter(|&&gate| maker(gate).is_none_or(|note| note.member_of != latest)),
+        );
+        let made = group
+            .records
+            .iter()
+            .flat_map(|&record| self.history.made(record));
+        group.outputs.clear();
+        group
+            .outputs
+            .extend(made.filter(|&gate| self.consumers[gate as usize] == NONE));
+        group.inputs.len() == group.outputs.len()
     }
 
     /// Erases the group if its wires come out the same without it.
@@ -208,7 +248,7 @@ impl Eraser<'_> {
         } in replays
         {
             let track = &mut self.tracks[usize::from(wire)];
-            self.spare.push(std::mem::replace(&mut track.lane, lane));
+            self.spare.push(replace(&mut track.lane, lane));
             self.spare
                 .extend(track.past.drain(kept..).map(|(_, lane)| lane));
             track.past.extend(past);
@@ -288,4 +328,72 @@ fn copy(spare: &mut Vec<Lane>, lane: &Lane) -> Lane {
     let mut copy = spare.pop().unwrap_or_default();
     copy.clone_from(lane);
     copy
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use regraft_circuit::read_qasm;
+    use regraft_rules::{Library, RuleIx};
+
+    use super::*;
+    use crate::log::Log;
+
+    const LIBRARY: &str = "regraft-rules 1
+        gate h cost 0
+        gate x cost 0
+        gate rz cost 0
+        gate cx cost 1
+        cx 0 1; rz(a) 1; cx 0 1 -> cx 1 0; rz(a) 0; cx 1 0
+        cx 0 1; rz(a) 1; cx 0 1; cx 1 2 -> cx 1 2; cx 0 1; rz(a) 1; cx 0 1
+        cx 1 2; cx 0 1; rz(a) 1; cx 0 1 -> cx 0 1; rz(a) 1; cx 0 1; cx 1 2
+        h 0 -> x 0; h 0; rz(pi) 0
+        x 0; h 0 -> h 0; rz(pi) 0
+        rz(a) 0; rz(b) 0 -> rz(a+b) 0
+        rz(0) 0 -> nothing
+        x 0; x 0 -> nothing
+        h 0; h 0 -> nothing";
+
+    /// The moves that stand, given each as a rule and the gates that it matches.
+    fn standing(body: &str, moves: &[(u32, &[u32])]) -> Vec<u32> {
+        let matcher = Matcher::new(Arc::new(Library::parse(LIBRARY).unwrap()));
+        let text = format!("OPENQASM 2.0; include \"qelib1.inc\"; qreg q[3]; {body}");
+        let circuit = read_qasm(text.as_bytes(), matcher.library.gate_set())
+            .unwrap()
+            .circuit;
+        let mut log = Log::default();
+        for &(rule, matched) in moves {
+            log.begin(RuleIx(rule), matched.iter().copied());
+        }
+        erase_loops(&matcher, &circuit, log.entries(&matcher.library)).standing()
+    }
+
+    #[test]
+    fn a_move_and_its_inverse_go_even_with_other_moves_between() {
+        let body = "cx q[0],q[1]; t q[1]; cx q[0],q[1]; x q[0]; x q[0];";
+        assert_eq!(
+            standing(body, &[(0, &[0, 1, 2]), (7, &[3, 4]), (0, &[5, 6, 7])]),
+            [1]
+        );
+    }
+
+    #[test]
+    fn a_longer_loop_goes_and_later_moves_use_the_old_gates() {
+        let moves: [(u32, &[u32]); 5] = [
+            (3, &[0]),
+            (4, &[2, 3]),
+            (5, &[6, 4]),
+            (6, &[7]),
+            (8, &[5, 1]),
+        ];
+        assert_eq!(standing("h q[0]; h q[0];", &moves), [4]);
+    }
+
+    #[test]
+    fn the_same_gates_in_another_order_are_no_loop() {
+        let body = "cx q[0],q[1]; t q[1]; cx q[0],q[1]; cx q[1],q[2];";
+        assert_eq!(standing(body, &[(1, &[0, 1, 2, 3])]), [0]);
+        assert!(standing(body, &[(1, &[0, 1, 2, 3]), (2, &[4, 5, 6, 7])]).is_empty());
+    }
 }

@@ -198,22 +198,20 @@ fn gates_cancel_across_commuting_gates_but_not_across_fences() {
 }
 
 #[test]
-fn the_proof_of_a_long_walk_keeps_only_what_the_gain_needs() {
+fn a_win_leaves_out_the_gates_that_only_wandered() {
     let library = Library::builtin();
-    let toffoli = "ccx q[0],q[1],q[2];";
-    let mut window = parse(&library, 5, toffoli);
-    let mut annealer = annealer(&library, 8);
-    window = apply(&window, &annealer.walk(&window, None, 100_000, &|| false));
-    window
-        .gates
-        .extend(parse(&library, 5, "cx q[3],q[4]; cx q[3],q[4];").gates);
-    let wins = annealer.walk(&window, None, 100_000, &|| false);
-    assert_eq!(
-        wins.iter()
-            .map(|win| win.rewrite.steps().len())
-            .sum::<usize>(),
-        1
+    let gadget = "cx q[0],q[1]; rz(0.1) q[1]; cx q[0],q[1];";
+    let window = parse(
+        &library,
+        4,
+        &format!("{gadget} cx q[2],q[3]; cx q[2],q[3];"),
     );
+    for seed in 0..5 {
+        let mut wins = annealer(&library, seed).walk(&window, None, 100_000, &|| false);
+        assert_eq!(wins.len(), 1);
+        wins[0].consumed.sort_unstable();
+        assert_eq!(wins[0].consumed, [3, 4]);
+    }
 }
 
 #[test]
