@@ -1,7 +1,7 @@
 //! Times one extractor under a synthetic load of many workers, without any search.
 //!
 //!     cargo run --release -p regraft-extract --example load -- --gates 2000000 --workers 400
-//!     cargo run --release -p regraft-extract --example load -- --hot --workers 64
+//!     cargo run --release -p regraft-extract --example load -- --gates 200 --qubits 8 --workers 64
 //!
 //! Each worker holds a lease and hands in diffs that each replace a dozen gates by a cheaper dozen.
 //! No two share a rewrite, which is the worst case. Extraction reads no proofs, so they have none.
@@ -20,8 +20,8 @@ use regraft_rules::Library;
 
 /// The gates that a diff consumes, at most.
 const DIFF_GATES: usize = 12;
-/// The gates in the hot region.
-const HOT_GATES: usize = 200;
+/// A circuit this small is a hot region: every worker holds all of it, and few diffs gain.
+const HOT_GATES: usize = 1_000;
 
 #[derive(Parser)]
 struct Args {
@@ -31,15 +31,12 @@ struct Args {
     qubits: u32,
     #[arg(long, default_value_t = 400)]
     workers: usize,
-    /// The diffs to offer, for each gate of the circuit.
-    #[arg(long, default_value_t = 0.5)]
-    diffs_per_gate: f64,
+    /// The diffs to offer. Each removes a gate, so a large circuit takes well under one a gate.
+    #[arg(long, default_value_t = 1_000_000)]
+    diffs: u64,
     /// The share of results that come from a tile that another worker holds too.
     #[arg(long, default_value_t = 0.1)]
     shared: f64,
-    /// Put every worker on one region of 200 gates, where few diffs gain.
-    #[arg(long)]
-    hot: bool,
 }
 
 /// Each cx joins qubits at most eight apart.
@@ -156,39 +153,44 @@ fn main() {
     let mut extractor = timed(&mut setup, || {
         Extractor::new(Arc::clone(&library), root, None, 1)
     });
-    let bytes_a_gate = || (resident_bytes() - idle) / args.gates as f64;
-    println!("set up in {setup:.2?}, {:.0} bytes a gate", bytes_a_gate());
+    let megabytes = || (resident_bytes() - idle) / 1e6;
+    println!("set up in {setup:.2?}, {:.0} MB", megabytes());
 
-    let hot = args.hot.then(|| extractor.lease(HOT_GATES).1.gates);
+    let is_hot = args.gates <= HOT_GATES;
     let mut held: Vec<(LeaseId, Snapshot)> = Vec::new();
-    let total = (args.gates as f64 * args.diffs_per_gate) as u64;
-    println!("   offered  diffs/s choosing  tile gates/s  diffs/s in all  bytes a gate");
+    println!("   offered  diffs/s choosing  tile gates/s  diffs/s in all     memory MB");
     for tenth in 1..=10 {
         let (mut choosing, mut tiling, start) = (Duration::ZERO, Duration::ZERO, extractor.stats());
-        while extractor.stats().offered < total * tenth / 10 {
-            while held.len() < args.workers && !args.hot {
-                let (lease, tile) = timed(&mut tiling, || {
-                    extractor.lease(extractor.gate_count() * 2 / 3 / args.workers)
-                });
+        while extractor.stats().offered < args.diffs * tenth / 10 {
+            let gates = extractor.gate_count();
+            let tile_gates = if is_hot {
+                gates
+            } else {
+                gates * 2 / 3 / args.workers
+            };
+            while held.len() < args.workers {
+                let (lease, tile) = timed(&mut tiling, || extractor.lease(tile_gates));
                 held.push((lease, tile.gates));
             }
-            let diffs = if let Some(hot) = &hot {
-                harvest(gate_set, hot, 8, 0.05, rng)
+            // Leases last about equally long, so it is one of the oldest that ends.
+            let place = rng.random_range(0..args.workers.div_ceil(4));
+            let tile = &held[place].1;
+            // A hot region's gains thin out, and stop once a quarter of its gates are left.
+            let gains = if is_hot {
+                0.001 * (gates as f64 / args.gates as f64 - 0.25).max(0.0)
             } else {
-                // Leases last about equally long, so it is one of the oldest that ends.
-                let place = rng.random_range(0..args.workers.div_ceil(4));
-                let diffs = harvest(
-                    gate_set,
-                    &held[place].1,
-                    held[place].1.ids.len() / 20,
-                    1.0,
-                    rng,
-                );
-                if !rng.random_bool(args.shared) {
-                    extractor.release(held.remove(place).0);
-                }
-                diffs
+                1.0
             };
+            let diffs = harvest(
+                gate_set,
+                tile,
+                tile.ids.len().div_ceil(20).max(8),
+                gains,
+                rng,
+            );
+            if !rng.random_bool(args.shared) {
+                extractor.release(held.remove(place).0);
+            }
             timed(&mut choosing, || {
                 diffs.into_iter().for_each(|placed| extractor.offer(placed));
                 if rng.random_ratio(1, args.workers.div_ceil(8) as u32) {
@@ -204,7 +206,7 @@ fn main() {
             diffs / choosing.as_secs_f64(),
             (now.tile_gates - start.tile_gates) as f64 / tiling.as_secs_f64(),
             diffs / (choosing + tiling).as_secs_f64(),
-            bytes_a_gate(),
+            megabytes(),
         );
     }
     let stats = extractor.stats();
