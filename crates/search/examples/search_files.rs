@@ -37,7 +37,7 @@ fn main() -> Result<()> {
         let search = |file| scope.spawn(move || search(file, library, args));
         let threads: Vec<_> = args.files.iter().map(search).collect();
         println!(
-            "file                     cost in  at 1/16   at 1/4      out    gates    diffs   reused rewrites  Mtries B/cost"
+            "file                     cost in  at 1/16   at 1/4      out    gates    diffs   reused rewrites  Mtries B/cost folded"
         );
         for thread in threads {
             println!("{}", thread.join().expect("a search does not panic")?);
@@ -60,6 +60,7 @@ fn search(file: &PathBuf, library: &Arc<Library>, args: &Args) -> Result<String>
     let name = file.file_stem().unwrap_or_default().to_string_lossy();
     let mut line = format!("{name:23} {:8}", start_cost.two_qubit);
     let (mut cost, mut diffs, mut reused, mut tries, mut bytes) = (start_cost, 0, 0, 0, 0);
+    let mut folded = 0;
     let mut rewrites = HashSet::new();
     for share in [1.0 / 16.0, 0.25, 1.0] {
         while let Ok(left) =
@@ -79,6 +80,7 @@ fn search(file: &PathBuf, library: &Arc<Library>, args: &Args) -> Result<String>
             cost = cost - harvest.gain;
             diffs += harvest.diffs.len();
             reused += harvest.reused;
+            folded += harvest.folded;
             tries += harvest.tries;
             for placed in &harvest.diffs {
                 let mut encoded = Vec::new();
@@ -97,7 +99,7 @@ fn search(file: &PathBuf, library: &Arc<Library>, args: &Args) -> Result<String>
     let bytes = bytes as i64 / (start_cost - cost).two_qubit.max(1);
     let (rewrites, millions) = (rewrites.len(), tries / 1_000_000);
     Ok(format!(
-        "{line} {:8} {diffs:8} {reused:8} {rewrites:8} {millions:7} {bytes:6}",
+        "{line} {:8} {diffs:8} {reused:8} {rewrites:8} {millions:7} {bytes:6} {folded:6}",
         cost.gates
     ))
 }

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use regraft_circuit::{Circuit, Cost, Coupling};
+use regraft_circuit::{Circuit, Cost, Coupling, Gate};
 use regraft_diff::graph::Node;
 use regraft_diff::{GateId, MAX_PLACEHOLDERS, Placed, Rewrite, Snapshot};
 use regraft_rules::Library;
+use rustc_hash::FxHashMap;
 
 use crate::budget::Meter;
 use crate::shape::{Shape, Tokened};
@@ -17,7 +18,7 @@ const PLACING_TRIES: u64 = 30;
 pub(crate) struct Draft {
     pub library: Arc<Library>,
     pub tile: Tokened,
-    pub coupling: Option<Arc<Coupling>>,
+    coupling: Option<Arc<Coupling>>,
     pub cost: Cost,
     /// The diffs not yet harvested, parents first.
     pub diffs: Vec<Placed>,
@@ -76,6 +77,64 @@ impl Draft {
         Some(made)
     }
 
+    /// Puts `gates` in the place of `nodes`, which are in time order and hold one unbroken stretch
+    /// of each qubit that they touch. This makes no diff: the gates have been made already. Returns
+    /// the new nodes, or `None` with nothing changed if the exchange does not fit or closes a cycle.
+    pub fn exchange(&mut self, nodes: &[Node], gates: &Snapshot) -> Option<Vec<Node>> {
+        let graph = &mut self.tile.graph;
+        let mut wires: FxHashMap<u32, u32> = FxHashMap::default();
+        let mut before = graph.circuit_of(nodes);
+        for gate in &mut before.gates {
+            *gate = gate.map_wires(|qubit| {
+                let count = wires.len() as u32;
+                *wires.entry(qubit).or_insert(count)
+            });
+        }
+        before.wires = wires.len() as u32;
+        let is_on_stretches =
+            |gate: &Gate| gate.wires().iter().all(|qubit| wires.contains_key(qubit));
+        let is_unbroken = graph.inner_placeholders(&before, nodes)?.is_empty();
+        (is_unbroken && gates.circuit.gates.iter().all(is_on_stretches)).then_some(())?;
+        let after = gates
+            .circuit
+            .gates
+            .iter()
+            .map(|gate| gate.map_wires(|qubit| wires[&qubit]));
+        let after = Circuit {
+            wires: before.wires,
+            gates: after.collect(),
+        };
+        let made = graph.replace(&before, nodes, &after).ok()?;
+        self.note(&made, gates.ids.iter().copied());
+        self.cost +=
+            self.library.gate_set().cost_of(&after) - self.library.gate_set().cost_of(&before);
+        Some(made)
+    }
+
+    /// The gates at `nodes`, with their IDs.
+    pub fn snapshot(&self, nodes: &[Node]) -> Snapshot {
+        Snapshot {
+            circuit: self.tile.graph.circuit_of(nodes),
+            ids: nodes.iter().map(|&node| self.id(node)).collect(),
+        }
+    }
+
+    pub fn id(&self, node: Node) -> GateId {
+        self.ids[node.index()]
+    }
+
+    /// The pairs of the wires of `circuit` that a gate may join, where its gates stand at `nodes`.
+    pub fn allowed_pairs(&self, circuit: &Circuit, nodes: &[Node]) -> Option<Coupling> {
+        let coupling = self.coupling.as_ref()?;
+        let qubits = self.qubits_of(circuit, nodes);
+        let pairs = (0..circuit.wires).flat_map(|a| (0..a).map(move |b| (a, b)));
+        Some(
+            pairs
+                .filter(|&(a, b)| coupling.allows(qubits[a as usize], qubits[b as usize]))
+                .collect(),
+        )
+    }
+
     fn note(&mut self, made: &[Node], ids: impl Iterator<Item = GateId>) {
         self.ids
             .resize(self.tile.graph.capacity(), GateId::default());
@@ -83,8 +142,7 @@ impl Draft {
             self.ids[node.index()] = id;
         }
         self.wear.resize(self.ids.len(), 0);
-        made.iter()
-            .for_each(|node| self.wear[node.index()] = knob!("FRESH", 0) as u32);
+        made.iter().for_each(|node| self.wear[node.index()] = 0);
         self.tile.note(made);
         if let Some(sites) = &mut self.sites {
             sites.note(&self.tile, made);

@@ -90,8 +90,9 @@ impl Plan {
         }
     }
 
-    pub fn tries_a_gate(self) -> u64 {
-        self.0[TRIES_A_GATE].exp2().ceil() as u64
+    /// The length of a walk on this many gates.
+    pub fn tries(self, gates: usize) -> u64 {
+        (gates as f32 * self.0[TRIES_A_GATE].exp2()) as u64
     }
 
     /// The factor on the annealer's own temperatures.

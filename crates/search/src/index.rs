@@ -16,12 +16,14 @@ pub(crate) struct Known {
     pub rewrite: Arc<Rewrite>,
     pub shape: Shape,
     pub gain: Cost,
+    /// Its place in the order of discovery.
+    pub number: u64,
     placements: AtomicU64,
 }
 
 impl Known {
     /// `None` if the rewrite gains nothing or has no shape.
-    pub fn new(rewrite: Arc<Rewrite>, gates: &GateSet) -> Option<Known> {
+    pub fn new(rewrite: Arc<Rewrite>, gates: &GateSet, number: u64) -> Option<Known> {
         let before = Tokened::new(rewrite.before());
         let shape = Shape::new(&before, before.centre())?;
         let gain = rewrite.gain(gates);
@@ -29,6 +31,7 @@ impl Known {
             rewrite,
             shape,
             gain,
+            number,
             placements: AtomicU64::new(0),
         })
     }

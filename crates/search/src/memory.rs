@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::{Mutex, RwLock};
 use regraft_anneal::Matcher;
@@ -23,6 +24,7 @@ pub struct Memory {
     pub(crate) matcher: Arc<Matcher>,
     pub(crate) pass_rules: PassRules,
     pub(crate) index: RwLock<Index>,
+    remembered: AtomicU64,
     news: Mutex<News>,
 }
 
@@ -41,6 +43,7 @@ impl Memory {
             pass_rules: PassRules::new(&library),
             library,
             index: RwLock::default(),
+            remembered: AtomicU64::new(0),
             news: Mutex::default(),
         }
     }
@@ -51,18 +54,21 @@ impl Memory {
         self.remember(rewrite);
     }
 
-    /// The `count` rewrites that have gained most in this process, best first.
+    /// The `count` rewrites that have gained most in this process. They come in the order of their
+    /// discovery, which is the best order in which to [learn](Self::learn) them.
     pub fn best(&self, count: usize) -> Vec<Arc<Rewrite>> {
-        let ranked = ranked(&self.index.read());
-        ranked
-            .iter()
-            .take(count)
-            .map(|known| known.rewrite.clone())
-            .collect()
+        let mut best = ranked(&self.index.read());
+        best.truncate(count);
+        best.sort_by_key(|known| known.number);
+        best.iter().map(|known| known.rewrite.clone()).collect()
     }
 
     pub(crate) fn remember(&self, rewrite: Arc<Rewrite>) -> Option<Arc<Known>> {
-        let known = Arc::new(Known::new(rewrite, self.library.gate_set())?);
+        let known = Arc::new(Known::new(
+            rewrite,
+            self.library.gate_set(),
+            self.remembered.fetch_add(1, Ordering::Relaxed),
+        )?);
         let mut index = self.index.write();
         if index.memory_bytes() > MAX_INDEX_BYTES {
             let mut kept = Index::default();

@@ -1,7 +1,7 @@
 //! Placing known rewrites wherever they fit: one rewrite over the whole tile, or all of them over
 //! some of its gates.
 
-use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
@@ -20,8 +20,11 @@ use crate::shape::Shape;
 const LINKS_A_TRY: u64 = 16;
 /// The gates looked up under one hold of the index's lock.
 const ANCHORS_A_LOCK: usize = 128;
-/// The most anchors tested to estimate how often a shape occurs.
-const MAX_SAMPLES: usize = 64;
+/// How far around new gates known rewrites are looked up, in edges.
+const SURROUNDINGS: usize = 3;
+
+/// Known rewrites by number, each with anchors where it has been seen to fit.
+type Fitting = BTreeMap<u64, (Arc<Known>, Vec<Node>)>;
 
 /// A draft, and all that placing a rewrite in it needs.
 pub(crate) struct Placer<'a, 'b> {
@@ -43,21 +46,6 @@ impl Places {
 }
 
 impl Placer<'_, '_> {
-    /// Roughly how many times the shape of `circuit` occurs in the tile.
-    pub fn occurrences(&mut self, circuit: &Circuit) -> usize {
-        let Some((shape, anchors)) = self.draft.anchors(circuit) else {
-            return 0;
-        };
-        let stride = anchors.len().div_ceil(MAX_SAMPLES).max(1);
-        let mut matched = Vec::new();
-        self.meter.tries += (circuit.gates.len() + anchors.len().min(MAX_SAMPLES)) as u64;
-        let samples = anchors.iter().step_by(stride);
-        stride
-            * samples
-                .filter(|&&anchor| shape.fits(&self.draft.tile, anchor, &mut matched))
-                .count()
-    }
-
     /// Every place where the shape of `circuit` fits, in time order: placements that overlap then
     /// fall the same way in each repeat of the circuit, and its repetition survives.
     pub fn places(&mut self, circuit: &Circuit) -> Option<Places> {
@@ -70,72 +58,61 @@ impl Placer<'_, '_> {
         Some(Places { shape, anchors })
     }
 
-    /// At how many of the places a rewrite could stand at once.
-    pub fn packing(&self, places: &Places) -> usize {
-        let (mut taken, mut matched) = (FxHashSet::default(), Vec::new());
-        let is_free = |&&anchor: &&Node| {
-            let free = places.shape.fits(&self.draft.tile, anchor, &mut matched)
-                && matched.iter().all(|node| !taken.contains(node));
-            if free {
-                taken.extend(matched.iter().copied());
-            }
-            free
-        };
-        let sample = &places.anchors[..places.len().min(4 * MAX_SAMPLES)];
-        sample.iter().filter(is_free).count() * places.len() / sample.len().max(1)
-    }
-
     /// Places `known` at each of its places that is still free. Returns the gates made.
     pub fn spread(&mut self, known: &Known, places: &Places) -> Vec<Node> {
+        self.place_at_each(known, &places.shape, &places.anchors)
+    }
+
+    fn place_at_each(&mut self, known: &Known, shape: &Shape, anchors: &[Node]) -> Vec<Node> {
         let mut made = Vec::new();
-        for (count, &anchor) in places.anchors.iter().enumerate() {
-            if count % 64 == 63 && self.meter.is_spent() {
+        for (count, &anchor) in anchors.iter().enumerate() {
+            if !self.meter.has_credit() || (count % 16 == 15 && self.meter.is_late()) {
                 break;
             }
-            made.extend(
-                self.place(known, &places.shape, anchor)
-                    .into_iter()
-                    .flatten(),
-            );
+            made.extend(self.place(known, shape, anchor).into_iter().flatten());
         }
         made
     }
 
-    /// Places every known rewrite that fits at one of `anchors`, best first. Returns the gates made.
-    pub fn sweep(&mut self, memory: &Memory, anchors: &[Node]) -> Vec<Node> {
-        let mut found: Vec<(Arc<Known>, Node)> = Vec::new();
-        let mut matched = Vec::new();
-        let tile = &self.draft.tile;
+    /// Places every known rewrite that fits at one of `anchors` or around what that makes, in the
+    /// order in which they were found. Later wins were found on what earlier ones left, so any
+    /// other order leads to circuits that nothing is known about.
+    pub fn settle(&mut self, memory: &Memory, anchors: &[Node]) {
+        let mut fitting = Fitting::new();
+        self.look_up(memory, anchors, &mut fitting);
+        while let Some((_, (known, mut anchors))) = fitting.pop_first() {
+            if !self.meter.has_credit() || self.meter.is_late() {
+                return;
+            }
+            self.draft.tile.graph.sort(&mut anchors);
+            let made = self.place_at_each(&known, &known.shape, &anchors);
+            self.look_up(memory, &self.surroundings(made), &mut fitting);
+        }
+    }
+
+    fn look_up(&mut self, memory: &Memory, anchors: &[Node], fitting: &mut Fitting) {
+        let (tile, mut matched) = (&self.draft.tile, Vec::new());
         for chunk in anchors.chunks(ANCHORS_A_LOCK) {
-            if self.meter.is_spent() {
-                break;
+            if self.meter.is_late() {
+                return;
             }
             let (index, mut links) = (memory.index.read(), chunk.len() as u64);
             for &anchor in chunk.iter().filter(|&&anchor| tile.graph.is_live(anchor)) {
-                let mut report = |known: &Arc<Known>| found.push((known.clone(), anchor));
-                links += index.find(tile, anchor, &mut matched, &mut report);
+                links += index.find(tile, anchor, &mut matched, &mut |known| {
+                    let key = if knob!("BYGAIN", 0) > 0.0 {
+                        ((1000 - known.gain.two_qubit) as u64) << 32 | known.number
+                    } else {
+                        known.number
+                    };
+                    fitting
+                        .entry(key)
+                        .or_insert_with(|| (known.clone(), Vec::new()))
+                        .1
+                        .push(anchor);
+                });
             }
             self.meter.tries += links.div_ceil(LINKS_A_TRY);
         }
-        found.sort_by_cached_key(|(known, anchor)| {
-            (
-                Reverse(known.gain),
-                known.rewrite.id(),
-                tile.graph.label(*anchor),
-            )
-        });
-        let mut made = Vec::new();
-        for (count, (known, anchor)) in found.iter().enumerate() {
-            if count % 64 == 63 && self.meter.is_late() {
-                break;
-            }
-            made.extend(
-                self.place(known, &known.shape, *anchor)
-                    .into_iter()
-                    .flatten(),
-            );
-        }
-        made
     }
 
     /// The gates among `nodes` that are still there, and their neighbours, each once.
@@ -144,7 +121,7 @@ impl Placer<'_, '_> {
         let mut seen = FxHashSet::default();
         nodes.retain(|&node| tile.graph.is_live(node) && seen.insert(node));
         let mut done = 0;
-        for _ in 0..knob!("RING", 3) as usize {
+        for _ in 0..SURROUNDINGS {
             for at in std::mem::replace(&mut done, nodes.len())..nodes.len() {
                 let beside = tile
                     .edges(nodes[at])
@@ -167,8 +144,6 @@ impl Placer<'_, '_> {
         let ops = nodes.iter().map(|&node| graph.op(node));
         let made = if ops.clone().eq(before.gates.iter().map(|gate| &gate.op)) {
             self.draft.place(&known.rewrite, &nodes, self.meter)
-        } else if knob!("ANGLES", 1) == 0.0 {
-            None
         } else {
             let mut hasher = FxHasher::default();
             known.rewrite.id().hash(&mut hasher);

@@ -4,11 +4,9 @@
 //! therefore look alike in a shape, and one win serves for every place that differs only in them.
 
 use std::collections::VecDeque;
-use std::hash::BuildHasher;
 
 use regraft_circuit::{Circuit, Kind, Op};
 use regraft_diff::graph::{Graph, Node, Port};
-use rustc_hash::FxBuildHasher;
 
 /// What a shape keeps of an operation: its kind, and its angle if that is whole quarter turns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -219,11 +217,6 @@ impl Shape {
         }
         matched.sort_unstable();
         matched.is_sorted_by(|a, b| a < b).then_some(ordered)
-    }
-
-    #[allow(dead_code)]
-    pub fn fingerprint(&self) -> u64 {
-        FxBuildHasher.hash_one((self.first, &self.links))
     }
 
     pub fn memory_bytes(&self) -> usize {

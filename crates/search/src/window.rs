@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use rand::{Rng, RngExt};
-use regraft_circuit::{Circuit, Coupling, Gate, Kind, NO_WIRE, Op};
+use regraft_circuit::{Circuit, Gate, Kind, NO_WIRE, Op};
 use regraft_diff::graph::{Node, Port};
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
@@ -179,16 +179,6 @@ impl Window {
     fn qubit(&self, tile: &Tokened, wire: usize) -> u32 {
         let (port, _) = self.cutting.ends[wire];
         tile.graph.wires(port.node())[port.side()]
-    }
-
-    /// The pairs of the window's wires that `coupling` allows.
-    pub fn pairs(&self, tile: &Tokened, coupling: &Coupling) -> Coupling {
-        let wires = self.cutting.ends.len();
-        let pairs = (0..wires).flat_map(|a| (0..a).map(move |b| (a, b)));
-        pairs
-            .filter(|&(a, b)| coupling.allows(self.qubit(tile, a), self.qubit(tile, b)))
-            .map(|(a, b)| (a as u32, b as u32))
-            .collect()
     }
 
     /// The window, with a fence from the end of each wire to the start of each that it is known to
