@@ -119,10 +119,7 @@ impl Leases {
         }
         // While the store is slow, tiles come back late. A new one would overlap them.
         let room_is_coming = self.0.values().any(|other| other.superseded);
-        if room_is_coming
-            && !self.has_room(lease.gates + terms.tile_gates, extractor)
-            && self.fit(terms, extractor)
-        {
+        if room_is_coming && !extractor.has_room(terms.tile_gates) && self.fit(terms, extractor) {
             return Some(Lease {
                 owed_ms: terms.lease_ms / EXTENSION_DIVISOR,
                 ..lease
@@ -131,11 +128,6 @@ impl Leases {
         (lease.superseded, lease.lapses_ms) = (true, now_ms + HANDOVER_MS);
         self.0.insert(name, lease);
         None
-    }
-
-    fn has_room(&self, gates: usize, extractor: &Extractor) -> bool {
-        let leased: usize = self.0.values().map(|lease| lease.gates).sum();
-        5 * (leased + gates) <= 4 * extractor.gate_count()
     }
 
     /// Whether every worker can have a tile of its own.
