@@ -77,7 +77,7 @@ impl Stack {
     }
 }
 
-/// A ledger's shelf with bounded memory: past its cache, about two bytes for each diff.
+/// A ledger's shelf with bounded memory: past its cache, two or three bytes for each diff.
 pub(crate) struct DiskShelf {
     /// By [`Table`].
     stacks: [Stack; 2],
