@@ -1,5 +1,6 @@
 //! `regraft store`: one circuit's replicas, without a job around them. All output is JSON lines.
 
+mod export;
 mod lines;
 mod read;
 mod save;
@@ -9,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Context;
-use regraft_circuit::{Program, read_qasm};
+use regraft_circuit::Program;
 use regraft_diff::root_id;
 use regraft_node::{Client, GroupSpec, NodeName};
 use regraft_rules::Library;
@@ -17,6 +18,7 @@ use regraft_store::{GroupId, Input};
 use serde_json::{Value, json};
 
 use super::cluster::Target;
+use super::verify::read_program;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -67,6 +69,15 @@ enum Action {
         /// Read again at this interval until interrupted
         #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
         every: Option<std::time::Duration>,
+    },
+    /// Write the best selection's circuit and proof, for `verify`
+    Export {
+        #[command(flatten)]
+        group: Group,
+        #[command(flatten)]
+        files: export::Files,
+        #[command(flatten)]
+        rules: Rules,
     },
 }
 
@@ -169,6 +180,12 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         Action::Best { group, every } => {
             group.run(async |client, spec| read::best(&client, &spec, every).await)
         }
+        Action::Export {
+            group,
+            files,
+            rules,
+        } => group
+            .run(async |client, spec| export::export(&client, &spec, &files, rules.load()?).await),
     };
     match outcome.map_err(anyhow::Error::downcast::<regraft_node::Error>) {
         Ok(()) => Ok(ExitCode::SUCCESS),
@@ -177,13 +194,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     }
 }
 
-fn read_program(path: &Path, library: &Library) -> anyhow::Result<Program> {
-    let name = || path.display().to_string();
-    read_qasm(&std::fs::read(path).with_context(name)?, library.gate_set()).with_context(name)
-}
-
 fn create(path: &Path, library: &Library, target: &Target) -> anyhow::Result<()> {
-    let Program { circuit, frame } = read_program(path, library)?;
+    let Program { circuit, frame } = read_program(path, library)?.0;
     let mut frame_bytes = Vec::new();
     frame.encode(&mut frame_bytes);
     let input = Input {
@@ -216,7 +228,7 @@ fn create(path: &Path, library: &Library, target: &Target) -> anyhow::Result<()>
 }
 
 fn gates(path: &Path, library: &Library) -> anyhow::Result<()> {
-    let circuit = read_program(path, library)?.circuit;
+    let circuit = read_program(path, library)?.0.circuit;
     let (root, kinds) = (root_id(&circuit, library.id()), library.gate_set());
     let listed = circuit
         .gates

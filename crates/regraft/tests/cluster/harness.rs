@@ -50,12 +50,28 @@ pub fn exchange(command: &mut Command, input: &[Value]) -> Vec<Value> {
     lines
 }
 
-/// Nodes that store and do not search. They are stopped when this is dropped.
-pub struct Cluster(tempfile::TempDir);
+/// Nodes that are stopped when this is dropped.
+pub struct Cluster {
+    dir: tempfile::TempDir,
+    threads: &'static str,
+}
 
 impl Cluster {
+    /// Nodes that only store.
     pub fn new(nodes: usize) -> Self {
-        let cluster = Self(tempfile::tempdir().unwrap());
+        Self::start(nodes, "0")
+    }
+
+    /// Nodes that also search, on one thread each.
+    pub fn searching(nodes: usize) -> Self {
+        Self::start(nodes, "1")
+    }
+
+    fn start(nodes: usize, threads: &'static str) -> Self {
+        let cluster = Self {
+            dir: tempfile::tempdir().unwrap(),
+            threads,
+        };
         cluster.up(nodes);
         cluster
     }
@@ -67,25 +83,25 @@ impl Cluster {
                     "cluster",
                     "up",
                     "--threads",
-                    "0",
+                    self.threads,
                     "--nodes",
                     &nodes.to_string(),
                     "--dir",
                 ])
-                .arg(self.0.path()),
+                .arg(self.dir.path()),
         );
     }
 
     pub fn down(&self) -> Output {
         regraft()
             .args(["cluster", "down", "--dir"])
-            .arg(self.0.path())
+            .arg(self.dir.path())
             .output()
             .unwrap()
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
-        self.0.path().join(name)
+        self.dir.path().join(name)
     }
 
     pub fn command(&self, args: &[&str]) -> Command {

@@ -2,5 +2,6 @@
 
 mod faults;
 mod harness;
+mod jobs;
 mod operations;
 mod store;

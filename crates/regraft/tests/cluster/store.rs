@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, eventually, exchange, regraft};
+use crate::harness::{Cluster, eventually, exchange, regraft, succeed};
 
 fn name(line: &Value) -> Value {
     exchange(regraft().args(["store", "id"]), std::slice::from_ref(line)).remove(0)
@@ -102,4 +102,33 @@ fn a_bad_line_is_reported_and_the_rest_are_saved() {
         statuses,
         ["malformed", "malformed", "malformed", "invalid", "saved"]
     );
+}
+
+#[test]
+fn saved_diffs_are_selected_and_the_export_verifies() {
+    let cluster = Cluster::new(5);
+    let group = cluster.create_pairs(10);
+    group.save(&group.cancellations(0..7));
+    eventually("the best holds every diff", || {
+        group.best()["cost"]["two_qubit"] == 6
+    });
+
+    let files = ["circuit.qasm", "best.qasm", "best.proof"].map(|name| cluster.path(name));
+    let export = || {
+        cluster
+            .command(&["store", "export", group.field("group")])
+            .args(&files)
+            .output()
+            .unwrap()
+    };
+    assert!(export().status.success());
+    succeed(regraft().arg("verify").args(&files));
+    assert_eq!(
+        std::fs::read_to_string(&files[1])
+            .unwrap()
+            .matches("cx ")
+            .count(),
+        6
+    );
+    assert_eq!(export().status.code(), Some(2), "no file is written over");
 }

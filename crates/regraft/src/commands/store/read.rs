@@ -6,7 +6,7 @@ use anyhow::bail;
 use regraft_circuit::Cost;
 use regraft_diff::DiffId;
 use regraft_node::{Client, Error, GroupSpec, NodeName};
-use regraft_store::{Digest, GroupId, Refusal, Request, Response};
+use regraft_store::{Best, Digest, GroupId, Refusal, Request, Response};
 use serde_json::{Value, json};
 
 use super::lines::gate_name;
@@ -82,15 +82,19 @@ pub async fn best(
     loop {
         let best = client.read_best(group, seen).await;
         seen = best.rank;
-        print(&json!({
-            "selection": seen.map(|rank| rank.id.to_string()),
-            "number": seen.map_or(0, |rank| rank.number.0),
-            "cost": seen.map(|rank| rank.cost),
-            "stale": best.stale,
-        }))?;
+        print_best(best)?;
         let Some(interval) = interval else {
             return Ok(());
         };
         tokio::time::sleep(interval).await;
     }
+}
+
+pub fn print_best(Best { rank, stale }: Best) -> anyhow::Result<()> {
+    print(&json!({
+        "selection": rank.map(|rank| rank.id.to_string()),
+        "number": rank.map_or(0, |rank| rank.number.0),
+        "cost": rank.map(|rank| rank.cost),
+        "stale": stale,
+    }))
 }

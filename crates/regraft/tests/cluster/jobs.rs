@@ -1,0 +1,131 @@
+//! Whole jobs on a cluster, while its nodes or their client die.
+
+use std::process::{Child, Stdio};
+
+use nix::sys::signal::Signal::SIGSTOP;
+use serde_json::Value;
+
+use crate::harness::{Cluster, eventually, regraft, strings, succeed};
+
+/// `optimize` on one generated circuit, too large to be exhausted before its deadline.
+struct Job<'a> {
+    cluster: &'a Cluster,
+    client: Child,
+}
+
+impl<'a> Job<'a> {
+    fn start(cluster: &'a Cluster) -> Self {
+        let input = cluster.path("a.qasm");
+        succeed(
+            regraft()
+                .args([
+                    "generate",
+                    "--gates",
+                    "50000",
+                    "--shape",
+                    "non-repeating",
+                    "--out",
+                ])
+                .arg(&input),
+        );
+        let mut command = cluster.command(&["optimize", "--time", "10m", "--threads", "2"]);
+        command.arg(input).arg("--out").arg(cluster.path("out"));
+        Self {
+            cluster,
+            client: command.stdout(Stdio::null()).spawn().unwrap(),
+        }
+    }
+
+    /// Waits until the best costs less than `limit` and the input, and returns the circuit's status.
+    fn improves_on(&self, limit: i64) -> Value {
+        let mut circuit = Value::Null;
+        eventually("the best improves", || {
+            circuit = self.cluster.status()["circuits"][0].clone();
+            let input = circuit["input_cost"]["two_qubit"].as_i64();
+            input.is_some_and(|input| best(&circuit) < limit.min(input))
+        });
+        circuit
+    }
+
+    /// Stops the client as Ctrl-C does.
+    fn interrupt(&mut self) {
+        let pid = nix::unistd::Pid::from_raw(self.client.id() as i32);
+        nix::sys::signal::kill(pid, nix::sys::signal::Signal::SIGINT).unwrap();
+        assert_eq!(self.client.wait().unwrap().code(), Some(130));
+    }
+
+    /// Verifies the result, and returns its report.
+    fn verified(&self) -> Value {
+        let files = ["a.qasm", "out/a.qasm", "out/a.proof"].map(|name| self.cluster.path(name));
+        succeed(regraft().arg("verify").args(files));
+        let report = std::fs::read(self.cluster.path("out/report.json")).unwrap();
+        serde_json::from_slice::<Value>(&report).unwrap()["circuits"][0].take()
+    }
+
+    /// Fetches the result, which must be fresh and cost at most what `circuit` showed.
+    fn fetch_at_least(&self, circuit: &Value) {
+        let mut command = self
+            .cluster
+            .command(&["fetch", circuit["job"].as_str().unwrap()]);
+        succeed(command.arg("--out").arg(self.cluster.path("out")));
+        let report = self.verified();
+        assert!(
+            report["after"]["two_qubit"].as_i64().unwrap() <= best(circuit),
+            "{report}"
+        );
+        assert_eq!(report["stale"], false);
+    }
+}
+
+impl Drop for Job<'_> {
+    fn drop(&mut self) {
+        let _ = self.client.kill();
+        let _ = self.client.wait();
+    }
+}
+
+fn best(circuit: &Value) -> i64 {
+    circuit["best_cost"]["two_qubit"].as_i64().unwrap()
+}
+
+#[test]
+fn a_job_goes_on_without_its_first_two_extractors() {
+    let cluster = Cluster::searching(5);
+    let mut job = Job::start(&cluster);
+    let circuit = job.improves_on(i64::MAX);
+    let replicas = strings(&circuit["replicas"]);
+    cluster.kill(replicas[0]);
+    cluster.signal(replicas[1], SIGSTOP);
+
+    let after_the_faults = best(&job.improves_on(i64::MAX));
+    let circuit = job.improves_on(after_the_faults);
+    job.interrupt();
+    job.verified();
+    job.fetch_at_least(&circuit);
+}
+
+#[test]
+fn a_job_outlives_its_client_and_a_restart_of_every_node() {
+    let cluster = Cluster::searching(5);
+    let mut job = Job::start(&cluster);
+    let reported = best(&job.improves_on(i64::MAX));
+    job.client.kill().unwrap();
+    assert!(cluster.down().status.success());
+    cluster.up(5);
+
+    let restarted = best(&job.improves_on(i64::MAX));
+    assert!(restarted <= reported);
+    job.fetch_at_least(&job.improves_on(restarted));
+}
+
+#[test]
+fn a_circuit_that_loses_three_replicas_comes_back_checked_and_stale() {
+    let cluster = Cluster::searching(5);
+    let mut job = Job::start(&cluster);
+    let circuit = job.improves_on(i64::MAX);
+    strings(&circuit["replicas"])[..3]
+        .iter()
+        .for_each(|node| cluster.kill(node));
+    job.interrupt();
+    assert_eq!(job.verified()["stale"], true);
+}
