@@ -1,0 +1,48 @@
+#!/bin/bash
+# Starts a cluster on the allocation, optimises one batch on it, and stops it.
+#
+#   sbatch --nodes 40 optimize.sbatch INPUT OUT [TIME]
+#
+# `regraft` must be on PATH, and the current folder on a file system that all machines share.
+# Replicas go to each machine's own disk, under $TMPDIR.
+
+#SBATCH --job-name regraft
+#SBATCH --exclusive
+#SBATCH --no-kill
+#SBATCH --mem 0
+#SBATCH --time 25
+
+set -euo pipefail
+input=${1:?usage: optimize.sbatch INPUT OUT [TIME]}
+out=${2:?usage: optimize.sbatch INPUT OUT [TIME]}
+time=${3:-20m}
+
+dir=$(mktemp -d "$PWD/regraft-cluster.XXXXXX")
+data=${TMPDIR:-/tmp}/regraft-$SLURM_JOB_ID
+on_each_machine() {
+    # The loss of one machine or node must not end the others.
+    srun --overlap --ntasks-per-node 1 --cpu-bind none --no-kill --kill-on-bad-exit=0 --wait 0 "$@"
+}
+stop() {
+    scancel --signal TERM "$SLURM_JOB_ID" || true
+    wait
+    on_each_machine rm -rf "$data" || true
+    rm -rf "$dir"
+}
+trap stop EXIT
+
+# A node's name is Slurm's name for its machine. The first machine also runs the client, which
+# checks every proof, so it does not search unless it is alone.
+scontrol show nodes --oneliner "$SLURM_JOB_NODELIST" |
+    sed -E 's/^NodeName=([^ ]+).* NodeAddr=([^ ]+).*/\2 name=\1/' >"$dir/hosts"
+if [ "$SLURM_JOB_NUM_NODES" -gt 1 ]; then
+    sed -i "/ name=$SLURMD_NODENAME\$/s/\$/ search=no/" "$dir/hosts"
+fi
+regraft cluster init --hosts "$dir/hosts" --dir "$dir"
+
+# shellcheck disable=SC2016 # Each machine expands these for itself.
+on_each_machine bash -c 'exec regraft node --cluster "$0" --name "$SLURMD_NODENAME" --data "$1/$SLURMD_NODENAME"' \
+    "$dir/cluster.toml" "$data" &
+
+regraft status --cluster "$dir/cluster.toml" --wait 2m
+regraft optimize "$input" --cluster "$dir/cluster.toml" --time "$time" --out "$out"
