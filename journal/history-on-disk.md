@@ -29,7 +29,7 @@ second, and their pauses would break a 100 ms bound on saves. Neither could run 
 disk without more work. The job is much narrower than theirs: nothing is changed or deleted, keys are
 uniform, and the index need not survive.
 
-Ours is about 600 lines. Entries go into 2 KiB blocks, and the newest 32 MiB stay in memory. Keys go
+Ours is about 800 lines. Entries go into 2 KiB blocks, and the newest 32 MiB stay in memory. Keys go
 into a hash table as 4 bytes of key and 4 of number; every 262,144 become a sorted run with a Bloom
 filter. Runs of like size merge two at a time, 48 items for each insertion, so no insertion waits for
 a merge. Only the filters and the block directory grow in memory.

@@ -53,6 +53,6 @@ Interleavings beyond that are covered only by the simulation.
 ## Fuzzing
 
 Mutated requests go to a live group of two, and mutated peer messages to a live replica
-(`REGRAFT_FUZZ_ROUNDS=3000`: 4 million mutated requests). They found nothing. Writing them did make me
+(`REGRAFT_FUZZ_ROUNDS=3000`: nearly 5 million mutated requests). They found nothing. Writing them did make me
 see that a version vector out of order would send a fetch past the end of the log, which looks like
 damage and stops the node. Such vectors are now refused when they are decoded.
