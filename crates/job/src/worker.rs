@@ -25,6 +25,9 @@ const PATIENCE: Duration = Duration::from_millis(1_000);
 /// How often a worker that cannot get a new tile publishes what it has found in the old one.
 const OVERTIME: Duration = Duration::from_secs(2);
 
+/// The most diffs that a worker holds back.
+const MAX_RUN_DIFFS: u32 = 16_384;
+
 /// One tile under one lease.
 struct Stint {
     venue: Arc<Venue>,
@@ -70,11 +73,7 @@ impl Worker {
             let first = self.crew.runtime.block_on(self.crew.next_lease(None));
             let mut current = first.and_then(|leased| self.begin(leased, None));
             while let Some(mut stint) = current {
-                let (lease, job) = (
-                    Duration::from_millis(stint.lease_ms),
-                    stint.venue.job.clone(),
-                );
-                self.search(&mut stint, lease, &job.closed);
+                self.serve(&mut stint);
                 let next = self.move_on(&mut stint);
                 current = next.and_then(|leased| self.begin(leased, Some(stint)));
             }
@@ -136,6 +135,29 @@ impl Worker {
         })
     }
 
+    /// Searches for the length of the lease. A flood of diffs is published as it comes, so that the
+    /// store works on it meanwhile and little is under way at the deadline.
+    fn serve(&mut self, stint: &mut Stint) {
+        let job = stint.venue.job.clone();
+        let end = Instant::now() + Duration::from_millis(stint.lease_ms);
+        loop {
+            let credits = stint.credits;
+            self.search(
+                stint,
+                end.saturating_duration_since(Instant::now()),
+                &job.closed,
+            );
+            if credits - stint.credits < MAX_RUN_DIFFS / 2
+                || stint.credits == 0
+                || stint.exhausted
+                || Instant::now() >= end
+            {
+                return;
+            }
+            self.publish(stint, false);
+        }
+    }
+
     fn search(&mut self, stint: &mut Stint, time: Duration, stop: &AtomicBool) {
         let Some((_, searcher)) = &mut self.searcher else {
             return;
@@ -147,7 +169,7 @@ impl Worker {
             Budget {
                 until,
                 tries: None,
-                credits: stint.credits,
+                credits: stint.credits.min(MAX_RUN_DIFFS),
                 stop,
             },
         );

@@ -117,12 +117,12 @@ impl Crew {
         crew
     }
 
-    /// Lowers the calling thread's priority, if this is a node of a cluster.
+    /// Lowers the calling thread's priority, if this is a node of a cluster. Other systems would
+    /// lower the whole process.
     fn give_way(&self) {
         #[cfg(target_os = "linux")]
         if self.client.cluster().is_some()
-            && let Err(cause) =
-                rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS)
+            && let Err(cause) = rustix::process::nice(NICENESS)
         {
             tracing::debug!(%cause, "search runs at the node's own priority");
         }
