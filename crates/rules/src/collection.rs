@@ -1,6 +1,5 @@
 //! Gathers proved rules, each once and in its most general form.
 
-use itertools::Itertools;
 use regraft_circuit::Kind;
 use rustc_hash::FxHashSet;
 
@@ -36,23 +35,36 @@ impl<'a> Collection<'a> {
         Ok(())
     }
 
-    /// Adds every rule by which two gates that share a wire pass each other.
+    /// Adds every rule by which two gates that share a wire pass each other, or a gate turns round.
     ///
     /// Other rules are kept in one order of their gates, and these lead to the other orders.
     pub fn add_swaps(&mut self) {
         let header = &self.normaliser.header;
         let kinds = || (0..).map(Kind).zip(&header.meanings);
-        for ((first, one), (second, other)) in kinds().cartesian_product(kinds()) {
-            let one = one.pattern(first, 0);
-            let other = other.pattern(second, one.angle.as_variable().map_or(0, |_| 1));
-            for other in other.placements(3).filter(|other| *other != one) {
-                let listed = |rule: &Rule| rule.left == [one, other] && rule.right == [other, one];
-                if !self.rules.iter().any(listed) {
-                    self.rules
-                        .extend(header.admit(vec![one, other], vec![other, one]));
-                }
+        for one in kinds().map(|(kind, meaning)| meaning.pattern(kind, 0)) {
+            if self.normaliser.order.is_symmetric(one.kind) {
+                self.add_verbatim(
+                    vec![one],
+                    vec![Pattern {
+                        wires: [1, 0],
+                        ..one
+                    }],
+                );
+            }
+            let variable = usize::from(one.angle.as_variable().is_some());
+            let others =
+                kinds().flat_map(|(kind, other)| other.pattern(kind, variable).placements(3));
+            for other in others.filter(|other| *other != one) {
+                self.add_verbatim(vec![one, other], vec![other, one]);
             }
         }
+    }
+
+    /// Adds `left -> right` as it is spelled, if it is a true rule and is not listed yet.
+    fn add_verbatim(&mut self, left: Vec<Pattern>, right: Vec<Pattern>) {
+        let rule = self.normaliser.header.admit(left, right).ok();
+        let fresh = rule.filter(|rule| !self.rules.contains(rule));
+        self.rules.extend(fresh);
     }
 
     /// Adds `left -> right` in its normal form, and tells whether it was new.

@@ -14,7 +14,7 @@ pub(crate) type Sides = [Vec<Pattern>; 2];
 /// `side` with rotations merged wherever they can meet, and without those that come to zero.
 fn merge_rotations(header: &Header, order: &Order, side: Vec<Pattern>) -> Vec<Pattern> {
     let mut merged: Vec<Pattern> = Vec::with_capacity(side.len());
-    for mut gate in side {
+    for mut gate in side.into_iter().map(|gate| order.upright(gate)) {
         let is_rotation = header.meaning(gate.kind).has_angle();
         let partner = is_rotation
             .then(|| order.merges_with(&merged, &gate))
@@ -44,7 +44,7 @@ fn tidy(header: &Header, order: &Order, sides: Sides) -> Sides {
 }
 
 /// What a wire carries, which no renumbering changes: a sum of hashes of the ports on it.
-fn signature(sides: &Sides, wire: u8) -> u64 {
+fn signature(order: &Order, sides: &Sides, wire: u8) -> u64 {
     let ports = sides.iter().enumerate().flat_map(|(side, gates)| {
         gates.iter().filter_map(move |gate| {
             Some((
@@ -55,6 +55,7 @@ fn signature(sides: &Sides, wire: u8) -> u64 {
         })
     });
     let weight = |(side, kind, port): (usize, Kind, usize)| {
+        let port = if order.is_symmetric(kind) { 0 } else { port };
         let number = (side as u64) << 9 | u64::from(kind.0) << 1 | port as u64;
         (number + 1)
             .wrapping_mul(0x9e37_79b9_7f4a_7c15)
@@ -65,10 +66,10 @@ fn signature(sides: &Sides, wire: u8) -> u64 {
 }
 
 /// The rule with each numbering of its left side's wires that puts their signatures in order.
-fn renumberings(sides: &Sides) -> impl Iterator<Item = Sides> {
+fn renumberings(order: &Order, sides: &Sides) -> impl Iterator<Item = Sides> {
     let wires = sides[0].iter().flat_map(Pattern::wires).sorted().dedup();
     let wires: Vec<_> = wires
-        .map(|&wire| (signature(sides, wire), wire))
+        .map(|&wire| (signature(order, sides, wire), wire))
         .sorted()
         .collect();
     let ties = wires.chunk_by(|one, other| one.0 == other.0);
@@ -126,7 +127,7 @@ pub(crate) fn normalise(order: &Order, sides: &Sides) -> Option<Sides> {
         return None;
     }
     let spell = |sides: Sides| rebind_variables(sides.map(|side| order.least(side)));
-    renumberings(sides).filter_map(spell).min()
+    renumberings(order, sides).filter_map(spell).min()
 }
 
 /// The same rule with one constant that merely passes through it turned into a variable.

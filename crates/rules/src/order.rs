@@ -13,6 +13,8 @@ const AXES: [&str; 2] = ["rz", "rx"];
 pub(crate) struct Order {
     /// By kind and port: a position in [`AXES`].
     axes: Vec<[Option<usize>; 2]>,
+    /// By kind: whether the gate is the same with its two wires exchanged.
+    symmetric: Vec<bool>,
 }
 
 impl Order {
@@ -29,11 +31,28 @@ impl Order {
                 .iter()
                 .map(|gate| [axis(gate, 0), axis(gate, 1)])
                 .collect(),
+            symmetric: header
+                .meanings
+                .iter()
+                .map(|gate| is_symmetric(gate))
+                .collect(),
         }
     }
 
     pub fn axis(&self, kind: Kind, port: usize) -> Option<usize> {
         self.axes.get(usize::from(kind.0))?[port]
+    }
+
+    pub fn is_symmetric(&self, kind: Kind) -> bool {
+        self.symmetric[usize::from(kind.0)]
+    }
+
+    /// `gate`, with its lower wire first if it may be either way round.
+    pub fn upright(&self, mut gate: Pattern) -> Pattern {
+        if self.is_symmetric(gate.kind) {
+            gate.wires.sort_unstable();
+        }
+        gate
     }
 
     /// The gates that can be moved to the front, with their positions.
@@ -66,6 +85,9 @@ impl Order {
 
     /// The one reordering of `gates` that always takes the least gate that can come next.
     pub fn least(&self, mut gates: Vec<Pattern>) -> Vec<Pattern> {
+        gates
+            .iter_mut()
+            .for_each(|gate| *gate = self.upright(*gate));
         for done in 0..gates.len() {
             let ready = self.firsts(&gates[done..]);
             let next = ready
@@ -117,4 +139,13 @@ fn commutes(gate: &'static Meaning, port: u8, axis: &'static Meaning) -> bool {
         (&[rotation, own], &meanings),
     )
     .is_ok()
+}
+
+fn is_symmetric(gate: &'static Meaning) -> bool {
+    let own = gate.pattern(Kind(0), 0);
+    let turned = Pattern {
+        wires: [1, 0],
+        ..own
+    };
+    gate.arity == 2 && phase_between(2, (&[own], &[gate]), (&[turned], &[gate])).is_ok()
 }

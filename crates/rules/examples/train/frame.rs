@@ -1,57 +1,65 @@
-//! Tells which rules only shuffle Pauli gates about.
+//! Tells which rules only shuffle constant turns about.
 //!
 //! Half turns and flips pass every gate and change no count that matters, so each rule has many
 //! copies that differ only in them. Walks use those copies constantly and gain nothing by them.
 
+use itertools::Itertools;
 use regraft_circuit::{Cost, GateSet};
-use regraft_rules::{NoRule, Normaliser, Pattern, Rule};
+use regraft_rules::{Library, NoRule, Normaliser, Pattern, Rule};
 
-const HALF_TURN: u64 = 1 << 63;
+use crate::runs::HALF;
 
-/// Whether `rule` moves a Pauli gate, and is no cheaper for it.
-pub fn is_shuffle(gates: &GateSet, rule: &Rule) -> bool {
-    let is_pauli = |gate: &Pattern| {
-        gates.name(gate.kind) == "x" || gate.angle.as_constant() == Some(HALF_TURN)
-    };
-    let absorbs_one = |gate: &Pattern| gate.angle.constant == HALF_TURN;
-    let count = |side: &[Pattern]| side.iter().filter(|gate| is_pauli(gate)).count();
-    let (before, after) = (count(&rule.left), count(&rule.right));
-    let gain = rule.gain(gates);
-    if gain > Cost::ZERO {
-        return gain.two_qubit == 0 && after > before;
+/// Those of `rules`, over the gates of `library`, that do more than shuffle constants about.
+pub fn worthwhile(library: &Library, mut rules: Vec<Rule>) -> Vec<Rule> {
+    let (gates, normaliser) = (library.gate_set(), Normaliser::new(library));
+    rules.retain(|rule| {
+        !carries_paulis(gates, rule)
+            && !only_moves_paulis(gates, &normaliser, rule)
+            && !splits_turns(gates, &normaliser, rule)
+    });
+    rules
+}
+
+fn is_pauli(gates: &GateSet, gate: &Pattern) -> bool {
+    gates.name(gate.kind) == "x" || gate.angle.as_constant() == Some(HALF)
+}
+
+/// Whether a Pauli gate takes part in `rule`, and is not on its way out.
+fn carries_paulis(gates: &GateSet, rule: &Rule) -> bool {
+    let [before, after] = [&rule.left, &rule.right]
+        .map(|side| side.iter().filter(|gate| is_pauli(gates, gate)).count());
+    match rule.gain(gates) {
+        gain if gain > Cost::ZERO => gain.two_qubit == 0 && after > before,
+        _ => before + after > 0 || rule.right.iter().any(|gate| gate.angle.constant == HALF),
     }
-    before + after > 0 || rule.right.iter().any(absorbs_one) || only_signs_differ(rule)
 }
 
-fn only_signs_differ(rule: &Rule) -> bool {
-    let unsigned = |gate: &Pattern| {
-        (
-            gate.kind,
-            gate.wires,
-            gate.angle.coefficients.map(i8::abs),
-            gate.angle.constant % HALF_TURN,
-        )
+/// Whether `rule` gains nothing, and its sides differ only in Pauli gates and the signs they flip.
+pub fn only_moves_paulis(gates: &GateSet, normaliser: &Normaliser, rule: &Rule) -> bool {
+    let unsigned = |mut gate: Pattern| {
+        gate.angle.coefficients = gate.angle.coefficients.map(i8::abs);
+        gate.angle.constant %= HALF;
+        gate
     };
-    rule.left
-        .iter()
-        .map(unsigned)
-        .eq(rule.right.iter().map(unsigned))
-}
-
-/// Whether `rule` is a simpler one, or no rule at all, with constant turns split off on the way.
-pub fn is_dressed(gates: &GateSet, normaliser: &Normaliser, rule: &Rule) -> bool {
-    let bare = |side: &[Pattern]| -> Vec<Pattern> {
-        let mut side = side.to_vec();
-        side.iter_mut().for_each(|gate| gate.angle.constant = 0);
-        side
-    };
-    let (left, right) = (bare(&rule.left), bare(&rule.right));
-    let constants = |side: &[Pattern]| {
+    let [left, right] = [&rule.left, &rule.right].map(|side| {
         side.iter()
-            .filter(|gate| gate.angle.as_constant().is_some_and(|turns| turns != 0))
-            .count()
-    };
+            .filter(|gate| !is_pauli(gates, gate))
+            .copied()
+            .map(unsigned)
+            .collect_vec()
+    });
+    rule.gain(gates) <= Cost::ZERO && normaliser.rule(&left, &right) == Err(NoRule::Trivial)
+}
+
+/// Whether `rule` gains nothing, and is a simpler rule or none with constant turns split off.
+fn splits_turns(gates: &GateSet, normaliser: &Normaliser, rule: &Rule) -> bool {
+    let is_turn = |gate: &&Pattern| gate.angle.as_constant().is_some_and(|turns| turns != 0);
+    let [before, after] = [&rule.left, &rule.right].map(|side| side.iter().filter(is_turn).count());
+    let [mut left, mut right] = [rule.left.clone(), rule.right.clone()];
+    left.iter_mut()
+        .chain(&mut right)
+        .for_each(|gate| gate.angle.constant = 0);
     rule.gain(gates) <= Cost::ZERO
-        && constants(&rule.right) > constants(&rule.left)
+        && after > before
         && !matches!(normaliser.rule(&left, &right), Err(NoRule::Refused(_)))
 }

@@ -5,6 +5,8 @@
 
 mod frame;
 mod mine;
+mod runs;
+mod translate;
 mod walk;
 
 use std::cmp::Reverse;
@@ -23,6 +25,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 /// The line of a recipe after which everything is this program's to replace.
 const MARKER: &str = "# Learned by the `train` example, most used first.\n";
 
+/// The most gates on a side of a rule: the search matches no more.
+const SIDE_GATES: usize = 16;
+
 /// Learn rules from circuits. The same arguments give the same recipe.
 #[derive(Parser)]
 struct Args {
@@ -34,6 +39,9 @@ struct Args {
     /// More candidates for the first round: the text of an `enumerate` line
     #[arg(long)]
     enumerate: Vec<String>,
+    /// More candidates for a library of rz, sx, x and cz: the default library's rules, translated
+    #[arg(long)]
+    translate: bool,
     /// Rounds of mining and choosing
     #[arg(long, default_value_t = 3)]
     rounds: u64,
@@ -50,14 +58,7 @@ fn main() -> anyhow::Result<()> {
     let recipe =
         fs::read_to_string(&args.recipe).with_context(|| args.recipe.display().to_string())?;
     let fixed = recipe.split(MARKER).next().unwrap_or_default();
-    let families = args
-        .enumerate
-        .iter()
-        .map(|family| format!("enumerate {family}\n"))
-        .join("");
-    let start = generate(fixed)?;
-    let candidates = generate(&format!("{recipe}\n{families}"))?;
-    let mut library = Arc::new(with_rules(&start, candidates.rules())?);
+    let mut library = Arc::new(first_pool(&args, &recipe, fixed)?);
     let read =
         |path: &PathBuf| anyhow::Ok(read_qasm(&fs::read(path)?, library.gate_set())?.circuit);
     let circuits = args
@@ -77,7 +78,7 @@ fn main() -> anyhow::Result<()> {
         let matcher = Arc::new(Matcher::new(Arc::clone(&library)));
         let met = walk::anneal(&matcher, &circuits, 2 * round);
         let mined = mine::rules(&matcher, &normaliser, &met.states, args.windows, round);
-        let pool = Arc::new(with_rules(&library, &mined)?);
+        let pool = Arc::new(with_rules(&library, &frame::worthwhile(&library, mined))?);
         let tried = walk::anneal(
             &Arc::new(Matcher::new(Arc::clone(&pool))),
             &circuits,
@@ -103,24 +104,34 @@ fn main() -> anyhow::Result<()> {
     )?)
 }
 
+/// The recipe's library and the candidates that `args` ask for. `fixed` is the recipe's own part.
+fn first_pool(args: &Args, recipe: &str, fixed: &str) -> anyhow::Result<Library> {
+    let start = generate(recipe)?;
+    let families = args
+        .enumerate
+        .iter()
+        .map(|family| format!("enumerate {family}\n"))
+        .join("");
+    let mut more = frame::worthwhile(
+        &start,
+        generate(&format!("{fixed}\n{families}"))?.rules().to_vec(),
+    );
+    if args.translate {
+        more.extend(translate::rules(&start)?);
+    }
+    with_rules(&start, &more)
+}
+
 fn lines<'a>(library: &Library, rules: impl Iterator<Item = &'a Rule>) -> String {
     rules
         .map(|rule| format!("{}\n", rule.display(library.gate_set())))
         .collect()
 }
 
-/// `library`, and those of `more` that it lacks and that are worth trying.
+/// `library`, and those of `more` that it lacks.
 fn with_rules(library: &Library, more: &[Rule]) -> anyhow::Result<Library> {
-    let normaliser = Normaliser::new(library);
     let mut known: FxHashSet<&Rule> = library.rules().iter().collect();
-    let fresh = lines(
-        library,
-        more.iter().filter(|rule| {
-            !frame::is_shuffle(library.gate_set(), rule)
-                && !frame::is_dressed(library.gate_set(), &normaliser, rule)
-                && known.insert(rule)
-        }),
-    );
+    let fresh = lines(library, more.iter().filter(|rule| known.insert(rule)));
     Ok(Library::parse(&format!("{}{fresh}", library.text()))?)
 }
 

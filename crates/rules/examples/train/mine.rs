@@ -9,6 +9,8 @@ use regraft_anneal::{Annealer, Matcher};
 use regraft_circuit::{Angle, Circuit, Gate};
 use regraft_rules::{AngleExpr, MAX_VARIABLES, Normaliser, Pattern, Rule};
 
+use crate::SIDE_GATES;
+
 /// How much hotter than usual a window is walked, and for how many tries.
 const HEAT: f64 = 1.4;
 const TRIES: u64 = 512;
@@ -17,10 +19,7 @@ const TRIES: u64 = 512;
 const WIDTHS: [usize; 8] = [2, 3, 3, 3, 3, 4, 4, 4];
 
 /// The most gates in a window.
-const WINDOW_GATES: usize = 16;
-
-/// The most gates on a side of a mined rule: the search matches no more.
-const SIDE_GATES: usize = 12;
+const WINDOW_GATES: usize = 18;
 
 /// How far along the circuit a window's gates are looked for.
 const REACH: usize = 300;

@@ -49,6 +49,7 @@ impl<'a> Family<'a> {
         for gate in gates.split(',') {
             letters.extend(parse_letter(header, gate.trim())?.placements(wires));
         }
+        letters.retain(|&letter| order.upright(letter) == letter);
         Ok(Self {
             header,
             order,
