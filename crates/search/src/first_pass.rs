@@ -20,6 +20,7 @@ use self::parity::Parities;
 pub(crate) use self::rules::PassRules;
 use crate::instances::Instance;
 use crate::reuse::Placer;
+use crate::shape::Tokened;
 use crate::window::cut_out;
 
 /// The gates taken between two looks at the clock.
@@ -41,13 +42,8 @@ pub(crate) struct FirstPass {
 }
 
 impl FirstPass {
-    /// `order` lists the tile's gates in time order.
-    pub fn new(mut order: Vec<Node>) -> Self {
-        order.reverse();
-        Self {
-            stage: Stage::Carry,
-            waiting: order,
-        }
+    pub fn new(tile: &Tokened) -> Self {
+        Self { stage: Stage::Carry, waiting: tile.last_first() }
     }
 
     pub fn is_done(&self) -> bool {
@@ -81,17 +77,16 @@ impl FirstPass {
     }
 
     fn next_stage(&mut self, rules: &PassRules, placer: &Placer<'_, '_>) {
-        let graph = &placer.draft.tile.graph;
+        let tile = &placer.draft.tile;
         self.stage = match self.stage {
-            Stage::Carry if rules.gadgets.is_some() && knob!("PARITY", 1) > 0.0 => {
-                Stage::Parities(Parities::default())
+            Stage::Carry if rules.gadgets.is_some()  => {
+                Stage::Parities(Parities::new(tile))
             }
             Stage::Parities(_) => Stage::CarryAgain,
             _ => Stage::Done,
         };
         if !self.is_done() {
-            self.waiting = graph.order();
-            self.waiting.reverse();
+            self.waiting = tile.last_first();
         }
     }
 }

@@ -20,6 +20,7 @@ use crate::first_pass::FirstPass;
 use crate::instances::Instances;
 use crate::memory::Memory;
 use crate::reuse::Placer;
+use crate::shape::Tokened;
 
 /// The gates that one sweep looks known rewrites up at before it places any.
 const SWEEP_GATES: usize = 1 << 16;
@@ -79,9 +80,9 @@ struct Tidying {
 }
 
 impl Tidying {
-    fn new(order: Vec<Node>) -> Self {
+    fn new(tile: &Tokened) -> Self {
         Self {
-            first_pass: FirstPass::new(order),
+            first_pass: FirstPass::new(tile),
             unswept: None,
             idle_tries: 0,
         }
@@ -107,13 +108,13 @@ impl Searcher {
         coupling: Option<Arc<Coupling>>,
         effort: Effort,
     ) -> TileSearch {
-        let gates = (0..tile.gates.ids.len() as u32).map(Node);
+        let alternatives = Alternative::ranked(tile.candidates, &tile.gates);
+let draft = Draft::new(self.memory.library.clone(), tile.gates, coupling);
         let mut heard = 0;
         self.memory.news(&mut heard);
         TileSearch {
-            tidying: Some(Tidying::new(gates.collect())),
-            alternatives: Alternative::ranked(tile.candidates, &tile.gates),
-            draft: Draft::new(self.memory.library.clone(), tile.gates, coupling),
+            tidying: Some(Tidying::new(&draft.tile)),
+            alternatives, draft,
             effort,
             until_tidying: 0,
             heard,
@@ -171,7 +172,7 @@ impl<'b> Run<'_, 'b> {
         } else if self.tile.effort.is_exhausted(self.tile.draft.cost.gates) {
             self.harvest.exhausted = true;
         } else if self.tile.until_tidying == 0 {
-            self.tile.tidying = Some(Tidying::new(self.tile.draft.tile.graph.order()));
+            self.tile.tidying = Some(Tidying::new(&self.tile.draft.tile));
         } else {
             let tries = self.meter.tries;
             match self
@@ -201,13 +202,13 @@ impl<'b> Run<'_, 'b> {
                 .first_pass
                 .advance(&memory.pass_rules, &mut self.placer());
         } else {
-            let graph = &self.tile.draft.tile.graph;
+            let tile = &self.tile.draft.tile;
             let unswept = tidying
                 .unswept
-                .get_or_insert_with(|| graph.order().into_iter().rev().collect());
+                .get_or_insert_with(|| tile.last_first());
             if unswept.is_empty() {
                 self.tile.until_tidying =
-                    1 + 4 * graph.len() as u64 + WALKS_A_TIDYING * tidying.idle_tries;
+                    1 + 4 * tile.graph.len() as u64 + WALKS_A_TIDYING * tidying.idle_tries;
                 return None;
             }
             let rest = unswept.len().saturating_sub(SWEEP_GATES);

@@ -94,6 +94,27 @@ impl Tokened {
         })
     }
 
+    /// Every gate, last first. The order stays close to that of the nodes in memory, which makes a
+    /// pass over a large tile several times faster than one layer by layer.
+    pub fn last_first(&self) -> Vec<Node> {
+        let mut listed = vec![false; self.graph.capacity()];
+        let (mut order, mut stack) = (Vec::with_capacity(self.graph.len()), Vec::new());
+        for start in self.graph.nodes() {
+            stack.extend((!listed[start.index()]).then_some(start));
+            while let Some(&node) = stack.last() {
+                match self.graph.predecessors(node).find(|earlier| !listed[earlier.index()]) {
+                    Some(earlier) => stack.push(earlier),
+                    None => {
+                        listed[node.index()] = true;
+                        order.extend(stack.pop());
+                    }
+                }
+            }
+        }
+        order.reverse();
+        order
+    }
+
     /// The two-qubit gate farthest from the ends of the wires, where a shape says most soonest.
     pub fn centre(&self) -> Node {
         let mut distances = vec![u32::MAX; self.graph.capacity()];

@@ -27,7 +27,7 @@ pub(crate) struct Cutting {
 /// `nodes` must be in time order.
 pub(crate) fn cut_out(tile: &Tokened, nodes: &[Node]) -> Cutting {
     let mut ends: Vec<(Port, Port)> = Vec::new();
-    let mut wire_ending_at = FxHashMap::default();
+    let mut wire_ending_at = FxHashMap::with_capacity_and_hasher(nodes.len(), FxBuildHasher);
     let mut gates = Vec::with_capacity(nodes.len());
     for &node in nodes {
         let mut wires = [NO_WIRE; 2];

@@ -3,37 +3,31 @@
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use regraft_diff::graph::{Node, Port};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 
 use super::PassRules;
 use crate::shape::Tokened;
 
 /// The most gates that a rotation is moved past. They all become part of its diff.
 const MAX_PASSED: usize = 1024;
+/// The same for one that never leaves its wire, whose merging seldom frees a two-qubit gate.
+const MAX_PASSED_ALONE: usize = 32;
 /// The most wires that the parity may be spread over on the way.
 const MAX_WIRES: usize = 8;
 
 /// The value of each wire, as a sum of random words: one for each value that is no sum of others.
 pub(super) struct Parities {
-    values: FxHashMap<u32, u64>,
+    values: Vec<u64>,
     /// The values that have been rotated, with inverses counted as the same.
     rotated: FxHashSet<u64>,
     rng: SmallRng,
 }
 
-impl Default for Parities {
-    fn default() -> Self {
-        Self {
-            values: FxHashMap::default(),
-            rotated: FxHashSet::default(),
-            rng: SmallRng::seed_from_u64(0),
-        }
-    }
-}
-
 impl Parities {
-    fn value(&mut self, wire: u32) -> &mut u64 {
-        self.values.entry(wire).or_insert_with(|| self.rng.random())
+    pub fn new(tile: &Tokened) -> Self {
+        let mut rng = SmallRng::seed_from_u64(0);
+        let values = (0..tile.graph.wire_count()).map(|_| rng.random()).collect();
+        Self { values, rotated: FxHashSet::default(), rng }
     }
 
     /// Takes the next gate in time order. If it rotates a value that was rotated before, returns
@@ -51,7 +45,7 @@ impl Parities {
             tile.graph.wires(node),
         );
         if kind == gadgets.turn {
-            let value = *self.value(wires[0]);
+            let value = self.values[wires[0] as usize];
             if !self.rotated.insert(value.min(!value)) {
                 let mut gates = vec![node];
                 let found = trace_back(rules, tile, &mut gates);
@@ -60,14 +54,13 @@ impl Parities {
                 return found.map(|()| gates);
             }
         } else if kind == gadgets.xor {
-            let added = *self.value(wires[0]);
-            *self.value(wires[1]) ^= added;
+            self.values[wires[1] as usize] ^= self.values[wires[0] as usize];
         } else if gadgets.flip.is_some_and(|(flip, _)| kind == flip) {
-            *self.value(wires[0]) ^= u64::MAX;
+            self.values[wires[0] as usize] ^= u64::MAX;
         } else if !tile.graph.is_placeholder(node) {
             for (side, wire) in wires.iter().enumerate() {
                 if rules.swap((kind, side), (gadgets.xor, 0)).is_none() {
-                    self.values.remove(wire);
+                    self.values[*wire as usize] = self.rng.random();
                 }
             }
         }
@@ -81,8 +74,8 @@ fn trace_back(rules: &PassRules, tile: &Tokened, gates: &mut Vec<Node>) -> Optio
     let (gadgets, graph) = (rules.gadgets?, &tile.graph);
     // The next gate back on each wire of the sum.
     let mut heads = vec![tile.beside(Port::new(gates[0], 0), false)?];
-    let mut most = knob!("LONE", 32) as usize;
-    while gates.len() <= most && heads.len() <= knob!("WIRES", MAX_WIRES) as usize {
+    let mut most = MAX_PASSED_ALONE;
+    while gates.len() <= most && heads.len() <= MAX_WIRES {
         let node = heads
             .iter()
             .map(|head| head.node())
@@ -104,7 +97,7 @@ fn trace_back(rules: &PassRules, tile: &Tokened, gates: &mut Vec<Node>) -> Optio
             heads.push(tile.beside(port, false)?);
         }
         if heads.len() > 1 {
-            most = knob!("PASSED", MAX_PASSED) as usize;
+            most = MAX_PASSED;
         }
     }
     None
