@@ -33,7 +33,8 @@ impl GroupSpec {
         (0..=u8::MAX).map(Seat).zip(&self.replicas)
     }
 
-    pub(crate) fn is_valid(&self) -> bool {
+    /// Whether it names one to five nodes, each once.
+    pub fn is_valid(&self) -> bool {
         let distinct = self.replicas.iter().collect::<HashSet<_>>().len();
         distinct == self.replicas.len() && (1..=MAX_REPLICAS).contains(&distinct)
     }

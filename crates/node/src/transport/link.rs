@@ -25,6 +25,7 @@ use crate::cluster::{Keys, NodeName};
 const TICK: Duration = Duration::from_millis(25);
 /// Silent ticks, with a call waiting, after which it is worth asking another node too.
 const QUIET_TICKS: u32 = 5;
+/// Silent ticks between two pings.
 const PING_TICKS: u32 = 10;
 /// Silent ticks after which calls fail. The connection stays, in case the peer wakes.
 const DOWN_TICKS: u32 = 60;
@@ -36,6 +37,7 @@ const FIRST_RETRY: Duration = Duration::from_millis(25);
 const LAST_RETRY: Duration = Duration::from_millis(500);
 /// How long an unused connection stays open.
 const IDLE: Duration = Duration::from_secs(60);
+/// Sets the lanes of one-way messages apart from those of calls.
 const TELL_LANES: Lane = 1 << 63;
 
 /// What a link believes of its peer.

@@ -9,7 +9,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use regraft_circuit::Program;
 use regraft_diff::root_id;
 use regraft_node::{Client, GroupSpec, NodeName};
@@ -122,10 +122,15 @@ impl Group {
                 .split(',')
                 .map(str::parse)
                 .collect::<Result<_, String>>();
-            return Ok(GroupSpec {
+            let spec = GroupSpec {
                 id: id.parse()?,
                 replicas: replicas.map_err(anyhow::Error::msg)?,
-            });
+            };
+            ensure!(
+                spec.is_valid(),
+                "a group has one to five replicas, on different nodes"
+            );
+            return Ok(spec);
         }
         let id: GroupId = self.group.parse()?;
         client
