@@ -1,16 +1,17 @@
 //! The file of best rewrites that one night leaves for the next.
 //!
-//! It holds a magic line with the format's version, the library's ID, and then rewrites, best first.
+//! It holds a magic line with the format's version, the library's ID, and then rewrites in the
+//! order of their first use: a later one often fits only on what an earlier one has made.
 
 use std::cmp::Reverse;
-use std::collections::{HashMap, HashSet};
 use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Context;
+use indexmap::IndexMap;
 use rayon::prelude::*;
-use regraft_check::Checker;
+use regraft_check::{Checker, RewriteIx};
 use regraft_circuit::codec::Reader;
 use regraft_diff::{Rewrite, RewriteId};
 use regraft_store::MAX_BLOB_BYTES;
@@ -18,11 +19,11 @@ use regraft_store::MAX_BLOB_BYTES;
 use crate::{Follower, files};
 
 const MAGIC: &[u8] = b"regraft rewrites 1\n";
-const MAX_FILE_BYTES: usize = 8 << 20;
+const MAX_FILE_BYTES: usize = 16 << 20;
 /// One long proof must not crowd out hundreds of short ones.
 const MAX_REWRITE_BYTES: usize = 64 << 10;
 /// How many rewrites one circuit puts forward.
-const MAX_FROM_CIRCUIT: usize = 4_096;
+const MAX_FROM_CIRCUIT: usize = 32_768;
 
 /// The rewrites in `bytes` whose proofs hold, up to the first that cannot be read.
 fn checked(checker: &Checker, bytes: &[u8]) -> Vec<Arc<Rewrite>> {
@@ -61,46 +62,50 @@ pub(crate) fn load(path: &Path, checker: &Checker) -> anyhow::Result<Vec<Arc<Rew
     Ok(checked(checker, rewrites))
 }
 
-/// The rewrites as notes for the store.
+/// The rewrites as notes for the store. Each note starts with its number, since a store lists notes
+/// in byte order.
 pub(crate) fn to_notes(rewrites: &[Arc<Rewrite>]) -> Vec<Vec<u8>> {
-    let mut notes: Vec<Vec<u8>> = Vec::new();
-    for bytes in rewrites.iter().filter_map(|rewrite| encoded(rewrite)) {
-        match notes
-            .last_mut()
-            .filter(|note| note.len() + bytes.len() <= MAX_BLOB_BYTES)
-        {
-            Some(note) => note.extend(bytes),
-            None => notes.push(bytes),
-        }
-    }
-    notes
+    let bytes: Vec<u8> = rewrites
+        .iter()
+        .filter_map(|rewrite| encoded(rewrite))
+        .flatten()
+        .collect();
+    let chunks = (0..=u8::MAX).zip(bytes.chunks(MAX_BLOB_BYTES - 1));
+    chunks
+        .map(|(number, chunk)| [&[number], chunk].concat())
+        .collect()
 }
 
 /// Reads what [`to_notes`] wrote, and checks every proof.
 pub(crate) fn from_notes(checker: &Checker, notes: &[Vec<u8>]) -> Vec<Arc<Rewrite>> {
-    notes
-        .iter()
-        .flat_map(|note| checked(checker, note))
-        .collect()
+    let chunks: Vec<&[u8]> = notes.iter().filter_map(|note| note.get(1..)).collect();
+    checked(checker, &chunks.concat())
 }
 
-/// Rewrites, with the two-qubit gates that each has removed from a job's results.
+/// Rewrites in the order of their first use, with the two-qubit gates that each has removed from a
+/// job's results.
 #[derive(Default)]
-pub(crate) struct Earnings(HashMap<RewriteId, (i64, Arc<Rewrite>)>);
+pub(crate) struct Earnings(IndexMap<RewriteId, (i64, Arc<Rewrite>)>);
 
 impl Earnings {
     /// The best of the rewrites in one result.
     pub fn of(follower: &Follower) -> anyhow::Result<Self> {
         let ledger = follower.ledger();
-        let mut gains = vec![0; ledger.rewrite_count() as usize];
+        let mut gains = vec![None; ledger.rewrite_count() as usize];
         for diff in follower.chosen().diffs() {
-            gains[ledger.rewrite_of(diff)?.0 as usize] += ledger.gain(diff)?.two_qubit;
+            *gains[ledger.rewrite_of(diff)?.0 as usize].get_or_insert(0) +=
+                ledger.gain(diff)?.two_qubit;
         }
-        let mut earners: Vec<(u32, i64)> = (0..).zip(gains).filter(|&(_, gain)| gain > 0).collect();
+        let mut earners: Vec<(u32, i64)> = (0..)
+            .zip(gains)
+            .filter_map(|(index, gain)| Some((index, gain?)))
+            .collect();
         earners.sort_by_key(|&(_, gain)| Reverse(gain));
+        earners.truncate(MAX_FROM_CIRCUIT);
+        earners.sort_unstable();
         let mut earnings = Self::default();
-        for (index, gain) in earners.into_iter().take(MAX_FROM_CIRCUIT) {
-            let rewrite = ledger.rewrite(regraft_check::RewriteIx(index))?;
+        for (index, gain) in earners {
+            let rewrite = ledger.rewrite(RewriteIx(index))?;
             earnings.0.insert(rewrite.id(), (gain, rewrite));
         }
         Ok(earnings)
@@ -113,27 +118,31 @@ impl Earnings {
         }
     }
 
-    /// Writes the best of these, and then as many of the `earlier` ones as still fit.
+    /// Writes those that earned most, and then as many of the `earlier` ones as still fit.
     pub fn save(
         self,
         path: &Path,
         checker: &Checker,
         earlier: &[Arc<Rewrite>],
     ) -> anyhow::Result<()> {
-        let mut ranked: Vec<_> = self.0.into_values().collect();
-        ranked.sort_by_key(|(gain, rewrite)| (Reverse(*gain), rewrite.id()));
+        let mut all: IndexMap<_, _> = earlier
+            .iter()
+            .map(|rewrite| (rewrite.id(), (-1, rewrite.clone())))
+            .collect();
+        all.extend(self.0);
+        let mut ranked: Vec<_> = all.values().enumerate().collect();
+        ranked.sort_by_key(|(_, (gain, _))| Reverse(*gain));
+        let mut room = MAX_FILE_BYTES;
+        let mut kept: Vec<(usize, Vec<u8>)> = (ranked.into_iter())
+            .filter_map(|(place, (_, rewrite))| Some((place, encoded(rewrite)?)))
+            .map_while(|(place, bytes)| {
+                room = room.checked_sub(bytes.len())?;
+                Some((place, bytes))
+            })
+            .collect();
+        kept.sort_unstable();
         let mut bytes = [MAGIC, &checker.library().id().0].concat();
-        let mut seen = HashSet::new();
-        let all = ranked.iter().map(|(_, rewrite)| rewrite).chain(earlier);
-        for next in all
-            .filter(|rewrite| seen.insert(rewrite.id()))
-            .filter_map(|rewrite| encoded(rewrite))
-        {
-            if bytes.len() + next.len() > MAX_FILE_BYTES {
-                break;
-            }
-            bytes.extend(next);
-        }
+        kept.iter().for_each(|(_, rewrite)| bytes.extend(rewrite));
         files::replace(path, &bytes)
     }
 }

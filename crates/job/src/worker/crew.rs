@@ -22,8 +22,10 @@ use crate::stewards::Stewards;
 /// Workers stop searching while this much waits to be saved.
 const MAX_OUTBOX_BYTES: usize = 256 << 20;
 /// On a node, saving must never wait for a search thread.
-#[cfg(target_os = "linux")]
-const NICENESS: i32 = 15;
+const NODE_NICENESS: i32 = 15;
+/// In a run of its own, enough to let the store and the client keep up, without giving the machine
+/// away to other programs.
+const LOCAL_NICENESS: i32 = 4;
 /// How often circuits whose time is over are forgotten.
 const SWEEP: Duration = Duration::from_secs(5);
 
@@ -117,14 +119,20 @@ impl Crew {
         crew
     }
 
-    /// Lowers the calling thread's priority, if this is a node of a cluster. Other systems would
-    /// lower the whole process.
+    /// Lowers the calling thread's priority, if it could hold up the store.
     fn give_way(&self) {
-        #[cfg(target_os = "linux")]
-        if self.client.cluster().is_some()
-            && let Err(cause) = rustix::process::nice(NICENESS)
+        let spare_core =
+            std::thread::available_parallelism().is_ok_and(|cores| cores.get() > self.threads);
+        let niceness = match self.client.cluster() {
+            Some(_) => NODE_NICENESS,
+            None if spare_core => 0,
+            None => LOCAL_NICENESS,
+        };
+        // Other systems would lower the whole process.
+        if cfg!(target_os = "linux")
+            && let Err(cause) = rustix::process::nice(niceness)
         {
-            tracing::debug!(%cause, "search runs at the node's own priority");
+            tracing::debug!(%cause, "search runs at the process's own priority");
         }
     }
 
