@@ -20,6 +20,7 @@ pub struct Budget<'a> {
 /// A budget in use.
 pub(crate) struct Meter<'a> {
     budget: Budget<'a>,
+    began: Instant,
     pub tries: u64,
     pub diffs: u32,
 }
@@ -28,6 +29,7 @@ impl<'a> Meter<'a> {
     pub fn new(budget: Budget<'a>) -> Self {
         Self {
             budget,
+            began: Instant::now(),
             tries: 0,
             diffs: 0,
         }
@@ -43,10 +45,21 @@ impl<'a> Meter<'a> {
         self.diffs < self.budget.credits
     }
 
-    pub fn tries_left(&self) -> u64 {
+    fn tries_left(&self) -> u64 {
         self.budget
             .tries
             .map_or(u64::MAX, |limit| limit.saturating_sub(self.tries))
+    }
+
+    /// The longest walk that can be expected to cool before the run ends.
+    pub fn longest_walk(&self) -> u64 {
+        let in_time = self.budget.until.map_or(u64::MAX, |until| {
+            let now = Instant::now();
+            let tries_a_second =
+                (self.tries as f64 + 1e4) / ((now - self.began).as_secs_f64() + 1e-2);
+            (until.saturating_duration_since(now).as_secs_f64() * tries_a_second) as u64
+        });
+        in_time.min(self.tries_left())
     }
 
     /// Whether any limit is reached.

@@ -143,7 +143,7 @@ impl Effort {
         if worth <= 0.0 {
             self.stalled += tries;
             self.centre[TRIES_A_GATE] += knob!("CREEP", 0.001) as f32;
-            self.centre[GATES] += knob!("CREEPG", 0.0003) as f32;
+            self.centre[GATES] += knob!("CREEPG", 0) as f32;
         } else {
             self.stalled = 0;
             let rate = knob!("RATE", 0.03) as f32;
@@ -151,7 +151,7 @@ impl Effort {
             self.usual_worth += rate * (worth.min(8.0 * self.usual_worth) - self.usual_worth);
             let bias = [
                 knob!("BIASG", 0.1) as f32,
-                knob!("BIAS", 0.2) as f32,
+                knob!("BIAS", 0.6) as f32,
                 knob!("BIASH", 0) as f32,
                 0.0,
             ];

@@ -43,7 +43,10 @@ pub(crate) struct FirstPass {
 
 impl FirstPass {
     pub fn new(tile: &Tokened) -> Self {
-        Self { stage: Stage::Carry, waiting: tile.last_first() }
+        Self {
+            stage: Stage::Carry,
+            waiting: tile.last_first(),
+        }
     }
 
     pub fn is_done(&self) -> bool {
@@ -79,9 +82,7 @@ impl FirstPass {
     fn next_stage(&mut self, rules: &PassRules, placer: &Placer<'_, '_>) {
         let tile = &placer.draft.tile;
         self.stage = match self.stage {
-            Stage::Carry if rules.gadgets.is_some()  => {
-                Stage::Parities(Parities::new(tile))
-            }
+            Stage::Carry if rules.gadgets.is_some() => Stage::Parities(Parities::new(tile)),
             Stage::Parities(_) => Stage::CarryAgain,
             _ => Stage::Done,
         };

@@ -49,9 +49,11 @@ impl Memory {
     }
 
     /// Takes a rewrite that was found elsewhere, to place wherever it fits. The caller must have
-    /// checked its proof. One that gains nothing or is already known is passed over.
+    /// checked its proof. One that removes no cost or is already known is passed over.
     pub fn learn(&self, rewrite: Arc<Rewrite>) {
-        self.remember(rewrite);
+        if rewrite.gain(self.library.gate_set()).two_qubit > 0 {
+            self.remember(rewrite);
+        }
     }
 
     /// The `count` rewrites that have gained most in this process. They come in the order of their

@@ -109,12 +109,13 @@ impl Searcher {
         effort: Effort,
     ) -> TileSearch {
         let alternatives = Alternative::ranked(tile.candidates, &tile.gates);
-let draft = Draft::new(self.memory.library.clone(), tile.gates, coupling);
+        let draft = Draft::new(self.memory.library.clone(), tile.gates, coupling);
         let mut heard = 0;
         self.memory.news(&mut heard);
         TileSearch {
             tidying: Some(Tidying::new(&draft.tile)),
-            alternatives, draft,
+            alternatives,
+            draft,
             effort,
             until_tidying: 0,
             heard,
@@ -203,9 +204,7 @@ impl<'b> Run<'_, 'b> {
                 .advance(&memory.pass_rules, &mut self.placer());
         } else {
             let tile = &self.tile.draft.tile;
-            let unswept = tidying
-                .unswept
-                .get_or_insert_with(|| tile.last_first());
+            let unswept = tidying.unswept.get_or_insert_with(|| tile.last_first());
             if unswept.is_empty() {
                 self.tile.until_tidying =
                     1 + 4 * tile.graph.len() as u64 + WALKS_A_TIDYING * tidying.idle_tries;

@@ -102,7 +102,11 @@ impl Tokened {
         for start in self.graph.nodes() {
             stack.extend((!listed[start.index()]).then_some(start));
             while let Some(&node) = stack.last() {
-                match self.graph.predecessors(node).find(|earlier| !listed[earlier.index()]) {
+                match self
+                    .graph
+                    .predecessors(node)
+                    .find(|earlier| !listed[earlier.index()])
+                {
                     Some(earlier) => stack.push(earlier),
                     None => {
                         listed[node.index()] = true;

@@ -131,7 +131,7 @@ impl Growth<'_> {
             let price = if wires.len() == 1 {
                 0.0
             } else if wires.iter().all(|qubit| self.qubits.contains(qubit)) {
-                distance - knob!("CLOSING", 1) as f32 * (self.edges_inside(next) - 1) as f32
+                distance - knob!("CLOSING", 3) as f32 * (self.edges_inside(next) - 1) as f32
             } else {
                 distance + self.narrowness
             };

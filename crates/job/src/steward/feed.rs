@@ -3,18 +3,21 @@
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
+use regraft_circuit::Circuit;
 use regraft_diff::{Rewrite, RewriteId};
 
 /// The most memory that one circuit's feed holds.
 const CAPACITY_BYTES: usize = 8 << 20;
 /// Larger rewrites fit too few places to be worth sending.
-const MAX_GATES: usize = 128;
+const MAX_GATES: usize = 512;
 /// Nor are longer proofs.
 const MAX_STEPS: usize = 20_000;
 
 struct Entry {
     rewrite: Arc<Rewrite>,
     uses: u32,
+    /// That of its first announcement.
+    first_position: u64,
     position: u64,
 }
 
@@ -33,10 +36,21 @@ fn wire_bytes(rewrite: &Rewrite) -> usize {
     4 * (rewrite.before().gates.len() + rewrite.after().gates.len()) + 3 * rewrite.steps().len()
 }
 
+fn wide_gates(circuit: &Circuit) -> usize {
+    circuit
+        .gates
+        .iter()
+        .filter(|gate| gate.arity() == 2)
+        .count()
+}
+
 impl Feed {
     /// Counts one saved placement of `rewrite`.
     pub fn count(&mut self, rewrite: &Arc<Rewrite>) {
-        if rewrite.before().gates.len() > MAX_GATES || rewrite.steps().len() > MAX_STEPS {
+        let is_large =
+            rewrite.before().gates.len() > MAX_GATES || rewrite.steps().len() > MAX_STEPS;
+        // Every worker's first pass finds the rewrites that remove only one-qubit gates.
+        if is_large || wide_gates(rewrite.before()) <= wide_gates(rewrite.after()) {
             return;
         }
         let entry = self.entries.entry(rewrite.id()).or_insert_with(|| {
@@ -44,6 +58,7 @@ impl Feed {
             Entry {
                 rewrite: rewrite.clone(),
                 uses: 0,
+                first_position: self.end,
                 position: 0,
             }
         });
@@ -89,7 +104,8 @@ impl Feed {
         self.end
     }
 
-    /// The most used rewrites announced after `position`, as many as fit in `budget_bytes`.
+    /// The most used rewrites announced after `position`, as many as fit in `budget_bytes`. They
+    /// come in the order of their discovery, which is the order in which workers place them.
     pub fn since(&self, position: u64, mut budget_bytes: usize) -> Vec<Arc<Rewrite>> {
         let news = self
             .announced
@@ -101,8 +117,9 @@ impl Feed {
             let left = budget_bytes.checked_sub(wire_bytes(&entry.rewrite));
             left.map(|left| budget_bytes = left).is_some()
         };
+        news.retain(&mut fits);
+        news.sort_by_key(|entry| entry.first_position);
         news.into_iter()
-            .filter(&mut fits)
             .map(|entry| entry.rewrite.clone())
             .collect()
     }

@@ -12,6 +12,8 @@ const MAX_LEASE_MS: f64 = 10_000.0;
 const LEASE_MS_PER_WORKER: f64 = 10.0;
 /// With this much for each gate, cutting and opening a tile are a small part of its lease.
 const LEASE_MS_PER_GATE: f64 = 0.008;
+/// What the first pass takes. Until every gate has had that, leases are no longer.
+const FIRST_PASS_MS_PER_GATE: f64 = 0.003;
 /// Leases grow with the time that each worker has spent here, as walks do.
 const LEASE_SHARE_OF_SPENT: f64 = 0.05;
 /// What an extractor spends on its feed each second, for all workers together.
@@ -42,8 +44,14 @@ impl Terms {
         } else {
             share.clamp(MIN_TILE_GATES, MAX_TILE_GATES)
         };
+        let is_fresh = spent_s * 1e3 < FIRST_PASS_MS_PER_GATE * gates as f64;
+        let ms_per_gate = if is_fresh {
+            FIRST_PASS_MS_PER_GATE
+        } else {
+            LEASE_MS_PER_GATE
+        };
         let lease_ms = (MIN_LEASE_MS + LEASE_MS_PER_WORKER * crowd)
-            .max(LEASE_MS_PER_GATE * tile_gates as f64)
+            .max(ms_per_gate * tile_gates as f64)
             .max(LEASE_SHARE_OF_SPENT * 1e3 * spent_s / crowd)
             .min(MAX_LEASE_MS);
         Self {

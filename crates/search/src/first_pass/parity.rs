@@ -27,7 +27,11 @@ impl Parities {
     pub fn new(tile: &Tokened) -> Self {
         let mut rng = SmallRng::seed_from_u64(0);
         let values = (0..tile.graph.wire_count()).map(|_| rng.random()).collect();
-        Self { values, rotated: FxHashSet::default(), rng }
+        Self {
+            values,
+            rotated: FxHashSet::default(),
+            rng,
+        }
     }
 
     /// Takes the next gate in time order. If it rotates a value that was rotated before, returns

@@ -103,7 +103,7 @@ impl Run<'_, '_> {
         let (usual, before) = (annealer.tuning, annealer.tries());
         annealer.tuning.hot *= plan.heat();
         annealer.tuning.cold *= plan.heat();
-        let tries = tries.min(self.meter.tries_left());
+        let tries = tries.min(self.meter.longest_walk());
         let wins = annealer.walk(circuit, pairs, tries, &|| self.meter.is_late());
         annealer.tuning = usual;
         self.meter.tries += annealer.tries() - before;

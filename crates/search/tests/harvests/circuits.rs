@@ -18,6 +18,10 @@ pub fn h(wire: u32) -> Gate {
     Gate::one(op("h", 0), wire)
 }
 
+pub fn x(wire: u32) -> Gate {
+    Gate::one(op("x", 0), wire)
+}
+
 pub fn rz(turns: u64, wire: u32) -> Gate {
     Gate::one(op("rz", turns), wire)
 }
@@ -63,7 +67,7 @@ pub fn random(wires: u32, pieces: usize, seed: u64) -> Circuit {
             0 => toffoli(a, b, c),
             1 => gadget(rng.random(), a, b).to_vec(),
             2 => vec![h(a)],
-            3 => vec![Gate::one(op("x", 0), a)],
+            3 => vec![x(a)],
             4 => vec![rz(rng.random_range(0..8) * EIGHTH, a)],
             _ => vec![cx(a, b)],
         }

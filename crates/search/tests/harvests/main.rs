@@ -3,14 +3,18 @@
 mod circuits;
 mod judge;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
 use regraft_circuit::{Circuit, Cost, Coupling, Gate, Kind, Op};
+use regraft_diff::{Candidate, Placed, Snapshot, Tile};
 use regraft_rules::Library;
-use regraft_search::{Budget, Memory, Searcher};
+use regraft_search::{Budget, Effort, Memory, Searcher};
 
-use circuits::{EIGHTH, circuit, cx, gadget, h, random, rz, toffoli};
+use circuits::{EIGHTH, circuit, cx, gadget, h, random, rz, toffoli, x};
 use judge::{Judge, memory, tries};
 
 #[test]
@@ -116,6 +120,127 @@ fn the_first_pass_carries_gates_until_they_cancel() {
     judge.lease(&mut Searcher::new(memory(), 6), tries(1));
     assert_eq!(judge.cost(), Cost::new(1, 1));
     judge.assert_equal_to_input();
+}
+
+#[test]
+fn search_leaves_one_rotation_for_each_parity() {
+    let (mut rng, mut searcher) = (SmallRng::seed_from_u64(14), Searcher::new(memory(), 14));
+    let turn = rz(0, 0).op.kind;
+    for _ in 0..40 {
+        // Five wires hold 31 parities between them, and their inverses.
+        let gates = (0..400).map(|_| {
+            let (a, step) = (rng.random_range(0..5), rng.random_range(1..5));
+            match rng.random_range(0..8) {
+                0 => x(a),
+                1..4 => rz(rng.random(), a),
+                _ => cx(a, (a + step) % 5),
+            }
+        });
+        let mut judge = Judge::new(circuit(gates));
+        judge.lease(&mut searcher, tries(100_000));
+        let result = judge.chosen.circuit(&judge.ledger);
+        assert!(
+            result
+                .gates
+                .iter()
+                .filter(|gate| gate.op.kind == turn)
+                .count()
+                <= 31
+        );
+        judge.assert_equal_to_input();
+    }
+}
+
+#[test]
+fn opposite_rotations_on_a_parity_cancel_across_hundreds_of_gates() {
+    let between = (2..202).flat_map(|wire| [cx(wire, 1), rz(u64::from(wire), 1), cx(wire, 1)]);
+    let (first, last) = (gadget(5, 0, 1), gadget(5_u64.wrapping_neg(), 1, 0));
+    let mut judge = Judge::new(circuit(first.into_iter().chain(between).chain(last)));
+    let harvest = judge.lease(&mut Searcher::new(memory(), 15), tries(20_000));
+    assert!(harvest.gain.two_qubit >= 4);
+}
+
+#[test]
+fn merge_candidates_give_valid_diffs_whether_or_not_they_stay() {
+    let [mut first, mut loser, mut searcher] = [1, 2, 3].map(|seed| Searcher::new(memory(), seed));
+    let mut built_on = 0;
+    for seed in 0..60 {
+        // One worker's wins are saved but not chosen, and reach another as candidates.
+        let mut judge = Judge::new(random(4, 40, seed));
+        judge.lease(
+            &mut first,
+            Budget {
+                credits: 12,
+                ..tries(3_000)
+            },
+        );
+        let mut tile = judge.tile();
+        let unchosen = judge.open(&mut loser).run(&mut loser, tries(30_000));
+        let offered: Vec<_> = unchosen
+            .diffs
+            .iter()
+            .filter_map(|placed| Some((placed, candidate(&tile, placed)?)))
+            .collect();
+        tile.candidates = offered
+            .iter()
+            .map(|(_, candidate)| candidate.clone())
+            .collect();
+
+        let mut harvest = searcher
+            .open(tile, None, Effort::default())
+            .run(&mut searcher, tries(50_000));
+        for (placed, _) in offered {
+            let is_own = harvest.diffs.iter().any(|own| own.id == placed.id);
+            if !is_own
+                && harvest
+                    .diffs
+                    .iter()
+                    .any(|own| own.diff.parents().contains(&placed.id))
+            {
+                harvest.diffs.insert(0, placed.clone());
+                built_on += 1;
+            }
+        }
+        judge.take(&harvest);
+        judge.assert_equal_to_input();
+    }
+    assert!(built_on > 0);
+}
+
+/// A diff on the tile's own gates as a candidate, if it has one wire for each qubit.
+fn candidate(tile: &Tile, placed: &Placed) -> Option<Candidate> {
+    let places = placed
+        .diff
+        .spent()
+        .map(|id| tile.gates.ids.iter().position(|other| other == id));
+    let mut replaces: Vec<u32> = places
+        .map(|place| Some(place? as u32))
+        .collect::<Option<_>>()?;
+    let mut qubits = BTreeMap::new();
+    for (gate, &place) in placed.rewrite.before().gates.iter().zip(&replaces) {
+        qubits.extend(
+            gate.wires()
+                .iter()
+                .zip(tile.gates.circuit.gates[place as usize].wires),
+        );
+    }
+    replaces.sort_unstable();
+    let gates = placed
+        .rewrite
+        .made()
+        .gates
+        .iter()
+        .map(|gate| gate.map_wires(|wire| qubits[&wire]));
+    let gates = Snapshot {
+        circuit: circuit(gates),
+        ids: placed.made().collect(),
+    };
+    let is_unbroken = qubits.values().collect::<BTreeSet<_>>().len() == qubits.len();
+    is_unbroken.then_some(Candidate {
+        replaces,
+        gates,
+        gain: Cost::ZERO,
+    })
 }
 
 #[test]
