@@ -39,3 +39,18 @@ taken once its sibling arrives.
 **Limits.** A frozen diff is never evicted, so a worker that returns after the pool has turned over wins only where
 its gates are still live. A new extractor treats all of the last selection as frozen. A line that is tangled with
 more than 256 diffs is improved piece by piece, and may not win whole.
+
+**Figures** (`examples/load.rs`, one core of a 32-core machine at load 25 to 50; every diff has its own rewrite of
+twelve gates, and a tenth of tiles are searched twice).
+
+| load | diffs a second, choosing | with tiles cut too | memory |
+|---|---:|---:|---:|
+| 2 million gates, 400 workers, 200,000 diffs | 108,000 to 155,000 | about 52,000 | 80 bytes a gate at the start, 159 at the end |
+| 2 million gates, 1,000 workers, 1.2 million diffs | 95,000 to 120,000 | 35,000 to 49,000 | 180 bytes a gate |
+| 20 million gates, 400 workers, 2 million diffs | 60,000 to 151,000 | about 46,000 | 80, then 150 bytes a gate |
+| 200 gates, 64 workers, 200,000 diffs | 58,000 at first, 38,000 to 43,000 at the end | 9,000 to 16,000 | level at 15 MB |
+
+Memory includes the benchmark's own tiles, about 27 bytes a gate. The aim was 100,000 diffs a second and 100 bytes a
+gate. Choosing meets the first at 2 million gates, but not with 20 tile gates cut for each diff on the same core; the
+graph meets the second, but not with a full pool. The profile is flat and bound by cache misses. My first hot-region
+benchmark showed 3 million diffs a second, which meant nothing: its workers never took a new tile, so every diff was stale.

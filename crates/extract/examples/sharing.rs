@@ -7,7 +7,8 @@
 //! - `leases`: tiles are leased and their cuts move, but no worker hears of another's rewrites.
 //! - `shared`: leases, and one memory of rewrites, as the threads of a node have.
 //!
-//! Work is counted in tries, so a busy machine and a small one give the same counts.
+//! Work is counted in tries, so a busy machine and a small one give the same counts. Only `shared`
+//! varies from run to run, with the order in which threads fill its memory.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -182,13 +183,17 @@ fn main() -> anyhow::Result<()> {
             while extractor.select().is_some() {}
             let stats = extractor.stats();
             println!(
-                "{:20} {:8} {before:10} {:10} {:9.1}% {:15.3} {:12.0}% {:7}",
+                "{:20} {:8} {before:10} {:10} {:9.1}% {:>15} {:13} {:7}",
                 file.file_stem().unwrap_or_default().to_string_lossy(),
                 format!("{way:?}").to_lowercase(),
                 extractor.cost().two_qubit,
                 100.0 * stats.gain_chosen.two_qubit as f64 / stats.gain_offered.two_qubit as f64,
-                stats.cut_edges as f64 / stats.tile_gates as f64,
-                100.0 * stats.shared_tiles as f64 / stats.tiles as f64,
+                if way == Way::Lines {
+                    "-".into()
+                } else {
+                    format!("{:.3}", stats.cut_edges as f64 / stats.tile_gates as f64)
+                },
+                stats.shared_tiles,
                 stats.refused,
             );
         }
