@@ -20,10 +20,11 @@ const TRIES_A_ROUND: u64 = 256;
 /// its proof takes, and the proof's length.
 const MAX_MOVES: usize = 1 << 20;
 
-/// The part of a walk in which it goes from its last temperature down to zero.
-const QUENCH: f64 = 0.04;
+/// The least and the greatest part of a walk that its quench takes. In the first half of the quench
+/// the temperature falls to zero, and in the second the window settles.
+const QUENCH: (f64, f64) = (0.04, 0.6);
 
-/// A walk that is stopped still gets this many tries for each gate, at zero temperature.
+/// The tries for each gate that a window takes to settle, even when its walk is stopped.
 const SETTLING_TRIES: u64 = 8;
 
 /// The nominal temperatures of a walk, in units of the dearest gate. The defaults suit any library:
@@ -46,9 +47,10 @@ impl Default for Tuning {
 }
 
 impl Tuning {
-    /// The temperature when this much of a walk is done.
-    fn at(self, done: f64) -> f64 {
-        (self.hot + (self.cold - self.hot) * done) * ((1.0 - done) / QUENCH).min(1.0)
+    /// The temperature when this much of a walk is done, and this much of it is quench.
+    fn at(self, done: f64, quench: f64) -> f64 {
+        (self.hot + (self.cold - self.hot) * done)
+            * (2.0 * (1.0 - done) / quench - 1.0).clamp(0.0, 1.0)
     }
 }
 
@@ -73,8 +75,10 @@ pub struct Annealer {
     finder: Finder,
     window: Window,
     log: Log,
-    /// The greatest gain of this walk, and how many moves of the log lead to it.
-    best: (Cost, usize),
+    /// The greatest gain of this walk.
+    best: Cost,
+    /// For each gain that was the greatest in its time, how many moves of the log lead to it.
+    marks: Vec<usize>,
     tries: u64,
     ///
     pub moves: u64,
@@ -92,7 +96,8 @@ impl Annealer {
             rng,
             window: Window::new(),
             log: Log::default(),
-            best: (Cost::ZERO, 0),
+            best: Cost::ZERO,
+            marks: Vec::new(),
             tries: 0,
             moves: 0,
         }
@@ -156,28 +161,34 @@ impl Annealer {
         }
         self.log.clear();
         self.window.load(&self.matcher, task.window, &mut self.log);
-        self.best = (self.window.gain, self.log.len());
-        let start = self.tries;
+        (self.best, self.marks) = (self.window.gain, vec![self.log.len()]);
+        let (start, settling) = (self.tries, SETTLING_TRIES * gates as u64);
+        let quench = (2.0 * settling as f64 / task.tries as f64).clamp(QUENCH.0, QUENCH.1);
         loop {
             let done = ((self.tries - start) as f64 / task.tries as f64)
                 .max(self.log.len() as f64 / MAX_MOVES as f64);
             if done >= 1.0 {
                 break;
             } else if (task.stop)() {
-                let rounds = (SETTLING_TRIES * gates as u64).div_ceil(TRIES_A_ROUND);
+                let rounds = settling.div_ceil(TRIES_A_ROUND);
                 (0..rounds).for_each(|_| self.round(task, 0.0));
                 break;
             }
-            self.round(task, self.tuning.at(done));
+            self.round(task, self.tuning.at(done, quench));
         }
         self.moves += self.log.len() as u64;
-        prove(
-            &self.matcher,
-            task.window,
-            &self.log,
-            self.best.1,
-            task.drift,
-        )
+        self.wins(task)
+    }
+
+    /// The way to the best circuit or, if that cannot be proved, to one met much earlier.
+    fn wins(&mut self, task: Task) -> Vec<Win> {
+        while let Some(&moves) = self.marks.last().filter(|&&moves| moves > 0) {
+            if let Some(wins) = prove(&self.matcher, task.window, &self.log, moves, task.drift) {
+                return wins;
+            }
+            self.marks.retain(|&earlier| earlier <= moves / 2);
+        }
+        Vec::new()
     }
 
     fn round(&mut self, task: Task, temperature: f64) {
@@ -212,8 +223,10 @@ impl Annealer {
                 &mut self.rng,
                 &mut self.log,
             ) {
-                if window.gain > self.best.0 || (task.drift && window.gain == self.best.0) {
-                    self.best = (window.gain, self.log.len());
+                if window.gain > self.best || (task.drift && window.gain == self.best) {
+                    self.marks.pop_if(|_| window.gain == self.best);
+                    self.marks.push(self.log.len());
+                    self.best = window.gain;
                 }
                 return found.uphill;
             }

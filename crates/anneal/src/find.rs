@@ -14,6 +14,11 @@ pub(crate) const CERTAIN: i32 = 1000;
 /// The most moves that one try draws.
 const MAX_DRAWN: usize = 4;
 
+/// The most gates of one run that a probe looks at, and the most nodes that one try enters. Without
+/// these limits a try among thousands of commuting gates would not end.
+const MAX_SCAN: u16 = 24;
+const MAX_NODES: u64 = 400;
+
 /// A move, and the port by which each of its gates was found.
 #[derive(Clone, Copy)]
 pub(crate) struct Match {
@@ -46,13 +51,14 @@ struct Search<'a> {
     runs: &'a mut Table<Run>,
     /// 1 for each wire of the partial match.
     wires: &'a mut Table<u8>,
+    work_limit: u64,
 }
 
 impl Finder {
     pub fn new(rng: Rng) -> Self {
         Self {
             allowance: 0,
-            chances: [("DOWN", 2.), ("CHANCE", 0.3), ("UP", 2.)]
+            chances: [("DOWN", 2.), ("CHANCE", 0.6), ("UP", 2.)]
                 .map(|(n, d)| (crate::matcher::knob(n, d) * 1000.) as i32),
             drawn: ArrayVec::new(),
             work: 0,
@@ -71,7 +77,16 @@ impl Finder {
         let Some(root) = trie.probes.first() else {
             return;
         };
+        // The head of a long run is thus a fresh sample of it.
+        for port in [anchor, anchor ^ 1] {
+            let run = window.ports[port].run;
+            if window.runs[run].len > MAX_SCAN {
+                window.leave(port);
+                window.join(port, run);
+            }
+        }
         let mut search = Search {
+            work_limit: self.work + MAX_NODES,
             finder: self,
             trie,
             ports: &mut window.ports,
@@ -139,7 +154,9 @@ impl Search<'_> {
             self.finder.registers[usize::from(load.into)] = run;
             self.runs[run].register = load.into;
         }
-        self.probe(node, depth);
+        if self.finder.work < self.work_limit {
+            self.probe(node, depth);
+        }
         for load in &node.loads {
             self.run(load.into).register = 0;
         }
@@ -158,7 +175,9 @@ impl Search<'_> {
                 break;
             }
             let mut port = self.run(probe.register).head * u16::from(self.holds(probe.filled));
-            while port != 0 {
+            let mut scanned = 0;
+            while (port != 0) & (scanned < MAX_SCAN) {
+                scanned += 1;
                 let (own, other) = (self.ports[port], self.ports[port ^ 1]);
                 let detail = self.runs[other.run].register + self.wires[other.wire];
                 self.enter(trie.child(probe, own.code + Key::from(detail)), port, depth);

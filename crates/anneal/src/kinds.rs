@@ -15,7 +15,7 @@ pub(crate) type Energy = i32;
 pub(crate) const UNIT: Energy = 1000;
 
 /// The energy of a gate that costs nothing. With none, such gates pile up and block matches.
-const LEAST_ENERGY: Energy = 400;
+const LEAST_ENERGY: Energy = 300;
 
 /// The energy of a flip. Flips pass through nearly everything, so cheap ones would be made in
 /// pairs and roam the window, filling the proof with steps that gain nothing.

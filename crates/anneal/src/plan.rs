@@ -118,15 +118,21 @@ impl<'a> Planner<'a> {
     /// The gates that can come next, with each port by which they can be found.
     fn ways(&self, plan: &Plan) -> impl Iterator<Item = (u8, u8)> {
         self.left.fringe(plan.taken).flat_map(move |gate| {
-            let wires = (0..).zip(self.left.gates[gate].wires());
-            let [first, second] = self.traits[gate].keys;
-            let usable = move |&(port, &wire): &(u8, &u8)| match plan.taken {
-                0 => port == 0 || first == second,
-                _ => plan.reaches[usize::from(wire)].is_some(),
+            let Traits { keys, odds } = self.traits[gate];
+            let wires = self.left.gates[gate].wires();
+            let known = move |port: usize| {
+                wires
+                    .get(port)
+                    .is_some_and(|&wire| plan.reaches[usize::from(wire)].is_some())
             };
-            wires
+            // A gate between two known wires is looked for where runs are shorter.
+            let usable = move |&port: &usize| match plan.taken {
+                0 => port == 0 || keys[0] == keys[1],
+                _ => known(port) && !(known(1 - port) && odds[1 - port] < odds[port]),
+            };
+            (0..wires.len())
                 .filter(usable)
-                .map(move |(port, _)| (gate as u8, port))
+                .map(move |port| (gate as u8, port as u8))
         })
     }
 

@@ -10,29 +10,22 @@ use crate::spell::spell;
 use crate::trim::gainful;
 use crate::untangle::untangle;
 
-/// The wins that the first `moves` entries of `log` make in `window`.
+/// The wins that the first `moves` entries of `log` make in `window`. There are none if their proof
+/// is too long, or holds only for the shadows of its angles.
 pub(crate) fn prove(
     matcher: &Matcher,
     window: &Circuit,
     log: &Log,
     moves: usize,
     drift: bool,
-) -> Vec<Win> {
-    if moves == 0 {
-        return Vec::new();
-    }
+) -> Option<Vec<Win>> {
     let (library, colours) = (&matcher.library, &matcher.colours);
-    let mut history = spell(
-        &erase_loops(matcher, window, log.entries(library).take(moves)),
-        colours,
-        window,
-    );
+    let entries = log.entries(library).take(moves);
+    let mut history = spell(&erase_loops(matcher, window, entries), colours, window)?;
     let all = history.standing();
     let needed = gainful(&history, &all, drift);
     // A step that gains nothing may still be what keeps the result free of cycles.
     let kept =
-        untangle(&mut history, colours, needed).or_else(|| untangle(&mut history, colours, all));
-    let steps = history.steps(&kept.expect("a window has no cycle"));
-    // Exact replay refuses steps that hold only for the shadows of their angles.
-    fold_steps(library, window, &steps).unwrap_or_default()
+        untangle(&mut history, colours, needed).or_else(|| untangle(&mut history, colours, all))?;
+    fold_steps(library, window, &history.steps(&kept)).ok()
 }

@@ -1,13 +1,19 @@
 //! Spells moves out as steps: before each move, the swaps that bring its gates together.
 
 use regraft_circuit::Circuit;
+use regraft_diff::MAX_REWRITE_STEPS;
 
 use crate::colour::Colours;
 use crate::history::History;
 use crate::lane::{Mover, first_lanes};
 
-/// The steps that lead from `circuit` through the standing records of `moves`.
-pub(crate) fn spell<'a>(moves: &History<'a>, colours: &Colours, circuit: &Circuit) -> History<'a> {
+/// The steps that lead from `circuit` through the standing records of `moves`, unless they are
+/// more than a rewrite may have.
+pub(crate) fn spell<'a>(
+    moves: &History<'a>,
+    colours: &Colours,
+    circuit: &Circuit,
+) -> Option<History<'a>> {
     let mut steps = History::new(moves.library, circuit);
     let mut lanes = first_lanes(moves, colours);
     let mut mover = Mover::new(colours);
@@ -40,8 +46,11 @@ pub(crate) fn spell<'a>(moves: &History<'a>, colours: &Colours, circuit: &Circui
         for (gate, number) in moves.made(record).zip(steps.made(step)) {
             numbers[gate as usize] = number;
         }
+        if steps.records.len() > MAX_REWRITE_STEPS {
+            return None;
+        }
     }
-    steps
+    Some(steps)
 }
 
 /// Adds the step that swaps two neighbours on `wire`, and returns their new numbers.

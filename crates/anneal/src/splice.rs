@@ -1,5 +1,7 @@
 //! Applies a matched move to a window.
 
+use std::cmp::Reverse;
+
 use arrayvec::ArrayVec;
 use fastrand::Rng;
 use regraft_circuit::{Coupling, Kind};
@@ -285,16 +287,17 @@ impl Window {
         }
     }
 
+    /// Goes through the gates in their old order, so that each is raised for good before its turn.
     fn push_later(&mut self, slot: Slot) {
-        self.stack.clear();
-        self.stack.push(slot);
-        while let Some(slot) = self.stack.pop() {
+        self.raised.push(Reverse((0, slot)));
+        while let Some(Reverse((_, slot))) = self.raised.pop() {
             let floor = self.gates[slot].label;
             for port in [2 * slot, 2 * slot + 1] {
                 for next in members(&self.ports, self.runs[self.beside(port, 1)].head) {
-                    if self.gates[next / 2].label <= floor {
-                        self.gates[next / 2].label = floor + SPACING / 16;
-                        self.stack.push(next / 2);
+                    let label = &mut self.gates[next / 2].label;
+                    if *label <= floor {
+                        self.raised.push(Reverse((*label, next / 2)));
+                        *label = floor + SPACING / 16;
                     }
                 }
             }

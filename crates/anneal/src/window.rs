@@ -4,6 +4,8 @@
 //! come after the gates in the runs before its own, and labels that rise along those dependencies
 //! keep searches for a path short.
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::ops::{Index, IndexMut};
 
 use bytemuck::{Zeroable, zeroed_box};
@@ -63,7 +65,7 @@ pub(crate) struct Gate {
     /// The gate's number in the log.
     pub number: u32,
     /// The last path search that met the gate.
-    pub seen: u32,
+    pub seen: u64,
     pub kind: u8,
 }
 
@@ -131,8 +133,11 @@ pub(crate) struct Window {
     /// How much cheaper the window is than it was when loaded.
     pub gain: Cost,
     /// The mark of the latest path search.
-    pub search: u32,
+    pub search: u64,
+    /// The gates that a path search has yet to visit.
     pub stack: Vec<Slot>,
+    /// The gates whose labels have been raised, by their old labels.
+    pub raised: BinaryHeap<Reverse<(Label, Slot)>>,
 }
 
 impl Window {
@@ -148,6 +153,7 @@ impl Window {
             gain: Cost::ZERO,
             search: 0,
             stack: Vec::new(),
+            raised: BinaryHeap::new(),
         }
     }
 

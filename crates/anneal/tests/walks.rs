@@ -254,3 +254,22 @@ fn empty_and_oversized_windows_give_nothing() {
         assert!(annealer.walk(&window, None, 1_000, &|| false).is_empty());
     }
 }
+
+#[test]
+fn a_pair_cancels_among_thousands_of_commuting_gates() {
+    let library = Library::builtin();
+    let fan: String = (1..3000)
+        .chain([7])
+        .map(|target| format!("cx q[0],q[{target}];"))
+        .collect();
+    let window = parse(&library, 3000, &fan);
+    let wins = annealer(&library, 12).walk(&window, None, 30_000, &|| false);
+    let checker = Checker::new(Arc::clone(&library));
+    let checked = wins
+        .into_iter()
+        .map(|win| checker.check(Arc::new(win.rewrite)).unwrap());
+    let gain: Cost = checked
+        .map(|checked| checked.rewrite().gain(library.gate_set()))
+        .sum();
+    assert_eq!(gain, Cost::new(2, 2));
+}
