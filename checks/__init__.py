@@ -1,0 +1,1 @@
+"""Checks regraft's promises from outside, through its documented command line alone."""

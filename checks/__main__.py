@@ -1,0 +1,119 @@
+"""Records real processes under faults, and judges the records. See docs/promise-check.md."""
+
+import argparse
+import multiprocessing
+import random
+import shutil
+import signal
+import sys
+import tempfile
+import threading
+from collections.abc import Callable
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+from checks import job_scenarios, store_scenarios
+from checks.client import Client
+from checks.judge import judge
+from checks.program import Program
+from checks.record import GaveUpError, Record
+from checks.trial import Trial
+
+SCENARIOS: dict[str, Callable[[Trial], None]] = {
+    "crashes": store_scenarios.crashes,
+    "partitions": store_scenarios.partitions,
+    "failover": job_scenarios.failover,
+    "three-unreachable": job_scenarios.three_unreachable,
+    "two-dead": job_scenarios.two_dead,
+    "workers-cut-off": job_scenarios.workers_cut_off,
+}
+# The scenarios of one wave run side by side.
+WAVES = {
+    "quick": [["crashes", "partitions"], ["failover", "three-unreachable"]],
+    "full": [
+        ["crashes", "partitions", "workers-cut-off"],
+        ["failover", "three-unreachable"],
+        ["two-dead"],
+    ],
+}
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python3 -m checks", description=__doc__)
+    shared = argparse.ArgumentParser(add_help=False)
+    shared.add_argument("--regraft", type=Path, default=Path("target/release/regraft"))
+    shared.add_argument("--seed", type=int, default=1)
+    shared.add_argument("--out", type=Path, help="a new folder in which to keep records and logs")
+    modes = parser.add_subparsers(dest="mode", required=True)
+    for name, waves in WAVES.items():
+        names = [scenario for wave in waves for scenario in wave]
+        profile = modes.add_parser(name, parents=[shared], help=", ".join(names))
+        profile.add_argument("--only", nargs="+", choices=names, default=names)
+    observe = modes.add_parser("observe", parents=[shared], help="load a cluster that others harm")
+    observe.add_argument("--cluster", type=Path, required=True)
+    observe.add_argument("--seconds", type=int, default=120)
+    again = modes.add_parser("judge", help="judge records again")
+    again.add_argument("records", type=Path, nargs="+")
+    return parser.parse_args()
+
+
+def run_scenario(name: str, arguments: argparse.Namespace, folder: Path) -> None:
+    """Records and judges one scenario, as a process of its own. Exits with 0 if all held."""
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    folder.mkdir()
+    path, full, seed = folder / "record.jsonl", arguments.mode == "full", arguments.seed
+    record = Record(path, scenario=name, seed=seed, timed=full)
+    threading.excepthook = lambda e: record.add("crash", what=f"the checker: {e.exc_value!r}")
+    binary = arguments.regraft.resolve()
+    with ExitStack() as cleanup, suppress(GaveUpError):
+        if name == "observe":
+            client = Client(Program([binary], arguments.cluster), record, folder, cleanup)
+            store_scenarios.observe(client, seed, arguments.seconds)
+        else:
+            SCENARIOS[name](Trial(binary, folder, seed, full, record, cleanup, random.Random(seed)))
+        record.add("done")
+    record.close()
+    sys.exit(0 if judge(path) else 1)
+
+
+def run_wave(names: list[str], arguments: argparse.Namespace, out: Path) -> list[bool]:
+    processes = [
+        multiprocessing.get_context("fork").Process(
+            target=run_scenario, args=(name, arguments, out / name)
+        )
+        for name in names
+    ]
+    for process in processes:
+        process.start()
+    for process in processes:
+        process.join()
+    return [process.exitcode == 0 for process in processes]
+
+
+def run_all(arguments: argparse.Namespace) -> list[bool]:
+    waves = [["observe"]]
+    if arguments.mode in WAVES:
+        waves = [[n for n in wave if n in arguments.only] for wave in WAVES[arguments.mode]]
+    out: Path = arguments.out or Path(tempfile.mkdtemp(prefix="regraft-check-"))
+    out.mkdir(parents=True, exist_ok=True)
+    held = [each for wave in waves for each in run_wave(wave, arguments, out)]
+    if all(held) and arguments.out is None:
+        shutil.rmtree(out)
+    return held
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    if arguments.mode == "judge":
+        held = [judge(path) for path in arguments.records]
+    elif not arguments.regraft.is_file():
+        print(f"{arguments.regraft} is missing: build it, or give --regraft", file=sys.stderr)
+        return 2
+    else:
+        held = run_all(arguments)
+    print(f"promises: {held.count(True)} passed, {held.count(False)} failed")
+    return 0 if all(held) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,55 @@
+"""What every client of one cluster shares: the program, the record, a folder, `status`."""
+
+import threading
+from collections.abc import Callable
+from contextlib import ExitStack
+from dataclasses import dataclass
+from pathlib import Path
+
+from checks.program import Program, Word
+from checks.record import Json, Record
+
+
+@dataclass(frozen=True)
+class Client:
+    program: Program
+    record: Record
+    folder: Path
+    cleanup: ExitStack
+
+    def status(self) -> Json:
+        start = self.record.now()
+        reply = self.program.ask("status", "--json", "--timeout", "2s")
+        status = {"nodes": [], "circuits": [], **reply.json()}
+        self.record.add("status", start, **status)
+        return status
+
+    def wait_until_ready(self) -> None:
+        def ready() -> bool:
+            return {node["state"] for node in self.status()["nodes"]} == {"ready"}
+
+        self.record.wait("every node is ready", ready)
+
+    def verify(self, source: Path, output: Path, *options: Word) -> Json:
+        """What `regraft verify` says of a result."""
+        proof = output.with_suffix(".proof")
+        words = ("verify", source, output, proof, "--json", "--threads", 1, *options)
+        reply = self.program.run(*words)
+        return {"code": reply.code, "error": reply.stderr, **reply.json()}
+
+    def repeat(self, action: Callable[[], object], seconds: float) -> Callable[[], None]:
+        """Repeats an action in the background, with pauses. Returns what stops it."""
+        stopped = threading.Event()
+
+        def loop() -> None:
+            while not stopped.wait(seconds):
+                action()
+
+        def stop() -> None:
+            stopped.set()
+            thread.join()
+
+        thread = threading.Thread(target=loop)
+        thread.start()
+        self.cleanup.callback(stop)
+        return stop

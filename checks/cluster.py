@@ -1,0 +1,143 @@
+"""A cluster of real node processes on this machine, and the faults that it can suffer."""
+
+import itertools
+import shutil
+import signal
+import subprocess
+from collections.abc import Iterable, Sequence
+from contextlib import ExitStack
+from pathlib import Path
+
+from checks.client import Client
+from checks.network import CLIENT, Loopback, Namespaces
+from checks.program import Program
+from checks.record import Record
+
+STORES = "search=no"
+SEARCHES = "store=no threads=1"
+BOTH = "threads=1"
+
+
+class Cluster:
+    """One node for each role, a line's end in the hosts file. The `late` last ones wait to join."""
+
+    def __init__(
+        self,
+        binary: Path,
+        folder: Path,
+        record: Record,
+        cleanup: ExitStack,
+        roles: Sequence[str],
+        *,
+        namespaces: bool = False,
+        late: int = 0,
+    ) -> None:
+        self._roles = {f"n{index}": role for index, role in enumerate(roles)}
+        self.nodes = list(self._roles)[: len(roles) - late]
+        every = list(self._roles)
+        self._network = Namespaces(every, cleanup) if namespaces else Loopback(every)
+        self._binary, self._folder, self._record = binary, folder, record
+        self._running: dict[str, subprocess.Popen[bytes]] = {}
+        folder.mkdir()
+        cleanup.callback(self._close)
+        self.client = Client(self._program(CLIENT), record, folder, cleanup)
+        self._write_cluster_file()
+        self.start(*self.nodes)
+        self.client.wait_until_ready()
+
+    def others(self, nodes: Iterable[str]) -> list[str]:
+        return sorted(set(self.nodes).difference(nodes))
+
+    def start(self, *nodes: str) -> None:
+        for node in nodes:
+            self._record.add("fault", action="start", node=node)
+            words = ("node", "--name", node, "--data", self._data(node))
+            with (self._folder / f"{node}.log").open("ab") as log:
+                command = self._program(node).client_command(*words)
+                self._running[node] = subprocess.Popen(command, stdout=log, stderr=log)
+
+    def join(self) -> str:
+        """Adds the next late node, as the manual says to."""
+        node = list(self._roles)[len(self.nodes)]
+        self.nodes.append(node)
+        self._write_cluster_file()
+        self.start(node)
+        return node
+
+    def kill(self, *nodes: str) -> None:
+        self._note_deaths(nodes)
+        self._signal(nodes, signal.SIGKILL)
+        for node in nodes:
+            self._running.pop(node).wait()
+
+    def pause(self, *nodes: str) -> None:
+        self._signal(nodes, signal.SIGSTOP)
+
+    def resume(self, *nodes: str) -> None:
+        self._signal(nodes, signal.SIGCONT)
+
+    def wipe(self, *nodes: str) -> None:
+        for node in nodes:
+            shutil.rmtree(self._data(node))
+            self._record.add("fault", action="wipe", node=node)
+
+    def back_up(self, *nodes: str) -> None:
+        """Copies the folders of stopped nodes, for `roll_back`."""
+        for node in nodes:
+            shutil.copytree(self._data(node), self._folder / f"{node}.old")
+
+    def roll_back(self, *nodes: str) -> None:
+        for node in nodes:
+            shutil.rmtree(self._data(node))
+            (self._folder / f"{node}.old").rename(self._data(node))
+            self._record.add("fault", action="roll back", node=node)
+
+    def damage(self, node: str) -> None:
+        """Flips a bit in the middle of each log of a stopped node."""
+        logs = list(self._data(node).rglob("log"))
+        assert logs, "a replica's folder holds a file named log"
+        for log in logs:
+            content = bytearray(log.read_bytes())
+            content[len(content) // 2] ^= 1
+            log.write_bytes(content)
+        self._record.add("fault", action="damage", node=node)
+
+    def partition(self, *sides: Sequence[str], one_way: bool = False) -> None:
+        """Parts the sides; a host on no side reaches all. No sides heal the network.
+
+        One way, only what a side sends to those after it is lost.
+        """
+        assert isinstance(self._network, Namespaces)
+        start = self._record.now()
+        parted = (itertools.combinations if one_way else itertools.permutations)(sides, 2)
+        self._network.drop(pair for a, b in parted for pair in itertools.product(a, b))
+        self._record.add("fault", start, action="partition", sides=sides, one_way=one_way)
+
+    def _signal(self, nodes: Sequence[str], number: signal.Signals) -> None:
+        for node in nodes:
+            self._running[node].send_signal(number)
+            self._record.add("fault", action=number.name, node=node)
+
+    def _note_deaths(self, nodes: Sequence[str]) -> None:
+        for node in nodes:
+            if (code := self._running[node].poll()) is not None:
+                self._record.add("crash", node=node, what=f"it exited with {code}")
+
+    def _close(self) -> None:
+        self.kill(*self._running)
+        for log in self._folder.glob("*.log"):
+            for line in log.read_text(errors="replace").splitlines():
+                if "panicked" in line:
+                    self._record.add("crash", node=log.stem, what=line)
+
+    def _write_cluster_file(self) -> None:
+        hosts = self._folder / "hosts.txt"
+        lines = (f"{self._network.address(n)} name={n} {self._roles[n]}\n" for n in self.nodes)
+        hosts.write_text("".join(lines))
+        self.client.program.must("cluster", "init", "--hosts", hosts, "--dir", self._folder)
+
+    def _program(self, host: str) -> Program:
+        return Program([*self._network.enter(host), self._binary], self._folder / "cluster.toml")
+
+    def _data(self, node: str) -> Path:
+        return self._folder / node

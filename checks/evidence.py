@@ -1,0 +1,92 @@
+"""A record arranged for judging, and the form of a verdict."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from checks.record import Json
+
+
+@dataclass(frozen=True)
+class Violation:
+    promise: str
+    what: str
+    event: Json
+
+    def __str__(self) -> str:
+        where = " ".join(
+            str(self.event[k]) for k in ("job", "circuit", "node") if self.event.get(k)
+        )
+        when = f"at {self.event['end']:.2f} s"
+        return f"{self.promise}: {self.what} ({self.event['kind']} {where} {when})"
+
+
+Finding = Violation | str
+"""A violation, or a figure that shows what was tested and how it went."""
+
+
+class Listing(NamedTuple):
+    event: Json
+    diffs: list[Json]
+    ids: set[str]
+
+
+def cost(event: Json) -> tuple[float, float]:
+    """Orders reads of the best. The bare input has no cost, and is the worst."""
+    value = event["cost"]
+    return (value["two_qubit"], value["gates"]) if value else (math.inf, math.inf)
+
+
+def within(event: Json, stretch: Json) -> bool:
+    return bool(stretch["start"] <= event["start"] and event["end"] <= stretch["end"])
+
+
+class Evidence:
+    def __init__(self, events: list[Json]) -> None:
+        self.timed = bool(events[0]["timed"])
+        self._by_kind: dict[str, list[Json]] = defaultdict(list)
+        for event in events:
+            self._by_kind[event["kind"]].append(event)
+        self.replicas: dict[str, list[str]] = {e["circuit"]: e["replicas"] for e in self("group")}
+        self.plan: dict[str, Json] = {x["id"]: x for e in self("plan") for x in e["lines"]}
+        self.planned_circuits: set[str] = {event["circuit"] for event in self("plan")}
+        self.first_sent: dict[str, float] = {e["id"]: e["start"] for e in self("send")}
+        self.acknowledged: dict[str, Json] = {}
+        """The first acknowledgement of each line."""
+        for event in self("save", status="saved"):
+            self.acknowledged.setdefault(event["id"], event)
+
+    def __call__(self, kind: str, **fields: object) -> list[Json]:
+        """The events of a kind that have these fields, in the order in which they ended."""
+        events = self._by_kind[kind]
+        return [e for e in events if all(e.get(key) == value for key, value in fields.items())]
+
+    def listings(self, **fields: object) -> Iterator[Listing]:
+        """Every answer to `store contents`, in full."""
+        last: dict[tuple[str, str], list[Json]] = defaultdict(list)
+        for event in self("contents", **fields):
+            key = event["circuit"], event["node"]
+            diffs = last[key] = last[key][: event["kept"]] + event["rest"]
+            yield Listing(event, diffs, {diff["id"] for diff in diffs})
+
+    def saved_diffs(self, circuit: str, before: float) -> set[str]:
+        return {
+            id_
+            for id_, event in self.acknowledged.items()
+            if event["circuit"] == circuit and event["end"] < before
+            if "rule" in self.plan[id_]["line"]
+        }
+
+    def reads(self, circuit: str) -> list[Json]:
+        """Everything that reported a circuit's best."""
+        reads = self("best", circuit=circuit) + self("graph", circuit=circuit)
+        return sorted(reads, key=lambda event: event["end"])
+
+    def majority(self, circuit: str) -> int:
+        return len(self.replicas[circuit]) // 2 + 1
+
+    def has_majority(self, circuit: str, window: Json) -> bool:
+        together = (set(side) & set(self.replicas[circuit]) for side in window["sides"])
+        return any(len(side) >= self.majority(circuit) for side in together)

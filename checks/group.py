@@ -1,0 +1,115 @@
+"""Reads one circuit's replicas, and records the answers."""
+
+import hashlib
+import itertools
+import json
+from collections.abc import Callable, Sequence
+
+from checks.client import Client
+from checks.program import Stream
+from checks.record import Json
+
+
+class Group:
+    """`name` stands for the circuit in the record."""
+
+    def __init__(self, client: Client, name: str, group_id: str, replicas: Sequence[str]) -> None:
+        self.client, self.name, self.replicas = client, name, list(replicas)
+        self.address = f"{group_id}@{','.join(replicas)}"
+        self.watched: Json = {}
+        self._record = client.record
+        self._listed: dict[str, list[Json]] = {node: [] for node in replicas}
+        self._record.add("group", circuit=name, id=group_id, replicas=replicas)
+
+    def best(self) -> Json:
+        start = self._record.now()
+        reply = self.client.program.ask("store", "best", self.address, "--timeout", "2s").json()
+        if "stale" in reply:
+            self._record.add("best", start, circuit=self.name, **reply)
+        return reply
+
+    def watch(self) -> None:
+        """Keeps one client reading the best. `watched` is its last line."""
+        start = self._record.now()
+
+        def note(line: Json) -> None:
+            if "stale" in line and line != self.watched:
+                self.watched = line
+                self._record.add("best", start, circuit=self.name, watcher=start, **line)
+
+        words = ("store", "best", self.address, "--every", "100ms", "--timeout", "2s")
+        stream = Stream(self.client.program.client_command(*words), note)
+        self.client.cleanup.callback(stream.close)
+
+    def keep_reading(self, pause_seconds: float) -> Callable[[], None]:
+        """Starts a reader for each replica and one of the best. Returns what stops them."""
+
+        def reader(node: str) -> Callable[[], object]:
+            views = itertools.cycle((self.contents, self.merges, self.contents, self.digest))
+            return lambda: next(views)(node)
+
+        actions = [self.best, *map(reader, self.replicas)]
+        stops = [self.client.repeat(action, pause_seconds) for action in actions]
+
+        def stop() -> None:
+            for each in stops:
+                each()
+
+        return stop
+
+    def contents(self, node: str, *, final: bool = False) -> bool:
+        """Records a listing as the part `kept` from this replica's last one, and the `rest`."""
+        start, lines = self._ask("contents", node)
+        if lines is None:
+            return False
+        same = map(lambda old, new: old == new, self._listed[node], lines)
+        kept = sum(itertools.takewhile(bool, same))
+        self._listed[node] = lines
+        self._note("contents", start, node, final, {"kept": kept, "rest": lines[kept:]})
+        return True
+
+    def digest(self, node: str, *, final: bool = False) -> Json | None:
+        start, lines = self._ask("digest", node)
+        if not lines:
+            return None
+        self._note("digest", start, node, final, {"digest": lines[0]})
+        return lines[0]
+
+    def merges(self, node: str, *, final: bool = False) -> bool:
+        start, lines = self._ask("merges", node)
+        if not lines:
+            return False
+        edges = lines[0].pop("edges")
+        text = json.dumps(edges, sort_keys=True).encode()
+        summary = {"edges": len(edges), "edges_hash": hashlib.sha256(text).hexdigest()}
+        self._note("merges", start, node, final, lines[0] | summary)
+        return True
+
+    def agree(self, nodes: Sequence[str]) -> bool:
+        first, *rest = (self.digest(node) for node in nodes)
+        return first is not None and all(other == first for other in rest)
+
+    def settle(self) -> None:
+        """Once writing is over and all is healed, takes every replica's final views."""
+        self._record.wait("the replicas agree", lambda: self.agree(self.replicas))
+        for node in self.replicas:
+            self._final_views(node)
+        self._record.wait("a fresh read", lambda: self.best().get("stale") is False)
+        self._record.add("settled", circuit=self.name)
+
+    def _final_views(self, node: str) -> None:
+        views = (self.contents, self.digest, self.merges)
+        self._record.wait("a final view", lambda: all(view(node, final=True) for view in views))
+
+    def _ask(self, view: str, node: str) -> tuple[float, list[Json] | None]:
+        start = self._record.now()
+        words = ("store", view, self.address, "--node", node, "--timeout", "2s")
+        reply = self.client.program.ask(*words)
+        if reply.code == 0:
+            return start, reply.lines()
+        error = reply.stderr or reply.stdout[-300:]
+        self._note("refusal", start, node, False, {"view": view, "error": error})
+        return start, None
+
+    def _note(self, kind: str, start: float, node: str, final: bool, fields: Json) -> None:
+        self._record.add(kind, start, circuit=self.name, node=node, final=final, **fields)

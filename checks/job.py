@@ -1,0 +1,112 @@
+"""A real `regraft optimize` job on a cluster, and what it returns."""
+
+import json
+import subprocess
+import threading
+from collections.abc import Sequence
+from pathlib import Path
+
+from checks.client import Client
+from checks.group import Group
+from checks.record import PATIENCE_SECONDS, Json
+
+SMALL = "small.qasm"
+"""Few enough qubits for the judge to simulate, so its text goes into the record."""
+
+
+class Job:
+    """A batch of seeded circuits with these numbers of gates, and one small one."""
+
+    def __init__(
+        self, client: Client, name: str, seed: int, sizes: Sequence[int], seconds: int
+    ) -> None:
+        self.name, self.seconds = name, seconds
+        self.groups: list[Group] = []
+        self._client, self._record = client, client.record
+        self._folder = client.folder / name
+        self._inputs = self._folder / "in"
+        self._inputs.mkdir(parents=True)
+        self._names = [f"c{index}.qasm" for index in range(len(sizes))]
+        self._fetches = 0
+        for index, (file, gates) in enumerate(zip(self._names, sizes, strict=True)):
+            self._generate(file, "--gates", gates, "--seed", 100 * seed + index)
+        self._generate(SMALL, "--gates", 1000, "--qubits", 8, "--seed", seed)
+        self._names.append(SMALL)
+        text = (self._inputs / SMALL).read_text()
+        self._record.add("input", circuit=f"{name}/{SMALL}", text=text)
+
+    def _generate(self, file: str, *options: str | int) -> None:
+        self._client.program.must("generate", "--out", self._inputs / file, *options)
+
+    def start(self) -> None:
+        """Starts the client, and waits until `status` lists every circuit."""
+        words = ("optimize", self._inputs, "--out", self._folder / "out", "--threads", 2)
+        command = self._client.program.client_command(*words, "--time", f"{self.seconds}s")
+        self._start = self._record.now()
+        with (self._folder / "log").open("wb") as log:
+            self._process = subprocess.Popen(command, stdout=log, stderr=log)
+        self._waiter = threading.Thread(target=self._wait)
+        self._waiter.start()
+        self._client.cleanup.callback(self._stop)
+        self._record.wait("the job is listed", self._find_groups)
+
+    def _wait(self) -> None:
+        self._process.wait()
+        self._end = self._record.now()
+
+    def _stop(self) -> None:
+        self._process.kill()
+        self._waiter.join()
+
+    def _id(self) -> str | None:
+        lines = (self._folder / "log").read_text().splitlines()
+        return next((line.split()[1] for line in lines if line.startswith("job ")), None)
+
+    def _find_groups(self) -> bool:
+        circuits = self._client.status()["circuits"]
+        listed = {each["name"]: each for each in circuits if each["job"] == self._id()}
+        if set(listed) != set(self._names):
+            return False
+        for name in self._names:
+            group, replicas = listed[name]["group"], listed[name]["replicas"]
+            self.groups.append(Group(self._client, f"{self.name}/{name}", group, replicas))
+        return True
+
+    def elapsed(self) -> float:
+        return self._record.now() - self._start
+
+    def kill_client(self) -> None:
+        self._stop()
+        self._record.add("fault", action="kill the client", job=self.name)
+
+    def finish(self) -> None:
+        """Waits for the client, and records what it wrote."""
+        self._waiter.join(max(0, self.seconds - self.elapsed()) + PATIENCE_SECONDS)
+        self._stop()
+        ending = {"code": self._process.returncode, "said": (self._folder / "log").read_text()}
+        ending |= {"command": "optimize", "allowed_seconds": self.seconds}
+        self._note_results(self._folder / "out", self._start, self._end, ending)
+
+    def fetch(self) -> None:
+        self._fetches += 1
+        out, start = self._folder / f"fetch{self._fetches}", self._record.now()
+        reply = self._client.program.ask("fetch", str(self._id()), "--out", out)
+        ending = {"command": "fetch", "code": reply.code, "said": reply.stderr}
+        self._note_results(out, start, self._record.now(), ending)
+
+    def _note_results(self, out: Path, start: float, end: float, ending: Json) -> None:
+        file = out / "report.json"
+        report = json.loads(file.read_text()) if file.exists() else {"circuits": []}
+        for circuit in report["circuits"]:
+            del circuit["proof"]
+            name = circuit["name"]
+            graph = {
+                "circuit": f"{self.name}/{name}",
+                "cost": {field: circuit["after"][field] for field in ("two_qubit", "gates")},
+                "stale": circuit["stale"],
+                "verify": self._client.verify(self._inputs / name, out / name),
+                "text": (out / name).read_text() if name == SMALL else None,
+            }
+            self._record.add("graph", start, end=end, **graph)
+        fields = {"job": self.name, "inputs": self._names, "report": report, **ending}
+        self._record.add("result", start, end=end, **fields)

@@ -1,0 +1,116 @@
+"""Faults that a job must outlast."""
+
+import itertools
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from checks.cluster import BOTH, SEARCHES, STORES
+from checks.group import Group
+from checks.job import Job
+from checks.trial import Trial
+
+CUT_OFF_SECONDS = 60
+
+
+def _wait_for_new_best(trial: Trial, group: Group) -> None:
+    """Waits for a better best than a fresh read now gives. The group must be watched."""
+    seen = {}
+
+    def fresh() -> bool:
+        seen.update(group.best())
+        return seen.get("stale") is False
+
+    trial.record.wait("a fresh read", fresh)
+    trial.record.wait("a new best", lambda: group.watched.get("number", 0) > seen["number"])
+
+
+def failover(trial: Trial) -> None:
+    """Two batches at once. An extractor and a client are killed, and a node joins."""
+    cluster = trial.cluster([STORES] * 5 + [SEARCHES] * 3 + [BOTH], late=1)
+    sizes, seconds = ([300_000, 10_000], 35) if trial.full else ([60_000], 25)
+    kept = Job(cluster.client, "kept", trial.seed, sizes, seconds)
+    orphan = Job(cluster.client, "orphan", trial.seed + 1, [sizes[0] // 2], seconds)
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(Job.start, (kept, orphan)))
+    orphan.kill_client()
+    group = kept.groups[0]
+    group.watch()
+    orphan.groups[0].watch()
+    _wait_for_new_best(trial, group)
+
+    for extractor in group.replicas[: 2 if trial.full else 1]:
+        start = trial.record.now()
+        cluster.kill(extractor)
+        time.sleep(
+            0.25
+        )  # Lets what the dead one had sent be saved, so that it is not taken as new.
+        _wait_for_new_best(trial, group)
+        trial.record.add("failover", start, circuit=group.name)
+
+    trial.record.add("join", node=cluster.join(), job=kept.name)
+    orphan.fetch()
+    _wait_for_new_best(trial, orphan.groups[0])
+    kept.finish()
+    orphan.fetch()
+    kept.fetch()
+
+
+def three_unreachable(trial: Trial) -> None:
+    """Three of one circuit's five replicas fall silent until after the deadline."""
+    cluster = trial.cluster([STORES] * 9 + [SEARCHES] * (3 if trial.full else 1))
+    sizes, seconds = ([30_000] * 5, 30) if trial.full else ([5_000] * 3, 15)
+    job = Job(cluster.client, "job", trial.seed, sizes, seconds)
+    job.start()
+    victim = job.groups[0]
+    victim.watch()
+    trial.record.wait("a first best", lambda: victim.watched.get("selection"))
+
+    def harmed(nodes: tuple[str, ...]) -> int:
+        return sum(set(nodes) <= set(group.replicas) for group in job.groups)
+
+    silent = min(itertools.combinations(victim.replicas, 3), key=harmed)
+    time.sleep(1)
+    cluster.pause(*silent)
+    with trial.window("three unreachable", cluster.others(silent)):
+        for group in job.groups:
+            group.best()
+        job.finish()
+    cluster.resume(*silent)
+    cluster.client.wait_until_ready()
+    job.fetch()
+
+
+def two_dead(trial: Trial) -> None:
+    """One batch on three like clusters at once, so that all share the machine's noise."""
+    names = ("undisturbed", "two dead from the start", "two killed")
+    clusters = [trial.cluster([BOTH] * 8, name.replace(" ", "-")) for name in names]
+    sizes = [60_000, 20_000, 10_000, 5_000]
+    jobs = [Job(c.client, n, trial.seed, sizes, 45) for c, n in zip(clusters, names, strict=True)]
+    clusters[1].kill(*trial.chance.sample(clusters[1].nodes, 2))
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(Job.start, jobs))
+    time.sleep(max(0, 5 - jobs[2].elapsed()))
+    clusters[2].kill(*jobs[2].groups[0].replicas[:2])
+    for job in jobs:
+        job.finish()
+    for name in names[1:]:
+        trial.record.add("comparison", job=name, undisturbed=names[0])
+
+
+def workers_cut_off(trial: Trial) -> None:
+    """Two of six workers reach no other node for a minute. The client still sees them."""
+    cluster = trial.cluster([STORES] * 5 + [SEARCHES] * 6, namespaces=True)
+    job = Job(cluster.client, "job", trial.seed, [400_000], CUT_OFF_SECONDS + 30)
+    job.start()
+    job.groups[0].watch()
+    time.sleep(max(0, 8 - job.elapsed()))
+    workers = trial.chance.sample(cluster.nodes[5:], 2)
+    stop_sampling = cluster.client.repeat(cluster.client.status, 1)
+    cluster.partition(workers, cluster.others(workers))
+    start = trial.record.now()
+    time.sleep(CUT_OFF_SECONDS)
+    trial.record.add("cut off", start, nodes=workers, job=job.name)
+    cluster.partition()
+    job.finish()
+    stop_sampling()
+    job.fetch()

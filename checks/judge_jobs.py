@@ -1,0 +1,154 @@
+"""What a job must outlast, as rules over a record. Time limits bind only a timed record."""
+
+import itertools
+from collections.abc import Iterator
+
+from checks.evidence import Evidence, Finding, Violation, cost, within
+from checks.record import Json
+
+FAILOVER_SECONDS = 5
+LEAST_SHARE = 0.95
+IDLE_SECONDS = 10
+"""A worker that makes no try for this long has stopped searching."""
+
+
+def nothing_hangs_or_crashes(record: Evidence) -> Iterator[Finding]:
+    for wait in record("wait", happened=False):
+        yield Violation("recovery", f"gave up waiting for: {wait['what']}", wait)
+    for crash in record("crash"):
+        yield Violation("recovery", crash["what"], crash)
+    if not record("done"):
+        yield Violation("recovery", "the scenario did not reach its end", record("run")[0])
+
+
+def every_circuit_comes_back(record: Evidence) -> Iterator[Finding]:
+    for result in record("result"):
+        names = {circuit["name"] for circuit in result["report"]["circuits"]}
+        if result["code"] != 0 or names != set(result["inputs"]):
+            what = f"{result['command']} exited with {result['code']} and {sorted(names)}"
+            yield Violation("results", f"{what}: {result['said']}", result)
+
+
+def jobs_end_on_time(record: Evidence) -> Iterator[Finding]:
+    for result in record("result", command="optimize") if record.timed else ():
+        took = f"took {result['end'] - result['start']:.2f} s of {result['allowed_seconds']}"
+        yield f"{result['job']}: {took}"
+        if result["end"] - result["start"] > result["allowed_seconds"]:
+            yield Violation("deadline", took, result)
+
+
+def extraction_fails_over(record: Evidence) -> Iterator[Finding]:
+    for event in record("failover") if record.timed else ():
+        what = f"a new best came {event['end'] - event['start']:.2f} s after the extractor died"
+        yield what
+        if event["end"] - event["start"] > FAILOVER_SECONDS:
+            yield Violation("failover", what, event)
+
+
+def two_dead_cost_little(record: Evidence) -> Iterator[Finding]:
+    for event in record("comparison"):
+        harmed, whole = (_report(record, event[key]) for key in ("job", "undisturbed"))
+        share = _removed(harmed) / _removed(whole)
+        what = (
+            f"removed {_removed(harmed)} of {_removed(whole)} ({share:.1%}), in a reported"
+            f" {_searched(harmed):.0f} of {_searched(whole):.0f} s of search"
+        )
+        yield f"{event['job']}: {what}"
+        if share < LEAST_SHARE:
+            yield Violation("two dead", what, event)
+
+
+def only_lost_circuits_are_stale(record: Evidence) -> Iterator[Finding]:
+    """For the results of a job that ended while some replicas were out of reach."""
+    for window, result in itertools.product(record("window"), record("result", command="optimize")):
+        if window["name"] != "three unreachable" or result["end"] > window["end"]:
+            continue
+        for graph in record("graph", end=result["end"]):
+            circuit = graph["circuit"]
+            reads = [r for r in record("best", circuit=circuit) if r["end"] < result["end"]]
+            if not record.has_majority(circuit, window):
+                yield f"{circuit} lost its majority, and came back with stale={graph['stale']}"
+                if not graph["stale"]:
+                    yield Violation("stale", "it is not marked stale", graph)
+                if record.timed and graph["verify"]["after"] == graph["verify"]["before"]:
+                    seen = [r for r in reads if r["cost"] and r["end"] < window["start"] - 1]
+                    if seen:
+                        yield Violation("stale", "it is the bare input, not the last best", graph)
+            elif record.timed:
+                early = min((cost(r) for r in reads if within(r, window)), default=cost(graph))
+                if graph["stale"] or cost(graph) > early:
+                    yield Violation("stale", "a circuit with a majority was affected", graph)
+                yield f"{circuit} kept its majority: {early[0]} then {cost(graph)[0]}"
+
+
+def cut_off_workers_keep_searching(record: Evidence) -> Iterator[Finding]:
+    for cut in record("cut off"):
+        for node in cut["nodes"]:
+            during = [(s["end"], r) for s, r in _readings(record, node) if within(s, cut)]
+            rises = [b[0] for a, b in itertools.pairwise(during) if b[1]["tries"] > a[1]["tries"]]
+            idle = max(b - a for a, b in itertools.pairwise([cut["start"], *rises, cut["end"]]))
+            if idle > IDLE_SECONDS:
+                yield Violation("5", f"{node} made no try for {idle:.0f} s", cut)
+            if during:
+                yield from _work_is_weighed(record, cut, node, during[0][1], during[-1][1])
+
+
+def _work_is_weighed(
+    record: Evidence, cut: Json, node: str, first: Json, last: Json
+) -> Iterator[Finding]:
+    """The outbox empties, and the extractor counts all that the worker had found by the heal."""
+    result = record("result", job=cut["job"], command="optimize")[0]
+    after = [(s, r) for s, r in _readings(record, node) if cut["end"] < s["start"] < result["end"]]
+    emptied = next((s["end"] - cut["end"] for s, r in after if r["outbox_bytes"] == 0), None)
+    published = sum(worker["diffs"] for worker in _workers(result["report"], node))
+    yield (
+        f"{node}, cut off: {last['tries'] - first['tries']:.0f} tries,"
+        f" {last['found_diffs'] - first['found_diffs']:.0f} diffs found,"
+        f" {last['outbox_bytes']:.0f} bytes waiting, sent within {emptied or 0:.1f} s of the heal"
+    )
+    if emptied is None or published < last["found_diffs"]:
+        what = f"{node} had found {last['found_diffs']:.0f} diffs, and {published} were counted"
+        yield Violation("5", what if emptied else f"{node} never emptied its outbox", cut)
+
+
+def a_new_node_works(record: Evidence) -> Iterator[Finding]:
+    for join in record("join") if record.timed else ():
+        reports = [result["report"] for result in record("result")]
+        diffs = max(sum(w["diffs"] for w in _workers(r, join["node"])) for r in reports)
+        yield f"the node that joined published {diffs} diffs to one job"
+        if not diffs:
+            yield Violation("join", "it published nothing", join)
+
+
+def _report(record: Evidence, job: str) -> Json:
+    report: Json = record("result", job=job, command="optimize")[0]["report"]
+    return report
+
+
+def _removed(report: Json) -> int:
+    return sum(c["before"]["two_qubit"] - c["after"]["two_qubit"] for c in report["circuits"])
+
+
+def _searched(report: Json) -> float:
+    return float(sum(circuit["search_seconds"] for circuit in report["circuits"]))
+
+
+def _workers(report: Json, node: str) -> list[Json]:
+    return [w for w in report.get("workers", []) if w["name"].startswith(f"{node}/")]
+
+
+def _readings(record: Evidence, node: str) -> list[tuple[Json, Json]]:
+    pairs = ((status, each) for status in record("status") for each in status["nodes"])
+    return [(s, each["readings"]) for s, each in pairs if each["name"] == node and each["readings"]]
+
+
+RULES = (
+    nothing_hangs_or_crashes,
+    every_circuit_comes_back,
+    jobs_end_on_time,
+    extraction_fails_over,
+    two_dead_cost_little,
+    only_lost_circuits_are_stale,
+    cut_off_workers_keep_searching,
+    a_new_node_works,
+)

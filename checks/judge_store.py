@@ -1,0 +1,200 @@
+"""The five promises, as rules over a record."""
+
+import bisect
+import itertools
+import json
+from collections.abc import Iterator
+
+from checks import simulator
+from checks.evidence import Evidence, Finding, Violation, cost, within
+from checks.record import Json
+
+
+def saved_means_three(record: Evidence) -> Iterator[Finding]:
+    for save in record("save", status="saved"):
+        holders = set(save["holders"]) & set(record.replicas[save["circuit"]])
+        if len(holders) < record.majority(save["circuit"]):
+            yield Violation("1", f"{save['id']} was acknowledged by {save['holders']}", save)
+
+
+def saved_diffs_survive(record: Evidence) -> Iterator[Finding]:
+    """All that was acknowledged or shown is on every replica in the end."""
+    for circuit, replicas in record.replicas.items():
+        for settled in record("settled", circuit=circuit):
+            owed = record.saved_diffs(circuit, settled["end"])
+            acknowledged, finals = len(owed), {}
+            for listing in record.listings(circuit=circuit):
+                owed |= listing.ids
+                if listing.event["final"]:
+                    finals[listing.event["node"]] = listing
+            if set(finals) != set(replicas):
+                yield Violation("1", "a replica gave no final listing", settled)
+            for listing in finals.values():
+                if lost := owed - listing.ids:
+                    what = f"{len(lost)} saved diffs are lost, such as {min(lost)}"
+                    yield Violation("1", what, listing.event)
+            yield f"{circuit}: {len(owed)} diffs kept, {acknowledged} of them acknowledged to us"
+
+
+def a_restarted_replica_never_says_absent(record: Evidence) -> Iterator[Finding]:
+    for event, _, ids in record.listings():
+        starts = record("fault", action="start", node=event["node"])
+        started = max((s["start"] for s in starts if s["start"] < event["start"]), default=0)
+        if lacking := record.saved_diffs(event["circuit"], started) - ids:
+            what = f"it answered without {len(lacking)} diffs saved before its start"
+            yield Violation("1", f"{what} at {started:.2f} s, such as {min(lacking)}", event)
+
+
+def digests_match_contents(record: Evidence) -> Iterator[Finding]:
+    for event, diffs, ids in record.listings():
+        if len(ids) != len(diffs):
+            yield Violation("2", "a diff is listed twice", event)
+        if event["final"]:
+            place = {key: event[key] for key in ("circuit", "node", "final")}
+            digest = record("digest", **place)[-1]["digest"]
+            total = sum(int(each, 16) for each in ids) % 2**128
+            if (digest["diffs"], int(digest["diff_sum"], 16)) != (len(ids), total):
+                yield Violation("2", "the digest is not that of the contents", event)
+
+
+def same_diffs_same_merges(record: Evidence) -> Iterator[Finding]:
+    first: dict[str, Json] = {}
+    compared = edges = 0
+    for event in record("merges"):
+        key = json.dumps([event["circuit"], event["digest"]["diff_sum"], event["selection"]])
+        other = first.setdefault(key, event)
+        if other["edges_hash"] != event["edges_hash"]:
+            yield Violation("2", f"its merges differ from those of {other['node']}", event)
+        if other["node"] != event["node"]:
+            compared, edges = compared + 1, max(edges, event["edges"])
+    if compared:
+        yield f"{compared} pairs of merge results compared, of up to {edges} edges"
+
+
+def ancestors_come_first(record: Evidence) -> Iterator[Finding]:
+    """In listings, and in acknowledgements: no line is saved before its parents were sent."""
+    parents: dict[str, list[str]] = {id_: line["parents"] for id_, line in record.plan.items()}
+    for event, diffs, _ in record.listings():
+        shown = {diff["id"] for diff in diffs[: event["kept"]]}
+        for diff in event["rest"]:
+            listed = sorted(diff["parents"])
+            if parents.setdefault(diff["id"], listed) != listed:
+                yield Violation("2", f"{diff['id']} is shown with other parents", event)
+            if not shown.issuperset(parents[diff["id"]]):
+                yield Violation("3", f"{diff['id']} is shown before a parent", event)
+            shown.add(diff["id"])
+    early = 0
+    for id_, save in record.acknowledged.items():
+        last = max((record.first_sent.get(p, float("inf")) for p in parents[id_]), default=0)
+        early += last > record.first_sent[id_]
+        if last > save["end"]:
+            yield Violation("3", f"{id_} was saved before a parent was sent", save)
+    if record.plan:
+        yield f"{len(record('contents'))} listings; {early} diffs were sent before a parent"
+
+
+def only_sound_lines_are_saved(record: Evidence) -> Iterator[Finding]:
+    refused = 0
+    for save in record("save"):
+        flaw = record.plan[save["id"]]["flaw"] if save["id"] else None
+        refused += bool(flaw) and save["status"] != "saved"
+        if flaw and save["status"] == "saved":
+            yield Violation("4", f"a line was saved although {flaw}", save)
+        if not flaw and save["status"] in ("invalid", "malformed", "deleted"):
+            yield Violation("4", f"a sound line was refused for good: {save['error']}", save)
+    for event in record("contents"):
+        for diff in event["rest"] if event["circuit"] in record.planned_circuits else ():
+            sent = record.first_sent.get(diff["id"], float("inf"))
+            if sent > event["end"] or record.plan[diff["id"]]["flaw"]:
+                yield Violation("4", f"{diff['id']} is shown, but unsound or not yet sent", event)
+    if record.plan:
+        yield f"{refused} unsound lines refused"
+
+
+def graphs_equal_their_inputs(record: Evidence) -> Iterator[Finding]:
+    inputs = {event["circuit"]: simulator.parse(event["text"]) for event in record("input")}
+    for graph in record("graph"):
+        verdict = graph["verify"]
+        if verdict["code"] != 0:
+            yield Violation("4", f"verify refuses it: {verdict['error']}", graph)
+            continue
+        before, after = cost({"cost": verdict["before"]}), cost({"cost": verdict["after"]})
+        if after > before or after != (cost(graph) if graph["cost"] else before):
+            yield Violation("4", f"it costs {after}, from {before}, not {graph['cost']}", graph)
+        if graph["text"] is not None:
+            gates = simulator.parse(graph["text"])
+            if (sum(gate.name == "cx" for gate in gates), len(gates)) != after:
+                yield Violation("4", "the file does not have the reported cost", graph)
+            if not simulator.equal(inputs[graph["circuit"]], gates):
+                yield Violation("4", "simulation shows that it differs from the input", graph)
+    simulated = sum(graph["text"] is not None for graph in record("graph"))
+    yield f"{len(record('graph'))} graphs verified, {simulated} of them also simulated"
+
+
+def the_best_never_gets_worse(record: Evidence) -> Iterator[Finding]:
+    """For one client always; between clients, for a fresh read begun after another has ended."""
+    for circuit in record.replicas:
+        fresh = [read for read in record.reads(circuit) if not read["stale"]]
+        ends = [read["end"] for read in fresh]
+        best_by_then = list(itertools.accumulate(map(cost, fresh), min))
+        for read in fresh:
+            earlier = bisect.bisect_left(ends, read["start"])
+            if earlier and cost(read) > best_by_then[earlier - 1]:
+                what = f"a fresh read gave {cost(read)} after {best_by_then[earlier - 1]}"
+                yield Violation("4", what, read)
+        last: dict[float, Json] = {}
+        for read in record("best", circuit=circuit):
+            if "watcher" in read:
+                if cost(read) > cost(last.get(read["watcher"], read)):
+                    yield Violation("4", "one client reported worse than it had before", read)
+                last[read["watcher"]] = read
+    for result in record("result"):
+        counts = [point["two_qubit"] for point in result["report"].get("timeline", [])]
+        if counts != sorted(counts, reverse=True):
+            yield Violation("4", "the report's timeline rises", result)
+
+
+def a_minority_waits(record: Evidence) -> Iterator[Finding]:
+    for window, circuit in itertools.product(record("window"), record.replicas):
+        if record.has_majority(circuit, window):
+            continue
+        for save in _new_saves(record, circuit, window):
+            yield Violation("1", f"{save['id']} was saved with {window['name']}", save)
+        for read in record.reads(circuit):
+            if within(read, window) and not read["stale"] and len(window["sides"]) == 1:
+                yield Violation("5", f"a read was fresh with {window['name']}", read)
+
+
+def a_majority_goes_on(record: Evidence) -> Iterator[Finding]:
+    for window, circuit in itertools.product(record("window"), record.planned_circuits):
+        if record.has_majority(circuit, window):
+            ends = [save["end"] for save in _new_saves(record, circuit, window)]
+            if not ends:
+                yield Violation("5", f"nothing was saved with {window['name']}", window)
+            moments = [window["start"], *ends, window["end"]]
+            gap = max(b - a for a, b in itertools.pairwise(moments))
+            yield f"{window['name']}: {len(ends)} new saves, longest gap {gap:.2f} s"
+
+
+def _new_saves(record: Evidence, circuit: str, window: Json) -> list[Json]:
+    return [
+        save
+        for id_, save in record.acknowledged.items()
+        if save["circuit"] == circuit
+        if record.first_sent[id_] >= window["start"] and save["end"] <= window["end"]
+    ]
+
+
+RULES = (
+    saved_means_three,
+    saved_diffs_survive,
+    a_restarted_replica_never_says_absent,
+    digests_match_contents,
+    same_diffs_same_merges,
+    ancestors_come_first,
+    only_sound_lines_are_saved,
+    graphs_equal_their_inputs,
+    the_best_never_gets_worse,
+    a_minority_waits,
+    a_majority_goes_on,
+)

@@ -1,0 +1,97 @@
+"""Compares two circuits of h, x, rz and cx by state vectors, trusting nothing of regraft's."""
+
+import ast
+import cmath
+import math
+import operator
+import random
+import re
+from collections import defaultdict
+from functools import cache
+from typing import NamedTuple
+
+MOST_QUBITS = 12
+"""In one set of qubits that gates connect."""
+
+_GATE = re.compile(r"(h|x|rz|cx)(?:\((.*)\))? q\[(\d+)\](?:, ?q\[(\d+)\])?;")
+_OPERATORS = {
+    ast.Add: operator.add,
+    ast.Sub: operator.sub,
+    ast.Mult: operator.mul,
+    ast.Div: operator.truediv,
+}
+
+
+class Gate(NamedTuple):
+    name: str
+    angle: float
+    qubits: tuple[int, ...]
+
+
+def _value(node: ast.expr) -> float:
+    match node:
+        case ast.Constant(value=int() | float() as number):
+            return number
+        case ast.Name(id="pi"):
+            return math.pi
+        case ast.UnaryOp(op=ast.USub()):
+            return -_value(node.operand)
+        case ast.BinOp() if type(node.op) in _OPERATORS:
+            return float(_OPERATORS[type(node.op)](_value(node.left), _value(node.right)))
+    raise ValueError(f"cannot evaluate {ast.unparse(node)}")
+
+
+@cache
+def _gate(line: str) -> Gate:
+    if (found := _GATE.fullmatch(line)) is None:
+        raise ValueError(f"cannot read {line!r}")
+    name, angle, *qubits = found.groups()
+    radians = _value(ast.parse(angle, mode="eval").body) if angle else 0
+    return Gate(name, radians, tuple(int(qubit) for qubit in qubits if qubit))
+
+
+def parse(text: str) -> list[Gate]:
+    """The gates of a file with one statement on a line and one register, `q`."""
+    skipped = ("OPENQASM", "include", "qreg", "//")
+    return [_gate(line) for line in text.splitlines() if line and not line.startswith(skipped)]
+
+
+def equal(first: list[Gate], second: list[Gate]) -> bool:
+    """Whether both do the same to a random state, up to a global phase."""
+    linked: dict[int, frozenset[int]] = {}
+    for qubits in {gate.qubits for gate in first + second}:
+        part = frozenset(qubits).union(*(linked.get(qubit, ()) for qubit in qubits))
+        linked.update(dict.fromkeys(part, part))
+    parts: dict[frozenset[int], tuple[list[Gate], list[Gate]]] = defaultdict(lambda: ([], []))
+    for side, gates in enumerate((first, second)):
+        for gate in gates:
+            parts[linked[gate.qubits[0]]][side].append(gate)
+    return all(_equal_on(part, tuple(a), tuple(b)) for part, (a, b) in parts.items())
+
+
+@cache
+def _equal_on(qubits: frozenset[int], first: tuple[Gate, ...], second: tuple[Gate, ...]) -> bool:
+    if len(qubits) > MOST_QUBITS:
+        raise ValueError(f"{len(qubits)} connected qubits are too many to simulate")
+    bits = {qubit: 1 << place for place, qubit in enumerate(qubits)}
+    chance = random.Random(0)
+    start = [complex(chance.gauss(0, 1), chance.gauss(0, 1)) for _ in range(1 << len(qubits))]
+    ends = []
+    for gates in (first, second):
+        state = start
+        for gate in gates:
+            state = _apply(gate, bits[gate.qubits[0]], bits[gate.qubits[-1]], state)
+        ends.append(state)
+    phase = ends[0][0] / ends[1][0]
+    return all(abs(a - phase * b) < 1e-7 for a, b in zip(*ends, strict=True))
+
+
+def _apply(gate: Gate, bit: int, target: int, state: list[complex]) -> list[complex]:
+    places = range(len(state))
+    if gate.name == "rz":
+        turn = cmath.exp(1j * gate.angle)
+        return [state[i] * turn if i & bit else state[i] for i in places]
+    if gate.name == "h":
+        half = math.sqrt(0.5)
+        return [(state[i ^ bit] + (-state[i] if i & bit else state[i])) * half for i in places]
+    return [state[i ^ target] if gate.name == "x" or i & bit else state[i] for i in places]

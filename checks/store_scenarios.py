@@ -1,0 +1,146 @@
+"""Faults of the replicas, under a load of diffs and beside a real job."""
+
+import time
+
+from checks.client import Client
+from checks.cluster import SEARCHES, STORES, Cluster
+from checks.job import Job
+from checks.load import Load
+from checks.network import CLIENT
+from checks.trial import Trial
+
+PLANNED_SECONDS = 150
+
+
+class Siege:
+    """Five replicas and two workers. All circuits are on the same five, so all suffer alike."""
+
+    def __init__(self, trial: Trial, namespaces: bool) -> None:
+        self.trial = trial
+        self.cluster: Cluster = trial.cluster([STORES] * 5 + [SEARCHES] * 2, namespaces=namespaces)
+        self.load = Load(self.cluster.client, trial.seed, PLANNED_SECONDS)
+        self.replicas = self.load.group.replicas
+        sizes, seconds = ([40_000, 5_000], 60) if trial.full else ([8_000], 20)
+        self.job = Job(self.cluster.client, "job", trial.seed, sizes, seconds)
+        self.job.start()
+        self.job.groups[0].watch()
+        self._seconds = 4 if trial.full else 1
+        self.load.wait_for_save()
+
+    def pick(self, count: int) -> list[str]:
+        return self.trial.chance.sample(sorted(self.replicas), count)
+
+    def go_on_without(self, name: str, nodes: list[str]) -> list[str]:
+        """Holds a fault that three replicas outlast. Returns the holders of a diff saved in it."""
+        with self.trial.window(name, self.cluster.others(nodes), seconds=self._seconds):
+            self.load.wait_for_save()
+            return self.load.wait_for_save()
+
+    def stall(self, name: str, *sides: list[str]) -> None:
+        """Holds a fault that leaves no three replicas together."""
+        with self.trial.window(name, *sides, seconds=self._seconds):
+            self.load.group.best()
+
+    def recover(self, *stopped: str) -> None:
+        self.cluster.start(*stopped)
+        self.cluster.client.wait_until_ready()
+        self.load.wait_for_save()
+
+    def destroy_two(self, holders: list[str]) -> list[str]:
+        victims = self.trial.chance.sample(sorted(holders), 2)
+        self.cluster.kill(*victims)
+        self.cluster.wipe(*victims)
+        return victims
+
+
+def crashes(trial: Trial) -> None:
+    """Kills, pauses, lost and old disks, and a restart of every node."""
+    siege = Siege(trial, namespaces=False)
+    cluster = siege.cluster
+
+    old = [siege.replicas[0], trial.chance.choice(siege.replicas[1:])]
+    cluster.kill(*old)
+    cluster.back_up(*old)
+    siege.go_on_without("two killed", old)
+    siege.recover(*old)
+
+    paused = siege.pick(3)
+    cluster.pause(*paused)
+    siege.stall("three paused", cluster.others(paused))
+    cluster.resume(paused.pop())
+    holders = siege.go_on_without("two paused", paused)
+    victims = siege.destroy_two(holders)
+    cluster.resume(*paused)
+    siege.go_on_without("two of three holders destroyed", victims)
+    siege.recover(*victims)
+
+    cluster.kill(*old)
+    cluster.roll_back(*old)
+    siege.recover(*old)
+
+    cluster.kill(*cluster.nodes)
+    siege.recover(*cluster.nodes)
+
+    cluster.kill(*cluster.nodes)
+    wiped, damaged = siege.pick(2)
+    cluster.wipe(wiped)
+    cluster.damage(damaged)
+    siege.recover(*cluster.nodes)
+    conclude(siege.load, siege.job)
+
+
+def partitions(trial: Trial) -> None:
+    """Two-way and one-way partitions, and the loss of the only holders but one."""
+    siege = Siege(trial, namespaces=True)
+    cluster = siege.cluster
+
+    few = siege.replicas[:2]
+    cluster.partition(few, cluster.others(few))
+    siege.go_on_without("two parted, the client reaches all", few)
+    cluster.partition()
+    siege.recover()
+
+    a, b, c, d, e = siege.pick(5)
+    cluster.partition([a, b], [c, d], [e])
+    siege.stall("no three together", [a, b], [c, d], [e])
+    cluster.partition()
+    siege.recover()
+
+    mute = siege.pick(2)
+    cluster.partition(mute, [CLIENT, *cluster.others(mute)], one_way=True)
+    siege.go_on_without("two cannot send", mute)
+    cluster.partition()
+    siege.recover()
+
+    deaf = siege.replicas[:2]
+    cluster.partition(cluster.others(deaf), deaf, one_way=True)
+    siege.go_on_without("two hear only the client", deaf)
+    cluster.partition()
+    siege.recover()
+
+    away = siege.pick(2)
+    cluster.partition(away, [CLIENT, *cluster.others(away)])
+    victims = siege.destroy_two(siege.go_on_without("two cut off", away))
+    cluster.start(*victims)
+    siege.stall("one holder and two empty disks", away, cluster.others(away + victims))
+    cluster.partition()
+    siege.recover()
+    conclude(siege.load, siege.job)
+
+
+def observe(client: Client, seed: int, seconds: int) -> None:
+    """Loads a cluster that someone else harms, and must heal by the end."""
+    load = Load(client, seed, seconds, salt=time.time_ns() // 10**6 % 10**9)
+    job = Job(client, "job", seed, [100_000, 20_000, 5_000], seconds)
+    job.start()
+    job.groups[0].watch()
+    time.sleep(max(0, seconds - job.elapsed()))
+    client.wait_until_ready()
+    conclude(load, job)
+
+
+def conclude(load: Load, job: Job) -> None:
+    load.finish()
+    job.finish()
+    job.groups[0].settle()
+    job.fetch()

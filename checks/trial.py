@@ -1,0 +1,38 @@
+"""What a scenario is given: a seed, a folder, a record, and a way to start clusters."""
+
+import random
+import time
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+from checks.cluster import Cluster
+from checks.record import Record
+
+
+@dataclass(frozen=True)
+class Trial:
+    """`full` asks for long faults and large circuits, and has the judge apply time limits."""
+
+    binary: Path
+    folder: Path
+    seed: int
+    full: bool
+    record: Record
+    cleanup: ExitStack
+    chance: random.Random
+
+    def cluster(
+        self, roles: Sequence[str], name: str = "cluster", namespaces: bool = False, late: int = 0
+    ) -> Cluster:
+        shared = (self.binary, self.folder / name, self.record, self.cleanup)
+        return Cluster(*shared, roles, namespaces=namespaces, late=late)
+
+    @contextmanager
+    def window(self, name: str, *sides: Sequence[str], seconds: float = 0) -> Iterator[None]:
+        """Records a stretch, of `seconds` at least, in which only nodes of one side can talk."""
+        start = self.record.now()
+        yield
+        time.sleep(max(0, start + seconds - self.record.now()))
+        self.record.add("window", start, name=name, sides=sides)
