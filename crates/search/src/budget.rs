@@ -3,6 +3,9 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
+/// The share of the time left that a walk may take. Spelling out its proof takes the rest.
+const WALKING_SHARE: f64 = 0.75;
+
 /// When a run ends: at the first of these limits.
 #[derive(Clone, Copy, Debug)]
 pub struct Budget<'a> {
@@ -57,7 +60,8 @@ impl<'a> Meter<'a> {
             let now = Instant::now();
             let tries_a_second =
                 (self.tries as f64 + 1e4) / ((now - self.began).as_secs_f64() + 1e-2);
-            (until.saturating_duration_since(now).as_secs_f64() * tries_a_second) as u64
+            (until.saturating_duration_since(now).as_secs_f64() * tries_a_second * WALKING_SHARE)
+                as u64
         });
         in_time.min(self.tries_left())
     }

@@ -21,6 +21,14 @@ struct Dial {
     costs_time: bool,
 }
 
+/// The share of the way to its settings by which a usual win moves the centre.
+const PULL: f32 = 0.03;
+/// How much longer each failure makes walks, so that a search that wins nothing does not stay put.
+const CREEP: f32 = 0.001;
+
+/// The tries for each gate from which a search counts as mature.
+const MATURE_AGE: f32 = 500.0;
+
 const GATES: usize = 0;
 const TRIES_A_GATE: usize = 1;
 const HEAT: usize = 2;
@@ -30,14 +38,14 @@ const DIALS: [Dial; 4] = [
     Dial {
         start: 6.0,
         least: 4.5,
-        most: 11.0,
+        most: 10.0,
         spread: 0.7,
         costs_time: true,
     },
     Dial {
         start: 4.0,
         least: 2.0,
-        most: 14.0,
+        most: 12.0,
         spread: 1.0,
         costs_time: true,
     },
@@ -64,6 +72,8 @@ pub struct Effort {
     centre: [f32; 4],
     /// The running mean worth of a win.
     usual_worth: f32,
+    /// Roughly the tries that each gate has had.
+    age: f32,
     /// The tries since the last gain.
     stalled: u64,
 }
@@ -73,6 +83,7 @@ impl Default for Effort {
         Self {
             centre: DIALS.map(|dial| dial.start),
             usual_worth: 1.0,
+            age: 0.0,
             stalled: 0,
         }
     }
@@ -108,6 +119,7 @@ impl Effort {
             *own = (*own + other) / 2.0;
         }
         self.usual_worth = (self.usual_worth + other.usual_worth) / 2.0;
+        self.age = (self.age + other.age) / 2.0;
         self.stalled = other.stalled;
     }
 
@@ -138,30 +150,37 @@ impl Effort {
         plan
     }
 
-    /// Notes a walk that took `tries` and found wins of this `worth`, or none.
-    pub(crate) fn record(&mut self, plan: Plan, worth: f32, tries: u64) {
-        if worth <= 0.0 {
-            self.stalled += tries;
-            self.centre[TRIES_A_GATE] += knob!("CREEP", 0.001) as f32;
-            self.centre[GATES] += knob!("CREEPG", 0) as f32;
-        } else {
+    /// Notes a walk on a tile of `gates` that took `tries`, and found wins of this `worth` or none.
+    pub(crate) fn record(&mut self, plan: Plan, worth: f32, tries: u64, gates: i64) {
+        self.age += tries as f32 / gates.max(1) as f32;
+        if worth > 0.0 {
             self.stalled = 0;
-            let rate = knob!("RATE", 0.03) as f32;
-            let pull = rate * (worth / self.usual_worth).min(4.0);
-            self.usual_worth += rate * (worth.min(8.0 * self.usual_worth) - self.usual_worth);
-            let bias = [
-                knob!("BIASG", 0.1) as f32,
-                knob!("BIAS", 0.6) as f32,
-                knob!("BIASH", 0) as f32,
-                0.0,
-            ];
-            for ((centre, drawn), bias) in self.centre.iter_mut().zip(plan.0).zip(bias) {
-                *centre += pull * (drawn + bias - *centre);
+            let pull = PULL * (worth / self.usual_worth).min(4.0);
+            self.usual_worth += PULL * (worth.min(8.0 * self.usual_worth) - self.usual_worth);
+            // Long walks pay later than they seem to, and a search that has gone on long has time.
+            let patience = (knob!("PAT", 0.15) as f32
+                * (1.0 + self.age / knob!("AGE0", 30) as f32).log2())
+            .min(knob!("PATMAX", 0.8) as f32);
+            let leanings = [patience * knob!("BIASG", 0.25) as f32, patience, 0.0, 0.0];
+            for ((centre, drawn), leaning) in self.centre.iter_mut().zip(plan.0).zip(leanings) {
+                *centre += pull * (drawn + leaning - *centre);
             }
+        } else {
+            self.stalled = self.stalled.saturating_add(tries);
+            self.centre[TRIES_A_GATE] += CREEP;
         }
+        let shortest = (self.age / knob!("PASSES", 32) as f32).log2();
+        self.centre[TRIES_A_GATE] = self.centre[TRIES_A_GATE].max(shortest);
+        self.centre[GATES] = self.centre[GATES]
+            .max((self.centre[TRIES_A_GATE] - knob!("GFLOOR", 2) as f32).min(8.5));
         for (centre, dial) in self.centre.iter_mut().zip(DIALS) {
             *centre = centre.clamp(dial.least, dial.most);
         }
+    }
+
+    /// Whether the search has gone on for long enough to spare time for the tie-break.
+    pub(crate) fn is_mature(&self) -> bool {
+        self.age > MATURE_AGE
     }
 
     /// Whether so much has failed that more is not worth trying on `gates` gates.

@@ -49,20 +49,12 @@ impl Memory {
     }
 
     /// Takes a rewrite that was found elsewhere, to place wherever it fits. The caller must have
-    /// checked its proof. One that removes no cost or is already known is passed over.
+    /// checked its proof. One that removes no cost or is already known is passed over. Rewrites are placed
+    /// in the order in which they are learnt, which should be that of their discovery.
     pub fn learn(&self, rewrite: Arc<Rewrite>) {
         if rewrite.gain(self.library.gate_set()).two_qubit > 0 {
             self.remember(rewrite);
         }
-    }
-
-    /// The `count` rewrites that have gained most in this process. They come in the order of their
-    /// discovery, which is the best order in which to [learn](Self::learn) them.
-    pub fn best(&self, count: usize) -> Vec<Arc<Rewrite>> {
-        let mut best = ranked(&self.index.read());
-        best.truncate(count);
-        best.sort_by_key(|known| known.number);
-        best.iter().map(|known| known.rewrite.clone()).collect()
     }
 
     pub(crate) fn remember(&self, rewrite: Arc<Rewrite>) -> Option<Arc<Known>> {

@@ -22,6 +22,9 @@ const MANY_PLACES: usize = 4;
 /// The length of proof, for each gate of cost that it removes, at which a win is worth half.
 const DEAR_STEPS: f32 = 4000.0;
 
+/// The longest proof that is worth the removal of one gate without a cost.
+const STEPS_A_FREE_GATE: i64 = 200;
+
 /// A win, and the gates of the tile that it consumes.
 pub(super) struct Found {
     pub rewrite: Arc<Rewrite>,
@@ -43,9 +46,12 @@ impl Run<'_, '_> {
         // Where two threads have won on one shape, both take the first win, and their tiles stay alike.
         self.take_news();
         let worth = wins.into_iter().map(|found| self.commit(found, plan)).sum();
-        self.tile
-            .effort
-            .record(plan, worth, self.meter.tries - tries);
+        self.tile.effort.record(
+            plan,
+            worth,
+            self.meter.tries - tries,
+            self.tile.draft.cost.gates,
+        );
     }
 
     /// Where the latest win fell, or else a gate with a cost that few windows have held.
@@ -123,8 +129,8 @@ impl Run<'_, '_> {
 
     /// Places a new win wherever it fits, and returns what the walk that found it was worth.
     fn commit(&mut self, mut found: Found, plan: Plan) -> f32 {
-        // Wins in other gates alone would scramble a repetitive circuit for next to nothing.
-        if found.gain.two_qubit <= 0 && self.tile.draft.cost.gates > knob!("TIDY", 300) as i64 {
+        if found.gain.two_qubit <= 0 {
+            self.break_tie(&found);
             return 0.0;
         }
         let (gain, steps) = (
@@ -171,6 +177,16 @@ impl Run<'_, '_> {
         // The root keeps one lucky win from outweighing all the others.
         gain * (placed as f32).sqrt()
             / (1.0 + steps / (knob!("PRICE", DEAR_STEPS) as f32 * gain * placed as f32))
+    }
+
+    /// Places a win that removes only gates without a cost. Early on that would scramble a
+    /// repetitive circuit, and it is never worth a long proof.
+    fn break_tie(&mut self, found: &Found) {
+        let draft = &mut self.tile.draft;
+        let is_timely = self.tile.effort.is_mature() || draft.cost.two_qubit == 0;
+        if is_timely && found.rewrite.steps().len() as i64 <= STEPS_A_FREE_GATE * found.gain.gates {
+            draft.place(&found.rewrite, &found.consumed, &mut self.meter);
+        }
     }
 
     /// Anneals what a win makes, for longer the more places it fits, and folds what that gains into

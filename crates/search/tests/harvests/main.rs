@@ -293,12 +293,13 @@ fn one_win_is_placed_everywhere_whatever_the_angles() {
 }
 
 #[test]
-fn the_best_rewrites_serve_another_process_without_a_walk() {
+fn learnt_rewrites_serve_another_process_without_a_walk() {
     let (here, there) = (memory(), memory());
-    Judge::new(triangles(4, 1)).lease(&mut Searcher::new(here.clone(), 10), tries(100_000));
-    here.best(100)
+    let found = Judge::new(triangles(4, 1)).lease(&mut Searcher::new(here, 10), tries(100_000));
+    found
+        .diffs
         .into_iter()
-        .for_each(|rewrite| there.learn(rewrite));
+        .for_each(|placed| there.learn(placed.rewrite));
     let mut judge = Judge::new(triangles(3, 77));
     let harvest = judge.lease(&mut Searcher::new(there, 11), tries(200));
     assert!(harvest.gain.two_qubit >= 3);
