@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 use fastrand::Rng;
-use regraft_anneal::{Annealer, MAX_WINDOW_GATES, Matcher};
+use regraft_anneal::{Annealer, MAX_WINDOW_GATES, Matcher, Tuning};
 use regraft_check::Checker;
 use regraft_circuit::simulate::equal_up_to_phase;
 use regraft_circuit::{Angle, Circuit, Cost, Coupling, Gate, Kind, Op, read_qasm};
@@ -256,14 +256,19 @@ fn empty_and_oversized_windows_give_nothing() {
 }
 
 #[test]
-fn a_pair_cancels_among_thousands_of_commuting_gates() {
+fn a_cold_walk_finds_a_pair_among_thousands_of_commuting_gates() {
     let library = Library::builtin();
     let fan: String = (1..3000)
         .chain([7])
         .map(|target| format!("cx q[0],q[{target}];"))
         .collect();
     let window = parse(&library, 3000, &fan);
-    let wins = annealer(&library, 12).walk(&window, None, 30_000, &|| false);
+    let mut annealer = annealer(&library, 12);
+    annealer.tuning = Tuning {
+        hot: 0.0,
+        cold: 0.0,
+    };
+    let wins = annealer.walk(&window, None, 30_000, &|| false);
     let checker = Checker::new(Arc::clone(&library));
     let checked = wins
         .into_iter()
