@@ -132,3 +132,26 @@ fn saved_diffs_are_selected_and_the_export_verifies() {
     );
     assert_eq!(export().status.code(), Some(2), "no file is written over");
 }
+
+#[test]
+fn the_rules_that_the_manual_suggests_are_listed() {
+    let manual = include_str!("../../../../docs/operations.md");
+    let table = manual
+        .split_once("| Rule | Use |")
+        .unwrap()
+        .1
+        .split("\n\n")
+        .next()
+        .unwrap();
+    let library = regraft_rules::Library::builtin();
+    let listed: Vec<_> = library
+        .rules()
+        .iter()
+        .map(|rule| rule.display(library.gate_set()).to_string())
+        .collect();
+    let suggested: Vec<_> = table.split('`').skip(1).step_by(2).collect();
+    assert!(!suggested.is_empty());
+    for rule in suggested {
+        assert!(listed.iter().any(|text| text == rule), "{rule}");
+    }
+}
