@@ -46,7 +46,7 @@ pub fn lease_seeds() -> Vec<Vec<u8>> {
     };
     let asks = [
         Ask::Lease(LeaseAsk::default()),
-        Ask::Progress(Progress::default()),
+        Ask::Progress(vec![Progress::default()]),
     ];
     let answers = [Answer::Grant(grant.into()), Answer::Tally(Tally::default())];
     asks.iter()

@@ -35,7 +35,7 @@ pub enum Ask {
     /// Answered by [`Answer::Grant`].
     Lease(LeaseAsk),
     /// Answered by [`Answer::Quote`]. Sent once the diffs that it speaks of are saved.
-    Progress(Progress),
+    Progress(Vec<Progress>),
     /// Answered by [`Answer::Quote`].
     Quote,
     /// Answered by [`Answer::Tally`], by any replica's steward.

@@ -216,8 +216,10 @@ impl StewardHost {
                 let grant = self.steward.lease(&ask, self.now_ms());
                 grant.map_or(Answer::Elsewhere, |grant| Answer::Grant(Box::new(grant)))
             }
-            Ask::Progress(progress) => {
-                self.steward.progress(&progress);
+            Ask::Progress(reports) => {
+                reports
+                    .iter()
+                    .for_each(|progress| self.steward.progress(progress));
                 Answer::Quote(self.steward.quote())
             }
             Ask::Quote => Answer::Quote(self.steward.quote()),

@@ -14,7 +14,7 @@ use regraft_search::{Budget, Harvest, Memory, Searcher, TileSearch};
 use rustix::time::{ClockId, clock_gettime};
 
 pub(crate) use self::crew::Crew;
-use self::outbox::Outbox;
+use self::outbox::{Delivery, Outbox};
 use self::scheduler::{Held, Leased};
 use self::venue::Venue;
 use crate::announcement::unix_ms;
@@ -192,10 +192,7 @@ impl Worker {
     /// steward costs little, and a worker that is cut off stays useful.
     fn move_on(&mut self, stint: &mut Stint) -> Option<Leased> {
         // The next tile of a whole circuit overlaps this one, so it must include what was found.
-        if stint.whole {
-            self.publish(stint, false);
-        }
-        let published = self.outbox.last(&stint.venue).filter(|_| stint.whole);
+        let published = stint.whole.then(|| self.publish(stint, false));
         let held = Held {
             venue: stint.venue.clone(),
             lease: stint.lease,
@@ -241,7 +238,7 @@ impl Worker {
         leased
     }
 
-    fn publish(&mut self, stint: &mut Stint, released: bool) {
+    fn publish(&mut self, stint: &mut Stint, released: bool) -> Delivery {
         let mut progress = Progress {
             lease: stint.lease,
             released,
@@ -260,6 +257,6 @@ impl Worker {
             progress.effort = Some(harvest.effort);
             diffs = harvest.diffs;
         }
-        self.outbox.send(&self.crew, &stint.venue, diffs, progress);
+        self.outbox.send(&self.crew, &stint.venue, diffs, progress)
     }
 }

@@ -12,6 +12,9 @@ const MAX_LEASE_MS: f64 = 10_000.0;
 const LEASE_MS_PER_WORKER: f64 = 10.0;
 /// With this much for each gate, cutting and opening a tile are a small part of its lease.
 const LEASE_MS_PER_GATE: f64 = 0.008;
+/// With this much for each gate in all tiles together, cutting them is a small part of the steward's
+/// one core.
+const LEASE_MS_PER_LEASED_GATE: f64 = 0.002;
 /// What the first pass takes. Until every gate has had that, leases are no longer.
 const FIRST_PASS_MS_PER_GATE: f64 = 0.003;
 /// Leases grow with the time that each worker has spent here, as walks do.
@@ -52,6 +55,7 @@ impl Terms {
         };
         let lease_ms = (MIN_LEASE_MS + LEASE_MS_PER_WORKER * crowd)
             .max(ms_per_gate * tile_gates as f64)
+            .max(LEASE_MS_PER_LEASED_GATE * crowd * tile_gates as f64)
             .max(LEASE_SHARE_OF_SPENT * 1e3 * spent_s / crowd)
             .min(MAX_LEASE_MS);
         Self {

@@ -1,14 +1,17 @@
 //! Saves a worker's harvests in the background, in order for each circuit.
+//!
+//! Whatever has queued up behind a slow save or a busy steward goes out together, so a backlog
+//! costs one round trip and not one for each harvest.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use futures::future::{BoxFuture, FutureExt, Shared};
-use regraft_diff::Placed;
+use regraft_diff::{GateId, Placed};
 use regraft_node::Error;
 use regraft_store::{Batch, GroupId, Record};
+use tokio::sync::{mpsc, oneshot};
 
 use super::Crew;
 use super::venue::Venue;
@@ -18,14 +21,40 @@ use crate::service::ask_steward;
 /// How long after a job's end its diffs are still worth saving, for a later `fetch`.
 const GRACE: Duration = Duration::from_secs(30);
 const RETRY: Duration = Duration::from_millis(250);
+const MAX_TOGETHER: usize = 64;
 
 /// Ends once a harvest is saved and reported, or given up.
-pub(super) type Delivery = Shared<BoxFuture<'static, ()>>;
+pub(super) type Delivery = oneshot::Receiver<()>;
 
-/// One queue for each circuit, so that a circuit whose replicas are away holds up no other.
+/// What the steward is told once a harvest is saved. Dropping it ends the [`Delivery`].
+type Notice = (Progress, oneshot::Sender<()>);
+
+struct Parcel {
+    diffs: Vec<Placed>,
+    bytes: usize,
+    ticket: (Instant, u64),
+    notice: Notice,
+}
+
+struct Lane {
+    venue: Arc<Venue>,
+    /// Bounded by [`Crew::has_outbox_room`], which workers heed.
+    parcels: mpsc::UnboundedSender<Parcel>,
+}
+
+/// One lane for each circuit, so that a circuit whose replicas are away holds up no other.
 #[derive(Default)]
 pub(super) struct Outbox {
-    last: HashMap<GroupId, Delivery>,
+    lanes: HashMap<GroupId, Lane>,
+}
+
+/// The memory that `diffs` hold. A rewrite that others also hold is counted in part.
+fn weight(diffs: &[Placed]) -> usize {
+    let weight = |placed: &Placed| {
+        let rewrite = placed.rewrite.memory_bytes() / Arc::strong_count(&placed.rewrite);
+        size_of::<Placed>() + size_of::<GateId>() * placed.diff.spent().count() + rewrite
+    };
+    size_of::<Parcel>() + diffs.iter().map(weight).sum::<usize>()
 }
 
 impl Outbox {
@@ -36,44 +65,59 @@ impl Outbox {
         venue: &Arc<Venue>,
         diffs: Vec<Placed>,
         progress: Progress,
-    ) {
-        let ticket = (Instant::now(), rand::random());
-        let batches = {
-            let mut state = venue.state.lock();
-            state.unsaved.insert(ticket);
-            Batch::of_diffs(&diffs, |rewrite| state.saved_rewrites.contains(&rewrite))
-        };
-        let bytes: usize = batches.iter().map(Batch::weight).sum();
-        crew.outbox_bytes.fetch_add(bytes, Relaxed);
-        let group = venue.entry.spec.id;
-        let earlier = self.last.remove(&group);
-        let (crew, venue, runtime) = (crew.clone(), venue.clone(), &crew.runtime);
-        let task = runtime.spawn(async move {
-            if let Some(earlier) = earlier {
-                earlier.await;
-            }
-            if let Err(cause) = save(&crew, &venue, batches).await {
-                let expected = venue.is_over(Duration::ZERO) || matches!(cause, Error::Deleted);
-                if !expected {
-                    tracing::warn!(%cause, circuit = venue.entry.name, "a harvest was dropped");
-                }
-            }
-            crew.outbox_bytes.fetch_sub(bytes, Relaxed);
-            venue.state.lock().unsaved.remove(&ticket);
-            if let Some(Answer::Quote(quote)) =
-                ask_steward(&crew.client, &venue.entry.spec, &Ask::Progress(progress)).await
-            {
-                venue.hear(quote);
+    ) -> Delivery {
+        self.lanes.retain(|_, lane| !lane.venue.is_over(GRACE));
+        let lane = self.lanes.entry(venue.entry.spec.id).or_insert_with(|| {
+            let ((parcels, to_save), (notices, to_report)) =
+                (mpsc::unbounded_channel(), mpsc::channel(MAX_TOGETHER));
+            crew.runtime
+                .spawn(save_all(crew.clone(), venue.clone(), to_save, notices));
+            crew.runtime
+                .spawn(report_all(crew.clone(), venue.clone(), to_report));
+            Lane {
+                venue: venue.clone(),
+                parcels,
             }
         });
-        self.last
-            .retain(|_, delivery| delivery.clone().now_or_never().is_none());
-        self.last.insert(group, task.map(drop).boxed().shared());
+        let (ticket, bytes) = ((Instant::now(), rand::random()), weight(&diffs));
+        venue.state.lock().unsaved.insert(ticket);
+        crew.outbox_bytes.fetch_add(bytes, Relaxed);
+        let (done, delivery) = oneshot::channel();
+        let _stopping = lane.parcels.send(Parcel {
+            diffs,
+            bytes,
+            ticket,
+            notice: (progress, done),
+        });
+        delivery
     }
+}
 
-    /// The last thing that was sent for a circuit.
-    pub fn last(&self, venue: &Venue) -> Option<Delivery> {
-        self.last.get(&venue.entry.spec.id).cloned()
+async fn save_all(
+    crew: Arc<Crew>,
+    venue: Arc<Venue>,
+    mut lane: mpsc::UnboundedReceiver<Parcel>,
+    notices: mpsc::Sender<Notice>,
+) {
+    let mut parcels = Vec::new();
+    while lane.recv_many(&mut parcels, MAX_TOGETHER).await > 0 {
+        let batches = {
+            let state = venue.state.lock();
+            let diffs = parcels.iter().flat_map(|parcel| &parcel.diffs);
+            Batch::of_diffs(diffs, |rewrite| state.saved_rewrites.contains(&rewrite))
+        };
+        if let Err(cause) = save(&crew, &venue, batches).await
+            && !venue.is_over(Duration::ZERO)
+            && !matches!(cause, Error::Deleted)
+        {
+            tracing::warn!(%cause, circuit = venue.entry.name, "a harvest was dropped");
+        }
+        for parcel in parcels.drain(..) {
+            crew.outbox_bytes.fetch_sub(parcel.bytes, Relaxed);
+            venue.state.lock().unsaved.remove(&parcel.ticket);
+            // A report is a hint, so a steward that is this far behind does without it.
+            let _dropped = notices.try_send(parcel.notice);
+        }
     }
 }
 
@@ -91,4 +135,15 @@ async fn save(crew: &Crew, venue: &Venue, batches: Vec<Batch>) -> Result<(), Err
         }));
     }
     Ok(())
+}
+
+async fn report_all(crew: Arc<Crew>, venue: Arc<Venue>, mut lane: mpsc::Receiver<Notice>) {
+    let mut notices = Vec::new();
+    while lane.recv_many(&mut notices, MAX_TOGETHER).await > 0 {
+        let (reports, _deliveries): (Vec<_>, Vec<_>) = notices.drain(..).unzip();
+        let answer = ask_steward(&crew.client, &venue.entry.spec, &Ask::Progress(reports)).await;
+        if let Some(Answer::Quote(quote)) = answer {
+            venue.hear(quote);
+        }
+    }
 }

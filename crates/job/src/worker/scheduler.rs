@@ -53,8 +53,8 @@ fn size(venue: &Arc<Venue>) -> f64 {
 
 impl Crew {
     /// Tries until it has a lease, or no circuit is open.
-    pub(super) async fn next_lease(self: &Arc<Self>, held: Option<Held>) -> Option<Leased> {
-        if let Some(published) = held.as_ref().and_then(|held| held.published.clone()) {
+    pub(super) async fn next_lease(self: &Arc<Self>, mut held: Option<Held>) -> Option<Leased> {
+        if let Some(published) = held.as_mut().and_then(|held| held.published.take()) {
             let _late = timeout(MAX_UNSAVED, published).await;
         }
         loop {
