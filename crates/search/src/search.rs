@@ -176,11 +176,7 @@ impl<'b> Run<'_, 'b> {
             self.tile.tidying = Some(Tidying::new(&self.tile.draft.tile));
         } else {
             let tries = self.meter.tries;
-            match self
-                .tile
-                .alternatives
-                .pop_if(|_| self.searcher.rng.random_bool(knob!("CAND", 0.25)))
-            {
+            match self.tile.alternatives.pop() {
                 Some(alternative) => self.try_alternative(alternative),
                 None => self.try_window(),
             }

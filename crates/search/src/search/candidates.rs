@@ -9,7 +9,7 @@ use regraft_diff::{Candidate, GateId, Snapshot};
 use super::Run;
 
 /// The most candidates of a tile that are tried.
-const MAX_CANDIDATES: usize = 16;
+const MAX_CANDIDATES: usize = 8;
 
 /// A merge candidate, and the gates that it replaces as they were when the tile was opened.
 pub(super) struct Alternative {
@@ -73,9 +73,6 @@ impl Run<'_, '_> {
         let draft = &mut self.tile.draft;
         let best = wins.into_iter().max_by_key(|win| win.gain);
         let paying = best.filter(|win| (cost - draft.cost + win.gain).two_qubit > 0);
-        if knob!("DBG", 0) > 0.0 {
-            eprintln!("CAND {} {}", candidate.gain.two_qubit, paying.is_some());
-        }
         if paying
             .and_then(|win| draft.place(&win.rewrite, &win.consumed, &mut self.meter))
             .is_none()

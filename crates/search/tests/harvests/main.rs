@@ -167,13 +167,7 @@ fn merge_candidates_give_valid_diffs_whether_or_not_they_stay() {
     for seed in 0..60 {
         // One worker's wins are saved but not chosen, and reach another as candidates.
         let mut judge = Judge::new(random(4, 40, seed));
-        judge.lease(
-            &mut first,
-            Budget {
-                credits: 12,
-                ..tries(3_000)
-            },
-        );
+        judge.lease(&mut first, tries(3_000));
         let mut tile = judge.tile();
         let unchosen = judge.open(&mut loser).run(&mut loser, tries(30_000));
         let offered: Vec<_> = unchosen
