@@ -22,6 +22,7 @@ from checks.trial import Trial
 SCENARIOS: dict[str, Callable[[Trial], None]] = {
     "crashes": store_scenarios.crashes,
     "partitions": store_scenarios.partitions,
+    "storm": store_scenarios.storm,
     "failover": job_scenarios.failover,
     "three-unreachable": job_scenarios.three_unreachable,
     "two-dead": job_scenarios.two_dead,
@@ -32,7 +33,7 @@ WAVES = {
     "quick": [["crashes", "partitions"], ["failover", "three-unreachable"]],
     "full": [
         ["crashes", "partitions", "workers-cut-off"],
-        ["failover", "three-unreachable"],
+        ["storm", "failover", "three-unreachable"],
         ["two-dead"],
     ],
 }

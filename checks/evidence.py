@@ -35,7 +35,7 @@ class Listing(NamedTuple):
 
 def cost(event: Json) -> tuple[float, float]:
     """Orders reads of the best. The bare input has no cost, and is the worst."""
-    value = event["cost"]
+    value = event.get("cost")
     return (value["two_qubit"], value["gates"]) if value else (math.inf, math.inf)
 
 

@@ -6,6 +6,7 @@ import json
 from collections.abc import Callable, Sequence
 
 from checks.client import Client
+from checks.evidence import cost
 from checks.program import Stream
 from checks.record import Json
 
@@ -40,6 +41,17 @@ class Group:
         words = ("store", "best", self.address, "--every", "100ms", "--timeout", "2s")
         stream = Stream(self.client.program.client_command(*words), note)
         self.client.cleanup.callback(stream.close)
+
+    def wait_for_new_best(self) -> None:
+        """Waits until the watcher sees a cheaper graph than a fresh read now gives."""
+        seen: Json = {}
+
+        def fresh() -> bool:
+            seen.update(self.best())
+            return seen.get("stale") is False
+
+        self._record.wait("a fresh read", fresh)
+        self._record.wait("a new best", lambda: cost(self.watched) < cost(seen))
 
     def keep_reading(self, pause_seconds: float) -> Callable[[], None]:
         """Starts a reader for each replica and one of the best. Returns what stops them."""

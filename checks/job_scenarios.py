@@ -5,23 +5,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from checks.cluster import BOTH, SEARCHES, STORES
-from checks.group import Group
 from checks.job import Job
 from checks.trial import Trial
 
 CUT_OFF_SECONDS = 60
-
-
-def _wait_for_new_best(trial: Trial, group: Group) -> None:
-    """Waits for a better best than a fresh read now gives. The group must be watched."""
-    seen = {}
-
-    def fresh() -> bool:
-        seen.update(group.best())
-        return seen.get("stale") is False
-
-    trial.record.wait("a fresh read", fresh)
-    trial.record.wait("a new best", lambda: group.watched.get("number", 0) > seen["number"])
 
 
 def failover(trial: Trial) -> None:
@@ -36,7 +23,7 @@ def failover(trial: Trial) -> None:
     group = kept.groups[0]
     group.watch()
     orphan.groups[0].watch()
-    _wait_for_new_best(trial, group)
+    group.wait_for_new_best()
 
     for extractor in group.replicas[: 2 if trial.full else 1]:
         start = trial.record.now()
@@ -44,12 +31,12 @@ def failover(trial: Trial) -> None:
         time.sleep(
             0.25
         )  # Lets what the dead one had sent be saved, so that it is not taken as new.
-        _wait_for_new_best(trial, group)
+        group.wait_for_new_best()
         trial.record.add("failover", start, circuit=group.name)
 
     trial.record.add("join", node=cluster.join(), job=kept.name)
     orphan.fetch()
-    _wait_for_new_best(trial, orphan.groups[0])
+    orphan.groups[0].wait_for_new_best()
     kept.finish()
     orphan.fetch()
     kept.fetch()
@@ -93,8 +80,13 @@ def two_dead(trial: Trial) -> None:
     clusters[2].kill(*jobs[2].groups[0].replicas[:2])
     for job in jobs:
         job.finish()
-    for name in names[1:]:
-        trial.record.add("comparison", job=name, undisturbed=names[0])
+    searched = [
+        sum(node.get("readings", {}).get("search_seconds", 0) for node in status["nodes"])
+        for status in (cluster.client.status() for cluster in clusters)
+    ]
+    for name, seconds in zip(names[1:], searched[1:], strict=True):
+        share = seconds / searched[0]
+        trial.record.add("comparison", job=name, undisturbed=names[0], search_share=share)
 
 
 def workers_cut_off(trial: Trial) -> None:

@@ -50,8 +50,8 @@ def two_dead_cost_little(record: Evidence) -> Iterator[Finding]:
         harmed, whole = (_report(record, event[key]) for key in ("job", "undisturbed"))
         share = _removed(harmed) / _removed(whole)
         what = (
-            f"removed {_removed(harmed)} of {_removed(whole)} ({share:.1%}), in a reported"
-            f" {_searched(harmed):.0f} of {_searched(whole):.0f} s of search"
+            f"removed {_removed(harmed)} of {_removed(whole)} ({share:.1%});"
+            f" its living nodes had {event['search_share']:.0%} of the search time"
         )
         yield f"{event['job']}: {what}"
         if share < LEAST_SHARE:
@@ -129,17 +129,13 @@ def _removed(report: Json) -> int:
     return sum(c["before"]["two_qubit"] - c["after"]["two_qubit"] for c in report["circuits"])
 
 
-def _searched(report: Json) -> float:
-    return float(sum(circuit["search_seconds"] for circuit in report["circuits"]))
-
-
 def _workers(report: Json, node: str) -> list[Json]:
     return [w for w in report.get("workers", []) if w["name"].startswith(f"{node}/")]
 
 
 def _readings(record: Evidence, node: str) -> list[tuple[Json, Json]]:
     pairs = ((status, each) for status in record("status") for each in status["nodes"])
-    return [(s, each["readings"]) for s, each in pairs if each["name"] == node and each["readings"]]
+    return [(s, n["readings"]) for s, n in pairs if n["name"] == node and n.get("readings")]
 
 
 RULES = (

@@ -8,6 +8,7 @@ from checks.job import Job
 from checks.load import Load
 from checks.network import CLIENT
 from checks.trial import Trial
+from checks.weather import Weather
 
 PLANNED_SECONDS = 150
 
@@ -86,6 +87,8 @@ def crashes(trial: Trial) -> None:
     cluster.wipe(wiped)
     cluster.damage(damaged)
     siege.recover(*cluster.nodes)
+    if trial.full:
+        siege.job.groups[0].wait_for_new_best()
     conclude(siege.load, siege.job)
 
 
@@ -126,6 +129,26 @@ def partitions(trial: Trial) -> None:
     cluster.partition()
     siege.recover()
     conclude(siege.load, siege.job)
+
+
+def storm(trial: Trial) -> None:
+    """Random faults that overlap each other, catching up, and the job's deadline."""
+    cluster = trial.cluster([STORES] * 7 + [SEARCHES] * 2, namespaces=True)
+    load = Load(cluster.client, trial.seed, PLANNED_SECONDS)
+    job = Job(cluster.client, "job", trial.seed, [30_000, 5_000], 30)
+    job.start()
+    job.groups[0].watch()
+    stop_reading = job.groups[0].keep_reading(2)
+    weather = Weather(cluster, trial.chance)
+    for _ in range(4):
+        weather.lose_two_disks()
+        for _ in range(14):
+            weather.change()
+            time.sleep(trial.chance.expovariate(2))
+        weather.calm()
+        load.wait_for_save()
+    stop_reading()
+    conclude(load, job)
 
 
 def observe(client: Client, seed: int, seconds: int) -> None:

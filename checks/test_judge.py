@@ -60,7 +60,7 @@ def store_events() -> list[Json]:
 
 
 def result(job: str, end: float) -> Json:
-    circuit = {"name": "x", "before": BEFORE, "after": AFTER, "search_seconds": 1}
+    circuit = {"name": "x", "before": BEFORE, "after": AFTER}
     report = {
         "circuits": [circuit],
         "timeline": [BEFORE, AFTER],
@@ -77,7 +77,7 @@ def job_events() -> list[Json]:
 
     return [
         *(result("short", 9.5), result("long", 50)),
-        event("comparison", 50, job="short", undisturbed="long"),
+        event("comparison", 50, job="short", undisturbed="long", search_share=1),
         *(status(21, 1), status(28, 2), status(35, 3), status(42, 0)),
         event("cut off", 40, start=20, nodes=["w"], job="long"),
         event("failover", 20, "failover"),
