@@ -163,7 +163,6 @@ impl Annealer {
         self.window.load(&self.matcher, task.window, &mut self.log);
         (self.best, self.marks) = (self.window.gain, vec![self.log.len()]);
         let (start, settling) = (self.tries, SETTLING_TRIES * gates as u64);
-let period = knob("PERIOD", 30.); self.window.mix = knob("MIX", 0.) as f32;
         let quench = (2.0 * settling as f64 / task.tries as f64).clamp(QUENCH.0, QUENCH.1);
         loop {
             let done = ((self.tries - start) as f64 / task.tries as f64)
@@ -175,7 +174,6 @@ let period = knob("PERIOD", 30.); self.window.mix = knob("MIX", 0.) as f32;
                 (0..rounds).for_each(|_| self.round(task, 0.0));
                 break;
             }
-            if self.rng.f64() < 256. / (period * gates as f64) { self.finder.wind *= -1; }
             self.round(task, self.tuning.at(done, quench));
         }
         self.moves += self.log.len() as u64;

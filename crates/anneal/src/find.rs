@@ -35,7 +35,7 @@ pub(crate) struct Finder {
     /// The moves that the last search drew.
     pub drawn: ArrayVec<Match, MAX_DRAWN>,
     /// How many trie nodes have been entered.
-    pub work: u64, pub wind: i32,
+    pub work: u64,
     path: [PortIx; MAX_LEFT],
     registers: [RunIx; 256],
     /// Counts down the chances of the moves passed over; the move that ends it is drawn.
@@ -61,7 +61,7 @@ impl Finder {
             chances: [("DOWN", 2.), ("CHANCE", 0.6), ("UP", 2.)]
                 .map(|(n, d)| (crate::matcher::knob(n, d) * 1000.) as i32),
             drawn: ArrayVec::new(),
-            work: 0, wind: crate::matcher::knob("WIND", 0.) as i32,
+            work: 0,
             path: [0; MAX_LEFT],
             registers: [0; 256],
             clock: 0,
@@ -197,7 +197,7 @@ impl Search<'_> {
             .iter()
             .take_while(|leaf| leaf.rise <= finder.allowance)
         {
-            finder.clock -= if leaf.rise == 0 { finder.chances[1] + finder.wind * leaf.dir } else { finder.chances[(leaf.rise.signum() + 1) as usize] };
+            finder.clock -= finder.chances[(leaf.rise.signum() + 1) as usize];
             if finder.clock < 0 {
                 finder.clock = finder.rng.i32(0..2 * CERTAIN);
                 let found = Match {

@@ -31,7 +31,7 @@ type Signature = (Vec<Growth>, Vec<AngleExpr>, Vec<Pattern>);
 impl Matcher {
     /// Compiles the rules that are of use to a walk, once each up to commutation.
     pub fn new(library: Arc<Library>) -> Self {
-let run = knob("RUN", 0.) as i32; let colours = Colours::new(&library);
+        let colours = Colours::new(&library);
         let kinds = Kinds::new(&library, &colours);
         let rise = |rule: &Rule| kinds.energy(&rule.right) - kinds.energy(&rule.left);
         let mut rules: Vec<_> = (0..)
@@ -53,10 +53,10 @@ let run = knob("RUN", 0.) as i32; let colours = Colours::new(&library);
             if let Some((compiled, signature)) = matcher.compile(index, &draft)
                 && !seen.contains(&signature)
             {
-let rule = matcher.library.rule(index).unwrap(); let [l, r] = [&rule.left, &rule.right].map(|s| Trace::new(s, &matcher.colours));
- draft.insert(
+                draft.insert(
                     &signature.0,
-                    Leaf { dir: (r.lateness() - l.lateness()).signum(), rise: rise + run * (r.run_count() - l.run_count()),
+                    Leaf {
+                        rise,
                         index: matcher.moves.len() as u32,
                     },
                 );

@@ -91,11 +91,6 @@ impl<'a> Trace<'a> {
             .filter(move |&gate| self.earlier[gate] & after == 0 && self.later[gate] & before == 0)
     }
 
-    pub fn lateness(&self) -> i32 {
-        let pairs = |m: GateMask| bits(m).filter(|&g| self.gates[g].arity() == 2).count() as i32;
-        (0..self.gates.len()).filter(|&g| self.gates[g].angle.as_constant().is_none()).map(|g| pairs(self.earlier[g]) - pairs(self.later[g])).sum()
-    }
-    pub fn run_count(&self) -> i32 { (0..6).map(|w| ports_on(self.gates, w).map(|(g, p, _)| self.runs[g][p]).max().unwrap_or(0) as i32).sum() }
     pub fn all(&self) -> GateMask {
         ((1_u64 << self.gates.len()) - 1) as GateMask
     }

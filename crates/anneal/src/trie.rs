@@ -61,7 +61,7 @@ pub(crate) struct Growth {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Leaf {
     pub rise: Energy,
-    pub index: u32, pub dir: i32,
+    pub index: u32,
 }
 
 /// A trie under construction.
