@@ -25,14 +25,13 @@ def failover(trial: Trial) -> None:
     orphan.groups[0].watch()
     group.wait_for_new_best()
 
-    for extractor in group.replicas[: 2 if trial.full else 1]:
+    harms = {"killed": cluster.kill} | ({"frozen": cluster.pause} if trial.full else {})
+    for extractor, (how, harm) in zip(group.replicas, harms.items(), strict=False):
         start = trial.record.now()
-        cluster.kill(extractor)
-        time.sleep(
-            0.25
-        )  # Lets what the dead one had sent be saved, so that it is not taken as new.
+        harm(extractor)
+        time.sleep(0.25)  # Lets what it had sent be saved, so that it is not taken as new.
         group.wait_for_new_best()
-        trial.record.add("failover", start, circuit=group.name)
+        trial.record.add("failover", start, circuit=group.name, how=how)
 
     trial.record.add("join", node=cluster.join(), job=kept.name)
     orphan.fetch()

@@ -39,9 +39,10 @@ def jobs_end_on_time(record: Evidence) -> Iterator[Finding]:
 
 def extraction_fails_over(record: Evidence) -> Iterator[Finding]:
     for event in record("failover") if record.timed else ():
-        what = f"a new best came {event['end'] - event['start']:.2f} s after the extractor died"
+        seconds = event["end"] - event["start"]
+        what = f"a new best came {seconds:.2f} s after the extractor was {event['how']}"
         yield what
-        if event["end"] - event["start"] > FAILOVER_SECONDS:
+        if seconds > FAILOVER_SECONDS:
             yield Violation("failover", what, event)
 
 

@@ -29,7 +29,7 @@ class Namespaces(Loopback):
 
     def __init__(self, nodes: Sequence[str], cleanup: ExitStack) -> None:
         super().__init__(nodes)
-        self._block = "10.77.0"
+        self._block = "192.168.213"
         self._prefix = f"regraft-check-{secrets.token_hex(3)}-"
         for host in self.hosts:
             subprocess.run(["ip", "netns", "add", self._prefix + host], check=True)

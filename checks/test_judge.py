@@ -80,7 +80,7 @@ def job_events() -> list[Json]:
         event("comparison", 50, job="short", undisturbed="long", search_share=1),
         *(status(21, 1), status(28, 2), status(35, 3), status(42, 0)),
         event("cut off", 40, start=20, nodes=["w"], job="long"),
-        event("failover", 20, "failover"),
+        event("failover", 20, "failover", how="killed"),
         event("join", 20, "join", node="w"),
         event("wait", 20, "wait", what="it", happened=True),
         event("done", 51, "done"),
