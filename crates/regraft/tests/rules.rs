@@ -1,0 +1,85 @@
+//! `regraft rules`, and the libraries it makes at work in `optimize` and `verify`.
+
+#[allow(dead_code, reason = "shared with the tests of `optimize`")]
+#[path = "optimize/harness.rs"]
+mod harness;
+
+use harness::{Desk, HEADER, stderr};
+
+const GATES: &str =
+    "regraft-rules 1\ngate h cost 0\ngate x cost 0\ngate rz cost 0\ngate cx cost 1\n";
+
+/// The two `cx` cancel once the rotation has passed one of them.
+fn assert_removes_both_cx(desk: &Desk, rules: &str) {
+    desk.write(
+        "a.qasm",
+        &format!("{HEADER}cx q[0],q[1]; rz(0.3) q[0]; cx q[0],q[1];"),
+    );
+    desk.succeed(&format!(
+        "optimize a.qasm --out out --tries 10000 --rules {rules}"
+    ));
+    desk.succeed(&format!(
+        "verify a.qasm out/a.qasm out/a.proof --rules {rules}"
+    ));
+    assert!(!desk.read("out/a.qasm").contains("cx"));
+}
+
+#[test]
+fn a_generated_library_is_sound_and_usable() {
+    let desk = Desk::new();
+    desk.write(
+        "recipe",
+        &format!("{GATES}enumerate 2 wires 3 gates of h, cx, rz(a)\n"),
+    );
+    desk.succeed("rules generate recipe --out made");
+    desk.succeed("rules check made");
+    assert_removes_both_cx(&desk, "made");
+}
+
+#[test]
+fn an_imported_library_is_usable_and_its_gaps_are_told() {
+    let desk = Desk::new();
+    let h = r#"["h", ["Q0"], ["Q0"]]"#;
+    let unknown = r#"["u3", ["Q0"], ["Q0", "P0", "P0", "P0"]]"#;
+    desk.write(
+        "ecc.json",
+        &format!(r#"[[], {{"0_3": [[[], []], [[], [{h}, {h}]], [[], [{unknown}]]]}}]"#),
+    );
+    let output = desk.run("rules import ecc.json --out imported");
+    assert!(output.status.success());
+    assert!(stderr(&output).contains("left out 1 circuits in which gate `u3` is not supported"));
+    assert_removes_both_cx(&desk, "imported");
+}
+
+#[test]
+fn a_false_rule_is_named_before_any_search() {
+    let desk = Desk::new();
+    desk.write(
+        "false",
+        &format!("{GATES}h 0; h 0 -> nothing\nrz(pi/2^40) 0 -> nothing\n"),
+    );
+    desk.write("a.qasm", &format!("{HEADER}h q[0];"));
+    for (line, code) in [
+        ("rules check false", 1),
+        ("optimize a.qasm --out out --rules false", 2),
+    ] {
+        let output = desk.run(line);
+        assert_eq!(output.status.code(), Some(code), "{line}");
+        assert!(
+            stderr(&output).contains("false: line 7: rule 1 `rz(pi/2^40) 0 -> nothing` is false")
+        );
+    }
+    assert!(!desk.path("out/a.qasm").exists());
+    assert_eq!(desk.run("rules check absent").status.code(), Some(2));
+}
+
+#[test]
+fn no_file_is_replaced() {
+    let desk = Desk::new();
+    desk.write("recipe", GATES);
+    assert_eq!(
+        desk.run("rules generate recipe --out recipe").status.code(),
+        Some(2)
+    );
+    assert_eq!(desk.read("recipe"), GATES);
+}
