@@ -81,6 +81,21 @@ fn search(file: &PathBuf, library: &Arc<Library>, args: &Args) -> Result<String>
             diffs += harvest.diffs.len();
             reused += harvest.reused;
             folded += harvest.folded;
+            if std::env::var("E").is_ok() {
+                let mut k = std::collections::BTreeMap::new();
+                for p in &harvest.diffs {
+                    let g = p.rewrite.gain(library.gate_set());
+                    let e = k
+                        .entry((
+                            g.two_qubit.min(1),
+                            p.rewrite.before().gates.len().ilog2().min(6),
+                        ))
+                        .or_insert((0, 0));
+                    e.0 += 1;
+                    e.1 += p.diff.consumed.len();
+                }
+                eprintln!("{name} {k:?}");
+            }
             tries += harvest.tries;
             for placed in &harvest.diffs {
                 let mut encoded = Vec::new();

@@ -20,6 +20,8 @@ pub(crate) struct Draft {
     pub tile: Tokened,
     coupling: Option<Arc<Coupling>>,
     pub cost: Cost,
+    /// Whether to make the many small diffs that remove only a rotation and free nothing else.
+    pub is_thorough: bool,
     /// The diffs not yet harvested, parents first.
     pub diffs: Vec<Placed>,
     /// How many windows each gate has been in.
@@ -36,6 +38,7 @@ impl Draft {
             library,
             tile: Tokened::new(&gates.circuit),
             coupling,
+            is_thorough: false,
             diffs: Vec::new(),
             wear: vec![0; gates.ids.len()],
             ids: gates.ids,

@@ -26,9 +26,6 @@ const PULL: f32 = 0.03;
 /// How much longer each failure makes walks, so that a search that wins nothing does not stay put.
 const CREEP: f32 = 0.001;
 
-/// The tries for each gate from which a search counts as mature.
-const MATURE_AGE: f32 = 500.0;
-
 const GATES: usize = 0;
 const TRIES_A_GATE: usize = 1;
 const HEAT: usize = 2;
@@ -178,9 +175,8 @@ impl Effort {
         }
     }
 
-    /// Whether the search has gone on for long enough to spare time for the tie-break.
-    pub(crate) fn is_mature(&self) -> bool {
-        self.age > MATURE_AGE
+    pub(crate) fn age(&self) -> f32 {
+        self.age
     }
 
     /// Whether so much has failed that more is not worth trying on `gates` gates.

@@ -62,17 +62,19 @@ impl FirstPass {
             let Some(node) = self.waiting.pop() else {
                 return self.next_stage(rules, placer);
             };
-            let tile = &placer.draft.tile;
+            let (tile, is_thorough) = (&placer.draft.tile, placer.draft.is_thorough);
             if !tile.graph.is_live(node) {
                 continue;
             }
             if let Stage::Parities(parities) = &mut self.stage {
-                if let Some(gates) = parities.route(rules, tile, node, &mut placer.meter.tries) {
+                if let Some(gates) =
+                    parities.route(rules, tile, node, is_thorough, &mut placer.meter.tries)
+                {
                     place(rules, placer, &gates, |circuit| {
                         gadget::prove(rules, circuit)
                     });
                 }
-            } else if let Some(route) = carry::route(rules, tile, node) {
+            } else if let Some(route) = carry::route(rules, tile, node, is_thorough) {
                 place(rules, placer, &route.gates, |_| Some(route.steps));
             }
         }

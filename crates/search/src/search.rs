@@ -24,6 +24,11 @@ use crate::shape::Tokened;
 
 /// The gates that one sweep looks known rewrites up at before it places any.
 const SWEEP_GATES: usize = 1 << 16;
+/// Each diff costs the store and the extractor as much as a hundred tries. So the first pass is
+/// thorough only on a small tile, or once each gate has had this many tries and wins have taken
+/// most of the spare rotations with them.
+const THOROUGH_AGE: f32 = 50.0;
+const SMALL_TILE_GATES: i64 = 1000;
 /// After a tidying that gains nothing, walks get this many times its tries before the next.
 const WALKS_A_TIDYING: u64 = 10;
 
@@ -195,6 +200,9 @@ impl<'b> Run<'_, 'b> {
             self.searcher.memory.clone(),
         );
         if !tidying.first_pass.is_done() {
+            let draft = &mut self.tile.draft;
+            draft.is_thorough = self.tile.effort.age() > knob!("THOROUGH", THOROUGH_AGE) as f32
+                || draft.cost.gates < SMALL_TILE_GATES;
             tidying
                 .first_pass
                 .advance(&memory.pass_rules, &mut self.placer());

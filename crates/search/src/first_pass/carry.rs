@@ -18,13 +18,21 @@ pub(super) struct Route {
 }
 
 /// The steps that merge the gate with an earlier one, or drop it.
-pub(super) fn route(rules: &PassRules, tile: &Tokened, node: Node) -> Option<Route> {
+pub(super) fn route(
+    rules: &PassRules,
+    tile: &Tokened,
+    node: Node,
+    is_thorough: bool,
+) -> Option<Route> {
     let graph = &tile.graph;
     if let Some(rule) = rules.drop(graph.op(node)) {
         return Some(Route {
             gates: vec![node],
             steps: vec![Step { rule, anchor: 0 }],
         });
+    }
+    if knob!("LAZY", 2) > 0.0 && !is_thorough && !graph.op(node).angle.is_zero() {
+        return None;
     }
     let face = |port: Port| (graph.op(port.node()).kind, port.side());
     let is_on_same_wires = |other: Node| {

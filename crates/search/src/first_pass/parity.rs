@@ -6,6 +6,7 @@ use regraft_diff::graph::{Node, Port};
 use rustc_hash::FxHashSet;
 
 use super::PassRules;
+use super::rules::GadgetRules;
 use crate::shape::Tokened;
 
 /// The most gates that a rotation is moved past. They all become part of its diff.
@@ -41,6 +42,7 @@ impl Parities {
         rules: &PassRules,
         tile: &Tokened,
         node: Node,
+        is_thorough: bool,
         tries: &mut u64,
     ) -> Option<Vec<Node>> {
         let (gadgets, kind, wires) = (
@@ -55,7 +57,14 @@ impl Parities {
                 let found = trace_back(rules, tile, &mut gates);
                 *tries += gates.len() as u64 / 16;
                 gates.reverse();
-                return found.map(|()| gates);
+                let frees_xors = || {
+                    [gates[0], node]
+                        .into_iter()
+                        .any(|end| is_enclosed(gadgets, tile, end))
+                };
+                let is_wanted =
+                    found.is_some() && (is_thorough || knob!("LAZY", 2) < 2.0 || frees_xors());
+                return is_wanted.then_some(gates);
             }
         } else if kind == gadgets.xor {
             self.values[wires[1] as usize] ^= self.values[wires[0] as usize];
@@ -70,6 +79,13 @@ impl Parities {
         }
         None
     }
+}
+
+/// Whether the rotation's value is made just before it and unmade just after.
+fn is_enclosed(gadgets: GadgetRules, tile: &Tokened, node: Node) -> bool {
+    let is_target = |port: Port| port.side() == 1 && tile.graph.op(port.node()).kind == gadgets.xor;
+    tile.edges(node)
+        .all(|(_, _, end)| end.is_some_and(is_target))
 }
 
 /// Follows the value that `gates[0]` rotates back in time, adding each gate met, until it stands

@@ -22,6 +22,8 @@ const MANY_PLACES: usize = 4;
 /// The length of proof, for each gate of cost that it removes, at which a win is worth half.
 const DEAR_STEPS: f32 = 4000.0;
 
+/// The tries for each gate after which there is time for gates without a cost.
+const TIE_BREAK_AGE: f32 = 500.0;
 /// The longest proof that is worth the removal of one gate without a cost.
 const STEPS_A_FREE_GATE: i64 = 200;
 
@@ -183,7 +185,7 @@ impl Run<'_, '_> {
     /// repetitive circuit, and it is never worth a long proof.
     fn break_tie(&mut self, found: &Found) {
         let draft = &mut self.tile.draft;
-        let is_timely = self.tile.effort.is_mature() || draft.cost.two_qubit == 0;
+        let is_timely = self.tile.effort.age() > TIE_BREAK_AGE || draft.cost.two_qubit == 0;
         if is_timely && found.rewrite.steps().len() as i64 <= STEPS_A_FREE_GATE * found.gain.gates {
             draft.place(&found.rewrite, &found.consumed, &mut self.meter);
         }
