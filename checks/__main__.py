@@ -25,6 +25,7 @@ SCENARIOS: dict[str, Callable[[Trial], None]] = {
     "storm": store_scenarios.storm,
     "failover": job_scenarios.failover,
     "three-unreachable": job_scenarios.three_unreachable,
+    "unreachable-late": job_scenarios.unreachable_late,
     "two-dead": job_scenarios.two_dead,
     "workers-cut-off": job_scenarios.workers_cut_off,
 }
@@ -33,7 +34,7 @@ WAVES = {
     "quick": [["crashes", "partitions"], ["failover", "three-unreachable"]],
     "full": [
         ["crashes", "partitions", "workers-cut-off"],
-        ["storm", "failover", "three-unreachable"],
+        ["storm", "failover", "three-unreachable", "unreachable-late"],
         ["two-dead"],
     ],
 }

@@ -4,7 +4,7 @@ import itertools
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from checks.cluster import BOTH, SEARCHES, STORES
+from checks.cluster import BOTH, SEARCHES, STORES, Cluster
 from checks.job import Job
 from checks.trial import Trial
 
@@ -41,10 +41,10 @@ def failover(trial: Trial) -> None:
     kept.fetch()
 
 
-def three_unreachable(trial: Trial) -> None:
-    """Three of one circuit's five replicas fall silent until after the deadline."""
-    cluster = trial.cluster([STORES] * 9 + [SEARCHES] * (3 if trial.full else 1))
-    sizes, seconds = ([30_000] * 5, 30) if trial.full else ([5_000] * 3, 15)
+def _job_with_a_victim(trial: Trial, workers: int, seconds: int) -> tuple[Cluster, Job, list[str]]:
+    """Starts a job, and picks three of its first circuit's replicas that the fewest others need."""
+    cluster = trial.cluster([STORES] * 9 + [SEARCHES] * workers)
+    sizes = [30_000] * 5 if trial.full else [5_000] * 3
     job = Job(cluster.client, "job", trial.seed, sizes, seconds)
     job.start()
     victim = job.groups[0]
@@ -54,16 +54,34 @@ def three_unreachable(trial: Trial) -> None:
     def harmed(nodes: tuple[str, ...]) -> int:
         return sum(set(nodes) <= set(group.replicas) for group in job.groups)
 
-    silent = min(itertools.combinations(victim.replicas, 3), key=harmed)
-    time.sleep(1)
+    return cluster, job, list(min(itertools.combinations(victim.replicas, 3), key=harmed))
+
+
+def _finish_without(trial: Trial, cluster: Cluster, job: Job, silent: list[str]) -> None:
     cluster.pause(*silent)
     with trial.window("three unreachable", cluster.others(silent)):
-        for group in job.groups:
-            group.best()
+        if job.seconds - job.elapsed() > 5:
+            for group in job.groups:
+                group.best()
         job.finish()
     cluster.resume(*silent)
     cluster.client.wait_until_ready()
     job.fetch()
+
+
+def three_unreachable(trial: Trial) -> None:
+    """Three of one circuit's five replicas fall silent early, until after the deadline."""
+    workers, seconds = (3, 30) if trial.full else (1, 15)
+    cluster, job, silent = _job_with_a_victim(trial, workers, seconds)
+    time.sleep(1)
+    _finish_without(trial, cluster, job, silent)
+
+
+def unreachable_late(trial: Trial) -> None:
+    """The same, so late that the client has no time to count the nodes as down."""
+    cluster, job, silent = _job_with_a_victim(trial, workers=1, seconds=15)
+    time.sleep(max(0, job.seconds - 1.5 - job.elapsed()))
+    _finish_without(trial, cluster, job, silent)
 
 
 def two_dead(trial: Trial) -> None:

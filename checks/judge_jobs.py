@@ -8,6 +8,8 @@ from checks.record import Json
 
 FAILOVER_SECONDS = 5
 LEAST_SHARE = 0.95
+WRITING_SECONDS = 0.5
+"""A fault this close to a client's exit may have come after its last read."""
 IDLE_SECONDS = 10
 """A worker that makes no try for this long has stopped searching."""
 
@@ -62,7 +64,9 @@ def two_dead_cost_little(record: Evidence) -> Iterator[Finding]:
 def only_lost_circuits_are_stale(record: Evidence) -> Iterator[Finding]:
     """For the results of a job that ended while some replicas were out of reach."""
     for window, result in itertools.product(record("window"), record("result", command="optimize")):
-        if window["name"] != "three unreachable" or result["end"] > window["end"]:
+        if window["name"] != "three unreachable":
+            continue
+        if not window["start"] + WRITING_SECONDS < result["end"] <= window["end"]:
             continue
         for graph in record("graph", end=result["end"]):
             circuit = graph["circuit"]
@@ -79,7 +83,8 @@ def only_lost_circuits_are_stale(record: Evidence) -> Iterator[Finding]:
                 early = min((cost(r) for r in reads if within(r, window)), default=cost(graph))
                 if graph["stale"] or cost(graph) > early:
                     yield Violation("stale", "a circuit with a majority was affected", graph)
-                yield f"{circuit} kept its majority: {early[0]} then {cost(graph)[0]}"
+                if cost(graph) < early:
+                    yield f"{circuit} kept its majority, and gained {early[0] - cost(graph)[0]}"
 
 
 def cut_off_workers_keep_searching(record: Evidence) -> Iterator[Finding]:
