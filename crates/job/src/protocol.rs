@@ -164,6 +164,8 @@ pub struct Quote {
     pub cost: Cost,
     /// How many workers hold a lease.
     pub workers: u32,
+    /// How many tiles are waiting for their last diffs.
+    pub handovers: u32,
     /// Whether nothing is left to try.
     pub exhausted: bool,
 }

@@ -85,6 +85,7 @@ impl Steward {
             .get_or_insert_with(|| Payoff::new(extractor.cost()));
         for placed in news.diffs {
             self.feed.count(&placed.rewrite);
+            self.leases.arrived(placed.id);
             extractor.offer(placed);
         }
         self.read_diffs = news.read;
@@ -107,7 +108,7 @@ impl Steward {
     /// [`Steward::settle`]; no other is proposed until then.
     pub fn propose(&mut self, now_ms: u64) -> Option<Selection> {
         let extraction = self.extraction.as_mut()?;
-        self.leases.lapse(now_ms, &mut extraction.extractor);
+        self.leases.settle(now_ms, &mut extraction.extractor);
         let selection = extraction.propose(now_ms);
         let busy = extraction.saving || !self.leases.is_empty();
         self.note_cost();
@@ -166,11 +167,11 @@ impl Steward {
         let workers = self.leases.workers(ask.held.map(|(name, _)| name)) + 1;
         let extractor = &mut self.extraction.as_mut()?.extractor;
         let terms = Terms::new(extractor.gate_count(), workers.max(expected), spent_s);
-        let name = LeaseName {
+        let fresh = LeaseName {
             steward: self.name,
             number: self.granted,
         };
-        let (lease, tile) = self.leases.grant(name, ask, terms, extractor, now_ms);
+        let (name, lease, tile) = self.leases.grant(fresh, ask, terms, extractor, now_ms);
         let (whole, lease_ms) = (lease.whole, lease.owed_ms);
         self.granted += 1;
         self.last_needed_ms = now_ms;
@@ -199,7 +200,7 @@ impl Steward {
     }
 
     /// Takes a worker's report.
-    pub fn progress(&mut self, progress: &Progress) {
+    pub fn progress(&mut self, progress: &Progress, now_ms: u64) {
         let began_ms = progress.work.began_ms;
         let work = self.tally.workers.entry(progress.worker.clone());
         work.or_insert_with(|| Work {
@@ -213,19 +214,16 @@ impl Steward {
         if let Some(payoff) = &mut self.payoff {
             payoff.record(progress.work.search_s, self.cost);
         }
-        if let Some(lease) = self.leases.get_mut(progress.lease) {
-            lease.owed_ms = 0;
-            if progress.exhausted && progress.work.diffs == 0 {
-                self.exhausted_gates.0 += if lease.whole {
-                    self.exhausted_gates.1
-                } else {
-                    lease.gates
-                };
-            }
+        let lease = self.leases.report(progress, now_ms);
+        if let Some(lease) = lease.filter(|_| progress.exhausted && progress.work.diffs == 0) {
+            self.exhausted_gates.0 += if lease.whole {
+                self.exhausted_gates.1
+            } else {
+                lease.gates
+            };
         }
-        if let Some(extraction) = self.extraction.as_mut().filter(|_| progress.released) {
-            self.leases
-                .release(progress.lease, &mut extraction.extractor);
+        if let Some(extraction) = &mut self.extraction {
+            self.leases.settle(now_ms, &mut extraction.extractor);
         }
     }
 
@@ -237,6 +235,7 @@ impl Steward {
                 .as_ref()?
                 .rate(self.leases.owed_ms() as f64 / 1e3),
             cost: self.cost,
+            handovers: self.leases.handovers() as u32,
             workers: self.leases.workers(None) as u32,
             exhausted: self.exhausted_gates.0 >= self.exhausted_gates.1,
         })

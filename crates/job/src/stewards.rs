@@ -217,9 +217,10 @@ impl StewardHost {
                 grant.map_or(Answer::Elsewhere, |grant| Answer::Grant(Box::new(grant)))
             }
             Ask::Progress(reports) => {
+                let now_ms = self.now_ms();
                 reports
                     .iter()
-                    .for_each(|progress| self.steward.progress(progress));
+                    .for_each(|progress| self.steward.progress(progress, now_ms));
                 Answer::Quote(self.steward.quote())
             }
             Ask::Quote => Answer::Quote(self.steward.quote()),

@@ -228,12 +228,13 @@ impl Worker {
             }
             wait = if can_search { Duration::ZERO } else { PATIENCE };
         };
-        let renewed = stint.whole
-            && leased
-                .as_ref()
-                .is_some_and(|next| Arc::ptr_eq(&next.venue, &stint.venue));
-        if stint.found.is_some() || !renewed {
-            self.publish(stint, true);
+        let stays = leased
+            .as_ref()
+            .filter(|next| Arc::ptr_eq(&next.venue, &stint.venue));
+        let kept = stays.is_some_and(|next| next.grant.tile.is_none());
+        // The steward itself takes back a whole circuit when it hands out the next.
+        if stint.found.is_some() || !(kept || (stint.whole && stays.is_some())) {
+            self.publish(stint, !kept);
         }
         leased
     }

@@ -152,14 +152,17 @@ impl Bench {
             let cost = grant.quote.cost - harvest.gain;
             let work = Work::of(&harvest, harvest.tries as f64 / (1e3 * TRIES_PER_MS as f64));
             let (exhausted, effort) = (harvest.exhausted, Some(harvest.effort));
-            self.steward.progress(&Progress {
-                lease: grant.lease,
-                released: !grant.whole,
-                exhausted,
-                effort,
-                work,
-                worker: String::new(),
-            });
+            self.steward.progress(
+                &Progress {
+                    lease: grant.lease,
+                    released: !grant.whole,
+                    exhausted,
+                    effort,
+                    work,
+                    worker: String::new(),
+                },
+                self.now_ms(),
+            );
             let now = self.steward.quote().map_or(cost, |quote| quote.cost);
             standing
                 .removed

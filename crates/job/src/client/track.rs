@@ -77,7 +77,8 @@ impl<'a> Track<'a> {
             let level = quote
                 .is_some_and(|quote| self.fresh && self.follower.chosen().cost() <= quote.cost);
             self.exhausted = level && quote.is_some_and(|quote| quote.exhausted);
-            let deserted = began >= search_end && quote.is_some_and(|quote| quote.workers == 0);
+            let deserted = began >= search_end
+                && quote.is_some_and(|quote| quote.workers + quote.handovers == 0);
             if self.exhausted || (deserted && level) {
                 return;
             }

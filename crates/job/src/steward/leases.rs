@@ -1,19 +1,34 @@
 //! The open leases of one extractor, and when a worker should keep the tile that it has.
+//!
+//! A worker saves through any replica, and the steward's own may lag behind. So a tile is free only
+//! once its last diff has reached the extractor. Leased any sooner, its work would be done twice.
 
 use std::collections::BTreeMap;
 
-use regraft_diff::Tile;
+use regraft_diff::{DiffId, Tile};
 use regraft_extract::{Extractor, LeaseId};
+use rustc_hash::FxHashSet;
 
 use super::terms::Terms;
-use crate::protocol::{LeaseAsk, LeaseName};
+use crate::protocol::{LeaseAsk, LeaseName, Progress};
 
 /// A lease lapses when it is overdue by its own length and this much.
 const GRACE_MS: u64 = 4_000;
-/// How long a worker that has moved on has to get its last diffs saved.
-const HANDOVER_MS: u64 = 10_000;
-/// A lease that is extended for lack of room gets this part of the usual time.
+/// How long a worker's last diffs have to be saved, and then to reach the extractor.
+const HANDOVER_MS: u64 = 20_000;
+/// A lease that is extended because the store is behind gets this part of the usual time.
 const EXTENSION_DIVISOR: u64 = 3;
+/// At least this many of the diffs that reached the extractor last are remembered.
+const RECENT_DIFFS: usize = 100_000;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    Held,
+    /// Its worker has gone on to another tile here.
+    Superseded,
+    /// Its worker has given it back.
+    Returned,
+}
 
 pub(super) struct Lease {
     tile: LeaseId,
@@ -22,76 +37,117 @@ pub(super) struct Lease {
     /// The time that has been granted and not yet reported.
     pub owed_ms: u64,
     lapses_ms: u64,
-    /// Whether its worker has gone on to another tile here.
-    superseded: bool,
+    stage: Stage,
+    /// The last diff that was reported, until the extractor has it or the time given has passed.
+    awaited: Option<(DiffId, u64)>,
 }
 
 #[derive(Default)]
-pub(super) struct Leases(BTreeMap<LeaseName, Lease>);
+pub(super) struct Leases {
+    open: BTreeMap<LeaseName, Lease>,
+    /// The older and the newer half.
+    recent: [FxHashSet<DiffId>; 2],
+}
 
 impl Leases {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    pub fn get_mut(&mut self, name: LeaseName) -> Option<&mut Lease> {
-        self.0.get_mut(&name)
+        self.open.is_empty()
     }
 
     /// How many workers hold a lease, besides the holder of `but`.
     pub fn workers(&self, but: Option<LeaseName>) -> usize {
-        self.0
+        let held = self
+            .open
             .iter()
-            .filter(|&(&name, lease)| !lease.superseded && Some(name) != but)
-            .count()
+            .filter(|(_, lease)| lease.stage == Stage::Held);
+        held.filter(|&(&name, _)| Some(name) != but).count()
+    }
+
+    /// How many tiles are waiting for their last diffs.
+    pub fn handovers(&self) -> usize {
+        self.open.len() - self.workers(None)
     }
 
     pub fn owed_ms(&self) -> u64 {
-        self.0.values().map(|lease| lease.owed_ms).sum()
+        self.open.values().map(|lease| lease.owed_ms).sum()
     }
 
-    pub fn release(&mut self, name: LeaseName, extractor: &mut Extractor) {
-        if let Some(lease) = self.0.remove(&name) {
+    /// Notes that the extractor has been offered `diff`.
+    pub fn arrived(&mut self, diff: DiffId) {
+        if self.recent[1].len() >= RECENT_DIFFS {
+            self.recent.swap(0, 1);
+            self.recent[1].clear();
+        }
+        self.recent[1].insert(diff);
+    }
+
+    /// Takes a worker's report, and returns its lease if that is open.
+    pub fn report(&mut self, progress: &Progress, now_ms: u64) -> Option<&Lease> {
+        let lease = self.open.get_mut(&progress.lease)?;
+        lease.owed_ms = lease
+            .owed_ms
+            .saturating_sub((progress.work.search_s * 1e3) as u64);
+        lease.lapses_ms = lease.lapses_ms.max(now_ms + GRACE_MS);
+        if let Some(&last) = progress.work.samples.last() {
+            lease.awaited = Some((last, now_ms + HANDOVER_MS));
+        }
+        if progress.released {
+            (lease.stage, lease.owed_ms) = (Stage::Returned, 0);
+        }
+        Some(lease)
+    }
+
+    /// Frees the tiles whose diffs are all in, and those whose workers have fallen silent.
+    pub fn settle(&mut self, now_ms: u64, extractor: &mut Extractor) {
+        let recent = &self.recent;
+        let is_over = |_: &LeaseName, lease: &mut Lease| {
+            lease.awaited.take_if(|(diff, until_ms)| {
+                *until_ms < now_ms || recent.iter().any(|half| half.contains(diff))
+            });
+            lease.awaited.is_none() && (lease.stage == Stage::Returned || lease.lapses_ms < now_ms)
+        };
+        for (_, lease) in self.open.extract_if(.., is_over) {
             extractor.release(lease.tile);
         }
     }
 
-    pub fn lapse(&mut self, now_ms: u64, extractor: &mut Extractor) {
-        for (_, lease) in self.0.extract_if(.., |_, lease| lease.lapses_ms < now_ms) {
-            extractor.release(lease.tile);
-        }
-    }
-
-    /// Opens the lease `name`: on a new tile, which is returned, or on the one that the worker holds.
+    /// Extends the lease that the worker holds, or opens the lease `fresh` and returns its tile.
     pub fn grant(
         &mut self,
-        name: LeaseName,
+        fresh: LeaseName,
         ask: &LeaseAsk,
         terms: Terms,
         extractor: &mut Extractor,
         now_ms: u64,
-    ) -> (&Lease, Option<Tile>) {
-        let whole = terms.tile_gates >= extractor.gate_count();
-        let (mut lease, tile) = match self.renew(ask, terms, extractor, now_ms) {
-            Some(lease) => (lease, None),
+    ) -> (LeaseName, &Lease, Option<Tile>) {
+        self.settle(now_ms, extractor);
+        let (name, mut lease, tile) = match self.renew(ask, terms, extractor, now_ms) {
+            Some((name, lease)) => (name, lease, None),
             None => {
+                let whole = terms.tile_gates >= extractor.gate_count();
                 let (id, tile) = extractor.lease(terms.tile_gates);
-                let gates = tile.gates.ids.len();
+                let (gates, owed_ms) = (tile.gates.ids.len(), terms.lease_ms);
                 (
+                    fresh,
                     Lease {
                         tile: id,
                         gates,
                         whole,
-                        owed_ms: terms.lease_ms,
+                        owed_ms,
                         lapses_ms: 0,
-                        superseded: false,
+                        stage: Stage::Held,
+                        awaited: None,
                     },
                     Some(tile),
                 )
             }
         };
         lease.lapses_ms = now_ms + 2 * terms.lease_ms + GRACE_MS;
-        (self.0.entry(name).insert_entry(lease).into_mut(), tile)
+        (
+            name,
+            self.open.entry(name).insert_entry(lease).into_mut(),
+            tile,
+        )
     }
 
     /// Takes out the lease that the worker holds, if it should go on with that tile.
@@ -101,37 +157,31 @@ impl Leases {
         terms: Terms,
         extractor: &mut Extractor,
         now_ms: u64,
-    ) -> Option<Lease> {
+    ) -> Option<(LeaseName, Lease)> {
         let (name, cost) = ask.held?;
-        let mut lease = self.0.remove(&name)?;
-        if lease.whole {
-            // A worker that is level with the best keeps its own line, and the walk that it is on.
-            if terms.tile_gates >= extractor.gate_count()
-                && cost.two_qubit == extractor.cost().two_qubit
-            {
-                return Some(Lease {
-                    owed_ms: terms.lease_ms,
-                    ..lease
-                });
-            }
-            extractor.release(lease.tile);
-            return None;
-        }
+        let mut lease = self.open.remove(&name)?;
+        let gates = extractor.gate_count();
+        // A worker that is level with the best keeps its own line, and the walk that it is on.
+        let is_level = lease.whole
+            && terms.tile_gates >= gates
+            && cost.two_qubit == extractor.cost().two_qubit;
+        let is_ahead = lease.whole && lease.awaited.is_some() && cost < extractor.cost();
         // While the store is slow, tiles come back late. A new one would overlap them.
-        let room_is_coming = self.0.values().any(|other| other.superseded);
-        if room_is_coming && !extractor.has_room(terms.tile_gates) && self.fit(terms, extractor) {
-            return Some(Lease {
-                owed_ms: terms.lease_ms / EXTENSION_DIVISOR,
-                ..lease
-            });
+        let all_fit = (self.workers(None) + 1) * terms.tile_gates <= gates;
+        let must_wait = !lease.whole
+            && all_fit
+            && self.handovers() > 0
+            && !extractor.has_room(terms.tile_gates);
+        if is_level || is_ahead || must_wait {
+            lease.owed_ms = terms.lease_ms / if is_level { 1 } else { EXTENSION_DIVISOR };
+            return Some((name, lease));
         }
-        (lease.superseded, lease.lapses_ms) = (true, now_ms + HANDOVER_MS);
-        self.0.insert(name, lease);
+        if lease.whole {
+            extractor.release(lease.tile);
+        } else {
+            (lease.stage, lease.lapses_ms) = (Stage::Superseded, now_ms + HANDOVER_MS);
+            self.open.insert(name, lease);
+        }
         None
-    }
-
-    /// Whether every worker can have a tile of its own.
-    fn fit(&self, terms: Terms, extractor: &Extractor) -> bool {
-        (self.workers(None) + 1) * terms.tile_gates <= extractor.gate_count()
     }
 }
