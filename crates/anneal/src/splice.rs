@@ -21,7 +21,7 @@ struct Cut {
     /// The first and last run of the match.
     runs: [RunIx; 2],
     /// If the move splits a run: its other gates go after the move when their labels reach this.
-    pivot: Option<Label>, salt: Label,
+    pivot: Option<Label>,
 }
 
 /// A match that is ready to be applied.
@@ -96,19 +96,18 @@ impl Window {
     #[inline]
     fn cut(&self, site: &mut Site, found: &Move, rng: &mut Rng) {
         for stretch in &found.stretches {
- let salt = if rng.f32() < self.mix { rng.i64(..) | 1 } else { 1 };
             let port = |end: u8| self.ports[site.port(end)];
             let [first, last] = stretch.ends.map(port);
             let len = self.runs[first.run].len;
             let pivot = (first.run == last.run && !stretch.keeps_run && len > 1).then(|| {
                 let drawn = self.members(first.run).nth(rng.u16(..len).into());
                 let other = drawn.filter(|&port| self.ports[port].code != TAKEN);
-                other.map_or(Label::MAX, |port| self.gates[port / 2].label.wrapping_mul(salt))
+                other.map_or(Label::MAX, |port| self.gates[port / 2].label)
             });
             site.cuts.push(Cut {
                 wire: first.wire,
                 runs: [first.run, last.run],
-                pivot, salt,
+                pivot,
             });
         }
     }
@@ -159,7 +158,7 @@ impl Window {
         let mut any = false;
         if cut.runs[0] != cut.runs[1] || cut.pivot.is_some() {
             for port in self.members(cut.runs[side]) {
-                let late = |pivot| self.gates[port / 2].label.wrapping_mul(cut.salt) >= pivot;
+                let late = |pivot| self.gates[port / 2].label >= pivot;
                 if self.ports[port].code != TAKEN
                     && cut.pivot.is_none_or(|at| late(at) == (side == 1))
                 {
@@ -245,8 +244,8 @@ impl Window {
             let mut port = self.runs[first].head;
             while port != 0 {
                 let (gate, next) = (self.gates[port / 2], self.ports[port].next);
-                log.place(gate.number, gate.label.wrapping_mul(cut.salt) >= pivot);
-                if gate.label.wrapping_mul(cut.salt) >= pivot {
+                log.place(gate.number, gate.label >= pivot);
+                if gate.label >= pivot {
                     self.leave(port);
                     self.join(port, last);
                 }

@@ -133,7 +133,7 @@ pub(crate) struct Window {
     /// How much cheaper the window is than it was when loaded.
     pub gain: Cost,
     /// The mark of the latest path search.
-    pub search: u64, pub mix: f32,
+    pub search: u64,
     /// The gates that a path search has yet to visit.
     pub stack: Vec<Slot>,
     /// The gates whose labels have been raised, by their old labels.
@@ -151,7 +151,7 @@ impl Window {
             run_pool: Pool::default(),
             numbered: 0,
             gain: Cost::ZERO,
-            search: 0, mix: 0.,
+            search: 0,
             stack: Vec::new(),
             raised: BinaryHeap::new(),
         }
