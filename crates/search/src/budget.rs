@@ -26,6 +26,8 @@ pub(crate) struct Meter<'a> {
     began: Instant,
     pub tries: u64,
     pub diffs: u32,
+    /// The rewrites that were folded into another, and so took no credit.
+    pub folded: u64,
 }
 
 impl<'a> Meter<'a> {
@@ -35,6 +37,7 @@ impl<'a> Meter<'a> {
             began: Instant::now(),
             tries: 0,
             diffs: 0,
+            folded: 0,
         }
     }
 
@@ -44,8 +47,12 @@ impl<'a> Meter<'a> {
         stop.load(Ordering::Relaxed) || until.is_some_and(|until| Instant::now() >= until)
     }
 
+    pub fn credits_left(&self) -> u32 {
+        self.budget.credits.saturating_sub(self.diffs)
+    }
+
     pub fn has_credit(&self) -> bool {
-        self.diffs < self.budget.credits
+        self.credits_left() > 0
     }
 
     fn tries_left(&self) -> u64 {

@@ -5,6 +5,7 @@
 //! that has left often stood between two gates that cancel.
 
 mod carry;
+mod chain;
 mod gadget;
 mod parity;
 mod rules;
@@ -16,6 +17,7 @@ use regraft_diff::Step;
 use regraft_diff::graph::Node;
 use rustc_hash::FxBuildHasher;
 
+use self::chain::Chain;
 use self::parity::Parities;
 pub(crate) use self::rules::PassRules;
 use crate::instances::Instance;
@@ -55,30 +57,58 @@ impl FirstPass {
 
     /// Takes a few more gates.
     pub fn advance(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>) {
+        let mut chain = Chain::default();
         for _ in 0..BATCH_GATES {
-            if !placer.meter.has_credit() {
-                return;
+            // The open chain needs a credit, and so may the one that this gate starts.
+            if chain.is_full() || placer.meter.credits_left() < 2 {
+                chain.close(placer);
             }
-            let Some(node) = self.waiting.pop() else {
-                return self.next_stage(rules, placer);
+            let Some(node) = self.waiting.pop_if(|_| placer.meter.has_credit()) else {
+                break;
             };
-            let (tile, is_thorough) = (&placer.draft.tile, placer.draft.is_thorough);
-            if !tile.graph.is_live(node) {
-                continue;
-            }
-            if let Stage::Parities(parities) = &mut self.stage {
-                if let Some(gates) =
-                    parities.route(rules, tile, node, is_thorough, &mut placer.meter.tries)
-                {
-                    place(rules, placer, &gates, |circuit| {
-                        gadget::prove(rules, circuit)
-                    });
-                }
-            } else if let Some(route) = carry::route(rules, tile, node, is_thorough) {
-                place(rules, placer, &route.gates, |_| Some(route.steps));
+            if placer.draft.tile.graph.is_live(node) {
+                self.take_gate(rules, node, &mut chain, placer);
             }
         }
+        chain.close(placer);
         placer.meter.tries += BATCH_GATES as u64 / 16;
+        if self.waiting.is_empty() {
+            self.next_stage(rules, placer);
+        }
+    }
+
+    fn take_gate(
+        &mut self,
+        rules: &PassRules,
+        node: Node,
+        chain: &mut Chain,
+        placer: &mut Placer<'_, '_>,
+    ) {
+        let (tile, is_thorough) = (&placer.draft.tile, placer.draft.is_thorough);
+        if let Stage::Parities(parities) = &mut self.stage
+            && let Some(gates) =
+                parities.route(rules, tile, node, is_thorough, &mut placer.meter.tries)
+        {
+            let made = add(
+                rules,
+                &gates,
+                |circuit| gadget::prove(rules, circuit),
+                chain,
+                placer,
+            );
+            // If both rotations have vanished, the gates around the earlier one may cancel.
+            if made.len() + 2 == gates.len() {
+                let tile = &placer.draft.tile;
+                let mut routes = made
+                    .iter()
+                    .filter_map(|&node| carry::route(rules, tile, node, is_thorough));
+                if let Some(route) = routes.next() {
+                    add(rules, &route.gates, |_| Some(route.steps), chain, placer);
+                }
+            }
+        } else if let Some(route) = carry::route(rules, tile, node, is_thorough) {
+            add(rules, &route.gates, |_| Some(route.steps), chain, placer);
+        }
     }
 
     fn next_stage(&mut self, rules: &PassRules, placer: &Placer<'_, '_>) {
@@ -94,14 +124,15 @@ impl FirstPass {
     }
 }
 
-/// Places what `prove`'s steps make of `gates`, which are in time order. If the last step leaves a
+/// Adds to the chain what `prove`'s steps make of `gates`, which are in time order. If the last step leaves a
 /// gate that does nothing, that is dropped too.
-fn place(
+fn add(
     rules: &PassRules,
-    placer: &mut Placer<'_, '_>,
     gates: &[Node],
     prove: impl FnOnce(&Circuit) -> Option<Vec<Step>>,
-) {
+    chain: &mut Chain,
+    placer: &mut Placer<'_, '_>,
+) -> Vec<Node> {
     let circuit = cut_out(&placer.draft.tile, gates).circuit;
     let library = &placer.draft.library;
     let instance = placer
@@ -129,11 +160,9 @@ fn place(
             });
             Instance::replay(library, &circuit, &steps).or(Some(merged))
         });
-    if let Some(instance) = instance
-        && let Some(consumed) = instance.consumed(gates)
-    {
-        placer
-            .draft
-            .place(&instance.rewrite, &consumed, placer.meter);
-    }
+    let link =
+        instance.and_then(|instance| Some((instance.rewrite.clone(), instance.consumed(gates)?)));
+    link.map_or(Vec::new(), |(rewrite, consumed)| {
+        chain.add(rewrite, &consumed, placer)
+    })
 }

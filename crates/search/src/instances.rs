@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use regraft_circuit::Circuit;
 use regraft_diff::graph::Node;
-use regraft_diff::{Rewrite, Step, fold_steps};
+use regraft_diff::{Rewrite, Step, Win, fold_steps};
 use regraft_rules::Library;
 use rustc_hash::FxHashMap;
 
@@ -19,14 +19,20 @@ pub(crate) struct Instance {
     places: Vec<u32>,
 }
 
+impl From<Win> for Instance {
+    fn from(win: Win) -> Self {
+        Self {
+            rewrite: Arc::new(win.rewrite),
+            places: win.consumed,
+        }
+    }
+}
+
 impl Instance {
     /// `None` unless the steps hold for `circuit` and make one rewrite.
     pub fn replay(library: &Library, circuit: &Circuit, steps: &[Step]) -> Option<Instance> {
         let [win] = <[_; 1]>::try_from(fold_steps(library, circuit, steps).ok()?).ok()?;
-        Some(Instance {
-            rewrite: Arc::new(win.rewrite),
-            places: win.consumed,
-        })
+        Some(win.into())
     }
 
     /// What the rewrite consumes where the circuit's gates stand at `nodes`.

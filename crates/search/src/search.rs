@@ -147,6 +147,7 @@ impl TileSearch {
             diffs: std::mem::take(&mut self.draft.diffs),
             gain: start - self.draft.cost,
             tries: meter.tries,
+            folded: meter.folded,
             effort: self.effort.clone(),
             ..harvest
         }

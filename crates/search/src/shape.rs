@@ -94,25 +94,25 @@ impl Tokened {
         })
     }
 
-    /// Every gate, last first. The order stays close to that of the nodes in memory, which makes a
-    /// pass over a large tile several times faster than one layer by layer.
+    /// Every gate, last first. Read in time order, the list follows one thread of the circuit as far
+    /// as it can, so that gates which act on each other are taken together.
     pub fn last_first(&self) -> Vec<Node> {
-        let mut listed = vec![false; self.graph.capacity()];
-        let (mut order, mut stack) = (Vec::with_capacity(self.graph.len()), Vec::new());
-        for start in self.graph.nodes() {
-            stack.extend((!listed[start.index()]).then_some(start));
-            while let Some(&node) = stack.last() {
-                match self
-                    .graph
-                    .predecessors(node)
-                    .find(|earlier| !listed[earlier.index()])
-                {
-                    Some(earlier) => stack.push(earlier),
-                    None => {
-                        listed[node.index()] = true;
-                        order.extend(stack.pop());
-                    }
-                }
+        let graph = &self.graph;
+        let mut awaited = vec![0_u8; graph.capacity()];
+        graph
+            .nodes()
+            .for_each(|node| awaited[node.index()] = graph.predecessors(node).count() as u8);
+        let mut ready: Vec<Node> = graph
+            .nodes()
+            .filter(|node| awaited[node.index()] == 0)
+            .collect();
+        ready.reverse();
+        let mut order = Vec::with_capacity(graph.len());
+        while let Some(node) = ready.pop() {
+            order.push(node);
+            for next in graph.successors(node) {
+                awaited[next.index()] -= 1;
+                ready.extend((awaited[next.index()] == 0).then_some(next));
             }
         }
         order.reverse();

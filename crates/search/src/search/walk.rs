@@ -219,7 +219,7 @@ impl Run<'_, '_> {
             .zip(reach(after))
             .all(|(new, old)| new & !old == 0);
         (folded.before() == before && adds_no_path).then(|| {
-            self.harvest.folded += wins.len() as u64;
+            self.meter.folded += wins.len() as u64;
             folded
         })
     }
