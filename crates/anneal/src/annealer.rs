@@ -8,7 +8,7 @@ use regraft_diff::Win;
 
 use crate::find::Finder;
 use crate::log::Log;
-use crate::matcher::{Matcher, knob};
+use crate::matcher::Matcher;
 use crate::prove::prove;
 use crate::thermostat::Thermostat;
 use crate::window::{MAX_WINDOW_GATES, TAKEN, Window};
@@ -40,8 +40,8 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            hot: knob("HOT", 0.29),
-            cold: knob("COLD", 0.19),
+            hot: 0.29,
+            cold: 0.19,
         }
     }
 }
@@ -80,8 +80,6 @@ pub struct Annealer {
     /// For each gain that was the greatest in its time, how many moves of the log lead to it.
     marks: Vec<usize>,
     tries: u64,
-    ///
-    pub moves: u64,
 }
 
 impl Annealer {
@@ -99,18 +97,12 @@ impl Annealer {
             best: Cost::ZERO,
             marks: Vec::new(),
             tries: 0,
-            moves: 0,
         }
     }
 
     /// How many tries all walks so far have used.
     pub fn tries(&self) -> u64 {
         self.tries
-    }
-
-    ///
-    pub fn work(&self) -> u64 {
-        self.finder.work
     }
 
     /// Anneals `window` for about `tries` tries, or until `stop` says so, and returns the way to
@@ -176,7 +168,6 @@ impl Annealer {
             }
             self.round(task, self.tuning.at(done, quench));
         }
-        self.moves += self.log.len() as u64;
         self.wins(task)
     }
 

@@ -8,16 +8,14 @@ use crate::moves::MAX_LEFT;
 use crate::trie::{Filled, Key, Node, Trie};
 use crate::window::{Port, PortIx, Run, RunIx, TAKEN, Table, Window};
 
-/// A chance of this much is about certain.
-pub(crate) const CERTAIN: i32 = 1000;
-
 /// The most moves that one try draws.
 const MAX_DRAWN: usize = 4;
 
-/// The most gates of one run that a probe looks at, and the most nodes that one try enters. Without
-/// these limits a try among thousands of commuting gates would not end.
+/// The most gates of one run that a probe looks at. Thousands of gates may commute.
 const MAX_SCAN: u16 = 24;
-const MAX_NODES: u64 = 400;
+
+/// The most nodes that one try goes on from.
+const MAX_NODES: u32 = 400;
 
 /// A move, and the port by which each of its gates was found.
 #[derive(Clone, Copy)]
@@ -31,15 +29,10 @@ pub(crate) struct Match {
 pub(crate) struct Finder {
     /// The greatest rise in energy that this search accepts.
     allowance: Energy,
-    chances: [i32; 3],
     /// The moves that the last search drew.
     pub drawn: ArrayVec<Match, MAX_DRAWN>,
-    /// How many trie nodes have been entered.
-    pub work: u64,
     path: [PortIx; MAX_LEFT],
     registers: [RunIx; 256],
-    /// Counts down the chances of the moves passed over; the move that ends it is drawn.
-    clock: i32,
     rng: Rng,
 }
 
@@ -51,20 +44,17 @@ struct Search<'a> {
     runs: &'a mut Table<Run>,
     /// 1 for each wire of the partial match.
     wires: &'a mut Table<u8>,
-    work_limit: u64,
+    /// How many nodes have been entered.
+    entered: u32,
 }
 
 impl Finder {
     pub fn new(rng: Rng) -> Self {
         Self {
             allowance: 0,
-            chances: [("DOWN", 2.), ("CHANCE", 0.6), ("UP", 2.)]
-                .map(|(n, d)| (crate::matcher::knob(n, d) * 1000.) as i32),
             drawn: ArrayVec::new(),
-            work: 0,
             path: [0; MAX_LEFT],
             registers: [0; 256],
-            clock: 0,
             rng,
         }
     }
@@ -77,7 +67,7 @@ impl Finder {
         let Some(root) = trie.probes.first() else {
             return;
         };
-        // The head of a long run is thus a fresh sample of it.
+        // Anchors go to the head of a long run, so that probes see a fresh sample of it.
         for port in [anchor, anchor ^ 1] {
             let run = window.ports[port].run;
             if window.runs[run].len > MAX_SCAN {
@@ -86,7 +76,7 @@ impl Finder {
             }
         }
         let mut search = Search {
-            work_limit: self.work + MAX_NODES,
+            entered: 0,
             finder: self,
             trie,
             ports: &mut window.ports,
@@ -131,7 +121,7 @@ impl Search<'_> {
         if let Some(node) = node
             && (node.floor <= self.finder.allowance) & self.holds(node.filled)
         {
-            self.finder.work += 1;
+            self.entered += 1;
             self.finder.path[depth] = port;
             if !node.leaves.is_empty() {
                 self.draw(node);
@@ -154,7 +144,7 @@ impl Search<'_> {
             self.finder.registers[usize::from(load.into)] = run;
             self.runs[run].register = load.into;
         }
-        if self.finder.work < self.work_limit {
+        if self.entered < MAX_NODES {
             self.probe(node, depth);
         }
         for load in &node.loads {
@@ -189,7 +179,8 @@ impl Search<'_> {
         }
     }
 
-    /// Gives each move that ends at `node` its chance.
+    /// Draws the moves that end at `node`. Level ones are drawn half the time: more of them only
+    /// lengthen the proof.
     fn draw(&mut self, node: &Node) {
         let finder = &mut *self.finder;
         let leaves = &self.trie.leaves[node.leaves.start as usize..node.leaves.end as usize];
@@ -197,9 +188,7 @@ impl Search<'_> {
             .iter()
             .take_while(|leaf| leaf.rise <= finder.allowance)
         {
-            finder.clock -= finder.chances[(leaf.rise.signum() + 1) as usize];
-            if finder.clock < 0 {
-                finder.clock = finder.rng.i32(0..2 * CERTAIN);
+            if leaf.rise != 0 || finder.rng.bool() {
                 let found = Match {
                     index: leaf.index,
                     uphill: leaf.rise > 0,

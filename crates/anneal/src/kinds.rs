@@ -4,7 +4,6 @@ use regraft_circuit::{Cost, GateSet, Kind};
 use regraft_rules::{AngleExpr, Library, Pattern, Rule, RuleIx};
 
 use crate::colour::{Colour, Colours};
-use crate::matcher::knob;
 use crate::plan::Traits;
 use crate::trie::{DETAILS, Key, port_code};
 
@@ -158,8 +157,7 @@ impl Kinds {
             .fold(1, i64::max);
         let share = gates.cost(kind).two_qubit * i64::from(UNIT) / dearest;
         let least = if is_flip { FLIP_ENERGY } else { LEAST_ENERGY };
-        facts.energy =
-            (share as Energy).max(knob(&format!("E_{}", gates.name(kind)), least.into()) as Energy);
+        facts.energy = (share as Energy).max(least);
         (facts.is_rotation, facts.cost, facts.odds) =
             (single && gates.has_angle(kind), gates.cost(kind), odds);
         facts.turn = facts.turn.filter(|_| facts.colours[0] == facts.colours[1]);

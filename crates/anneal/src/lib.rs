@@ -5,6 +5,12 @@
 //! *moves* that one trie finds. An [`Annealer`] applies moves at random, uphill ones rarely, and
 //! logs them. Only when a walk has gained is its log spelled out as steps of listed rules, with the
 //! commutations that each move needs, and trimmed to what the gain depends on.
+//!
+//! | stage | modules |
+//! |---|---|
+//! | compiling a library | `colour`, `kinds`, `trace`, `plan`, `trie`, `moves`, `matcher` |
+//! | walking | `window`, `find`, `splice`, `order`, `tidy`, `thermostat`, `log`, `annealer` |
+//! | proving | `history`, `lane`, `erase`, `spell`, `trim`, `untangle`, `prove` |
 
 mod annealer;
 mod colour;
@@ -16,11 +22,13 @@ mod lane;
 mod log;
 mod matcher;
 mod moves;
+mod order;
 mod plan;
 mod prove;
 mod spell;
 mod splice;
 mod thermostat;
+mod tidy;
 mod trace;
 mod trie;
 mod trim;

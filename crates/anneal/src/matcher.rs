@@ -12,10 +12,6 @@ use crate::plan::Planner;
 use crate::trace::Trace;
 use crate::trie::{Draft, Growth, Leaf, Trie};
 
-pub(crate) fn knob(name: &str, default: f64) -> f64 {
-    std::env::var(name).map_or(default, |value| value.parse().unwrap())
-}
-
 /// The rules of a library as moves in one trie. Build it once and share it between threads.
 pub struct Matcher {
     pub(crate) library: Arc<Library>,

@@ -1,7 +1,5 @@
 //! Applies a matched move to a window.
 
-use std::cmp::Reverse;
-
 use arrayvec::ArrayVec;
 use fastrand::Rng;
 use regraft_circuit::{Coupling, Kind};
@@ -11,18 +9,9 @@ use crate::find::Match;
 use crate::log::Log;
 use crate::matcher::Matcher;
 use crate::moves::{MAX_LEFT, MatchedPort, Move};
+use crate::order::Cut;
 use crate::trie::Key;
-use crate::window::{Label, MAX_LIVE_GATES, PortIx, RunIx, SPACING, Slot, TAKEN, Window, members};
-
-/// Where one wire of a move lies in the window.
-#[derive(Clone, Copy, Default)]
-struct Cut {
-    wire: u16,
-    /// The first and last run of the match.
-    runs: [RunIx; 2],
-    /// If the move splits a run: its other gates go after the move when their labels reach this.
-    pivot: Option<Label>,
-}
+use crate::window::{Label, MAX_LIVE_GATES, PortIx, RunIx, Slot, TAKEN, Window};
 
 /// A match that is ready to be applied.
 struct Site {
@@ -47,7 +36,7 @@ impl Site {
 }
 
 impl Window {
-    /// Applies a move that the trie has found at `ports`, unless its angles do not fit, it needs a
+    /// Applies a move that the trie has found, unless its angles do not fit, it needs a
     /// pair of wires that `pairs` lacks, or its gates cannot be brought together.
     pub fn apply(
         &mut self,
@@ -74,7 +63,7 @@ impl Window {
         self.mark(matched, |_| [TAKEN; 2]);
         self.cut(&mut site, found, rng);
         let possible =
-            pairs.is_none_or(|pairs| site.is_routed(found, pairs)) && self.is_convex(&site);
+            pairs.is_none_or(|pairs| site.is_routed(found, pairs)) && self.is_convex(&site.cuts);
         if possible {
             self.splice(matcher, &site, found, log);
         } else {
@@ -112,93 +101,9 @@ impl Window {
         }
     }
 
-    /// Whether the matched gates can be brought together: no gate must come both after and before
-    /// them. Their ports must be marked as taken.
-    fn is_convex(&mut self, site: &Site) -> bool {
-        self.search += 2;
-        let (is_before, is_after) = (self.search, self.search + 1);
-        let mut latest = Label::MIN;
-        let mut stack = std::mem::take(&mut self.stack);
-        stack.clear();
-        for cut in &site.cuts {
-            self.neighbours(cut, 0, |slot| stack.push(slot));
-        }
-        for slot in stack.drain(..) {
-            self.gates[slot].seen = is_before;
-            latest = latest.max(self.gates[slot].label);
-        }
-        for cut in &site.cuts {
-            self.neighbours(cut, 1, |slot| {
-                if self.gates[slot].label <= latest {
-                    stack.push(slot);
-                }
-            });
-        }
-        let mut convex = true;
-        while let Some(slot) = stack.pop() {
-            let seen = std::mem::replace(&mut self.gates[slot].seen, is_after);
-            if seen == is_before {
-                convex = false;
-                break;
-            } else if seen != is_after {
-                self.adjacent(slot, 1, |next, label| {
-                    if label <= latest {
-                        stack.push(next);
-                    }
-                });
-            }
-        }
-        self.stack = stack;
-        convex
-    }
-
-    /// Visits the gates that stand right before (side 0) or after (side 1) a cut.
-    #[inline]
-    fn neighbours(&self, cut: &Cut, side: usize, mut visit: impl FnMut(Slot)) {
-        let mut any = false;
-        if cut.runs[0] != cut.runs[1] || cut.pivot.is_some() {
-            for port in self.members(cut.runs[side]) {
-                let late = |pivot| self.gates[port / 2].label >= pivot;
-                if self.ports[port].code != TAKEN
-                    && cut.pivot.is_none_or(|at| late(at) == (side == 1))
-                {
-                    visit(port / 2);
-                    any = true;
-                }
-            }
-        }
-        if !any {
-            self.members(self.runs[cut.runs[side]].beside[side])
-                .for_each(|port| visit(port / 2));
-        }
-    }
-
-    /// Visits the gates in the runs before (side 0) or after (side 1) those of a gate.
-    #[inline]
-    fn adjacent(&self, slot: Slot, side: usize, mut visit: impl FnMut(Slot, Label)) {
-        for port in [2 * slot, 2 * slot + 1] {
-            for other in self.members(self.beside(port, side)) {
-                visit(other / 2, self.gates[other / 2].label);
-            }
-        }
-    }
-
     /// Replaces the matched gates, which must be convex, with the move's right side.
     fn splice(&mut self, matcher: &Matcher, site: &Site, found: &Move, log: &mut Log) {
-        for port in found
-            .left
-            .iter()
-            .map(|&port| site.port(port))
-            .filter(|port| port % 2 == 1)
-        {
-            let gate = &mut self.gates[port / 2];
-            let turn = matcher.kinds[Kind(gate.kind)]
-                .turn
-                .expect("only a gate that turns matches either way round");
-            log.begin(turn, [gate.number].into_iter());
-            gate.number = self.numbered;
-            self.numbered += 1;
-        }
+        self.turn_to_fit(matcher, site, found, log);
         let matched = found.left.iter().map(|&port| site.port(port) / 2);
         log.begin(
             found.rule,
@@ -234,6 +139,25 @@ impl Window {
         }
     }
 
+    /// Logs a turn of each gate that was matched the other way round.
+    #[inline]
+    fn turn_to_fit(&mut self, matcher: &Matcher, site: &Site, found: &Move, log: &mut Log) {
+        for port in found
+            .left
+            .iter()
+            .map(|&port| site.port(port))
+            .filter(|port| port % 2 == 1)
+        {
+            let gate = &mut self.gates[port / 2];
+            let turn = matcher.kinds[Kind(gate.kind)]
+                .turn
+                .expect("only a gate that turns matches either way round");
+            log.begin(turn, [gate.number].into_iter());
+            gate.number = self.numbered;
+            self.numbered += 1;
+        }
+    }
+
     /// Clears the emptied runs of a cut, splits its run if need be, and returns the run after which
     /// the right side goes.
     #[inline]
@@ -264,86 +188,6 @@ impl Window {
             self.remove_run(first)
         } else {
             first
-        }
-    }
-
-    /// Labels a new gate between its neighbours, and pushes later labels up if there is no room.
-    #[inline]
-    fn label(&mut self, slot: Slot) {
-        let (mut floor, mut ceiling) = (Label::MIN, Label::MAX);
-        self.adjacent(slot, 0, |_, label| floor = floor.max(label));
-        self.adjacent(slot, 1, |_, label| ceiling = ceiling.min(label));
-        if floor == Label::MIN {
-            floor = if ceiling == Label::MAX {
-                0
-            } else {
-                ceiling - 2 * SPACING
-            };
-        }
-        let room = (ceiling.saturating_sub(floor) / 2).min(SPACING);
-        self.gates[slot].label = floor + if room > 0 { room } else { SPACING / 16 };
-        if room <= 0 {
-            self.push_later(slot);
-        }
-    }
-
-    /// Goes through the gates in their old order, so that each is raised for good before its turn.
-    fn push_later(&mut self, slot: Slot) {
-        self.raised.push(Reverse((0, slot)));
-        while let Some(Reverse((_, slot))) = self.raised.pop() {
-            let floor = self.gates[slot].label;
-            for port in [2 * slot, 2 * slot + 1] {
-                for next in members(&self.ports, self.runs[self.beside(port, 1)].head) {
-                    let label = &mut self.gates[next / 2].label;
-                    if *label <= floor {
-                        self.raised.push(Reverse((*label, next / 2)));
-                        *label = floor + SPACING / 16;
-                    }
-                }
-            }
-        }
-    }
-
-    /// Merges the rotations of a run, if it still has members.
-    #[inline]
-    fn tidy_run(&mut self, matcher: &Matcher, run: RunIx, log: &mut Log) {
-        let merges = |&port: &PortIx| {
-            matcher.kinds[Kind(self.gates[port / 2].kind)]
-                .merge
-                .is_some()
-        };
-        if let Some(port) = { self.members(run).find(merges) } {
-            self.tidy(matcher, port / 2, log);
-        }
-    }
-
-    /// Merges the other rotations of its run into a rotation, and drops it if that leaves zero.
-    #[inline]
-    pub fn tidy(&mut self, matcher: &Matcher, slot: Slot, log: &mut Log) {
-        let kind = self.gates[slot].kind;
-        let (tidy, own) = (&matcher.kinds[Kind(kind)], self.ports[2 * slot]);
-        let Some(merge) = tidy.merge.filter(|_| own.code != TAKEN) else {
-            return;
-        };
-        let cost = tidy.cost;
-        let alike = |window: &Self, port| port != 2 * slot && window.ports[port].code == own.code;
-        while let Some(port) = { self.members(own.run).find(|&port| alike(self, port)) } {
-            let (other, gate) = (self.gates[port / 2], &mut self.gates[slot]);
-            log.begin(merge, [gate.number, other.number].into_iter());
-            (gate.angle, gate.number) = (gate.angle.wrapping_add(other.angle), self.numbered);
-            self.numbered += 1;
-            self.remove_gate(port / 2);
-            self.note_angle(matcher, slot);
-            self.gain = self.gain + cost;
-        }
-        if let Some(zero) = tidy.zero.filter(|_| self.gates[slot].angle == 0) {
-            log.begin(zero, [self.gates[slot].number].into_iter());
-            self.remove_gate(slot);
-            self.gain = self.gain + cost;
-            if self.runs[own.run].len == 0 {
-                let before = self.remove_run(own.run);
-                self.absorb_next(before);
-            }
         }
     }
 }

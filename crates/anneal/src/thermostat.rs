@@ -79,3 +79,27 @@ impl Thermostat {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The scale that is reached when `excess` times the usual share goes uphill at scale 1.
+    fn settled(excess: f64) -> f64 {
+        let mut thermostat = Thermostat::new();
+        for _ in 0..100 {
+            thermostat.set(REFERENCE.0);
+            let share = excess * REFERENCE.1 * thermostat.scale.powi(POWER);
+            thermostat.observe(100_000, (share * 1e5) as u64);
+        }
+        thermostat.scale
+    }
+
+    #[test]
+    fn the_scale_moves_only_when_the_share_is_far_from_usual() {
+        assert_eq!(settled(1.2), 1.0);
+        assert!((settled(16.0 * BAND) - 0.5).abs() < 0.01);
+        assert!((settled(1.0 / 16.0 / BAND) - 2.0).abs() < 0.01);
+        assert_eq!(settled(0.0), SCALES.1);
+    }
+}

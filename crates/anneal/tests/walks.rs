@@ -278,3 +278,23 @@ fn a_cold_walk_finds_a_pair_among_thousands_of_commuting_gates() {
         .sum();
     assert_eq!(gain, Cost::new(2, 2));
 }
+
+#[test]
+fn hot_walks_between_fences_are_proved_too() {
+    for library in Library::builtin_names().filter_map(Library::named) {
+        let (checker, mut annealer) = (Checker::new(Arc::clone(&library)), annealer(&library, 13));
+        let mut rng = Rng::with_seed(14);
+        for _ in 0..60 {
+            let mut window = random_window(&library, &mut rng);
+            let (at, wire) = (rng.usize(..window.gates.len()), rng.u32(1..window.wires));
+            let fence = Gate::two(Op::plain(Kind::FENCE), 0, wire);
+            window.gates.insert(at, fence.clone());
+            annealer.tuning.hot = rng.f64();
+            let wins = annealer.drift(&window, None, 10_000, &|| false);
+            assert!(apply(&window, &wins).gates.contains(&fence));
+            for win in wins {
+                checker.check(Arc::new(win.rewrite)).unwrap();
+            }
+        }
+    }
+}
