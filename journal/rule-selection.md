@@ -71,7 +71,7 @@ enumerated library and 387,516 with the trained one (single runs). The adder gav
 **The gain is speed, not reach.** At 2.5 s the same kind of library led by only 0.4 to 0.7. More
 training data, five-wire windows, four times the tries in mining, and every pure-`cx` family that I
 added all landed within noise of each other. I did not build identities that hold only for T gates
-(the fifteen-rotation one on four qubits): counted by hand, it first saves `cx` when three Toffolis
+(the fifteen-rotation one on four qubits): by my count it first saves `cx` when three Toffolis
 share both controls, and its left side is too long to match by chance.
 
 ## The library for rz, sx, x, cz
@@ -83,3 +83,10 @@ each choice of outer `sx` and of up to two inner half turns, with the right side
 where they weigh least. That gives 118,000 candidates, and choice by use does the rest: 34.7% in
 0.17 s, against 38.7% for `cx`. On Fourier slices it is still poor (3.6% against 20%). My guess, not
 tested, is the annealer's energy: a move that saves a `cz` there often adds several `sx`.
+
+## What is shipped
+
+`retrain.sh` from scratch gave 8,081 rules that do as well as the experiments above, so the shipped
+library is the script's output. With the annealer of that hour, the enumerated library and this one
+cut 36.0 and 38.2 in a quarter of a second, and 39.8 and 41.3 in 1.7 s. Quartz's four libraries, as
+imported, cut 24.5 to 27.6 in a quarter of a second.
