@@ -122,6 +122,11 @@ impl Draft {
         }
     }
 
+    /// Whether gates may join only some pairs of qubits.
+    pub fn is_coupled(&self) -> bool {
+        self.coupling.is_some()
+    }
+
     pub fn id(&self, node: Node) -> GateId {
         self.ids[node.index()]
     }

@@ -1,8 +1,8 @@
 //! The linear first pass, written out as steps of the library in use.
 //!
-//! It goes over the tile three times. Gates are carried back until they merge or cancel; rotations
-//! on equal parities are merged, however far apart; and gates are carried again, since a rotation
-//! that has left often stood between two gates that cancel.
+//! Swaps are taken out first, while they are whole. Then gates are carried back until they merge or
+//! cancel; rotations on equal parities are merged, however far apart; and gates are carried again,
+//! since a rotation that has left often stood between two gates that cancel.
 
 mod carry;
 mod chain;
@@ -23,12 +23,15 @@ pub(crate) use self::rules::PassRules;
 use crate::instances::Instance;
 use crate::reuse::Placer;
 use crate::shape::Tokened;
+use crate::unswap::Unswap;
 use crate::window::cut_out;
 
 /// The gates taken between two looks at the clock.
 const BATCH_GATES: usize = 256;
 
 enum Stage {
+    Start,
+    Unswap(Box<Unswap>),
     Carry,
     Parities(Parities),
     CarryAgain,
@@ -46,7 +49,7 @@ pub(crate) struct FirstPass {
 impl FirstPass {
     pub fn new(tile: &Tokened) -> Self {
         Self {
-            stage: Stage::Carry,
+            stage: Stage::Start,
             waiting: tile.last_first(),
         }
     }
@@ -57,6 +60,30 @@ impl FirstPass {
 
     /// Takes a few more gates.
     pub fn advance(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>) {
+        match self.stage {
+            Stage::Start | Stage::Unswap(_) => self.take_swaps(rules, placer),
+            _ => self.take_gates(rules, placer),
+        }
+    }
+
+    fn take_swaps(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>) {
+        let stage = std::mem::replace(&mut self.stage, Stage::Carry);
+        let Some(rules) = rules.unswap.as_ref().filter(|_| !placer.draft.is_coupled()) else {
+            return;
+        };
+        let pass = if let Stage::Unswap(pass) = stage {
+            let pass = pass.advance(rules, placer.draft, placer.meter);
+            if pass.is_none() {
+                self.waiting = placer.draft.tile.last_first();
+            }
+            pass
+        } else {
+            Unswap::plan(rules, &placer.draft.tile, placer.meter)
+        };
+        self.stage = pass.map_or(Stage::Carry, |pass| Stage::Unswap(Box::new(pass)));
+    }
+
+    fn take_gates(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>) {
         let mut chain = Chain::default();
         for _ in 0..BATCH_GATES {
             // The open chain needs a credit, and so may the one that this gate starts.

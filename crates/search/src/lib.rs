@@ -17,9 +17,11 @@ macro_rules! knob {
 }
 
 mod budget;
+mod derivation;
 mod draft;
 mod effort;
 mod first_pass;
+mod forms;
 mod index;
 mod instances;
 mod memory;
@@ -27,6 +29,7 @@ mod reuse;
 mod search;
 mod shape;
 mod sites;
+mod unswap;
 mod window;
 
 pub use budget::Budget;

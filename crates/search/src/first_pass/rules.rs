@@ -4,6 +4,9 @@ use regraft_circuit::{Cost, Kind, Op};
 use regraft_rules::{AngleExpr, Library, Pattern, Rule, RuleIx};
 use rustc_hash::FxHashMap;
 
+use crate::forms::{Forms, one, two};
+use crate::unswap::SwapRules;
+
 /// A kind of gate, and one of its sides.
 pub(super) type Face = (Kind, usize);
 
@@ -16,6 +19,7 @@ pub(crate) struct PassRules {
     /// A gate does nothing.
     drops: FxHashMap<Op, RuleIx>,
     pub(super) gadgets: Option<GadgetRules>,
+    pub(super) unswap: Option<SwapRules>,
 }
 
 /// The rules for moving a rotation on a parity. They fix what the kinds do: `xor` adds its first
@@ -36,8 +40,10 @@ pub(super) struct GadgetRules {
 
 impl PassRules {
     pub fn new(library: &Library) -> Self {
+        let forms = Forms::new(library);
         let mut rules = Self {
-            gadgets: GadgetRules::find(library),
+            gadgets: GadgetRules::find(library, &forms),
+            unswap: SwapRules::find(library, &forms),
             ..Self::default()
         };
         for (ix, rule) in (0..).map(RuleIx).zip(library.rules()) {
@@ -78,32 +84,18 @@ impl PassRules {
 }
 
 impl GadgetRules {
-    fn find(library: &Library) -> Option<Self> {
-        let short = (0..).map(RuleIx).zip(library.rules());
-        let short = short.filter(|(_, rule)| rule.left.len() <= 3 && rule.right.len() <= 4);
-        let by_form: FxHashMap<_, _> = short.map(|(ix, rule)| (form(rule), ix)).collect();
-        let listed = |left: &[Pattern], right: &[Pattern]| {
-            by_form.get(&[left.to_vec(), right.to_vec()]).copied()
-        };
+    fn find(library: &Library, forms: &Forms) -> Option<Self> {
+        let listed = |left: &[Pattern], right: &[Pattern]| forms.get(left, right);
         let kinds = || library.gate_set().kinds();
         let a = AngleExpr::variable(0);
         let minus_a = AngleExpr {
             coefficients: a.coefficients.map(|factor| -factor),
             ..a
         };
-        let one = |kind, angle, wire| Pattern {
-            kind,
-            wires: [wire, Pattern::NO_WIRE],
-            angle,
-        };
         kinds()
             .flat_map(|xor| kinds().map(move |turn| (xor, turn)))
             .find_map(|(xor, turn)| {
-                let x = |from, to| Pattern {
-                    kind: xor,
-                    wires: [from, to],
-                    angle: AngleExpr::ZERO,
-                };
+                let x = |from, to| two(xor, from, to);
                 let t = |wire| one(turn, a, wire);
                 Some(Self {
                     xor,
@@ -118,26 +110,6 @@ impl GadgetRules {
                 })
             })
     }
-}
-
-/// Both sides, with the wires numbered in the order of their first use.
-fn form(rule: &Rule) -> [Vec<Pattern>; 2] {
-    let mut used: Vec<u8> = Vec::new();
-    for wire in rule.left.iter().flat_map(Pattern::wires) {
-        if !used.contains(wire) {
-            used.push(*wire);
-        }
-    }
-    let rename = |wire| {
-        used.iter()
-            .position(|&other| other == wire)
-            .map_or(wire, |at| at as u8)
-    };
-    let renamed = |gate: &Pattern| Pattern {
-        wires: gate.wires.map(rename),
-        ..*gate
-    };
-    [&rule.left, &rule.right].map(|side| side.iter().map(renamed).collect())
 }
 
 /// Whether each angle on the left is a variable of its own.

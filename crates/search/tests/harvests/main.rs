@@ -2,6 +2,7 @@
 
 mod circuits;
 mod judge;
+mod swaps;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

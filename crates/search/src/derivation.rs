@@ -1,0 +1,124 @@
+//! Steps written against a tile, before it is known which of its gates they will consume.
+
+use std::sync::Arc;
+
+use regraft_diff::graph::Node;
+use regraft_diff::{Step, Win, fold_steps};
+use regraft_rules::{Library, RuleIx};
+use rustc_hash::FxHashMap;
+
+use crate::budget::Meter;
+use crate::draft::Draft;
+use crate::shape::Tokened;
+use crate::window::cut_out;
+
+/// A gate that a step can consume.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Handle {
+    /// It stands in the tile.
+    Standing(Node),
+    /// The steps have made this many gates before it.
+    Made(u32),
+}
+
+pub(crate) struct Derivation<'a> {
+    pub tile: &'a Tokened,
+    consumed: Vec<Node>,
+    steps: Vec<(RuleIx, Handle)>,
+    made: u32,
+}
+
+impl<'a> Derivation<'a> {
+    pub fn new(tile: &'a Tokened) -> Self {
+        Self {
+            tile,
+            consumed: Vec::new(),
+            steps: Vec::new(),
+            made: 0,
+        }
+    }
+
+    /// How many of the tile's gates the steps consume.
+    pub fn consumed(&self) -> usize {
+        self.consumed.len()
+    }
+
+    /// Notes that the next step consumes these gates of the tile.
+    pub fn consume(&mut self, nodes: impl IntoIterator<Item = Node>) {
+        self.consumed.extend(nodes);
+    }
+
+    /// Adds a step whose rule makes `N` gates, and returns them.
+    pub fn apply<const N: usize>(&mut self, rule: RuleIx, anchor: Handle) -> [Handle; N] {
+        self.steps.push((rule, anchor));
+        let first = self.made;
+        self.made += N as u32;
+        std::array::from_fn(|at| Handle::Made(first + at as u32))
+    }
+
+    /// Forgets the steps, and returns how many there were.
+    pub fn discard(&mut self) -> usize {
+        self.consumed.clear();
+        self.made = 0;
+        self.steps.drain(..).count()
+    }
+
+    /// Replays the steps. `None` if they do not hold.
+    pub fn fold(mut self, library: &Library, meter: &mut Meter<'_>) -> Option<Outcome> {
+        meter.tries += (self.steps.len() + self.consumed.len()) as u64;
+        self.tile.graph.sort(&mut self.consumed);
+        let numbers: FxHashMap<Node, u32> = self.consumed.iter().copied().zip(0..).collect();
+        let count = self.consumed.len() as u32;
+        let step = |&(rule, anchor): &(RuleIx, Handle)| {
+            let anchor = match anchor {
+                Handle::Standing(node) => *numbers.get(&node)?,
+                Handle::Made(before) => count + before,
+            };
+            Some(Step { rule, anchor })
+        };
+        let steps: Vec<Step> = self.steps.iter().map(step).collect::<Option<_>>()?;
+        let circuit = cut_out(self.tile, &self.consumed).circuit;
+        Some(Outcome {
+            wins: fold_steps(library, &circuit, &steps).ok()?,
+            consumed: self.consumed,
+            made: FxHashMap::default(),
+        })
+    }
+}
+
+/// The net effect of a derivation, as it is placed.
+pub(crate) struct Outcome {
+    /// Those not placed yet.
+    wins: Vec<Win>,
+    consumed: Vec<Node>,
+    /// Where each gate that was made stands, by its number.
+    made: FxHashMap<u32, Node>,
+}
+
+impl Outcome {
+    /// Places as much as there is credit for. `None` if the tile refuses a part.
+    pub fn place(&mut self, draft: &mut Draft, meter: &mut Meter<'_>) -> Option<()> {
+        while let Some(win) = self.wins.pop_if(|_| meter.has_credit()) {
+            let node = |&place: &u32| self.consumed[place as usize];
+            let consumed: Vec<Node> = win.consumed.iter().map(node).collect();
+            let made = draft.place(&Arc::new(win.rewrite), &consumed, meter)?;
+            self.made.extend(win.made.into_iter().zip(made));
+        }
+        Some(())
+    }
+
+    pub fn is_placed(&self) -> bool {
+        self.wins.is_empty()
+    }
+
+    /// Where a gate that no step consumed now stands.
+    pub fn standing(&self, gate: Handle) -> Option<Node> {
+        match gate {
+            Handle::Standing(node) => Some(node),
+            Handle::Made(before) => {
+                let number = self.consumed.len() as u32 + before;
+                self.made.get(&number).copied()
+            }
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! Carrying swaps forward until they cancel.
+//!
+//! Routing leaves a circuit with several swaps for each useful gate. Where no coupling has to be
+//! kept, every gate can pass back through the swaps before it, which leaves one permutation at the
+//! end: at most one swap for each qubit. The pass is rehearsed first, and is made only as far as it
+//! pays for its proof.
+
+mod permutation;
+mod rules;
+
+use std::collections::VecDeque;
+
+use regraft_diff::graph::{Node, Port};
+
+use self::permutation::Permutation;
+pub(crate) use self::rules::SwapRules;
+use crate::budget::Meter;
+use crate::derivation::{Derivation, Outcome};
+use crate::draft::Draft;
+use crate::shape::Tokened;
+
+/// The gates of the tile that one derivation may consume: a quarter of what a rewrite holds.
+const BATCH_GATES: usize = regraft_diff::MAX_REWRITE_GATES / 4;
+/// The most steps that removing one two-qubit gate is worth.
+const STEPS_A_GAIN: i64 = 200;
+
+/// What the pass takes at once.
+#[derive(Clone, Copy)]
+enum Piece {
+    Gate(Node),
+    /// Two opposed xors, which are one xor and a swap.
+    Pair(Node),
+    /// Three alternating xors.
+    Swap(Node),
+}
+
+/// How far the pass has come in one tile.
+pub(crate) struct Unswap {
+    /// The pieces yet to take, last first.
+    waiting: Vec<Piece>,
+    carried: Permutation,
+    /// The latest batch, while there is no credit to place the rest of it.
+    unplaced: Option<Outcome>,
+}
+
+impl Unswap {
+    /// `None` if the pass would not pay.
+    pub fn plan(rules: &SwapRules, tile: &Tokened, meter: &mut Meter<'_>) -> Option<Self> {
+        meter.tries += tile.graph.len() as u64 / 32;
+        let is_opposed = |node: &Node| opposed(rules, tile, *node).is_some();
+        tile.graph.nodes().filter(is_opposed).nth(1)?;
+        meter.tries += tile.graph.len() as u64 / 2;
+        let order = deep_order(tile);
+        let (_, mut waiting) = [true, false]
+            .map(|takes_pairs| rehearse(rules, tile, pieces(rules, tile, &order, takes_pairs)))
+            .into_iter()
+            .max_by_key(|(worth, _)| *worth)?;
+        waiting.reverse();
+        (!waiting.is_empty()).then(|| Self {
+            waiting,
+            carried: Permutation::new(tile.graph.wire_count()),
+            unplaced: None,
+        })
+    }
+
+    /// Takes one more batch, and gives the pass back unless it is over.
+    pub fn advance(
+        mut self,
+        rules: &SwapRules,
+        draft: &mut Draft,
+        meter: &mut Meter<'_>,
+    ) -> Option<Self> {
+        let mut outcome = match self.unplaced.take() {
+            Some(outcome) => outcome,
+            None => self.derive(rules, draft, meter)?,
+        };
+        outcome.place(draft, meter)?;
+        if outcome.is_placed() {
+            self.carried.rename(|gate| outcome.standing(gate))?;
+        } else {
+            self.unplaced = Some(outcome);
+        }
+        Some(self)
+    }
+
+    fn derive(
+        &mut self,
+        rules: &SwapRules,
+        draft: &Draft,
+        meter: &mut Meter<'_>,
+    ) -> Option<Outcome> {
+        self.waiting.last()?;
+        let mut proof = Derivation::new(&draft.tile);
+        while let Some(piece) = self.waiting.pop_if(|_| proof.consumed() < BATCH_GATES) {
+            self.carried.take(rules, piece, &mut proof);
+        }
+        proof.fold(&draft.library, meter)
+    }
+}
+
+/// The start of `pieces` that is worth most, and that worth in steps.
+fn rehearse(rules: &SwapRules, tile: &Tokened, mut pieces: Vec<Piece>) -> (i64, Vec<Piece>) {
+    let mut carried = Permutation::new(tile.graph.wire_count());
+    let (mut worth, mut best) = (0, (0, 0));
+    let mut proof = Derivation::new(tile);
+    for (taken, &piece) in (1..).zip(&pieces) {
+        worth += STEPS_A_GAIN * carried.take(rules, piece, &mut proof) - proof.discard() as i64;
+        if worth > best.0 {
+            best = (worth, taken);
+        }
+    }
+    pieces.truncate(best.1);
+    (best.0, pieces)
+}
+
+/// The xor that follows the xor `node` on both wires, the other way round.
+fn opposed(rules: &SwapRules, tile: &Tokened, node: Node) -> Option<Node> {
+    let is_xor = |node| tile.graph.op(node).kind == rules.xor;
+    let next = is_xor(node).then(|| tile.beside(Port::new(node, 0), true))??;
+    let crosses = next.side() == 1
+        && tile.beside(Port::new(node, 1), true) == Some(Port::new(next.node(), 0));
+    (crosses && is_xor(next.node())).then(|| next.node())
+}
+
+/// Groups the gates of `order`, in which opposed xors follow each other.
+fn pieces(rules: &SwapRules, tile: &Tokened, order: &[Node], takes_pairs: bool) -> Vec<Piece> {
+    let mut pieces = Vec::new();
+    let mut at = 0;
+    while let Some(&node) = order.get(at) {
+        let run = std::iter::successors(Some(node), |&xor| opposed(rules, tile, xor));
+        let run = run.zip(&order[at..]).take_while(|(xor, next)| xor == *next);
+        let (piece, gates) = match run.take(3).count() {
+            3 => (Piece::Swap(node), 3),
+            2 if takes_pairs => (Piece::Pair(node), 2),
+            _ => (Piece::Gate(node), 1),
+        };
+        pieces.push(piece);
+        at += gates;
+    }
+    pieces
+}
+
+/// Every gate in a time order that stays with the same wires as long as it can, so that a batch
+/// touches few of the carried swaps. Fences, which strand swaps, come as late as they can.
+fn deep_order(tile: &Tokened) -> Vec<Node> {
+    let graph = &tile.graph;
+    let mut unmet = vec![0; graph.capacity()];
+    for node in graph.nodes() {
+        unmet[node.index()] = graph.predecessors(node).count() as u8;
+    }
+    let mut ready: VecDeque<Node> = graph.nodes().filter(|at| unmet[at.index()] == 0).collect();
+    let mut order = Vec::with_capacity(graph.len());
+    while let Some(node) = ready.pop_back() {
+        order.extend((!graph.is_placeholder(node)).then_some(node));
+        for next in graph.successors(node) {
+            unmet[next.index()] -= 1;
+            match unmet[next.index()] {
+                0 if graph.op(next).kind == regraft_circuit::Kind::FENCE => ready.push_front(next),
+                0 => ready.push_back(next),
+                _ => {}
+            }
+        }
+    }
+    order
+}

@@ -1,0 +1,209 @@
+//! The swaps being carried, kept as the fewest that make their permutation.
+//!
+//! Wires have pseudo-random ranks. Each swap is *owned* by the higher of its wires, no wire owns
+//! two, and swaps stand in the order of their owners. They so form random recursive trees: a gate
+//! passes about two swaps, and a new swap finds its place or its twin in about log(wires) steps.
+
+use regraft_diff::graph::{Node, Port};
+
+use super::{Piece, SwapRules};
+use crate::derivation::{Derivation, Handle};
+
+/// A bound above every rank.
+const END: u64 = u64::MAX;
+
+fn rank(wire: u32) -> u64 {
+    // Each line is one to one.
+    let mixed = wire.wrapping_mul(0x9e37_79b1);
+    u64::from((mixed ^ mixed >> 15).wrapping_mul(0x85eb_ca6b))
+}
+
+#[derive(Clone, Copy)]
+struct Swap {
+    /// The wire that does not own it, which the first xor changes.
+    partner: u32,
+    first: Handle,
+}
+
+pub(super) struct Permutation {
+    /// The swap that each wire owns, which is the first on that wire.
+    owned: Vec<Option<Swap>>,
+    /// The owners of the other swaps on each wire, in time order.
+    visitors: Vec<Vec<u32>>,
+}
+
+impl Permutation {
+    pub fn new(wires: u32) -> Self {
+        Self {
+            owned: vec![None; wires as usize],
+            visitors: vec![Vec::new(); wires as usize],
+        }
+    }
+
+    /// Follows the swaps to where their gates stand once a derivation is placed.
+    pub fn rename(&mut self, standing: impl Fn(Handle) -> Option<Node>) -> Option<()> {
+        for swap in self.owned.iter_mut().flatten() {
+            swap.first = Handle::Standing(standing(swap.first)?);
+        }
+        Some(())
+    }
+
+    /// Takes what comes next after the swaps, and returns the number of xors that this removes.
+    pub fn take(&mut self, rules: &SwapRules, piece: Piece, proof: &mut Derivation<'_>) -> i64 {
+        let (Piece::Gate(node) | Piece::Pair(node) | Piece::Swap(node)) = piece;
+        let graph = &proof.tile.graph;
+        let (kind, wires) = (graph.op(node).kind, graph.wires(node));
+        match piece {
+            Piece::Gate(_) if (0..wires.len()).all(|side| rules.pass(kind, side).is_some()) => {
+                let mut passed = 0;
+                for (side, &wire) in wires.iter().enumerate() {
+                    passed += self.pass(rules.pass(kind, side), wire, proof);
+                }
+                proof.consume((passed > 0).then_some(node));
+                0
+            }
+            Piece::Gate(_) => {
+                wires.iter().for_each(|&wire| self.strand(wire));
+                0
+            }
+            Piece::Pair(_) => {
+                let pair = run(proof, Handle::Standing(node), 2);
+                let [_, swap, _, _] = proof.apply(rules.complete, pair);
+                self.pass(rules.pass(kind, 0), wires[1], proof);
+                self.pass(rules.pass(kind, 1), wires[0], proof);
+                self.absorb(rules, swap, [wires[0], wires[1]], proof) - 2
+            }
+            Piece::Swap(_) => {
+                self.absorb(rules, Handle::Standing(node), [wires[0], wires[1]], proof)
+            }
+        }
+    }
+
+    /// How many of the swaps that visit `wire` have owners of a rank below `bound`.
+    fn visits_before(&self, wire: u32, bound: u64) -> usize {
+        self.visitors[wire as usize].partition_point(|&owner| rank(owner) < bound)
+    }
+
+    /// Moves one side of a gate back through the swaps, and returns how many it passed. The sides
+    /// of a gate move one after the other, since only the last graph of a proof must be acyclic.
+    fn pass(
+        &mut self,
+        rules: Option<[regraft_rules::RuleIx; 2]>,
+        mut wire: u32,
+        proof: &mut Derivation<'_>,
+    ) -> usize {
+        let Some(rules) = rules else { return 0 };
+        let (mut bound, mut passed) = (END, 0);
+        loop {
+            let earlier = &self.visitors[wire as usize][..self.visits_before(wire, bound)];
+            let owner = earlier.last().copied().unwrap_or(wire);
+            let Some(swap) = &mut self.owned[owner as usize] else {
+                return passed;
+            };
+            let anchor = run(proof, swap.first, 3);
+            [_, swap.first, _, _] = proof.apply(rules[usize::from(owner != wire)], anchor);
+            passed += 1;
+            if owner != wire {
+                return passed;
+            }
+            (wire, bound) = (swap.partner, rank(owner));
+        }
+    }
+
+    /// Leaves behind the swaps on `wire`, and those that must come before them.
+    fn strand(&mut self, mut wire: u32) {
+        let mut bound = END;
+        loop {
+            let earlier = self.visits_before(wire, bound);
+            for owner in self.visitors[wire as usize].drain(..earlier) {
+                self.owned[owner as usize] = None;
+            }
+            let Some(swap) = self.owned[wire as usize] else {
+                return;
+            };
+            let owner = std::mem::replace(&mut wire, swap.partner);
+            bound = rank(owner) + 1;
+        }
+    }
+
+    /// Moves a new last swap back to a free place, or to a twin that cancels it. Returns the number
+    /// of xors removed.
+    fn absorb(
+        &mut self,
+        rules: &SwapRules,
+        mut first: Handle,
+        [mut owner, mut partner]: [u32; 2],
+        proof: &mut Derivation<'_>,
+    ) -> i64 {
+        let mut bound = END;
+        loop {
+            if rank(owner) < rank(partner) {
+                let anchor = run(proof, first, 3);
+                [first, _, _] = proof.apply(rules.mirror, anchor);
+                (owner, partner) = (partner, owner);
+            }
+            first = self.overtake(rules, first, [owner, partner], bound, proof);
+            let place = self.visits_before(partner, rank(owner));
+            let Some(held) = &mut self.owned[owner as usize] else {
+                self.owned[owner as usize] = Some(Swap { partner, first });
+                self.visitors[partner as usize].insert(place, owner);
+                return 0;
+            };
+            run(proof, first, 3);
+            let anchor = run(proof, held.first, 3);
+            if held.partner == partner {
+                proof.apply::<0>(rules.cancel, anchor);
+                self.owned[owner as usize] = None;
+                self.visitors[partner as usize].remove(place);
+                return 6;
+            }
+            [first, _, _, held.first, _, _] = proof.apply(rules.descend, anchor);
+            (owner, bound) = (held.partner, rank(owner));
+        }
+    }
+
+    /// Moves a swap back past those with higher owners, below `bound`. Each changes to its other wire.
+    fn overtake(
+        &mut self,
+        rules: &SwapRules,
+        mut first: Handle,
+        wires: [u32; 2],
+        bound: u64,
+        proof: &mut Derivation<'_>,
+    ) -> Handle {
+        let floor = rank(wires[0]) + 1;
+        let between =
+            |this: &Self, wire| this.visits_before(wire, floor)..this.visits_before(wire, bound);
+        let mut passed: Vec<(u32, usize)> = Vec::new();
+        for (side, wire) in wires.into_iter().enumerate() {
+            let range = between(self, wire);
+            passed.extend(
+                self.visitors[wire as usize]
+                    .drain(range)
+                    .map(|owner| (owner, side)),
+            );
+        }
+        passed.sort_unstable_by_key(|&(owner, _)| rank(owner));
+        for (owner, side) in passed.into_iter().rev() {
+            let Some(swap) = &mut self.owned[owner as usize] else {
+                continue;
+            };
+            run(proof, first, 3);
+            let anchor = run(proof, swap.first, 3);
+            [first, _, _, swap.first, _, _] = proof.apply(rules.overtake[side], anchor);
+            swap.partner = wires[1 - side];
+            let place = self.visits_before(wires[1 - side], floor);
+            self.visitors[wires[1 - side] as usize].insert(place, owner);
+        }
+        first
+    }
+}
+
+/// Notes that the next step consumes `xors` gates in a row from `first`, and returns that one.
+fn run(proof: &mut Derivation<'_>, first: Handle, xors: usize) -> Handle {
+    if let Handle::Standing(node) = first {
+        let rest = proof.tile.along(Port::new(node, 0), true).map(Port::node);
+        proof.consume(std::iter::once(node).chain(rest).take(xors));
+    }
+    first
+}

@@ -1,0 +1,74 @@
+//! The rules that move swaps, recognised in the library by their form.
+
+use regraft_circuit::Kind;
+use regraft_rules::{AngleExpr, Library, Pattern, RuleIx};
+use rustc_hash::FxHashMap;
+
+use crate::forms::{Forms, one, two};
+
+/// Here `swap 0 1` stands for `xor 0 1; xor 1 0; xor 0 1`.
+pub(crate) struct SwapRules {
+    pub(super) xor: Kind,
+    /// `swap 0 1; gate -> gate; swap 0 1`, by the gate's kind and side, for each side of the swap.
+    passes: FxHashMap<(Kind, usize), [RuleIx; 2]>,
+    /// `swap 0 1; swap 1 2 -> swap 1 2; swap 0 2`, and the same with `swap 2 1`.
+    pub(super) overtake: [RuleIx; 2],
+    /// `swap 0 1; swap 0 2 -> swap 1 2; swap 0 1`
+    pub(super) descend: RuleIx,
+    /// `swap 0 1; swap 0 1 -> nothing`
+    pub(super) cancel: RuleIx,
+    /// `swap 0 1 -> swap 1 0`
+    pub(super) mirror: RuleIx,
+    /// `xor 0 1; xor 1 0 -> xor 1 0; swap 0 1`
+    pub(super) complete: RuleIx,
+}
+
+impl SwapRules {
+    pub fn find(library: &Library, forms: &Forms) -> Option<Self> {
+        let mut kinds = library.gate_set().kinds();
+        kinds.find_map(|xor| Self::with(library, forms, xor))
+    }
+
+    fn with(library: &Library, forms: &Forms, xor: Kind) -> Option<Self> {
+        let swap = |a, b| [two(xor, a, b), two(xor, b, a), two(xor, a, b)];
+        let swaps = |pairs: &[(u8, u8)]| -> Vec<Pattern> {
+            pairs.iter().flat_map(|&(a, b)| swap(a, b)).collect()
+        };
+        let listed = |left: &[(u8, u8)], right: &[(u8, u8)]| forms.get(&swaps(left), &swaps(right));
+        let set = library.gate_set();
+        let pass = |kind, side, wire: u8| {
+            let on = |wire| match (set.arity(kind), side) {
+                (1, _) if set.has_angle(kind) => one(kind, AngleExpr::variable(0), wire),
+                (1, _) => one(kind, AngleExpr::ZERO, wire),
+                (_, 0) => two(kind, wire, 2),
+                _ => two(kind, 2, wire),
+            };
+            let left = [&swap(0, 1)[..], &[on(wire)]].concat();
+            forms.get(&left, &[&[on(1 - wire)], &swap(0, 1)[..]].concat())
+        };
+        let passes = set
+            .kinds()
+            .flat_map(|kind| (0..set.arity(kind)).map(move |side| (kind, side)))
+            .filter_map(|(kind, side)| {
+                Some(((kind, side), [pass(kind, side, 0)?, pass(kind, side, 1)?]))
+            });
+        let pair = &swap(0, 1)[..2];
+        let rules = Self {
+            xor,
+            overtake: [
+                listed(&[(0, 1), (1, 2)], &[(1, 2), (0, 2)])?,
+                listed(&[(0, 1), (2, 1)], &[(2, 1), (0, 2)])?,
+            ],
+            descend: listed(&[(0, 1), (0, 2)], &[(1, 2), (0, 1)])?,
+            cancel: listed(&[(0, 1), (0, 1)], &[])?,
+            mirror: listed(&[(0, 1)], &[(1, 0)])?,
+            complete: forms.get(pair, &[&pair[1..], &swap(0, 1)].concat())?,
+            passes: passes.collect(),
+        };
+        rules.pass(xor, 0).and(rules.pass(xor, 1)).map(|_| rules)
+    }
+
+    pub(super) fn pass(&self, kind: Kind, side: usize) -> Option<[RuleIx; 2]> {
+        self.passes.get(&(kind, side)).copied()
+    }
+}
