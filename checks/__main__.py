@@ -59,9 +59,14 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
+def exit_and_clean_up(*_: object) -> None:
+    signal.signal(signal.SIGTERM, lambda *_: None)
+    sys.exit(1)
+
+
 def run_scenario(name: str, arguments: argparse.Namespace, folder: Path) -> None:
     """Records and judges one scenario, as a process of its own. Exits with 0 if all held."""
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    signal.signal(signal.SIGINT, lambda *_: None)  # The parent sends SIGTERM as it exits.
     folder.mkdir()
     path, full, seed = folder / "record.jsonl", arguments.mode == "full", arguments.seed
     record = Record(path, scenario=name, seed=seed, timed=full)
@@ -81,7 +86,7 @@ def run_scenario(name: str, arguments: argparse.Namespace, folder: Path) -> None
 def run_wave(names: list[str], arguments: argparse.Namespace, out: Path) -> list[bool]:
     processes = [
         multiprocessing.get_context("fork").Process(
-            target=run_scenario, args=(name, arguments, out / name)
+            target=run_scenario, args=(name, arguments, out / name), daemon=True
         )
         for name in names
     ]
@@ -106,6 +111,7 @@ def run_all(arguments: argparse.Namespace) -> list[bool]:
 
 def main() -> int:
     arguments = parse_arguments()
+    signal.signal(signal.SIGTERM, exit_and_clean_up)
     if arguments.mode == "judge":
         held = [judge(path) for path in arguments.records]
     elif not arguments.regraft.is_file():
