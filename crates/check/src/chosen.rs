@@ -1,7 +1,6 @@
 //! The live graph of one selection, and the check of each change to it.
 
 use fixedbitset::FixedBitSet;
-use hashbrown::HashMap;
 use regraft_circuit::{Circuit, Cost, Gate, Kind, NO_WIRE};
 use regraft_diff::{DiffId, GateId, Selection, SelectionId, Snapshot};
 
@@ -10,8 +9,7 @@ use crate::ledger::{DiffIx, GateIx, Ledger, OpIx, OpTable};
 use crate::network::{Network, Port, Slot};
 use crate::order::Order;
 use crate::shelf::Shelf;
-
-const CONSUMED: Slot = 0;
+use crate::slots::{CONSUMED, Slots};
 
 #[derive(Clone, Copy)]
 struct Live {
@@ -33,8 +31,7 @@ type Move = (DiffIx, bool);
 pub struct Chosen {
     network: Network<Live>,
     order: Order,
-    root_slots: Vec<Slot>,
-    made_slots: HashMap<GateIx, Slot>,
+    slots: Slots,
     diffs: FixedBitSet,
     cost: Cost,
     head: Option<(SelectionId, u64)>,
@@ -69,8 +66,7 @@ impl Chosen {
         Self {
             order: Order::new(&network),
             network,
-            root_slots,
-            made_slots: HashMap::new(),
+            slots: Slots::new(root_slots),
             diffs: FixedBitSet::new(),
             cost: ledger.library().gate_set().cost_of(root),
             head: None,
@@ -216,7 +212,7 @@ impl Chosen {
             .map(|id| (id, false))
             .chain(added.map(|id| (id, true)))
         {
-            let ix = ledger.find(id)?.ok_or(CheckError::MissingDiff(id))?;
+            let ix = ledger.find_after(id, done.last().map(|last| last.0))?;
             if !self.toggle(ledger, (ix, joins))? {
                 return Err(if joins {
                     Invalid::Overlap(id)
@@ -258,7 +254,7 @@ impl Chosen {
         scratch.slots.clear();
         scratch.cursors.resize(wires, 0);
         for (live, wires) in &scratch.consumed {
-            let Some(slot) = self.slot(live.gate) else {
+            let Some(slot) = self.slots.get(live.gate) else {
                 return false;
             };
             scratch.slots.push(slot);
@@ -271,34 +267,17 @@ impl Chosen {
         }
         for &(live, wires) in &scratch.made {
             let slot = self.network.insert(live, wires, &mut scratch.cursors);
-            self.set_slot(live.gate, slot);
+            self.slots.set(live.gate, slot);
             scratch.slots.push(slot);
         }
         for ((live, _), &slot) in scratch.consumed.iter().zip(&scratch.slots) {
             self.network.remove(slot);
-            self.set_slot(live.gate, CONSUMED);
+            self.slots.set(live.gate, CONSUMED);
         }
         // Both sides of a diff have a gate or a placeholder on every wire.
         self.order
             .admit(&self.network, &scratch.slots[scratch.consumed.len()..]);
         true
-    }
-
-    fn slot(&self, gate: GateIx) -> Option<Slot> {
-        match gate.diff {
-            DiffIx::ROOT => {
-                Some(self.root_slots[gate.index as usize]).filter(|&slot| slot != CONSUMED)
-            }
-            _ => self.made_slots.get(&gate).copied(),
-        }
-    }
-
-    fn set_slot(&mut self, gate: GateIx, slot: Slot) {
-        match (gate.diff, slot) {
-            (DiffIx::ROOT, _) => self.root_slots[gate.index as usize] = slot,
-            (_, CONSUMED) => drop(self.made_slots.remove(&gate)),
-            _ => drop(self.made_slots.insert(gate, slot)),
-        }
     }
 
     /// Shows `take` each live gate in time order. Equal graphs give equal orders.

@@ -192,6 +192,16 @@ impl<S: Shelf> Ledger<S> {
         Ok(self.shelf.find(Table::Diffs, &id.0)?.map(DiffIx))
     }
 
+    /// Where a diff is that must be there. Lists of diffs are mostly in order of arrival, so the one
+    /// after the list's `last` is tried before the index.
+    pub fn find_after(&self, id: DiffId, last: Option<DiffIx>) -> Result<DiffIx, CheckError> {
+        let next = last.map_or(0, |last| last.0.saturating_add(1));
+        if next < self.diff_count() && self.id(DiffIx(next))? == id {
+            return Ok(DiffIx(next));
+        }
+        self.find(id)?.ok_or(CheckError::MissingDiff(id))
+    }
+
     /// Where a rewrite is.
     pub fn find_rewrite(&self, id: RewriteId) -> Result<Option<RewriteIx>, CheckError> {
         Ok(self.shelf.find(Table::Rewrites, &id.0)?.map(RewriteIx))
@@ -213,6 +223,10 @@ impl<S: Shelf> Ledger<S> {
     /// A diff, as it was added.
     pub fn diff(&self, ix: DiffIx) -> Result<Diff, CheckError> {
         let (rewrite, spent) = self.spent(ix)?;
+        self.name_diff(rewrite, &spent)
+    }
+
+    fn name_diff(&self, rewrite: RewriteIx, spent: &SpentList) -> Result<Diff, CheckError> {
         let mut diff = Diff {
             rewrite: self.rewrite_id(rewrite)?,
             consumed: Vec::with_capacity(spent.len()),
@@ -237,10 +251,11 @@ impl<S: Shelf> Ledger<S> {
 
     /// A diff with its ID and its rewrite.
     pub fn placed(&self, ix: DiffIx) -> Result<Placed, CheckError> {
+        let (rewrite, spent) = self.spent(ix)?;
         Ok(Placed {
-            diff: self.diff(ix)?,
+            diff: self.name_diff(rewrite, &spent)?,
             id: self.id(ix)?,
-            rewrite: self.rewrite(self.rewrite_of(ix)?)?,
+            rewrite: self.rewrite(rewrite)?,
         })
     }
 

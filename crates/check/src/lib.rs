@@ -22,6 +22,7 @@ mod proof;
 mod replay;
 mod shape;
 mod shelf;
+mod slots;
 
 pub use checker::{CheckedRewrite, Checker};
 pub use chosen::Chosen;

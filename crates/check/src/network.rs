@@ -18,13 +18,29 @@ pub(crate) type Port = u32;
 /// What the second port of a one-wire gate links to. Slot 0 holds no gate.
 const UNUSED: Port = 0;
 
+/// The ports on either side of one port.
+#[derive(Clone, Copy)]
+struct Link {
+    prev: Port,
+    next: Port,
+}
+
+impl Link {
+    const fn both(port: Port) -> Self {
+        Self {
+            prev: port,
+            next: port,
+        }
+    }
+}
+
 /// Slot 0 is unused, slots `1..=wires` are the wires' end markers, and the rest hold gates.
 #[derive(Clone)]
 pub(crate) struct Network<T> {
     wires: u32,
     values: Vec<T>,
-    next: Vec<Port>,
-    prev: Vec<Port>,
+    /// By port. A gate's four links share a cache line.
+    links: Vec<Link>,
     free: Vec<Slot>,
 }
 
@@ -36,16 +52,12 @@ impl<T: Clone> Network<T> {
         let slots = markers + gates + gates / 16 + 32;
         let mut values = Vec::with_capacity(slots);
         values.resize(markers, filler);
-        let rings = || {
-            let mut ports = Vec::with_capacity(2 * slots);
-            ports.extend((0..=wires).flat_map(|slot| [2 * slot, UNUSED]));
-            ports
-        };
+        let mut links = Vec::with_capacity(2 * slots);
+        links.extend((0..=wires).flat_map(|slot| [2 * slot, UNUSED].map(Link::both)));
         Self {
             wires,
             values,
-            next: rings(),
-            prev: rings(),
+            links,
             free: Vec::new(),
         }
     }
@@ -69,7 +81,10 @@ impl<T: Clone> Network<T> {
     /// The gates next after the gate in `slot` on its wires, or those just before.
     #[inline]
     pub fn adjacent(&self, slot: Slot, forward: bool) -> impl Iterator<Item = Slot> {
-        let ports = [0, 1].map(|port| self.neighbour(2 * slot + port, forward));
+        let ports = [
+            self.neighbour(2 * slot, forward),
+            self.neighbour(2 * slot + 1, forward),
+        ];
         ports
             .into_iter()
             .filter(|&port| self.is_gate(port))
@@ -88,13 +103,13 @@ impl<T: Clone> Network<T> {
 
     /// The number of wires of the gate in `slot`.
     pub fn arity(&self, slot: Slot) -> usize {
-        1 + usize::from(self.next[2 * slot as usize + 1] != UNUSED)
+        1 + usize::from(self.links[2 * slot as usize + 1].next != UNUSED)
     }
 
     /// The wire of `port`, or `NO_WIRE` if it is unused, found by walking to the end marker.
     pub fn wire(&self, mut port: Port) -> u32 {
         while self.is_gate(port) {
-            port = self.next[port as usize];
+            port = self.links[port as usize].next;
         }
         (port / 2).checked_sub(1).unwrap_or(NO_WIRE)
     }
@@ -102,7 +117,8 @@ impl<T: Clone> Network<T> {
     /// The port after `port` on its wire, or the one before.
     #[inline]
     pub fn neighbour(&self, port: Port, forward: bool) -> Port {
-        (if forward { &self.next } else { &self.prev })[port as usize]
+        let link = self.links[port as usize];
+        if forward { link.next } else { link.prev }
     }
 
     /// Adds a gate after `cursors[w]` for each `w` of `wires`, and moves those cursors onto it.
@@ -111,8 +127,7 @@ impl<T: Clone> Network<T> {
         let slot = self.allocate(value);
         self.link(2 * slot, &mut cursors[wires[0] as usize]);
         if wires[1] == NO_WIRE {
-            self.next[2 * slot as usize + 1] = UNUSED;
-            self.prev[2 * slot as usize + 1] = UNUSED;
+            self.links[2 * slot as usize + 1] = Link::both(UNUSED);
         } else {
             self.link(2 * slot + 1, &mut cursors[wires[1] as usize]);
         }
@@ -126,18 +141,17 @@ impl<T: Clone> Network<T> {
             return slot;
         }
         self.values.push(value);
-        self.next.extend([UNUSED; 2]);
-        self.prev.extend([UNUSED; 2]);
+        self.links.extend([Link::both(UNUSED); 2]);
         self.values.len() as Slot - 1
     }
 
     #[inline]
     fn link(&mut self, port: Port, cursor: &mut Port) {
         let before = std::mem::replace(cursor, port);
-        let after = std::mem::replace(&mut self.next[before as usize], port);
-        self.prev[after as usize] = port;
-        self.next[port as usize] = after;
-        self.prev[port as usize] = before;
+        let after = std::mem::replace(&mut self.links[before as usize].next, port);
+        self.links[after as usize].prev = port;
+        self.links[port as usize].next = after;
+        self.links[port as usize].prev = before;
     }
 
     /// Takes a gate out and closes the gap in each of its wires.
@@ -145,9 +159,9 @@ impl<T: Clone> Network<T> {
     pub fn remove(&mut self, slot: Slot) {
         // An unused port links to `UNUSED` both ways, so unlinking it changes nothing.
         for port in [2 * slot as usize, 2 * slot as usize + 1] {
-            let (before, after) = (self.prev[port], self.next[port]);
-            self.next[before as usize] = after;
-            self.prev[after as usize] = before;
+            let (before, after) = (self.links[port].prev, self.links[port].next);
+            self.links[before as usize].next = after;
+            self.links[after as usize].prev = before;
         }
         self.free.push(slot);
     }
@@ -160,7 +174,7 @@ impl<T: Clone> Network<T> {
         let mut waiting = vec![0; self.values.len()];
         let mut queue: VecDeque<_> = self
             .ends()
-            .map(|end| self.next[end as usize])
+            .map(|end| self.links[end as usize].next)
             .zip(0..)
             .collect();
         let mut visited = 0;
@@ -169,7 +183,7 @@ impl<T: Clone> Network<T> {
                 continue;
             }
             let slot = port as usize / 2;
-            let next = [self.next[2 * slot], self.next[2 * slot + 1]];
+            let next = [self.links[2 * slot].next, self.links[2 * slot + 1].next];
             let mut wires = [wire, NO_WIRE];
             if next[1] != UNUSED {
                 let Some(other) = std::mem::replace(&mut waiting[slot], wire + 1).checked_sub(1)

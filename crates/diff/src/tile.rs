@@ -29,7 +29,8 @@ pub struct Candidate {
     pub gain: Cost,
 }
 
-/// A convex part of the best graph.
+/// A part of the best graph. It is convex, or else carries fences that stand for the paths which
+/// leave it and come back. Those fences have no ID, and join a wire after the circuit's last.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Tile {
     /// The gates.
@@ -52,9 +53,14 @@ impl Snapshot {
     fn encode(&self, out: &mut Vec<u8>) {
         self.circuit.encode(out);
         let mut known: FxHashMap<DiffId, usize> = FxHashMap::default();
+        let mut last = None;
         for id in &self.ids {
             let count = known.len();
-            let place = *known.entry(id.diff).or_insert(count);
+            let place = match last {
+                Some((diff, place)) if diff == id.diff => place,
+                _ => *known.entry(id.diff).or_insert(count),
+            };
+            last = Some((id.diff, place));
             put_varint(out, (count - place) as u64);
             if place == count {
                 out.extend_from_slice(&id.diff.0);

@@ -40,11 +40,11 @@ pub(crate) struct Best {
 }
 
 impl Best {
-    /// The graph of `circuit`, whose gate `i` is named `names[i]`.
-    pub fn new(pool: &mut Pool, circuit: &Circuit, names: &[GateIx]) -> Best {
+    /// The graph of `circuit`, whose gates have these `names`.
+    pub fn new(pool: &mut Pool, circuit: &Circuit, names: impl Iterator<Item = GateIx>) -> Best {
         let nodes = by_wire(circuit);
-        let mut gates = node_table(GateIx::default(), names.len());
-        for (&node, &gate) in nodes.iter().zip(names) {
+        let mut gates = node_table(GateIx::default(), nodes.len());
+        for (&node, gate) in nodes.iter().zip(names) {
             gates[node.index()] = gate;
             pool.set_holder(gate, Holder::Live(node));
         }

@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use regraft_circuit::Cost;
+use regraft_circuit::{Circuit, Cost};
 use regraft_diff::graph::Node;
-use regraft_diff::{Placed, Selection, SelectionId, Snapshot, Tile};
+use regraft_diff::{DiffId, Placed, Selection, SelectionId, Snapshot, Tile};
 use regraft_rules::Library;
 
 use crate::best::{Best, Refusal};
@@ -13,7 +13,7 @@ use crate::candidates;
 use crate::changes::Changes;
 use crate::component::Component;
 use crate::exchange::{Exchange, MAX_EXCHANGE, Reach};
-use crate::pool::{DiffIx, Fate, Pool};
+use crate::pool::{DiffIx, Fate, GateIx, Pool};
 use crate::set::Set;
 use crate::solve::{Cyclic, Solver};
 use crate::stats::Stats;
@@ -67,11 +67,27 @@ impl Extractor {
         seed: u64,
     ) -> Extractor {
         let Snapshot { circuit, ids } = snapshot;
-        let (mut pool, gates) = Pool::new(&ids);
+        let (pool, gates) = Pool::new(&ids);
         drop(ids);
-        let best = Best::new(&mut pool, &circuit, &gates);
-        let changes = Changes::new(base, library.gate_set().cost_of(&circuit));
-        drop((circuit, gates));
+        Self::start(library, pool, &circuit, gates.into_iter(), base, seed)
+    }
+
+    /// Starts from the bare root, whose ID is `id`, without making a snapshot of it.
+    pub fn of_root(library: Arc<Library>, root: &Circuit, id: DiffId, seed: u64) -> Extractor {
+        let (pool, gates) = Pool::of_root(id, root.gates.len());
+        Self::start(library, pool, root, gates, None, seed)
+    }
+
+    fn start(
+        library: Arc<Library>,
+        mut pool: Pool,
+        circuit: &Circuit,
+        gates: impl Iterator<Item = GateIx>,
+        base: Option<(SelectionId, u64)>,
+        seed: u64,
+    ) -> Extractor {
+        let best = Best::new(&mut pool, circuit, gates);
+        let changes = Changes::new(base, library.gate_set().cost_of(circuit));
         Extractor {
             library,
             pool,

@@ -216,6 +216,18 @@ impl Pool {
         (pool, gates)
     }
 
+    /// The same, for the `gates` of the bare root.
+    pub fn of_root(id: DiffId, gates: usize) -> (Pool, impl Iterator<Item = GateIx>) {
+        let mut pool = Pool::default();
+        let maker = pool.add_maker(id);
+        pool.maker_mut(maker).references = gates as u32;
+        pool.maker_mut(maker).holders = vec![PackedHolder::NOBODY; gates].into();
+        (
+            pool,
+            (0..gates as u32).map(move |index| GateIx { maker, index }),
+        )
+    }
+
     fn maker(&self, diff: DiffIx) -> &Maker {
         &self.makers[diff.0 as usize]
     }

@@ -1,11 +1,11 @@
 //! A client's own checked copy of one circuit's best selection. It trusts no replica.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, bail};
 use rayon::prelude::*;
 use regraft_check::{Checker, Chosen, Ledger, MemoryShelf};
-use regraft_circuit::{Circuit, Coupling};
+use regraft_circuit::{Circuit, Cost, Coupling};
 use regraft_diff::{Rank, Selection};
 use regraft_store::{Follow, Followed, Record, better};
 
@@ -17,7 +17,9 @@ const CATCH_UP_DIFFS: usize = 100_000;
 pub struct Follower {
     checker: Arc<Checker>,
     ledger: Ledger<MemoryShelf>,
-    chosen: Chosen,
+    /// Built when it is first needed, so that a job's start does not wait for it.
+    chosen: OnceLock<Chosen>,
+    root_cost: Cost,
     /// The selections from the root to the one that `chosen` is.
     chain: Vec<Selection>,
     best: Option<Rank>,
@@ -29,11 +31,11 @@ impl Follower {
     /// Starts at the bare root.
     pub fn new(checker: Arc<Checker>, root: Arc<Circuit>, coupling: Option<Arc<Coupling>>) -> Self {
         let ledger = Ledger::new(checker.clone(), root, coupling, MemoryShelf::default());
-        let chosen = Chosen::new(&ledger);
         Self {
+            root_cost: ledger.library().gate_set().cost_of(ledger.root()),
             checker,
             ledger,
-            chosen,
+            chosen: OnceLock::new(),
             chain: Vec::new(),
             best: None,
             ahead: Vec::new(),
@@ -47,7 +49,12 @@ impl Follower {
 
     /// The best checked graph. It never gets worse.
     pub fn chosen(&self) -> &Chosen {
-        &self.chosen
+        self.chosen.get_or_init(|| Chosen::new(&self.ledger))
+    }
+
+    /// The cost of [`Follower::chosen`].
+    pub fn cost(&self) -> Cost {
+        self.chosen.get().map_or(self.root_cost, Chosen::cost)
     }
 
     /// The selection that [`Follower::chosen`] is, or `None` for the bare root.
@@ -114,8 +121,9 @@ impl Follower {
         let shared = shared
             .filter(|&shared| shared <= self.chain.len())
             .context("a selection's parent is unknown")?;
-        self.chosen
-            .switch(&self.ledger, self.chain[shared..].iter().rev(), &self.ahead)?;
+        self.chosen();
+        let chosen = self.chosen.get_mut().expect("it was just built");
+        chosen.switch(&self.ledger, self.chain[shared..].iter().rev(), &self.ahead)?;
         self.chain.truncate(shared);
         self.chain.append(&mut self.ahead);
         self.best = last;

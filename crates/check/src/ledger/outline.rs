@@ -75,7 +75,8 @@ impl Record {
 
     #[inline]
     pub fn wires(&self) -> [u32; 2] {
-        [4, 6].map(|offset| self.half(offset).unwrap_or(NO_WIRE))
+        let wire = |offset| self.half(offset).unwrap_or(NO_WIRE);
+        [wire(4), wire(6)]
     }
 
     /// The port (twice a gate's position, plus 0 or 1) that leads into `port`, unless it is first.

@@ -77,24 +77,25 @@ impl<'a, S: Shelf> Parents<'a, S> {
     fn root_gate(&self, index: u32) -> Option<Found<'a>> {
         let (diff, root) = (DiffIx::ROOT, &self.ledger.root);
         let gate = root.gates.get(index as usize)?;
-        let ports = [0, 1].map(|port| {
+        let at = |port: usize| {
             let wire = Some(gate.wires[port]).filter(|&wire| wire != NO_WIRE)?;
             let input = match self.ledger.root_prev[index as usize][port] {
                 FIRST => 2 * root.gates.len() as u32 + wire,
                 prev => prev,
             };
-            let [input, output] =
-                [input, 2 * index + port as u32].map(|index| EdgeId { diff, index });
             Some(Boundary {
-                input,
-                output,
+                input: EdgeId { diff, index: input },
+                output: EdgeId {
+                    diff,
+                    index: 2 * index + port as u32,
+                },
                 wire,
             })
-        });
+        };
         Some(Found {
             gate: GateIx { diff, index },
             op: &gate.op,
-            ports,
+            ports: [at(0), at(1)],
         })
     }
 
@@ -103,7 +104,7 @@ impl<'a, S: Shelf> Parents<'a, S> {
         let diff = parent.ix;
         let record = Outline::read(&parent.outline).made_gate(index)?;
         let boundary = &self.boundaries[parent.boundary.clone()];
-        let ports = [0, 1].map(|port| {
+        let at = |port: usize| {
             let mut edges = *boundary.get(record.wires()[port] as usize)?;
             if let Some(index) = record.prev(port) {
                 edges.input = EdgeId { diff, index };
@@ -115,11 +116,11 @@ impl<'a, S: Shelf> Parents<'a, S> {
                 };
             }
             Some(edges)
-        });
+        };
         Some(Found {
             gate: GateIx { diff, index },
             op: self.ledger.ops.get(record.op()),
-            ports,
+            ports: [at(0), at(1)],
         })
     }
 

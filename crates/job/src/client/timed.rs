@@ -250,7 +250,7 @@ impl Job {
             sleep(RETRY).await;
         };
         let search_end = self.timetable.search_end(Instant::now());
-        let cost = subject.follower.chosen().cost();
+        let cost = subject.follower.cost();
         let entry = Entry {
             name: subject.name.clone(),
             spec: spec.clone(),

@@ -38,7 +38,7 @@ impl<'a> Track<'a> {
         follower: &'a mut Follower,
         standing: &'a Standing,
     ) -> Self {
-        let shown = (follower.chosen().cost().two_qubit, 0);
+        let shown = (follower.cost().two_qubit, 0);
         Self {
             client,
             spec,
@@ -74,8 +74,7 @@ impl<'a> Track<'a> {
             if let Err(cause) = self.look().await {
                 tracing::debug!(group = %self.spec.id, "cannot follow: {cause:#}");
             }
-            let level = quote
-                .is_some_and(|quote| self.fresh && self.follower.chosen().cost() <= quote.cost);
+            let level = quote.is_some_and(|quote| self.fresh && self.follower.cost() <= quote.cost);
             self.exhausted = level && quote.is_some_and(|quote| quote.exhausted);
             let deserted = began >= search_end
                 && quote.is_some_and(|quote| quote.workers + quote.handovers == 0);
@@ -106,7 +105,7 @@ impl<'a> Track<'a> {
     }
 
     fn show_cost(&mut self) {
-        let cost = self.follower.chosen().cost().two_qubit;
+        let cost = self.follower.cost().two_qubit;
         self.standing
             .removed
             .fetch_add(std::mem::replace(&mut self.shown.0, cost) - cost, Relaxed);

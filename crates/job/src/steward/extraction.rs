@@ -1,12 +1,9 @@
 //! Keeps an extractor in step with a replica, and turns its progress into selections.
 
-use std::sync::Arc;
-
 use regraft_circuit::Cost;
 use regraft_diff::{Placed, Rank, Selection, Snapshot};
 use regraft_extract::Extractor;
-use regraft_rules::Library;
-use regraft_store::{Replica, Stop, better};
+use regraft_store::{Origin, Replica, Stop, better};
 
 use crate::report::GainCounts;
 
@@ -42,9 +39,9 @@ pub struct News {
 }
 
 pub(super) struct Start {
-    library: Arc<Library>,
-    snapshot: Snapshot,
-    best: Option<Rank>,
+    origin: Origin,
+    /// The best selection and its graph, or `None` for the bare root.
+    best: Option<(Rank, Snapshot)>,
 }
 
 impl Reading {
@@ -53,22 +50,16 @@ impl Reading {
         let Some(origin) = replica.origin().filter(|_| replica.is_ready()) else {
             return Ok(None);
         };
-        let (library, best, saved) = (
-            origin.library.clone(),
-            replica.best(),
-            replica.saved_diffs(),
-        );
+        let (best, saved) = (replica.best(), replica.saved_diffs());
         let overtaken = self
             .record
             .is_some_and(|record| better(record, best) != record);
         if overtaken || (self.record.is_none() && (self.wanted || saved > self.diffs)) {
-            let Some(snapshot) = replica.snapshot()? else {
-                return Ok(None);
-            };
+            let origin = origin.clone();
+            let snapshot = best.map(|_| replica.snapshot()).transpose()?.flatten();
             let start = Some(Start {
-                library,
-                snapshot,
-                best,
+                origin,
+                best: best.zip(snapshot),
             });
             let diffs = replica.unchosen(MAX_UNCHOSEN_DIFFS)?;
             return Ok(Some(News {
@@ -105,13 +96,25 @@ pub(super) struct Extraction {
 
 impl Extraction {
     pub fn new(start: Start, seed: u64) -> Self {
-        let base = start.best.map(|best| (best.id, best.number.0));
-        let extractor = Extractor::new(start.library, start.snapshot, base, seed);
+        let (
+            Origin {
+                library,
+                circuit,
+                id,
+                ..
+            },
+            (best, snapshot),
+        ) = (start.origin, start.best.unzip());
+        let base = best.map(|best| (best.id, best.number.0));
+        let extractor = match snapshot {
+            Some(snapshot) => Extractor::new(library, snapshot, base, seed),
+            None => Extractor::of_root(library, &circuit, id, seed),
+        };
         Self {
             proposed: extractor.cost(),
             extractor,
-            head: start.best,
-            record: start.best,
+            head: best,
+            record: best,
             saving: false,
             next_selection_ms: 0,
         }

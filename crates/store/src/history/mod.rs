@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use regraft_check::{CheckError, DiffIx};
 use regraft_circuit::{Circuit, Coupling, Kind};
-use regraft_diff::{Diff, Rank, Rewrite, Selection};
+use regraft_diff::{Diff, DiffId, Rank, Rewrite, Selection};
 use regraft_rules::Library;
 
 pub(crate) use merges::MergeScan;
@@ -36,6 +36,8 @@ pub struct Origin {
     pub library: Arc<Library>,
     /// Its circuit.
     pub circuit: Arc<Circuit>,
+    /// The ID under which diffs name that circuit's gates.
+    pub id: DiffId,
     /// Its coupling.
     pub coupling: Option<Arc<Coupling>>,
 }
@@ -214,6 +216,7 @@ impl History {
                 root: root.clone(),
                 library,
                 circuit,
+                id: ledger.root_id(),
                 coupling,
             },
             ledger,

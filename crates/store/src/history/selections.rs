@@ -243,8 +243,13 @@ impl Selections {
 }
 
 fn numbers(ledger: &Ledger, diffs: &[DiffId]) -> Result<Vec<u32>, CheckError> {
+    let mut last = None;
     diffs
         .iter()
-        .map(|&id| Ok(ledger.find(id)?.ok_or(CheckError::MissingDiff(id))?.0))
+        .map(|&id| {
+            let ix = ledger.find_after(id, last)?;
+            last = Some(ix);
+            Ok(ix.0)
+        })
         .collect()
 }

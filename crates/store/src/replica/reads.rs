@@ -74,10 +74,11 @@ impl Replica {
         else {
             return Ok(Vec::new());
         };
-        let chosen = selections.chosen(ledger, saved.best)?;
+        let chosen = saved.best.map(|best| selections.chosen(ledger, Some(best)));
+        let chosen = chosen.transpose()?;
         let latest = (0..saved.diffs()).rev().map(DiffIx);
         let picked: Vec<DiffIx> = latest
-            .filter(|&diff| !chosen.contains(diff))
+            .filter(|&diff| chosen.is_none_or(|chosen| !chosen.contains(diff)))
             .take(limit)
             .collect();
         picked
