@@ -30,3 +30,7 @@ pass the cap, and no generated or imported rule does.
 
 **Cross-check.** `tests/soundness.rs` compares verdicts and phases with the floating-point simulator,
 which shares no code with the check, on all built-in rules and on damaged copies of generated ones.
+
+**Later.** The learned libraries have longer rules. After packing a term's multiples into one
+integer and giving `sx` a single split in place of two `h`, they load in 41 ms (8,081 rules for `cx`)
+and 76 ms (7,763 for `cz`) of CPU time.

@@ -1,4 +1,4 @@
-//! What each gate that a library may declare does, in four primitive actions.
+//! What each gate that a library may declare does, in a few primitive actions.
 //!
 //! Every meaning has period 2*pi in its angle, so global phases add up modulo 2*pi.
 
@@ -12,6 +12,8 @@ use crate::{AngleExpr, Pattern};
 pub(crate) enum Action {
     /// The Hadamard gate on a port.
     Hadamard(usize),
+    /// `sx` on a port: `(exp(i * pi/4) + exp(-i * pi/4) * x) / sqrt(2)`.
+    RootOfFlip(usize),
     /// Flips a port.
     Flip(usize),
     /// Flips the second port named where the first is one.
@@ -125,7 +127,7 @@ static MEANINGS: &[Meaning] = &[
     gate("sdg", 1, &[SDG]),
     gate("t", 1, &[eighths(&[0], 1)]),
     gate("tdg", 1, &[eighths(&[0], -1)]),
-    gate("sx", 1, &[H0, S, H0]),
+    gate("sx", 1, &[Action::RootOfFlip(0)]),
     gate("sxdg", 1, &[H0, SDG, H0]),
     gate("rz", 1, &[RZ]),
     gate("p", 1, &[RZ]),

@@ -13,6 +13,12 @@ use crate::{AngleExpr, MAX_VARIABLES, Pattern};
 /// The most terms that one state may have.
 const MAX_TERMS: usize = 1 << 14;
 
+const EIGHTH: AngleExpr = AngleExpr::from_turns(PI / 4);
+
+/// The room for one variable's multiple. No two sides within the limits can fill it.
+const DIGIT_BITS: u32 = i16::BITS;
+const _: () = assert!(DIGIT_BITS as usize * MAX_VARIABLES <= i128::BITS as usize);
+
 /// Why two circuits were not shown equal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unsound {
@@ -28,7 +34,8 @@ pub enum Unsound {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Monomial {
     basis: usize,
-    multiples: [i16; MAX_VARIABLES],
+    /// The multiple of variable `v`, times `2^(v * DIGIT_BITS)`, summed: one addition adds them all.
+    multiples: i128,
     /// Below pi: a half turn goes into the sign of the weight.
     turns: u64,
 }
@@ -39,34 +46,34 @@ struct Term {
     weight: i64,
 }
 
-impl Term {
-    fn rotate(&mut self, by: &AngleExpr, sign: i8) {
-        let turns = self
-            .monomial
-            .turns
-            .wrapping_add(by.constant.wrapping_mul(sign as u64));
-        self.monomial.turns = turns % PI;
+/// What multiplies a term by `exp(i * sign * angle)`.
+fn rotation(angle: &AngleExpr, sign: i8) -> impl Fn(&mut Term) + use<> {
+    let digits = angle.coefficients.iter().rev();
+    let multiples =
+        digits.fold(0, |sum, &digit| (sum << DIGIT_BITS) + i128::from(digit)) * i128::from(sign);
+    let constant = angle.constant.wrapping_mul(sign as u64);
+    move |term| {
+        let turns = term.monomial.turns.wrapping_add(constant);
+        term.monomial.turns = turns % PI;
+        term.monomial.multiples += multiples;
         if turns >= PI {
-            self.weight = -self.weight;
-        }
-        for (multiple, coefficient) in self.monomial.multiples.iter_mut().zip(by.coefficients) {
-            *multiple += i16::from(coefficient) * i16::from(sign);
+            term.weight = -term.weight;
         }
     }
 }
 
-/// A state vector, scaled by sqrt(2) for each Hadamard gate so far.
+/// A state vector, scaled by sqrt(2) for each action so far that splits a basis state.
 #[derive(Default)]
 struct State {
     terms: Vec<Term>,
-    hadamards: usize,
+    scalings: usize,
 }
 
 impl State {
     fn reset(&mut self, basis: usize) {
         let monomial = Monomial {
             basis,
-            multiples: [0; MAX_VARIABLES],
+            multiples: 0,
             turns: 0,
         };
         self.terms.clear();
@@ -74,7 +81,7 @@ impl State {
             monomial,
             weight: 1,
         });
-        self.hadamards = 0;
+        self.scalings = 0;
     }
 
     /// Applies `action` of `gate` if `sign` is 1, and its inverse if it is -1.
@@ -82,13 +89,13 @@ impl State {
         let bit = |port: usize| mask(&[port], gate.wires);
         match action {
             Action::Hadamard(port) => return self.hadamard(bit(port)),
+            Action::RootOfFlip(port) => return self.root_of_flip(bit(port), sign),
             Action::Flip(port) => self.where_set(0, |term| term.monomial.basis ^= bit(port)),
             Action::ControlledFlip(control, target) => {
                 self.where_set(bit(control), |term| term.monomial.basis ^= bit(target));
             }
             Action::Phase(ports, amount) => {
-                let by = amount.of(gate);
-                self.where_set(mask(ports, gate.wires), |term| term.rotate(&by, sign));
+                self.where_set(mask(ports, gate.wires), rotation(&amount.of(gate), sign));
             }
         }
         Ok(())
@@ -102,12 +109,22 @@ impl State {
     }
 
     fn hadamard(&mut self, bit: usize) -> Result<(), Unsound> {
-        self.hadamards += 1;
+        self.scalings += 1;
         self.branch(|stays, other| {
             other.monomial.basis ^= bit;
             if stays.monomial.basis & bit != 0 {
                 stays.weight = -stays.weight;
             }
+        })
+    }
+
+    fn root_of_flip(&mut self, bit: usize, sign: i8) -> Result<(), Unsound> {
+        self.scalings += 1;
+        let [forward, back] = [sign, -sign].map(|sign| rotation(&EIGHTH, sign));
+        self.branch(|stays, other| {
+            other.monomial.basis ^= bit;
+            forward(stays);
+            back(other);
         })
     }
 
@@ -144,12 +161,11 @@ impl State {
 
     /// The phase `p`, if the state is `exp(i * p)` times this basis state.
     fn phase_on(&mut self, basis: usize) -> Result<AngleExpr, Unsound> {
-        if self.hadamards % 2 == 1 {
+        if self.scalings % 2 == 1 {
             // sqrt(2) = exp(i * pi/4) + exp(-i * pi/4) makes the scale a whole number.
-            let eighth = AngleExpr::from_turns(PI / 4);
             self.branch(|one, other| {
-                one.rotate(&eighth, 1);
-                other.rotate(&eighth, -1);
+                rotation(&EIGHTH, 1)(one);
+                rotation(&EIGHTH, -1)(other);
             })?;
         }
         let [Term { monomial, weight }] = self.terms[..] else {
@@ -159,8 +175,12 @@ impl State {
             return Err(Unsound::Differ);
         }
         let mut phase = AngleExpr::from_turns(monomial.turns + if weight < 0 { PI } else { 0 });
-        for (coefficient, multiple) in phase.coefficients.iter_mut().zip(monomial.multiples) {
-            *coefficient = multiple.try_into().map_err(|_| Unsound::TooIntricate)?;
+        let mut rest = monomial.multiples;
+        for coefficient in &mut phase.coefficients {
+            *coefficient = (rest as i16)
+                .try_into()
+                .map_err(|_| Unsound::TooIntricate)?;
+            rest = (rest - i128::from(*coefficient)) >> DIGIT_BITS;
         }
         Ok(phase)
     }

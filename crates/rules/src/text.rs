@@ -2,7 +2,7 @@
 
 use crate::expr::{PI, VARIABLE_NAMES};
 use crate::header::Header;
-use crate::{AngleExpr, LibraryError, MAX_RULES, MAX_WIRES, Pattern, Rule};
+use crate::{AngleExpr, LibraryError, MAX_GATES, MAX_RULES, MAX_WIRES, Pattern, Rule};
 
 /// The first line of a library, less its version.
 pub(crate) const MAGIC: &str = "regraft-rules";
@@ -108,11 +108,13 @@ fn parse_rule(header: &Header, line: &str, rules: &mut Vec<Rule>) -> Result<(), 
 }
 
 /// Reads `nothing`, or gates with `;` between them.
-pub(crate) fn parse_side(header: &Header, text: &str) -> Result<Vec<Pattern>, String> {
+fn parse_side(header: &Header, text: &str) -> Result<Vec<Pattern>, String> {
     if text.trim() == "nothing" {
         return Ok(Vec::new());
     }
+    // One gate too many is enough for the check of the rule's shape to refuse it.
     text.split(';')
+        .take(MAX_GATES + 1)
         .map(|gate| parse_pattern(header, gate.trim()))
         .collect()
 }

@@ -72,6 +72,10 @@ fn spare_wires_and_repeated_families_add_nothing() {
 fn bad_families_are_refused() {
     let cases = [
         ("7 wires 2 gates of h", "W from 1 to 6"),
+        (
+            "all 6 wires 32 gates of h, x, cx, rz(a)",
+            "can have 4 gates at most",
+        ),
         ("2 wires of h", "expected `enumerate"),
         ("2 wires 2 gates of t", "not declared"),
         ("2 wires 2 gates of rz(pi/2^30)", "finer than the limit"),

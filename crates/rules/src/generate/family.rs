@@ -8,8 +8,8 @@ use crate::order::Order;
 use crate::text::{parse_pattern, quoted};
 use crate::{MAX_GATES, MAX_WIRES, Pattern};
 
-/// The most circuits that one family may visit.
-const MAX_CIRCUITS: usize = 8_000_000;
+/// The most circuits of one length that a family may try.
+const MAX_CIRCUITS: usize = 25_000_000;
 
 /// Circuits that are probably equal, shortest first.
 pub(super) type Class = Vec<Vec<Pattern>>;
@@ -64,7 +64,7 @@ impl<'a> Family<'a> {
     pub fn classes(&self) -> Result<Vec<Class>, String> {
         let mut classes: Vec<Class> = vec![vec![Vec::new()]];
         let mut by_fingerprint = FxHashMap::from_iter([(Probe::new(self.wires).fingerprint(), 0)]);
-        let (mut grown, mut kept) = (0, 0);
+        let mut grown = 0;
         let members = if self.is_exhaustive { usize::MAX } else { 1 };
         for length in 0..self.length {
             let newest = &classes[std::mem::replace(&mut grown, classes.len())..];
@@ -74,6 +74,11 @@ impl<'a> Family<'a> {
                 .filter(|stem| stem.len() == length)
                 .cloned()
                 .collect();
+            if stems.len() * self.letters.len() > MAX_CIRCUITS {
+                return Err(format!(
+                    "this family can have {length} gates at most: one more passes the limit of {MAX_CIRCUITS} circuits"
+                ));
+            }
             let shortest: FxHashSet<&[Pattern]> = stems.iter().map(Vec::as_slice).collect();
             for stem in &stems {
                 for (circuit, probe) in self.extensions(stem, &shortest) {
@@ -82,12 +87,6 @@ impl<'a> Family<'a> {
                         .or_insert(classes.len());
                     classes.resize(classes.len().max(class + 1), Vec::new());
                     classes[class].push(circuit);
-                    kept += 1;
-                }
-                if kept > MAX_CIRCUITS {
-                    return Err(format!(
-                        "the family has over the limit of {MAX_CIRCUITS} circuits"
-                    ));
                 }
             }
         }

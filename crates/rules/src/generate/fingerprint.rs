@@ -6,6 +6,7 @@
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
+use crate::expr::PI;
 use crate::header::Header;
 use crate::meaning::{Action, mask};
 use crate::{AngleExpr, Pattern};
@@ -72,6 +73,12 @@ impl Probe {
                 Action::Hadamard(port) => self.on_pairs(0, bit(port), |zero, one| {
                     [(zero + one) % PRIME, (zero + PRIME - one) % PRIME]
                 }),
+                Action::RootOfFlip(port) => {
+                    let i = unit(&AngleExpr::from_turns(PI / 2));
+                    self.on_pairs(0, bit(port), |zero, one| {
+                        [(i * zero + one) % PRIME, (zero + i * one) % PRIME]
+                    });
+                }
                 Action::Flip(port) => self.on_pairs(0, bit(port), |zero, one| [one, zero]),
                 Action::ControlledFlip(control, target) => {
                     self.on_pairs(bit(control), bit(target), |zero, one| [one, zero]);
