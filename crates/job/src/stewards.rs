@@ -13,7 +13,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use crate::protocol::{Answer, Ask, Quote};
+use crate::protocol::{Answer, Ask, Quote, Tally};
 use crate::service::outlast_panics;
 use crate::steward::Steward;
 
@@ -24,16 +24,22 @@ const LEADERSHIP: Duration = Duration::from_millis(400);
 /// How long after the last saved diff a later replica keeps looking.
 const VIGIL: Duration = Duration::from_secs(10);
 /// How many helpings of news a steward takes before it turns to its requests.
-const MAX_NEWS_ROUNDS: usize = 64;
+const MAX_NEWS_ROUNDS: usize = 4;
 const RETRY: Duration = Duration::from_millis(200);
 
 type Call = (Ask, oneshot::Sender<Vec<u8>>);
 
+/// What can be read without waking a steward, which may be busy.
+#[derive(Default)]
+struct Notices {
+    quote: Option<Quote>,
+    tally: Tally,
+}
+
 #[derive(Clone)]
 struct Desk {
     calls: mpsc::Sender<Call>,
-    /// Read without waking the steward, which may be busy.
-    quote: Arc<Mutex<Option<Quote>>>,
+    notices: Arc<Mutex<Notices>>,
 }
 
 /// The stewards of one node.
@@ -54,12 +60,12 @@ impl Stewards {
         let (calls, mut inbox) = mpsc::channel(MAX_QUEUED_ASKS);
         let desk = Desk {
             calls,
-            quote: Arc::default(),
+            notices: Arc::default(),
         };
-        let (id, runtime, quote) = (group.id(), self.runtime.clone(), desk.quote.clone());
+        let (id, runtime, notices) = (group.id(), self.runtime.clone(), desk.notices.clone());
         let work = move || {
             outlast_panics(|| {
-                let host = StewardHost::new(group.clone(), quote.clone());
+                let host = StewardHost::new(group.clone(), notices.clone());
                 let _closed = runtime.block_on(host.run(&mut inbox));
             });
         };
@@ -78,7 +84,7 @@ impl Stewards {
 
     /// The latest quote of this node's steward for `group`, if it has worked.
     pub fn quote(&self, group: GroupId) -> Option<Quote> {
-        *self.desks.lock().get(&group)?.quote.lock()
+        self.desks.lock().get(&group)?.notices.lock().quote
     }
 
     /// The encoded answer to an encoded [`Ask`].
@@ -86,8 +92,12 @@ impl Stewards {
         let desk = self.desks.lock().get(&group).cloned();
         let answer = async {
             let (desk, ask) = desk.zip(Ask::from_bytes(request).ok())?;
-            if matches!(ask, Ask::Quote) {
-                return Some(Answer::Quote(*desk.quote.lock()).to_bytes());
+            match ask {
+                Ask::Quote => return Some(Answer::Quote(desk.notices.lock().quote).to_bytes()),
+                Ask::Tally => {
+                    return Some(Answer::Tally(desk.notices.lock().tally.clone()).to_bytes());
+                }
+                Ask::Lease(_) | Ask::Progress(_) => {}
             }
             let (reply, answer) = oneshot::channel();
             desk.calls.send((ask, reply)).await.ok()?;
@@ -100,7 +110,7 @@ impl Stewards {
 struct StewardHost {
     steward: Steward,
     group: GroupHandle,
-    quote: Arc<Mutex<Option<Quote>>>,
+    notices: Arc<Mutex<Notices>>,
     epoch: Instant,
     /// Whether this is the first live replica, and when that was last looked at.
     leads: (bool, Option<Instant>),
@@ -111,11 +121,11 @@ struct StewardHost {
 }
 
 impl StewardHost {
-    fn new(group: GroupHandle, quote: Arc<Mutex<Option<Quote>>>) -> Self {
+    fn new(group: GroupHandle, notices: Arc<Mutex<Notices>>) -> Self {
         Self {
             steward: Steward::new(rand::random()),
             group,
-            quote,
+            notices,
             epoch: Instant::now(),
             leads: (false, None),
             read_version: None,
@@ -136,22 +146,22 @@ impl StewardHost {
             let wanted = calls
                 .iter()
                 .any(|(ask, _): &Call| matches!(ask, Ask::Lease(_)));
-            if (wanted || vigilant || self.steward.is_working()) && self.look_at_leadership().await
-            {
-                self.catch_up(wanted)?;
-            }
+            let needed = wanted || vigilant || self.steward.is_working();
+            let behind = needed && self.look_at_leadership().await && self.catch_up(wanted)?;
             for (ask, reply) in calls.drain(..).filter(|(_, reply)| !reply.is_closed()) {
                 let answer = self.answer(ask);
-                *self.quote.lock() = self.steward.quote();
+                self.post();
                 let _gone = reply.send(answer.to_bytes());
             }
-            *self.quote.lock() = self.steward.quote();
+            self.post();
             let pause = match self.steward.next_selection_ms() {
+                _ if behind => Duration::ZERO,
                 Some(due_ms) => Duration::from_millis(due_ms.saturating_sub(self.now_ms()).max(5)),
                 None if vigilant || self.steward.is_working() => LEADERSHIP,
                 None => Duration::from_secs(3_600),
             };
             tokio::select! {
+                biased;
                 count = inbox.recv_many(&mut calls, 64) => if count == 0 { return Ok(()) },
                 // A later replica wakes on its timer alone while diffs pour in.
                 changed = changes.changed(), if self.leads.0 || !vigilant => changed.map_err(|_| Error::Deleted)?,
@@ -159,6 +169,13 @@ impl StewardHost {
                 () = sleep(pause) => {}
             }
         }
+    }
+
+    fn post(&self) {
+        *self.notices.lock() = Notices {
+            quote: self.steward.quote(),
+            tally: self.steward.tally(),
+        };
     }
 
     fn now_ms(&self) -> u64 {
@@ -176,7 +193,8 @@ impl StewardHost {
         self.leads.0
     }
 
-    fn catch_up(&mut self, wanted: bool) -> Result<(), Error> {
+    /// Takes some of the replica's news, and tells whether there is more.
+    fn catch_up(&mut self, wanted: bool) -> Result<bool, Error> {
         let version = Some(self.group.status().version);
         for _ in 0..MAX_NEWS_ROUNDS {
             if self.read_version == version && self.steward.is_working() {
@@ -192,16 +210,16 @@ impl StewardHost {
                 self.read_version = version;
                 break;
             }
-            if let Some(Ok((selection, saved))) = self.saving.try_join_next() {
-                self.steward.settle(selection, saved);
-            }
             self.propose();
         }
         self.propose();
-        Ok(())
+        Ok(self.read_version != version)
     }
 
     fn propose(&mut self) {
+        if let Some(Ok((selection, saved))) = self.saving.try_join_next() {
+            self.steward.settle(selection, saved);
+        }
         if let Some(selection) = self.steward.propose(self.now_ms()) {
             self.saving.abort_all();
             self.saving.spawn(save(self.group.clone(), selection));
@@ -210,7 +228,6 @@ impl StewardHost {
 
     fn answer(&mut self, ask: Ask) -> Answer {
         match ask {
-            Ask::Tally => Answer::Tally(self.steward.tally()),
             _ if !self.leads.0 => Answer::Elsewhere,
             Ask::Lease(ask) => {
                 let grant = self.steward.lease(&ask, self.now_ms());
@@ -223,7 +240,7 @@ impl StewardHost {
                     .for_each(|progress| self.steward.progress(progress, now_ms));
                 Answer::Quote(self.steward.quote())
             }
-            Ask::Quote => Answer::Quote(self.steward.quote()),
+            Ask::Quote | Ask::Tally => Answer::Elsewhere,
         }
     }
 }

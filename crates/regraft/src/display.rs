@@ -44,7 +44,7 @@ fn line(standing: &Standing, time: Option<Duration>) -> String {
         .map(|left| format!(", {} left", humantime::format_duration(left)))
         .unwrap_or_default();
     format!(
-        "{}, {} workers, {finished}/{circuits} done{left}",
+        "{}, workers: {}, done: {finished}/{circuits}{left}",
         change(before, now),
         standing.workers()
     )

@@ -136,18 +136,19 @@ async fn fetch_one(
             Root::decode_coupling(&coupling)?.map(Arc::new),
         ))
     })?;
-    let standing = Standing::new(Instant::now());
+    let began = Instant::now();
+    let standing = Standing::new(began);
     let mut track = Track::new(client, spec, &mut subject.follower, &standing);
     for _ in 0..LOOKS {
         if let Err(cause) = track.look().await {
             tracing::warn!("cannot follow {}: {cause:#}", spec.id);
         }
-        if track.fresh {
+        if track.is_fresh(began) {
             break;
         }
         tokio::time::sleep(PAUSE).await;
     }
-    let stale = !track.fresh;
+    let stale = !track.is_fresh(began);
     track.finish();
     let mut finished = block_in_place(|| subject.write(out, StopReason::Fetched, stale))?;
     let (stats, tallies) = counters(client, spec, COUNTER_PATIENCE).await;

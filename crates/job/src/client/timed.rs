@@ -167,16 +167,18 @@ impl Job {
         );
         if let Some((spec, search_end)) = &submitted {
             let mut track = Track::new(&self.client, spec, &mut subject.follower, standing);
-            tokio::select! {
-                _ = timeout_at(cutoff.into(), track.follow(*search_end, self.timetable.poll)) => {}
+            let ended = tokio::select! {
+                _ = timeout_at(cutoff.into(), track.follow(*search_end, self.timetable.poll)) => *search_end,
                 () = standing.interruption() => {
-                    let _late = timeout_at(cutoff.min(Instant::now() + LAST_LOOK).into(), track.look()).await;
+                    let now = Instant::now();
+                    let _late = timeout_at(cutoff.min(now + LAST_LOOK).into(), track.look()).await;
+                    now
                 }
-            }
+            };
             if track.exhausted {
                 stopped = StopReason::Exhausted;
             }
-            stale = !track.fresh;
+            stale = !track.exhausted && !track.is_fresh(ended);
             track.finish();
         }
         if stopped == StopReason::Deadline && standing.interrupted.load(Relaxed) {
@@ -213,12 +215,11 @@ impl Job {
 
     /// How long something that the results do not need may take.
     fn spare_time(&self) -> Duration {
-        (self
+        let left = self
             .timetable
-            .deadline
-            .saturating_duration_since(Instant::now())
-            / 2)
-        .min(3 * LAST_LOOK)
+            .last_word
+            .saturating_duration_since(Instant::now());
+        left.min(3 * LAST_LOOK)
     }
 
     /// Saves the circuit in a group of its own, trying again for as long as that may help.

@@ -21,7 +21,8 @@ pub(super) struct Timetable {
     search_end: Instant,
     /// What has not been checked by now stays out of the results.
     pub cutoff: Instant,
-    pub deadline: Instant,
+    /// After this, nothing waits for another machine.
+    pub last_word: Instant,
     /// How often to look for a better selection.
     pub poll: Duration,
 }
@@ -37,16 +38,14 @@ impl Timetable {
         let largest = inputs.iter().map(|input| input.gates).max().unwrap_or(0) as f64;
         let rest = inputs.iter().map(|input| input.gates).sum::<u64>() as f64 - largest;
         let (load, seconds) = (largest + rest / cores as f64, time.as_secs_f64());
-        let write_s = LEAST_S + WRITE_SHARE * seconds + WRITE_S_PER_GATE * load;
-        let drain_s = LEAST_S
-            + DRAIN_SHARE * seconds
-            + DRAIN_S_PER_GATE * load
-            + if clustered { CLUSTER_S } else { 0.0 };
+        let cluster_s = if clustered { CLUSTER_S } else { 0.0 };
+        let write_s = LEAST_S + cluster_s / 2.0 + WRITE_SHARE * seconds + WRITE_S_PER_GATE * load;
+        let drain_s = LEAST_S + DRAIN_SHARE * seconds + DRAIN_S_PER_GATE * load + cluster_s;
         let at = |seconds: f64| started + Duration::from_secs_f64(seconds.max(0.0));
         Self {
             search_end: at(seconds - write_s - drain_s),
             cutoff: at(seconds - write_s),
-            deadline: started + time,
+            last_word: at(seconds - write_s * 0.6),
             poll: (time / 60).clamp(Duration::from_millis(50), Duration::from_secs(5)),
         }
     }
@@ -73,7 +72,7 @@ mod tests {
         let started = Instant::now();
         for millis in [0, 100, 5_000, 1_200_000] {
             let table = Timetable::new(started, Duration::from_millis(millis), &huge, 1, true);
-            assert!(table.search_end(started) <= table.cutoff && table.cutoff <= table.deadline);
+            assert!(table.search_end(started) <= table.cutoff && table.cutoff <= table.last_word);
             assert_eq!(table.search_end(started) > started, millis >= 5_000);
         }
     }

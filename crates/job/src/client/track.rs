@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
+use regraft_circuit::Cost;
 use regraft_node::{Client, GroupSpec};
 use regraft_store::Stats;
 use tokio::task::block_in_place;
@@ -25,8 +26,10 @@ pub(super) struct Track<'a> {
     standing: &'a Standing,
     /// What this circuit has added to the standing: two-qubit gates as last counted, and workers.
     shown: (i64, i64),
-    /// Whether the follower held the best of a majority when the last look ended.
-    pub fresh: bool,
+    /// When the last look began, if it left the follower with the best of a majority.
+    fresh_from: Option<Instant>,
+    /// What the steward's graph last cost. A selection for it is saved, or soon will be.
+    promised: Option<Cost>,
     /// Whether nothing is left to try.
     pub exhausted: bool,
 }
@@ -45,23 +48,33 @@ impl<'a> Track<'a> {
             follower,
             standing,
             shown,
-            fresh: false,
+            fresh_from: None,
+            promised: None,
             exhausted: false,
         }
     }
 
     /// Reads the best selection, and checks the way to it. It may be dropped at any point.
     pub async fn look(&mut self) -> anyhow::Result<()> {
+        let began = Instant::now();
         let best = self.client.read_best(self.spec, self.follower.best()).await;
         let mut next = self.follower.aim(best.rank);
-        self.fresh &= next.is_none();
+        self.fresh_from.take_if(|_| next.is_some());
         while let Some(follow) = next {
             let page = self.client.follow(self.spec, follow).await?;
             next = block_in_place(|| self.follower.take(page))?;
             self.show_cost();
         }
-        self.fresh = !best.stale;
+        self.fresh_from = (!best.stale).then_some(began);
         Ok(())
+    }
+
+    /// Whether the follower holds the best that was saved by `moment`, and knows of none better.
+    pub fn is_fresh(&self, moment: Instant) -> bool {
+        let is_level = self
+            .promised
+            .is_none_or(|cost| self.follower.cost().two_qubit <= cost.two_qubit);
+        is_level && self.fresh_from.is_some_and(|from| from >= moment)
     }
 
     /// Follows until the circuit is exhausted, or its search has ended and the result has settled.
@@ -70,11 +83,17 @@ impl<'a> Track<'a> {
         loop {
             let began = Instant::now();
             let quote = self.quote().await;
+            // Once search has ended the steward needs a moment to catch up, and is given it.
+            self.promised = quote
+                .filter(|_| began < search_end)
+                .map(|quote| quote.cost)
+                .or(self.promised);
             self.show_workers(quote.map_or(0, |quote| i64::from(quote.workers)));
             if let Err(cause) = self.look().await {
                 tracing::debug!(group = %self.spec.id, "cannot follow: {cause:#}");
             }
-            let level = quote.is_some_and(|quote| self.fresh && self.follower.cost() <= quote.cost);
+            let level = quote
+                .is_some_and(|quote| self.is_fresh(began) && self.follower.cost() <= quote.cost);
             self.exhausted = level && quote.is_some_and(|quote| quote.exhausted);
             let deserted = began >= search_end
                 && quote.is_some_and(|quote| quote.workers + quote.handovers == 0);
