@@ -74,7 +74,7 @@ impl Draft {
         let ids = |nodes: &[Node]| nodes.iter().map(|node| self.ids[node.index()]).collect();
         let placed = Placed::new(rewrite.clone(), ids(consumed), ids(&placeholders));
         self.note(&made, placed.made());
-        self.cost = self.cost - rewrite.gain(self.library.gate_set());
+        self.cost -= rewrite.gain(self.library.gate_set());
         self.diffs.push(placed);
         meter.diffs += 1;
         Some(made)

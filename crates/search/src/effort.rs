@@ -6,6 +6,7 @@
 
 use rand::{Rng, RngExt};
 use rand_distr::StandardNormal;
+use regraft_circuit::Cost;
 use serde::{Deserialize, Serialize};
 
 use crate::window::Outline;
@@ -19,12 +20,32 @@ struct Dial {
     spread: f32,
     /// Whether a walk's time is proportional to the setting.
     costs_time: bool,
+    /// How far above a win's own setting a patient search aims.
+    leaning: f32,
+}
+
+impl Dial {
+    fn draw(&self, centre: f32, rng: &mut impl Rng) -> f32 {
+        // Dear walks are drawn less often, in proportion to their time.
+        let shift = if self.costs_time {
+            -std::f32::consts::LN_2 * self.spread
+        } else {
+            0.0
+        };
+        let deviations = (rng.sample::<f32, _>(StandardNormal) + shift).clamp(-3.0, 3.0);
+        centre.clamp(self.least, self.most) + self.spread * deviations
+    }
 }
 
 /// The share of the way to its settings by which a usual win moves the centre.
 const PULL: f32 = 0.03;
 /// How much longer each failure makes walks, so that a search that wins nothing does not stay put.
 const CREEP: f32 = 0.001;
+
+/// However well short walks seem to pay, a walk gives each gate at least its age over this.
+const MOST_WALKS_A_LIFE: f32 = 32.0;
+/// The size of window that has room for the longest walks.
+const ROOMY_WINDOW: f32 = 8.5;
 
 const GATES: usize = 0;
 const TRIES_A_GATE: usize = 1;
@@ -38,6 +59,7 @@ const DIALS: [Dial; 4] = [
         most: 10.0,
         spread: 0.7,
         costs_time: true,
+        leaning: 0.25,
     },
     Dial {
         start: 4.0,
@@ -45,6 +67,7 @@ const DIALS: [Dial; 4] = [
         most: 12.0,
         spread: 1.0,
         costs_time: true,
+        leaning: 1.0,
     },
     Dial {
         start: 0.0,
@@ -52,6 +75,7 @@ const DIALS: [Dial; 4] = [
         most: 1.0,
         spread: 0.25,
         costs_time: false,
+        leaning: 0.0,
     },
     Dial {
         start: 1.0,
@@ -59,6 +83,7 @@ const DIALS: [Dial; 4] = [
         most: 8.0,
         spread: 1.0,
         costs_time: false,
+        leaning: 0.0,
     },
 ];
 
@@ -110,41 +135,25 @@ impl Plan {
 }
 
 impl Effort {
-    /// Takes in what another lease on the same circuit has learnt.
+    /// Takes in what another lease on the same circuit has learnt, unless its numbers are not numbers.
     pub fn merge(&mut self, other: &Effort) {
-        for (own, other) in self.centre.iter_mut().zip(other.centre) {
-            *own = (*own + other) / 2.0;
+        let mut numbers = other.centre.iter().chain([&other.usual_worth, &other.age]);
+        if !numbers.all(|number| number.is_finite()) || other.usual_worth <= 0.0 || other.age < 0.0
+        {
+            return;
         }
-        self.usual_worth = (self.usual_worth + other.usual_worth) / 2.0;
-        self.age = (self.age + other.age) / 2.0;
+        for (own, other) in self.centre.iter_mut().zip(other.centre) {
+            *own = own.midpoint(other);
+        }
+        self.usual_worth = self.usual_worth.midpoint(other.usual_worth);
+        self.age = self.age.midpoint(other.age);
         self.stalled = other.stalled;
     }
 
     pub(crate) fn plan(&self, rng: &mut impl Rng) -> Plan {
-        let mut plan = Plan(std::array::from_fn(|at| {
-            let dial = &DIALS[at];
-            // Dear walks are drawn less often, in proportion to their time.
-            let shift = if dial.costs_time {
-                -std::f32::consts::LN_2 * dial.spread
-            } else {
-                0.0
-            };
-            let draw = (rng.sample::<f32, _>(StandardNormal) + shift).clamp(-3.0, 3.0);
-            self.centre[at].clamp(dial.least, dial.most) + dial.spread * draw
-        }));
-        if knob!("LEVEL", -1) >= 0.0 {
-            plan.0[1] = 4.0 + knob!("LEVEL", -1) as f32;
-        }
-        if knob!("GATES", -1) >= 0.0 {
-            plan.0[0] = knob!("GATES", -1).log2() as f32;
-        }
-        if knob!("HEAT", -1) >= 0.0 {
-            plan.0[2] = knob!("HEAT", -1).log2() as f32;
-        }
-        if knob!("NARROW", -1) >= 0.0 {
-            plan.0[3] = knob!("NARROW", -1) as f32;
-        }
-        plan
+        Plan(std::array::from_fn(|at| {
+            DIALS[at].draw(self.centre[at], rng)
+        }))
     }
 
     /// Notes a walk on a tile of `gates` that took `tries`, and found wins of this `worth` or none.
@@ -152,26 +161,27 @@ impl Effort {
         self.age += tries as f32 / gates.max(1) as f32;
         if worth > 0.0 {
             self.stalled = 0;
-            let pull = PULL * (worth / self.usual_worth).min(4.0);
-            self.usual_worth += PULL * (worth.min(8.0 * self.usual_worth) - self.usual_worth);
-            // Long walks pay later than they seem to, and a search that has gone on long has time.
-            let patience = (knob!("PAT", 0.15) as f32
-                * (1.0 + self.age / knob!("AGE0", 30) as f32).log2())
-            .min(knob!("PATMAX", 0.8) as f32);
-            let leanings = [patience * knob!("BIASG", 0.25) as f32, patience, 0.0, 0.0];
-            for ((centre, drawn), leaning) in self.centre.iter_mut().zip(plan.0).zip(leanings) {
-                *centre += pull * (drawn + leaning - *centre);
-            }
+            self.follow(plan, worth);
         } else {
             self.stalled = self.stalled.saturating_add(tries);
             self.centre[TRIES_A_GATE] += CREEP;
         }
-        let shortest = (self.age / knob!("PASSES", 32) as f32).log2();
-        self.centre[TRIES_A_GATE] = self.centre[TRIES_A_GATE].max(shortest);
-        self.centre[GATES] = self.centre[GATES]
-            .max((self.centre[TRIES_A_GATE] - knob!("GFLOOR", 2) as f32).min(8.5));
+        let length = self.centre[TRIES_A_GATE].max((self.age / MOST_WALKS_A_LIFE).log2());
+        self.centre[TRIES_A_GATE] = length;
+        // A long walk soon finds all there is in a small window.
+        self.centre[GATES] = self.centre[GATES].max((length - 2.0).min(ROOMY_WINDOW));
         for (centre, dial) in self.centre.iter_mut().zip(DIALS) {
             *centre = centre.clamp(dial.least, dial.most);
+        }
+    }
+
+    fn follow(&mut self, plan: Plan, worth: f32) {
+        let pull = PULL * (worth / self.usual_worth).min(4.0);
+        self.usual_worth += PULL * (worth.min(8.0 * self.usual_worth) - self.usual_worth);
+        // Long walks pay later than they seem to, and a search that has gone on long has time.
+        let patience = (0.15 * (1.0 + self.age / 30.0).log2()).min(0.8);
+        for ((centre, drawn), dial) in self.centre.iter_mut().zip(plan.0).zip(DIALS) {
+            *centre += pull * (drawn + patience * dial.leaning - *centre);
         }
     }
 
@@ -179,8 +189,47 @@ impl Effort {
         self.age
     }
 
-    /// Whether so much has failed that more is not worth trying on `gates` gates.
-    pub(crate) fn is_exhausted(&self, gates: i64) -> bool {
-        gates < 2 || self.stalled > (gates as u64).saturating_pow(2).saturating_mul(200_000)
+    /// Whether so much has failed that more is not worth trying on a tile of this cost.
+    pub(crate) fn is_exhausted(&self, cost: Cost) -> bool {
+        let gates = cost.gates as u64;
+        let most_a_gate = if cost.two_qubit == 0 {
+            1000
+        } else {
+            gates.saturating_mul(200_000)
+        };
+        gates < 2 || self.stalled > gates.saturating_mul(most_a_gate)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand::rngs::SmallRng;
+
+    use super::*;
+
+    #[test]
+    fn the_length_of_walks_goes_to_where_the_gain_for_each_try_is_highest() {
+        for best in [3.0, 6.0, 9.0] {
+            let (mut effort, mut rng) = (Effort::default(), SmallRng::seed_from_u64(1));
+            for _ in 0..20_000 {
+                let plan = effort.plan(&mut rng);
+                // Shorter walks seldom cross the barrier, and longer ones find nothing more.
+                let chance = 0.5 * (2.0 * (plan.0[TRIES_A_GATE] - best)).exp2().min(1.0);
+                effort.record(plan, f32::from(rng.random::<f32>() < chance), 0, 1);
+            }
+            let length = effort.centre[TRIES_A_GATE];
+            assert!((length - best).abs() < 1.0, "{length} for {best}");
+        }
+    }
+
+    #[test]
+    fn a_report_that_is_no_number_is_passed_over() {
+        let mut effort = Effort::default();
+        effort.merge(&Effort {
+            age: f32::NAN,
+            ..Effort::default()
+        });
+        assert_eq!(effort, Effort::default());
     }
 }

@@ -5,17 +5,6 @@
 //! opens a tile as a [`TileSearch`], whose every run returns a [`Harvest`] of diffs. Nothing here
 //! does I/O, and no gate is known by name.
 
-/// Temporary: a tuning value from the environment.
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| {
-            std::env::var(concat!("RS_", $name))
-                .map_or($default as f64, |text| text.parse().unwrap())
-        });
-        *VALUE
-    }};
-}
-
 mod budget;
 mod derivation;
 mod draft;

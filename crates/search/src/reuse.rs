@@ -6,7 +6,7 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use regraft_circuit::Circuit;
-use regraft_diff::graph::{Node, Port};
+use regraft_diff::graph::Node;
 use rustc_hash::{FxHashSet, FxHasher};
 
 use crate::budget::Meter;
@@ -99,13 +99,8 @@ impl Placer<'_, '_> {
             let (index, mut links) = (memory.index.read(), chunk.len() as u64);
             for &anchor in chunk.iter().filter(|&&anchor| tile.graph.is_live(anchor)) {
                 links += index.find(tile, anchor, &mut matched, &mut |known| {
-                    let key = if knob!("BYGAIN", 0) > 0.0 {
-                        ((1000 - known.gain.two_qubit) as u64) << 32 | known.number
-                    } else {
-                        known.number
-                    };
                     fitting
-                        .entry(key)
+                        .entry(known.number)
                         .or_insert_with(|| (known.clone(), Vec::new()))
                         .1
                         .push(anchor);
@@ -123,10 +118,7 @@ impl Placer<'_, '_> {
         let mut done = 0;
         for _ in 0..SURROUNDINGS {
             for at in std::mem::replace(&mut done, nodes.len())..nodes.len() {
-                let beside = tile
-                    .edges(nodes[at])
-                    .filter_map(|(_, _, end)| end)
-                    .map(Port::node);
+                let beside = tile.neighbours(nodes[at]);
                 nodes.extend(beside.filter(|&node| seen.insert(node)));
             }
         }

@@ -29,7 +29,11 @@ const SWEEP_GATES: usize = 1 << 16;
 /// most of the spare rotations with them.
 const THOROUGH_AGE: f32 = 50.0;
 const SMALL_TILE_GATES: i64 = 1000;
-/// After a tidying that gains nothing, walks get this many times its tries before the next.
+/// Between two tidyings, walks get this many tries for each gate, and more if tidying has not paid.
+const WALKS_A_GATE: u64 = 4;
+/// What a diff that tidying makes would cost to find by walks.
+const TRIES_WORTH_A_DIFF: u64 = 1000;
+/// The tries that walks get for each try of tidying that has not paid.
 const WALKS_A_TIDYING: u64 = 10;
 
 /// One thread's means of search.
@@ -49,7 +53,7 @@ pub struct Harvest {
     pub gain: Cost,
     /// The work done, in tries.
     pub tries: u64,
-    /// How many wins were folded into an earlier one instead of becoming diffs of their own.
+    /// How many rewrites were folded into another instead of becoming diffs of their own.
     pub folded: u64,
     /// How many of the diffs place a rewrite that was found somewhere else.
     pub reused: u64,
@@ -176,7 +180,7 @@ impl<'b> Run<'_, 'b> {
     fn advance(&mut self) {
         if let Some(tidying) = self.tile.tidying.take() {
             self.tile.tidying = self.tidy(tidying);
-        } else if self.tile.effort.is_exhausted(self.tile.draft.cost.gates) {
+        } else if self.tile.effort.is_exhausted(self.tile.draft.cost) {
             self.harvest.exhausted = true;
         } else if self.tile.until_tidying == 0 {
             self.tile.tidying = Some(Tidying::new(&self.tile.draft.tile));
@@ -202,8 +206,8 @@ impl<'b> Run<'_, 'b> {
         );
         if !tidying.first_pass.is_done() {
             let draft = &mut self.tile.draft;
-            draft.is_thorough = self.tile.effort.age() > knob!("THOROUGH", THOROUGH_AGE) as f32
-                || draft.cost.gates < SMALL_TILE_GATES;
+            draft.is_thorough =
+                self.tile.effort.age() > THOROUGH_AGE || draft.cost.gates < SMALL_TILE_GATES;
             tidying
                 .first_pass
                 .advance(&memory.pass_rules, &mut self.placer());
@@ -211,8 +215,9 @@ impl<'b> Run<'_, 'b> {
             let tile = &self.tile.draft.tile;
             let unswept = tidying.unswept.get_or_insert_with(|| tile.last_first());
             if unswept.is_empty() {
-                self.tile.until_tidying =
-                    1 + 4 * tile.graph.len() as u64 + WALKS_A_TIDYING * tidying.idle_tries;
+                self.tile.until_tidying = 1
+                    + WALKS_A_GATE * tile.graph.len() as u64
+                    + WALKS_A_TIDYING * tidying.idle_tries;
                 return None;
             }
             let rest = unswept.len().saturating_sub(SWEEP_GATES);
@@ -221,8 +226,8 @@ impl<'b> Run<'_, 'b> {
                 unswept.truncate(rest);
             }
         }
-        // A diff is taken to be worth a thousand tries.
-        let paid = 1000 * u64::from(self.meter.diffs - diffs);
+
+        let paid = TRIES_WORTH_A_DIFF * u64::from(self.meter.diffs - diffs);
         tidying.idle_tries += (self.meter.tries - tries).saturating_sub(paid);
         Some(tidying)
     }

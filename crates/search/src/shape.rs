@@ -94,6 +94,13 @@ impl Tokened {
         })
     }
 
+    /// The gate at the far end of each edge.
+    pub fn neighbours(&self, node: Node) -> impl Iterator<Item = Node> + '_ {
+        self.edges(node)
+            .filter_map(|(_, _, end)| end)
+            .map(Port::node)
+    }
+
     /// Every gate, last first. Read in time order, the list follows one thread of the circuit as far
     /// as it can, so that gates which act on each other are taken together.
     pub fn last_first(&self) -> Vec<Node> {
@@ -126,11 +133,7 @@ impl Tokened {
         let mut queue: VecDeque<Node> = self.graph.nodes().filter(is_outer).collect();
         queue.iter().for_each(|node| distances[node.index()] = 0);
         while let Some(node) = queue.pop_front() {
-            for next in self
-                .edges(node)
-                .filter_map(|(_, _, end)| end)
-                .map(Port::node)
-            {
+            for next in self.neighbours(node) {
                 if distances[next.index()] == u32::MAX {
                     distances[next.index()] = distances[node.index()] + 1;
                     queue.push_back(next);

@@ -4,11 +4,13 @@
 //! be a million gates apart in time, yet they are neighbours on their control wires. Where a path
 //! leaves the window and comes back, a fence keeps its two ends in order.
 
+mod fences;
+
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use rand::{Rng, RngExt};
-use regraft_circuit::{Circuit, Gate, Kind, NO_WIRE, Op};
+use regraft_circuit::{Circuit, Gate, NO_WIRE};
 use regraft_diff::graph::{Node, Port};
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
@@ -16,6 +18,9 @@ use crate::shape::Tokened;
 
 /// The most wires, so that a set of them fits in a word.
 const MAX_WIRES: usize = 128;
+
+/// How much nearer a gate counts for each further edge into the window. Holes need fences.
+const CLOSING_BONUS: f32 = 3.0;
 
 /// Some gates of a tile as a circuit of their own, with a wire for each unbroken stretch of a qubit.
 pub(crate) struct Cutting {
@@ -72,13 +77,6 @@ pub(crate) struct Window {
     inside: FxHashSet<Node>,
 }
 
-/// A window as the annealer takes it.
-pub(crate) struct Fenced {
-    pub circuit: Circuit,
-    /// The gate of the tile behind each gate that is not a fence.
-    pub nodes: Vec<Option<Node>>,
-}
-
 /// A window as it grows.
 struct Growth<'a> {
     tile: &'a Tokened,
@@ -93,15 +91,9 @@ struct Growth<'a> {
 }
 
 impl Growth<'_> {
-    fn neighbours(&self, node: Node) -> impl Iterator<Item = Node> + use<'_> {
-        self.tile
-            .edges(node)
-            .filter_map(|(_, _, end)| end)
-            .map(Port::node)
-    }
-
     fn edges_inside(&self, node: Node) -> usize {
-        self.neighbours(node)
+        self.tile
+            .neighbours(node)
             .filter(|next| self.inside.contains(next))
             .count()
     }
@@ -113,11 +105,7 @@ impl Growth<'_> {
         self.qubits.extend(tile.graph.wires(node));
         self.inside.insert(node);
         let distance = self.distances.get(&node).copied().unwrap_or(0.0);
-        for next in tile
-            .edges(node)
-            .filter_map(|(_, _, end)| end)
-            .map(Port::node)
-        {
+        for next in tile.neighbours(node) {
             if !tile.graph.op(next).kind.is_gate() || self.inside.contains(&next) {
                 continue;
             }
@@ -131,7 +119,7 @@ impl Growth<'_> {
             let price = if wires.len() == 1 {
                 0.0
             } else if wires.iter().all(|qubit| self.qubits.contains(qubit)) {
-                distance - knob!("CLOSING", 3) as f32 * (self.edges_inside(next) - 1) as f32
+                distance - CLOSING_BONUS * (self.edges_inside(next) - 1) as f32
             } else {
                 distance + self.narrowness
             };
@@ -161,9 +149,7 @@ impl Window {
             // A full window still takes the gates that add no wire, up to a point.
             let adds_wire = growth.edges_inside(node) < tile.graph.wires(node).len();
             let is_full = nodes.len() >= outline.gates || growth.wires == MAX_WIRES;
-            if nodes.len() < outline.gates * knob!("OVER", 5) as usize / 4
-                && !(is_full && adds_wire)
-            {
+            if nodes.len() < outline.gates + outline.gates / 4 && !(is_full && adds_wire) {
                 growth.take(node, rng);
                 nodes.push(node);
             }
@@ -174,98 +160,5 @@ impl Window {
             nodes,
             inside: growth.inside,
         }
-    }
-
-    fn qubit(&self, tile: &Tokened, wire: usize) -> u32 {
-        let (port, _) = self.cutting.ends[wire];
-        tile.graph.wires(port.node())[port.side()]
-    }
-
-    /// The window, with a fence from the end of each wire to the start of each that it is known to
-    /// lead to. A path that is missed can only cost a win, which is refused when it is placed.
-    pub fn fenced(&self, tile: &Tokened, visits: u64) -> Fenced {
-        let sources = self.sources(tile, visits);
-        let circuit = &self.cutting.circuit;
-        let mut fenced = Fenced {
-            circuit: Circuit::new(circuit.wires),
-            nodes: Vec::new(),
-        };
-        let mut started = 0;
-        for (gate, &node) in circuit.gates.iter().zip(&self.nodes) {
-            for &wire in gate.wires() {
-                if wire < started {
-                    continue;
-                }
-                started += 1;
-                let sources = sources.get(wire as usize).copied().unwrap_or(0);
-                for source in (0..MAX_WIRES as u32).filter(|source| sources >> source & 1 == 1) {
-                    fenced
-                        .circuit
-                        .gates
-                        .push(Gate::two(Op::plain(Kind::FENCE), source, wire));
-                    fenced.nodes.push(None);
-                }
-            }
-            fenced.circuit.gates.push(gate.clone());
-            fenced.nodes.push(Some(node));
-        }
-        fenced
-    }
-
-    /// For each wire, the set of wires whose ends lead to its start outside the window: along its
-    /// own qubit, or by a short path.
-    fn sources(&self, tile: &Tokened, visits: u64) -> Vec<u128> {
-        let ends = &self.cutting.ends[..self.cutting.ends.len().min(MAX_WIRES)];
-        let entries: Vec<Option<Node>> = ends
-            .iter()
-            .map(|&(first, _)| tile.beside(first, false).map(Port::node))
-            .collect();
-        let latest = entries
-            .iter()
-            .flatten()
-            .map(|&node| tile.graph.label(node))
-            .max()
-            .unwrap_or(0);
-        let mut reached: FxHashMap<Node, u128> = FxHashMap::default();
-        let mut queue = BinaryHeap::new();
-        let reach =
-            |reached: &mut FxHashMap<Node, u128>, queue: &mut BinaryHeap<_>, port, wires| {
-                let Some(node) = tile.beside(port, true).map(Port::node) else {
-                    return;
-                };
-                if tile.graph.label(node) <= latest && !self.inside.contains(&node) {
-                    *reached.entry(node).or_insert_with(|| {
-                        queue.push(Reverse((tile.graph.label(node), node)));
-                        0
-                    }) |= wires;
-                }
-            };
-        for (wire, &(_, last)) in ends.iter().enumerate() {
-            reach(&mut reached, &mut queue, last, 1 << wire);
-        }
-        for _ in 0..visits {
-            let Some(Reverse((_, node))) = queue.pop() else {
-                break;
-            };
-            let wires = reached[&node];
-            tile.ports(node)
-                .for_each(|port| reach(&mut reached, &mut queue, port, wires));
-        }
-        let sources = entries.iter().enumerate().map(|(wire, entry)| {
-            let same = (0..wire).rfind(|&other| self.qubit(tile, other) == self.qubit(tile, wire));
-            let near = entry.and_then(|node| reached.get(&node).copied());
-            near.unwrap_or(0) | same.map_or(0, |other| 1 << other)
-        });
-        // A fence that follows from two others is left out.
-        let mut implied: Vec<u128> = Vec::new();
-        let mut needed = Vec::new();
-        for direct in sources {
-            let indirect = (0..implied.len())
-                .filter(|wire| direct >> wire & 1 == 1)
-                .fold(0, |all, wire| all | implied[wire]);
-            implied.push(direct | indirect);
-            needed.push(direct & !indirect);
-        }
-        needed
     }
 }

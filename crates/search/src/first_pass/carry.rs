@@ -17,7 +17,8 @@ pub(super) struct Route {
     pub steps: Vec<Step>,
 }
 
-/// The steps that merge the gate with an earlier one, or drop it.
+/// The steps that merge the gate with an earlier one, or drop it. Only a thorough pass carries
+/// rotations.
 pub(super) fn route(
     rules: &PassRules,
     tile: &Tokened,
@@ -31,7 +32,7 @@ pub(super) fn route(
             steps: vec![Step { rule, anchor: 0 }],
         });
     }
-    if knob!("LAZY", 2) > 0.0 && !is_thorough && !graph.op(node).angle.is_zero() {
+    if !is_thorough && !graph.op(node).angle.is_zero() {
         return None;
     }
     let face = |port: Port| (graph.op(port.node()).kind, port.side());

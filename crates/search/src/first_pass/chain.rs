@@ -80,7 +80,7 @@ impl Chain {
     }
 
     pub fn is_full(&self) -> bool {
-        self.links.len() >= knob!("LINKS", MAX_LINKS) as usize || self.consumed.len() >= MAX_GATES
+        self.links.len() >= MAX_LINKS || self.consumed.len() >= MAX_GATES
     }
 
     /// Takes the edit back, and places the chain's net effect.

@@ -36,7 +36,8 @@ impl Parities {
     }
 
     /// Takes the next gate in time order. If it rotates a value that was rotated before, returns
-    /// that earlier rotation, the gates that carry the value from there, and this one.
+    /// that earlier rotation, the gates that carry the value from there, and this one. Unless the
+    /// pass is thorough, one of the two must have xors of its own, which a merge can free.
     pub fn route(
         &mut self,
         rules: &PassRules,
@@ -62,8 +63,7 @@ impl Parities {
                         .into_iter()
                         .any(|end| is_enclosed(gadgets, tile, end))
                 };
-                let is_wanted =
-                    found.is_some() && (is_thorough || knob!("LAZY", 2) < 2.0 || frees_xors());
+                let is_wanted = found.is_some() && (is_thorough || frees_xors());
                 return is_wanted.then_some(gates);
             }
         } else if kind == gadgets.xor {

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use rand::RngExt;
+use rand::seq::IndexedRandom;
 use regraft_circuit::{Circuit, Cost, Coupling};
 use regraft_diff::graph::Node;
-use regraft_diff::{Rewrite, Win, fold};
+use regraft_diff::{Rewrite, Win};
 
 use super::Run;
 use crate::effort::Plan;
@@ -17,8 +18,6 @@ const ANCHOR_CHOICES: usize = 4;
 const MAX_DRAWS: usize = 64;
 /// The most places that wait to be followed up.
 const MAX_LEADS: usize = 64;
-/// A win that fits in this many places is worked on further before it is placed.
-const MANY_PLACES: usize = 4;
 /// The length of proof, for each gate of cost that it removes, at which a win is worth half.
 const DEAR_STEPS: f32 = 4000.0;
 
@@ -47,7 +46,7 @@ impl Run<'_, '_> {
             .map_or(Vec::new(), |anchor| self.walk(anchor, plan));
         // Where two threads have won on one shape, both take the first win, and their tiles stay alike.
         self.take_news();
-        let worth = wins.into_iter().map(|found| self.commit(found, plan)).sum();
+        let worth = wins.iter().map(|found| self.commit(found)).sum();
         self.tile.effort.record(
             plan,
             worth,
@@ -129,56 +128,51 @@ impl Run<'_, '_> {
         }
     }
 
-    /// Places a new win wherever it fits, and returns what the walk that found it was worth.
-    fn commit(&mut self, mut found: Found, plan: Plan) -> f32 {
+    /// Places a new win, and returns what the walk that found it was worth.
+    fn commit(&mut self, found: &Found) -> f32 {
         if found.gain.two_qubit <= 0 {
-            self.break_tie(&found);
+            self.break_tie(found);
             return 0.0;
         }
-        let (gain, steps) = (
-            found.gain.two_qubit as f32,
-            found.rewrite.steps().len() as f32,
-        );
-        let places = self.placer().places(found.rewrite.before());
-        if let Some(places) = places
-            .as_ref()
-            .filter(|places| places.len() >= knob!("MANY", MANY_PLACES) as usize)
-        {
-            found.rewrite = self
-                .deepen(&found, places.len(), plan)
-                .map_or(found.rewrite, Arc::new);
-        }
-        let (memory, diffs) = (self.searcher.memory.clone(), self.meter.diffs);
-        let made = match (memory.remember(found.rewrite.clone()), places) {
-            (Some(known), Some(places)) => {
-                if places.len() > 1 {
-                    memory.announce(known.clone());
-                }
-                self.placer().spread(&known, &places)
-            }
-            (known, _) => {
-                let made = self
-                    .tile
-                    .draft
-                    .place(&found.rewrite, &found.consumed, &mut self.meter);
-                known.inspect(|known| known.count_placements(1));
-                made.unwrap_or_default()
-            }
-        };
+        let diffs = self.meter.diffs;
+        let made = self.place_everywhere(found);
         let placed = self.meter.diffs - diffs;
-        if placed == 0 {
+        let Some(&lead) = made.choose(&mut self.searcher.rng) else {
             return 0.0;
-        }
-        self.harvest.reused += u64::from(placed - 1);
+        };
         if self.tile.leads.len() < MAX_LEADS {
-            self.tile
-                .leads
-                .push(made[self.searcher.rng.random_range(0..made.len())]);
+            self.tile.leads.push(lead);
         }
-        self.reusing(|placer| placer.settle(&memory, &placer.surroundings(made)));
+        // What a win makes in its one and only place is seldom anything that has been seen before.
+        if placed > 1 {
+            self.harvest.reused += u64::from(placed - 1);
+            let memory = self.searcher.memory.clone();
+            self.reusing(|placer| placer.settle(&memory, &placer.surroundings(made)));
+        }
+        let (gain, placed) = (found.gain.two_qubit as f32, placed as f32);
+        let steps_a_gain = found.rewrite.steps().len() as f32 / (gain * placed);
         // The root keeps one lucky win from outweighing all the others.
-        gain * (placed as f32).sqrt()
-            / (1.0 + steps / (knob!("PRICE", DEAR_STEPS) as f32 * gain * placed as f32))
+        gain * placed.sqrt() / (1.0 + steps_a_gain / DEAR_STEPS)
+    }
+
+    /// Remembers the win, places it wherever it fits, and returns the gates made.
+    fn place_everywhere(&mut self, found: &Found) -> Vec<Node> {
+        let known = self.searcher.memory.remember(found.rewrite.clone());
+        if let Some(known) = &known
+            && let Some(places) = self.placer().places(found.rewrite.before())
+        {
+            if places.len() > 1 {
+                self.searcher.memory.announce(known.clone());
+            }
+            return self.placer().spread(known, &places);
+        }
+        // It cannot be looked up, so its other places wait for the next sweep.
+        let made = self
+            .tile
+            .draft
+            .place(&found.rewrite, &found.consumed, &mut self.meter);
+        known.inspect(|known| known.count_placements(1));
+        made.unwrap_or_default()
     }
 
     /// Places a win that removes only gates without a cost. Early on that would scramble a
@@ -190,54 +184,4 @@ impl Run<'_, '_> {
             draft.place(&found.rewrite, &found.consumed, &mut self.meter);
         }
     }
-
-    /// Anneals what a win makes, for longer the more places it fits, and folds what that gains into
-    /// it. The result consumes the same gates and adds no path, so it fits in all those places too.
-    fn deepen(&mut self, found: &Found, places: usize, plan: Plan) -> Option<Rewrite> {
-        let (before, after) = (found.rewrite.before(), found.rewrite.after());
-        let pairs = self.tile.draft.allowed_pairs(before, &found.consumed);
-        let tries = (plan.tries(after.gates.len()) as f64
-            * (places as f64).powf(knob!("DEEP", 0.5))) as u64;
-        let wins = self.anneal(after, pairs.as_ref(), tries, plan);
-        let count = before.gates.len() as u32;
-        let numbers = wins
-            .iter()
-            .map(|win| win.consumed.iter().map(|place| count + place).collect());
-        let numbers: Vec<Vec<u32>> = std::iter::once((0..count).collect())
-            .chain(numbers)
-            .collect();
-        let rewrites = std::iter::once(&*found.rewrite).chain(wins.iter().map(|win| &win.rewrite));
-        let chain: Vec<_> = rewrites.zip(numbers.iter().map(Vec::as_slice)).collect();
-        let draft = &self.tile.draft;
-        let folded = (chain.len() > 1)
-            .then(|| fold(&draft.library, before, &chain))?
-            .ok()?
-            .pop()?
-            .rewrite;
-        let adds_no_path = reach(folded.after())
-            .iter()
-            .zip(reach(after))
-            .all(|(new, old)| new & !old == 0);
-        (folded.before() == before && adds_no_path).then(|| {
-            self.meter.folded += wins.len() as u64;
-            folded
-        })
-    }
-}
-
-/// For each wire, the set of wires from whose start a path leads to its end.
-fn reach(circuit: &Circuit) -> Vec<u128> {
-    let mut reach: Vec<u128> = (0..circuit.wires)
-        .map(|wire| 1_u128.rotate_left(wire))
-        .collect();
-    for gate in &circuit.gates {
-        let joined = gate
-            .wires()
-            .iter()
-            .fold(0, |joined, &wire| joined | reach[wire as usize]);
-        gate.wires()
-            .iter()
-            .for_each(|&wire| reach[wire as usize] = joined);
-    }
-    reach
 }
