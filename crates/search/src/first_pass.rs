@@ -2,10 +2,12 @@
 //!
 //! Swaps are taken out first, while they are whole. Then gates are carried back until they merge or
 //! cancel; rotations on equal parities are merged, however far apart; and gates are carried again,
-//! since a rotation that has left often stood between two gates that cancel.
+//! since a rotation that has left often stood between two gates that cancel. Last, fans of xors
+//! are joined.
 
 mod carry;
 mod chain;
+mod fan;
 mod gadget;
 mod parity;
 mod rules;
@@ -18,6 +20,7 @@ use regraft_diff::graph::Node;
 use rustc_hash::FxBuildHasher;
 
 use self::chain::Chain;
+use self::fan::Fans;
 use self::parity::Parities;
 pub(crate) use self::rules::PassRules;
 use crate::instances::Instance;
@@ -35,6 +38,7 @@ enum Stage {
     Carry,
     Parities(Parities),
     CarryAgain,
+    Fans(Fans),
     Done,
 }
 
@@ -62,6 +66,7 @@ impl FirstPass {
     pub fn advance(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>) {
         match self.stage {
             Stage::Start | Stage::Unswap(_) => self.take_swaps(rules, placer),
+            Stage::Fans(_) => self.take_fans(rules, placer),
             _ => self.take_gates(rules, placer),
         }
     }
@@ -81,6 +86,23 @@ impl FirstPass {
             Unswap::plan(rules, &placer.draft.tile, placer.meter)
         };
         self.stage = pass.map_or(Stage::Carry, |pass| Stage::Unswap(Box::new(pass)));
+    }
+
+    fn take_fans(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>) {
+        if let Stage::Fans(fans) = &mut self.stage {
+            for _ in 0..BATCH_GATES {
+                let Some(node) = self.waiting.pop_if(|_| placer.meter.has_credit()) else {
+                    break;
+                };
+                if placer.draft.tile.graph.is_live(node) {
+                    self.waiting.extend(fans.join(rules, placer, node));
+                }
+            }
+        }
+        placer.meter.tries += BATCH_GATES as u64 / 16;
+        if self.waiting.is_empty() {
+            self.next_stage(rules, placer);
+        }
     }
 
     fn take_gates(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>) {
@@ -143,6 +165,7 @@ impl FirstPass {
         self.stage = match self.stage {
             Stage::Carry if rules.gadgets.is_some() => Stage::Parities(Parities::new(tile)),
             Stage::Parities(_) => Stage::CarryAgain,
+            Stage::CarryAgain if rules.join.is_some() => Stage::Fans(Fans::default()),
             _ => Stage::Done,
         };
         if !self.is_done() {

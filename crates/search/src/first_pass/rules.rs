@@ -19,6 +19,8 @@ pub(crate) struct PassRules {
     /// A gate does nothing.
     drops: FxHashMap<Op, RuleIx>,
     pub(super) gadgets: Option<GadgetRules>,
+    /// `xor 0 2; xor 1 2 -> xor 0 1; xor 1 2; xor 0 1`
+    pub(super) join: Option<RuleIx>,
     pub(super) unswap: Option<SwapRules>,
 }
 
@@ -41,8 +43,13 @@ pub(super) struct GadgetRules {
 impl PassRules {
     pub fn new(library: &Library) -> Self {
         let forms = Forms::new(library);
+        let gadgets = GadgetRules::find(library, &forms);
         let mut rules = Self {
-            gadgets: GadgetRules::find(library, &forms),
+            gadgets,
+            join: gadgets.and_then(|gadgets| {
+                let x = |from, to| two(gadgets.xor, from, to);
+                forms.get(&[x(0, 2), x(1, 2)], &[x(0, 1), x(1, 2), x(0, 1)])
+            }),
             unswap: SwapRules::find(library, &forms),
             ..Self::default()
         };

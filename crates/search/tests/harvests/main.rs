@@ -1,6 +1,7 @@
 //! Every harvest here goes through the checker, and narrow circuits through the simulator too.
 
 mod circuits;
+mod fans;
 mod judge;
 mod swaps;
 

@@ -1,0 +1,255 @@
+//! Joining two fans of xors.
+//!
+//! Where one wire is added to each of several others, and a second wire to each of them straight
+//! after, it is cheaper to add the two once and fan out their sum: `m + 2` xors for `2m`. A
+//! rotation on the parity of two wires begins and ends with such an xor, so a ladder of controlled
+//! phases comes down to about one xor for each. A walk seldom gets there, since it must first
+//! line up whole rows, and line up every row of a ladder in the same direction.
+
+mod proof;
+
+use regraft_diff::graph::{Node, Port};
+use regraft_rules::RuleIx;
+use rustc_hash::FxHashSet;
+
+use super::PassRules;
+use super::rules::GadgetRules;
+use crate::derivation::Derivation;
+use crate::reuse::Placer;
+use crate::shape::Tokened;
+
+/// The fewest wires in a fan that is joined. Walks do as well on smaller ones.
+const MIN_LINKS: usize = 4;
+/// The most pieces looked at along a hub.
+const MAX_PIECES: usize = 128;
+/// The most rotations between the two xors on one wire.
+const MAX_TURNS: usize = 4;
+
+/// Gates that leave the value of a hub as it is.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Piece {
+    Turn(Node),
+    /// An xor from the hub.
+    Xor(Node),
+    /// An xor, a rotation and the same xor. Either wire can be made the one that it changes.
+    Gadget([Node; 3]),
+}
+
+impl Piece {
+    fn first(self) -> Node {
+        let (Piece::Turn(node) | Piece::Xor(node) | Piece::Gadget([node, ..])) = self;
+        node
+    }
+
+    fn last(self) -> Node {
+        let (Piece::Turn(node) | Piece::Xor(node) | Piece::Gadget([.., node])) = self;
+        node
+    }
+}
+
+/// A wire that one hub is added to, and then another.
+struct Link {
+    wire: u32,
+    closing: Piece,
+    turns: Vec<Node>,
+    opening: Piece,
+    /// The wire that `opening` adds.
+    hub: u32,
+}
+
+/// Two hubs and their links.
+struct Fan {
+    hubs: [u32; 2],
+    /// What stands on each hub from its first link to its last.
+    rows: [Vec<Piece>; 2],
+    /// In their order on the first hub.
+    links: Vec<Link>,
+}
+
+/// Reads a tile as pieces.
+#[derive(Clone, Copy)]
+struct Reader<'a> {
+    tile: &'a Tokened,
+    rules: GadgetRules,
+}
+
+impl Reader<'_> {
+    fn wire(self, port: Port) -> u32 {
+        self.tile.graph.wires(port.node())[port.side()]
+    }
+
+    /// The gate's port on `wire`, or else its second.
+    fn port(self, node: Node, wire: u32) -> Port {
+        Port::new(node, usize::from(self.tile.graph.wires(node)[0] != wire))
+    }
+
+    /// The wire of a two-wire gate that is not `wire`.
+    fn across(self, node: Node, wire: u32) -> u32 {
+        self.wire(Port::new(node, 1 - self.port(node, wire).side()))
+    }
+
+    fn is_turn(self, port: &Port) -> bool {
+        self.tile.graph.op(port.node()).kind == self.rules.turn
+    }
+
+    fn is_xor(self, port: &Port) -> bool {
+        self.tile.graph.op(port.node()).kind == self.rules.xor
+    }
+
+    fn gadget(self, open: Node) -> Option<Piece> {
+        let turn = self.tile.beside(Port::new(open, 1), true);
+        let turn = turn.filter(|port| self.is_turn(port))?;
+        let close = self
+            .tile
+            .beside(turn, true)
+            .filter(|port| self.is_xor(port))?;
+        let beside = self.tile.beside(Port::new(open, 0), true)?;
+        (close.side() == 1 && beside == Port::new(close.node(), 0))
+            .then(|| Piece::Gadget([open, turn.node(), close.node()]))
+    }
+
+    /// The piece that starts at `port`, where a lone xor must have that `side`.
+    fn piece(self, port: Port, side: usize) -> Option<Piece> {
+        if self.is_turn(&port) {
+            return Some(Piece::Turn(port.node()));
+        }
+        let node = self.is_xor(&port).then(|| port.node())?;
+        self.gadget(node)
+            .or((port.side() == side).then_some(Piece::Xor(node)))
+    }
+
+    fn after(self, piece: Piece, wire: u32) -> Option<Port> {
+        self.tile.beside(self.port(piece.last(), wire), true)
+    }
+
+    /// The pieces along a hub from `start`.
+    fn row(self, start: Port) -> impl Iterator<Item = Piece> {
+        let hub = self.wire(start);
+        let next = move |&piece: &Piece| self.piece(self.after(piece, hub)?, 0);
+        std::iter::successors(self.piece(start, 0), next).take(MAX_PIECES)
+    }
+
+    /// The link that `closing`, on `hub`, begins.
+    fn link(self, closing: Piece, hub: u32) -> Option<Link> {
+        (!matches!(closing, Piece::Turn(_))).then_some(())?;
+        let wire = self.across(closing.last(), hub);
+        let (mut turns, mut at) = (Vec::new(), self.after(closing, wire)?);
+        while self.is_turn(&at) && turns.len() < MAX_TURNS {
+            turns.push(at.node());
+            at = self.tile.beside(at, true)?;
+        }
+        let opening = self.piece(at, 1).filter(|_| self.is_xor(&at))?;
+        let has_gadget = matches!(
+            (closing, opening),
+            (Piece::Gadget(_), _) | (_, Piece::Gadget(_))
+        );
+        (turns.is_empty() || has_gadget).then(|| Link {
+            wire,
+            closing,
+            turns,
+            opening,
+            hub: self.across(opening.first(), wire),
+        })
+    }
+
+    /// The largest fan whose first hub has the pieces `row`.
+    fn fan(self, hub: u32, row: &[Piece]) -> Option<Fan> {
+        (row.len() >= MIN_LINKS).then_some(())?;
+        let mut links: Vec<Link> = row.iter().filter_map(|&at| self.link(at, hub)).collect();
+        let count = |other: &u32| links.iter().filter(|link| link.hub == *other).count();
+        let others = links.iter().rev().map(|link| link.hub);
+        let other = others.filter(|&other| other != hub).max_by_key(count)?;
+        let mut seen = FxHashSet::default();
+        links.retain(|link| link.hub == other && seen.insert(link.wire));
+
+        let touches = |piece: Piece, wire| self.tile.graph.wires(piece.first()).contains(&wire);
+        let from = row.iter().position(|&at| at == links[0].closing)?;
+        let mut first: Vec<Piece> = row[from..].to_vec();
+        first.truncate(first.iter().take_while(|&&at| !touches(at, other)).count());
+        links.retain(|link| first.contains(&link.closing));
+
+        let openings = links.iter().map(|link| link.opening.first());
+        let start = self.port(openings.min_by_key(|&at| self.tile.graph.label(at))?, other);
+        let leading = self.tile.along(start, false).take(MAX_TURNS);
+        let start = leading
+            .take_while(|at| self.is_turn(at))
+            .last()
+            .unwrap_or(start);
+        let mut second: Vec<Piece> = self
+            .row(start)
+            .take_while(|&at| !touches(at, hub))
+            .collect();
+        links.retain(|link| second.contains(&link.opening));
+
+        (links.len() >= MIN_LINKS).then_some(())?;
+        let is_closing = |at: &Piece| links.iter().any(|link| link.closing == *at);
+        let is_opening = |at: &Piece| links.iter().any(|link| link.opening == *at);
+        first.truncate(first.iter().rposition(is_closing)? + 1);
+        second.truncate(second.iter().rposition(is_opening)? + 1);
+        Some(Fan {
+            hubs: [hub, other],
+            rows: [first, second],
+            links,
+        })
+    }
+}
+
+/// How far the joining has come in one tile.
+#[derive(Default)]
+pub(super) struct Fans {
+    /// Ports in rows that have no fan worth joining.
+    barren: FxHashSet<Port>,
+}
+
+impl Fans {
+    /// Joins the largest fan that starts at the gate, and then each that follows on from it, so
+    /// that all of a ladder is joined in one direction. Returns a gate to go on from, if it runs out
+    /// of budget.
+    pub fn join(
+        &mut self,
+        rules: &PassRules,
+        placer: &mut Placer<'_, '_>,
+        node: Node,
+    ) -> Option<Node> {
+        let (gadgets, join) = rules.gadgets.zip(rules.join)?;
+        let ports = placer
+            .draft
+            .tile
+            .ports(node)
+            .filter(|port| !self.barren.remove(port));
+        let mut starts: Vec<Port> = ports.collect();
+        loop {
+            let reader = Reader {
+                tile: &placer.draft.tile,
+                rules: gadgets,
+            };
+            let fans = starts.iter().filter_map(|&start| {
+                let row: Vec<Piece> = reader.row(start).collect();
+                placer.meter.tries += row.len() as u64 / 4;
+                let hub = reader.wire(start);
+                let fan = reader.fan(hub, &row);
+                if fan.is_none() {
+                    let rest = row.iter().skip(1).flat_map(|at| [at.first(), at.last()]);
+                    self.barren.extend(rest.map(|at| reader.port(at, hub)));
+                }
+                fan
+            });
+            let fan = fans.max_by_key(|fan| fan.links.len())?;
+            let next = place(rules, join, placer, &fan)?;
+            if placer.meter.is_spent() {
+                return Some(next.node());
+            }
+            starts = vec![next];
+        }
+    }
+}
+
+/// Joins the fan, and returns what follows it on the second hub.
+fn place(rules: &PassRules, join: RuleIx, placer: &mut Placer<'_, '_>, fan: &Fan) -> Option<Port> {
+    let mut derivation = Derivation::new(&placer.draft.tile);
+    let last = proof::prove(rules, join, fan, &mut derivation)?;
+    let mut outcome = derivation.fold(&placer.draft.library, placer.meter)?;
+    outcome.place(placer.draft, placer.meter)?;
+    let last = Port::new(outcome.standing(last)?, 1);
+    placer.draft.tile.beside(last, true)
+}

@@ -1,0 +1,64 @@
+//! Ladders of controlled phases come down to about one `cx` for each.
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use regraft_circuit::Gate;
+use regraft_search::Searcher;
+
+use crate::circuits::{circuit, cx, gadget, h, rz, x};
+use crate::judge::{Judge, memory, tries};
+
+/// A Fourier transform with arbitrary angles, in which each qubit reaches `reach` others.
+fn ladder(wires: u32, reach: u32, rng: &mut SmallRng) -> Vec<Gate> {
+    let mut gates = Vec::new();
+    for target in 0..wires {
+        gates.push(h(target));
+        for control in target + 1..wires.min(target + 1 + reach) {
+            gates.push(rz(rng.random(), control));
+            gates.extend(match rng.random() {
+                true => gadget(rng.random(), control, target),
+                false => gadget(rng.random(), target, control),
+            });
+            gates.push(rz(rng.random(), target));
+        }
+    }
+    gates
+}
+
+#[test]
+fn a_ladder_takes_three_more_cx_a_row_than_it_has_phases() {
+    let mut rng = SmallRng::seed_from_u64(1);
+    for is_reversed in [false, true] {
+        let mut gates = ladder(100, 10, &mut rng);
+        if is_reversed {
+            gates.reverse();
+        }
+        let mut judge = Judge::new(circuit(gates));
+        let phases = judge.cost().two_qubit / 2;
+        judge.lease(&mut Searcher::new(memory(), 1), tries(200_000));
+        assert!(
+            judge.cost().two_qubit <= phases + 3 * 100,
+            "{:?}",
+            judge.cost()
+        );
+    }
+}
+
+#[test]
+fn disturbed_ladders_come_back_equal() {
+    let mut searcher = Searcher::new(memory(), 2);
+    for seed in 0..30 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let mut gates = [ladder(9, 8, &mut rng), ladder(9, 6, &mut rng)].concat();
+        for _ in 0..seed {
+            let (a, step) = (rng.random_range(0..9), rng.random_range(1..9));
+            let strays = [h(a), x(a), rz(rng.random(), a), cx(a, (a + step) % 9)];
+            let stray = strays[rng.random_range(0..4)].clone();
+            gates.insert(rng.random_range(0..gates.len()), stray);
+        }
+        let mut judge = Judge::new(circuit(gates));
+        let harvest = judge.lease(&mut searcher, tries(20_000));
+        assert!(harvest.gain.two_qubit > 0, "seed {seed}");
+        judge.assert_equal_to_input();
+    }
+}
