@@ -95,7 +95,7 @@ fn walk(
     let seconds = start.elapsed().as_secs_f64();
     let mut gain = Cost::ZERO;
     for win in wins {
-        gain = gain + win.rewrite.gain(gates);
+        gain += win.rewrite.gain(gates);
         win.rewrite
             .steps()
             .iter()

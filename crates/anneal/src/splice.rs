@@ -130,7 +130,7 @@ impl Window {
         }
         tails.iter().for_each(|&tail| self.absorb_next(tail));
         made.iter().for_each(|&slot| self.label(slot));
-        self.gain = self.gain + found.gain;
+        self.gain += found.gain;
         for &slot in &made {
             self.tidy(matcher, slot, log);
         }

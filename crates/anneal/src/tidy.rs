@@ -37,12 +37,12 @@ impl Window {
             self.numbered += 1;
             self.remove_gate(port / 2);
             self.note_angle(matcher, slot);
-            self.gain = self.gain + cost;
+            self.gain += cost;
         }
         if let Some(zero) = facts.zero.filter(|_| self.gates[slot].angle == 0) {
             log.begin(zero, [self.gates[slot].number].into_iter());
             self.remove_gate(slot);
-            self.gain = self.gain + cost;
+            self.gain += cost;
             if self.runs[own.run].len == 0 {
                 let before = self.remove_run(own.run);
                 self.absorb_next(before);

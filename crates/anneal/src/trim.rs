@@ -21,7 +21,7 @@ pub(crate) fn gainful(history: &History, steps: &[u32], drift: bool) -> Vec<u32>
             let group = leader(&mut leaders, child);
             if group != step && pays(gains[group as usize]) {
                 leaders[group as usize] = step;
-                gain = gain + gains[group as usize];
+                gain += gains[group as usize];
             }
         }
         gains[step as usize] = gain;
