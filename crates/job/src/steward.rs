@@ -99,6 +99,9 @@ impl Steward {
                 self.exhausted_gates.0 = 0;
             }
             self.cost = extractor.cost();
+            if let Some(payoff) = &mut self.payoff {
+                payoff.reach(self.cost);
+            }
             // Cuts move, so it takes two rounds of tiles to have tried the seams as well.
             self.exhausted_gates.1 = 2 * extractor.gate_count();
         }
@@ -212,7 +215,7 @@ impl Steward {
             self.effort.merge(effort);
         }
         if let Some(payoff) = &mut self.payoff {
-            payoff.record(progress.work.search_s, self.cost);
+            payoff.spend(progress.work.search_s);
         }
         let lease = self.leases.report(progress, now_ms);
         if let Some(lease) = lease.filter(|_| progress.exhausted && progress.work.diffs == 0) {

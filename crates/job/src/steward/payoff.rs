@@ -56,10 +56,14 @@ impl Payoff {
         self.spent_s
     }
 
-    /// Notes that `search_s` more have been spent, and that the circuit now costs `cost`.
-    pub fn record(&mut self, search_s: f64, cost: Cost) {
-        self.spent_s += search_s;
+    /// Notes that the circuit now costs `cost`. Diffs may reach the extractor long after their report.
+    pub fn reach(&mut self, cost: Cost) {
         self.cost = worth(cost);
+    }
+
+    /// Notes that `search_s` more have been spent.
+    pub fn spend(&mut self, search_s: f64) {
+        self.spent_s += search_s;
         if self
             .history
             .last()
@@ -99,8 +103,10 @@ mod tests {
         let untouched = Payoff::new(cost(10));
         let (mut paying, mut stalled) = (Payoff::new(cost(1000)), Payoff::new(cost(1000)));
         for second in 1..=20 {
-            paying.record(1.0, cost(1000 - 10 * second));
-            stalled.record(1.0, cost(500));
+            paying.reach(cost(1000 - 10 * second));
+            paying.spend(1.0);
+            stalled.reach(cost(500));
+            stalled.spend(1.0);
         }
         assert!(untouched.rate(0.0).per_second() > paying.rate(0.0).per_second());
         assert!(paying.rate(0.0).per_second() > 10.0 * stalled.rate(0.0).per_second());
