@@ -1,5 +1,6 @@
 //! The `regraft` program.
 
+mod allocator;
 mod commands;
 mod display;
 
@@ -9,7 +10,7 @@ use clap::{CommandFactory, Parser, Subcommand};
 use tracing_subscriber::EnvFilter;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 
 /// The exit code for bad usage or input, and for anything else that stops a command.
 const EXIT_ERROR: u8 = 2;

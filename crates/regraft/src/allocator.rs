@@ -1,0 +1,87 @@
+//! The program's allocator: mimalloc, except for blocks of middling size.
+//!
+//! For each class of such blocks mimalloc gives every thread a page of 0.5 or 4 MiB, and huge pages
+//! make most of that resident. A batch has two threads for each circuit, so this came to gigabytes.
+
+use std::alloc::{GlobalAlloc, Layout, System};
+use std::ops::RangeInclusive;
+
+use mimalloc::MiMalloc;
+
+/// The sizes that the system's allocator serves.
+const MIDDLING: RangeInclusive<usize> = (10 << 10) + 1..=512 << 10;
+
+/// See the module.
+pub struct Allocator;
+
+/// Calls a method of the allocator that serves blocks of some size.
+macro_rules! by_size {
+    ($size:expr, $($call:tt)*) => {
+        if MIDDLING.contains(&$size) { System.$($call)* } else { MiMalloc.$($call)* }
+    };
+}
+
+// SAFETY: a block's size decides its allocator, and callers give that size back with the block. So
+// each call goes unchanged, with the caller's promises, to the allocator that owns the block.
+unsafe impl GlobalAlloc for Allocator {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        unsafe { by_size!(layout.size(), alloc(layout)) }
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        unsafe { by_size!(layout.size(), alloc_zeroed(layout)) }
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        unsafe { by_size!(layout.size(), dealloc(block, layout)) }
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        if MIDDLING.contains(&layout.size()) == MIDDLING.contains(&size) {
+            return unsafe { by_size!(size, realloc(block, layout, size)) };
+        }
+        // SAFETY: the caller promises that `size` makes a valid layout, and the blocks are distinct.
+        unsafe {
+            let moved = self.alloc(Layout::from_size_align_unchecked(size, layout.align()));
+            if !moved.is_null() {
+                moved.copy_from_nonoverlapping(block, layout.size().min(size));
+                self.dealloc(block, layout);
+            }
+            moved
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::MIDDLING;
+
+    #[test]
+    fn a_block_keeps_its_bytes_as_it_moves_between_the_allocators() {
+        let (low, high) = (*MIDDLING.start(), *MIDDLING.end());
+        let pattern = |length| (0..length).map(|at: usize| (at % 251) as u8);
+        let mut bytes = Vec::new();
+        for size in [
+            1,
+            low - 1,
+            low,
+            high,
+            high + 1,
+            high,
+            low,
+            low - 1,
+            4 * high,
+            1,
+        ] {
+            bytes.truncate(size);
+            bytes.shrink_to(size);
+            bytes.reserve_exact(size - bytes.len());
+            bytes.extend(pattern(size).skip(bytes.len()));
+            assert!(bytes.iter().copied().eq(pattern(size)));
+        }
+    }
+}
