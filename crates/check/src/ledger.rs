@@ -20,6 +20,9 @@ use crate::checker::{CheckedRewrite, Checker};
 use crate::error::{CheckError, Invalid};
 use crate::shelf::{MemoryShelf, Shelf, Table};
 
+/// How many diffs to give [`Ledger::prefetch`] at once.
+pub const PREFETCH_DIFFS: usize = 32;
+
 /// How many decoded rewrites a ledger keeps, and the size of the largest that it will keep.
 const RECENT_REWRITES: usize = 512;
 const RECENT_REWRITE_BYTES: usize = 64 << 10;
@@ -133,6 +136,19 @@ impl<S: Shelf> Ledger<S> {
         entry::write(ix, rewrite, &boundary, &spent, &mut self.scratch);
         self.shelf.push(Table::Diffs, id.0, &self.scratch)?;
         Ok(Added { ix, new: true })
+    }
+
+    /// Loads the root's gates that `diffs` consume into the processor's cache. Called for a few
+    /// dozen diffs before they are added, it lets their misses overlap.
+    pub fn prefetch<'a>(&self, diffs: impl Iterator<Item = &'a Diff>) {
+        let mut sum = 0;
+        for gate in diffs.flat_map(|diff| &diff.consumed) {
+            let index = usize::from(gate.diff == self.root_id) * gate.index as usize;
+            if let Some((gate, prev)) = self.root.gates.get(index).zip(self.root_prev.get(index)) {
+                sum ^= u32::from(gate.op.kind.0) ^ gate.wires[0] ^ prev[0];
+            }
+        }
+        std::hint::black_box(sum);
     }
 
     /// Adds a diff and, if it is new, its rewrite.

@@ -27,7 +27,7 @@ mod slots;
 pub use checker::{CheckedRewrite, Checker};
 pub use chosen::Chosen;
 pub use error::{CheckError, Difference, Invalid, Mismatch};
-pub use ledger::{Added, Boundary, DiffIx, EdgeId, Ledger, RewriteIx};
+pub use ledger::{Added, Boundary, DiffIx, EdgeId, Ledger, PREFETCH_DIFFS, RewriteIx};
 pub use proof::{
     ProofError, RuleUse, Summary, Verified, explain, verify, verify_circuits, write_proof,
 };

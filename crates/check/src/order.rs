@@ -4,7 +4,8 @@
 //! unless the labels are stale, each edge that does not rise starts at a gate in `pending`. How
 //! labels are picked affects only the time taken.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 
 use crate::network::{Network, Slot};
 
@@ -17,7 +18,8 @@ const REPAIR_COST: usize = 4;
 pub(crate) struct Order {
     /// By slot. End markers keep the label zero.
     labels: Vec<u64>,
-    pending: VecDeque<Slot>,
+    /// By the label that each had before it was raised. In that order a gate is seldom raised twice.
+    pending: BinaryHeap<Reverse<(u64, Slot)>>,
     stale: bool,
 }
 
@@ -33,7 +35,7 @@ impl Order {
         };
         Self {
             labels: (0..network.slots() as Slot).map(label).collect(),
-            pending: VecDeque::new(),
+            pending: BinaryHeap::new(),
             stale: false,
         }
     }
@@ -65,7 +67,8 @@ impl Order {
                 .adjacent(slot, true)
                 .any(|next| self.labels[next as usize] <= self.labels[slot as usize])
             {
-                self.pending.push_back(slot);
+                self.pending
+                    .push(Reverse((self.labels[slot as usize], slot)));
             }
         }
         if self.pending.len() > network.slots() {
@@ -96,13 +99,14 @@ impl Order {
     fn repair<T: Clone>(&mut self, network: &Network<T>) -> bool {
         for _ in 0..=network.len() / REPAIR_COST {
             // The slot may have been freed since: its old links then raise labels for nothing.
-            let Some(slot) = self.pending.pop_front() else {
+            let Some(Reverse((_, slot))) = self.pending.pop() else {
                 return true;
             };
             for next in network.adjacent(slot, true) {
                 if self.labels[next as usize] <= self.labels[slot as usize] {
+                    self.pending
+                        .push(Reverse((self.labels[next as usize], next)));
                     self.labels[next as usize] = self.labels[slot as usize] + 1;
-                    self.pending.push_back(next);
                 }
             }
         }
@@ -129,7 +133,9 @@ mod tests {
         }
         let mut order = Order::new(&network);
         order.labels[second as usize] = order.labels[first as usize];
-        order.pending.extend([first, second]);
+        order
+            .pending
+            .extend([first, second].map(|slot| Reverse((0, slot))));
         assert!(!order.is_acyclic(&network));
     }
 }

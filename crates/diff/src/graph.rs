@@ -267,6 +267,22 @@ impl Graph {
             .map(Port::node)
     }
 
+    /// Loads `nodes` and their neighbours into the processor's cache, many at a time.
+    pub fn prefetch(&self, nodes: &[Node]) {
+        let own = nodes
+            .iter()
+            .map(|&node| self.label(node) ^ u64::from(self.op(node).kind.0));
+        let mut sum = own.fold(0, u64::wrapping_add);
+        for node in nodes {
+            let Links { prev, next, .. } = &self.links[node.index()];
+            for port in [prev[0], prev[1], next[0], next[1]] {
+                // No port at all reads the last node, which spares a branch that cannot be foreseen.
+                sum ^= self.links[port.node().index().min(self.links.len() - 1)].label;
+            }
+        }
+        std::hint::black_box(sum);
+    }
+
     /// Puts `nodes` in time order.
     pub fn sort(&self, nodes: &mut [Node]) {
         nodes.sort_by_cached_key(|&node| (self.label(node), node));

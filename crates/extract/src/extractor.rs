@@ -36,6 +36,7 @@ const WORK_FOR_EACH_SELECTION: usize = 1 << 17;
 const MAX_WORK_SAVED: usize = 1 << 22;
 /// Components are solved, without waiting for a selection, once this many diffs are unsettled.
 const MAX_UNSETTLED: usize = 4096;
+const PREFETCH_DIFFS: usize = 32;
 
 /// Keeps the best set of one circuit's saved diffs, and cuts its graph into tiles.
 ///
@@ -152,6 +153,23 @@ impl Extractor {
             self.settle();
         }
         self.pool.shrink_to(self.max_pool_bytes);
+    }
+
+    /// [`Extractor::offer`] for each of `diffs` in turn, but quicker: the gates that a few dozen
+    /// consume are first loaded together, so that their cache misses overlap.
+    pub fn offer_all(&mut self, diffs: Vec<Placed>) {
+        let (mut diffs, mut nodes) = (diffs.into_iter(), Vec::new());
+        while diffs.len() > 0 {
+            let next = diffs.as_slice().iter().take(PREFETCH_DIFFS);
+            self.pool
+                .live_nodes(next.flat_map(|placed| &placed.diff.consumed), &mut nodes);
+            self.best.graph.prefetch(&nodes);
+            self.sweep.prefetch(&nodes);
+            diffs
+                .by_ref()
+                .take(PREFETCH_DIFFS)
+                .for_each(|placed| self.offer(placed));
+        }
     }
 
     /// The change since the last selection, if the best graph has become cheaper. A very large

@@ -280,6 +280,21 @@ impl Pool {
         holder.map_or(Holder::Nobody, |holder| holder.unpack())
     }
 
+    /// Leaves in `nodes` the nodes of those of `gates` that are live.
+    pub fn live_nodes<'a>(&self, gates: impl Iterator<Item = &'a GateId>, nodes: &mut Vec<Node>) {
+        nodes.clear();
+        let mut last = None;
+        for &GateId { diff, index } in gates {
+            last = last
+                .filter(|&maker| self.id(maker) == diff)
+                .or_else(|| self.find(diff));
+            if let Some(Holder::Live(node)) = last.map(|maker| self.holder(GateIx { maker, index }))
+            {
+                nodes.push(node);
+            }
+        }
+    }
+
     /// Returns the gate's holder until now.
     pub fn set_holder(&mut self, gate: GateIx, holder: Holder) -> Holder {
         let slot = &mut self.maker_mut(gate.maker).holders[gate.index as usize];

@@ -16,7 +16,7 @@ mod outline;
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use regraft_diff::graph::Graph;
+use regraft_diff::graph::{Graph, Node};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -93,6 +93,11 @@ impl Sweep {
             last_of_last_lap: LeaseId::NEVER,
             rng: SmallRng::seed_from_u64(seed),
         }
+    }
+
+    /// Loads what [`Sweep::follow`] will read if `nodes` go.
+    pub fn prefetch(&self, nodes: &[Node]) {
+        std::hint::black_box(nodes.iter().map(|&node| self.front.urgency(node)).max());
     }
 
     /// Takes note of an exchange that was just committed, and that removed `gates_removed` on balance.

@@ -120,12 +120,19 @@ pub async fn optimize(options: Options, standing: Arc<Standing>) -> anyhow::Resu
         (Place::Here, Limit::Time(time)) => {
             let host = Host::in_process();
             crate::serve(&host, session.options.threads);
-            let ended = timed::run(&session, host.client(), inputs, time).await;
+            let ended = timed::run(
+                &session,
+                host.client(),
+                Some(host.libraries().clone()),
+                inputs,
+                time,
+            )
+            .await;
             host.shut_down();
             ended?
         }
         (Place::Cluster(cluster), Limit::Time(time)) => {
-            timed::run(&session, Client::connect(cluster)?, inputs, time).await?
+            timed::run(&session, Client::connect(cluster)?, None, inputs, time).await?
         }
         (Place::Cluster(_), Limit::Tries(_)) => {
             anyhow::bail!("a budget of tries needs a run on one machine")

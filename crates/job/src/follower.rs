@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, bail};
 use rayon::prelude::*;
-use regraft_check::{Checker, Chosen, Ledger, MemoryShelf};
+use regraft_check::{Checker, Chosen, Ledger, MemoryShelf, PREFETCH_DIFFS};
 use regraft_circuit::{Circuit, Cost, Coupling};
 use regraft_diff::{Rank, Selection};
 use regraft_store::{Follow, Followed, Record, better};
@@ -89,12 +89,16 @@ impl Follower {
         for rewrite in rewrites.collect::<Result<Vec<_>, _>>()? {
             self.ledger.add_checked(&rewrite)?;
         }
-        for record in page.batch.records {
-            match record {
-                Record::Rewrite(_) => {}
-                Record::Diff(diff) => drop(self.ledger.add_diff(&diff)?),
-                Record::Selection(selection) => self.ahead.push(*selection),
-                _ => bail!("a replica sent a record that is no part of a selection"),
+        for records in page.batch.records.chunks(PREFETCH_DIFFS) {
+            self.ledger
+                .prefetch(records.iter().filter_map(Record::as_diff));
+            for record in records {
+                match record {
+                    Record::Rewrite(_) => {}
+                    Record::Diff(diff) => drop(self.ledger.add_diff(diff)?),
+                    Record::Selection(selection) => self.ahead.push(Selection::clone(selection)),
+                    _ => bail!("a replica sent a record that is no part of a selection"),
+                }
             }
         }
         let waiting: usize = self

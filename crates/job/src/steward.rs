@@ -83,11 +83,11 @@ impl Steward {
         };
         self.payoff
             .get_or_insert_with(|| Payoff::new(extractor.cost()));
-        for placed in news.diffs {
+        for placed in &news.diffs {
             self.feed.count(&placed.rewrite);
             self.leases.arrived(placed.id);
-            extractor.offer(placed);
         }
+        extractor.offer_all(news.diffs);
         self.read_diffs = news.read;
         self.last_needed_ms = now_ms;
         self.note_cost();

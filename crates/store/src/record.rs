@@ -28,6 +28,14 @@ pub enum Record {
 }
 
 impl Record {
+    /// The diff, if the record is one.
+    pub fn as_diff(&self) -> Option<&Diff> {
+        match self {
+            Self::Diff(diff) => Some(diff),
+            _ => None,
+        }
+    }
+
     /// About how many bytes of memory the record takes. Every cap counts these.
     pub fn weight(&self) -> usize {
         size_of::<Self>()

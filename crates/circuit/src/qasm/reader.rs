@@ -59,12 +59,23 @@ fn read(source: &[u8], gate_set: &GateSet, tracks_phase: bool) -> Result<(Progra
             slots
         ],
         calls_expanded: 0,
-        lowered: Lowered::default(),
+        lowered: Lowered {
+            gates: Vec::with_capacity(likely_gates(source)),
+            ..Lowered::default()
+        },
     };
     while cursor.peek() != Token::End {
         reader.statement(&mut cursor)?;
     }
     reader.finish(&cursor)
+}
+
+/// One gate for each statement. Growing to that size would touch twice the memory.
+fn likely_gates(source: &[u8]) -> usize {
+    let statements = source.iter().filter(|&&byte| byte == b';').count();
+    statements
+        .min(source.len() / "h q[0];".len())
+        .min(MAX_RESERVED_GATES)
 }
 
 fn header(cursor: &mut Cursor) -> Result<Version> {
@@ -86,6 +97,7 @@ fn header(cursor: &mut Cursor) -> Result<Version> {
 
 const BYTES_FOR_EACH_SLOT: usize = 16;
 const MAX_SLOTS: usize = 1 << 10;
+const MAX_RESERVED_GATES: usize = 1 << 24;
 
 /// The lowering of a recent call. Files repeat a few calls, such as `rz(pi/4)`, on many qubits.
 #[derive(Clone)]

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use futures::future::join_all;
 use regraft_node::{Client, GroupSpec};
-use regraft_store::Wire;
+use regraft_store::{Libraries, Wire};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout, timeout_at};
@@ -36,6 +36,8 @@ const TIMELINE_SAMPLES: u32 = 400;
 struct Job {
     session: Arc<Session>,
     client: Client,
+    /// The cache of the replicas, if they are in this process.
+    local: Option<Arc<Libraries>>,
     id: String,
     timetable: Timetable,
     /// Every field but `until_ms` and `circuits`.
@@ -50,6 +52,7 @@ struct Job {
 pub(super) async fn run(
     session: &Arc<Session>,
     client: Client,
+    local: Option<Arc<Libraries>>,
     inputs: Vec<InputFile>,
     time: Duration,
 ) -> anyhow::Result<(Report, Vec<Outcome>)> {
@@ -72,6 +75,7 @@ pub(super) async fn run(
     let job = Arc::new(Job {
         session: session.clone(),
         client,
+        local,
         id,
         timetable: Timetable::new(
             standing.started(),
@@ -228,6 +232,9 @@ impl Job {
         let spec = loop {
             let permit = self.uploads.acquire().await?;
             let (group, batches) = tokio::task::block_in_place(|| subject.pack(rand::random()));
+            if let Some(local) = &self.local {
+                local.lend(subject.follower.ledger().root(), &batches);
+            }
             let saved = async {
                 let spec = self.client.found(&self.id, &subject.name, group).await?;
                 self.client.save_input(&spec, batches).await?;

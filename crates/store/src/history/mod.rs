@@ -164,6 +164,13 @@ impl History {
         Ok(outcome)
     }
 
+    /// Makes the checks of a few records that are about to be added quicker.
+    pub fn prefetch<'a>(&self, records: impl Iterator<Item = &'a Record>) {
+        if let Some(Rooted { ledger, .. }) = &self.rooted {
+            ledger.prefetch(records.filter_map(Record::as_diff));
+        }
+    }
+
     fn rooted(&mut self) -> Result<&mut Rooted, Fault> {
         self.rooted.as_mut().ok_or(Fault::Missing(RecordId::Root))
     }
@@ -193,7 +200,12 @@ impl History {
                 "the root names another library than it holds",
             ));
         }
-        let circuit = Root::decode_circuit(&self.join(&root.circuit)?).map_err(Fault::invalid)?;
+        let circuit = match self.config.libraries.lent(&root.circuit) {
+            Some(circuit) => circuit,
+            None => {
+                Arc::new(Root::decode_circuit(&self.join(&root.circuit)?).map_err(Fault::invalid)?)
+            }
+        };
         if !circuit
             .gates
             .iter()
@@ -205,7 +217,7 @@ impl History {
         }
         let coupling =
             Root::decode_coupling(&self.join(&root.coupling)?).map_err(Fault::invalid)?;
-        let (circuit, coupling) = (Arc::new(circuit), coupling.map(Arc::new));
+        let coupling = coupling.map(Arc::new);
         let cache_bytes = self.config.limits.cache_bytes;
         let diffs = self.diffs.take().expect("only one root is taken");
         let shelf = DiskShelf::new(diffs, Stack::new(&self.scratch, cache_bytes / 2));

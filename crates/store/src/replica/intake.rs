@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use regraft_check::PREFETCH_DIFFS;
 use serde_bytes::ByteBuf;
 
 use super::saving::Promise;
@@ -78,8 +79,13 @@ impl Replica {
         };
         self.intake.admissions.insert(party, admission);
         self.promise_if_complete(party);
-        for record in batch.records {
-            self.take(party, record)?;
+        let mut records = batch.records.into_iter();
+        while records.len() > 0 {
+            self.history
+                .prefetch(records.as_slice().iter().take(PREFETCH_DIFFS));
+            for record in records.by_ref().take(PREFETCH_DIFFS) {
+                self.take(party, record)?;
+            }
         }
         self.wake_records()?;
         while self.intake.room.weight() > self.limits.room_bytes {

@@ -14,7 +14,7 @@ mod saving;
 use std::io;
 use std::sync::Arc;
 
-use regraft_check::CheckError;
+use regraft_check::{CheckError, PREFETCH_DIFFS};
 use serde::{Deserialize, Serialize};
 
 use crate::frame::invalid;
@@ -373,7 +373,10 @@ fn apply(
     passed: bool,
     mut arrived: impl FnMut(RecordId),
 ) -> Result<(), Stop> {
-    for record in &batch.records {
+    for (place, record) in batch.records.iter().enumerate() {
+        if place % PREFETCH_DIFFS == 0 {
+            history.prefetch(batch.records[place..].iter().take(PREFETCH_DIFFS));
+        }
         match history.add(record, passed) {
             Ok(Outcome::New(Some(id))) => arrived(id),
             Ok(_) => {}
