@@ -1,0 +1,38 @@
+# Ending on time
+
+## The problem
+
+`--time` includes checking and writing. A night's results are 30 million gates and hundreds of megabytes
+of proofs, and replicas may be silent at the worst moment.
+
+## Options
+
+| Option | Cost at the deadline |
+|---|---|
+| Fetch and verify everything at the end | 4 to 12 µs for each diff, on one core for each circuit: 6 s for the largest circuit alone, after a download. A store that is unreachable then leaves nothing. |
+| Trust the replicas, and download the graph | Small, but the result would not be checked by the machine that signs for it |
+| **Follow and check selections all along** | Only writing. Whatever happens to the cluster, the client holds a checked result. |
+
+The price is the client's memory, which holds every circuit and its history, and a second check of every
+diff when there is no cluster: about 15% of the processor time in the first seconds of a one-core run,
+and next to nothing later. I kept one path instead of a faster local one.
+
+## The timetable
+
+Three moments are fixed at the start, from the inputs' sizes: search ends, checking ends, and nothing more
+may wait for another machine. A circuit that has settled is written at once, so a job normally ends a
+percent or two early. An adaptive reserve would win that percent, which is worth about 0.03 points of cut.
+
+## What went wrong
+
+- **Overruns.** With the whole cluster killed mid-run on an overloaded machine, a 120 s job took 120.3 s.
+  The independent promise check later caught 30.03 s of 30: the client waited for report counters from
+  silent replicas for half of the time left, and then again to close the job. Both now stop at one fixed
+  moment.
+- **A stale result called fresh.** If three replicas fell silent 1.5 s before the deadline, the last read
+  hung and the flag of the read before it stood. The promise check found it. A result is now fresh only
+  if a majority answered a read that *began* after search ended.
+- **The last harvest lost.** One worker on 2 million gates published 100,000 diffs at the end of a lease,
+  too late to be checked. A flood is now published in pieces of 16,000 as it comes.
+- **A starved store.** With as many search threads as cores at equal priority, short local runs came back
+  stale with a third of their gain. Search threads now give way in that case too.

@@ -1,0 +1,45 @@
+# Scheduling without a master
+
+## The problem
+
+Three hundred circuits, from a few hundred gates to two million, share 400 to 1,000 workers for twenty
+minutes. Their gains are uneven: on one generated night the cut ranged from 19% to 88%, and routed
+circuits gave up almost everything in their first seconds. No machine may be special, and workers come
+and go.
+
+## Options
+
+| Option | For | Against |
+|---|---|---|
+| A central queue | Sees everything | A master to elect and to fail over, and 1,000 connections to one core |
+| Time in proportion to size | No communication at all | Blind to how a circuit responds |
+| Each worker probes every circuit | Best information | 120,000 TLS connections at 400 workers |
+| **Each worker samples two, and watches those that its own node extracts** | Constant traffic for each worker; every circuit has a watcher | Slower to converge, and needs damping |
+
+MEASURED
+
+## The rate
+
+A steward quotes gain over time for the *later half* of all the time spent on its circuit. A fixed
+window was my first thought, but no one length suits both a circuit that is done in a second and one
+that takes an hour of core time. Gains grow roughly with the logarithm of time, and over the later half
+such a curve gives the same multiple of its true slope at every age, so circuits compare fairly.
+
+Three corrections, each for a failure that I could see coming or did see:
+
+- **Herds.** Time that is leased but not reported counts as spent without gain. Each worker that arrives
+  lowers the quote.
+- **First pass and floor.** Every circuit is assumed to yield 0.2% of its cost in any window. An
+  untouched one then has an infinite rate, and a stalled one keeps a share in proportion to its size.
+  One constant does the work of two mechanisms.
+- **The mean cut.** A gate removed from a circuit counts 1 + 0.1 x (mean size / its size) times.
+
+## What went wrong
+
+On 90 one-core machines the largest circuit stood at a 0.9% cut after 50 s, while others were at 30 to
+85%. Its steward's node was the slowest stage, so diffs reached the extractor long after their workers
+had reported, and the rate had recorded the time without the gain. Workers left the one circuit that
+needed most of them. The cost is now noted when the extractor gets there.
+
+Workers that start together all see the same quotes. They would all pick one circuit, so a worker's first
+choice is drawn by size.
