@@ -66,4 +66,4 @@ took 3% off the nodes of an ordinary try.
 - **Counting a new rotation as free when it will merge** (2769d0f): 37.65 against 37.58 on both sets,
   with a third more moves. On the `rz, sx, x, cz` library it lost.
 - **Splitting off quarter turns**, which the prototype did now and then: the halves share a run and
-  merge again at once. They were 45% of the log. Such rules are no longer compiled.
+  merge again at once. They were over 40% of the log. Such rules are no longer compiled.

@@ -70,5 +70,5 @@ for each `cx` at 0.01, 0.1, 2 and 10 million tries in one walk. Many short walks
 they gain do far better: 40 walks that share 2 million tries cut as much as one, in 270 steps. Through
 `regraft optimize`, with reuse, three large circuits needed 3 to 37 bytes for each `cx` in 10 s.
 
-A walk cools early enough to end within 2^20 moves. If its proof is still past a rewrite's cap, or
+A walk cools early enough to end within 2^18 moves, since longer walks gain no more. If its proof is still past a rewrite's cap, or
 held only for the shadows of its angles, the way to a best half as far along is proved instead.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use fastrand::Rng;
-use regraft_circuit::{Circuit, Cost, Coupling};
+use regraft_circuit::{Circuit, Cost, Coupling, Kind};
 use regraft_diff::Win;
 
 use crate::find::Finder;
@@ -17,8 +17,8 @@ use crate::window::{MAX_WINDOW_GATES, TAKEN, Window};
 const TRIES_A_ROUND: u64 = 256;
 
 /// A walk cools early enough to end within this many moves. That bounds its memory, the time that
-/// its proof takes, and the proof's length.
-const MAX_MOVES: usize = 1 << 20;
+/// its proof takes, and the proof's length. Several walks gain as much as one longer one.
+const MAX_MOVES: usize = 1 << 18;
 
 /// The least and the greatest part of a walk that its quench takes. In the first half of the quench
 /// the temperature falls to zero, and in the second the window settles.
@@ -188,8 +188,9 @@ impl Annealer {
         for _ in 0..TRIES_A_ROUND {
             let bits = self.rng.u64(..);
             let slot = 1 + (((bits >> 32) * u64::from(self.window.slots.highest)) >> 32) as u16;
+            // A gate that can be turned round has equal codes, and is matched from either port.
             let codes = [0, 1].map(|port| self.window.ports[2 * slot + port].code);
-            if codes[0] != TAKEN {
+            if (codes[0] != TAKEN) & Kind(self.window.gates[slot].kind).is_gate() {
                 let anchor = 2 * slot + (u16::from(codes[0] == codes[1]) & bits as u16);
                 let allowance = self.thermostat.allowance(bits >> 1);
                 self.finder

@@ -57,7 +57,7 @@ impl<T> IndexMut<u16> for Table<T> {
     }
 }
 
-#[derive(Clone, Copy, Default, Zeroable)]
+#[derive(Clone, Copy, Zeroable)]
 pub(crate) struct Gate {
     /// The angle's shadow.
     pub angle: u64,
