@@ -29,7 +29,7 @@ Eight circuits of 6,000 gates, 20 s each, total cx (runs differ by about 100):
 But 0.6 costs hwb12 6,000 cx at 8 s. So the lean grows with the search's age, the tries that each gate has had, and a walk is
 never shorter than a 32nd of that age. With it the same circuits end at 11,830, which is 1.5% behind the best fixed setting
 in hindsight, and eight small circuits at 1,496 against 1,499 for the best fixed one. The optimum is flat: nothing in this file was
-worth more than 2%, where one better kernel or library was worth 3 to 5.
+worth more than 2%, where one better library was worth about 4%.
 
 ## Equal-cost drift
 
@@ -51,5 +51,5 @@ workers crowded on four circuits of 900 to 6,000 gates for 5 s:
 | a quarter | 72 | 3 | 2,863 |
 | all | 47 | 1 | 2,835 |
 
-They gain nothing that can be measured. Nine in ten are equal-cost alternatives, which is drift again, and with disjoint
+They gain nothing that can be measured. Four in five are equal-cost alternatives, which is drift again, and with disjoint
 leases there are none at all. The bound is eight for each tile, so they cost next to nothing either.

@@ -23,10 +23,10 @@ more care. Eight large circuits, 8 to 10 s each, total cx; runs of one setting d
 
 | | without | with | code |
 |---|---:|---:|---|
-| walk longer on a window that occurs m times: by m^0.4 | 462,733; 431,354 | 457,077; 436,486 | `8518051` |
+| walk longer on a window that occurs m times: by m^0.4 | 462,733; 431,394 | 457,077; 436,486 | `8518051` |
 | the same, by m, with such windows drawn m times less often | about 455,000 | 465,249 to 491,147 | `70bdfb4` |
-| hold wins for up to 200 walks, then place the best by total gain | 462,733; 431,354 | 469,687 to 477,864; 433,357 to 457,264 | `8518051` |
-| anneal what a frequent win makes, and fold that in | 383,371 | 382,688 to 389,276 | `1da4b18` |
+| hold wins for up to 200 walks, then place the best by total gain | 462,733; 431,394 | 469,687 to 477,864; 433,357 to 457,264 | `8518051` |
+| anneal what a frequent win makes, and fold that in | 383,371 | 382,688 to 389,266 | `1da4b18` |
 
 None beat placing each win at once, and all are gone. I had been sure that the second row would pay. Long walks make large
 wins, and those pack badly and leave irregular seams. What did help was letting walks grow quickly once short ones stall
@@ -37,7 +37,7 @@ wins, and those pack badly and leave irregular seams. What did help was letting 
 Known wins were first placed by gain. Later wins are found on what earlier ones left, though, so the best-first order
 leads to circuits that nothing is known about, and a warm start was no better than a cold one. They are now placed in the
 order of discovery, and the feed and the file of rewrites keep that order. Within one run I could not tell the two orders
-apart (389,276 against 385,643 whole; 159,296 against 160,217 on 16 tiles).
+apart (389,266 against 385,643 whole; 159,296 against 160,217 on 16 tiles).
 
 Threads that share a memory announce each win that fits twice or more, and a thread takes the news before it places its own
 win. Of two wins on one shape, all tiles then get the first.
