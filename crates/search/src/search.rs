@@ -23,7 +23,7 @@ use crate::reuse::Placer;
 use crate::shape::Tokened;
 
 /// The gates that one sweep looks known rewrites up at before it places any.
-const SWEEP_GATES: usize = 1 << 16;
+const SWEEP_GATES: usize = 1 << 14;
 /// Each diff costs the store and the extractor as much as a hundred tries. So the first pass is
 /// thorough only on a small tile, or once each gate has had this many tries and wins have taken
 /// most of the spare rotations with them.
@@ -69,7 +69,7 @@ pub struct TileSearch {
     effort: Effort,
     /// The tidying under way, if any.
     tidying: Option<Tidying>,
-    /// The tries that may still go to walks before the next tidying.
+    /// The tries that may still go to walks before tidying goes on.
     until_tidying: u64,
     /// How many of the memory's announcements the tile has taken.
     heard: u64,
@@ -84,8 +84,8 @@ struct Tidying {
     first_pass: FirstPass,
     /// The gates that the sweep has yet to take, last first, once it has begun.
     unswept: Option<Vec<Node>>,
-    /// The tries of the parts that have gained nothing.
-    idle_tries: u64,
+    /// The tries that its diffs have not been worth, and that walks have yet to get their share for.
+    unpaid_tries: u64,
 }
 
 impl Tidying {
@@ -93,7 +93,7 @@ impl Tidying {
         Self {
             first_pass: FirstPass::new(tile),
             unswept: None,
-            idle_tries: 0,
+            unpaid_tries: 0,
         }
     }
 }
@@ -176,14 +176,14 @@ impl<'b> Run<'_, 'b> {
         }
     }
 
-    /// Does the next piece of work, cheapest kind first.
+    /// Does the next piece of work: tidying when it is due, or else a walk.
     fn advance(&mut self) {
-        if let Some(tidying) = self.tile.tidying.take() {
+        if self.tile.until_tidying == 0 {
+            let tidying = self.tile.tidying.take();
+            let tidying = tidying.unwrap_or_else(|| Tidying::new(&self.tile.draft.tile));
             self.tile.tidying = self.tidy(tidying);
         } else if self.tile.effort.is_exhausted(self.tile.draft.cost) {
             self.harvest.exhausted = true;
-        } else if self.tile.until_tidying == 0 {
-            self.tile.tidying = Some(Tidying::new(&self.tile.draft.tile));
         } else {
             let tries = self.meter.tries;
             match self.tile.alternatives.pop() {
@@ -204,31 +204,37 @@ impl<'b> Run<'_, 'b> {
             self.meter.diffs,
             self.searcher.memory.clone(),
         );
+        let unpaid = |meter: &Meter<'_>| {
+            (meter.tries - tries)
+                .saturating_sub(TRIES_WORTH_A_DIFF * u64::from(meter.diffs - diffs))
+        };
+        let draft = &mut self.tile.draft;
         if !tidying.first_pass.is_done() {
-            let draft = &mut self.tile.draft;
             draft.is_thorough =
                 self.tile.effort.age() > THOROUGH_AGE || draft.cost.gates < SMALL_TILE_GATES;
             tidying
                 .first_pass
                 .advance(&memory.pass_rules, &mut self.placer());
-        } else {
-            let tile = &self.tile.draft.tile;
-            let unswept = tidying.unswept.get_or_insert_with(|| tile.last_first());
-            if unswept.is_empty() {
-                self.tile.until_tidying = 1
-                    + WALKS_A_GATE * tile.graph.len() as u64
-                    + WALKS_A_TIDYING * tidying.idle_tries;
-                return None;
-            }
-            let rest = unswept.len().saturating_sub(SWEEP_GATES);
-            self.reusing(|placer| placer.settle(&memory, &unswept[rest..]));
-            if !self.meter.is_spent() {
-                unswept.truncate(rest);
-            }
+            tidying.unpaid_tries += unpaid(&self.meter);
+            return Some(tidying);
         }
-
-        let paid = TRIES_WORTH_A_DIFF * u64::from(self.meter.diffs - diffs);
-        tidying.idle_tries += (self.meter.tries - tries).saturating_sub(paid);
+        let unswept = tidying
+            .unswept
+            .get_or_insert_with(|| draft.tile.last_first());
+        if unswept.is_empty() {
+            let gates = draft.tile.graph.len() as u64;
+            self.tile.until_tidying =
+                1 + WALKS_A_GATE * gates + WALKS_A_TIDYING * tidying.unpaid_tries;
+            return None;
+        }
+        let rest = unswept.len().saturating_sub(SWEEP_GATES);
+        self.reusing(|placer| placer.settle(&memory, &unswept[rest..]));
+        if self.meter.has_credit() {
+            unswept.truncate(rest);
+        }
+        // A sweep that finds little takes turns with walks, so it cannot use up a short lease.
+        self.tile.until_tidying = WALKS_A_TIDYING / 2 * unpaid(&self.meter);
+        tidying.unpaid_tries += unpaid(&self.meter) / 2;
         Some(tidying)
     }
 
