@@ -194,7 +194,9 @@ impl<'a> Registers<'a> {
         }
         match cursor.index()? {
             Some(index) if index < u64::from(size) => Ok(Operand::Wire(first + index as u32)),
-            Some(_) => Err(cursor.error(format!("index out of range: `{name}` has size {size}"))),
+            Some(index) => Err(cursor.error(format!(
+                "index {index} is out of range: `{name}` has size {size}"
+            ))),
             None if register.form == Form::Single => Ok(Operand::Wire(first)),
             None => Ok(Operand::Whole {
                 register: position,
