@@ -110,12 +110,6 @@ impl Client {
             .map(|network| network.cluster())
     }
 
-    /// Whether `node` was dead, paused or cut off when last needed. Calls to it fail at once, and
-    /// each of them keeps the attempts to reach it going.
-    pub fn is_down(&self, node: &NodeName) -> bool {
-        self.health(node) == Health::Down
-    }
-
     /// Saves every record of `batch`. [`Refusal::Invalid`] comes back at once, and
     /// [`Refusal::Missing`] when a majority has waited for the missing record in vain.
     pub async fn save(&self, group: &GroupSpec, batch: Batch) -> Result<Receipt, Error> {
