@@ -30,7 +30,7 @@ fn cut_percent(before: i64, after: i64) -> f64 {
 fn change(before: i64, after: i64) -> String {
     let cut = cut_percent(before, after);
     format!(
-        "{} -> {} two-qubit gates (-{cut:.1}%)",
+        "{} -> {} two-qubit gates ({cut:.1}% fewer)",
         HumanCount(before as u64),
         HumanCount(after as u64)
     )
@@ -102,8 +102,7 @@ pub fn summary(report: &Report, out: &Path, json: bool) -> anyhow::Result<ExitCo
     }
     let (totals, mut stdout) = (&report.totals, std::io::stdout().lock());
     if json {
-        serde_json::to_writer_pretty(&mut stdout, report)?;
-        writeln!(stdout)?;
+        writeln!(stdout, "{}", serde_json::to_string_pretty(report)?)?;
     } else if !report.circuits.is_empty() {
         write!(
             stdout,

@@ -1,9 +1,11 @@
 //! The `regraft` program.
 
 mod allocator;
+mod arguments;
 mod commands;
 mod display;
 
+use std::io::{self, Write};
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
@@ -14,6 +16,8 @@ static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 
 /// The exit code for bad usage or input, and for anything else that stops a command.
 const EXIT_ERROR: u8 = 2;
+/// What a shell reports for a program whose reader has gone, as in `regraft ... | head`.
+const EXIT_BROKEN_PIPE: u8 = 141;
 
 /// Cuts the two-qubit gates of quantum circuits, with a checkable proof for every result.
 #[derive(Parser)]
@@ -57,7 +61,7 @@ fn main() -> ExitCode {
     let filter = EnvFilter::try_from_env("REGRAFT_LOG").unwrap_or_else(|_| EnvFilter::new("warn"));
     tracing_subscriber::fmt()
         .with_env_filter(filter)
-        .with_writer(std::io::stderr)
+        .with_writer(io::stderr)
         .init();
     let outcome = match cli.command {
         Command::Optimize(args) => commands::optimize::run(args),
@@ -70,18 +74,27 @@ fn main() -> ExitCode {
         Command::Store(args) => commands::store::run(args),
         Command::Rules(args) => commands::rules::run(args),
         Command::Generate(args) => commands::generate::run(args),
-        Command::Completions { shell } => {
-            clap_complete::generate(
-                shell,
-                &mut Cli::command(),
-                "regraft",
-                &mut std::io::stdout(),
-            );
-            Ok(ExitCode::SUCCESS)
-        }
+        Command::Completions { shell } => completions(shell),
     };
     outcome.unwrap_or_else(|error| {
+        if is_closed_output(&error) {
+            return ExitCode::from(EXIT_BROKEN_PIPE);
+        }
         eprintln!("error: {error:#}");
         ExitCode::from(EXIT_ERROR)
     })
+}
+
+fn completions(shell: clap_complete::Shell) -> anyhow::Result<ExitCode> {
+    // The generator panics if a write fails.
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Cli::command(), "regraft", &mut script);
+    io::stdout().write_all(&script)?;
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Errors of files and sockets come with a context, so a bare one is from standard output.
+fn is_closed_output(error: &anyhow::Error) -> bool {
+    let outermost = error.chain().next().and_then(|cause| cause.downcast_ref());
+    outermost.is_some_and(|cause: &io::Error| cause.kind() == io::ErrorKind::BrokenPipe)
 }

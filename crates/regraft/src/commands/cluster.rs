@@ -2,6 +2,7 @@
 
 mod local;
 
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
@@ -103,12 +104,16 @@ fn init(hosts: &Path, dir: &Path) -> anyhow::Result<()> {
         .iter()
         .filter(|member| member.store)
         .count();
-    println!(
+    writeln!(
+        std::io::stdout(),
         "wrote {}: {} nodes, of which {storing} store",
         cluster.path().display(),
         cluster.members().len()
-    );
-    println!("copy it and the folder `keys` to each machine, and start `regraft node` there");
+    )?;
+    writeln!(
+        std::io::stdout(),
+        "copy it and the folder `keys` to each machine, and start `regraft node` there"
+    )?;
     warn_if_few_replicas(&cluster);
     Ok(())
 }
@@ -133,6 +138,6 @@ async fn delete(client: &Client, job: &str) -> anyhow::Result<()> {
         "the cluster has no job {job:?}"
     );
     client.delete_job(job).await?;
-    println!("deleted job {job}");
+    writeln!(std::io::stdout(), "deleted job {job}")?;
     Ok(())
 }

@@ -1,13 +1,14 @@
 //! `regraft explain`.
 
-use std::io::{ErrorKind, Write};
+use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use regraft_check::{Checker, ProofError, explain};
 use regraft_rules::Library;
 
-use super::verify::{EXIT_INVALID, read_file, read_program};
+use super::verify::EXIT_INVALID;
+use crate::arguments::{read_file, read_program};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -35,11 +36,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         args.diff,
         wire_name,
     ) {
-        Ok(text) => match writeln!(std::io::stdout(), "{text}") {
-            // A long explanation is often cut short by a pager.
-            Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),
-            _ => Ok(ExitCode::SUCCESS),
-        },
+        Ok(text) => {
+            writeln!(std::io::stdout(), "{text}")?;
+            Ok(ExitCode::SUCCESS)
+        }
         Err(error @ ProofError::NoSuchDiff(_)) => Err(error.into()),
         Err(error) => {
             eprintln!("invalid: {error}");

@@ -1,6 +1,7 @@
 //! `regraft generate`: seeded synthetic circuits and batches.
 
 use std::fs::{self, File};
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -9,6 +10,8 @@ use clap::ValueEnum;
 use rayon::prelude::*;
 use regraft_circuit::{Cost, Frame, GateSet, write_qasm};
 use regraft_generate::{Batch, Family, Recipe, Shape};
+
+use crate::arguments::parse_count;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -67,12 +70,13 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         1 => format!("{widest} qubits"),
         count => format!("{count} circuits of up to {widest} qubits"),
     };
-    println!(
+    writeln!(
+        std::io::stdout(),
         "{}: {what}, {} gates, {} cx",
         args.out.display(),
         cost.gates,
         cost.two_qubit
-    );
+    )?;
     Ok(ExitCode::SUCCESS)
 }
 
@@ -143,17 +147,4 @@ fn write(path: &Path, recipe: &Recipe) -> anyhow::Result<Cost> {
         &mut File::create(path)?,
     )?;
     Ok(gate_set.cost_of(&circuit))
-}
-
-fn parse_count(text: &str) -> Result<usize, &'static str> {
-    let (digits, unit) = match text.split_at_checked(text.len().saturating_sub(1)) {
-        Some((digits, "k" | "K")) => (digits, 1_000),
-        Some((digits, "m" | "M")) => (digits, 1_000_000),
-        _ => (text, 1),
-    };
-    let count = digits
-        .parse::<usize>()
-        .ok()
-        .and_then(|count| count.checked_mul(unit));
-    count.ok_or("expected a whole number, which may end in k or M")
 }

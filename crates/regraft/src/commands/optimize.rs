@@ -11,7 +11,7 @@ use regraft_node::Cluster;
 use regraft_rules::Library;
 use tokio::signal::unix::{SignalKind, signal};
 
-use super::verify::read_coupling;
+use crate::arguments::{parse_count, read_coupling};
 use crate::display;
 
 /// What a shell reports for a program that Ctrl-C ended.
@@ -29,9 +29,9 @@ pub struct Args {
     /// When to be done, with reading, checking and writing included
     #[arg(long, default_value = "20m", value_parser = parse_time)]
     time: Duration,
-    /// Instead of a time: tries for each circuit, with results that repeat byte for byte
-    #[arg(long, value_name = "N", conflicts_with_all = ["time", "cluster"])]
-    tries: Option<u64>,
+    /// Instead of a time: tries for each circuit, such as 20M, with results that repeat byte for byte
+    #[arg(long, value_name = "N", value_parser = parse_count, conflicts_with_all = ["time", "cluster"])]
+    tries: Option<usize>,
     /// A rule library: a file, or the name of a built-in one
     #[arg(long, value_name = "FILE")]
     rules: Option<PathBuf>,
@@ -80,7 +80,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             Some(path) => Place::Cluster(Box::new(Cluster::load(path)?)),
             None => Place::Here,
         },
-        limit: args.tries.map_or(Limit::Time(args.time), Limit::Tries),
+        limit: args
+            .tries
+            .map_or(Limit::Time(args.time), |tries| Limit::Tries(tries as u64)),
         threads,
         seed: args.seed,
         coupling: args.coupling.as_deref().map(read_coupling).transpose()?,

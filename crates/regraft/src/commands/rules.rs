@@ -67,11 +67,12 @@ fn check(argument: Option<&Path>) -> anyhow::Result<ExitCode> {
     let started = Instant::now();
     match Library::resolve(argument) {
         Ok(library) => {
-            println!("{}", describe(&library));
-            println!(
+            writeln!(std::io::stdout(), "{}", describe(&library))?;
+            writeln!(
+                std::io::stdout(),
                 "all true for every angle; proved in {:.0?}",
                 started.elapsed()
-            );
+            )?;
             Ok(ExitCode::SUCCESS)
         }
         Err(error @ LibraryError::Unreadable { .. }) => Err(error.into()),

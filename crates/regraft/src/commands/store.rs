@@ -18,7 +18,7 @@ use regraft_store::{GroupId, Input};
 use serde_json::{Value, json};
 
 use super::cluster::Target;
-use super::verify::read_program;
+use crate::arguments::read_program;
 
 #[derive(clap::Args)]
 pub struct Args {

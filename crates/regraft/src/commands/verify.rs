@@ -2,15 +2,15 @@
 
 use std::io::Write;
 use std::num::NonZeroUsize;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Context, anyhow};
 use regraft_check::{Checker, Verified, verify};
-use regraft_circuit::{Angle, Coupling, Program, read_qasm_with_phase};
-use regraft_job::CouplingChoice;
+use regraft_circuit::Angle;
 use regraft_rules::Library;
 use serde_json::json;
+
+use crate::arguments::{read_coupling, read_file, read_program};
 
 /// The exit code for a proof that does not hold.
 pub const EXIT_INVALID: u8 = 1;
@@ -35,27 +35,6 @@ pub struct Args {
     /// The number of threads [default: one for each core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
-}
-
-pub fn read_file(path: &Path) -> anyhow::Result<Vec<u8>> {
-    std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
-}
-
-/// A lowered file, and the phase `p` for which `file = exp(i * p) * circuit`.
-pub fn read_program(path: &Path, library: &Library) -> anyhow::Result<(Program, Angle)> {
-    read_qasm_with_phase(&read_file(path)?, library.gate_set())
-        .map_err(|error| anyhow!("{}: {error}", path.display()))
-}
-
-/// What a `--coupling` argument stands for.
-pub fn read_coupling(path: &Path) -> anyhow::Result<CouplingChoice> {
-    if path == "input" {
-        return Ok(CouplingChoice::Input);
-    }
-    let text =
-        std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let coupling = Coupling::parse(&text).with_context(|| path.display().to_string())?;
-    Ok(CouplingChoice::Fixed(coupling.into()))
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {

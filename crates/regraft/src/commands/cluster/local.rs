@@ -111,10 +111,11 @@ pub fn up(dir: &Path, nodes: usize, threads: Option<usize>) -> anyhow::Result<()
         timeout: Duration::from_secs(5),
     };
     let started = target.run(async |client| start_all(&client, &mut cluster, &dir).await)?;
-    println!(
+    writeln!(
+        std::io::stdout(),
         "{nodes} nodes are ready ({started} started now): --cluster {}",
         cluster.path().display()
-    );
+    )?;
     warn_if_few_replicas(&cluster);
     Ok(())
 }
@@ -145,7 +146,7 @@ pub fn down(dir: &Path) -> anyhow::Result<()> {
         }
         fs::remove_file(folder.path.join("pid"))?;
     }
-    println!("stopped {stopped} nodes");
+    writeln!(std::io::stdout(), "stopped {stopped} nodes")?;
     Ok(())
 }
 

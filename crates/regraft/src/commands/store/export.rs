@@ -13,7 +13,7 @@ use regraft_node::{Client, GroupSpec};
 use regraft_rules::Library;
 
 use super::read::print_best;
-use crate::commands::verify::read_program;
+use crate::arguments::read_program;
 
 #[derive(clap::Args)]
 pub struct Files {

@@ -1,7 +1,6 @@
 //! `regraft verify` and `regraft explain` on files.
 
 use std::fs;
-use std::process::Command;
 use std::sync::Arc;
 
 use regraft_check::{Checker, Chosen, Ledger, MemoryShelf, write_proof};
@@ -9,7 +8,8 @@ use regraft_circuit::{read_qasm, write_qasm};
 use regraft_diff::{GateId, Placed, Selection, Step, fold_steps};
 use regraft_rules::{Library, RuleIx};
 use serde_json::{Value, json};
-use tempfile::TempDir;
+
+use crate::harness::Desk;
 
 const RULES: &str = "regraft-rules 1
 gate h cost 0
@@ -36,7 +36,7 @@ h q[0];
 "#;
 
 /// A folder with `in.qasm`, `rules`, and the `out.qasm` and `proof` of one step of each rule.
-struct Files(TempDir);
+struct Files(Desk);
 
 impl Files {
     fn new() -> Self {
@@ -74,8 +74,8 @@ impl Files {
         }
         chosen.apply(&ledger, &selection).unwrap();
 
-        let files = Self(TempDir::new().unwrap());
-        let create = |name| fs::File::create(files.0.path().join(name)).unwrap();
+        let files = Self(Desk::new());
+        let create = |name| fs::File::create(files.0.path(name)).unwrap();
         write_proof(&ledger, &chosen, create("proof")).unwrap();
         write_qasm(
             &program.frame,
@@ -84,30 +84,21 @@ impl Files {
             &mut create("out.qasm"),
         )
         .unwrap();
-        files.write("in.qasm", INPUT);
-        files.write("rules", RULES);
+        files.0.write("in.qasm", INPUT);
+        files.0.write("rules", RULES);
         files
     }
 
-    fn write(&self, name: &str, text: &str) {
-        fs::write(self.0.path().join(name), text).unwrap();
-    }
-
     fn edit(self, name: &str, from: &str, to: &str) -> Self {
-        let text = fs::read_to_string(self.0.path().join(name)).unwrap();
+        let text = self.0.read(name);
         assert!(text.contains(from), "no {from} in {text}");
-        self.write(name, &text.replace(from, to));
+        self.0.write(name, &text.replace(from, to));
         self
     }
 
     /// The exit code, and everything printed.
     fn run(&self, line: &str) -> (i32, String) {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_regraft"));
-        let output = command
-            .args(line.split_whitespace())
-            .current_dir(self.0.path())
-            .output()
-            .unwrap();
+        let output = self.0.run(line);
         (
             output.status.code().unwrap(),
             String::from_utf8([output.stdout, output.stderr].concat()).unwrap(),
@@ -212,7 +203,7 @@ fn a_coupling_is_checked_when_given() {
         ("0 1\n", 1, "qubits 1 and 2"),
         ("0\n", 2, "line 1"),
     ] {
-        files.write("pairs", pairs);
+        files.0.write("pairs", pairs);
         assert_ends(files.verify("--coupling pairs"), code, words);
     }
 }

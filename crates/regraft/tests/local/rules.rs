@@ -1,10 +1,6 @@
 //! `regraft rules`, and the libraries it makes at work in `optimize` and `verify`.
 
-#[allow(dead_code, reason = "shared with the tests of `optimize`")]
-#[path = "optimize/harness.rs"]
-mod harness;
-
-use harness::{Desk, HEADER, stderr};
+use crate::harness::{Desk, HEADER, stderr};
 
 const GATES: &str =
     "regraft-rules 1\ngate h cost 0\ngate x cost 0\ngate rz cost 0\ngate cx cost 1\n";

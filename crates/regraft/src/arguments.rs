@@ -1,0 +1,44 @@
+//! Values and files that several commands take.
+
+use std::path::Path;
+
+use anyhow::{Context, anyhow};
+use regraft_circuit::{Angle, Coupling, Program, read_qasm_with_phase};
+use regraft_job::CouplingChoice;
+use regraft_rules::Library;
+
+/// A count such as `5000`, `200k` or `2M`.
+pub fn parse_count(text: &str) -> Result<usize, &'static str> {
+    let (digits, unit) = match text.split_at_checked(text.len().saturating_sub(1)) {
+        Some((digits, "k" | "K")) => (digits, 1_000),
+        Some((digits, "m" | "M")) => (digits, 1_000_000),
+        _ => (text, 1),
+    };
+    let count = digits
+        .parse::<usize>()
+        .ok()
+        .and_then(|count| count.checked_mul(unit));
+    count.ok_or("expected a whole number, which may end in k or M")
+}
+
+/// A file's bytes. The error names it.
+pub fn read_file(path: &Path) -> anyhow::Result<Vec<u8>> {
+    std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// A lowered file, and the phase `p` for which `file = exp(i * p) * circuit`.
+pub fn read_program(path: &Path, library: &Library) -> anyhow::Result<(Program, Angle)> {
+    read_qasm_with_phase(&read_file(path)?, library.gate_set())
+        .map_err(|error| anyhow!("{}: {error}", path.display()))
+}
+
+/// What a `--coupling` argument stands for.
+pub fn read_coupling(path: &Path) -> anyhow::Result<CouplingChoice> {
+    if path == "input" {
+        return Ok(CouplingChoice::Input);
+    }
+    let text =
+        std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let coupling = Coupling::parse(&text).with_context(|| path.display().to_string())?;
+    Ok(CouplingChoice::Fixed(coupling.into()))
+}

@@ -1,0 +1,9 @@
+//! The commands that need no cluster, run as a user runs them.
+
+mod batches;
+mod circuits;
+mod harness;
+mod properties;
+mod rules;
+mod shell;
+mod verify;
