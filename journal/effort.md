@@ -53,3 +53,11 @@ workers crowded on four circuits of 900 to 6,000 gates for 5 s:
 
 They gain nothing that can be measured. Four in five are equal-cost alternatives, which is drift again, and with disjoint
 leases there are none at all. The bound is eight for each tile, so they cost next to nothing either.
+
+## The price of proof
+
+Proofs start at 16 bytes for each cx removed and grow with the search: 160 after 1 ms a gate on the nine large circuits, and
+430 after 7 to 20 ms a gate on four smaller ones. The effort therefore keeps an account of steps against gain. While it is
+overdrawn, the lean and the floor are off and a long proof lowers a win's worth sooner. On those four circuits, with 120
+steps allowed for each cx, the worst went from 712 to 652 bytes and the count from 9,732 to 9,761. It is a brake and not a
+cap: refusing long wins outright would trade the headline for disk.

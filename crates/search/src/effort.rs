@@ -47,6 +47,15 @@ const MOST_WALKS_A_LIFE: f32 = 32.0;
 /// The size of window that has room for the longest walks.
 const ROOMY_WINDOW: f32 = 8.5;
 
+/// The steps of proof that each unit of cost removed pays for. A step takes about two bytes.
+const STEPS_A_GAIN: f32 = 150.0;
+/// A tile smaller than this cannot make enough diffs or steps to matter.
+pub(crate) const SMALL_TILE_GATES: i64 = 1000;
+/// The steps for each unit of gain at which a win is worth half, while there are steps to spare.
+const DEAR_STEPS: f32 = 4000.0;
+/// No tile is given up sooner than this many tries after its last gain.
+const LEAST_STALL: u64 = 200_000;
+
 const GATES: usize = 0;
 const TRIES_A_GATE: usize = 1;
 const HEAT: usize = 2;
@@ -96,6 +105,8 @@ pub struct Effort {
     usual_worth: f32,
     /// Roughly the tries that each gate has had.
     age: f32,
+    /// Roughly the steps of proof that each gate has earned and not used.
+    spare_steps: f32,
     /// The tries since the last gain.
     stalled: u64,
 }
@@ -106,6 +117,7 @@ impl Default for Effort {
             centre: DIALS.map(|dial| dial.start),
             usual_worth: 1.0,
             age: 0.0,
+            spare_steps: 0.0,
             stalled: 0,
         }
     }
@@ -137,7 +149,11 @@ impl Plan {
 impl Effort {
     /// Takes in what another lease on the same circuit has learnt, unless its numbers are not numbers.
     pub fn merge(&mut self, other: &Effort) {
-        let mut numbers = other.centre.iter().chain([&other.usual_worth, &other.age]);
+        let mut numbers =
+            other
+                .centre
+                .iter()
+                .chain([&other.usual_worth, &other.age, &other.spare_steps]);
         if !numbers.all(|number| number.is_finite()) || other.usual_worth <= 0.0 || other.age < 0.0
         {
             return;
@@ -147,6 +163,7 @@ impl Effort {
         }
         self.usual_worth = self.usual_worth.midpoint(other.usual_worth);
         self.age = self.age.midpoint(other.age);
+        self.spare_steps = self.spare_steps.midpoint(other.spare_steps);
         self.stalled = other.stalled;
     }
 
@@ -166,7 +183,12 @@ impl Effort {
             self.stalled = self.stalled.saturating_add(tries);
             self.centre[TRIES_A_GATE] += CREEP;
         }
-        let length = self.centre[TRIES_A_GATE].max((self.age / MOST_WALKS_A_LIFE).log2());
+        let shortest = if self.is_thrifty() {
+            0.0
+        } else {
+            (self.age / MOST_WALKS_A_LIFE).log2()
+        };
+        let length = self.centre[TRIES_A_GATE].max(shortest);
         self.centre[TRIES_A_GATE] = length;
         // A long walk soon finds all there is in a small window.
         self.centre[GATES] = self.centre[GATES].max((length - 2.0).min(ROOMY_WINDOW));
@@ -180,9 +202,34 @@ impl Effort {
         self.usual_worth += PULL * (worth.min(8.0 * self.usual_worth) - self.usual_worth);
         // Long walks pay later than they seem to, and a search that has gone on long has time.
         let patience = (0.15 * (1.0 + self.age / 30.0).log2()).min(0.8);
+        let patience = if self.is_thrifty() { 0.0 } else { patience };
         for ((centre, drawn), dial) in self.centre.iter_mut().zip(plan.0).zip(DIALS) {
             *centre += pull * (drawn + patience * dial.leaning - *centre);
         }
+    }
+
+    /// Notes that a tile of `gates` has gained `gain` by new proofs of so many `steps`.
+    pub(crate) fn account(&mut self, gain: i64, steps: usize, gates: i64) {
+        if gates >= SMALL_TILE_GATES {
+            self.spare_steps += (STEPS_A_GAIN * gain as f32 - steps as f32) / gates as f32;
+        }
+    }
+
+    /// Whether proofs have outgrown the gain, so that the search must look for short ones.
+    fn is_thrifty(&self) -> bool {
+        self.spare_steps < 0.0
+    }
+
+    /// What a win is worth that removes `gain` at each of its `places`, by so many `steps`.
+    pub(crate) fn worth(&self, gain: i64, places: u32, steps: usize) -> f32 {
+        let (gain, places) = (gain as f32, places as f32);
+        let dear = if self.is_thrifty() {
+            STEPS_A_GAIN
+        } else {
+            DEAR_STEPS
+        };
+        // The root keeps one lucky win from outweighing all the others.
+        gain * places.sqrt() / (1.0 + steps as f32 / (dear * gain * places))
     }
 
     pub(crate) fn age(&self) -> f32 {
@@ -192,12 +239,13 @@ impl Effort {
     /// Whether so much has failed that more is not worth trying on a tile of this cost.
     pub(crate) fn is_exhausted(&self, cost: Cost) -> bool {
         let gates = cost.gates as u64;
-        let most_a_gate = if cost.two_qubit == 0 {
-            1000
+        // About a second at 20 gates, a minute at 60, and never at 300.
+        let most = if cost.two_qubit == 0 {
+            1000 * gates
         } else {
-            gates.saturating_mul(200_000)
+            gates.saturating_pow(4).saturating_mul(10)
         };
-        gates < 2 || self.stalled > gates.saturating_mul(most_a_gate)
+        gates < 2 || self.stalled > most.max(LEAST_STALL)
     }
 }
 

@@ -15,7 +15,7 @@ use regraft_diff::{Placed, Tile};
 use self::candidates::Alternative;
 use crate::budget::{Budget, Meter};
 use crate::draft::Draft;
-use crate::effort::Effort;
+use crate::effort::{Effort, SMALL_TILE_GATES};
 use crate::first_pass::FirstPass;
 use crate::instances::Instances;
 use crate::memory::Memory;
@@ -28,7 +28,7 @@ const SWEEP_GATES: usize = 1 << 14;
 /// thorough only on a small tile, or once each gate has had this many tries and wins have taken
 /// most of the spare rotations with them.
 const THOROUGH_AGE: f32 = 50.0;
-const SMALL_TILE_GATES: i64 = 1000;
+
 /// Between two tidyings, walks get this many tries for each gate, and more if tidying has not paid.
 const WALKS_A_GATE: u64 = 4;
 /// What a diff that tidying makes would cost to find by walks.
@@ -144,7 +144,11 @@ impl TileSearch {
             harvest: Harvest::default(),
         };
         while !run.harvest.exhausted && !run.meter.is_spent() {
+            let cost = run.tile.draft.cost;
             run.advance();
+            run.tile
+                .effort
+                .account((cost - run.tile.draft.cost).two_qubit, 0, cost.gates);
         }
         let Run { meter, harvest, .. } = run;
         Harvest {

@@ -18,13 +18,10 @@ const ANCHOR_CHOICES: usize = 4;
 const MAX_DRAWS: usize = 64;
 /// The most places that wait to be followed up.
 const MAX_LEADS: usize = 64;
-/// The length of proof, for each gate of cost that it removes, at which a win is worth half.
-const DEAR_STEPS: f32 = 4000.0;
-
 /// The tries for each gate after which there is time for gates without a cost.
 const TIE_BREAK_AGE: f32 = 500.0;
 /// The longest proof that is worth the removal of one gate without a cost.
-const STEPS_A_FREE_GATE: i64 = 200;
+const STEPS_A_FREE_GATE: i64 = 50;
 
 /// A win, and the gates of the tile that it consumes.
 pub(super) struct Found {
@@ -149,10 +146,9 @@ impl Run<'_, '_> {
             let memory = self.searcher.memory.clone();
             self.reusing(|placer| placer.settle(&memory, &placer.surroundings(made)));
         }
-        let (gain, placed) = (found.gain.two_qubit as f32, placed as f32);
-        let steps_a_gain = found.rewrite.steps().len() as f32 / (gain * placed);
-        // The root keeps one lucky win from outweighing all the others.
-        gain * placed.sqrt() / (1.0 + steps_a_gain / DEAR_STEPS)
+        let (effort, steps) = (&mut self.tile.effort, found.rewrite.steps().len());
+        effort.account(0, steps, self.tile.draft.cost.gates);
+        effort.worth(found.gain.two_qubit, placed, steps)
     }
 
     /// Remembers the win, places it wherever it fits, and returns the gates made.
@@ -180,7 +176,9 @@ impl Run<'_, '_> {
     fn break_tie(&mut self, found: &Found) {
         let draft = &mut self.tile.draft;
         let is_timely = self.tile.effort.age() > TIE_BREAK_AGE || draft.cost.two_qubit == 0;
-        if is_timely && found.rewrite.steps().len() as i64 <= STEPS_A_FREE_GATE * found.gain.gates {
+        let steps = found.rewrite.steps().len();
+        if is_timely && steps as i64 <= STEPS_A_FREE_GATE * found.gain.gates {
+            self.tile.effort.account(0, steps, draft.cost.gates);
             draft.place(&found.rewrite, &found.consumed, &mut self.meter);
         }
     }
