@@ -10,6 +10,7 @@ mod rules;
 
 use std::collections::VecDeque;
 
+use regraft_circuit::Kind;
 use regraft_diff::graph::{Node, Port};
 
 use self::permutation::Permutation;
@@ -155,7 +156,7 @@ fn deep_order(tile: &Tokened) -> Vec<Node> {
         for next in graph.successors(node) {
             unmet[next.index()] -= 1;
             match unmet[next.index()] {
-                0 if graph.op(next).kind == regraft_circuit::Kind::FENCE => ready.push_front(next),
+                0 if graph.op(next).kind == Kind::FENCE => ready.push_front(next),
                 0 => ready.push_back(next),
                 _ => {}
             }

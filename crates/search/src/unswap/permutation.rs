@@ -5,6 +5,7 @@
 //! passes about two swaps, and a new swap finds its place or its twin in about log(wires) steps.
 
 use regraft_diff::graph::{Node, Port};
+use regraft_rules::RuleIx;
 
 use super::{Piece, SwapRules};
 use crate::derivation::{Derivation, Handle};
@@ -88,7 +89,7 @@ impl Permutation {
     /// of a gate move one after the other, since only the last graph of a proof must be acyclic.
     fn pass(
         &mut self,
-        rules: Option<[regraft_rules::RuleIx; 2]>,
+        rules: Option<[RuleIx; 2]>,
         mut wire: u32,
         proof: &mut Derivation<'_>,
     ) -> usize {

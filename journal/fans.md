@@ -1,0 +1,68 @@
+# Joining fans
+
+## The problem
+
+A Fourier transform in which each qubit reaches r others has 2r cx a row. It needs about r + 1: each
+wire holds its own value plus that of the current row's qubit, and one cx from the sum of two rows'
+qubits moves it on to the next row. Walks stopped at 1.4 to 1.6 cx a phase ([swaps](swaps.md) has the
+survey of all families).
+
+## Options
+
+1. **Anneal the cx skeleton alone**, with rotations as parities that must appear somewhere. It is the
+   most general, but its history would be as long as a free walk's, and each move would cost many
+   steps. It needs a prover from the two end points alone. Not built.
+2. **Recognise a whole ladder and rebuild it.** One huge rewrite, and a special case. Not built.
+3. **Eliminate a common sum, two rows at a time** (chosen). If wire a is added to m wires and wire b
+   to each of them next, add a to b, fan out b, and undo: m + 2 for 2m. It is one listed rule, used m
+   times, after sorting the gates on both wires. Each join is a small diff with a gain of its own,
+   refused like any other if it closes a cycle or breaks a coupling. That gives r + 3 a row, and walks
+   with reuse take the last two.
+
+## What went wrong first
+
+The first version left `qft_2048` at r + 4, and whether walks could improve it depended on luck.
+Rotations between the two cx of a link were pushed forward one row at a time. They piled up on each
+wire, and came to rest between `cx` and `h; cx`, where walks would have made one cx of two. Now a
+wire's rotations are merged and gathered before its first link.
+
+| Search alone, 6 s | cx in | Without | First version | Rotations gathered |
+|---|---:|---:|---:|---:|
+| fourier, 100,000 gates | 39,023 | 30,084 | 25,119 | 24,783 |
+| qft_2048 | 48,996 | 34,230 | 32,010 | 26,563 |
+| qftadd_512 | 37,420 | 27,053 | 22,349 | 21,765 |
+
+The least number of links hardly matters: 3, 4 and 6 gave 24,716, 24,783 and 24,847 on fourier. It is 4.
+
+The gain lasts under a long search: 8,000 gates for 50 s gave 2,005 without and 1,861 with. Proofs
+take about 40 bytes for each cx removed. Depth rises, since a row's cx all leave from one wire and
+rows no longer overlap: 7,064 to 11,138 on one circuit.
+
+## Elsewhere
+
+With and without both this and [swaps](swaps.md), at 15 million tries, one seed each. I read the
+differences as noise.
+
+| Circuit | Without | With |
+|---|---:|---:|
+| adder_2048 | 22,518 | 20,990 |
+| gf2^32_mult | 5,161 | 5,148 |
+| hwb8 | 3,912 | 3,895 |
+| arithmetic | 28,581 | 28,237 |
+| lookup | 37,856 | 37,908 |
+| pauli | 16,066 | 16,228 |
+| mixed, non-repeating | 33,250 | 32,749 |
+
+A batch (`generate --circuits 30 --gates 1500k --seed 11`, 60 s, 4 threads) went from 709,921 to
+473,321 without and 419,837 with. Both runs left some circuits almost unsearched, so that is rough.
+
+## Left out, on paper only
+
+- **Batches of Toffolis**, as in GF(2) multipliers. Each needs four parities of its own, and every
+  regular schedule that I tried wastes a fifth cx, which is where walks already are. Moving the
+  control-control phases of G rows together and joining their fans gives 4.5 + 1/G, for about G times
+  the steps: under 10% of those blocks, and about 1% of a batch. Going lower takes Karatsuba's
+  identity, which is a different circuit for one function.
+- **The dual fan**, one control onto the same two targets. In a table of density d, two columns share
+  d x d of the rows and differ in more, so it loses over any long stretch.
+- Fans stop at any stray gate inside a controlled phase, so a non-repeating transform gains little.
