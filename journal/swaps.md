@@ -13,7 +13,7 @@ for 15 s on one thread of a loaded machine, and counted by hand what each family
 | arithmetic | 43,336 | 28,811 | about the same | Five cx a Toffoli in multipliers |
 | pauli | 42,952 | 17,952 | 16,000 | 13 cx a double excitation, plus its ladder |
 
-The last three are matters of throughput: 15 million tries reach or pass those estimates. Routed was
+The last three are matters of throughput: 15 million tries come close to those estimates or pass them. Routed was
 not. A window removes only swaps that undo each other inside it, and the rest are a random walk of
 the qubits over the whole circuit.
 
