@@ -16,7 +16,7 @@ const LEASE_MS_PER_GATE: f64 = 0.008;
 /// one core.
 const LEASE_MS_PER_LEASED_GATE: f64 = 0.002;
 /// What the first pass takes. Until every gate has had that, leases are no longer.
-const FIRST_PASS_MS_PER_GATE: f64 = 0.003;
+const FIRST_PASS_MS_PER_GATE: f64 = 0.005;
 /// Leases grow with the time that each worker has spent here, as walks do.
 const LEASE_SHARE_OF_SPENT: f64 = 0.05;
 /// What an extractor spends on its feed each second, for all workers together.
