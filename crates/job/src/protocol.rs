@@ -32,7 +32,7 @@ pub struct FeedCursor {
 /// A request to a steward.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Ask {
-    /// Answered by [`Answer::Grant`].
+    /// Answered by [`Answer::Grant`], or by [`Answer::Quote`] if there is no room yet.
     Lease(LeaseAsk),
     /// Answered by [`Answer::Quote`]. Sent once the diffs that it speaks of are saved.
     Progress(Vec<Progress>),
@@ -45,6 +45,8 @@ pub enum Ask {
 /// Asks for a tile.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LeaseAsk {
+    /// Tells this worker from the others.
+    pub worker: u64,
     /// The lease that the worker holds on this circuit, and the cost of its tile by now.
     pub held: Option<(LeaseName, Cost)>,
     /// How many workers are likely to come, for a steward that has not met them yet.

@@ -24,7 +24,7 @@ use self::terms::Terms;
 use crate::protocol::{FeedCursor, Grant, LeaseAsk, LeaseName, Progress, Quote, Tally, Work};
 
 /// An extractor that nobody has needed for this long gives its memory back.
-const IDLE_MS: u64 = 20_000;
+const IDLE_MS: u64 = 60_000;
 
 /// See the module. Feed it [`News`], save what it proposes, and pass it workers' requests.
 pub struct Steward {
@@ -159,7 +159,7 @@ impl Steward {
         self.feed.clear();
     }
 
-    /// Grants a lease, unless there is no extractor.
+    /// Grants a lease, unless there is no extractor, or no room yet.
     pub fn lease(&mut self, ask: &LeaseAsk, now_ms: u64) -> Option<Grant> {
         let spent_s = self.payoff.as_ref()?.spent_s();
         let expected = if spent_s == 0.0 {
@@ -167,9 +167,13 @@ impl Steward {
         } else {
             0
         };
-        let workers = self.leases.workers(ask.held.map(|(name, _)| name)) + 1;
+        let workers = self.leases.demand(ask, now_ms);
         let extractor = &mut self.extraction.as_mut()?.extractor;
         let terms = Terms::new(extractor.gate_count(), workers.max(expected), spent_s);
+        self.leases.settle(now_ms, extractor);
+        if self.leases.turn_away(ask, terms, extractor, now_ms) {
+            return None;
+        }
         let fresh = LeaseName {
             steward: self.name,
             number: self.granted,

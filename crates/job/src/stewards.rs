@@ -231,7 +231,11 @@ impl StewardHost {
             _ if !self.leads.0 => Answer::Elsewhere,
             Ask::Lease(ask) => {
                 let grant = self.steward.lease(&ask, self.now_ms());
-                grant.map_or(Answer::Elsewhere, |grant| Answer::Grant(Box::new(grant)))
+                match grant {
+                    Some(grant) => Answer::Grant(Box::new(grant)),
+                    None if self.steward.is_working() => Answer::Quote(self.steward.quote()),
+                    None => Answer::Elsewhere,
+                }
             }
             Ask::Progress(reports) => {
                 let now_ms = self.now_ms();

@@ -46,6 +46,8 @@ struct Stint {
 struct Worker {
     crew: Arc<Crew>,
     name: String,
+    /// A hash of the name.
+    id: u64,
     /// For the library of the latest tile.
     searcher: Option<(Arc<Memory>, Searcher)>,
     outbox: Outbox,
@@ -61,6 +63,7 @@ impl Worker {
     fn new(crew: Arc<Crew>, name: String) -> Self {
         Self {
             crew,
+            id: u128::from_le_bytes(regraft_diff::content_hash(b'W', name.as_bytes())) as u64,
             name,
             searcher: None,
             outbox: Outbox::default(),
@@ -70,7 +73,10 @@ impl Worker {
     /// Works until the node stops.
     fn run(mut self) {
         while self.crew.runtime.block_on(self.crew.wait_for_work()) {
-            let first = self.crew.runtime.block_on(self.crew.next_lease(None));
+            let first = self
+                .crew
+                .runtime
+                .block_on(self.crew.next_lease(self.id, None));
             let mut current = first.and_then(|leased| self.begin(leased, None));
             while let Some(mut stint) = current {
                 self.serve(&mut stint);
@@ -107,8 +113,7 @@ impl Worker {
             .as_ref()
             .is_none_or(|(memory, _)| !Arc::ptr_eq(memory, &setting.memory))
         {
-            let name = regraft_diff::content_hash(b'W', self.name.as_bytes());
-            let seed = venue.job.seed ^ u128::from_le_bytes(name) as u64 ^ lease.steward;
+            let seed = venue.job.seed ^ self.id ^ lease.steward;
             self.searcher = Some((
                 setting.memory.clone(),
                 Searcher::new(setting.memory.clone(), seed),
@@ -201,9 +206,9 @@ impl Worker {
         };
         let (sender, next) = mpsc::channel();
         let arrived = Arc::new(AtomicBool::new(false));
-        let (crew, signal) = (self.crew.clone(), arrived.clone());
+        let (crew, id, signal) = (self.crew.clone(), self.id, arrived.clone());
         self.crew.runtime.spawn(async move {
-            let _gone = sender.send(crew.next_lease(Some(held)).await);
+            let _gone = sender.send(crew.next_lease(id, Some(held)).await);
             signal.store(true, Relaxed);
         });
         let mut wait = if stint.whole {

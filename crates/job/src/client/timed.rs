@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use futures::future::join_all;
+use futures_util::future::join_all;
 use regraft_node::{Client, GroupSpec};
 use regraft_store::{Libraries, Wire};
 use tokio::sync::{Semaphore, mpsc};

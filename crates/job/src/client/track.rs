@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use futures::future::join_all;
+use futures_util::future::join_all;
 use regraft_circuit::Cost;
 use regraft_node::{Client, GroupSpec};
 use regraft_store::Stats;

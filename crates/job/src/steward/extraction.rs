@@ -61,7 +61,13 @@ impl Reading {
                 origin,
                 best: best.zip(snapshot),
             });
-            let diffs = replica.unchosen(MAX_UNCHOSEN_DIFFS)?;
+            // After a rest with nothing new, every unchosen diff has been weighed already.
+            let is_weighed = !overtaken && saved == self.diffs;
+            let diffs = if is_weighed {
+                Vec::new()
+            } else {
+                replica.unchosen(MAX_UNCHOSEN_DIFFS)?
+            };
             return Ok(Some(News {
                 start,
                 diffs,

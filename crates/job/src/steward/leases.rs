@@ -45,6 +45,8 @@ pub(super) struct Lease {
 #[derive(Default)]
 pub(super) struct Leases {
     open: BTreeMap<LeaseName, Lease>,
+    /// The workers that found no room, and until when they are counted on to come back.
+    turned_away: BTreeMap<u64, u64>,
     /// The older and the newer half.
     recent: [FxHashSet<DiffId>; 2],
 }
@@ -61,6 +63,39 @@ impl Leases {
             .iter()
             .filter(|(_, lease)| lease.stage == Stage::Held);
         held.filter(|&(&name, _)| Some(name) != but).count()
+    }
+
+    /// How many workers want a tile, with the one that is asking.
+    pub fn demand(&mut self, ask: &LeaseAsk, now_ms: u64) -> usize {
+        self.turned_away
+            .retain(|&worker, until_ms| worker != ask.worker && *until_ms > now_ms);
+        self.workers(ask.held.map(|(name, _)| name)) + self.turned_away.len() + 1
+    }
+
+    /// Whether a worker that holds nothing must wait, because the others' tiles were cut for a
+    /// smaller crowd. Their next ones will leave it room.
+    pub fn turn_away(
+        &mut self,
+        ask: &LeaseAsk,
+        terms: Terms,
+        extractor: &Extractor,
+        now_ms: u64,
+    ) -> bool {
+        let holds = ask
+            .held
+            .is_some_and(|(name, _)| self.open.contains_key(&name));
+        let refused =
+            !holds && self.all_fit(terms, extractor) && !extractor.has_room(terms.tile_gates);
+        if refused {
+            self.turned_away
+                .insert(ask.worker, now_ms + terms.lease_ms + GRACE_MS);
+        }
+        refused
+    }
+
+    /// Whether there are gates enough for one more worker to have a tile of its own.
+    fn all_fit(&self, terms: Terms, extractor: &Extractor) -> bool {
+        (self.workers(None) + 1) * terms.tile_gates * 5 <= extractor.gate_count() * 4
     }
 
     /// How many tiles are waiting for their last diffs.
@@ -120,7 +155,6 @@ impl Leases {
         extractor: &mut Extractor,
         now_ms: u64,
     ) -> (LeaseName, &Lease, Option<Tile>) {
-        self.settle(now_ms, extractor);
         let (name, mut lease, tile) = match self.renew(ask, terms, extractor, now_ms) {
             Some((name, lease)) => (name, lease, None),
             None => {
@@ -167,16 +201,14 @@ impl Leases {
             && cost.two_qubit == extractor.cost().two_qubit;
         let is_ahead = lease.whole && lease.awaited.is_some() && cost < extractor.cost();
         // While the store is slow, tiles come back late. A new one would overlap them.
-        let all_fit = (self.workers(None) + 1) * terms.tile_gates <= gates;
-        let must_wait = !lease.whole
-            && all_fit
-            && self.handovers() > 0
-            && !extractor.has_room(terms.tile_gates);
+        let is_cramped = !lease.whole && !extractor.has_room(terms.tile_gates);
+        let must_wait = is_cramped && self.handovers() > 0 && self.all_fit(terms, extractor);
         if is_level || is_ahead || must_wait {
             lease.owed_ms = terms.lease_ms / if is_level { 1 } else { EXTENSION_DIVISOR };
             return Some((name, lease));
         }
-        if lease.whole {
+        // The sweep reaches the tile that was just searched last, so it is safe to count it as free.
+        if lease.whole || is_cramped {
             extractor.release(lease.tile);
         } else {
             (lease.stage, lease.lapses_ms) = (Stage::Superseded, now_ms + HANDOVER_MS);

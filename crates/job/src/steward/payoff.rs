@@ -8,6 +8,10 @@ const OTHER_GATE_WORTH: f64 = 0.02;
 /// The share of its cost that a circuit is assumed to yield in any stretch of its history. It sends
 /// workers to untouched circuits first, and keeps a stalled one from starving.
 const ASSUMED_SHARE: f64 = 0.002;
+/// The first leases may end inside a first pass with nothing to show, so a young circuit is assumed
+/// to yield this much more. It has halved once each gate has had [`YOUTH_S_PER_GATE`].
+const YOUNG_SHARE: f64 = 0.1;
+const YOUTH_S_PER_GATE: f64 = 20e-6;
 
 /// A gain, and the core-seconds that it took.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -37,6 +41,7 @@ pub(crate) struct Payoff {
     history: Vec<(f64, f64)>,
     spent_s: f64,
     cost: f64,
+    youth_s: f64,
 }
 
 fn worth(cost: Cost) -> f64 {
@@ -49,6 +54,7 @@ impl Payoff {
             history: vec![(0.0, worth(cost))],
             spent_s: 0.0,
             cost: worth(cost),
+            youth_s: YOUTH_S_PER_GATE * (cost.gates as f64 + 1.0),
         }
     }
 
@@ -79,7 +85,8 @@ impl Payoff {
             .history
             .partition_point(|&(at, _)| at <= self.spent_s / 2.0);
         let (since_s, cost_then) = self.history[later - 1];
-        let gain = (cost_then - self.cost).max(0.0) + ASSUMED_SHARE * self.cost;
+        let assumed = ASSUMED_SHARE + YOUNG_SHARE / (1.0 + self.spent_s / self.youth_s);
+        let gain = (cost_then - self.cost).max(0.0) + assumed * self.cost;
         Rate {
             gain,
             seconds: self.spent_s - since_s + leased_s,
@@ -96,6 +103,17 @@ mod tests {
             two_qubit,
             gates: 0,
         }
+    }
+
+    #[test]
+    fn a_first_lease_without_gain_does_not_write_a_circuit_off() {
+        let start = Cost::new(40_000, 100_000);
+        let (mut unlucky, mut mature) = (Payoff::new(start), Payoff::new(start));
+        unlucky.spend(0.3);
+        mature.spend(1.5);
+        mature.reach(Cost::new(30_000, 80_000));
+        mature.spend(1.5);
+        assert!(unlucky.rate(0.0).per_second() > mature.rate(0.0).per_second());
     }
 
     #[test]

@@ -6,6 +6,8 @@ const MIN_TILE_GATES: usize = 1_000;
 const MAX_TILE_GATES: usize = 520_000;
 /// A worker asks for its next tile while it still holds the last, so some room must stay free.
 const SLACK: f64 = 1.4;
+/// With few workers that is not a whole tile, so room for this many is added.
+const SPARE_TILES: f64 = 1.2;
 const MIN_LEASE_MS: f64 = 150.0;
 const MAX_LEASE_MS: f64 = 10_000.0;
 /// With this much more for each worker, an extractor's load does not grow with the cluster.
@@ -37,10 +39,10 @@ impl Terms {
     /// The terms for a circuit of `gates` that `workers` share and have given `spent_s` in all.
     pub fn new(gates: usize, workers: usize, spent_s: f64) -> Self {
         let crowd = workers.max(1) as f64;
-        let share = if workers <= 1 {
+        let share = if workers <= 1 && gates <= MAX_TILE_GATES {
             gates
         } else {
-            (gates as f64 / crowd / SLACK) as usize
+            (gates as f64 / (crowd * SLACK + SPARE_TILES)) as usize
         };
         let tile_gates = if gates < 2 * MIN_TILE_GATES {
             gates

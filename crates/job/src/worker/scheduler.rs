@@ -26,7 +26,7 @@ const QUOTE_LIFE: Duration = Duration::from_secs(12);
 const ARRIVAL_S: f64 = 0.3;
 /// A circuit whose diffs have waited this long to be saved gets no more workers until they are.
 const MAX_UNSAVED: Duration = Duration::from_secs(4);
-const SHUN: Duration = Duration::from_millis(500);
+const SHUN: Duration = Duration::from_millis(300);
 /// How long to wait for a steward, before trying another circuit.
 const LEASE_TIMEOUT: Duration = Duration::from_secs(15);
 const IDLE: Duration = Duration::from_millis(50);
@@ -53,44 +53,53 @@ fn size(venue: &Arc<Venue>) -> f64 {
 
 impl Crew {
     /// Tries until it has a lease, or no circuit is open.
-    pub(super) async fn next_lease(self: &Arc<Self>, mut held: Option<Held>) -> Option<Leased> {
+    pub(super) async fn next_lease(
+        self: &Arc<Self>,
+        worker: u64,
+        mut held: Option<Held>,
+    ) -> Option<Leased> {
         if let Some(published) = held.as_mut().and_then(|held| held.published.take()) {
             let _late = timeout(MAX_UNSAVED, published).await;
         }
+        let mut stranded = false;
         loop {
             let venues = self.venues();
             if !venues.iter().any(|venue| venue.is_open()) {
                 return None;
             }
-            let Some(venue) = self.choose(&venues, held.as_ref().map(|held| &held.venue)) else {
+            let Some(venue) = self.choose(
+                &venues,
+                held.as_ref().filter(|_| !stranded).map(|held| &held.venue),
+            ) else {
                 sleep(IDLE).await;
                 continue;
             };
             let held = held
                 .as_ref()
                 .filter(|held| Arc::ptr_eq(&held.venue, &venue));
-            let leased = timeout(LEASE_TIMEOUT, self.lease(&venue, held))
+            let leased = timeout(LEASE_TIMEOUT, self.lease(worker, &venue, held))
                 .await
                 .ok()
                 .flatten();
-            let mut state = venue.state.lock();
-            state.arriving -= 1;
+            venue.state.lock().arriving -= 1;
             if leased.is_some() {
                 self.sample(&venues);
                 return leased;
             }
-            state.shunned_until = Some(Instant::now() + SHUN);
+            venue.state.lock().shunned_until = Some(Instant::now() + SHUN);
+            // A worker whose own steward does not answer looks elsewhere, and otherwise waits for it.
+            stranded |= held.is_some();
         }
     }
 
     /// Picks a circuit, and counts the worker as arriving there.
     fn choose(&self, venues: &[Arc<Venue>], current: Option<&Arc<Venue>>) -> Option<Arc<Venue>> {
-        let usable: Vec<(&Arc<Venue>, Option<f64>)> = venues
-            .iter()
-            .filter_map(|venue| Some((venue, self.worth(venue)?)))
-            .collect();
         let is_current =
             |venue: &Arc<Venue>| current.is_some_and(|current| Arc::ptr_eq(current, venue));
+        let usable: Vec<(&Arc<Venue>, Option<f64>)> = venues
+            .iter()
+            .filter_map(|venue| Some((venue, self.worth(venue, is_current(venue))?)))
+            .collect();
         let chosen = if usable.iter().any(|(venue, _)| is_current(venue)) {
             let pull = |&(venue, worth): &(&Arc<Venue>, Option<f64>)| match is_current(venue) {
                 true => worth.map_or(f64::MIN_POSITIVE, |worth| worth * INERTIA),
@@ -109,7 +118,7 @@ impl Crew {
     }
 
     /// `None` if the circuit cannot be searched now; else what a second there is worth, if known.
-    fn worth(&self, venue: &Venue) -> Option<Option<f64>> {
+    fn worth(&self, venue: &Venue, is_current: bool) -> Option<Option<f64>> {
         // A process always knows how the circuits that it extracts are doing, so each circuit has
         // workers that will notice if it has had no first pass.
         if self.is_home(venue) {
@@ -128,7 +137,12 @@ impl Crew {
             .first()
             .is_some_and(|(sent, _)| sent.elapsed() >= MAX_UNSAVED);
         let exhausted = quote.flatten().is_some_and(|quote| quote.exhausted);
-        if shunned || clogged || exhausted || !venue.is_open() || !self.has_outbox_room() {
+        if (shunned && !is_current)
+            || clogged
+            || exhausted
+            || !venue.is_open()
+            || !self.has_outbox_room()
+        {
             return None;
         }
         Some(quote.map(|quote| {
@@ -168,7 +182,7 @@ impl Crew {
         }
     }
 
-    async fn lease(&self, venue: &Arc<Venue>, held: Option<&Held>) -> Option<Leased> {
+    async fn lease(&self, worker: u64, venue: &Arc<Venue>, held: Option<&Held>) -> Option<Leased> {
         let setting = self.setting(venue).await;
         let setting = setting
             .inspect_err(|cause| tracing::debug!("cannot join a circuit: {cause:#}"))
@@ -186,6 +200,7 @@ impl Crew {
             (size(venue) / venue.job.gates as f64).min(1.0)
         };
         let ask = Ask::Lease(LeaseAsk {
+            worker,
             held: held.map(|held| (held.lease, held.cost)),
             expected_workers: (share * (nodes * self.threads) as f64).round() as u32,
             feed: venue.state.lock().feed,

@@ -65,7 +65,7 @@ pub(super) struct VenueState {
     pub quote: Option<(Option<Quote>, Instant)>,
     /// How many of this process's workers are asking for a tile.
     pub arriving: u32,
-    /// No steward answered, so it is left alone until then.
+    /// No steward answered, or it had no room, so no worker goes there until then.
     pub shunned_until: Option<Instant>,
     /// When each harvest that is not saved yet was sent.
     pub unsaved: BTreeSet<(Instant, u64)>,
