@@ -1,8 +1,8 @@
 # Checking the promises from outside
 
-The store's own tests were written by those who wrote the store, and the simulation has no sockets, no
-real workers and no deadline. So the check in `checks/` was written by someone who had read the promises
-and the manual, and not a line of the Rust. How to run it is in `docs/promise-check.md`.
+The store's own tests share the store's assumptions, and the simulation has no sockets, no real workers
+and no deadline. So the check in `checks/` was written from the promises and the manual, without reading
+a line of the Rust. How to run it is in `docs/promise-check.md`.
 
 ## Decisions
 
@@ -43,9 +43,9 @@ and fresh reads that had gone back from 10,693 to 10,787.
 ## What it found
 
 I expected trouble in catching up, and found none. The five promises held in every run, scripted or
-random. Both violations were in the job's client, in the last two seconds of a job, where no scripted
-scenario had put a fault. The random storm, added last because everything else had passed, found both
-with its second seed.
+random. The violations were in the job's client, in the last two seconds of a job, where no scripted
+scenario had put a fault. The random storm, added last because everything else had passed, found the
+first two with its second seed.
 
 1. **A result that should have been stale was not.** Its circuit lost its majority 1.8 s before the
    deadline, and `optimize` returned 9,654 as fresh. `store best` said stale at that moment, and a later
@@ -53,8 +53,13 @@ with its second seed.
    reading the record for the second violation. `unreachable-late` now pins it, and failed two runs of two.
 2. **The deadline was overrun**, 30.03 s of 30, with replicas unreachable at the end. The report itself
    said 29.98 s: only a clock outside the process sees its start and exit.
+3. **The fix for both (274c020) then marked too much stale.** In `unreachable-late`, every circuit whose
+   first replica was among the silent three came back stale, though three of its five could answer: five
+   of five such circuits over two seeds, and none of the five others. The mark errs on the safe side, but
+   the other circuits are meant to be unaffected.
 
 One thing holds but disappoints. Two workers cut off for a minute made 86 million tries and found 1,155
 diffs, 13.6 MB with their proofs, all sent within 3 s of the heal. The best cost fell no faster for it:
 by 217 in the four seconds around the heal, against 257 in the four before. Presumably the other four
-workers had been over the same tiles meanwhile. The work is weighed, and mostly loses.
+workers had been over the same tiles meanwhile. The work is weighed, and mostly loses. That was at 064c7b3, before
+later changes to leases and the outbox.
