@@ -1,0 +1,68 @@
+# Journal
+
+One entry for each design decision: the problem, the options with their measurements, and what went
+wrong. Figures are those of the day; the current ones are in [performance](../docs/performance.md).
+*The prototype* is a throwaway one-core annealer that came before this repository and is not in it.
+
+## The whole
+
+- [The job, and the number that we chase](job-and-target.md)
+- [What we took from port diffs and from equality saturation](source-and-equality-saturation.md)
+
+## Circuits
+
+- [Exact angles](exact-angles.md)
+- [Reading OpenQASM](reading-openqasm.md)
+- [Generated circuits](generated-circuits.md)
+- [The Python passes](python-passes.md)
+
+## Rules
+
+- [Proving rules at load](rule-soundness.md)
+- [Which circuits the generator pairs up](rule-enumeration.md)
+- [Choosing the 8,000 rules](rule-selection.md)
+
+## Annealing
+
+- [Matching modulo commutation](matching-modulo-commutation.md)
+- [Temperature, energies and the shape of a walk](temperature.md)
+- [Short proofs from long walks](short-proofs.md)
+
+## Searching a tile
+
+- [The first pass: far rotations, and as few diffs as possible](first-pass.md)
+- [Carrying swaps to the end](swaps.md)
+- [Joining fans](fans.md)
+- [Windows that are not convex](windows.md)
+- [Reuse: two indexes, shapes without angles, and the order of discovery](reuse.md)
+- [How hard to search](effort.md)
+
+## Extraction
+
+- [Choosing diffs: at once if possible, by component if not](extraction.md)
+- [Refusing cycles in a graph that is edited in place](cycle-refusal.md)
+- [Tiles: a sweeping front, and the far side of long edges](tiles.md)
+
+## Checking
+
+- [The ledger and the check of selections](ledger.md)
+- [The proof file](proof-format.md)
+
+## The store
+
+- [Replication: streams and version vectors, not gossip of batch hashes](replication.md)
+- [History on disk: our own index, verified and never synced](history-on-disk.md)
+- [How a node knows what it holds](membership.md)
+- [The transport, and how a client finds a live replica](transport.md)
+
+## Running a job
+
+- [Scheduling without a master](scheduling.md)
+- [Leases: keeping workers busy without doing work twice](leases.md)
+- [Ending on time](deadline.md)
+
+## Testing
+
+- [Testing the promises: a simulation and a model check, and why both](simulation-and-model.md)
+- [Checking the promises from outside](promise-check.md)
+- [Merge blow-up, causal gaps and hot regions, measured](failures-of-scale.md)
