@@ -73,6 +73,11 @@ impl<T: Clone> Network<T> {
         port / 2 > self.wires
     }
 
+    /// Whether the gate in `slot` is still on its wires.
+    pub fn is_live(&self, slot: Slot) -> bool {
+        self.neighbour(self.neighbour(2 * slot, true), false) == 2 * slot
+    }
+
     /// One more than the highest slot ever used.
     pub fn slots(&self) -> usize {
         self.values.len()

@@ -1,10 +1,9 @@
 //! Shows that a network which changes a little at a time has no cycle, without visiting all of it.
 //!
 //! Every gate has a label, and if labels rise along every edge there is no cycle. The invariant:
-//! unless the labels are stale, each edge that does not rise starts at a gate in `pending`. How
+//! unless the labels are stale, each edge that does not rise touches a gate in `pending`. How
 //! labels are picked affects only the time taken.
 
-use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use crate::network::{Network, Slot};
@@ -13,14 +12,56 @@ use crate::network::{Network, Slot};
 const GAP_BITS: u32 = 31;
 /// One local repair costs about as much as sweeping this many gates.
 const REPAIR_COST: usize = 4;
+/// A repair leaves at least this much between the labels that it gives.
+const LEAST_STEP: u64 = 1 << 12;
 
 #[derive(Clone)]
 pub(crate) struct Order {
     /// By slot. End markers keep the label zero.
     labels: Vec<u64>,
-    /// By the label that each had before it was raised. In that order a gate is seldom raised twice.
-    pending: BinaryHeap<Reverse<(u64, Slot)>>,
+    pending: Vec<Slot>,
     stale: bool,
+}
+
+/// A walk from one end of an edge that does not rise, away from it, nearest label first.
+struct Walk {
+    forward: bool,
+    /// Gates reached and not yet passed. Going forward, their labels are inverted.
+    frontier: BinaryHeap<(u64, Slot)>,
+    passed: Vec<Slot>,
+}
+
+impl Walk {
+    fn new(start: Slot, forward: bool, labels: &[u64]) -> Self {
+        let key = Self::key(forward, labels[start as usize]);
+        Self {
+            forward,
+            frontier: BinaryHeap::from([(key, start)]),
+            passed: Vec::new(),
+        }
+    }
+
+    fn key(forward: bool, label: u64) -> u64 {
+        if forward { !label } else { label }
+    }
+
+    fn next_label(&self) -> Option<u64> {
+        let &(key, _) = self.frontier.peek()?;
+        Some(Self::key(self.forward, key))
+    }
+
+    fn step<T: Clone>(&mut self, network: &Network<T>, labels: &[u64]) {
+        // A gate that was reached twice comes up twice in a row.
+        if let Some((key, slot)) = self.frontier.pop()
+            && self.passed.last() != Some(&slot)
+        {
+            self.passed.push(slot);
+            let beyond = network.adjacent(slot, self.forward);
+            let beyond =
+                beyond.map(|other| (Self::key(self.forward, labels[other as usize]), other));
+            self.frontier.extend(beyond.filter(|other| other.0 < key));
+        }
+    }
 }
 
 impl Order {
@@ -35,7 +76,7 @@ impl Order {
         };
         Self {
             labels: (0..network.slots() as Slot).map(label).collect(),
-            pending: BinaryHeap::new(),
+            pending: Vec::new(),
             stale: false,
         }
     }
@@ -67,8 +108,7 @@ impl Order {
                 .adjacent(slot, true)
                 .any(|next| self.labels[next as usize] <= self.labels[slot as usize])
             {
-                self.pending
-                    .push(Reverse((self.labels[slot as usize], slot)));
+                self.pending.push(slot);
             }
         }
         if self.pending.len() > network.slots() {
@@ -96,27 +136,116 @@ impl Order {
         !self.stale
     }
 
+    /// Empties `pending`, unless that takes too long.
     fn repair<T: Clone>(&mut self, network: &Network<T>) -> bool {
-        for _ in 0..=network.len() / REPAIR_COST {
-            // The slot may have been freed since: its old links then raise labels for nothing.
-            let Some(Reverse((_, slot))) = self.pending.pop() else {
-                return true;
-            };
-            for next in network.adjacent(slot, true) {
-                if self.labels[next as usize] <= self.labels[slot as usize] {
-                    self.pending
-                        .push(Reverse((self.labels[next as usize], next)));
-                    self.labels[next as usize] = self.labels[slot as usize] + 1;
-                }
+        let mut budget = network.len() / REPAIR_COST;
+        while let Some(&slot) = self.pending.last() {
+            match self.falling_edge(network, slot) {
+                None => drop(self.pending.pop()),
+                Some(edge) if self.straighten(network, edge, &mut budget).is_some() => {}
+                Some(_) => return false,
             }
         }
-        false
+        true
+    }
+
+    /// An edge of the gate in `slot`, if it still holds one, along which the labels do not rise.
+    fn falling_edge<T: Clone>(&self, network: &Network<T>, slot: Slot) -> Option<[Slot; 2]> {
+        let outgoing = network.adjacent(slot, true).map(|head| [slot, head]);
+        let incoming = network.adjacent(slot, false).map(|tail| [tail, slot]);
+        let falls =
+            |&[tail, head]: &[Slot; 2]| self.labels[tail as usize] >= self.labels[head as usize];
+        outgoing
+            .chain(incoming)
+            .find(falls)
+            .filter(|_| network.is_live(slot))
+    }
+
+    /// Walks back from the edge's tail and on from its head until the walks have crossed, and moves
+    /// the gates passed into the room between them. This is a guess, so each of them becomes pending.
+    fn straighten<T: Clone>(
+        &mut self,
+        network: &Network<T>,
+        [tail, head]: [Slot; 2],
+        budget: &mut usize,
+    ) -> Option<()> {
+        let mut back = Walk::new(tail, false, &self.labels);
+        let mut on = Walk::new(head, true, &self.labels);
+        let (mut target, step) = loop {
+            *budget = budget.checked_sub(2)?;
+            back.step(network, &self.labels);
+            on.step(network, &self.labels);
+            let parts = (back.passed.len() + on.passed.len() + 1) as u64;
+            let low = back.next_label().unwrap_or(0);
+            let high = on
+                .next_label()
+                .unwrap_or(low.saturating_add(parts << GAP_BITS));
+            let step = high.saturating_sub(low) / parts;
+            if step >= LEAST_STEP {
+                break (low, step);
+            }
+        };
+        let lowered = back.passed.iter().rev().map(|&slot| (slot, false));
+        for (slot, rises) in lowered.chain(on.passed.iter().map(|&slot| (slot, true))) {
+            target += step;
+            let label = &mut self.labels[slot as usize];
+            *label = if rises {
+                target.max(*label)
+            } else {
+                target.min(*label)
+            };
+            self.pending.push(slot);
+        }
+        Some(())
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{RngExt, SeedableRng};
+
     use super::*;
+
+    #[test]
+    fn repairs_agree_with_a_sweep() {
+        const WIRES: u32 = 40;
+        let mut rng = SmallRng::seed_from_u64(1);
+        let pair = |rng: &mut SmallRng| {
+            let first = rng.random_range(0..WIRES);
+            [first, (first + rng.random_range(1..WIRES)) % WIRES]
+        };
+        let mut network = Network::new(WIRES, 0, ());
+        let ends: Vec<_> = network.ends().collect();
+        let mut cursors = ends.clone();
+        for _ in 0..2_000 {
+            network.insert((), pair(&mut rng), &mut cursors);
+        }
+        let mut order = Order::new(&network);
+        let (mut repaired, mut refused) = (0, 0);
+        for _ in 0..1_000 {
+            let (wires, depth) = (pair(&mut rng), rng.random_range(0..60));
+            for wire in wires.map(|wire| wire as usize) {
+                let steps = 0..depth + rng.random_range(0..4);
+                cursors[wire] = steps.fold(ends[wire], |port, _| network.neighbour(port, true));
+            }
+            let slot = network.insert((), wires, &mut cursors);
+            order.admit(&network, &[slot]);
+            let (acyclic, falls) = (network.sweep(|_, _| {}), !order.pending.is_empty());
+            if order.repair(&network) {
+                let mut gates = WIRES + 1..network.slots() as Slot;
+                assert!(acyclic && gates.all(|slot| order.falling_edge(&network, slot).is_none()));
+                repaired += usize::from(falls);
+            }
+            assert_eq!(order.is_acyclic(&network), acyclic);
+            if !acyclic {
+                refused += 1;
+                network.remove(slot);
+                assert!(!network.is_live(slot) && order.is_acyclic(&network));
+            }
+        }
+        assert!(repaired > 100 && refused > 100, "{repaired}, {refused}");
+    }
 
     #[test]
     fn equal_labels_do_not_hide_a_cycle() {
@@ -133,9 +262,7 @@ mod tests {
         }
         let mut order = Order::new(&network);
         order.labels[second as usize] = order.labels[first as usize];
-        order
-            .pending
-            .extend([first, second].map(|slot| Reverse((0, slot))));
+        order.pending.extend([first, second]);
         assert!(!order.is_acyclic(&network));
     }
 }
