@@ -48,6 +48,7 @@ cycle search to get wrong: the only thing trusted is that an empty work list mea
 The example's diffs keep their gates' order, which flatters labels. In real 40 s runs on six threads the
 sweep was still needed for 21 of 79 selections of a generated 2-million-gate circuit (105 ms
 each) and 14 of 313 of `hwb12`. The others took 0.4 ms and 3 µs on average.
+`diff-pipeline.md` tells how the repair came to work from both ends of an edge, which ended those sweeps.
 
 ## Is it sound?
 

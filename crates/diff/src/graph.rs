@@ -240,13 +240,6 @@ impl Graph {
             .find(|at| !self.is_placeholder(at.node()))
     }
 
-    /// [`Graph::prev`], passing over placeholders.
-    #[inline]
-    pub fn prev_gate(&self, port: Port) -> Option<Port> {
-        std::iter::successors(self.prev(port), |&at| self.prev(at))
-            .find(|at| !self.is_placeholder(at.node()))
-    }
-
     /// The gate at the end of each outgoing edge.
     #[inline]
     pub fn successors(&self, node: Node) -> impl Iterator<Item = Node> + use<> {
