@@ -8,7 +8,7 @@ use regraft_circuit::Cost;
 use regraft_node::{Client, GroupSpec};
 use regraft_store::Stats;
 use tokio::task::block_in_place;
-use tokio::time::sleep_until;
+use tokio::time::{sleep_until, timeout_at};
 
 use super::Standing;
 use crate::Follower;
@@ -17,6 +17,9 @@ use crate::service::{ask_node, ask_steward};
 
 /// The first pause between looks, and every pause once search has ended.
 const SHORTEST_POLL: Duration = Duration::from_millis(10);
+
+/// How long a steward has to answer once search has ended.
+const QUOTE_PATIENCE: Duration = Duration::from_millis(80);
 
 /// One saved circuit, and the client's checked copy of it.
 pub(super) struct Track<'a> {
@@ -81,13 +84,15 @@ impl<'a> Track<'a> {
     pub async fn follow(&mut self, search_end: Instant, longest_poll: Duration) {
         let mut poll = SHORTEST_POLL;
         loop {
-            let began = Instant::now();
-            let quote = self.quote().await;
+            let asked = Instant::now();
+            // A silent steward must not use up the time for the last read, which does not need it.
+            let answer = timeout_at(search_end.max(asked + QUOTE_PATIENCE).into(), self.quote());
+            let quote = answer.await.ok().flatten();
             // Once search has ended the steward needs a moment to catch up, and is given it.
-            self.promised = quote
-                .filter(|_| began < search_end)
-                .map(|quote| quote.cost)
-                .or(self.promised);
+            if asked < search_end || quote.is_none() {
+                self.promised = quote.map(|quote| quote.cost);
+            }
+            let began = Instant::now();
             self.show_workers(quote.map_or(0, |quote| i64::from(quote.workers)));
             if let Err(cause) = self.look().await {
                 tracing::debug!(group = %self.spec.id, "cannot follow: {cause:#}");
@@ -95,7 +100,7 @@ impl<'a> Track<'a> {
             let level = quote
                 .is_some_and(|quote| self.is_fresh(began) && self.follower.cost() <= quote.cost);
             self.exhausted = level && quote.is_some_and(|quote| quote.exhausted);
-            let deserted = began >= search_end
+            let deserted = asked >= search_end
                 && quote.is_some_and(|quote| quote.workers + quote.handovers == 0);
             if self.exhausted || (deserted && level) {
                 return;
