@@ -49,7 +49,7 @@ loops, lengths 2, 8, 16 and 32 give 607, 462, 448 and 443 steps, and 32 costs 14
 The limit is 12. Proving takes a quarter to a third of a long walk's time, and none of a failed one's.
 
 A count that compared only the sets of gates had promised 1.2 moves left for each 1,000 tries, and I
-told the team to expect five times shorter proofs. It was two: the count took reorderings for loops.
+expected five times shorter proofs. It was two: the count took reorderings for loops.
 
 ## The price: cycles on the way
 

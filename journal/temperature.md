@@ -59,7 +59,7 @@ against 38.6. Also proving the last state, and keeping its parts that gain, gave
 
 So there is no resumable walk, which we had planned: a small circuit is walked whole, again and again.
 An earlier trial had said the opposite. It reheated 30 to 100 gates at a time inside a cold circuit and
-lost three points, and I told the team that long walks were essential. What mattered was the size of
+lost three points, and I concluded that long walks were essential. What mattered was the size of
 the region, or a flaw in that trial, and not the length of the walk.
 
 ## What did not pay
@@ -79,3 +79,10 @@ Tuning is on a plateau. About half of the small circuits reach one count from ev
 temperature that I tried, within seconds. More search will not move those. They need moves of another
 kind, such as the identities among 15 rotations by pi/4, which are too long to match by chance.
 Parallel tempering was not built: with restarts as good as one long walk, it has little to offer.
+
+## Where the small circuits stand
+
+Through `regraft optimize` at 19027db, every result verified: a mean cut of 37.6% (3,106 `cx`) in 10 s
+on one core, and 38.4% (3,046) on 8 cores, with 45 s for the 14 circuits that still move and 8 s for
+the rest. The aim of 39% in 60 s on 16 cores was not run at its full size. It has 2.7 times the
+search, and 36 times the search gave 0.75, so I expect about 38.6.
