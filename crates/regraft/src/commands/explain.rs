@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use regraft_check::{Checker, ProofError, explain};
 use regraft_rules::Library;
 
-use super::verify::EXIT_INVALID;
+use super::verify::{EXIT_INVALID, complain};
 use crate::arguments::{read_file, read_program};
 
 #[derive(clap::Args)]
@@ -42,7 +42,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
         Err(error @ ProofError::NoSuchDiff(_)) => Err(error.into()),
         Err(error) => {
-            eprintln!("invalid: {error}");
+            complain(&error);
             Ok(EXIT_INVALID.into())
         }
     }

@@ -5,7 +5,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use regraft_check::{Checker, Verified, verify};
+use regraft_check::{Checker, ProofError, Verified, verify};
 use regraft_circuit::Angle;
 use regraft_rules::Library;
 use serde_json::json;
@@ -88,13 +88,22 @@ fn check(args: &Args) -> anyhow::Result<ExitCode> {
             "{:#}",
             json!({ "valid": false, "error": error.to_string() })
         )?,
-        Err(error) => eprintln!("invalid: {error}"),
+        Err(error) => complain(error),
     }
     Ok(if verdict.is_ok() {
         ExitCode::SUCCESS
     } else {
         EXIT_INVALID.into()
     })
+}
+
+/// Says on standard error why a proof does not hold.
+pub fn complain(error: &ProofError) {
+    let advice = match error {
+        ProofError::OtherLibrary => "; give the --rules that `optimize` was given",
+        _ => "",
+    };
+    eprintln!("invalid: {error}{advice}");
 }
 
 fn as_json(verified: &Verified, phase: &Angle) -> serde_json::Value {

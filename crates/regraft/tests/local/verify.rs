@@ -185,7 +185,7 @@ fn another_input_library_or_proof_is_invalid() {
             .edit("rules", "cx 0 1; cx 0 1", "h 0; h 0")
             .verify(""),
         1,
-        "another rule library",
+        "another rule library; give the --rules",
     );
     assert_ends(
         Files::new().run("verify in.qasm out.qasm in.qasm --rules rules"),
