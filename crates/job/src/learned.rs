@@ -46,7 +46,10 @@ fn encoded(rewrite: &Rewrite) -> Option<Vec<u8>> {
 /// with another library; any other kind of file is refused, so that it is not written over.
 pub(crate) fn load(path: &Path, checker: &Checker) -> anyhow::Result<Vec<Arc<Rewrite>>> {
     let bytes = match std::fs::read(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+        // Made now, so that a path that cannot be written is found before the search and not after.
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            return Earnings::default().save(path, checker, &[]).map(|()| Vec::new());
+        }
         outcome => outcome.with_context(|| format!("cannot read {}", path.display()))?,
     };
     let body = bytes
