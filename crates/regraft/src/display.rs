@@ -94,9 +94,13 @@ pub fn summary(report: &Report, out: &Path, json: bool) -> anyhow::Result<ExitCo
     for failure in &report.failures {
         note(format_args!("error: {}", failure.error));
     }
+    let better = match &report.job {
+        Some(job) => format!("`regraft fetch {job}` may get a better one"),
+        None => "time ran out before a better one could be checked".to_owned(),
+    };
     for circuit in report.circuits.iter().filter(|circuit| circuit.stale) {
         note(format_args!(
-            "warning: {} is stale: it is checked, but a better result may be saved",
+            "warning: {} is stale: the result is checked, but {better}",
             circuit.name
         ));
     }
