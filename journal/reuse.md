@@ -34,10 +34,23 @@ wins, and those pack badly and leave irregular seams. What did help was letting 
 
 ## Order
 
-Known wins were first placed by gain. Later wins are found on what earlier ones left, though, so the best-first order
-leads to circuits that nothing is known about, and a warm start was no better than a cold one. They are now placed in the
-order of discovery, and the feed and the file of rewrites keep that order. Within one run I could not tell the two orders
-apart (389,266 against 385,643 whole; 159,296 against 160,217 on 16 tiles).
+Known wins were first placed by gain. Later wins are found on what earlier ones left, though, so I expected the order of
+discovery to retrace a search, and the feed and the file of rewrites now keep that order. Within one run I could not tell
+the two orders apart (389,266 against 385,643 whole; 159,296 against 160,217 on 16 tiles).
+
+**It does not retrace a search.** A warm start on the very same circuit recovers little of the night before:
+
+| | the night before | cold, about a tenth of its tries | warm, the same tries |
+|---|---:|---:|---:|
+| arithmetic, 4,000 gates | 765 | 825 | 829 |
+| mixed, 6,000 gates | 1,674 | 1,832 | 1,813 |
+| hwb8 | 3,952 | 4,453 | 4,433 |
+| mixed, 100,000 gates (a fifth) | 27,180 | 28,762 | 28,331 |
+
+Largest first, newest first, one rising pass before any older rewrite, exact angles only, and keeping the rewrites that
+remove no cx each moved this by 3% at most, and looking farther around new gates made it worse. My reading, not proved: a
+small early win fits places where the first night never put it, and one such placement spoils every large win that
+overlaps it, and then theirs. Retracing would need the file to record where each rewrite went, and not only what it was.
 
 Threads that share a memory announce each win that fits twice or more, and a thread takes the news before it places its own
 win. Of two wins on one shape, all tiles then get the first.

@@ -75,8 +75,7 @@ impl Placer<'_, '_> {
     }
 
     /// Places every known rewrite that fits at one of `anchors` or around what that makes, in the
-    /// order in which they were found. Later wins were found on what earlier ones left, so any
-    /// other order leads to circuits that nothing is known about.
+    /// order in which they were found. Later wins were found on what earlier ones left.
     pub fn settle(&mut self, memory: &Memory, anchors: &[Node]) {
         let mut fitting = Fitting::new();
         self.look_up(memory, anchors, &mut fitting);
