@@ -36,6 +36,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Windows that are not convex](windows.md)
 - [Reuse: two indexes, shapes without angles, and the order of discovery](reuse.md)
 - [How hard to search](effort.md)
+- [The search with and without each part](search-ablations.md)
 
 ## Extraction
 
@@ -47,6 +48,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 
 - [The ledger and the check of selections](ledger.md)
 - [The proof file](proof-format.md)
+- [The serial path of a diff](diff-pipeline.md)
 
 ## The store
 

@@ -3,7 +3,7 @@
 ## The problem
 
 To find what walks leave behind, I ran one generated circuit of each family (100,000 gates, seed 5)
-for 15 s on one thread of a loaded machine, and counted by hand what each family's blocks need.
+for 15 s on one thread of a loaded machine, and worked out what each family's blocks need.
 
 | Family | cx in | After 15 s | Thought reachable | Why |
 |---|---:|---:|---:|---|
