@@ -48,7 +48,9 @@ pub(crate) fn load(path: &Path, checker: &Checker) -> anyhow::Result<Vec<Arc<Rew
     let bytes = match std::fs::read(path) {
         // Made now, so that a path that cannot be written is found before the search and not after.
         Err(error) if error.kind() == ErrorKind::NotFound => {
-            return Earnings::default().save(path, checker, &[]).map(|()| Vec::new());
+            return Earnings::default()
+                .save(path, checker, &[])
+                .map(|()| Vec::new());
         }
         outcome => outcome.with_context(|| format!("cannot read {}", path.display()))?,
     };
