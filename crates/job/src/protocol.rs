@@ -51,8 +51,8 @@ pub struct LeaseAsk {
     pub held: Option<(LeaseName, Cost)>,
     /// How many workers are likely to come, for a steward that has not met them yet.
     pub expected_workers: u32,
-    /// How much of the feed the worker's process has read.
-    pub feed: FeedCursor,
+    /// How much of the feed the worker's process has read. With no cluster it has no use for any.
+    pub feed: Option<FeedCursor>,
 }
 
 /// What a worker has done under a lease since its last report.

@@ -182,12 +182,14 @@ impl Steward {
         let (whole, lease_ms) = (lease.whole, lease.owed_ms);
         self.granted += 1;
         self.last_needed_ms = now_ms;
-        let read = if ask.feed.steward == self.name {
-            ask.feed.position
-        } else {
-            0
-        };
-        let feed = self.feed.since(read, terms.feed_bytes);
+        let feed = ask.feed.map_or_else(Vec::new, |cursor| {
+            let read = if cursor.steward == self.name {
+                cursor.position
+            } else {
+                0
+            };
+            self.feed.since(read, terms.feed_bytes)
+        });
         Some(Grant {
             lease: name,
             tile,

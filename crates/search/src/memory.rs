@@ -15,6 +15,9 @@ use crate::index::{Index, Known};
 
 /// When the known rewrites take more than this, the less useful half is forgotten.
 const MAX_INDEX_BYTES: usize = 256 << 20;
+/// While threads read the index, this many new rewrites gather before one of them waits for its turn.
+/// A waiting writer holds up every reader, so waiting for each would leave most cores idle.
+const MAX_UNFILED: usize = 48;
 /// How many announcements wait for a thread that is busy with a walk.
 const MAX_NEWS: usize = 256;
 
@@ -24,6 +27,8 @@ pub struct Memory {
     pub(crate) matcher: Arc<Matcher>,
     pub(crate) pass_rules: PassRules,
     pub(crate) index: RwLock<Index>,
+    /// Rewrites that are not in the index yet, because it was being read.
+    unfiled: Mutex<Vec<Arc<Known>>>,
     remembered: AtomicU64,
     news: Mutex<News>,
 }
@@ -43,6 +48,7 @@ impl Memory {
             pass_rules: PassRules::new(&library),
             library,
             index: RwLock::default(),
+            unfiled: Mutex::default(),
             remembered: AtomicU64::new(0),
             news: Mutex::default(),
         }
@@ -63,7 +69,18 @@ impl Memory {
             self.library.gate_set(),
             self.remembered.fetch_add(1, Ordering::Relaxed),
         )?);
-        let mut index = self.index.write();
+        let mut unfiled = self.unfiled.lock();
+        let free = self.index.try_write();
+        if free.is_none() && unfiled.len() < MAX_UNFILED {
+            unfiled.push(known.clone());
+            return Some(known);
+        }
+        let earlier = std::mem::take(&mut *unfiled);
+        drop(unfiled);
+        let mut index = free.unwrap_or_else(|| self.index.write());
+        for known in earlier {
+            index.insert(known);
+        }
         if index.memory_bytes() > MAX_INDEX_BYTES {
             let mut kept = Index::default();
             for known in ranked(&index) {

@@ -19,7 +19,7 @@ use crate::shape::Shape;
 /// About this many links are followed in the time of one try.
 const LINKS_A_TRY: u64 = 16;
 /// The gates looked up under one hold of the index's lock.
-const ANCHORS_A_LOCK: usize = 128;
+const ANCHORS_A_LOCK: usize = 32;
 /// How far around new gates known rewrites are looked up, in edges.
 const SURROUNDINGS: usize = 3;
 

@@ -167,7 +167,7 @@ impl Bench {
             standing
                 .removed
                 .fetch_add((grant.quote.cost - now).two_qubit, Relaxed);
-            (ask.held, ask.feed) = (Some((grant.lease, cost)), grant.feed_end);
+            ask.held = Some((grant.lease, cost));
         }
         Ok(StopReason::Tries)
     }

@@ -203,7 +203,7 @@ impl Crew {
             worker,
             held: held.map(|held| (held.lease, held.cost)),
             expected_workers: (share * (nodes * self.threads) as f64).round() as u32,
-            feed: venue.state.lock().feed,
+            feed: self.client.cluster().map(|_| venue.state.lock().feed),
         });
         let Answer::Grant(mut grant) = ask_steward(&self.client, &venue.entry.spec, &ask).await?
         else {
@@ -213,7 +213,9 @@ impl Crew {
         venue.state.lock().feed = grant.feed_end;
         // The feed holds only saved rewrites, which replicas have checked.
         for record in grant.feed.records.drain(..) {
-            if let Record::Rewrite(rewrite) = record {
+            if let Record::Rewrite(rewrite) = record
+                && !venue.state.lock().saved_rewrites.contains(&rewrite.id())
+            {
                 venue.holds([rewrite.id()]);
                 setting.memory.learn(rewrite);
             }
