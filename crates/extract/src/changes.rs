@@ -8,6 +8,11 @@ use regraft_diff::{DiffId, MAX_SELECTION_DIFFS, Selection, SelectionId};
 use crate::exchange::{Exchange, MAX_EXCHANGE};
 use crate::pool::Pool;
 
+/// A selection is saved, sent and checked whole. At this size those stages overlap in a flood, and a
+/// deadline finds little half done.
+const SELECTION_DIFFS: usize = 16_384;
+const _: () = assert!(SELECTION_DIFFS + 2 * MAX_EXCHANGE <= MAX_SELECTION_DIFFS);
+
 #[derive(Clone, Copy, Debug)]
 struct Change {
     arrival: u64,
@@ -50,7 +55,7 @@ impl Changes {
             self.open.extend(diffs.iter().map(change));
         }
         self.cost -= exchange.gain;
-        if self.open.len() + 2 * MAX_EXCHANGE > MAX_SELECTION_DIFFS {
+        if self.open.len() >= SELECTION_DIFFS {
             self.seal();
         }
     }

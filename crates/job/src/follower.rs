@@ -11,7 +11,7 @@ use regraft_store::{Follow, Followed, Record, better};
 
 /// A long way behind, the follower moves up after about this many diffs, so that a deadline finds
 /// most of what it has checked already in its result.
-const CATCH_UP_DIFFS: usize = 100_000;
+const CATCH_UP_DIFFS: usize = 10_000;
 
 /// Checks the records that lead to a better selection, page by page, without I/O.
 pub struct Follower {

@@ -47,7 +47,7 @@ impl Request {
     pub fn is_urgent(&self) -> bool {
         match self {
             Self::Save(batch) => batch.is_urgent(),
-            Self::Found(_) | Self::Best | Self::Notes(_) => true,
+            Self::Found(_) | Self::Best | Self::Notes(_) | Self::Follow(_) => true,
             _ => false,
         }
     }

@@ -273,15 +273,14 @@ fn a_very_large_change_comes_as_a_chain_of_selections() {
         extractor.offer(Placed::new(Arc::clone(&pair), gates.to_vec(), Vec::new()))
     });
     let selections: Vec<_> = std::iter::from_fn(|| extractor.select()).collect();
-    let [first, second] = &selections[..] else {
-        panic!("{} selections", selections.len())
-    };
-    assert!(first.added.len() <= MAX_SELECTION_DIFFS);
-    assert_eq!(
-        first.added.len() + second.added.len(),
-        MAX_SELECTION_DIFFS + 1
-    );
-    assert_eq!((second.parent, second.number), (Some(first.id()), 2));
-    assert_eq!(first.cost.gates as usize, root.len() - first.added.len());
+    let (mut parent, mut added) = (None, 0);
+    for (selection, number) in selections.iter().zip(1..) {
+        assert!(selection.added.len() <= MAX_SELECTION_DIFFS);
+        assert_eq!((selection.parent, selection.number), (parent, number));
+        added += selection.added.len();
+        assert_eq!(selection.cost.gates as usize, root.len() - added);
+        parent = Some(selection.id());
+    }
+    assert_eq!(added, MAX_SELECTION_DIFFS + 1);
     assert_eq!(extractor.snapshot().ids.len(), MAX_SELECTION_DIFFS + 1);
 }

@@ -106,8 +106,12 @@ impl<'a> Track<'a> {
                 return;
             }
             let now = Instant::now();
-            // Checking a selection searches the whole graph for cycles: rest for as long as it took.
-            poll = (poll + poll / 4).max(now - began).min(longest_poll);
+            // A look that took long found a flood, and the next one will too.
+            poll = if now - began > poll {
+                SHORTEST_POLL
+            } else {
+                (poll + poll / 4).min(longest_poll)
+            };
             let late = SHORTEST_POLL.max(longest_poll / 20);
             sleep_until(
                 if now < search_end {

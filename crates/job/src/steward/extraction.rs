@@ -12,9 +12,9 @@ const MAX_NEWS_DIFFS: usize = 8_192;
 /// The most unchosen diffs that a new extractor weighs again.
 const MAX_UNCHOSEN_DIFFS: usize = 200_000;
 const MIN_SELECTION_GAP_MS: u64 = 20;
-/// Every replica searches the whole graph for cycles before it accepts a selection, so large graphs
-/// get fewer.
-const GATES_PER_SELECTION_GAP_MS: usize = 2_000;
+/// A replica may have to search the whole graph for cycles before it accepts a selection, so large
+/// graphs get fewer.
+const GATES_PER_SELECTION_GAP_MS: usize = 8_000;
 
 /// How much of a replica's contents a steward has taken in.
 #[derive(Clone, Copy, Debug, Default)]

@@ -57,7 +57,11 @@ impl Terms {
         };
         let lease_ms = (MIN_LEASE_MS + LEASE_MS_PER_WORKER * crowd)
             .max(ms_per_gate * tile_gates as f64)
-            .max(LEASE_MS_PER_LEASED_GATE * crowd * tile_gates as f64)
+            .max(if is_fresh {
+                0.0
+            } else {
+                LEASE_MS_PER_LEASED_GATE * crowd * tile_gates as f64
+            })
             .max(LEASE_SHARE_OF_SPENT * 1e3 * spent_s / crowd)
             .min(MAX_LEASE_MS);
         Self {
