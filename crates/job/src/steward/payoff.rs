@@ -86,8 +86,7 @@ impl Payoff {
             .partition_point(|&(at, _)| at <= self.spent_s / 2.0);
         let (since_s, cost_then) = self.history[later - 1];
         let assumed = ASSUMED_SHARE + YOUNG_SHARE / (1.0 + self.spent_s / self.youth_s);
-        let _ = (cost_then, assumed);
-        let gain = self.youth_s;
+        let gain = (cost_then - self.cost).max(0.0) + assumed * self.cost;
         Rate {
             gain,
             seconds: self.spent_s - since_s + leased_s,
