@@ -63,3 +63,43 @@ diffs, 13.6 MB with their proofs, all sent within 3 s of the heal. The best cost
 by 217 in the four seconds around the heal, against 257 in the four before. Presumably the other four
 workers had been over the same tiles meanwhile. The work is weighed, and mostly loses. That was at 064c7b3, before
 later changes to leases and the outbox.
+
+## Checked again at d629cd3
+
+One run of `full` with seed 1, on 15 cores of a shared machine at load 7 to 21, took 213 s. **Seven
+scenarios held and `workers-cut-off` failed.** Then `unreachable-late` ran once with seed 2, and held.
+No limit was changed, and nothing was run twice.
+
+| Scenario | Verdict | Job's seconds, of those allowed | Figures |
+|---|---|---|---|
+| `crashes` | held | 58.36 of 60 | All 2,241 acknowledged diffs kept; longest gap in saving 0.18 s |
+| `partitions` | held | 58.39 of 60 | All 2,692 kept; longest gap 0.17 s |
+| `storm` | held | 29.65 of 30 | All 3,259 kept |
+| `failover` | held | 33.61 of 35 | A new best 0.48 s after the kill and 1.77 s after the freeze; the new node published 2,062 diffs |
+| `three-unreachable` | held | 29.39 of 30 | One circuit stale; the other five fresh, and improved |
+| `unreachable-late` | held | 14.75 of 15 | One stale, five fresh |
+| the same, seed 2 | held | 14.76 of 15 | Two lost their majority and were stale, four fresh |
+| `two-dead` | held | 43.65 to 43.76 of 45 | 99.5% with two dead from the start, 99.4% with two killed |
+| `workers-cut-off` | **2 violations** | 88.62 of 90 | Finding 4, below |
+
+**Finding 3 is fixed**, as far as two runs show. All nine circuits that kept a majority came back fresh.
+Two of them, one in each run, had their first replica among the silent three: the case that had failed
+five times of five.
+
+**Finding 4, open: the extractor does not count all of a cut-off worker's diffs.** The judge said "n6 had
+found 8345 diffs, and 7915 were counted" and "n9 had found 9124 diffs, and 9050 were counted". Both kept
+searching, with 81 and 49 million tries, and emptied their outboxes within 2.1 s of the heal. The diffs
+seem not to be lost: the six workers found 55,793 in all, and the store's `proposed` is exactly 55,793,
+each saved or a duplicate. But `workers` in `report.json` sums to 55,162, and gives n6 24 s of search
+where the node itself counted 85 s. The four workers that were not cut off match exactly.
+
+The likely cause, from reading the source after the run and not tested: `worker/outbox.rs` in the job
+crate treats progress reports as hints. It drops them when 64 are waiting, and does not send one again
+that got no answer. So promise 5 as worded in the guarantees held, but the check's demand that "the
+extractor counts their diffs" did not, and the manual names only a restart as a way to lose these counts.
+
+**Promised, but not judged here:** `--tries` giving the same bytes, `--coupling`, `--rewrites`, Ctrl-C,
+the exit codes of `optimize` other than 0, and most counts in the report; power loss, full disks, clock
+jumps and the store's size limits. Merge results are compared between replicas, not with their
+definition. The manual also allows `stale` when there was no time to check a better result; the judge
+does not, for a circuit with a majority while three replicas are unreachable.
