@@ -35,6 +35,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Joining fans](fans.md)
 - [Windows that are not convex](windows.md)
 - [Reuse: two indexes, shapes without angles, and the order of discovery](reuse.md)
+- [One memory of rewrites for all threads](shared-memory.md)
 - [How hard to search](effort.md)
 - [The search with and without each part](search-ablations.md)
 

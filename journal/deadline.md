@@ -36,3 +36,9 @@ percent or two early. An adaptive reserve would win that percent, which is worth
   too late to be checked. A flood is now published in pieces of 16,000 as it comes.
 - **A starved store.** With as many search threads as cores at equal priority, short local runs came back
   stale with a third of their gain. Search threads now give way in that case too.
+- **Nothing at all in 8 s.** On 2 million gates with 32 cores the extractor held a 20% cut and the client
+  returned its input. Workers sat on their first diffs for a 3 s lease, the client's requests queued behind
+  the writers, and then one selection of 147,000 diffs was all or nothing. With short first leases, a lane for
+  following, and selections of 16,000 diffs, the cut is 17.6% after 8 s, and 36.5% instead of 24.1% after 15 s.
+  The path of a diff is still serial for each circuit, at about 30,000 a second, and that is what limits a
+  short run on a huge circuit.

@@ -33,6 +33,15 @@ My wrong guess was that a save's acknowledgement orders it before the next lease
 and on loopback it nearly always does. Saving through the steward's own replica would have restored that,
 but it puts the fan-out on the busiest core, and a busy replica sends writers elsewhere anyway.
 
+## Small crowds
+
+A night on 90 machines reported 39% of its saved gain as redone. Part of that was a counting error (an
+extractor that woke from rest weighed old losers again). The rest was arithmetic: tiles of 1 / (1.4 n) leave
+room for one more only when n is 9 or more, and most circuits have two to eight workers. A newcomer also
+always overlapped a worker that held the whole circuit. Tiles now leave room for one spare, and a newcomer
+is turned away, and counted, until there is room. The next night, on 226 machines, showed 9%, half of it on the
+largest circuit, whose new extractor counted the old losers again after the first lost power.
+
 ## Small circuits
 
 Below 2,000 gates every worker holds the whole circuit. One that is level with the best keeps its own

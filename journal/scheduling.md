@@ -16,7 +16,18 @@ and go.
 | Each worker probes every circuit | Best information | 120,000 TLS connections at 400 workers |
 | **Each worker samples two, and watches those that its own node extracts** | Constant traffic for each worker; every circuit has a watcher | Slower to converge, and needs damping |
 
-MEASURED
+I built the second (commit `8316067`, the same sampling with a quote that knows only size and time) and the
+last. Forty generated circuits, 1,448,802 cx, 25 s on 16 cores, alternately, cx left:
+
+| | seed 1 | seed 2 | seed 3 |
+|---|---:|---:|---:|
+| by size | 715,934 | 721,511 | 710,715 |
+| by recent gain | 712,971 | 712,269 | 711,397 |
+
+I had expected several percent, and got half of one: less than the spread of the runs by size, and one run
+went the other way. Gains are logarithmic in time, so a circuit that gets half or twice its ideal share
+hardly notices. Recent gain stays, because it was the steadier and it takes time away from circuits that
+have stalled, which generated ones seldom do in 25 s. I did not compare the two over a whole night.
 
 ## The rate
 
@@ -31,7 +42,7 @@ Three corrections, each for a failure that I could see coming or did see:
   lowers the quote.
 - **First pass and floor.** Every circuit is assumed to yield 0.2% of its cost in any window. An
   untouched one then has an infinite rate, and a stalled one keeps a share in proportion to its size.
-  One constant does the work of two mechanisms.
+  A young circuit is assumed to yield 10% more, fading as each gate gets 20 µs (see below).
 - **The mean cut.** A gate removed from a circuit counts 1 + 0.1 x (mean size / its size) times.
 
 ## What went wrong
@@ -40,6 +51,10 @@ On 90 one-core machines the largest circuit stood at a 0.9% cut after 50 s, whil
 85%. Its steward's node was the slowest stage, so diffs reached the extractor long after their workers
 had reported, and the rate had recorded the time without the gain. Workers left the one circuit that
 needed most of them. The cost is now noted when the extractor gets there.
+
+I had thought that 0.2% could serve both as the floor and as the promise of a first pass. It cannot. A first
+lease often ends inside the first pass, with only one-qubit gates gone, and the circuit then looked stalled:
+in a batch of 30 with 4 threads for 60 s, three Fourier circuits got 0.3 to 0.6 s and no cut at all.
 
 Workers that start together all see the same quotes. They would all pick one circuit, so a worker's first
 choice is drawn by size.
