@@ -49,6 +49,8 @@ pub struct LeaseAsk {
     pub worker: u64,
     /// The lease that the worker holds on this circuit, and the cost of its tile by now.
     pub held: Option<(LeaseName, Cost)>,
+    /// Whether it has spent its credits there before its time, and published the diffs.
+    pub out_of_credit: bool,
     /// How many workers are likely to come, for a steward that has not met them yet.
     pub expected_workers: u32,
     /// How much of the feed the worker's process has read. With no cluster it has no use for any.

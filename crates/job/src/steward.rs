@@ -180,6 +180,11 @@ impl Steward {
         };
         let (name, lease, tile) = self.leases.grant(fresh, ask, terms, extractor, now_ms);
         let (whole, lease_ms) = (lease.whole, lease.owed_ms);
+        let credits = if ask.out_of_credit && lease.is_behind() {
+            0
+        } else {
+            terms.credits
+        };
         self.granted += 1;
         self.last_needed_ms = now_ms;
         let feed = ask.feed.map_or_else(Vec::new, |cursor| {
@@ -195,7 +200,7 @@ impl Steward {
             tile,
             whole,
             lease_ms,
-            credits: terms.credits,
+            credits,
             effort: self.effort.clone(),
             feed: Batch {
                 records: feed.into_iter().map(Record::Rewrite).collect(),

@@ -143,6 +143,9 @@ impl Worker {
     /// Searches for the length of the lease. A flood of diffs is published as it comes, so that the
     /// store works on it meanwhile and little is under way at the deadline.
     fn serve(&mut self, stint: &mut Stint) {
+        if stint.credits == 0 {
+            return std::thread::sleep(PATIENCE);
+        }
         let job = stint.venue.job.clone();
         let end = Instant::now() + Duration::from_millis(stint.lease_ms);
         loop {
@@ -197,11 +200,13 @@ impl Worker {
     /// steward costs little, and a worker that is cut off stays useful.
     fn move_on(&mut self, stint: &mut Stint) -> Option<Leased> {
         // The next tile of a whole circuit overlaps this one, so it must include what was found.
-        let published = stint.whole.then(|| self.publish(stint, false));
+        let out_of_credit = stint.credits == 0;
+        let published = (stint.whole || out_of_credit).then(|| self.publish(stint, false));
         let held = Held {
             venue: stint.venue.clone(),
             lease: stint.lease,
             cost: stint.cost,
+            out_of_credit,
             published,
         };
         let (sender, next) = mpsc::channel();

@@ -42,6 +42,13 @@ pub(super) struct Lease {
     awaited: Option<(DiffId, u64)>,
 }
 
+impl Lease {
+    /// Whether diffs that its worker has reported are still on their way to the extractor.
+    pub fn is_behind(&self) -> bool {
+        self.awaited.is_some()
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Leases {
     open: BTreeMap<LeaseName, Lease>,
@@ -203,7 +210,8 @@ impl Leases {
         // While the store is slow, tiles come back late. A new one would overlap them.
         let is_cramped = !lease.whole && !extractor.has_room(terms.tile_gates);
         let must_wait = is_cramped && self.handovers() > 0 && self.all_fit(terms, extractor);
-        if is_level || is_ahead || must_wait {
+        let is_cut_short = ask.out_of_credit && !lease.whole;
+        if is_level || is_ahead || must_wait || is_cut_short {
             lease.owed_ms = terms.lease_ms / if is_level { 1 } else { EXTENSION_DIVISOR };
             return Some((name, lease));
         }

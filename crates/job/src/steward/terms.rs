@@ -21,6 +21,13 @@ const LEASE_MS_PER_LEASED_GATE: f64 = 0.002;
 const FIRST_PASS_MS_PER_GATE: f64 = 0.005;
 /// Leases grow with the time that each worker has spent here, as walks do.
 const LEASE_SHARE_OF_SPENT: f64 = 0.05;
+/// This many workers find diffs faster than one core takes them in. Unchecked, their backlog would
+/// hold up the selections too, so they share a window of diffs that may be under way.
+const THRONG: usize = 48;
+const THRONG_WINDOW_DIFFS: usize = 24_000;
+const THRONG_LEAST_CREDITS: usize = 32;
+/// Their steward is busy, so it cuts fewer tiles: a millisecond of lease for each gate, up to this.
+const THRONG_LEASE_MS: f64 = 8_000.0;
 /// What an extractor spends on its feed each second, for all workers together.
 const FEED_BYTES_PER_S: f64 = 4e6;
 const MAX_FEED_BYTES: f64 = 1e6;
@@ -63,11 +70,20 @@ impl Terms {
                 LEASE_MS_PER_LEASED_GATE * crowd * tile_gates as f64
             })
             .max(LEASE_SHARE_OF_SPENT * 1e3 * spent_s / crowd)
+            .max(if workers >= THRONG {
+                THRONG_LEASE_MS.min(tile_gates as f64)
+            } else {
+                0.0
+            })
             .min(MAX_LEASE_MS);
+        let credits = match workers {
+            ..THRONG => 64 + tile_gates,
+            _ => (THRONG_WINDOW_DIFFS / workers).max(THRONG_LEAST_CREDITS),
+        };
         Self {
             tile_gates,
             lease_ms: lease_ms as u64,
-            credits: 64 + tile_gates as u32,
+            credits: credits as u32,
             feed_bytes: (FEED_BYTES_PER_S * lease_ms / 1e3 / crowd).min(MAX_FEED_BYTES) as usize,
         }
     }
