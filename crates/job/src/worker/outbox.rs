@@ -69,7 +69,7 @@ impl Outbox {
         self.lanes.retain(|_, lane| !lane.venue.is_over(GRACE));
         let lane = self.lanes.entry(venue.entry.spec.id).or_insert_with(|| {
             let ((parcels, to_save), (notices, to_report)) =
-                (mpsc::unbounded_channel(), mpsc::channel(MAX_TOGETHER));
+                (mpsc::unbounded_channel(), mpsc::unbounded_channel());
             crew.runtime
                 .spawn(save_all(crew.clone(), venue.clone(), to_save, notices));
             crew.runtime
@@ -97,7 +97,7 @@ async fn save_all(
     crew: Arc<Crew>,
     venue: Arc<Venue>,
     mut lane: mpsc::UnboundedReceiver<Parcel>,
-    notices: mpsc::Sender<Notice>,
+    notices: mpsc::UnboundedSender<Notice>,
 ) {
     let mut parcels = Vec::new();
     while lane.recv_many(&mut parcels, MAX_TOGETHER).await > 0 {
@@ -113,10 +113,11 @@ async fn save_all(
             tracing::warn!(%cause, circuit = venue.entry.name, "a harvest was dropped");
         }
         for parcel in parcels.drain(..) {
-            crew.outbox_bytes.fetch_sub(parcel.bytes, Relaxed);
+            // The notice still counts towards the outbox's bound.
+            crew.outbox_bytes
+                .fetch_sub(parcel.bytes - size_of::<Parcel>(), Relaxed);
             venue.state.lock().unsaved.remove(&parcel.ticket);
-            // A report is a hint, so a steward that is this far behind does without it.
-            let _dropped = notices.try_send(parcel.notice);
+            let _stopping = notices.send(parcel.notice);
         }
     }
 }
@@ -137,13 +138,18 @@ async fn save(crew: &Crew, venue: &Venue, batches: Vec<Batch>) -> Result<(), Err
     Ok(())
 }
 
-async fn report_all(crew: Arc<Crew>, venue: Arc<Venue>, mut lane: mpsc::Receiver<Notice>) {
+async fn report_all(crew: Arc<Crew>, venue: Arc<Venue>, mut lane: mpsc::UnboundedReceiver<Notice>) {
     let mut notices = Vec::new();
     while lane.recv_many(&mut notices, MAX_TOGETHER).await > 0 {
         let (reports, _deliveries): (Vec<_>, Vec<_>) = notices.drain(..).unzip();
-        let answer = ask_steward(&crew.client, &venue.entry.spec, &Ask::Progress(reports)).await;
-        if let Some(Answer::Quote(quote)) = answer {
-            venue.hear(quote);
+        let (bytes, ask) = (reports.len() * size_of::<Parcel>(), Ask::Progress(reports));
+        loop {
+            match ask_steward(&crew.client, &venue.entry.spec, &ask).await {
+                Some(Answer::Quote(quote)) => break venue.hear(quote),
+                _ if venue.is_over(GRACE) => break,
+                _ => tokio::time::sleep(RETRY).await,
+            }
         }
+        crew.outbox_bytes.fetch_sub(bytes, Relaxed);
     }
 }
