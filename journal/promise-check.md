@@ -103,3 +103,27 @@ the exit codes of `optimize` other than 0, and most counts in the report; power 
 jumps and the store's size limits. Merge results are compared between replicas, not with their
 definition. The manual also allows `stale` when there was no time to check a better result; the judge
 does not, for a circuit with a majority while three replicas are unreachable.
+
+## Checked again at 7610616
+
+Since d629cd3, workers keep their reports and send them again, and crowds of 48 or more workers get a
+window of credits. One run of `full` with seed 1, on 12 cores of a shared machine at a load of
+about 20, took 214 s. **All eight scenarios held.** No limit was changed, and nothing was run twice.
+7610616 was the head of main; the release binary was supplied as its build, and not rebuilt for the check.
+
+| Scenario | Verdict | Job's seconds, of those allowed | Figures |
+|---|---|---|---|
+| `crashes` | held | 58.38 of 60 | All 2,216 acknowledged diffs kept; longest gap in saving 0.17 s |
+| `partitions` | held | 58.37 of 60 | All 2,779 kept; longest gap 0.26 s |
+| `storm` | held | 29.65 of 30 | All 3,255 kept |
+| `failover` | held | 33.63 of 35 | A new best 0.53 s after the kill and 1.73 s after the freeze; the new node published 2,241 diffs |
+| `three-unreachable` | held | 29.39 of 30 | One circuit stale; the other five fresh, and improved |
+| `unreachable-late` | held | 14.76 of 15 | The circuit that lost its majority was stale |
+| `two-dead` | held | 43.63 to 43.64 of 45 | 98.8% with two dead from the start, 97.7% with two killed |
+| `workers-cut-off` | held | 87.66 of 90 | 60 and 47 million tries while cut off; outboxes empty within 2.6 s of the heal |
+
+**Finding 4 is fixed, as far as one run shows.** For all six workers, the diffs in `report.json` equal
+the node's own count: 7,740 and 9,594 for the two cut off, which found 628 and 445 of them during the cut.
+The report gives n6 81.9 s of search, as does the node.
+
+**The window of credits is not tested here:** no scenario has 48 worker nodes.
