@@ -53,3 +53,15 @@ population search, and the store's deduplication and the extractor do the select
 It grows with the crowd (10 ms a worker), so an extractor grants at most 100 leases a second at any
 cluster size, and with the gates that are leased in all (2 µs each). I had missed the second: 25 workers
 had leases of half a second, which asked one core to cut and encode 1.4 million gates twice a second.
+
+## A throng
+
+226 one-core machines on the circuit of 2 million gates cut 2.7% in 90 s, where one core cuts over 30%. They had
+saved 296,000 diffs, and sent 60,000 of them twice when saves timed out, but the steward's replica was so far behind
+that two selections reached the client. Credits were one for each gate of the tile, which bounds the store but not the
+*backlog*. Now 48 or more workers share a window of 24,000 diffs, and a worker gets new credits only when its last
+diffs have reached the extractor: 21.6%, with 212 duplicates. I tried one window size.
+
+That turns a collapse into a queue; it does not scale. I had planned for the extractor's load to follow the circuit and
+not the cluster, and it does, but the circuit alone is too much for a third of a core. The next step is to split a huge
+circuit's stewardship by region, and to move it off the replica's core. Neither is built.
