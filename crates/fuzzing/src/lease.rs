@@ -38,6 +38,7 @@ pub fn lease_seeds() -> Vec<Vec<u8>> {
         feed: Batch::of_diffs(&SAMPLE.diffs[..1], |_| false).remove(0),
         feed_end: Default::default(),
         quote: Quote {
+            crowd: 1,
             handovers: 0,
             rate: Rate::untouched(SAMPLE.chosen.cost()),
             cost: SAMPLE.chosen.cost(),

@@ -34,6 +34,8 @@ pub struct FeedCursor {
 pub enum Ask {
     /// Answered by [`Answer::Grant`], or by [`Answer::Quote`] if there is no room yet.
     Lease(LeaseAsk),
+    /// Answered by [`Answer::Pass`].
+    Pass(Passage),
     /// Answered by [`Answer::Quote`]. Sent once the diffs that it speaks of are saved.
     Progress(Vec<Progress>),
     /// Answered by [`Answer::Quote`].
@@ -49,12 +51,21 @@ pub struct LeaseAsk {
     pub worker: u64,
     /// The lease that the worker holds on this circuit, and the cost of its tile by now.
     pub held: Option<(LeaseName, Cost)>,
-    /// Whether it has spent its credits there before its time, and published the diffs.
-    pub out_of_credit: bool,
     /// How many workers are likely to come, for a steward that has not met them yet.
     pub expected_workers: u32,
     /// How much of the feed the worker's process has read. With no cluster it has no use for any.
     pub feed: Option<FeedCursor>,
+}
+
+/// Asks whether a large batch may be saved now.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Passage {
+    /// As in [`LeaseAsk`].
+    pub worker: u64,
+    /// The batch's last diff.
+    pub last: DiffId,
+    /// What it takes to check and weigh the batch, in small diffs.
+    pub load: u32,
 }
 
 /// What a worker has done under a lease since its last report.
@@ -128,6 +139,8 @@ impl Work {
 pub enum Answer {
     /// A lease.
     Grant(Box<Grant>),
+    /// Whether the batch may be saved now. If not, ask again later.
+    Pass(bool),
     /// How the circuit is doing, unless this steward has never extracted it.
     Quote(Option<Quote>),
     /// What the steward has counted.
@@ -168,6 +181,8 @@ pub struct Quote {
     pub cost: Cost,
     /// How many workers hold a lease.
     pub workers: u32,
+    /// How many workers the latest lease was cut for.
+    pub crowd: u32,
     /// How many tiles are waiting for their last diffs.
     pub handovers: u32,
     /// Whether nothing is left to try.
@@ -181,6 +196,18 @@ pub struct Tally {
     pub workers: BTreeMap<String, Work>,
     /// Where the gain of the saved diffs went.
     pub gain: GainCounts,
+}
+
+impl Tally {
+    /// Adds a worker's report.
+    pub fn count(&mut self, progress: &Progress) {
+        let first = || Work {
+            began_ms: progress.work.began_ms,
+            ..Work::default()
+        };
+        let work = self.workers.entry(progress.worker.clone());
+        work.or_insert_with(first).add(&progress.work);
+    }
 }
 
 impl Wire for Ask {}

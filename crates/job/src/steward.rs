@@ -3,25 +3,32 @@
 //! There is one beside each replica, and the first live one works. Two at once waste a little time
 //! and break nothing. It has no clock and no socket, and nothing that it holds needs saving.
 
+mod arrivals;
 mod extraction;
 mod feed;
 mod leases;
 mod payoff;
 mod terms;
+mod turnstile;
 
 use regraft_circuit::Cost;
 use regraft_diff::{Selection, SelectionId};
 use regraft_search::Effort;
 use regraft_store::{Batch, Record};
 
+use self::arrivals::Arrivals;
 use self::extraction::Extraction;
 pub use self::extraction::{News, Reading};
 use self::feed::Feed;
 use self::leases::Leases;
 use self::payoff::Payoff;
 pub use self::payoff::Rate;
+pub(crate) use self::terms::MS_PER_WORKER;
 use self::terms::Terms;
-use crate::protocol::{FeedCursor, Grant, LeaseAsk, LeaseName, Progress, Quote, Tally, Work};
+pub(crate) use self::turnstile::LEAST_WINDOW;
+use self::turnstile::Turnstile;
+use crate::protocol::{FeedCursor, Grant, LeaseAsk, LeaseName, Passage, Progress, Quote};
+use crate::report::GainCounts;
 
 /// An extractor that nobody has needed for this long gives its memory back.
 const IDLE_MS: u64 = 60_000;
@@ -32,15 +39,20 @@ pub struct Steward {
     extraction: Option<Extraction>,
     read_diffs: u32,
     last_needed_ms: u64,
+    arrivals: Arrivals,
     leases: Leases,
+    turnstile: Turnstile,
     granted: u64,
+    /// How many workers the latest lease was cut for.
+    crowd: usize,
     feed: Feed,
     effort: Effort,
     payoff: Option<Payoff>,
     cost: Cost,
     /// The gates of the tiles that have been exhausted since the cost last fell, and how many it takes.
     exhausted_gates: (usize, usize),
-    tally: Tally,
+    /// What the extractors before the present one have counted.
+    earlier_gain: GainCounts,
 }
 
 impl Steward {
@@ -51,14 +63,17 @@ impl Steward {
             extraction: None,
             read_diffs: 0,
             last_needed_ms: 0,
+            arrivals: Arrivals::default(),
             leases: Leases::default(),
+            turnstile: Turnstile::default(),
             granted: 0,
+            crowd: 0,
             feed: Feed::default(),
             effort: Effort::default(),
             payoff: None,
             cost: Cost::default(),
             exhausted_gates: (0, 0),
-            tally: Tally::default(),
+            earlier_gain: GainCounts::default(),
         }
     }
 
@@ -85,7 +100,7 @@ impl Steward {
             .get_or_insert_with(|| Payoff::new(extractor.cost()));
         for placed in &news.diffs {
             self.feed.count(&placed.rewrite);
-            self.leases.arrived(placed.id);
+            self.arrivals.note(placed.id);
         }
         extractor.offer_all(news.diffs);
         self.read_diffs = news.read;
@@ -111,7 +126,8 @@ impl Steward {
     /// [`Steward::settle`]; no other is proposed until then.
     pub fn propose(&mut self, now_ms: u64) -> Option<Selection> {
         let extraction = self.extraction.as_mut()?;
-        self.leases.settle(now_ms, &mut extraction.extractor);
+        self.leases
+            .settle(&self.arrivals, now_ms, &mut extraction.extractor);
         let selection = extraction.propose(now_ms);
         let busy = extraction.saving || !self.leases.is_empty();
         self.note_cost();
@@ -153,9 +169,9 @@ impl Steward {
 
     /// Drops the extractor, and with it every lease.
     pub fn rest(&mut self) {
-        self.tally = self.tally();
+        self.earlier_gain = self.gain();
         self.extraction = None;
-        self.leases = Leases::default();
+        (self.arrivals, self.leases, self.turnstile) = Default::default();
         self.feed.clear();
     }
 
@@ -167,10 +183,10 @@ impl Steward {
         } else {
             0
         };
-        let workers = self.leases.demand(ask, now_ms);
+        self.crowd = self.leases.demand(ask, now_ms).max(expected);
         let extractor = &mut self.extraction.as_mut()?.extractor;
-        let terms = Terms::new(extractor.gate_count(), workers.max(expected), spent_s);
-        self.leases.settle(now_ms, extractor);
+        let terms = Terms::new(extractor.gate_count(), self.crowd, spent_s);
+        self.leases.settle(&self.arrivals, now_ms, extractor);
         if self.leases.turn_away(ask, terms, extractor, now_ms) {
             return None;
         }
@@ -180,11 +196,6 @@ impl Steward {
         };
         let (name, lease, tile) = self.leases.grant(fresh, ask, terms, extractor, now_ms);
         let (whole, lease_ms) = (lease.whole, lease.owed_ms);
-        let credits = if ask.out_of_credit && lease.is_behind() {
-            0
-        } else {
-            terms.credits
-        };
         self.granted += 1;
         self.last_needed_ms = now_ms;
         let feed = ask.feed.map_or_else(Vec::new, |cursor| {
@@ -200,7 +211,7 @@ impl Steward {
             tile,
             whole,
             lease_ms,
-            credits,
+            credits: terms.credits,
             effort: self.effort.clone(),
             feed: Batch {
                 records: feed.into_iter().map(Record::Rewrite).collect(),
@@ -213,15 +224,15 @@ impl Steward {
         })
     }
 
+    /// Whether a large batch may be saved now. While a worker waits for that, it keeps its tiles.
+    pub fn pass(&mut self, passage: Passage, now_ms: u64) -> bool {
+        self.leases.hold(passage.worker, now_ms);
+        self.turnstile.settle(&self.arrivals, now_ms);
+        !self.is_working() || self.turnstile.admit(passage, now_ms)
+    }
+
     /// Takes a worker's report.
     pub fn progress(&mut self, progress: &Progress, now_ms: u64) {
-        let began_ms = progress.work.began_ms;
-        let work = self.tally.workers.entry(progress.worker.clone());
-        work.or_insert_with(|| Work {
-            began_ms,
-            ..Default::default()
-        })
-        .add(&progress.work);
         if let Some(effort) = &progress.effort {
             self.effort.merge(effort);
         }
@@ -237,7 +248,8 @@ impl Steward {
             };
         }
         if let Some(extraction) = &mut self.extraction {
-            self.leases.settle(now_ms, &mut extraction.extractor);
+            self.leases
+                .settle(&self.arrivals, now_ms, &mut extraction.extractor);
         }
     }
 
@@ -249,18 +261,19 @@ impl Steward {
                 .as_ref()?
                 .rate(self.leases.owed_ms() as f64 / 1e3),
             cost: self.cost,
+            crowd: self.crowd as u32,
             handovers: self.leases.handovers() as u32,
             workers: self.leases.workers(None) as u32,
             exhausted: self.exhausted_gates.0 >= self.exhausted_gates.1,
         })
     }
 
-    /// What the steward has counted.
-    pub fn tally(&self) -> Tally {
-        let mut tally = self.tally.clone();
+    /// Where the gain of the saved diffs has gone.
+    pub fn gain(&self) -> GainCounts {
+        let mut gain = self.earlier_gain;
         if let Some(extraction) = &self.extraction {
-            tally.gain += extraction.gain();
+            gain += extraction.gain();
         }
-        tally
+        gain
     }
 }

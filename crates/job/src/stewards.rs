@@ -97,7 +97,7 @@ impl Stewards {
                 Ask::Tally => {
                     return Some(Answer::Tally(desk.notices.lock().tally.clone()).to_bytes());
                 }
-                Ask::Lease(_) | Ask::Progress(_) => {}
+                Ask::Lease(_) | Ask::Pass(_) | Ask::Progress(_) => {}
             }
             let (reply, answer) = oneshot::channel();
             desk.calls.send((ask, reply)).await.ok()?;
@@ -172,10 +172,8 @@ impl StewardHost {
     }
 
     fn post(&self) {
-        *self.notices.lock() = Notices {
-            quote: self.steward.quote(),
-            tally: self.steward.tally(),
-        };
+        let mut notices = self.notices.lock();
+        (notices.quote, notices.tally.gain) = (self.steward.quote(), self.steward.gain());
     }
 
     fn now_ms(&self) -> u64 {
@@ -237,11 +235,12 @@ impl StewardHost {
                     None => Answer::Elsewhere,
                 }
             }
+            Ask::Pass(passage) => Answer::Pass(self.steward.pass(passage, self.now_ms())),
             Ask::Progress(reports) => {
-                let now_ms = self.now_ms();
-                reports
-                    .iter()
-                    .for_each(|progress| self.steward.progress(progress, now_ms));
+                for progress in &reports {
+                    self.steward.progress(progress, self.now_ms());
+                    self.notices.lock().tally.count(progress);
+                }
                 Answer::Quote(self.steward.quote())
             }
             Ask::Quote | Ask::Tally => Answer::Elsewhere,

@@ -61,12 +61,13 @@ fn thread_seconds() -> f64 {
 
 impl Worker {
     fn new(crew: Arc<Crew>, name: String) -> Self {
+        let id = u128::from_le_bytes(regraft_diff::content_hash(b'W', name.as_bytes())) as u64;
         Self {
+            outbox: Outbox::new(crew.clone(), id),
             crew,
-            id: u128::from_le_bytes(regraft_diff::content_hash(b'W', name.as_bytes())) as u64,
+            id,
             name,
             searcher: None,
-            outbox: Outbox::default(),
         }
     }
 
@@ -143,9 +144,6 @@ impl Worker {
     /// Searches for the length of the lease. A flood of diffs is published as it comes, so that the
     /// store works on it meanwhile and little is under way at the deadline.
     fn serve(&mut self, stint: &mut Stint) {
-        if stint.credits == 0 {
-            return std::thread::sleep(PATIENCE);
-        }
         let job = stint.venue.job.clone();
         let end = Instant::now() + Duration::from_millis(stint.lease_ms);
         loop {
@@ -200,13 +198,11 @@ impl Worker {
     /// steward costs little, and a worker that is cut off stays useful.
     fn move_on(&mut self, stint: &mut Stint) -> Option<Leased> {
         // The next tile of a whole circuit overlaps this one, so it must include what was found.
-        let out_of_credit = stint.credits == 0;
-        let published = (stint.whole || out_of_credit).then(|| self.publish(stint, false));
+        let published = stint.whole.then(|| self.publish(stint, false));
         let held = Held {
             venue: stint.venue.clone(),
             lease: stint.lease,
             cost: stint.cost,
-            out_of_credit,
             published,
         };
         let (sender, next) = mpsc::channel();
@@ -268,6 +264,6 @@ impl Worker {
             progress.effort = Some(harvest.effort);
             diffs = harvest.diffs;
         }
-        self.outbox.send(&self.crew, &stint.venue, diffs, progress)
+        self.outbox.send(&stint.venue, diffs, progress)
     }
 }

@@ -14,7 +14,7 @@ use super::inputs::InputFile;
 use super::outcome::{Finished, Outcome, Subject, failure};
 use crate::Steward;
 use crate::learned::Earnings;
-use crate::protocol::{LeaseAsk, Progress, Work};
+use crate::protocol::{LeaseAsk, Progress, Tally, Work};
 use crate::report::StopReason;
 
 /// The steward's clock is made of tries, at about the rate of one core.
@@ -42,6 +42,7 @@ fn see_through(
     let mut bench = Bench {
         replica: Replica::in_memory(group, libraries.clone()),
         steward: Steward::new(session.options.seed),
+        tally: Tally::default(),
         spent: 0,
     };
     bench.save(batches)?;
@@ -57,11 +58,8 @@ fn see_through(
     }
     let mut finished = subject.write(&session.options.out, stopped?, false)?;
     finished.earnings = Earnings::of(&subject.follower)?;
-    finished.count(
-        &subject.follower,
-        bench.replica.stats(),
-        vec![bench.steward.tally()],
-    );
+    bench.tally.gain = bench.steward.gain();
+    finished.count(&subject.follower, bench.replica.stats(), vec![bench.tally]);
     (finished.workers, finished.report.search_seconds) = (Vec::new(), None);
     Ok(finished)
 }
@@ -69,6 +67,7 @@ fn see_through(
 struct Bench {
     replica: Replica,
     steward: Steward,
+    tally: Tally,
     /// Tries so far.
     spent: u64,
 }
@@ -152,17 +151,16 @@ impl Bench {
             let cost = grant.quote.cost - harvest.gain;
             let work = Work::of(&harvest, harvest.tries as f64 / (1e3 * TRIES_PER_MS as f64));
             let (exhausted, effort) = (harvest.exhausted, Some(harvest.effort));
-            self.steward.progress(
-                &Progress {
-                    lease: grant.lease,
-                    released: !grant.whole,
-                    exhausted,
-                    effort,
-                    work,
-                    worker: String::new(),
-                },
-                self.now_ms(),
-            );
+            let progress = Progress {
+                lease: grant.lease,
+                released: !grant.whole,
+                exhausted,
+                effort,
+                work,
+                worker: String::new(),
+            };
+            self.steward.progress(&progress, self.now_ms());
+            self.tally.count(&progress);
             let now = self.steward.quote().map_or(cost, |quote| quote.cost);
             standing
                 .removed

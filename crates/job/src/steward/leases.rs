@@ -7,19 +7,15 @@ use std::collections::BTreeMap;
 
 use regraft_diff::{DiffId, Tile};
 use regraft_extract::{Extractor, LeaseId};
-use rustc_hash::FxHashSet;
 
-use super::terms::Terms;
+use super::arrivals::Arrivals;
+use super::terms::{MS_PER_WORKER, Terms};
 use crate::protocol::{LeaseAsk, LeaseName, Progress};
 
 /// A lease lapses when it is overdue by its own length and this much.
 const GRACE_MS: u64 = 4_000;
 /// How long a worker's last diffs have to be saved, and then to reach the extractor.
 const HANDOVER_MS: u64 = 20_000;
-/// A lease that is extended because the store is behind gets this part of the usual time.
-const EXTENSION_DIVISOR: u64 = 3;
-/// At least this many of the diffs that reached the extractor last are remembered.
-const RECENT_DIFFS: usize = 100_000;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Stage {
@@ -31,6 +27,7 @@ enum Stage {
 }
 
 pub(super) struct Lease {
+    worker: u64,
     tile: LeaseId,
     pub gates: usize,
     pub whole: bool,
@@ -42,20 +39,11 @@ pub(super) struct Lease {
     awaited: Option<(DiffId, u64)>,
 }
 
-impl Lease {
-    /// Whether diffs that its worker has reported are still on their way to the extractor.
-    pub fn is_behind(&self) -> bool {
-        self.awaited.is_some()
-    }
-}
-
 #[derive(Default)]
 pub(super) struct Leases {
     open: BTreeMap<LeaseName, Lease>,
     /// The workers that found no room, and until when they are counted on to come back.
     turned_away: BTreeMap<u64, u64>,
-    /// The older and the newer half.
-    recent: [FxHashSet<DiffId>; 2],
 }
 
 impl Leases {
@@ -114,13 +102,12 @@ impl Leases {
         self.open.values().map(|lease| lease.owed_ms).sum()
     }
 
-    /// Notes that the extractor has been offered `diff`.
-    pub fn arrived(&mut self, diff: DiffId) {
-        if self.recent[1].len() >= RECENT_DIFFS {
-            self.recent.swap(0, 1);
-            self.recent[1].clear();
+    /// Keeps the leases of a worker that is waiting to publish, until it is due to ask again.
+    pub fn hold(&mut self, worker: u64, now_ms: u64) {
+        let until_ms = now_ms + 2 * MS_PER_WORKER * self.open.len() as u64 + GRACE_MS;
+        for lease in self.open.values_mut().filter(|it| it.worker == worker) {
+            lease.lapses_ms = lease.lapses_ms.max(until_ms);
         }
-        self.recent[1].insert(diff);
     }
 
     /// Takes a worker's report, and returns its lease if that is open.
@@ -140,12 +127,11 @@ impl Leases {
     }
 
     /// Frees the tiles whose diffs are all in, and those whose workers have fallen silent.
-    pub fn settle(&mut self, now_ms: u64, extractor: &mut Extractor) {
-        let recent = &self.recent;
+    pub fn settle(&mut self, arrivals: &Arrivals, now_ms: u64, extractor: &mut Extractor) {
         let is_over = |_: &LeaseName, lease: &mut Lease| {
-            lease.awaited.take_if(|(diff, until_ms)| {
-                *until_ms < now_ms || recent.iter().any(|half| half.contains(diff))
-            });
+            lease
+                .awaited
+                .take_if(|(diff, until_ms)| *until_ms < now_ms || arrivals.contains(*diff));
             lease.awaited.is_none() && (lease.stage == Stage::Returned || lease.lapses_ms < now_ms)
         };
         for (_, lease) in self.open.extract_if(.., is_over) {
@@ -171,6 +157,7 @@ impl Leases {
                 (
                     fresh,
                     Lease {
+                        worker: ask.worker,
                         tile: id,
                         gates,
                         whole,
@@ -183,7 +170,7 @@ impl Leases {
                 )
             }
         };
-        lease.lapses_ms = now_ms + 2 * terms.lease_ms + GRACE_MS;
+        lease.lapses_ms = now_ms + 2 * terms.lease_ms.max(terms.extension_ms) + GRACE_MS;
         (
             name,
             self.open.entry(name).insert_entry(lease).into_mut(),
@@ -210,9 +197,12 @@ impl Leases {
         // While the store is slow, tiles come back late. A new one would overlap them.
         let is_cramped = !lease.whole && !extractor.has_room(terms.tile_gates);
         let must_wait = is_cramped && self.handovers() > 0 && self.all_fit(terms, extractor);
-        let is_cut_short = ask.out_of_credit && !lease.whole;
-        if is_level || is_ahead || must_wait || is_cut_short {
-            lease.owed_ms = terms.lease_ms / if is_level { 1 } else { EXTENSION_DIVISOR };
+        if is_level || is_ahead || must_wait {
+            lease.owed_ms = if is_level {
+                terms.lease_ms
+            } else {
+                terms.extension_ms
+            };
             return Some((name, lease));
         }
         // The sweep reaches the tile that was just searched last, so it is safe to count it as free.

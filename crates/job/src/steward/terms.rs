@@ -10,26 +10,25 @@ const SLACK: f64 = 1.4;
 const SPARE_TILES: f64 = 1.2;
 const MIN_LEASE_MS: f64 = 150.0;
 const MAX_LEASE_MS: f64 = 10_000.0;
-/// With this much more for each worker, an extractor's load does not grow with the cluster.
-const LEASE_MS_PER_WORKER: f64 = 10.0;
+/// A worker waits this long between two requests for each worker on its circuit, so a steward's load
+/// does not grow with the cluster.
+pub(crate) const MS_PER_WORKER: u64 = 10;
+/// A lease that is extended because the store is behind gets this part of the usual time.
+const EXTENSION_SHARE: f64 = 1.0 / 3.0;
 /// With this much for each gate, cutting and opening a tile are a small part of its lease.
 const LEASE_MS_PER_GATE: f64 = 0.008;
 /// With this much for each gate in all tiles together, cutting them is a small part of the steward's
 /// one core.
 const LEASE_MS_PER_LEASED_GATE: f64 = 0.002;
-/// What the first pass takes. Until every gate has had that, leases are no longer.
+/// What the first pass takes. Until every gate has had that, leases are no longer, so that the store
+/// starts on its diffs at once.
 const FIRST_PASS_MS_PER_GATE: f64 = 0.005;
 /// Leases grow with the time that each worker has spent here, as walks do.
 const LEASE_SHARE_OF_SPENT: f64 = 0.05;
-/// This many workers find diffs faster than one core takes them in. Unchecked, their backlog would
-/// hold up the selections too, so they share a window of diffs that may be under way.
-const THRONG: usize = 48;
-const THRONG_WINDOW_DIFFS: usize = 24_000;
-const THRONG_LEAST_CREDITS: usize = 32;
-/// Their steward is busy, so it cuts fewer tiles: a millisecond of lease for each gate, up to this.
-const THRONG_LEASE_MS: f64 = 8_000.0;
+/// A lease may publish one diff for each gate of its tile, and this many more.
+const SPARE_CREDITS: usize = 64;
 /// What an extractor spends on its feed each second, for all workers together.
-const FEED_BYTES_PER_S: f64 = 4e6;
+const FEED_BYTES_PER_S: f64 = 2e6;
 const MAX_FEED_BYTES: f64 = 1e6;
 
 /// The terms of one lease.
@@ -37,6 +36,7 @@ const MAX_FEED_BYTES: f64 = 1e6;
 pub(crate) struct Terms {
     pub tile_gates: usize,
     pub lease_ms: u64,
+    pub extension_ms: u64,
     /// The most diffs that the lease may publish.
     pub credits: u32,
     pub feed_bytes: usize,
@@ -56,34 +56,22 @@ impl Terms {
         } else {
             share.clamp(MIN_TILE_GATES, MAX_TILE_GATES)
         };
+        let (tile, turn_ms) = (tile_gates as f64, MS_PER_WORKER as f64 * crowd);
         let is_fresh = spent_s * 1e3 < FIRST_PASS_MS_PER_GATE * gates as f64;
-        let ms_per_gate = if is_fresh {
-            FIRST_PASS_MS_PER_GATE
+        let lease_ms = if is_fresh {
+            MIN_LEASE_MS.max(FIRST_PASS_MS_PER_GATE * tile)
         } else {
-            LEASE_MS_PER_GATE
+            (MIN_LEASE_MS + turn_ms)
+                .max(LEASE_MS_PER_GATE * tile)
+                .max(LEASE_MS_PER_LEASED_GATE * crowd * tile)
+                .max(LEASE_SHARE_OF_SPENT * 1e3 * spent_s / crowd)
         };
-        let lease_ms = (MIN_LEASE_MS + LEASE_MS_PER_WORKER * crowd)
-            .max(ms_per_gate * tile_gates as f64)
-            .max(if is_fresh {
-                0.0
-            } else {
-                LEASE_MS_PER_LEASED_GATE * crowd * tile_gates as f64
-            })
-            .max(LEASE_SHARE_OF_SPENT * 1e3 * spent_s / crowd)
-            .max(if workers >= THRONG {
-                THRONG_LEASE_MS.min(tile_gates as f64)
-            } else {
-                0.0
-            })
-            .min(MAX_LEASE_MS);
-        let credits = match workers {
-            ..THRONG => 64 + tile_gates,
-            _ => (THRONG_WINDOW_DIFFS / workers).max(THRONG_LEAST_CREDITS),
-        };
+        let lease_ms = lease_ms.min(MAX_LEASE_MS);
         Self {
             tile_gates,
             lease_ms: lease_ms as u64,
-            credits: credits as u32,
+            extension_ms: (EXTENSION_SHARE * lease_ms).max(turn_ms).min(MAX_LEASE_MS) as u64,
+            credits: (SPARE_CREDITS + tile_gates) as u32,
             feed_bytes: (FEED_BYTES_PER_S * lease_ms / 1e3 / crowd).min(MAX_FEED_BYTES) as usize,
         }
     }
@@ -96,9 +84,9 @@ mod tests {
     #[test]
     fn an_extractor_grants_at_most_a_hundred_leases_a_second() {
         for workers in [1, 25, 400, 1000] {
-            let terms = Terms::new(2_000_000, workers, 0.0);
+            let terms = Terms::new(2_000_000, workers, 100.0);
             assert!(
-                workers as u64 * 1000 / terms.lease_ms <= 100,
+                workers as u64 * 1000 / terms.lease_ms.min(terms.extension_ms) <= 100,
                 "{workers}: {terms:?}"
             );
             assert!(

@@ -3,49 +3,73 @@
 //! Whatever has queued up behind a slow save or a busy steward goes out together, so a backlog
 //! costs one round trip and not one for each harvest.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use regraft_diff::{GateId, Placed};
+use regraft_diff::{GateId, Placed, RewriteId};
 use regraft_node::Error;
 use regraft_store::{Batch, GroupId, Record};
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::sleep;
 
 use super::Crew;
 use super::venue::Venue;
-use crate::protocol::{Answer, Ask, Progress};
+use crate::protocol::{Answer, Ask, Passage, Progress};
 use crate::service::ask_steward;
+use crate::steward::{LEAST_WINDOW, MS_PER_WORKER};
 
 /// How long after a job's end its diffs are still worth saving, for a later `fetch`.
 const GRACE: Duration = Duration::from_secs(30);
 const RETRY: Duration = Duration::from_millis(250);
 const MAX_TOGETHER: usize = 64;
+/// This many steps of a new rewrite cost a replica about as much as a small diff.
+const STEPS_PER_LOAD: usize = 200;
 
 /// Ends once a harvest is saved and reported, or given up.
 pub(super) type Delivery = oneshot::Receiver<()>;
 
+/// Bytes that count towards [`Crew::has_outbox_room`] until this is dropped.
+struct Charge(Arc<Crew>, usize);
+
+impl Charge {
+    fn new(crew: &Arc<Crew>, bytes: usize) -> Self {
+        crew.outbox_bytes.fetch_add(bytes, Relaxed);
+        Self(crew.clone(), bytes)
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.0.outbox_bytes.fetch_sub(self.1, Relaxed);
+    }
+}
+
 /// What the steward is told once a harvest is saved. Dropping it ends the [`Delivery`].
-type Notice = (Progress, oneshot::Sender<()>);
+type Notice = (Progress, (oneshot::Sender<()>, Charge));
 
 struct Parcel {
     diffs: Vec<Placed>,
-    bytes: usize,
+    _charge: Charge,
     ticket: (Instant, u64),
     notice: Notice,
 }
 
-struct Lane {
-    venue: Arc<Venue>,
+/// One lane for each circuit, so that a circuit whose replicas are away holds up no other.
+pub(super) struct Outbox {
+    crew: Arc<Crew>,
+    worker: u64,
     /// Bounded by [`Crew::has_outbox_room`], which workers heed.
-    parcels: mpsc::UnboundedSender<Parcel>,
+    lanes: HashMap<GroupId, (Arc<Venue>, mpsc::UnboundedSender<Parcel>)>,
 }
 
-/// One lane for each circuit, so that a circuit whose replicas are away holds up no other.
-#[derive(Default)]
-pub(super) struct Outbox {
-    lanes: HashMap<GroupId, Lane>,
+/// Carries one worker's harvests to one circuit.
+#[derive(Clone)]
+struct Courier {
+    crew: Arc<Crew>,
+    worker: u64,
+    venue: Arc<Venue>,
 }
 
 /// The memory that `diffs` hold. A rewrite that others also hold is counted in part.
@@ -54,102 +78,140 @@ fn weight(diffs: &[Placed]) -> usize {
         let rewrite = placed.rewrite.memory_bytes() / Arc::strong_count(&placed.rewrite);
         size_of::<Placed>() + size_of::<GateId>() * placed.diff.spent().count() + rewrite
     };
-    size_of::<Parcel>() + diffs.iter().map(weight).sum::<usize>()
+    diffs.iter().map(weight).sum()
+}
+
+/// See [`Passage::load`].
+fn load(batch: &Batch) -> u32 {
+    let load = |record: &Record| match record {
+        Record::Rewrite(rewrite) => 1 + rewrite.steps().len() / STEPS_PER_LOAD,
+        _ => 1,
+    };
+    batch.records.iter().map(load).sum::<usize>() as u32
 }
 
 impl Outbox {
+    pub fn new(crew: Arc<Crew>, worker: u64) -> Self {
+        Self {
+            crew,
+            worker,
+            lanes: HashMap::new(),
+        }
+    }
+
     /// Saves `diffs` after this worker's earlier ones, then tells the steward.
-    pub fn send(
-        &mut self,
-        crew: &Arc<Crew>,
-        venue: &Arc<Venue>,
-        diffs: Vec<Placed>,
-        progress: Progress,
-    ) -> Delivery {
-        self.lanes.retain(|_, lane| !lane.venue.is_over(GRACE));
-        let lane = self.lanes.entry(venue.entry.spec.id).or_insert_with(|| {
+    pub fn send(&mut self, venue: &Arc<Venue>, diffs: Vec<Placed>, progress: Progress) -> Delivery {
+        self.lanes.retain(|_, (venue, _)| !venue.is_over(GRACE));
+        let (_, lane) = self.lanes.entry(venue.entry.spec.id).or_insert_with(|| {
             let ((parcels, to_save), (notices, to_report)) =
                 (mpsc::unbounded_channel(), mpsc::unbounded_channel());
-            crew.runtime
-                .spawn(save_all(crew.clone(), venue.clone(), to_save, notices));
-            crew.runtime
-                .spawn(report_all(crew.clone(), venue.clone(), to_report));
-            Lane {
+            let courier = Courier {
+                crew: self.crew.clone(),
+                worker: self.worker,
                 venue: venue.clone(),
-                parcels,
-            }
+            };
+            let runtime = &self.crew.runtime;
+            runtime.spawn(courier.clone().save_all(to_save, notices));
+            runtime.spawn(courier.report_all(to_report));
+            (venue.clone(), parcels)
         });
-        let (ticket, bytes) = ((Instant::now(), rand::random()), weight(&diffs));
+        let ticket = (Instant::now(), rand::random());
         venue.state.lock().unsaved.insert(ticket);
-        crew.outbox_bytes.fetch_add(bytes, Relaxed);
         let (done, delivery) = oneshot::channel();
-        let _stopping = lane.parcels.send(Parcel {
+        let notice_charge = Charge::new(&self.crew, size_of::<Parcel>());
+        let _stopping = lane.send(Parcel {
+            _charge: Charge::new(&self.crew, weight(&diffs)),
             diffs,
-            bytes,
             ticket,
-            notice: (progress, done),
+            notice: (progress, (done, notice_charge)),
         });
         delivery
     }
 }
 
-async fn save_all(
-    crew: Arc<Crew>,
-    venue: Arc<Venue>,
-    mut lane: mpsc::UnboundedReceiver<Parcel>,
-    notices: mpsc::UnboundedSender<Notice>,
-) {
-    let mut parcels = Vec::new();
-    while lane.recv_many(&mut parcels, MAX_TOGETHER).await > 0 {
-        let batches = {
-            let state = venue.state.lock();
-            let diffs = parcels.iter().flat_map(|parcel| &parcel.diffs);
-            Batch::of_diffs(diffs, |rewrite| state.saved_rewrites.contains(&rewrite))
+impl Courier {
+    async fn save_all(
+        self,
+        mut lane: mpsc::UnboundedReceiver<Parcel>,
+        notices: mpsc::UnboundedSender<Notice>,
+    ) {
+        let (venue, mut parcels) = (&self.venue, Vec::new());
+        while lane.recv_many(&mut parcels, MAX_TOGETHER).await > 0 {
+            if let Err(cause) = self.save(self.batches(&parcels)).await
+                && !venue.is_over(Duration::ZERO)
+                && !matches!(cause, Error::Deleted)
+            {
+                tracing::warn!(%cause, circuit = venue.entry.name, "a harvest was dropped");
+            }
+            for parcel in parcels.drain(..) {
+                venue.state.lock().unsaved.remove(&parcel.ticket);
+                let _stopping = notices.send(parcel.notice);
+            }
+        }
+    }
+
+    fn batches(&self, parcels: &[Parcel]) -> Vec<Batch> {
+        let diffs = || parcels.iter().flat_map(|parcel| &parcel.diffs);
+        let mut saved: HashSet<RewriteId> = diffs().map(|placed| placed.diff.rewrite).collect();
+        self.venue.keep_saved(&mut saved);
+        Batch::of_diffs(diffs(), |rewrite| saved.contains(&rewrite))
+    }
+
+    async fn save(&self, batches: Vec<Batch>) -> Result<(), Error> {
+        let Self { crew, venue, .. } = self;
+        for batch in batches {
+            self.wait_for_passage(&batch).await;
+            while let Err(cause) = crew.client.save(&venue.entry.spec, batch.clone()).await {
+                if cause.is_permanent() || venue.is_over(GRACE) {
+                    return Err(cause);
+                }
+                sleep(RETRY).await;
+            }
+            venue.holds(batch.records.iter().filter_map(|record| match record {
+                Record::Rewrite(rewrite) => Some(rewrite.id()),
+                _ => None,
+            }));
+        }
+        Ok(())
+    }
+
+    /// Waits for as long as a steward says so, unless every worker could send such a batch at once.
+    async fn wait_for_passage(&self, batch: &Batch) {
+        let (crowd, load) = (u64::from(self.venue.crowd()), load(batch));
+        let last = batch.records.iter().rev().find_map(Record::as_diff);
+        let Some(last) = last.filter(|_| 2 * crowd * u64::from(load) > u64::from(LEAST_WINDOW))
+        else {
+            return;
         };
-        if let Err(cause) = save(&crew, &venue, batches).await
-            && !venue.is_over(Duration::ZERO)
-            && !matches!(cause, Error::Deleted)
+        let ask = Ask::Pass(Passage {
+            worker: self.worker,
+            last: last.id(),
+            load,
+        });
+        while !self.venue.is_over(GRACE)
+            && let Some(Answer::Pass(false)) = self.ask(&ask).await
         {
-            tracing::warn!(%cause, circuit = venue.entry.name, "a harvest was dropped");
-        }
-        for parcel in parcels.drain(..) {
-            // The notice still counts towards the outbox's bound.
-            crew.outbox_bytes
-                .fetch_sub(parcel.bytes - size_of::<Parcel>(), Relaxed);
-            venue.state.lock().unsaved.remove(&parcel.ticket);
-            let _stopping = notices.send(parcel.notice);
+            let turn = Duration::from_millis(MS_PER_WORKER * crowd);
+            sleep(turn.mul_f64(rand::random_range(0.0..2.0))).await;
         }
     }
-}
 
-async fn save(crew: &Crew, venue: &Venue, batches: Vec<Batch>) -> Result<(), Error> {
-    for batch in batches {
-        while let Err(cause) = crew.client.save(&venue.entry.spec, batch.clone()).await {
-            if cause.is_permanent() || venue.is_over(GRACE) {
-                return Err(cause);
+    async fn report_all(self, mut lane: mpsc::UnboundedReceiver<Notice>) {
+        let mut notices = Vec::new();
+        while lane.recv_many(&mut notices, MAX_TOGETHER).await > 0 {
+            let (reports, _deliveries): (Vec<_>, Vec<_>) = notices.drain(..).unzip();
+            let ask = Ask::Progress(reports);
+            loop {
+                match self.ask(&ask).await {
+                    Some(Answer::Quote(quote)) => break self.venue.hear(quote),
+                    _ if self.venue.is_over(GRACE) => break,
+                    _ => sleep(RETRY).await,
+                }
             }
-            tokio::time::sleep(RETRY).await;
         }
-        venue.holds(batch.records.iter().filter_map(|record| match record {
-            Record::Rewrite(rewrite) => Some(rewrite.id()),
-            _ => None,
-        }));
     }
-    Ok(())
-}
 
-async fn report_all(crew: Arc<Crew>, venue: Arc<Venue>, mut lane: mpsc::UnboundedReceiver<Notice>) {
-    let mut notices = Vec::new();
-    while lane.recv_many(&mut notices, MAX_TOGETHER).await > 0 {
-        let (reports, _deliveries): (Vec<_>, Vec<_>) = notices.drain(..).unzip();
-        let (bytes, ask) = (reports.len() * size_of::<Parcel>(), Ask::Progress(reports));
-        loop {
-            match ask_steward(&crew.client, &venue.entry.spec, &ask).await {
-                Some(Answer::Quote(quote)) => break venue.hear(quote),
-                _ if venue.is_over(GRACE) => break,
-                _ => tokio::time::sleep(RETRY).await,
-            }
-        }
-        crew.outbox_bytes.fetch_sub(bytes, Relaxed);
+    async fn ask(&self, ask: &Ask) -> Option<Answer> {
+        ask_steward(&self.crew.client, &self.venue.entry.spec, ask).await
     }
 }

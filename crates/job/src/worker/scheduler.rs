@@ -36,7 +36,6 @@ pub(super) struct Held {
     pub venue: Arc<Venue>,
     pub lease: LeaseName,
     pub cost: Cost,
-    pub out_of_credit: bool,
     /// What must be saved before another tile of the same circuit is worth having.
     pub published: Option<Delivery>,
 }
@@ -60,13 +59,7 @@ impl Crew {
         mut held: Option<Held>,
     ) -> Option<Leased> {
         if let Some(published) = held.as_mut().and_then(|held| held.published.take()) {
-            // Asking for credit any sooner would add to the backlog that holds the diffs up.
-            let patience = if held.as_ref().is_some_and(|held| held.out_of_credit) {
-                LEASE_TIMEOUT
-            } else {
-                MAX_UNSAVED
-            };
-            let _late = timeout(patience, published).await;
+            let _late = timeout(MAX_UNSAVED, published).await;
         }
         let mut stranded = false;
         loop {
@@ -208,7 +201,6 @@ impl Crew {
         };
         let ask = Ask::Lease(LeaseAsk {
             worker,
-            out_of_credit: held.is_some_and(|held| held.out_of_credit),
             held: held.map(|held| (held.lease, held.cost)),
             expected_workers: (share * (nodes * self.threads) as f64).round() as u32,
             feed: self.client.cluster().map(|_| venue.state.lock().feed),

@@ -102,6 +102,18 @@ impl Venue {
         self.state.lock().quote = Some((quote, Instant::now()));
     }
 
+    /// How many workers were here when the steward was last heard, and at least one.
+    pub fn crowd(&self) -> u32 {
+        let quote = self.state.lock().quote.and_then(|(quote, _)| quote);
+        quote.map_or(1, |quote| quote.crowd.max(1))
+    }
+
+    /// Leaves those of `rewrites` that the circuit's group is known to hold.
+    pub fn keep_saved(&self, rewrites: &mut HashSet<RewriteId>) {
+        let saved = &self.state.lock().saved_rewrites;
+        rewrites.retain(|rewrite| saved.contains(rewrite));
+    }
+
     /// Notes that the circuit's group holds these rewrites, so that diffs can go without them.
     pub fn holds(&self, rewrites: impl IntoIterator<Item = RewriteId>) {
         let saved = &mut self.state.lock().saved_rewrites;

@@ -107,7 +107,6 @@ impl Machine {
     pub fn lease(&mut self, now_ms: u64) -> Option<Snapshot> {
         let ask = LeaseAsk {
             worker: 0,
-            out_of_credit: false,
             held: None,
             expected_workers: 3,
             feed: Default::default(),
