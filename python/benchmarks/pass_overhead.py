@@ -9,11 +9,14 @@ from tempfile import TemporaryDirectory
 from time import perf_counter
 from unittest.mock import patch
 
+import numpy as np
 from pytket.circuit import Circuit, OpType
 from qiskit import QuantumCircuit, qasm2
 from qiskit.converters import circuit_to_dag
+from qiskit.transpiler import PassManager
 
 from regraft import Report, optimize
+from regraft._api import Options
 from regraft._program import program
 from regraft.pytket import RegraftPass as PytketPass
 from regraft.qiskit import RegraftPass as QiskitPass
@@ -26,6 +29,16 @@ def generated(gates: int) -> QuantumCircuit:
         path = Path(folder, "circuit.qasm")
         subprocess.run([program(), "generate", f"--gates={gates}", "--out", path], check=True)
         return qasm2.load(path)
+
+
+def with_distinct_angles(circuit: QuantumCircuit) -> QuantumCircuit:
+    result, rng = circuit.copy_empty_like(), np.random.default_rng(0)
+    for gate in circuit.data:
+        if gate.name == "rz":
+            result.rz(rng.uniform(-3, 3), *gate.qubits)
+        else:
+            result.append(gate)
+    return result
 
 
 def to_pytket(circuit: QuantumCircuit) -> Circuit:
@@ -46,10 +59,12 @@ def measure(name: str, run_pass: Callable[[], object]) -> None:
         return report
 
     with patch("regraft._exchange.optimize", timed):
-        run_pass()
-    start, sent, returned = marks
-    back = perf_counter() - returned
-    print(f"{name}: out {sent - start:.2f} s, program {returned - sent:.2f} s, back {back:.2f} s")
+        result = run_pass()
+    start, sent, returned, end = *marks, perf_counter()
+    del result
+    out, back = sent - start, end - returned
+    print(f"{name}: whole {end - start:.2f} s, out {out:.2f} s, back {back:.2f} s", end=", ")
+    print(f"added {out + back:.2f} s")
 
 
 def main() -> None:
@@ -57,11 +72,20 @@ def main() -> None:
     parser.add_argument("--gates", type=int, default=500_000)
     parser.add_argument("--time", type=float, default=10)
     parser.add_argument("--threads", type=int)
+    parser.add_argument("--distinct-angles", action="store_true", help="make every angle random")
+    parser.add_argument("--only", choices=["qiskit", "pytket"])
     args = parser.parse_args()
     circuit = generated(args.gates)
-    dag, tket = circuit_to_dag(circuit), to_pytket(circuit)
-    measure("qiskit", lambda: QiskitPass(time=args.time, threads=args.threads).run(dag))
-    measure("pytket", lambda: PytketPass(time=args.time, threads=args.threads).apply(tket))
+    if args.distinct_angles:
+        circuit = with_distinct_angles(circuit)
+    options: Options = {"time": args.time, "threads": args.threads}
+    if args.only != "pytket":
+        dag = circuit_to_dag(circuit)
+        measure("qiskit pass", lambda: QiskitPass(**options).run(dag))
+        measure("qiskit pass manager", lambda: PassManager([QiskitPass(**options)]).run(circuit))
+    if args.only != "qiskit":
+        tket = to_pytket(circuit)
+        measure("pytket pass", lambda: PytketPass(**options).apply(tket))
 
 
 if __name__ == "__main__":

@@ -3,13 +3,19 @@
 Gates go by name. Any other operation stays here, and is sent as a `delay` on its wires whose length
 is its number, so that nothing crosses it and the very same object comes back. Classical wires are
 sent as spare qubits. Parameters go as inputs called `s0`, `s1`, and so on.
+
+A long circuit repeats its lines, and their two halves even more. So each distinct gate, list of
+wires and line is converted once, in both directions, and the rest are looked up.
 """
 
+import gc
 import math
 import os
 import re
 from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from dataclasses import dataclass
 from fractions import Fraction
 from functools import cache
 from pathlib import Path
@@ -22,13 +28,14 @@ from regraft._results import CircuitReport
 Angle = Any
 """A float, or one of the compiler's own expressions."""
 
+Gate = TypeVar("Gate")
 Operation = TypeVar("Operation")
+Result = TypeVar("Result")
 
 PASS_SECONDS = 10.0
 
 _TERM = re.compile(r"[+-]?(?:e-|[^+-])+")
 _FACTOR = re.compile(r"([*/]?)([^*/]+)")
-_GATE = re.compile(r"(\w+)(?:\((.*)\))? q\[(\d+)\](?:,q\[(\d+)\])?;")
 
 
 def pass_options(options: Options) -> Options:
@@ -43,6 +50,27 @@ def pass_options(options: Options) -> Options:
     return options
 
 
+@contextmanager
+def _collector_paused() -> Iterator[None]:
+    """Pauses the cycle collector, which would walk a circuit's objects again and again in vain."""
+    was_enabled = gc.isenabled()
+    gc.disable()
+    try:
+        yield
+    finally:
+        if was_enabled:
+            gc.enable()
+
+
+@dataclass(frozen=True)
+class Builder(Generic[Gate, Operation, Result]):
+    """How a compiler makes a gate from its name and angles, places it, and makes a circuit."""
+
+    gate: Callable[[str, list[Angle]], Gate]
+    place: Callable[[Gate, tuple[Any, ...]], Operation]
+    circuit: Callable[[Iterator[Operation]], Result]
+
+
 class Exchange(Generic[Operation]):
     """One circuit on its way out. Angles are in units of a half turn if `in_half_turns`."""
 
@@ -54,7 +82,6 @@ class Exchange(Generic[Operation]):
         self._symbols: dict[Hashable, str] = {}
         self._expressions: list[Angle] = []
         self._kept: list[Operation] = []
-        self._lines: list[str] = []
         self._in_half_turns = in_half_turns
         self._definitions = definitions
 
@@ -68,33 +95,38 @@ class Exchange(Generic[Operation]):
             parts.append(f"{factor!r}*{self._symbols[expression]}")
         return "+".join(parts)
 
-    def gate(self, name: str, angles: Sequence[str], qubits: Iterable[Hashable]) -> None:
-        """Appends a gate that the program knows, with angles from `linear`."""
-        head = f"{name}({','.join(angles)})" if angles else name
-        self._lines.append(f"{head} {','.join(map(self._wires.__getitem__, qubits))};\n")
+    def gate(self, name: str, angles: Sequence[str]) -> str:
+        """The first half of the line for a gate that the program knows. Angles are `linear`."""
+        return f"{name}({','.join(angles)})" if angles else name
 
-    def keep(self, operation: Operation, wires: Iterable[Hashable]) -> None:
-        """Appends an operation that must stay as it is, in its place on each of `wires`."""
+    def name(self, qubit: Hashable) -> str:
+        """What a qubit is called in the text."""
+        return self._wires[qubit]
+
+    def operands(self, qubits: Iterable[Hashable]) -> str:
+        """The second half of a gate's line."""
+        return f" {','.join(map(self._wires.__getitem__, qubits))};\n"
+
+    def keep(self, operation: Operation, wires: Iterable[Hashable]) -> str:
+        """The line for an operation that must stay as it is, in its place on each of `wires`."""
         # A statement needs a wire, so operations that have none share a spare one.
         names = [
             self._wires.setdefault(wire, f"q[{len(self._wires)}]") for wire in [*wires] or [()]
         ]
-        self._lines.append(f"delay[{len(self._kept)}dt] {','.join(names)};\n")
         self._kept.append(operation)
+        return f"delay[{len(self._kept) - 1}dt] {','.join(names)};\n"
 
     def run(
-        self,
-        options: Options,
-        make_gate: Callable[[str, list[Angle], list[Any]], Operation],
-        append_all: Callable[[Iterable[Operation]], None],
-    ) -> tuple[CircuitReport, Angle]:
-        """Optimises the circuit and gives the result to `append_all`, while its proof is checked.
+        self, lines: Iterable[str], options: Options, builder: Builder[Gate, Operation, Result]
+    ) -> tuple[Result, Angle, CircuitReport]:
+        """Optimises the circuit of `lines`, and builds the result while its proof is checked.
 
-        Returns the report, and the global phase to add to the result.
+        Returns the result, the global phase to add to it, and the report.
         """
         with TemporaryDirectory(prefix="regraft-") as folder, ThreadPoolExecutor(1) as checker:
             source = Path(folder, "circuit.qasm")
-            source.write_text(self._text(), encoding="utf-8")
+            with _collector_paused():
+                source.write_text(self._text(lines), encoding="utf-8")
             (report,) = optimize(source, Path(folder, "out"), **options).circuits
             verdict = checker.submit(
                 verify,
@@ -105,26 +137,34 @@ class Exchange(Generic[Operation]):
                 coupling=options.get("coupling"),
                 threads=options.get("threads"),
             )
-            append_all(self._read(report.output, make_gate))
-            return report, self._evaluate(verdict.result().global_phase)
+            with _collector_paused():
+                result = builder.circuit(self._read(report.output, builder))
+            return result, self._evaluate(verdict.result().global_phase), report
 
-    def _text(self) -> str:
-        inputs = [f"input float[64] {name};\n" for name in self._symbols.values()]
-        register = f"qubit[{len(self._wires)}] q;\n"
-        return "".join(["OPENQASM 3.0;\n", self._definitions, *inputs, register, *self._lines])
+    def _text(self, lines: Iterable[str]) -> str:
+        # The lines come first, since making them names the symbols and the spare wires.
+        body = "".join(lines)
+        inputs = "".join(f"input float[64] {name};\n" for name in self._symbols.values())
+        return f"OPENQASM 3.0;\n{self._definitions}{inputs}qubit[{len(self._wires)}] q;\n{body}"
 
-    def _read(
-        self, path: Path, make_gate: Callable[[str, list[Angle], list[Any]], Operation]
-    ) -> Iterator[Operation]:
-        evaluate = cache(self._evaluate)
+    def _read(self, path: Path, builder: Builder[Gate, Operation, Result]) -> Iterator[Operation]:
+        wires = {name: wire for wire, name in self._wires.items()}
+
+        @cache
+        def gate(text: str) -> Gate:
+            name, _, angle = text.partition("(")
+            return builder.gate(name, [self._evaluate(angle[:-1])] if angle else [])
+
+        @cache
+        def qubits(text: str) -> tuple[Hashable, ...]:
+            return tuple(map(wires.__getitem__, text[:-1].split(",")))
 
         @cache
         def operation(line: str) -> Operation:
-            if gate := _GATE.fullmatch(line):
-                name, angle, *wires = gate.groups()
-                qubits = [self._qubits[int(wire)] for wire in wires if wire]
-                return make_gate(name, [evaluate(angle)] if angle else [], qubits)
-            return self._kept[int(line.removeprefix("delay[").partition("dt]")[0])]
+            if line.startswith("delay["):
+                return self._kept[int(line.removeprefix("delay[").partition("dt]")[0])]
+            head, _, operands = line.rpartition(" ")
+            return builder.place(gate(head), qubits(operands))
 
         _, _, statements = path.read_text(encoding="utf-8").partition("] q;\n")
         return map(operation, statements.splitlines())

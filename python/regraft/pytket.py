@@ -1,6 +1,8 @@
 """A compiler pass for pytket."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator, Sequence
+from functools import cache, partial
+from itertools import starmap
 from typing import Unpack
 
 from pytket._tket.circuit import BarrierOp
@@ -8,17 +10,20 @@ from pytket.circuit import Circuit, Op, OpType, UnitID
 from pytket.passes import BasePass, CustomPass
 from sympy import Expr
 
+from regraft import _pytket_graph
 from regraft._api import Options
-from regraft._exchange import Angle, Exchange, pass_options
+from regraft._exchange import Angle, Builder, Exchange, pass_options
 
 __all__ = ["RegraftPass"]
 
-_Command = tuple[Op, list[UnitID], str | None]
+_Command = tuple[Op, Sequence[UnitID], str | None]
 
-_SAME_NAME = (
-    "H X Y Z S Sdg T Tdg V Vdg SX SXdg Rx Ry Rz U1 U2 U3 TK1 CX CY CZ CH CS CSdg CSX CRx CRy CRz "
-    "CU1 CU3 ECR SWAP ZZMax CCX CSWAP BRIDGE"
-)
+# From this many wires on, walking the graph is quicker than pytket's list of commands.
+_WIDE = 200
+
+_PLAIN = "H X Y Z S Sdg T Tdg V Vdg SX SXdg CX CY CZ CH CS CSdg CSX ECR SWAP ZZMax CCX CSWAP BRIDGE"
+_SAME_NAME = f"{_PLAIN} Rx Ry Rz U1 U2 U3 TK1 CRx CRy CRz CU1 CU3"
+_WITHOUT_ANGLES = {OpType[name] for name in f"{_PLAIN} ISWAPMax noop".split()}
 _NAMES: dict[OpType, str] = {OpType[name]: name.lower() for name in _SAME_NAME.split()} | {
     OpType.ISWAPMax: "iswap",
     OpType.noop: "id",
@@ -50,33 +55,46 @@ def RegraftPass(**options: Unpack[Options]) -> BasePass:
 
 
 def _optimize(circuit: Circuit, options: Options) -> Circuit:
-    result = _without_commands(circuit)
-
-    def append_all(commands: Iterable[_Command]) -> None:
-        for op, units, group in commands:
-            named = {} if group is None else {"opgroup": group}
-            if isinstance(op, BarrierOp):
-                result.add_barrier(units, op.data)
-            else:
-                result.add_gate(op, units, **named)
-
-    _, phase = _export(circuit).run(options, _make_gate, append_all)
-    result.add_phase(circuit.phase + phase)
-    _copy_boundary(circuit, result)
-    return result
-
-
-def _export(circuit: Circuit) -> Exchange[_Command]:
+    """`circuit` is pytket's copy of the user's circuit, and may be changed."""
     exchange: Exchange[_Command]
     exchange = Exchange(circuit.qubits, in_half_turns=True, definitions=_DEFINITIONS)
-    for command in circuit:
+    is_wide = circuit.n_qubits + circuit.n_bits >= _WIDE
+    from_graph = is_wide and _pytket_graph.is_listable(circuit, set(_NAMES))
+    lines = (_lines_of_graph if from_graph else _lines_of_commands)(circuit, exchange)
+    builder = Builder(_make_gate, _place, partial(_rebuild, circuit))
+    result, phase, _ = exchange.run(lines, options, builder)
+    return result.add_phase(circuit.phase + phase)
+
+
+def _lines_of_commands(circuit: Circuit, exchange: Exchange[_Command]) -> Iterator[str]:
+    head = cache(partial(_head, exchange))
+    for command in circuit.get_commands():
         op, units, group = command.op, command.args, command.opgroup
-        name = _NAMES.get(op.type)
-        if name and group is None:
-            exchange.gate(name, [exchange.linear(*_as_linear(each)) for each in op.params], units)
+        if group is None and (kind := op.type) in _NAMES:
+            yield head(kind, *op.params) + exchange.operands(units)
         else:
-            exchange.keep((op, units, group), units)
-    return exchange
+            yield exchange.keep((op, units, group), units)
+
+
+def _lines_of_graph(circuit: Circuit, exchange: Exchange[_Command]) -> Iterator[str]:
+    meanings = _pytket_graph.describe(circuit, _WITHOUT_ANGLES)
+    units: list[UnitID] = [*circuit.qubits, *circuit.bits]
+
+    @cache
+    def lines(description: str, wires: tuple[int, ...]) -> str:
+        on = [units[wire] for wire in wires]
+        return "".join(
+            _head(exchange, op.type, *op.params) + exchange.operands(on)
+            if op.type in _NAMES
+            else exchange.keep((op, on, None), on)
+            for op in meanings[description]
+        )
+
+    yield from starmap(lines, _pytket_graph.walk(circuit))
+
+
+def _head(exchange: Exchange[_Command], kind: OpType, *angles: Angle) -> str:
+    return exchange.gate(_NAMES[kind], [exchange.linear(*_as_linear(each)) for each in angles])
 
 
 def _as_linear(angle: Angle) -> tuple[float, list[tuple[float, Angle]]]:
@@ -88,8 +106,26 @@ def _as_linear(angle: Angle) -> tuple[float, list[tuple[float, Angle]]]:
     return float(constant), [(float(factor), rest) for factor, rest in factored]
 
 
-def _make_gate(name: str, angles: list[Angle], qubits: list[UnitID]) -> _Command:
-    return Op.create(_TYPES[name], angles), qubits, None
+def _make_gate(name: str, angles: list[Angle]) -> Op:
+    return Op.create(_TYPES[name], angles)
+
+
+def _place(op: Op, qubits: tuple[UnitID, ...]) -> _Command:
+    return op, qubits, None
+
+
+def _rebuild(original: Circuit, commands: Iterable[_Command]) -> Circuit:
+    """A circuit like `original` that holds `commands`."""
+    result = _without_commands(original)
+    for op, units, group in commands:
+        if isinstance(op, BarrierOp):
+            result.add_barrier(units, op.data)
+        elif group is None:
+            result.add_gate(op, units)
+        else:
+            result.add_gate(op, units, opgroup=group)
+    _copy_boundary(original, result)
+    return result
 
 
 def _without_commands(circuit: Circuit) -> Circuit:

@@ -1,19 +1,20 @@
 """A transpiler pass for Qiskit."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from functools import cache, partial
 from typing import Unpack
 
-from qiskit.circuit import Clbit, Operation, ParameterExpression, QuantumCircuit, Qubit
+from qiskit.circuit import CircuitInstruction, Gate, ParameterExpression, QuantumCircuit
 from qiskit.circuit.library import get_standard_gate_name_mapping
+from qiskit.converters import circuit_to_dag, dag_to_circuit
 from qiskit.dagcircuit import DAGCircuit
 from qiskit.transpiler import PropertySet, TransformationPass
 
 from regraft._api import Options
-from regraft._exchange import Angle, Exchange, balanced_sum, pass_options
+from regraft._exchange import Angle, Builder, Exchange, balanced_sum, pass_options
+from regraft._program import RegraftError
 
 __all__ = ["RegraftPass"]
-
-_Instruction = tuple[Operation, tuple[Qubit, ...], tuple[Clbit, ...]]
 
 _SAME_NAME = (
     "id h x y z s sdg t tdg sx sxdg p r rx ry rz u u1 u2 u3 cx cy cz ch cs csdg csx cp crx cry crz "
@@ -56,24 +57,23 @@ class RegraftPass(TransformationPass):  # type: ignore[misc]
         options = self._options.copy()
         if self.property_set["layout"] is not None:
             options.setdefault("coupling", "input")
-        result = dag.copy_empty_like()
-
-        def append_all(instructions: Iterable[_Instruction]) -> None:
-            append = result.apply_operation_back
-            for operation, qubits, bits in instructions:
-                append(operation, qubits, bits, check=False)
-
-        exchange, parameters = _export(dag)
-        self.property_set["regraft"], phase = exchange.run(options, _make_gate, append_all)
+        exchange: Exchange[CircuitInstruction] = Exchange(dag.qubits)
+        parameters: set[ParameterExpression] = set()
+        builder = Builder(_make_gate, CircuitInstruction, partial(_rebuild, dag, parameters))
+        lines = _lines(dag, exchange, parameters)
+        result, phase, self.property_set["regraft"] = exchange.run(lines, options, builder)
         result.global_phase += phase
-        _keep_parameters(result, parameters)
         return result
 
 
-def _export(dag: DAGCircuit) -> tuple[Exchange[_Instruction], set[ParameterExpression]]:
-    """The circuit on its way out, and the parameters of its gates."""
-    exchange: Exchange[_Instruction] = Exchange(dag.qubits)
-    parameters: set[ParameterExpression] = set()
+def _lines(
+    dag: DAGCircuit, exchange: Exchange[CircuitInstruction], parameters: set[ParameterExpression]
+) -> Iterator[str]:
+    """The circuit on its way out. The parameters of its gates are added to `parameters`."""
+    # Each node makes new objects for its qubits, and comparing them is slower than hashing them.
+    names = {hash(qubit): exchange.name(qubit) for qubit in dag.qubits}
+    if len(names) < dag.num_qubits():
+        raise RegraftError("two qubits of the circuit have the same hash")
 
     def text(angle: Angle) -> str:
         if not isinstance(angle, ParameterExpression):
@@ -81,15 +81,23 @@ def _export(dag: DAGCircuit) -> tuple[Exchange[_Instruction], set[ParameterExpre
         parameters.update(angle.parameters)
         return exchange.linear(*_as_linear(angle))
 
+    @cache
+    def head(name: str, *angles: Angle) -> str:
+        return exchange.gate(_NAMES[name], [*map(text, angles)]) if name in _NAMES else ""
+
     for node in dag.topological_op_nodes():
-        name = _NAMES.get(node.name)
-        if name and node.is_standard_gate():
-            exchange.gate(name, [*map(text, node.params)], node.qargs)
+        if node.is_standard_gate() and (gate := head(node.name, *node.params)):
+            match node.qargs:
+                case (a,):
+                    yield f"{gate} {names[hash(a)]};\n"
+                case (a, b):
+                    yield f"{gate} {names[hash(a)]},{names[hash(b)]};\n"
+                case qubits:
+                    yield gate + exchange.operands(qubits)
         else:
             # The edges include the bits and variables that a condition reads.
             wires = [wire for _, _, wire in dag.edges(node)]
-            exchange.keep((node.op, node.qargs, node.cargs), wires)
-    return exchange, parameters
+            yield exchange.keep(CircuitInstruction(node.op, node.qargs, node.cargs), wires)
 
 
 def _as_linear(angle: ParameterExpression) -> tuple[float, list[tuple[float, Angle]]]:
@@ -102,16 +110,22 @@ def _as_linear(angle: ParameterExpression) -> tuple[float, list[tuple[float, Ang
         return 0.0, [(1.0, angle)]
 
 
-def _make_gate(name: str, angles: list[Angle], qubits: list[Qubit]) -> _Instruction:
+def _make_gate(name: str, angles: list[Angle]) -> Gate:
     gate = _STANDARD[name]
-    return gate.base_class(*angles) if angles else gate, tuple(qubits), ()
+    return gate.base_class(*angles) if angles else gate
 
 
-def _keep_parameters(dag: DAGCircuit, parameters: set[ParameterExpression]) -> None:
-    """Keeps the parameters that cancelled out bindable, as zero terms of the global phase."""
-    if not parameters:
-        return
-    angles = [dag.global_phase, *(angle for node in dag.op_nodes() for angle in node.params)]
-    used = (angle.parameters for angle in angles if isinstance(angle, ParameterExpression))
-    if lost := parameters.difference(*used):
-        dag.global_phase += balanced_sum([0 * parameter for parameter in lost])
+def _rebuild(
+    original: DAGCircuit,
+    parameters: set[ParameterExpression],
+    instructions: Iterable[CircuitInstruction],
+) -> DAGCircuit:
+    """A graph like `original` that holds `instructions`, in which `parameters` can be bound."""
+    circuit = dag_to_circuit(original.copy_empty_like())
+    # Despite its name, `_append` is Qiskit's documented way to skip the checks of `append`.
+    append = circuit._append
+    for instruction in instructions:
+        append(instruction)
+    if cancelled := parameters.difference(circuit.parameters):
+        circuit.global_phase += balanced_sum([0 * parameter for parameter in cancelled])
+    return circuit_to_dag(circuit, copy_operations=False)

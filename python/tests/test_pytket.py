@@ -7,6 +7,7 @@ from pytket.circuit.logic_exp import if_bit
 from pytket.passes import DecomposeBoxes, SequencePass
 from sympy import Symbol, sin
 
+from regraft import RegraftError
 from regraft.pytket import RegraftPass
 
 # Gate names, by their numbers of angles and of qubits.
@@ -21,6 +22,12 @@ GATES = {
     (3, 2): "CU3",
     (0, 3): "CCX CSWAP BRIDGE",
 }
+
+
+@pytest.fixture(autouse=True, params=[0, 10**9], ids=["wide", "narrow"])
+def _either_listing(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> None:
+    """Runs each test as if its circuit were wide, and as if it were narrow."""
+    monkeypatch.setattr("regraft.pytket._WIDE", request.param)
 
 
 def optimized(circuit: Circuit, rules: str | None = None) -> Circuit:
@@ -86,3 +93,27 @@ def test_it_composes_with_other_passes() -> None:
     circuit = Circuit(2).add_circbox(box, [0, 1]).add_circbox(box, [0, 1])
     assert SequencePass([DecomposeBoxes(), RegraftPass(tries=10_000)]).apply(circuit)
     assert circuit == Circuit(2).Rz(0.5, 0).add_phase(0.25)
+
+
+def test_angles_that_print_alike_stay_apart() -> None:
+    angles = [0.3 + step * 1e-9 for step in range(1500)]
+    circuit = Circuit(1)
+    for angle in angles:
+        circuit.Rz(angle, 0).add_barrier([0])
+    result = [command.op.params for command in optimized(circuit) if command.op.is_gate()]
+    np.testing.assert_allclose(np.ravel(result), angles, rtol=0, atol=1e-14)
+
+
+def test_measurements_resets_and_barriers_stay_in_place() -> None:
+    circuit = Circuit(3, 2).H(0).Measure(0, 1).H(0).Reset(1).Rz(0.1, 1).Measure(2, 1).CX(2, 0)
+    circuit.add_barrier([2, 0], [0], "x").CX(2, 0).Measure(2, 1).add_barrier([1], [], "x")
+    circuit.qubit_create(Qubit(0))
+    circuit.qubit_discard(Qubit(1))
+    assert optimized(circuit) == circuit
+
+
+def test_a_failure_leaves_the_circuit_as_it_was() -> None:
+    circuit = Circuit(2).ZZPhase(0.3, 0, 1)
+    with pytest.raises(RegraftError, match="missing"):
+        RegraftPass(rules="missing.rules").apply(circuit)
+    assert circuit == Circuit(2).ZZPhase(0.3, 0, 1)
