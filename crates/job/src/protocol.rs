@@ -53,6 +53,8 @@ pub struct LeaseAsk {
     pub held: Option<(LeaseName, Cost)>,
     /// How many workers are likely to come, for a steward that has not met them yet.
     pub expected_workers: u32,
+    /// The time until the circuit's search ends.
+    pub left_ms: u64,
     /// How much of the feed the worker's process has read. With no cluster it has no use for any.
     pub feed: Option<FeedCursor>,
 }

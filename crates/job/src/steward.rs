@@ -185,7 +185,7 @@ impl Steward {
         };
         self.crowd = self.leases.demand(ask, now_ms).max(expected);
         let extractor = &mut self.extraction.as_mut()?.extractor;
-        let terms = Terms::new(extractor.gate_count(), self.crowd, spent_s);
+        let terms = Terms::new(extractor.gate_count(), self.crowd, spent_s, ask.left_ms);
         self.leases.settle(&self.arrivals, now_ms, extractor);
         if self.leases.turn_away(ask, terms, extractor, now_ms) {
             return None;

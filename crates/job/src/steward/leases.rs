@@ -67,8 +67,8 @@ impl Leases {
         self.workers(ask.held.map(|(name, _)| name)) + self.turned_away.len() + 1
     }
 
-    /// Whether a worker that holds nothing must wait, because the others' tiles were cut for a
-    /// smaller crowd. Their next ones will leave it room.
+    /// Whether a worker that holds nothing must wait, because the others' tiles were cut for an
+    /// opening or a smaller crowd. Their next ones will leave it room.
     pub fn turn_away(
         &mut self,
         ask: &LeaseAsk,
@@ -79,11 +79,12 @@ impl Leases {
         let holds = ask
             .held
             .is_some_and(|(name, _)| self.open.contains_key(&name));
+        let is_exclusive = terms.is_opening || self.all_fit(terms, extractor);
         let refused =
-            !holds && self.all_fit(terms, extractor) && !extractor.has_room(terms.tile_gates);
+            !holds && is_exclusive && !self.is_empty() && !extractor.has_room(terms.tile_gates);
         if refused {
             self.turned_away
-                .insert(ask.worker, now_ms + terms.lease_ms + GRACE_MS);
+                .insert(ask.worker, now_ms + 2 * terms.extension_ms + GRACE_MS);
         }
         refused
     }
@@ -196,7 +197,8 @@ impl Leases {
         let is_ahead = lease.whole && lease.awaited.is_some() && cost < extractor.cost();
         // While the store is slow, tiles come back late. A new one would overlap them.
         let is_cramped = !lease.whole && !extractor.has_room(terms.tile_gates);
-        let must_wait = is_cramped && self.handovers() > 0 && self.all_fit(terms, extractor);
+        let must_wait = is_cramped
+            && (terms.is_opening || (self.handovers() > 0 && self.all_fit(terms, extractor)));
         if is_level || is_ahead || must_wait {
             lease.owed_ms = if is_level {
                 terms.lease_ms

@@ -23,6 +23,12 @@ const LEASE_MS_PER_LEASED_GATE: f64 = 0.002;
 /// What the first pass takes. Until every gate has had that, leases are no longer, so that the store
 /// starts on its diffs at once.
 const FIRST_PASS_MS_PER_GATE: f64 = 0.005;
+/// A circuit that repeats does so only until tiles have cut through its first wins. So it opens with
+/// the largest tiles that there are, for about this long, while other workers wait or go elsewhere.
+const OPENING_MS_PER_GATE: f64 = 0.015;
+/// The most of the time left that an opening may take. One in several tiles is worth less.
+const WHOLE_OPENING_SHARE: f64 = 0.25;
+const PARTED_OPENING_SHARE: f64 = 0.02;
 /// Leases grow with the time that each worker has spent here, as walks do.
 const LEASE_SHARE_OF_SPENT: f64 = 0.05;
 /// A lease may publish one diff for each gate of its tile, and this many more.
@@ -40,11 +46,36 @@ pub(crate) struct Terms {
     /// The most diffs that the lease may publish.
     pub credits: u32,
     pub feed_bytes: usize,
+    /// Whether the tile must overlap no other, even if that leaves most workers without one.
+    pub is_opening: bool,
 }
 
 impl Terms {
     /// The terms for a circuit of `gates` that `workers` share and have given `spent_s` in all.
-    pub fn new(gates: usize, workers: usize, spent_s: f64) -> Self {
+    pub fn new(gates: usize, workers: usize, spent_s: f64, left_ms: u64) -> Self {
+        let usual = Self::usual(gates, workers, spent_s);
+        let tile_gates = gates.min(MAX_TILE_GATES);
+        let share = if tile_gates == gates {
+            WHOLE_OPENING_SHARE
+        } else {
+            PARTED_OPENING_SHARE
+        };
+        let wanted_ms = OPENING_MS_PER_GATE * tile_gates as f64;
+        let lease_ms = wanted_ms.min(share * left_ms as f64);
+        let is_young = spent_s * 1e3 < OPENING_MS_PER_GATE / 2.0 * gates as f64;
+        if !is_young || usual.tile_gates >= tile_gates || lease_ms < wanted_ms / 2.0 {
+            return usual;
+        }
+        Self {
+            tile_gates,
+            lease_ms: lease_ms as u64,
+            credits: (SPARE_CREDITS + tile_gates) as u32,
+            is_opening: true,
+            ..usual
+        }
+    }
+
+    fn usual(gates: usize, workers: usize, spent_s: f64) -> Self {
         let crowd = workers.max(1) as f64;
         let share = if workers <= 1 && gates <= MAX_TILE_GATES {
             gates
@@ -73,6 +104,7 @@ impl Terms {
             extension_ms: (EXTENSION_SHARE * lease_ms).max(turn_ms).min(MAX_LEASE_MS) as u64,
             credits: (SPARE_CREDITS + tile_gates) as u32,
             feed_bytes: (FEED_BYTES_PER_S * lease_ms / 1e3 / crowd).min(MAX_FEED_BYTES) as usize,
+            is_opening: false,
         }
     }
 }
@@ -84,7 +116,7 @@ mod tests {
     #[test]
     fn an_extractor_grants_at_most_a_hundred_leases_a_second() {
         for workers in [1, 25, 400, 1000] {
-            let terms = Terms::new(2_000_000, workers, 100.0);
+            let terms = Terms::new(2_000_000, workers, 100.0, 90_000);
             assert!(
                 workers as u64 * 1000 / terms.lease_ms.min(terms.extension_ms) <= 100,
                 "{workers}: {terms:?}"
@@ -97,7 +129,15 @@ mod tests {
     }
 
     #[test]
+    fn a_fresh_circuit_opens_whole_if_there_is_time() {
+        let tile = |spent_s, left_ms| Terms::new(200_000, 32, spent_s, left_ms).tile_gates;
+        assert_eq!(tile(0.0, 60_000), 200_000);
+        assert!(tile(0.0, 2_000) < 200_000 / 32);
+        assert!(tile(3.0, 57_000) < 200_000 / 32);
+    }
+
+    #[test]
     fn a_small_circuit_is_never_cut() {
-        assert_eq!(Terms::new(900, 64, 100.0).tile_gates, 900);
+        assert_eq!(Terms::new(900, 64, 100.0, 90_000).tile_gates, 900);
     }
 }

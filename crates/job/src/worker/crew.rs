@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use regraft_check::Checker;
 use regraft_node::{Catalogue, Client, GroupSpec, Host, NodeName, Reading};
+use regraft_rules::Library;
 use regraft_search::{Harvest, Memory};
 use regraft_store::{GroupId, Libraries, Root};
 use tokio::runtime::Handle;
@@ -31,6 +32,11 @@ const SWEEP: Duration = Duration::from_secs(5);
 
 /// A library, and the rewrites that this process has met for it.
 type Knowledge = (Arc<Checker>, Arc<Memory>);
+
+fn knowledge(checker: Arc<Checker>) -> Knowledge {
+    let memory = Arc::new(Memory::new(checker.library().clone()));
+    (checker, memory)
+}
 
 /// See the module.
 pub(crate) struct Crew {
@@ -103,6 +109,9 @@ impl Crew {
             diffs: AtomicU64::new(0),
         });
         tokio::spawn(crew.clone().follow_catalogue(host.clone()));
+        if threads > 0 && crew.client.cluster().is_some() {
+            tokio::spawn(crew.clone().prepare_builtin());
+        }
         for number in 0..threads {
             let name = format!("{}/{number}", host.name());
             let crew = crew.clone();
@@ -193,6 +202,15 @@ impl Crew {
         Ok(setting.clone())
     }
 
+    /// Compiles the usual library while the node is idle, so that no job waits for it.
+    async fn prepare_builtin(self: Arc<Self>) {
+        let mut memories = self.memories.lock().await;
+        let build = || knowledge(Arc::new(Checker::new(Library::builtin())));
+        if let Ok(known) = tokio::task::spawn_blocking(build).await {
+            memories.insert(known.0.library().id().0, known);
+        }
+    }
+
     async fn memory(&self, spec: &GroupSpec, root: &Root) -> anyhow::Result<Knowledge> {
         let mut memories = self.memories.lock().await;
         if let Some(known) = memories.get(&root.library) {
@@ -204,8 +222,7 @@ impl Crew {
         );
         let build = move || {
             let checker = libraries.checker(&text).map_err(anyhow::Error::msg)?;
-            let memory = Arc::new(Memory::new(checker.library().clone()));
-            anyhow::Ok((checker, memory))
+            anyhow::Ok(knowledge(checker))
         };
         let known = tokio::task::spawn_blocking(build).await??;
         // Memories outlive their jobs, so that a night starts from the last, until another library

@@ -18,7 +18,7 @@ use super::Crew;
 use super::venue::Venue;
 use crate::protocol::{Answer, Ask, Passage, Progress};
 use crate::service::ask_steward;
-use crate::steward::{LEAST_WINDOW, MS_PER_WORKER};
+use crate::steward::LEAST_WINDOW;
 
 /// How long after a job's end its diffs are still worth saving, for a later `fetch`.
 const GRACE: Duration = Duration::from_secs(30);
@@ -191,8 +191,7 @@ impl Courier {
         while !self.venue.is_over(GRACE)
             && let Some(Answer::Pass(false)) = self.ask(&ask).await
         {
-            let turn = Duration::from_millis(MS_PER_WORKER * crowd);
-            sleep(turn.mul_f64(rand::random_range(0.0..2.0))).await;
+            sleep(self.venue.turn()).await;
         }
     }
 

@@ -26,7 +26,6 @@ const QUOTE_LIFE: Duration = Duration::from_secs(12);
 const ARRIVAL_S: f64 = 0.3;
 /// A circuit whose diffs have waited this long to be saved gets no more workers until they are.
 const MAX_UNSAVED: Duration = Duration::from_secs(4);
-const SHUN: Duration = Duration::from_millis(300);
 /// How long to wait for a steward, before trying another circuit.
 const LEASE_TIMEOUT: Duration = Duration::from_secs(15);
 const IDLE: Duration = Duration::from_millis(50);
@@ -86,7 +85,7 @@ impl Crew {
                 self.sample(&venues);
                 return leased;
             }
-            venue.state.lock().shunned_until = Some(Instant::now() + SHUN);
+            venue.shun();
             // A worker whose own steward does not answer looks elsewhere, and otherwise waits for it.
             stranded |= held.is_some();
         }
@@ -203,11 +202,16 @@ impl Crew {
             worker,
             held: held.map(|held| (held.lease, held.cost)),
             expected_workers: (share * (nodes * self.threads) as f64).round() as u32,
+            left_ms: venue.time_left().as_millis() as u64,
             feed: self.client.cluster().map(|_| venue.state.lock().feed),
         });
-        let Answer::Grant(mut grant) = ask_steward(&self.client, &venue.entry.spec, &ask).await?
-        else {
-            return None;
+        let mut grant = match ask_steward(&self.client, &venue.entry.spec, &ask).await? {
+            Answer::Grant(grant) => grant,
+            Answer::Quote(quote) => {
+                venue.hear(quote);
+                return None;
+            }
+            _ => return None,
         };
         venue.hear(Some(grant.quote));
         venue.state.lock().feed = grant.feed_end;

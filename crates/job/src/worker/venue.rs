@@ -14,9 +14,11 @@ use tokio::sync::OnceCell;
 
 use crate::announcement::{Entry, Part, unix_ms};
 use crate::protocol::{FeedCursor, Quote};
+use crate::steward::MS_PER_WORKER;
 
 /// When this many rewrites are known to be saved, they are forgotten, and sent again if needed.
 const MAX_SAVED_REWRITES: usize = 50_000;
+const SHUN: Duration = Duration::from_millis(100);
 
 /// A job that has been announced.
 pub(super) struct OpenJob {
@@ -100,6 +102,18 @@ impl Venue {
 
     pub fn hear(&self, quote: Option<Quote>) {
         self.state.lock().quote = Some((quote, Instant::now()));
+    }
+
+    /// A random pause before asking again, which keeps the steward's load the same for any crowd.
+    pub fn turn(&self) -> Duration {
+        let mean = Duration::from_millis(MS_PER_WORKER * u64::from(self.crowd()));
+        mean.mul_f64(rand::random_range(0.0..2.0))
+    }
+
+    /// Keeps this process's workers away for a moment.
+    pub fn shun(&self) {
+        let until = Instant::now() + SHUN.max(self.turn() / 2);
+        self.state.lock().shunned_until = Some(until);
     }
 
     /// How many workers were here when the steward was last heard, and at least one.

@@ -106,10 +106,8 @@ impl Machine {
     /// A tile from the steward, if it is at work.
     pub fn lease(&mut self, now_ms: u64) -> Option<Snapshot> {
         let ask = LeaseAsk {
-            worker: 0,
-            held: None,
             expected_workers: 3,
-            feed: Default::default(),
+            ..LeaseAsk::default()
         };
         let grant = self
             .process
