@@ -184,8 +184,13 @@ impl Steward {
             0
         };
         self.crowd = self.leases.demand(ask, now_ms).max(expected);
-        let extractor = &mut self.extraction.as_mut()?.extractor;
-        let terms = Terms::new(extractor.gate_count(), self.crowd, spent_s, ask.left_ms);
+        let Extraction {
+            extractor,
+            is_from_root,
+            ..
+        } = self.extraction.as_mut()?;
+        let opening_ms = if *is_from_root { ask.left_ms } else { 0 };
+        let terms = Terms::new(extractor.gate_count(), self.crowd, spent_s, opening_ms);
         self.leases.settle(&self.arrivals, now_ms, extractor);
         if self.leases.turn_away(ask, terms, extractor, now_ms) {
             return None;

@@ -89,6 +89,8 @@ impl Reading {
 /// An extractor and the chain of selections that it has proposed.
 pub(super) struct Extraction {
     pub extractor: Extractor,
+    /// Whether it began with no selection. One that takes over from another is past the opening.
+    pub is_from_root: bool,
     /// The last selection.
     pub head: Option<Rank>,
     /// The best. A large change comes in parts, and the first may be a step back.
@@ -119,6 +121,7 @@ impl Extraction {
         Self {
             proposed: extractor.cost(),
             extractor,
+            is_from_root: best.is_none(),
             head: best,
             record: best,
             saving: false,

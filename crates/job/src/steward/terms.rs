@@ -52,6 +52,7 @@ pub(crate) struct Terms {
 
 impl Terms {
     /// The terms for a circuit of `gates` that `workers` share and have given `spent_s` in all.
+    /// An opening gets its share of `left_ms`.
     pub fn new(gates: usize, workers: usize, spent_s: f64, left_ms: u64) -> Self {
         let usual = Self::usual(gates, workers, spent_s);
         let tile_gates = gates.min(MAX_TILE_GATES);
