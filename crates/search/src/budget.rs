@@ -14,7 +14,7 @@ pub struct Budget<'a> {
     /// The most tries. Work outside the walks is counted in tries of about the same duration, so
     /// a run with this limit alone gives the same result on any machine.
     pub tries: Option<u64>,
-    /// The most diffs.
+    /// The most wins to place. Several may become one diff.
     pub credits: u32,
     /// Ends the run promptly once set.
     pub stop: &'a AtomicBool,
@@ -25,9 +25,7 @@ pub(crate) struct Meter<'a> {
     budget: Budget<'a>,
     began: Instant,
     pub tries: u64,
-    pub diffs: u32,
-    /// The rewrites that were folded into another, and so took no credit.
-    pub folded: u64,
+    pub wins: u32,
 }
 
 impl<'a> Meter<'a> {
@@ -36,8 +34,7 @@ impl<'a> Meter<'a> {
             budget,
             began: Instant::now(),
             tries: 0,
-            diffs: 0,
-            folded: 0,
+            wins: 0,
         }
     }
 
@@ -47,12 +44,8 @@ impl<'a> Meter<'a> {
         stop.load(Ordering::Relaxed) || until.is_some_and(|until| Instant::now() >= until)
     }
 
-    pub fn credits_left(&self) -> u32 {
-        self.budget.credits.saturating_sub(self.diffs)
-    }
-
     pub fn has_credit(&self) -> bool {
-        self.credits_left() > 0
+        self.wins < self.budget.credits
     }
 
     fn tries_left(&self) -> u64 {

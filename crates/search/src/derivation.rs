@@ -7,6 +7,7 @@ use regraft_diff::{Step, Win, fold_steps};
 use regraft_rules::{Library, RuleIx};
 use rustc_hash::FxHashMap;
 
+use crate::backlog::Finder;
 use crate::budget::Meter;
 use crate::draft::Draft;
 use crate::shape::Tokened;
@@ -101,7 +102,7 @@ impl Outcome {
         while let Some(win) = self.wins.pop_if(|_| meter.has_credit()) {
             let node = |&place: &u32| self.consumed[place as usize];
             let consumed: Vec<Node> = win.consumed.iter().map(node).collect();
-            let made = draft.place(&Arc::new(win.rewrite), &consumed, meter)?;
+            let made = draft.place(&Arc::new(win.rewrite), &consumed, Finder::Pass, meter)?;
             self.made.extend(win.made.into_iter().zip(made));
         }
         Some(())

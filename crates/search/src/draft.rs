@@ -1,18 +1,19 @@
-//! A worker's own copy of a tile, and the diffs that it has placed there.
+//! A worker's own copy of a tile, and the wins that it has placed there.
 
 use std::sync::Arc;
 
 use regraft_circuit::{Circuit, Cost, Coupling, Gate};
-use regraft_diff::graph::Node;
-use regraft_diff::{GateId, MAX_PLACEHOLDERS, Placed, Rewrite, Snapshot};
+use regraft_diff::graph::{Graph, Node};
+use regraft_diff::{Rewrite, Snapshot};
 use regraft_rules::Library;
 use rustc_hash::FxHashMap;
 
+use crate::backlog::{Backlog, Finder};
 use crate::budget::Meter;
 use crate::shape::{Shape, Tokened};
 use crate::sites::Sites;
 
-/// What placing a rewrite costs, here and downstream, in tries: this much, and one for each gate.
+/// What placing a walk's win costs, here and downstream, in tries: this much, and one for each gate.
 const PLACING_TRIES: u64 = 30;
 
 pub(crate) struct Draft {
@@ -20,28 +21,42 @@ pub(crate) struct Draft {
     pub tile: Tokened,
     coupling: Option<Arc<Coupling>>,
     pub cost: Cost,
-    /// Whether to make the many small diffs that remove only a rotation and free nothing else.
+    /// Whether to look for the many small wins that remove only a rotation and free nothing else.
     pub is_thorough: bool,
-    /// The diffs not yet harvested, parents first.
-    pub diffs: Vec<Placed>,
+    pub backlog: Backlog,
     /// How many windows each gate has been in.
     pub wear: Vec<u32>,
-    ids: Vec<GateId>,
     /// Built at first use, which spares the first pass its upkeep.
     sites: Option<Sites>,
+}
+
+/// The gates in an order that keeps neighbours close in memory, and the new node of each. A file
+/// lists them layer by layer, where every step along a wire would miss the cache.
+pub(crate) fn laid_out(gates: &Snapshot) -> (Snapshot, Vec<Node>) {
+    let order = Tokened::new(&gates.circuit).last_first();
+    let mut nodes = vec![Node(0); order.len()];
+    for (number, old) in (0..).zip(order.iter().rev()) {
+        nodes[old.index()] = Node(number);
+    }
+    let places = || order.iter().rev().map(|old| old.index());
+    let circuit = Circuit {
+        wires: gates.circuit.wires,
+        gates: places().map(|at| gates.circuit.gates[at].clone()).collect(),
+    };
+    let ids = places().map(|at| gates.ids[at]).collect();
+    (Snapshot { circuit, ids }, nodes)
 }
 
 impl Draft {
     pub fn new(library: Arc<Library>, gates: Snapshot, coupling: Option<Arc<Coupling>>) -> Self {
         Self {
             cost: library.gate_set().cost_of(&gates.circuit),
-            library,
             tile: Tokened::new(&gates.circuit),
             coupling,
             is_thorough: false,
-            diffs: Vec::new(),
             wear: vec![0; gates.ids.len()],
-            ids: gates.ids,
+            backlog: Backlog::new(library.clone(), gates),
+            library,
             sites: None,
         }
     }
@@ -53,82 +68,69 @@ impl Draft {
         &mut self,
         rewrite: &Arc<Rewrite>,
         consumed: &[Node],
+        finder: Finder,
         meter: &mut Meter<'_>,
     ) -> Option<Vec<Node>> {
-        let (graph, before) = (&self.tile.graph, rewrite.before());
-        let placeholders = graph.inner_placeholders(before, consumed)?;
-        let mut pairs = before.gates.iter().zip(consumed);
-        let fits = meter.has_credit()
-            && pairs.all(|(gate, &node)| gate.op == *graph.op(node))
-            && placeholders.len() <= MAX_PLACEHOLDERS
-            && self.keeps_coupling(rewrite, consumed);
-        if !fits {
-            return None;
-        }
-        meter.tries += PLACING_TRIES + consumed.len() as u64;
-        let made = self
-            .tile
-            .graph
-            .replace(before, consumed, rewrite.made())
-            .ok()?;
-        let ids = |nodes: &[Node]| nodes.iter().map(|node| self.ids[node.index()]).collect();
-        let placed = Placed::new(rewrite.clone(), ids(consumed), ids(&placeholders));
-        self.note(&made, placed.made());
-        self.cost -= rewrite.gain(self.library.gate_set());
-        self.diffs.push(placed);
-        meter.diffs += 1;
+        (meter.has_credit() && self.keeps_coupling(rewrite, consumed)).then_some(())?;
+        meter.tries += match finder {
+            Finder::Pass => 4 + consumed.len() as u64 / 2,
+            Finder::Walk => PLACING_TRIES + consumed.len() as u64,
+        };
+        let (placeholders, made) = self.tile.replace(rewrite, consumed)?;
+        self.cost -= (self.backlog).record(rewrite, finder, [consumed, &placeholders, &made]);
+        self.note(&made);
+        meter.wins += 1;
         Some(made)
     }
 
-    /// Puts `gates` in the place of `nodes`, which are in time order and hold one unbroken stretch
-    /// of each qubit that they touch. This makes no diff: the gates have been made already. Returns
-    /// the new nodes, or `None` with nothing changed if the exchange does not fit or closes a cycle.
+    /// Puts `gates` in the place of `nodes`, which are public, are in time order and hold one
+    /// unbroken stretch of each qubit that they touch. This makes no diff: the gates have been made
+    /// already. Returns the new nodes, or `None` with nothing changed if the exchange does not fit
+    /// or closes a cycle.
     pub fn exchange(&mut self, nodes: &[Node], gates: &Snapshot) -> Option<Vec<Node>> {
-        let graph = &mut self.tile.graph;
-        let mut wires: FxHashMap<u32, u32> = FxHashMap::default();
-        let mut before = graph.circuit_of(nodes);
-        for gate in &mut before.gates {
-            *gate = gate.map_wires(|qubit| {
-                let count = wires.len() as u32;
-                *wires.entry(qubit).or_insert(count)
-            });
-        }
-        before.wires = wires.len() as u32;
-        let is_on_stretches =
-            |gate: &Gate| gate.wires().iter().all(|qubit| wires.contains_key(qubit));
-        let is_unbroken = graph.inner_placeholders(&before, nodes)?.is_empty();
-        (is_unbroken && gates.circuit.gates.iter().all(is_on_stretches)).then_some(())?;
-        let after = gates
-            .circuit
-            .gates
-            .iter()
-            .map(|gate| gate.map_wires(|qubit| wires[&qubit]));
-        let after = Circuit {
-            wires: before.wires,
-            gates: after.collect(),
+        let homes = nodes.iter().map(|&node| self.backlog.home(node));
+        let homes: Vec<Node> = homes.collect::<Option<_>>()?;
+        let [before, after] = on_stretches(self.tile.graph.circuit_of(nodes), &gates.circuit)?;
+        let public = &mut self.backlog.public;
+        let splice = |graph: &mut Graph, nodes| {
+            let is_unbroken = graph.inner_placeholders(&before, nodes)?.is_empty();
+            let made = is_unbroken.then(|| graph.splice(&before, nodes, &after).to_vec())?;
+            graph.check().ok().map(|()| made)
         };
-        let made = graph.replace(&before, nodes, &after).ok()?;
-        self.note(&made, gates.ids.iter().copied());
+        let made = splice(&mut self.tile.graph, nodes);
+        let Some((made, new_homes)) = made.zip(splice(&mut public.tile.graph, &homes)) else {
+            self.tile.graph.abort();
+            public.tile.graph.abort();
+            return None;
+        };
+        for (tile, made) in [(&mut self.tile, &made), (&mut public.tile, &new_homes)] {
+            tile.graph.commit().expect("it has been checked");
+            tile.note(made);
+        }
+        public.name(&new_homes, gates.ids.iter().copied());
+        self.backlog.adopt(&made, &new_homes);
+        self.note(&made);
         self.cost +=
             self.library.gate_set().cost_of(&after) - self.library.gate_set().cost_of(&before);
         Some(made)
     }
 
-    /// The gates at `nodes`, with their IDs.
-    pub fn snapshot(&self, nodes: &[Node]) -> Snapshot {
-        Snapshot {
+    /// The gates at `nodes`, with their IDs. `None` unless all are live and public.
+    pub fn snapshot(&self, nodes: &[Node]) -> Option<Snapshot> {
+        let id = |&node: &Node| {
+            self.backlog
+                .id(node)
+                .filter(|_| self.tile.graph.is_live(node))
+        };
+        Some(Snapshot {
+            ids: nodes.iter().map(id).collect::<Option<_>>()?,
             circuit: self.tile.graph.circuit_of(nodes),
-            ids: nodes.iter().map(|&node| self.id(node)).collect(),
-        }
+        })
     }
 
     /// Whether gates may join only some pairs of qubits.
     pub fn is_coupled(&self) -> bool {
         self.coupling.is_some()
-    }
-
-    pub fn id(&self, node: Node) -> GateId {
-        self.ids[node.index()]
     }
 
     /// The pairs of the wires of `circuit` that a gate may join, where its gates stand at `nodes`.
@@ -143,15 +145,9 @@ impl Draft {
         )
     }
 
-    fn note(&mut self, made: &[Node], ids: impl Iterator<Item = GateId>) {
-        self.ids
-            .resize(self.tile.graph.capacity(), GateId::default());
-        for (node, id) in made.iter().zip(ids) {
-            self.ids[node.index()] = id;
-        }
-        self.wear.resize(self.ids.len(), 0);
+    fn note(&mut self, made: &[Node]) {
+        self.wear.resize(self.tile.graph.capacity(), 0);
         made.iter().for_each(|node| self.wear[node.index()] = 0);
-        self.tile.note(made);
         if let Some(sites) = &mut self.sites {
             sites.note(&self.tile, made);
         }
@@ -188,4 +184,25 @@ impl Draft {
         let sites = self.sites.get_or_insert_with(|| Sites::new(&self.tile));
         sites.anchors(&Tokened::new(pattern))
     }
+}
+
+/// Both circuits on one wire for each qubit of the first. `None` if the second has other qubits.
+fn on_stretches(mut before: Circuit, after: &Circuit) -> Option<[Circuit; 2]> {
+    let mut wires: FxHashMap<u32, u32> = FxHashMap::default();
+    for gate in &mut before.gates {
+        *gate = gate.map_wires(|qubit| {
+            let count = wires.len() as u32;
+            *wires.entry(qubit).or_insert(count)
+        });
+    }
+    before.wires = wires.len() as u32;
+    let renamed = |gate: &Gate| {
+        let is_on_stretches = gate.wires().iter().all(|qubit| wires.contains_key(qubit));
+        is_on_stretches.then(|| gate.map_wires(|qubit| wires[&qubit]))
+    };
+    let after = Circuit {
+        wires: before.wires,
+        gates: after.gates.iter().map(renamed).collect::<Option<_>>()?,
+    };
+    Some([before, after])
 }

@@ -6,7 +6,6 @@
 //! are joined.
 
 mod carry;
-mod chain;
 mod fan;
 mod gadget;
 mod parity;
@@ -19,10 +18,10 @@ use regraft_diff::Step;
 use regraft_diff::graph::Node;
 use rustc_hash::FxBuildHasher;
 
-use self::chain::Chain;
 use self::fan::Fans;
 use self::parity::Parities;
 pub(crate) use self::rules::PassRules;
+use crate::backlog::Finder;
 use crate::instances::Instance;
 use crate::reuse::Placer;
 use crate::shape::Tokened;
@@ -45,7 +44,7 @@ enum Stage {
 /// How far the pass has come in one tile.
 pub(crate) struct FirstPass {
     stage: Stage,
-    /// The gates that the stage has yet to take, last first. A diff consumes only gates before the
+    /// The gates that the stage has yet to take, last first. A win consumes only gates before the
     /// one taken, so these stay in place.
     waiting: Vec<Node>,
 }
@@ -83,7 +82,7 @@ impl FirstPass {
             }
             pass
         } else {
-            Unswap::plan(rules, &placer.draft.tile, placer.meter)
+            Unswap::plan(rules, placer.draft, placer.meter)
         };
         self.stage = pass.map_or(Stage::Carry, |pass| Stage::Unswap(Box::new(pass)));
     }
@@ -106,57 +105,40 @@ impl FirstPass {
     }
 
     fn take_gates(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>) {
-        let mut chain = Chain::default();
         for _ in 0..BATCH_GATES {
-            // The open chain needs a credit, and so may the one that this gate starts.
-            if chain.is_full() || placer.meter.credits_left() < 2 {
-                chain.close(placer);
-            }
             let Some(node) = self.waiting.pop_if(|_| placer.meter.has_credit()) else {
                 break;
             };
             if placer.draft.tile.graph.is_live(node) {
-                self.take_gate(rules, node, &mut chain, placer);
+                self.take_gate(rules, node, placer);
             }
         }
-        chain.close(placer);
         placer.meter.tries += BATCH_GATES as u64 / 16;
         if self.waiting.is_empty() {
             self.next_stage(rules, placer);
         }
     }
 
-    fn take_gate(
-        &mut self,
-        rules: &PassRules,
-        node: Node,
-        chain: &mut Chain,
-        placer: &mut Placer<'_, '_>,
-    ) {
+    fn take_gate(&mut self, rules: &PassRules, node: Node, placer: &mut Placer<'_, '_>) {
         let (tile, is_thorough) = (&placer.draft.tile, placer.draft.is_thorough);
         if let Stage::Parities(parities) = &mut self.stage
             && let Some(gates) =
                 parities.route(rules, tile, node, is_thorough, &mut placer.meter.tries)
         {
-            let made = add(
+            let made = place(
                 rules,
                 &gates,
                 |circuit| gadget::prove(rules, circuit),
-                chain,
                 placer,
             );
             // If both rotations have vanished, the gates around the earlier one may cancel.
-            if made.len() + 2 == gates.len() {
-                let tile = &placer.draft.tile;
-                let mut routes = made
-                    .iter()
-                    .filter_map(|&node| carry::route(rules, tile, node, is_thorough));
-                if let Some(route) = routes.next() {
-                    add(rules, &route.gates, |_| Some(route.steps), chain, placer);
-                }
+            let graph = &placer.draft.tile.graph;
+            let count = made.iter().filter(|&&at| !graph.is_placeholder(at)).count();
+            if count + 2 == gates.len() {
+                made.into_iter().any(|node| carry(rules, node, placer));
             }
-        } else if let Some(route) = carry::route(rules, tile, node, is_thorough) {
-            add(rules, &route.gates, |_| Some(route.steps), chain, placer);
+        } else {
+            carry(rules, node, placer);
         }
     }
 
@@ -174,13 +156,20 @@ impl FirstPass {
     }
 }
 
-/// Adds to the chain what `prove`'s steps make of `gates`, which are in time order. If the last step leaves a
-/// gate that does nothing, that is dropped too.
-fn add(
+/// Carries the gate back, and returns whether it met one to merge with.
+fn carry(rules: &PassRules, node: Node, placer: &mut Placer<'_, '_>) -> bool {
+    let route = carry::route(rules, &placer.draft.tile, node, placer.draft.is_thorough);
+    route
+        .map(|route| place(rules, &route.gates, |_| Some(route.steps), placer))
+        .is_some()
+}
+
+/// Places what `prove`'s steps make of `gates`, which are in time order, and returns the gates made.
+/// If they leave a gate that does nothing, that is dropped too.
+fn place(
     rules: &PassRules,
     gates: &[Node],
     prove: impl FnOnce(&Circuit) -> Option<Vec<Step>>,
-    chain: &mut Chain,
     placer: &mut Placer<'_, '_>,
 ) -> Vec<Node> {
     let circuit = cut_out(&placer.draft.tile, gates).circuit;
@@ -191,28 +180,20 @@ fn add(
             let mut steps = prove(&circuit)?;
             placer.meter.tries += steps.len() as u64;
             let merged = Instance::replay(library, &circuit, &steps)?;
-            let Some(rule) = merged
-                .rewrite
-                .after()
-                .gates
-                .iter()
-                .find_map(|gate| rules.drop(&gate.op))
-            else {
-                return Some(merged);
-            };
-            let made = steps
-                .iter()
-                .map(|step| library.rules()[step.rule.0 as usize].right.len())
-                .sum::<usize>();
-            steps.push(Step {
-                rule,
-                anchor: (gates.len() + made - 1) as u32,
+            let mut after = merged.rewrite.after().gates.iter().zip(&merged.made);
+            let idle = after.find_map(|(gate, &anchor)| {
+                let rule = rules.drop(&gate.op)?;
+                Some(Step { rule, anchor })
             });
-            Instance::replay(library, &circuit, &steps).or(Some(merged))
+            let dropped = idle.and_then(|step| {
+                steps.push(step);
+                Instance::replay(library, &circuit, &steps)
+            });
+            dropped.or(Some(merged))
         });
-    let link =
-        instance.and_then(|instance| Some((instance.rewrite.clone(), instance.consumed(gates)?)));
-    link.map_or(Vec::new(), |(rewrite, consumed)| {
-        chain.add(rewrite, &consumed, placer)
-    })
+    let made = instance.and_then(|instance| {
+        let consumed = instance.consumed(gates)?;
+        (placer.draft).place(&instance.rewrite, &consumed, Finder::Pass, placer.meter)
+    });
+    made.unwrap_or_default()
 }

@@ -17,22 +17,24 @@ pub(crate) struct Instance {
     pub rewrite: Arc<Rewrite>,
     /// For each gate of the rewrite's `before`, its place in that circuit.
     places: Vec<u32>,
-}
-
-impl From<Win> for Instance {
-    fn from(win: Win) -> Self {
-        Self {
-            rewrite: Arc::new(win.rewrite),
-            places: win.consumed,
-        }
-    }
+    /// For each gate of its `after`, the number that the steps or links gave it.
+    pub made: Vec<u32>,
 }
 
 impl Instance {
+    /// `None` unless there is exactly one win.
+    pub fn only(wins: Vec<Win>) -> Option<Instance> {
+        let [win] = <[_; 1]>::try_from(wins).ok()?;
+        Some(Self {
+            rewrite: Arc::new(win.rewrite),
+            places: win.consumed,
+            made: win.made,
+        })
+    }
+
     /// `None` unless the steps hold for `circuit` and make one rewrite.
     pub fn replay(library: &Library, circuit: &Circuit, steps: &[Step]) -> Option<Instance> {
-        let [win] = <[_; 1]>::try_from(fold_steps(library, circuit, steps).ok()?).ok()?;
-        Some(win.into())
+        Self::only(fold_steps(library, circuit, steps).ok()?)
     }
 
     /// What the rewrite consumes where the circuit's gates stand at `nodes`.

@@ -5,6 +5,7 @@
 //! opens a tile as a [`TileSearch`], whose every run returns a [`Harvest`] of diffs. Nothing here
 //! does I/O, and no gate is known by name.
 
+mod backlog;
 mod budget;
 mod derivation;
 mod draft;

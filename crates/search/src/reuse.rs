@@ -9,6 +9,7 @@ use regraft_circuit::Circuit;
 use regraft_diff::graph::Node;
 use rustc_hash::{FxHashSet, FxHasher};
 
+use crate::backlog::Finder;
 use crate::budget::Meter;
 use crate::draft::Draft;
 use crate::index::Known;
@@ -134,7 +135,8 @@ impl Placer<'_, '_> {
         let (graph, before) = (&self.draft.tile.graph, known.rewrite.before());
         let ops = nodes.iter().map(|&node| graph.op(node));
         let made = if ops.clone().eq(before.gates.iter().map(|gate| &gate.op)) {
-            self.draft.place(&known.rewrite, &nodes, self.meter)
+            self.draft
+                .place(&known.rewrite, &nodes, Finder::Walk, self.meter)
         } else {
             let mut hasher = FxHasher::default();
             known.rewrite.id().hash(&mut hasher);
@@ -149,8 +151,12 @@ impl Placer<'_, '_> {
                 self.meter.tries += (nodes.len() + known.rewrite.steps().len()) as u64;
                 Instance::replay(&self.draft.library, &circuit, known.rewrite.steps())
             })?;
-            self.draft
-                .place(&instance.rewrite, &instance.consumed(&nodes)?, self.meter)
+            self.draft.place(
+                &instance.rewrite,
+                &instance.consumed(&nodes)?,
+                Finder::Walk,
+                self.meter,
+            )
         };
         made.inspect(|_| known.count_placements(1))
     }

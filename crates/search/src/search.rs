@@ -14,7 +14,7 @@ use regraft_diff::{Placed, Tile};
 
 use self::candidates::Alternative;
 use crate::budget::{Budget, Meter};
-use crate::draft::Draft;
+use crate::draft::{Draft, laid_out};
 use crate::effort::{Effort, SMALL_TILE_GATES};
 use crate::first_pass::FirstPass;
 use crate::instances::Instances;
@@ -28,6 +28,10 @@ const SWEEP_GATES: usize = 1 << 14;
 /// thorough only on a small tile, or once each gate has had this many tries and wins have taken
 /// most of the spare rotations with them.
 const THOROUGH_AGE: f32 = 50.0;
+
+/// Until each gate has had this many tries, a win that removes no cost is published only with one
+/// that builds on it.
+const IDLE_WINS_AGE: f32 = 8.0;
 
 /// Between two tidyings, walks get this many tries for each gate, and more if tidying has not paid.
 const WALKS_A_GATE: u64 = 4;
@@ -44,7 +48,7 @@ pub struct Searcher {
     rng: SmallRng,
 }
 
-/// What one run found.
+/// Diffs to publish, and the work done since the last harvest.
 #[derive(Clone, Debug, Default)]
 pub struct Harvest {
     /// Compatible with each other and with earlier harvests of the tile, parents first.
@@ -55,7 +59,7 @@ pub struct Harvest {
     pub tries: u64,
     /// How many rewrites were folded into another instead of becoming diffs of their own.
     pub folded: u64,
-    /// How many of the diffs place a rewrite that was found somewhere else.
+    /// How many wins placed a rewrite that was found somewhere else.
     pub reused: u64,
     /// What later leases on the circuit should start from.
     pub effort: Effort,
@@ -77,6 +81,8 @@ pub struct TileSearch {
     leads: Vec<Node>,
     /// The merge candidates that have not been tried, best last.
     alternatives: Vec<Alternative>,
+    /// The counts for the next harvest.
+    tally: Harvest,
 }
 
 /// The work that needs no walk: the first pass, and then a sweep that places known rewrites.
@@ -117,8 +123,10 @@ impl Searcher {
         coupling: Option<Arc<Coupling>>,
         effort: Effort,
     ) -> TileSearch {
-        let alternatives = Alternative::ranked(tile.candidates, &tile.gates);
-        let draft = Draft::new(self.memory.library.clone(), tile.gates, coupling);
+        let (gates, nodes) = laid_out(&tile.gates);
+        let alternatives = Alternative::ranked(tile.candidates, &tile.gates, &nodes);
+        drop((tile.gates, nodes));
+        let draft = Draft::new(self.memory.library.clone(), gates, coupling);
         let mut heard = 0;
         self.memory.news(&mut heard);
         TileSearch {
@@ -129,35 +137,73 @@ impl Searcher {
             until_tidying: 0,
             heard,
             leads: Vec::new(),
+            tally: Harvest::default(),
         }
     }
 }
 
 impl TileSearch {
-    /// Searches until the budget is spent or nothing is left to try. A later run goes on from here.
-    pub fn run(&mut self, searcher: &mut Searcher, budget: Budget<'_>) -> Harvest {
-        let start = self.draft.cost;
+    /// Searches in private until the budget is spent or nothing is left to try. A later call goes on
+    /// from here.
+    pub fn improve(&mut self, searcher: &mut Searcher, budget: Budget<'_>) {
+        self.tally.exhausted = false;
         let mut run = Run {
             tile: self,
             searcher,
             meter: Meter::new(budget),
-            harvest: Harvest::default(),
         };
-        while !run.harvest.exhausted && !run.meter.is_spent() {
+        while !run.tile.tally.exhausted && !run.meter.is_spent() {
             let cost = run.tile.draft.cost;
             run.advance();
-            run.tile
-                .effort
-                .account((cost - run.tile.draft.cost).two_qubit, 0, cost.gates);
+            let gain = (cost - run.tile.draft.cost).two_qubit;
+            run.tile.effort.account(gain, 0, cost.gates);
         }
-        let Run { meter, harvest, .. } = run;
+        self.tally.tries += run.meter.tries;
+    }
+
+    /// Turns wins into at most `credits` diffs, the best first. The fewer the credits, the more wins
+    /// are folded into each diff. Those that still do not fit wait for a later harvest.
+    pub fn harvest(&mut self, searcher: &mut Searcher, credits: u32) -> Harvest {
+        let takes_idle =
+            self.draft.is_thorough || self.tally.exhausted || self.effort.age() > IDLE_WINS_AGE;
+        let published = (self.draft.backlog).publish(credits, takes_idle, &mut searcher.instances);
         Harvest {
-            diffs: std::mem::take(&mut self.draft.diffs),
-            gain: start - self.draft.cost,
-            tries: meter.tries,
-            folded: meter.folded,
+            diffs: published.diffs,
+            gain: published.gain,
+            tries: std::mem::take(&mut self.tally.tries),
+            folded: published.folded,
+            reused: std::mem::take(&mut self.tally.reused),
             effort: self.effort.clone(),
-            ..harvest
+            exhausted: self.tally.exhausted,
+        }
+    }
+
+    /// The gain of the wins that no harvest has taken yet.
+    pub fn withheld(&self) -> Cost {
+        self.draft.backlog.gain
+    }
+
+    /// Searches and harvests until the time or the tries are spent, nothing is left to try, or the
+    /// diffs have used over half of the credits.
+    pub fn run(&mut self, searcher: &mut Searcher, mut budget: Budget<'_>) -> Harvest {
+        let (mut all, half) = (Harvest::default(), budget.credits / 2);
+        loop {
+            self.improve(searcher, budget);
+            let mut harvest = self.harvest(searcher, budget.credits);
+            budget.credits -= harvest.diffs.len() as u32;
+            budget.tries = budget.tries.map(|left| left.saturating_sub(harvest.tries));
+            all.diffs.append(&mut harvest.diffs);
+            all = Harvest {
+                diffs: all.diffs,
+                gain: all.gain + harvest.gain,
+                tries: all.tries + harvest.tries,
+                folded: all.folded + harvest.folded,
+                reused: all.reused + harvest.reused,
+                ..harvest
+            };
+            if all.exhausted || budget.credits <= half || Meter::new(budget).is_spent() {
+                return all;
+            }
         }
     }
 }
@@ -167,8 +213,6 @@ struct Run<'a, 'b> {
     tile: &'a mut TileSearch,
     searcher: &'a mut Searcher,
     meter: Meter<'b>,
-    /// The counts so far.
-    harvest: Harvest,
 }
 
 impl<'b> Run<'_, 'b> {
@@ -187,7 +231,7 @@ impl<'b> Run<'_, 'b> {
             let tidying = tidying.unwrap_or_else(|| Tidying::new(&self.tile.draft.tile));
             self.tile.tidying = self.tidy(tidying);
         } else if self.tile.effort.is_exhausted(self.tile.draft.cost) {
-            self.harvest.exhausted = true;
+            self.tile.tally.exhausted = true;
         } else {
             let tries = self.meter.tries;
             match self.tile.alternatives.pop() {
@@ -203,14 +247,13 @@ impl<'b> Run<'_, 'b> {
 
     /// Takes the tidying a little further, and gives it back unless it is done.
     fn tidy(&mut self, mut tidying: Tidying) -> Option<Tidying> {
-        let (tries, diffs, memory) = (
+        let (tries, wins, memory) = (
             self.meter.tries,
-            self.meter.diffs,
+            self.meter.wins,
             self.searcher.memory.clone(),
         );
         let unpaid = |meter: &Meter<'_>| {
-            (meter.tries - tries)
-                .saturating_sub(TRIES_WORTH_A_DIFF * u64::from(meter.diffs - diffs))
+            (meter.tries - tries).saturating_sub(TRIES_WORTH_A_DIFF * u64::from(meter.wins - wins))
         };
         let draft = &mut self.tile.draft;
         if !tidying.first_pass.is_done() {
@@ -242,10 +285,10 @@ impl<'b> Run<'_, 'b> {
         Some(tidying)
     }
 
-    /// Counts the diffs that `work` places as reused.
+    /// Counts the wins that `work` places as reused.
     fn reusing(&mut self, work: impl FnOnce(&mut Placer<'_, 'b>)) {
-        let diffs = self.meter.diffs;
+        let wins = self.meter.wins;
         work(&mut self.placer());
-        self.harvest.reused += u64::from(self.meter.diffs - diffs);
+        self.tile.tally.reused += u64::from(self.meter.wins - wins);
     }
 }

@@ -3,10 +3,12 @@
 //! A proof seldom depends on an angle unless it is a multiple of a quarter turn. All other angles
 //! therefore look alike in a shape, and one win serves for every place that differs only in them.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 
 use regraft_circuit::{Circuit, Kind, Op};
 use regraft_diff::graph::{Graph, Node, Port};
+use regraft_diff::{MAX_PLACEHOLDERS, Rewrite};
 
 /// What a shape keeps of an operation: its kind, and its angle if that is whole quarter turns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -31,6 +33,8 @@ impl Token {
 pub(crate) struct Tokened {
     pub graph: Graph,
     tokens: Vec<Token>,
+    /// A number for each qubit, for any one function to use. It must not trust what it finds there.
+    pub scratch: Vec<Cell<u32>>,
 }
 
 impl Tokened {
@@ -43,12 +47,30 @@ impl Tokened {
         Self {
             graph: Graph::new(circuit),
             tokens,
+            scratch: vec![Cell::new(0); circuit.wires as usize],
         }
     }
 
     #[inline]
     pub fn token(&self, node: Node) -> Token {
         self.tokens[node.index()]
+    }
+
+    /// Puts `rewrite` on the distinct gates `consumed`, and returns the placeholders that go with them
+    /// and the gates made. `None` with nothing changed if it does not fit or closes a cycle.
+    pub fn replace(
+        &mut self,
+        rewrite: &Rewrite,
+        consumed: &[Node],
+    ) -> Option<(Vec<Node>, Vec<Node>)> {
+        let (graph, before) = (&mut self.graph, rewrite.before());
+        let placeholders = graph.inner_placeholders(before, consumed)?;
+        let mut pairs = before.gates.iter().zip(consumed);
+        let fits = pairs.all(|(gate, &node)| gate.op == *graph.op(node));
+        (fits && placeholders.len() <= MAX_PLACEHOLDERS).then_some(())?;
+        let made = graph.replace(before, consumed, rewrite.made()).ok()?;
+        self.note(&made);
+        Some((placeholders, made))
     }
 
     /// Brings the tokens of new gates up to date.

@@ -24,6 +24,10 @@ use crate::shape::Tokened;
 const BATCH_GATES: usize = regraft_diff::MAX_REWRITE_GATES / 4;
 /// The most steps that removing one two-qubit gate is worth.
 const STEPS_A_GAIN: i64 = 200;
+/// The rehearsal is worth its time if one gate in this many stands before an opposed xor.
+const GATES_AN_OPPOSED: usize = 64;
+/// The same for a thorough pass.
+const THOROUGH_GATES_AN_OPPOSED: usize = 1024;
 
 /// What the pass takes at once.
 #[derive(Clone, Copy)]
@@ -46,10 +50,18 @@ pub(crate) struct Unswap {
 
 impl Unswap {
     /// `None` if the pass would not pay.
-    pub fn plan(rules: &SwapRules, tile: &Tokened, meter: &mut Meter<'_>) -> Option<Self> {
+    pub fn plan(rules: &SwapRules, draft: &Draft, meter: &mut Meter<'_>) -> Option<Self> {
+        let tile = &draft.tile;
+        let rarest = match draft.is_thorough {
+            true => THOROUGH_GATES_AN_OPPOSED,
+            false => GATES_AN_OPPOSED,
+        };
         meter.tries += tile.graph.len() as u64 / 32;
         let is_opposed = |node: &Node| opposed(rules, tile, *node).is_some();
-        tile.graph.nodes().filter(is_opposed).nth(1)?;
+        tile.graph
+            .nodes()
+            .filter(is_opposed)
+            .nth(1 + tile.graph.len() / rarest)?;
         meter.tries += tile.graph.len() as u64 / 2;
         let order = deep_order(tile);
         let (_, mut waiting) = [true, false]

@@ -32,21 +32,19 @@ pub(crate) struct Cutting {
 /// `nodes` must be in time order.
 pub(crate) fn cut_out(tile: &Tokened, nodes: &[Node]) -> Cutting {
     let mut ends: Vec<(Port, Port)> = Vec::new();
-    let mut wire_ending_at = FxHashMap::with_capacity_and_hasher(nodes.len(), FxBuildHasher);
     let mut gates = Vec::with_capacity(nodes.len());
     for &node in nodes {
         let mut wires = [NO_WIRE; 2];
-        for port in tile.ports(node) {
-            let continued = tile
-                .beside(port, false)
-                .and_then(|earlier| wire_ending_at.remove(&earlier));
-            let wire = continued.unwrap_or_else(|| {
-                ends.push((port, port));
-                ends.len() - 1
-            });
-            wire_ending_at.insert(port, wire);
-            ends[wire].1 = port;
-            wires[port.side()] = wire as u32;
+        for (side, &qubit) in tile.graph.wires(node).iter().enumerate() {
+            let (port, latest) = (Port::new(node, side), &tile.scratch[qubit as usize]);
+            match ends.get_mut(latest.get() as usize) {
+                Some((_, last)) if tile.beside(port, false) == Some(*last) => *last = port,
+                _ => {
+                    latest.set(ends.len() as u32);
+                    ends.push((port, port));
+                }
+            }
+            wires[side] = latest.get();
         }
         gates.push(Gate {
             op: tile.graph.op(node).clone(),

@@ -9,7 +9,8 @@ use regraft_diff::Step;
 use regraft_rules::RuleIx;
 
 use super::PassRules;
-use super::rules::{Face, GadgetRules};
+use super::rules::GadgetRules;
+use crate::forms::Face;
 
 /// The steps that merge the last gate of `circuit` into the first. Every gate between them must
 /// touch the gadget when its turn comes.

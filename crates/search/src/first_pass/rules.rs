@@ -2,22 +2,17 @@
 
 use regraft_circuit::{Cost, Kind, Op};
 use regraft_rules::{AngleExpr, Library, Pattern, Rule, RuleIx};
-use rustc_hash::FxHashMap;
 
-use crate::forms::{Forms, one, two};
+use crate::forms::{ByFace, Face, Forms, one, two};
 use crate::unswap::SwapRules;
 
-/// A kind of gate, and one of its sides.
-pub(super) type Face = (Kind, usize);
-
-#[derive(Default)]
 pub(crate) struct PassRules {
     /// Two gates that meet on one wire, the earlier first, change places.
-    swaps: FxHashMap<[Face; 2], RuleIx>,
+    swaps: ByFace<ByFace<Option<RuleIx>>>,
     /// Two gates on the same wires become one or none. Filed under the later gate's first wire.
-    merges: FxHashMap<[Face; 2], RuleIx>,
+    merges: ByFace<ByFace<Option<RuleIx>>>,
     /// A gate does nothing.
-    drops: FxHashMap<Op, RuleIx>,
+    drops: Vec<(Op, RuleIx)>,
     pub(super) gadgets: Option<GadgetRules>,
     /// `xor 0 2; xor 1 2 -> xor 0 1; xor 1 2; xor 0 1`
     pub(super) join: Option<RuleIx>,
@@ -44,31 +39,34 @@ impl PassRules {
     pub fn new(library: &Library) -> Self {
         let forms = Forms::new(library);
         let gadgets = GadgetRules::find(library, &forms);
+        let empty = ByFace::new(library, ByFace::new(library, None));
         let mut rules = Self {
+            swaps: empty.clone(),
+            merges: empty,
+            drops: Vec::new(),
             gadgets,
             join: gadgets.and_then(|gadgets| {
                 let x = |from, to| two(gadgets.xor, from, to);
                 forms.get(&[x(0, 2), x(1, 2)], &[x(0, 1), x(1, 2), x(0, 1)])
             }),
             unswap: SwapRules::find(library, &forms),
-            ..Self::default()
         };
         for (ix, rule) in (0..).map(RuleIx).zip(library.rules()) {
             match &rule.left[..] {
                 [gate] if rule.right.is_empty() && gate.angle.as_constant().is_some() => {
-                    rules.drops.entry(gate.gate(&[]).op).or_insert(ix);
+                    rules.drops.push((gate.gate(&[]).op, ix));
                 }
                 [earlier, later] if holds_for_all_angles(library, rule) => {
                     let mut shared = meetings(earlier, later);
                     let (first, count) = (shared.next(), 1 + shared.count());
-                    let Some(meeting) = first else { continue };
+                    let Some([a, b]) = first else { continue };
                     if count == 1 && rule.right == [*later, *earlier] {
-                        rules.swaps.entry(meeting).or_insert(ix);
+                        rules.swaps.entry(a).entry(b).get_or_insert(ix);
                     } else if rule.right.len() < 2
                         && [earlier.arity(), later.arity()] == [count; 2]
                         && rule.gain(library.gate_set()) > Cost::ZERO
                     {
-                        rules.merges.entry(meeting).or_insert(ix);
+                        rules.merges.entry(a).entry(b).get_or_insert(ix);
                     }
                 }
                 _ => {}
@@ -78,15 +76,16 @@ impl PassRules {
     }
 
     pub(super) fn swap(&self, earlier: Face, later: Face) -> Option<RuleIx> {
-        self.swaps.get(&[earlier, later]).copied()
+        *self.swaps.get(earlier)?.get(later)?
     }
 
     pub(super) fn merge(&self, earlier: Face, later: Face) -> Option<RuleIx> {
-        self.merges.get(&[earlier, later]).copied()
+        *self.merges.get(earlier)?.get(later)?
     }
 
     pub(super) fn drop(&self, op: &Op) -> Option<RuleIx> {
-        self.drops.get(op).copied()
+        let listed = self.drops.iter().find(|(idle, _)| idle == op);
+        listed.map(|&(_, rule)| rule)
     }
 }
 

@@ -7,29 +7,34 @@ use regraft_diff::graph::Node;
 use regraft_diff::{Candidate, GateId, Snapshot};
 
 use super::Run;
+use crate::backlog::Finder;
 
 /// The most candidates of a tile that are tried.
 const MAX_CANDIDATES: usize = 8;
 
 /// A merge candidate, and the gates that it replaces as they were when the tile was opened.
 pub(super) struct Alternative {
-    candidate: Candidate,
+    gates: Snapshot,
+    nodes: Vec<Node>,
     replaced: Vec<GateId>,
 }
 
 impl Alternative {
-    /// The best candidates, best last.
-    pub fn ranked(mut candidates: Vec<Candidate>, tile: &Snapshot) -> Vec<Alternative> {
+    /// The best candidates, best last. `nodes` has the node of each gate of the tile.
+    pub fn ranked(
+        mut candidates: Vec<Candidate>,
+        tile: &Snapshot,
+        nodes: &[Node],
+    ) -> Vec<Alternative> {
         candidates.sort_by_key(|candidate| std::cmp::Reverse(candidate.gain));
         let best = candidates.into_iter().take(MAX_CANDIDATES).rev();
         let alternatives = best.filter_map(|candidate| {
-            let ids = candidate
-                .replaces
-                .iter()
-                .map(|&place| tile.ids.get(place as usize).copied());
+            let places = candidate.replaces.iter().map(|&place| place as usize);
+            let ids = places.clone().map(|place| tile.ids.get(place).copied());
             Some(Alternative {
                 replaced: ids.collect::<Option<_>>()?,
-                candidate,
+                nodes: places.map(|place| nodes[place]).collect(),
+                gates: candidate.gates,
             })
         });
         alternatives.collect()
@@ -42,23 +47,21 @@ impl Run<'_, '_> {
     pub(super) fn try_alternative(
         &mut self,
         Alternative {
-            candidate,
+            gates,
+            nodes,
             replaced,
         }: Alternative,
     ) {
         let draft = &mut self.tile.draft;
-        let nodes: Vec<Node> = candidate.replaces.iter().copied().map(Node).collect();
-        let is_unchanged =
-            |(&node, &id): (&Node, &GateId)| draft.tile.graph.is_live(node) && draft.id(node) == id;
-        if candidate.gates.ids.is_empty() || !nodes.iter().zip(&replaced).all(is_unchanged) {
+        let Some(chosen) = draft.snapshot(&nodes).filter(|now| now.ids == replaced) else {
             return;
-        }
-        let (chosen, cost) = (draft.snapshot(&nodes), draft.cost);
+        };
+        let cost = draft.cost;
         // The way back needs a gate on every stretch.
-        if qubits(&chosen) != qubits(&candidate.gates) {
+        if gates.ids.is_empty() || qubits(&chosen) != qubits(&gates) {
             return;
         }
-        let Some(made) = draft.exchange(&nodes, &candidate.gates) else {
+        let Some(made) = draft.exchange(&nodes, &gates) else {
             return;
         };
         let anchor = made[self.searcher.rng.random_range(0..made.len())];
@@ -72,11 +75,14 @@ impl Run<'_, '_> {
         wins.retain(|win| win.consumed.iter().any(|node| made.contains(node)));
         let draft = &mut self.tile.draft;
         let best = wins.into_iter().max_by_key(|win| win.gain);
-        let paying = best.filter(|win| (cost - draft.cost + win.gain).two_qubit > 0);
-        if paying
-            .and_then(|win| draft.place(&win.rewrite, &win.consumed, &mut self.meter))
-            .is_none()
-        {
+        let exchanged = cost - draft.cost;
+        let paying = best.filter(|win| (exchanged + win.gain).two_qubit > 0);
+        let placed = paying.and_then(|win| {
+            draft.place(&win.rewrite, &win.consumed, Finder::Walk, &mut self.meter)
+        });
+        if placed.is_some() {
+            draft.backlog.credit_latest(exchanged);
+        } else {
             draft
                 .exchange(&made, &chosen)
                 .expect("the tile was whole before the exchange");

@@ -9,6 +9,7 @@ use regraft_diff::graph::Node;
 use regraft_diff::{Rewrite, Win};
 
 use super::Run;
+use crate::backlog::Finder;
 use crate::effort::Plan;
 use crate::window::Window;
 
@@ -131,9 +132,9 @@ impl Run<'_, '_> {
             self.break_tie(found);
             return 0.0;
         }
-        let diffs = self.meter.diffs;
+        let wins = self.meter.wins;
         let made = self.place_everywhere(found);
-        let placed = self.meter.diffs - diffs;
+        let placed = self.meter.wins - wins;
         let Some(&lead) = made.choose(&mut self.searcher.rng) else {
             return 0.0;
         };
@@ -142,7 +143,7 @@ impl Run<'_, '_> {
         }
         // What a win makes in its one and only place is seldom anything that has been seen before.
         if placed > 1 {
-            self.harvest.reused += u64::from(placed - 1);
+            self.tile.tally.reused += u64::from(placed - 1);
             let memory = self.searcher.memory.clone();
             self.reusing(|placer| placer.settle(&memory, &placer.surroundings(made)));
         }
@@ -163,10 +164,12 @@ impl Run<'_, '_> {
             return self.placer().spread(known, &places);
         }
         // It cannot be looked up, so its other places wait for the next sweep.
-        let made = self
-            .tile
-            .draft
-            .place(&found.rewrite, &found.consumed, &mut self.meter);
+        let made = self.tile.draft.place(
+            &found.rewrite,
+            &found.consumed,
+            Finder::Walk,
+            &mut self.meter,
+        );
         known.inspect(|known| known.count_placements(1));
         made.unwrap_or_default()
     }
@@ -179,7 +182,12 @@ impl Run<'_, '_> {
         let steps = found.rewrite.steps().len();
         if is_timely && steps as i64 <= STEPS_A_FREE_GATE * found.gain.gates {
             self.tile.effort.account(0, steps, draft.cost.gates);
-            draft.place(&found.rewrite, &found.consumed, &mut self.meter);
+            draft.place(
+                &found.rewrite,
+                &found.consumed,
+                Finder::Walk,
+                &mut self.meter,
+            );
         }
     }
 }

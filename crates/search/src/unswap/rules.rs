@@ -2,15 +2,14 @@
 
 use regraft_circuit::Kind;
 use regraft_rules::{AngleExpr, Library, Pattern, RuleIx};
-use rustc_hash::FxHashMap;
 
-use crate::forms::{Forms, one, two};
+use crate::forms::{ByFace, Forms, one, two};
 
 /// Here `swap 0 1` stands for `xor 0 1; xor 1 0; xor 0 1`.
 pub(crate) struct SwapRules {
     pub(super) xor: Kind,
     /// `swap 0 1; gate -> gate; swap 0 1`, by the gate's kind and side, for each side of the swap.
-    passes: FxHashMap<(Kind, usize), [RuleIx; 2]>,
+    passes: ByFace<Option<[RuleIx; 2]>>,
     /// `swap 0 1; swap 1 2 -> swap 1 2; swap 0 2`, and the same with `swap 2 1`.
     pub(super) overtake: [RuleIx; 2],
     /// `swap 0 1; swap 0 2 -> swap 1 2; swap 0 1`
@@ -46,12 +45,13 @@ impl SwapRules {
             let left = [&swap(0, 1)[..], &[on(wire)]].concat();
             forms.get(&left, &[&[on(1 - wire)], &swap(0, 1)[..]].concat())
         };
-        let passes = set
-            .kinds()
-            .flat_map(|kind| (0..set.arity(kind)).map(move |side| (kind, side)))
-            .filter_map(|(kind, side)| {
-                Some(((kind, side), [pass(kind, side, 0)?, pass(kind, side, 1)?]))
-            });
+        let mut passes = ByFace::new(library, None);
+        for kind in set.kinds() {
+            for side in 0..set.arity(kind) {
+                let both = pass(kind, side, 0).zip(pass(kind, side, 1));
+                *passes.entry((kind, side)) = both.map(<[_; 2]>::from);
+            }
+        }
         let pair = &swap(0, 1)[..2];
         let rules = Self {
             xor,
@@ -63,12 +63,12 @@ impl SwapRules {
             cancel: listed(&[(0, 1), (0, 1)], &[])?,
             mirror: listed(&[(0, 1)], &[(1, 0)])?,
             complete: forms.get(pair, &[&pair[1..], &swap(0, 1)].concat())?,
-            passes: passes.collect(),
+            passes,
         };
         rules.pass(xor, 0).and(rules.pass(xor, 1)).map(|_| rules)
     }
 
     pub(super) fn pass(&self, kind: Kind, side: usize) -> Option<[RuleIx; 2]> {
-        self.passes.get(&(kind, side)).copied()
+        *self.passes.get((kind, side))?
     }
 }

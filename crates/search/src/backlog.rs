@@ -1,0 +1,308 @@
+//! The wins that a tile holds in private, and their way out as diffs.
+//!
+//! The search edits a graph of its own, and notes each win here as a *link*. A second graph shows
+//! the tile as the diffs so far leave it. A harvest folds links into groups, and places each group
+//! in that graph, which gives the diff its IDs and refuses any order that would close a cycle.
+
+mod groups;
+mod public;
+
+use std::hash::BuildHasher;
+use std::sync::Arc;
+
+use regraft_circuit::Cost;
+use regraft_diff::graph::Node;
+use regraft_diff::{GateId, Placed, Rewrite, Snapshot, fold};
+use regraft_rules::Library;
+use rustc_hash::FxBuildHasher;
+
+pub(crate) use self::public::Public;
+use crate::instances::{Instance, Instances};
+use crate::window::cut_out;
+
+/// How often links are offered again that would have closed a cycle before some other was placed.
+const ROUNDS: usize = 3;
+
+/// A gate's number among all that the tile has ever held. Unlike a node, it is never used again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Serial(u32);
+
+/// Which gate a node of the private graph holds.
+#[derive(Clone, Copy, Default)]
+struct Origin {
+    gate: Serial,
+    /// The first gate of the link that made it, if a link did.
+    maker: Option<Serial>,
+}
+
+/// What found a win, which decides how readily it is folded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Finder {
+    /// Its proof is short, and every worker's own pass finds it again.
+    Pass,
+    /// Left whole, its proof is stored once for all its places, and other workers can learn it.
+    Walk,
+}
+
+/// A win that is not yet in a diff.
+struct Link {
+    rewrite: Arc<Rewrite>,
+    finder: Finder,
+    gain: Cost,
+    consumed: Box<[Serial]>,
+    /// The gates that it makes are numbered from this one, which also names the link.
+    first: Serial,
+    /// The links that made its gates and the placeholders between them.
+    parents: Vec<Serial>,
+    is_published: bool,
+}
+
+/// Where a link of a group gets one of its gates.
+#[derive(Clone, Copy, Hash)]
+enum Source {
+    /// From the public graph, by the order of first use.
+    Public(u32),
+    /// From an earlier link, counting through all their `after` sides.
+    Made(u32),
+}
+
+/// What one harvest publishes.
+#[derive(Default)]
+pub(crate) struct Published {
+    pub diffs: Vec<Placed>,
+    pub gain: Cost,
+    /// The links that were folded into another.
+    pub folded: u64,
+}
+
+/// See the module.
+pub(crate) struct Backlog {
+    library: Arc<Library>,
+    pub public: Public,
+    origins: Vec<Origin>,
+    /// Where each gate stands in the public graph, once it does.
+    homes: Vec<Option<Node>>,
+    /// Oldest first.
+    links: Vec<Link>,
+    /// The sum of the links' gains.
+    pub gain: Cost,
+}
+
+impl Backlog {
+    /// For a private graph whose node `i` is gate `i`.
+    pub fn new(library: Arc<Library>, gates: Snapshot) -> Self {
+        let numbers = 0..gates.ids.len() as u32;
+        let origin = |number| Origin {
+            gate: Serial(number),
+            maker: None,
+        };
+        Self {
+            library,
+            origins: numbers.clone().map(origin).collect(),
+            homes: numbers.map(|number| Some(Node(number))).collect(),
+            public: Public::new(gates),
+            links: Vec::new(),
+            gain: Cost::ZERO,
+        }
+    }
+
+    /// Where the gate at a private node stands in the public graph, unless it is still private.
+    pub fn home(&self, node: Node) -> Option<Node> {
+        self.homes[self.origins[node.index()].gate.0 as usize]
+    }
+
+    /// The ID of the gate at a private node, unless it is still private.
+    pub fn id(&self, node: Node) -> Option<GateId> {
+        self.home(node).map(|home| self.public.id(home))
+    }
+
+    /// Notes a win that the private graph has taken, and returns its gain.
+    pub fn record(
+        &mut self,
+        rewrite: &Arc<Rewrite>,
+        finder: Finder,
+        [consumed, placeholders, made]: [&[Node]; 3],
+    ) -> Cost {
+        let origin = |node: &Node| self.origins[node.index()];
+        let mut parents = Vec::new();
+        for maker in (consumed.iter().chain(placeholders)).filter_map(|node| origin(node).maker) {
+            if parents.last() != Some(&maker) {
+                parents.push(maker);
+            }
+        }
+        parents.sort_unstable();
+        parents.dedup();
+        let (first, gain) = (self.next_serial(), rewrite.gain(self.library.gate_set()));
+        self.links.push(Link {
+            rewrite: rewrite.clone(),
+            finder,
+            gain,
+            consumed: consumed.iter().map(|node| origin(node).gate).collect(),
+            first,
+            parents,
+            is_published: false,
+        });
+        self.number(made.iter().map(|&node| (node, None)), Some(first));
+        self.gain += gain;
+        gain
+    }
+
+    /// Notes gates that have been put into both graphs without a diff.
+    pub fn adopt(&mut self, private: &[Node], public: &[Node]) {
+        let pairs = private.iter().zip(public);
+        self.number(pairs.map(|(&node, &home)| (node, Some(home))), None);
+    }
+
+    /// Counts the gain of an exchange with the latest link, whose diff is what will bring it about.
+    pub fn credit_latest(&mut self, gain: Cost) {
+        if let Some(link) = self.links.last_mut() {
+            link.gain += gain;
+            self.gain += gain;
+        }
+    }
+
+    fn next_serial(&self) -> Serial {
+        Serial(self.homes.len() as u32)
+    }
+
+    fn number(&mut self, gates: impl Iterator<Item = (Node, Option<Node>)>, maker: Option<Serial>) {
+        for (node, home) in gates {
+            if self.origins.len() <= node.index() {
+                self.origins.resize(node.index() + 1, Origin::default());
+            }
+            let gate = self.next_serial();
+            self.origins[node.index()] = Origin { gate, maker };
+            self.homes.push(home);
+        }
+    }
+
+    /// Turns links into at most `credits` diffs. A link that removes no cost waits for one that does
+    /// and builds on it, unless `takes_idle` is set.
+    pub fn publish(&mut self, credits: u32, takes_idle: bool, cache: &mut Instances) -> Published {
+        let (mut out, credits) = (Published::default(), credits as usize);
+        for _ in 0..ROUNDS {
+            let (placed, mut is_refused) = (out.diffs.len(), false);
+            for group in groups::choose(&self.links, credits - placed, takes_idle) {
+                if out.diffs.len() < credits && self.place_folded(&group, cache, &mut out).is_none()
+                {
+                    for &link in &group {
+                        is_refused |=
+                            out.diffs.len() < credits && self.place_alone(link, &mut out).is_none();
+                    }
+                }
+            }
+            self.links.retain(|link| !link.is_published);
+            if !is_refused || out.diffs.len() == placed {
+                break;
+            }
+        }
+        self.gain -= out.gain;
+        out
+    }
+
+    fn place_alone(&mut self, at: usize, out: &mut Published) -> Option<()> {
+        let link = &mut self.links[at];
+        let homes = link.consumed.iter().map(|gate| self.homes[gate.0 as usize]);
+        let consumed: Vec<Node> = homes.collect::<Option<_>>()?;
+        let (placed, made) = self.public.place(&link.rewrite, &consumed)?;
+        for (home, node) in self.homes[link.first.0 as usize..].iter_mut().zip(made) {
+            *home = Some(node);
+        }
+        link.is_published = true;
+        out.gain += link.gain;
+        out.diffs.push(placed);
+        Some(())
+    }
+
+    /// Places several links, oldest first, as one diff.
+    fn place_folded(
+        &mut self,
+        group: &[usize],
+        cache: &mut Instances,
+        out: &mut Published,
+    ) -> Option<()> {
+        (group.len() > 1).then_some(())?;
+        let chain = Chain::new(group.iter().map(|&at| &self.links[at]), &self.homes)?;
+        let (nodes, places) = chain.in_time(&self.public);
+        let circuit = cut_out(&self.public.tile, &nodes).circuit;
+        let numbers = chain.numbers(&places);
+        let rewrites = || group.iter().map(|&at| &*self.links[at].rewrite);
+        let ids: Vec<_> = rewrites().map(Rewrite::id).collect();
+        let hash = FxBuildHasher.hash_one((&circuit, &numbers, ids));
+        let folded = cache.get_or_replay(hash, || {
+            let links: Vec<_> = rewrites().zip(numbers.iter().map(Vec::as_slice)).collect();
+            Instance::only(fold(&self.library, &circuit, &links).ok()?)
+        })?;
+        let (placed, made) = (self.public).place(&folded.rewrite, &folded.consumed(&nodes)?)?;
+        for (&number, node) in folded.made.iter().zip(made) {
+            let gate = (number as usize).checked_sub(nodes.len());
+            if let Some(gate) = gate.and_then(|at| chain.made.get(at)) {
+                self.homes[gate.0 as usize] = Some(node);
+            }
+        }
+        for &at in group {
+            self.links[at].is_published = true;
+            out.gain += self.links[at].gain;
+        }
+        out.folded += group.len() as u64 - 1;
+        out.diffs.push(placed);
+        Some(())
+    }
+}
+
+/// How the links of a group hang together.
+struct Chain {
+    /// The gates of the public graph that they consume.
+    consumed: Vec<Node>,
+    /// For each link, the source of each of its gates.
+    sources: Vec<Vec<Source>>,
+    /// The gates of all their `after` sides.
+    made: Vec<Serial>,
+}
+
+impl Chain {
+    /// `None` if a gate is neither public nor made by one of the links.
+    fn new<'a>(links: impl Iterator<Item = &'a Link>, homes: &[Option<Node>]) -> Option<Self> {
+        let (mut consumed, mut sources, mut made) = (Vec::new(), Vec::new(), Vec::new());
+        for link in links {
+            let source = |gate: &Serial| match homes[gate.0 as usize] {
+                Some(node) => {
+                    consumed.push(node);
+                    Some(Source::Public(consumed.len() as u32 - 1))
+                }
+                None => Some(Source::Made(made.binary_search(gate).ok()? as u32)),
+            };
+            sources.push(link.consumed.iter().map(source).collect::<Option<_>>()?);
+            let count = link.rewrite.after().gates.len() as u32;
+            made.extend((link.first.0..link.first.0 + count).map(Serial));
+        }
+        Some(Self {
+            consumed,
+            sources,
+            made,
+        })
+    }
+
+    /// The consumed gates in time order, and the place of each in that list.
+    fn in_time(&self, public: &Public) -> (Vec<Node>, Vec<u32>) {
+        let label = |&node| public.tile.graph.label(node);
+        let mut order: Vec<(u64, u32)> = self.consumed.iter().map(label).zip(0..).collect();
+        order.sort_unstable();
+        let mut places = vec![0; order.len()];
+        for (place, &(_, at)) in (0..).zip(&order) {
+            places[at as usize] = place;
+        }
+        let nodes = order.iter().map(|&(_, at)| self.consumed[at as usize]);
+        (nodes.collect(), places)
+    }
+
+    /// Each link's gates, numbered as [`fold`] takes them.
+    fn numbers(&self, places: &[u32]) -> Vec<Vec<u32>> {
+        let number = |source: &Source| match *source {
+            Source::Public(at) => places[at as usize],
+            Source::Made(at) => places.len() as u32 + at,
+        };
+        let numbers = |sources: &Vec<Source>| sources.iter().map(number).collect();
+        self.sources.iter().map(numbers).collect()
+    }
+}
