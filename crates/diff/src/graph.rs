@@ -7,11 +7,15 @@
 //! An edit is a series of [`Graph::splice`] calls closed by [`Graph::commit`]. Only the final state
 //! must be acyclic. [`Graph::replace`] is the edit with one splice.
 
+mod ops;
 mod order;
 mod splice;
 #[cfg(test)]
 mod tests;
 
+use std::ops::Range;
+
+use prefetch_index::prefetch_index;
 use regraft_circuit::{Circuit, Gate, Kind, NO_WIRE, Op};
 
 /// A gate's place in a [`Graph`]. The places of removed gates are used again.
@@ -105,12 +109,21 @@ pub fn node_table<T: Clone>(entry: T, nodes: usize) -> Vec<T> {
     table
 }
 
+/// Starts to load the given entries of a table into the processor's cache. They need not exist.
+#[inline]
+pub fn prefetch_range<T>(table: &[T], entries: Range<usize>) {
+    const CACHE_LINE_BYTES: usize = 64;
+    for entry in entries.step_by((CACHE_LINE_BYTES / size_of::<T>()).max(1)) {
+        prefetch_index(table, entry);
+    }
+}
+
 /// An editable circuit. See the [module](self).
 #[derive(Clone, Debug)]
 pub struct Graph {
     wire_count: u32,
     links: Vec<Links>,
-    ops: Vec<Op>,
+    ops: ops::Ops,
     vacant: Vec<Node>,
     edit: splice::Edit,
     search: order::Search,
@@ -126,7 +139,7 @@ impl Graph {
     /// keep neighbours close in memory. `nodes` must be a permutation.
     pub fn laid_out(circuit: &Circuit, nodes: impl Iterator<Item = Node>) -> Graph {
         let mut links = node_table(Links::unlinked(VACANT, [NO_WIRE; 2]), circuit.gates.len());
-        let mut ops = node_table(Op::plain(Kind::PLACEHOLDER), circuit.gates.len());
+        let mut ops = ops::Ops::new(circuit.gates.len());
         let mut last = vec![Port::NONE; circuit.wires as usize];
         for (node, gate) in nodes.zip(&circuit.gates) {
             let mut new = Links::unlinked(ORIGIN, gate.wires);
@@ -140,7 +153,7 @@ impl Graph {
                 }
             }
             links[node.index()] = new;
-            ops[node.index()] = gate.op.clone();
+            ops.set(node, &gate.op);
         }
         Graph {
             wire_count: circuit.wires,
@@ -190,7 +203,7 @@ impl Graph {
     /// What the gate does.
     #[inline]
     pub fn op(&self, node: Node) -> &Op {
-        &self.ops[node.index()]
+        self.ops.get(node)
     }
 
     /// Whether the gate is a placeholder.
@@ -260,25 +273,38 @@ impl Graph {
             .map(Port::node)
     }
 
-    /// Loads `nodes` and their neighbours into the processor's cache, many at a time.
-    pub fn prefetch(&self, nodes: &[Node]) {
-        let own = nodes
-            .iter()
-            .map(|&node| self.label(node) ^ u64::from(self.op(node).kind.0));
-        let mut sum = own.fold(0, u64::wrapping_add);
-        for node in nodes {
-            let Links { prev, next, .. } = &self.links[node.index()];
-            for port in [prev[0], prev[1], next[0], next[1]] {
-                // No port at all reads the last node, which spares a branch that cannot be foreseen.
-                sum ^= self.links[port.node().index().min(self.links.len() - 1)].label;
-            }
+    /// Starts to load the gate into the processor's cache.
+    #[inline]
+    pub fn prefetch(&self, node: Node) {
+        prefetch_index(&self.links, node.index());
+        prefetch_index(&self.ops.places, node.index());
+    }
+
+    /// Starts to load the gate's neighbours.
+    #[inline]
+    pub fn prefetch_neighbours(&self, node: Node) {
+        let Links { prev, next, .. } = &self.links[node.index()];
+        for port in [prev[0], prev[1], next[0], next[1]] {
+            // No port at all stands for the last node, which spares a branch that cannot be foreseen.
+            prefetch_index(&self.links, port.node().index().min(self.links.len() - 1));
         }
-        std::hint::black_box(sum);
+    }
+
+    /// Starts to load all the nodes with these indices.
+    #[inline]
+    pub fn prefetch_all(&self, nodes: Range<usize>) {
+        prefetch_range(&self.links, nodes.clone());
+        prefetch_range(&self.ops.places, nodes);
     }
 
     /// Puts `nodes` in time order.
     pub fn sort(&self, nodes: &mut [Node]) {
-        nodes.sort_by_cached_key(|&node| (self.label(node), node));
+        let key = |&node: &Node| u128::from(self.label(node)) << 32 | u128::from(node.0);
+        let mut keys: Vec<u128> = nodes.iter().map(key).collect();
+        keys.sort_unstable();
+        for (node, key) in nodes.iter_mut().zip(keys) {
+            *node = Node(key as u32);
+        }
     }
 
     /// Every gate, in time order.

@@ -211,12 +211,7 @@ fn main() {
     }
     let stats = extractor.stats();
     println!(
-        "{} diffs chosen, {} evictions, {} refused; {} of {} tiles shared; {:.3} cut edges a gate",
-        stats.chosen,
-        stats.evicted,
-        stats.refused,
-        stats.shared_tiles,
-        stats.tiles,
-        stats.cut_edges as f64 / stats.tile_gates as f64,
+        "{} diffs chosen, {} evictions, {} refused; {} of {} tiles shared",
+        stats.chosen, stats.evicted, stats.refused, stats.shared_tiles, stats.tiles,
     );
 }

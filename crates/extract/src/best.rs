@@ -40,16 +40,20 @@ pub(crate) struct Best {
 }
 
 impl Best {
-    /// The graph of `circuit`, whose gates have these `names`.
-    pub fn new(pool: &mut Pool, circuit: &Circuit, names: impl Iterator<Item = GateIx>) -> Best {
-        let nodes = by_wire(circuit);
+    /// The graph of `circuit`, whose gates have these `names` and go to these `nodes`.
+    pub fn new(
+        pool: &mut Pool,
+        circuit: &Circuit,
+        names: impl Iterator<Item = GateIx>,
+        nodes: &[Node],
+    ) -> Best {
         let mut gates = node_table(GateIx::default(), nodes.len());
         for (&node, gate) in nodes.iter().zip(names) {
             gates[node.index()] = gate;
             pool.set_holder(gate, Holder::Live(node));
         }
         Best {
-            graph: Graph::laid_out(circuit, nodes.into_iter()),
+            graph: Graph::laid_out(circuit, nodes.iter().copied()),
             gates,
             trail: Vec::new(),
             turnover: Turnover::default(),
@@ -59,6 +63,14 @@ impl Best {
 
     pub fn gate(&self, node: Node) -> GateIx {
         self.gates[node.index()]
+    }
+
+    /// Gives up the graph for its circuit and the gates' names, in the time order of `nodes`.
+    pub fn dismantle(&mut self, nodes: &[Node]) -> (Circuit, Vec<GateIx>) {
+        let gates = std::mem::take(&mut self.gates);
+        let names = nodes.iter().map(move |node| gates[node.index()]).collect();
+        let graph = std::mem::replace(&mut self.graph, Graph::new(&Circuit::default()));
+        (graph.circuit_of(nodes), names)
     }
 
     /// The given nodes, which must be in time order, with their IDs.
@@ -79,15 +91,14 @@ impl Best {
         } else {
             NO_WIRE
         };
-        let (gates, ids): (Vec<Gate>, _) = (items.iter())
-            .map(|&item| match item {
-                Item::Gate(node) => (self.graph.gate(node), pool.gate_id(self.gate(node))),
-                Item::Exit(wire) | Item::Entry(wire) => (
-                    Gate::two(Op::plain(Kind::FENCE), wire, clock),
-                    GateId::default(),
-                ),
-            })
-            .unzip();
+        // Two short loops each have more cache misses under way than one long one would.
+        let gates = items.iter().map(|&item| match item {
+            Item::Gate(node) => self.graph.gate(node),
+            Item::Exit(wire) | Item::Entry(wire) => Gate::two(Op::plain(Kind::FENCE), wire, clock),
+        });
+        let id = |node| pool.gate_id(self.gate(node));
+        let ids = (items.iter()).map(|item| item.node().map_or_else(GateId::default, id));
+        let (gates, ids) = (gates.collect(), ids.collect());
         let has_clock = clock != NO_WIRE && items.iter().any(|item| item.node().is_none());
         Snapshot {
             circuit: Circuit {
@@ -260,7 +271,7 @@ fn with_placeholders<'a>(before: &'a Circuit, entry: &Entry) -> (Cow<'a, Circuit
 
 /// A node for each gate, such that the gates that begin on one wire are consecutive. In a wide
 /// circuit neighbouring lines are unrelated, and in their order every step would miss the cache.
-fn by_wire(circuit: &Circuit) -> Vec<Node> {
+pub(crate) fn by_wire(circuit: &Circuit) -> Vec<Node> {
     let mut starts = vec![0; circuit.wires as usize];
     circuit
         .gates

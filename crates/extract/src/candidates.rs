@@ -8,8 +8,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::best::Best;
 use crate::exchange::{Exchange, Reach};
-use crate::pool::{DiffIx, Pool};
-use crate::sweep::Item;
+use crate::pool::{DiffIx, GateIx, Holder, Pool};
+use crate::sweep::{Front, Item};
 
 /// The most merge candidates of one tile that share a boundary edge.
 pub const CANDIDATES_FOR_EACH_EDGE: usize = 2;
@@ -24,8 +24,13 @@ const MAX_WEIGHED: usize = 1024;
 const SPARE_GATES: usize = 256;
 
 /// The candidates that lie inside the tile, by falling gain and then by ID.
-pub(crate) fn for_tile(best: &mut Best, pool: &mut Pool, items: &[Item]) -> Vec<Candidate> {
-    let mut ranked: Vec<_> = (unchosen_near(best, pool, items).into_iter())
+pub(crate) fn for_tile(
+    best: &mut Best,
+    pool: &mut Pool,
+    front: &mut Front,
+    items: &[Item],
+) -> Vec<Candidate> {
+    let mut ranked: Vec<_> = (unchosen_near(best, pool, front, items).into_iter())
         .filter_map(|diff| Some((pool.id(diff), Exchange::to_take(pool, diff, REACH)?)))
         .collect();
     if ranked.is_empty() {
@@ -60,23 +65,49 @@ pub(crate) fn for_tile(best: &mut Best, pool: &mut Pool, items: &[Item]) -> Vec<
     candidates
 }
 
-/// Unchosen diffs that want a gate of the tile, or a gate that the tile's makers consumed.
-fn unchosen_near(best: &Best, pool: &Pool, items: &[Item]) -> FxHashSet<DiffIx> {
-    let mut found = FxHashSet::default();
-    let mut makers = FxHashSet::default();
-    for node in items.iter().filter_map(|item| item.node()) {
-        if pool.claims.is_empty() || found.len() >= MAX_WEIGHED {
-            break;
+/// Marks the gates by which [`for_tile`] is to find the unchosen `diff`: those that it wants, and
+/// those that its rivals made. Marks pass on to the gates that replace them.
+pub(crate) fn mark_contested(pool: &Pool, front: &mut Front, diff: DiffIx) {
+    let mut mark = |gate| {
+        if let Holder::Live(node) = pool.holder(gate) {
+            front.set_contested(node, true);
         }
-        let gate = best.gate(node);
-        let maker = pool.get(gate.maker).filter(|_| makers.insert(gate.maker));
-        for &gate in maker.iter().flat_map(|entry| &entry.spent).chain([&gate]) {
-            found.extend(
-                pool.claims
-                    .get(gate)
-                    .iter()
-                    .filter(|&&diff| pool.is_open(diff)),
-            );
+    };
+    let mut last_rival = None;
+    for &gate in &pool.entry(diff).spent {
+        match pool.spender(gate) {
+            Some(rival) if last_rival.replace(rival) != Some(rival) => {
+                pool.made(rival).for_each(&mut mark);
+            }
+            _ => mark(gate),
+        }
+    }
+}
+
+/// Unchosen diffs that want a gate of the tile, or a gate that the tile's makers consumed. Gates
+/// that lead to none lose their marks.
+fn unchosen_near(best: &Best, pool: &Pool, front: &mut Front, items: &[Item]) -> FxHashSet<DiffIx> {
+    let mut found = FxHashSet::default();
+    let mut is_wanted = |gate: GateIx| {
+        let mut open = (pool.claims.get(gate).iter()).filter(|&&diff| pool.is_open(diff));
+        let first = open.next();
+        if found.len() < MAX_WEIGHED {
+            found.extend(first.into_iter().chain(open));
+        }
+        first.is_some()
+    };
+    let mut has_rivals = FxHashMap::default();
+    for node in items.iter().filter_map(|item| item.node()) {
+        if front.is_contested(node) {
+            let gate = best.gate(node);
+            let has_rivals = *has_rivals.entry(gate.maker).or_insert_with(|| {
+                let spent = pool
+                    .get(gate.maker)
+                    .into_iter()
+                    .flat_map(|entry| &entry.spent);
+                spent.filter(|&&gate| is_wanted(gate)).count() > 0
+            });
+            front.set_contested(node, is_wanted(gate) || has_rivals);
         }
     }
     found

@@ -8,7 +8,7 @@ use regraft_diff::graph::Node;
 use regraft_diff::{DiffId, Placed, Selection, SelectionId, Snapshot, Tile};
 use regraft_rules::Library;
 
-use crate::best::{Best, Refusal};
+use crate::best::{Best, Refusal, by_wire};
 use crate::candidates;
 use crate::changes::Changes;
 use crate::component::Component;
@@ -36,7 +36,16 @@ const WORK_FOR_EACH_SELECTION: usize = 1 << 17;
 const MAX_WORK_SAVED: usize = 1 << 22;
 /// Components are solved, without waiting for a selection, once this many diffs are unsettled.
 const MAX_UNSETTLED: usize = 4096;
+/// The graph is laid out again once as many gates as it has are new, but not within this many laps.
+const LAPS_A_LAYOUT: usize = 3;
 const PREFETCH_DIFFS: usize = 32;
+
+/// What has happened since the graph was last laid out, in gates.
+#[derive(Debug, Default)]
+struct Wear {
+    made: usize,
+    leased: usize,
+}
 
 /// Keeps the best set of one circuit's saved diffs, and cuts its graph into tiles.
 ///
@@ -51,6 +60,7 @@ pub struct Extractor {
     best: Best,
     changes: Changes,
     sweep: Sweep,
+    wear: Wear,
     /// Diffs whose components are to be solved, oldest first.
     unsettled: VecDeque<DiffIx>,
     /// Work on components that is paid for. A large component leaves a debt.
@@ -87,13 +97,15 @@ impl Extractor {
         base: Option<(SelectionId, u64)>,
         seed: u64,
     ) -> Extractor {
-        let best = Best::new(&mut pool, circuit, gates);
+        let nodes = by_wire(circuit);
+        let best = Best::new(&mut pool, circuit, gates, &nodes);
         let changes = Changes::new(base, library.gate_set().cost_of(circuit));
         Extractor {
             library,
             pool,
             max_pool_bytes: POOL_BYTES + POOL_BYTES_FOR_EACH_GATE * best.graph.len(),
-            sweep: Sweep::new(&best.graph, seed),
+            sweep: Sweep::new(circuit, &nodes, seed),
+            wear: Wear::default(),
             best,
             changes,
             unsettled: VecDeque::new(),
@@ -163,8 +175,13 @@ impl Extractor {
             let next = diffs.as_slice().iter().take(PREFETCH_DIFFS);
             self.pool
                 .live_nodes(next.flat_map(|placed| &placed.diff.consumed), &mut nodes);
-            self.best.graph.prefetch(&nodes);
-            self.sweep.prefetch(&nodes);
+            for &node in &nodes {
+                self.best.graph.prefetch(node);
+                self.sweep.front.prefetch(node);
+            }
+            for &node in &nodes {
+                self.best.graph.prefetch_neighbours(node);
+            }
             diffs
                 .by_ref()
                 .take(PREFETCH_DIFFS)
@@ -189,10 +206,20 @@ impl Extractor {
     /// The tile avoids open leases as long as they leave a fifth of the circuit free. Cuts can move
     /// only into free gates, so ask for well under an equal share for each worker.
     pub fn lease(&mut self, gates: usize) -> (LeaseId, Tile) {
+        let is_worn = self.wear.made.min(self.wear.leased / LAPS_A_LAYOUT) > self.best.graph.len();
+        if is_worn && gates < self.gate_count() {
+            self.lay_out_again();
+        }
         let cut = self.sweep.lease(&self.best.graph, gates, self.gate_count());
+        self.wear.leased += cut.gates;
         let mut tile = Tile {
             gates: self.best.tile(&self.pool, &cut.items),
-            candidates: candidates::for_tile(&mut self.best, &mut self.pool, &cut.items),
+            candidates: candidates::for_tile(
+                &mut self.best,
+                &mut self.pool,
+                &mut self.sweep.front,
+                &cut.items,
+            ),
         };
         for candidate in &mut tile.candidates {
             candidate.gates.circuit.wires = tile.gates.circuit.wires;
@@ -200,7 +227,6 @@ impl Extractor {
         self.stats.tiles += 1;
         self.stats.shared_tiles += u64::from(cut.shared);
         self.stats.tile_gates += cut.gates as u64;
-        self.stats.cut_edges += cut.edges as u64;
         self.stats.candidates += tile.candidates.len() as u64;
         (cut.lease, tile)
     }
@@ -213,6 +239,25 @@ impl Extractor {
     /// Ends a lease. An unknown or ended one is ignored.
     pub fn release(&mut self, lease: LeaseId) {
         self.sweep.release(lease);
+    }
+
+    /// New gates sit wherever a place was free, and the front knows their urgency only roughly. This
+    /// brings neighbours together in memory again, measures urgency, and gives back the free places.
+    fn lay_out_again(&mut self) {
+        let order = self.best.graph.order();
+        let marks = self.sweep.front.dismantle(&order);
+        let (circuit, names) = self.best.dismantle(&order);
+        drop(order);
+        let nodes = by_wire(&circuit);
+        (self.sweep.front).lay_out(&circuit, &nodes, move |place| marks[place]);
+        self.best = Best::new(&mut self.pool, &circuit, names.into_iter(), &nodes);
+        self.wear = Wear::default();
+    }
+
+    /// Lists a diff that is not chosen, for its rivals and for tiles to find.
+    fn claim(&mut self, diff: DiffIx) {
+        self.pool.claim(diff);
+        candidates::mark_contested(&self.pool, &mut self.sweep.front, diff);
     }
 
     fn allow_work(&mut self, work: usize) {
@@ -237,7 +282,7 @@ impl Extractor {
                 Err(Refusal::Misfit) => {}
             }
         }
-        self.pool.claim(diff);
+        self.claim(diff);
         self.unsettle(diff);
     }
 
@@ -247,10 +292,11 @@ impl Extractor {
         self.best.commit();
         self.sweep
             .follow(&self.best.graph, &self.best.turnover, exchange.gain.gates);
+        self.wear.made += self.best.turnover.fresh.len();
         self.changes.record(&self.pool, exchange);
         for &diff in &exchange.removed {
             self.set_fate(diff, Fate::Evicted);
-            self.pool.claim(diff);
+            self.claim(diff);
         }
         exchange
             .added

@@ -16,12 +16,13 @@ mod outline;
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
+use regraft_circuit::Circuit;
 use regraft_diff::graph::{Graph, Node};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::best::Turnover;
-use front::Front;
+pub(crate) use front::Front;
 use growth::{Grown, Growth};
 pub(crate) use outline::Item;
 use outline::outline;
@@ -48,8 +49,6 @@ pub(crate) struct Cut {
     /// In time order.
     pub items: Vec<Item>,
     pub gates: usize,
-    /// The edges that enter or leave it.
-    pub edges: usize,
     pub shared: bool,
 }
 
@@ -71,7 +70,7 @@ impl Barred<'_> {
 /// See the [module](self).
 #[derive(Debug)]
 pub(crate) struct Sweep {
-    front: Front,
+    pub front: Front,
     /// The gates in each open lease.
     open: FxHashMap<LeaseId, usize>,
     leased_gates: usize,
@@ -83,9 +82,9 @@ pub(crate) struct Sweep {
 }
 
 impl Sweep {
-    pub fn new(graph: &Graph, seed: u64) -> Sweep {
+    pub fn new(circuit: &Circuit, nodes: &[Node], seed: u64) -> Sweep {
         Sweep {
-            front: Front::new(graph),
+            front: Front::new(circuit, nodes),
             open: FxHashMap::default(),
             leased_gates: 0,
             passes_left: 0,
@@ -93,11 +92,6 @@ impl Sweep {
             last_of_last_lap: LeaseId::NEVER,
             rng: SmallRng::seed_from_u64(seed),
         }
-    }
-
-    /// Loads what [`Sweep::follow`] will read if `nodes` go.
-    pub fn prefetch(&self, nodes: &[Node]) {
-        std::hint::black_box(nodes.iter().map(|&node| self.front.urgency(node)).max());
     }
 
     /// Takes note of an exchange that was just committed, and that removed `gates_removed` on balance.
@@ -127,7 +121,6 @@ impl Sweep {
                 lease: self.next_lease(),
                 items,
                 gates: total,
-                edges: 0,
                 shared: crowded,
             }
         } else {
@@ -152,7 +145,7 @@ impl Sweep {
     fn cut(&mut self, graph: &Graph, wanted: usize, total: usize, crowded: bool) -> Cut {
         loop {
             if self.front.gates_ahead() == 0 {
-                self.front.start_lap(graph, total, &mut self.rng);
+                self.front.start_lap(total, &mut self.rng);
                 self.last_of_last_lap = self.last_lease;
             }
             let (shared, lease) = (crowded || self.passes_left <= 0, self.next_lease());
@@ -176,12 +169,15 @@ impl Sweep {
         }
         let is_inside = |node| self.front.lease(node) == lease;
         let may_descend = |node| !self.front.is_swept(node) || grown.holes.contains(&node);
-        let outline = outline(graph, &grown.nodes, is_inside, may_descend);
+        let items = if grown.has_far_side || !grown.holes.is_empty() {
+            outline(graph, &grown.nodes, is_inside, may_descend)
+        } else {
+            grown.nodes.iter().copied().map(Item::Gate).collect()
+        };
         Cut {
             lease,
-            items: outline.items,
+            items,
             gates: grown.gates,
-            edges: outline.cut_edges,
             shared,
         }
     }

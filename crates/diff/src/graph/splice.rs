@@ -262,10 +262,10 @@ impl Graph {
 
     fn allocate(&mut self, op: &regraft_circuit::Op) -> Node {
         let node = if let Some(node) = self.vacant.pop() {
-            self.ops[node.index()] = op.clone();
+            self.ops.replace(node, op);
             node
         } else {
-            self.ops.push(op.clone());
+            self.ops.push(op);
             self.links.push(Links::unlinked(VACANT, [NO_WIRE; 2]));
             Node(self.links.len() as u32 - 1)
         };

@@ -18,6 +18,10 @@ use super::{Barred, LeaseId};
 const MIN_GATES_FOR_EACH_EDGE: usize = 4;
 /// and at most this many.
 const MAX_GATES_FOR_EACH_EDGE: usize = 100;
+/// The search ends once it has added this many more cut edges than the largest far side may.
+const MAX_EDGES_ADDED: i32 = 24;
+/// The length of the near side is judged from about this many of its gates.
+const SAMPLED_GATES: usize = 64;
 
 /// The search for one far side.
 pub(super) struct FarSide<'a> {
@@ -31,14 +35,16 @@ pub(super) struct FarSide<'a> {
 }
 
 impl FarSide<'_> {
-    /// Leases and returns the far side of the gates `near`, if they have one.
-    pub fn take(&self, front: &mut Front, near: &[Node]) -> Vec<Node> {
-        let mut reached = self.across_long_edges(front, near);
+    /// Leases and returns the far side of the gates `near`, which end on `wires`, if they have one.
+    pub fn take(&self, front: &mut Front, near: &[Node], wires: &[u32]) -> Vec<Node> {
+        let mut reached = self.across_long_edges(front, near, wires);
         let least = MIN_GATES_FOR_EACH_EDGE * reached.len();
         let most = self.room.min(MAX_GATES_FOR_EACH_EDGE * reached.len());
         let mut tried: Vec<(Node, LeaseId)> = Vec::new();
         let (mut added_edges, mut best) = (0, (0.0, 0));
+        let most_edges = MAX_EDGES_ADDED + (self.edges_for_each_gate * most as f64) as i32;
         while tried.len() < most
+            && added_edges <= most_edges
             && least <= most
             && let Some(node) = reached.pop_front()
         {
@@ -71,15 +77,21 @@ impl FarSide<'_> {
     }
 
     /// The free gates that follow `near` directly, yet begin later than it ends by over half its length.
-    fn across_long_edges(&self, front: &Front, near: &[Node]) -> VecDeque<Node> {
-        let mut labels: Vec<u64> = near.iter().map(|&node| self.graph.label(node)).collect();
-        let Some(&last) = labels.iter().max() else {
+    fn across_long_edges(&self, front: &Front, near: &[Node], wires: &[u32]) -> VecDeque<Node> {
+        let sample = near.iter().rev().step_by(near.len() / SAMPLED_GATES + 1);
+        let mut labels: Vec<u64> = sample.map(|&node| self.graph.label(node)).collect();
+        labels.sort_unstable();
+        let edges = (wires.iter()).filter_map(|&wire| {
+            let next = front.next(wire)?;
+            let end = self.graph.prev(next)?.node();
+            (front.lease(end) == self.lease).then_some((end, next.node()))
+        });
+        let ends = edges.clone().map(|(end, _)| self.graph.label(end));
+        let Some(last) = ends.chain(labels.last().copied()).max() else {
             return VecDeque::new();
         };
-        let (_, &mut middle, _) = labels.select_nth_unstable(near.len() / 2);
-        let horizon = last.saturating_add(last - middle);
-        let beyond = near.iter().flat_map(|&node| self.graph.successors(node));
-        beyond
+        let horizon = last.saturating_add(last - labels[labels.len() / 2]);
+        (edges.map(|(_, beyond)| beyond))
             .filter(|&node| self.graph.label(node) > horizon && self.is_free(front, node))
             .collect()
     }

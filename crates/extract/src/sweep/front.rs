@@ -6,19 +6,29 @@ use std::collections::BinaryHeap;
 
 use rand::RngExt;
 use rand::rngs::SmallRng;
-use regraft_diff::graph::{Graph, Node, Port, node_table};
+use regraft_circuit::Circuit;
+use regraft_diff::graph::{Graph, Node, Port, node_table, prefetch_range};
 
 use super::LeaseId;
 use crate::best::Turnover;
 
+/// A tile that reaches a node loads all this many around it into the processor's cache.
+const CHUNK_NODES: usize = 16;
+
+/// What the front knows of one gate.
 #[derive(Clone, Copy, Debug, Default)]
-struct Mark {
-    /// The last lap that swept the gate.
-    lap: u32,
+pub(crate) struct Mark {
+    /// The last lap that swept the gate. It is this one or the one before.
+    lap: u8,
+    /// Whether it is a gate of the library, and not a fence or a placeholder.
+    is_gate: bool,
+    /// Whether an unchosen diff may want the gate, or those that it replaced.
+    is_contested: bool,
     /// The last lease that held it, or the gates that it replaced.
     lease: LeaseId,
     /// The longest path from the gate to an output. Going by this, a gate
-    /// that waits on an idle wire joins the tile of the gates that it waits for.
+    /// that waits on an idle wire joins the tile of the gates that it waits for. A gate
+    /// made since the graph was laid out has that of the gates that it replaced.
     urgency: u32,
 }
 
@@ -36,38 +46,92 @@ struct Wire {
 
 /// See the [module](self).
 #[derive(Debug)]
-pub(super) struct Front {
+pub(crate) struct Front {
     marks: Vec<Mark>,
     wires: Vec<Wire>,
     /// The wires that have gates. Placeholders keep it so.
     used: Vec<u32>,
     /// Wires with gates ahead, by the urgency that their next gate had when they were queued.
     queue: BinaryHeap<(u32, u32, u32)>,
-    lap: u32,
+    lap: u8,
     gates_ahead: usize,
-    /// Gates made since urgency was last measured. They have that of the gates that they replaced.
-    unmeasured_gates: usize,
+    /// The last lease that loaded each chunk of nodes.
+    loaded: Vec<LeaseId>,
 }
 
 impl Front {
     /// A front that has just finished a lap.
-    pub fn new(graph: &Graph) -> Front {
+    pub fn new(circuit: &Circuit, nodes: &[Node]) -> Front {
         let mut front = Front {
-            marks: node_table(Mark::default(), graph.capacity()),
-            wires: vec![Wire::default(); graph.wire_count() as usize],
+            marks: Vec::new(),
+            wires: vec![Wire::default(); circuit.wires as usize],
             used: Vec::new(),
             queue: BinaryHeap::new(),
             lap: 0,
             gates_ahead: 0,
-            unmeasured_gates: graph.len(),
+            loaded: Vec::new(),
         };
-        graph
-            .nodes()
-            .for_each(|node| front.note_wire_starts(graph, node));
-        front.used = (0..graph.wire_count())
+        front.lay_out(circuit, nodes, |_| Mark::default());
+        front.used = (0..circuit.wires)
             .filter(|&wire| front.wires[wire as usize].first.is_some())
             .collect();
         front
+    }
+
+    /// Gives up the marks, and returns those of `nodes`.
+    pub fn dismantle(&mut self, nodes: &[Node]) -> Vec<Mark> {
+        let marks = std::mem::take(&mut self.marks);
+        nodes.iter().map(|node| marks[node.index()]).collect()
+    }
+
+    /// Takes the place of each gate of `circuit` from `nodes` and its mark from `mark_of`, and
+    /// measures its urgency.
+    pub fn lay_out(&mut self, circuit: &Circuit, nodes: &[Node], mark_of: impl Fn(usize) -> Mark) {
+        self.marks = node_table(Mark::default(), nodes.len());
+        self.loaded = vec![LeaseId::NEVER; nodes.len().div_ceil(CHUNK_NODES)];
+        let mut path_lengths = vec![0; self.wires.len()];
+        for (place, (gate, &node)) in circuit.gates.iter().zip(nodes).enumerate().rev() {
+            let lengths = gate.wires().iter().map(|&wire| path_lengths[wire as usize]);
+            let mark = Mark {
+                urgency: lengths.fold(0, u32::max),
+                is_gate: gate.op.kind.is_gate(),
+                ..mark_of(place)
+            };
+            self.marks[node.index()] = mark;
+            for (side, &number) in gate.wires().iter().enumerate() {
+                path_lengths[number as usize] = mark.urgency + 1;
+                let wire = &mut self.wires[number as usize];
+                wire.first = Some(Port::new(node, side));
+                if mark.lap != self.lap {
+                    wire.next = wire.first;
+                }
+            }
+        }
+        self.queue_all();
+    }
+
+    /// Starts to load the nodes around `node`, unless `lease` has done so.
+    #[inline]
+    pub fn prefetch_around(&mut self, graph: &Graph, node: Node, lease: LeaseId) {
+        let chunk = node.index() / CHUNK_NODES;
+        if (self.loaded.get_mut(chunk)).is_some_and(|last| std::mem::replace(last, lease) != lease)
+        {
+            let nodes = chunk * CHUNK_NODES..(chunk + 1) * CHUNK_NODES;
+            graph.prefetch_all(nodes.clone());
+            prefetch_range(&self.marks, nodes);
+        }
+    }
+
+    pub fn prefetch(&self, node: Node) {
+        prefetch_range(&self.marks, node.index()..node.index() + 1);
+    }
+
+    pub fn is_contested(&self, node: Node) -> bool {
+        self.marks[node.index()].is_contested
+    }
+
+    pub fn set_contested(&mut self, node: Node, is_contested: bool) {
+        self.marks[node.index()].is_contested = is_contested;
     }
 
     pub fn gates_ahead(&self) -> usize {
@@ -103,43 +167,22 @@ impl Front {
     }
 
     /// Puts the front before all `gates` of the graph.
-    pub fn start_lap(&mut self, graph: &Graph, gates: usize, rng: &mut SmallRng) {
+    pub fn start_lap(&mut self, gates: usize, rng: &mut SmallRng) {
         self.lap = self.lap.wrapping_add(1);
         self.gates_ahead = gates;
-        if self.unmeasured_gates >= graph.len() / 2 {
-            self.measure_urgency(graph);
+        for &number in &self.used {
+            let wire = &mut self.wires[number as usize];
+            (wire.next, wire.luck) = (wire.first, rng.random());
         }
+        self.queue_all();
+    }
+
+    fn queue_all(&mut self) {
         self.queue.clear();
         for place in 0..self.used.len() {
             let number = self.used[place];
-            let wire = &mut self.wires[number as usize];
-            (wire.next, wire.luck, wire.queued) = (wire.first, rng.random(), false);
+            self.wires[number as usize].queued = false;
             self.enqueue(number);
-        }
-    }
-
-    /// One pass from the outputs back.
-    fn measure_urgency(&mut self, graph: &Graph) {
-        let mut unmeasured = vec![0_u8; graph.capacity()];
-        let mut ready = Vec::new();
-        self.unmeasured_gates = 0;
-        for node in graph.nodes() {
-            self.marks[node.index()].urgency = 0;
-            match graph.successors(node).count() {
-                0 => ready.push(node),
-                count => unmeasured[node.index()] = count as u8,
-            }
-        }
-        while let Some(node) = ready.pop() {
-            let urgency = self.urgency(node) + 1;
-            for prev in graph.predecessors(node) {
-                let mark = &mut self.marks[prev.index()];
-                mark.urgency = mark.urgency.max(urgency);
-                unmeasured[prev.index()] -= 1;
-                if unmeasured[prev.index()] == 0 {
-                    ready.push(prev);
-                }
-            }
         }
     }
 
@@ -166,15 +209,17 @@ impl Front {
         }
     }
 
-    /// Moves the front past a gate.
+    pub fn is_gate(&self, node: Node) -> bool {
+        self.marks[node.index()].is_gate
+    }
+
+    /// Moves the front past a gate that is next on all its wires.
+    #[inline]
     pub fn pass(&mut self, graph: &Graph, node: Node) {
         self.marks[node.index()].lap = self.lap;
-        self.gates_ahead -= usize::from(graph.op(node).kind.is_gate());
+        self.gates_ahead -= usize::from(self.is_gate(node));
         for (side, &wire) in graph.wires(node).iter().enumerate() {
-            let next = graph.next(Port::new(node, side));
-            if next.is_none_or(|next| !self.is_swept(next.node())) {
-                self.wires[wire as usize].next = next;
-            }
+            self.wires[wire as usize].next = graph.next(Port::new(node, side));
         }
     }
 
@@ -187,16 +232,17 @@ impl Front {
         for &node in &turnover.gone {
             let mark = self.marks[node.index()];
             heir.lease = heir.lease.max(mark.lease);
+            heir.is_contested |= mark.is_contested;
             heir.urgency = heir.urgency.max(mark.urgency);
             if mark.lap != self.lap {
                 heir.lap = mark.lap;
-                self.gates_ahead -= usize::from(graph.op(node).kind.is_gate());
+                self.gates_ahead -= usize::from(mark.is_gate);
             }
         }
-        self.unmeasured_gates += turnover.fresh.len();
         self.marks.resize(graph.capacity(), heir);
         for &node in &turnover.fresh {
-            self.marks[node.index()] = heir;
+            let is_gate = graph.op(node).kind.is_gate();
+            self.marks[node.index()] = Mark { is_gate, ..heir };
             self.note_wire_starts(graph, node);
         }
         if heir.lap != self.lap {
@@ -217,7 +263,7 @@ impl Front {
     /// Fits new, unswept gates into the front. If the exchange lay across it, the front moves
     /// forward over whatever now comes before a swept gate.
     fn mend(&mut self, graph: &Graph, fresh: &[Node]) {
-        let gates = fresh.iter().filter(|&&node| graph.op(node).kind.is_gate());
+        let gates = fresh.iter().filter(|&&node| self.is_gate(node));
         self.gates_ahead += gates.count();
         let mut behind = fresh.to_vec();
         behind.retain(|&node| graph.successors(node).any(|next| self.is_swept(next)));
@@ -229,9 +275,15 @@ impl Front {
             }
         }
         // Only now that all are marked does each wire's last swept gate show.
-        overtaken
-            .into_iter()
-            .for_each(|node| self.pass(graph, node));
+        for node in overtaken {
+            self.gates_ahead -= usize::from(self.is_gate(node));
+            for (side, &wire) in graph.wires(node).iter().enumerate() {
+                let next = graph.next(Port::new(node, side));
+                if next.is_none_or(|next| !self.is_swept(next.node())) {
+                    self.wires[wire as usize].next = next;
+                }
+            }
+        }
         for &node in fresh {
             for (side, &wire) in graph.wires(node).iter().enumerate() {
                 let port = Port::new(node, side);

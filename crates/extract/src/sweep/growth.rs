@@ -1,6 +1,6 @@
 //! Growing one tile by moving the front on as few wires as possible.
 
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::BinaryHeap;
 
 use regraft_diff::graph::{Graph, Node, Port};
 use rustc_hash::FxHashSet;
@@ -25,10 +25,12 @@ pub(super) struct Growth<'a> {
     /// The wires taken on so far.
     active: Vec<u32>,
     /// Active wires that may be able to move.
-    moving: VecDeque<u32>,
+    moving: Vec<u32>,
     /// Other wires that block an active one, by the urgency of the gate that they share.
     blocking: BinaryHeap<(u32, u32)>,
     passes: usize,
+    /// The lease that held the last gate met, and whether it is barred.
+    verdict: (LeaseId, bool),
     grown: Grown,
 }
 
@@ -48,9 +50,9 @@ pub(super) struct Grown {
 }
 
 impl Grown {
-    fn add(&mut self, graph: &Graph, node: Node) {
+    fn add(&mut self, front: &Front, node: Node) {
         self.nodes.push(node);
-        self.gates += usize::from(graph.op(node).kind.is_gate());
+        self.gates += usize::from(front.is_gate(node));
     }
 }
 
@@ -62,15 +64,17 @@ impl<'a> Growth<'a> {
             barred,
             lease,
             active: Vec::new(),
-            moving: VecDeque::new(),
+            moving: Vec::new(),
             blocking: BinaryHeap::new(),
             passes: 0,
+            verdict: (LeaseId::NEVER, false),
             grown: Grown::default(),
         }
     }
 
     /// Grows a tile of `size` gates, or fewer if the lap ends. Its first half may have a far side.
     pub fn run(mut self, size: usize) -> Grown {
+        self.grown.nodes.reserve(size + size / 4);
         self.grow_to(size.div_ceil(2));
         let far_side = FarSide {
             graph: self.graph,
@@ -79,8 +83,8 @@ impl<'a> Growth<'a> {
             room: size - self.grown.gates,
             edges_for_each_gate: FAR_EDGES_FOR_EACH_WIRE * self.active.len() as f64 / size as f64,
         };
-        for node in far_side.take(self.front, &self.grown.nodes) {
-            self.grown.add(self.graph, node);
+        for node in far_side.take(self.front, &self.grown.nodes, &self.active) {
+            self.grown.add(self.front, node);
             self.grown.has_far_side = true;
         }
         self.grow_to(size);
@@ -93,8 +97,8 @@ impl<'a> Growth<'a> {
         while self.grown.gates < size {
             if self.passes > PASSES_BEFORE_RESTART + self.grown.gates / 2 {
                 self.drop_wires();
-            } else if let Some(wire) = self.moving.pop_front() {
-                self.advance(wire);
+            } else if let Some(wire) = self.moving.pop() {
+                self.advance(wire, size);
             } else if let Some((_, wire)) = self.blocking.pop() {
                 self.activate(wire);
             } else if let Some(wire) = self.front.most_urgent_wire() {
@@ -124,32 +128,38 @@ impl<'a> Growth<'a> {
         if !self.front.is_active(wire) {
             self.front.set_active(wire, true);
             self.active.push(wire);
-            self.moving.push_back(wire);
+            self.moving.push(wire);
         }
     }
 
-    /// Moves the front over the wire's next gate, if nothing blocks it.
-    fn advance(&mut self, wire: u32) {
-        let Some(port) = self.front.next(wire) else {
-            return;
-        };
-        let (node, opposite) = (port.node(), Port::new(port.node(), 1 - port.side()));
-        match self.graph.wires(node).get(opposite.side()) {
-            Some(&other) if !self.front.is_active(other) => {
-                self.blocking.push((self.front.urgency(node), other))
+    /// Moves the front along the wire until a gate blocks it, or the tile has `size` gates.
+    fn advance(&mut self, wire: u32, size: usize) {
+        while let Some(port) = self.front.next(wire) {
+            if self.grown.gates >= size {
+                return self.moving.push(wire);
             }
-            Some(&other) if self.front.next(other) != Some(opposite) => {}
-            _ => {
-                self.front.pass(self.graph, node);
-                self.moving.extend(self.graph.wires(node));
-                self.take_or_leave(node);
+            let (node, opposite) = (port.node(), Port::new(port.node(), 1 - port.side()));
+            self.front.prefetch_around(self.graph, node, self.lease);
+            if let Some(&other) = self.graph.wires(node).get(opposite.side()) {
+                if !self.front.is_active(other) {
+                    return self.blocking.push((self.front.urgency(node), other));
+                }
+                if self.front.next(other) != Some(opposite) {
+                    return;
+                }
+                self.moving.push(other);
             }
+            self.front.pass(self.graph, node);
+            self.take_or_leave(node);
         }
     }
 
     fn take_or_leave(&mut self, node: Node) {
         let (grown, last_lease) = (&mut self.grown, self.front.lease(node));
-        if self.barred.bars(last_lease) {
+        if self.verdict.0 != last_lease {
+            self.verdict = (last_lease, self.barred.bars(last_lease));
+        }
+        if self.verdict.1 {
             self.passes += 1;
             grown.passed_over += usize::from(last_lease <= self.barred.last_of_last_lap);
             let follows =
@@ -159,7 +169,7 @@ impl<'a> Growth<'a> {
             }
         } else {
             self.front.set_lease(node, self.lease);
-            grown.add(self.graph, node);
+            grown.add(self.front, node);
             grown.is_new |= last_lease == LeaseId::NEVER;
         }
     }

@@ -27,20 +27,16 @@ impl Item {
     }
 }
 
-/// A tile's gates and fences in time order, and the number of its cut edges.
-pub(super) struct Outline {
-    pub items: Vec<Item>,
-    pub cut_edges: usize,
-}
-
+/// A tile's gates and fences in time order.
+///
 /// `nodes` must be in time order unless one follows a gate that `may_descend` from the tile.
 pub(super) fn outline(
     graph: &Graph,
     nodes: &[Node],
     is_inside: impl Fn(Node) -> bool,
     may_descend: impl Fn(Node) -> bool,
-) -> Outline {
-    let (mut exits, mut fences, mut cut_edges) = (Vec::new(), Vec::new(), 0);
+) -> Vec<Item> {
+    let (mut exits, mut fences) = (Vec::new(), Vec::new());
     let outsider = |port: Option<Port>| port.map(Port::node).filter(|&node| !is_inside(node));
     for &node in nodes {
         for (side, &wire) in graph.wires(node).iter().enumerate() {
@@ -49,17 +45,12 @@ pub(super) fn outline(
                 outsider(graph.next(port)).map(|next| (graph.label(next), Item::Exit(wire))),
             );
             if let Some(prev) = outsider(graph.prev(port)) {
-                cut_edges += 1;
                 fences.extend(may_descend(prev).then(|| (graph.label(prev), Item::Entry(wire))));
             }
         }
     }
-    cut_edges += exits.len();
     let Some(&(last_entry, _)) = fences.iter().max() else {
-        return Outline {
-            items: nodes.iter().copied().map(Item::Gate).collect(),
-            cut_edges,
-        };
+        return nodes.iter().copied().map(Item::Gate).collect();
     };
     let mut timed = fences;
     timed.extend(exits.into_iter().filter(|&(label, _)| label <= last_entry));
@@ -69,8 +60,5 @@ pub(super) fn outline(
             .map(|&node| (graph.label(node), Item::Gate(node))),
     );
     timed.sort_unstable();
-    Outline {
-        items: timed.into_iter().map(|(_, item)| item).collect(),
-        cut_edges,
-    }
+    timed.into_iter().map(|(_, item)| item).collect()
 }
