@@ -2,11 +2,14 @@
 
 use regraft_circuit::codec::{DecodeError, Reader, put_signed, put_varint};
 use regraft_circuit::{Circuit, Cost};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::id::{DiffId, GateId};
+
+/// The room that is reserved for the encoding of each gate with its ID.
+const USUAL_BYTES_A_GATE: usize = 8;
 
 /// The fold of some saved diffs: their net effect, with every gate keeping its ID, so that later
 /// diffs can build on it without the history.
@@ -49,39 +52,46 @@ impl Snapshot {
         }
     }
 
-    /// Writes each diff's ID once, at its first use.
+    /// Writes each diff's ID once, at its first use. Later gates name it by how many diffs have been
+    /// new since, or not at all if the gate before is of the same diff.
     fn encode(&self, out: &mut Vec<u8>) {
+        out.reserve(USUAL_BYTES_A_GATE * self.ids.len());
         self.circuit.encode(out);
-        let mut known: FxHashMap<DiffId, usize> = FxHashMap::default();
+        let mut known = FxHashMap::with_capacity_and_hasher(self.ids.len() / 4, FxBuildHasher);
         let mut last = None;
         for id in &self.ids {
-            let count = known.len();
-            let place = match last {
-                Some((diff, place)) if diff == id.diff => place,
-                _ => *known.entry(id.diff).or_insert(count),
-            };
-            last = Some((id.diff, place));
-            put_varint(out, (count - place) as u64);
-            if place == count {
-                out.extend_from_slice(&id.diff.0);
+            let changes = last.replace(id.diff) != Some(id.diff);
+            put_varint(out, u64::from(id.index) << 1 | u64::from(changes));
+            if changes {
+                let count = known.len();
+                let place = *known.entry(id.diff).or_insert(count);
+                put_varint(out, (count - place) as u64);
+                if place == count {
+                    out.extend_from_slice(&id.diff.0);
+                }
             }
-            put_varint(out, u64::from(id.index));
         }
     }
 
     fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        const UNKNOWN: DecodeError = DecodeError::Invalid("a gate names an unknown diff");
         let circuit = Circuit::decode(reader)?;
-        let mut known = Vec::new();
+        let (mut known, mut last) = (Vec::new(), None);
         let mut ids = Vec::with_capacity(circuit.gates.len());
         for _ in &circuit.gates {
-            let place = known.len().checked_sub(reader.u32()? as usize);
-            let place = place.ok_or(DecodeError::Invalid("a gate names an unknown diff"))?;
-            if place == known.len() {
-                known.push(DiffId(reader.array()?));
+            let head = reader.varint()?;
+            if head & 1 == 1 {
+                let place = known.len().checked_sub(reader.u32()? as usize);
+                let place = place.ok_or(UNKNOWN)?;
+                if place == known.len() {
+                    known.push(DiffId(reader.array()?));
+                }
+                last = Some(known[place]);
             }
             ids.push(GateId {
-                diff: known[place],
-                index: reader.u32()?,
+                diff: last.ok_or(UNKNOWN)?,
+                index: u32::try_from(head >> 1)
+                    .map_err(|_| DecodeError::Invalid("a gate's index is over 32 bits"))?,
             });
         }
         Ok(Self { circuit, ids })

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
+use prefetch_index::prefetch_index;
 use regraft_circuit::{Circuit, Gate, Kind, NO_WIRE, Op};
 use regraft_diff::graph::{Graph, Node, Port, node_table};
 use regraft_diff::{GateId, Snapshot};
@@ -65,6 +66,12 @@ impl Best {
         self.gates[node.index()]
     }
 
+    /// Starts to load what a diff that consumes the gate will read and write.
+    pub fn prefetch(&self, node: Node) {
+        self.graph.prefetch(node);
+        prefetch_index(&self.gates, node.index());
+    }
+
     /// Gives up the graph for its circuit and the gates' names, in the time order of `nodes`.
     pub fn dismantle(&mut self, nodes: &[Node]) -> (Circuit, Vec<GateIx>) {
         let gates = std::mem::take(&mut self.gates);
@@ -91,6 +98,9 @@ impl Best {
         } else {
             NO_WIRE
         };
+        for node in items.iter().filter_map(|item| item.node()) {
+            prefetch_index(&self.gates, node.index());
+        }
         // Two short loops each have more cache misses under way than one long one would.
         let gates = items.iter().map(|&item| match item {
             Item::Gate(node) => self.graph.gate(node),

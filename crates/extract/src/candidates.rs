@@ -8,7 +8,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::best::Best;
 use crate::exchange::{Exchange, Reach};
-use crate::pool::{DiffIx, GateIx, Holder, Pool};
+use crate::pool::{DiffIx, GateIx, Pool};
 use crate::sweep::{Front, Item};
 
 /// The most merge candidates of one tile that share a boundary edge.
@@ -69,7 +69,7 @@ pub(crate) fn for_tile(
 /// those that its rivals made. Marks pass on to the gates that replace them.
 pub(crate) fn mark_contested(pool: &Pool, front: &mut Front, diff: DiffIx) {
     let mut mark = |gate| {
-        if let Holder::Live(node) = pool.holder(gate) {
+        if let Some(node) = pool.node(gate) {
             front.set_contested(node, true);
         }
     };

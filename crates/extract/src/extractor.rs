@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use regraft_circuit::{Circuit, Cost};
-use regraft_diff::graph::Node;
+use regraft_diff::graph::{Node, prefetch_range};
 use regraft_diff::{DiffId, Placed, Selection, SelectionId, Snapshot, Tile};
 use regraft_rules::Library;
 
@@ -22,7 +22,7 @@ use crate::sweep::{LeaseId, Sweep};
 /// The pool of recent diffs may take this much memory,
 const POOL_BYTES: usize = 16 << 20;
 /// and this much more for each gate of the circuit.
-const POOL_BYTES_FOR_EACH_GATE: usize = 32;
+const POOL_BYTES_FOR_EACH_GATE: usize = 8;
 /// How far a new diff is weighed as it arrives.
 const REACH: Reach = Reach {
     added: MAX_EXCHANGE / 4,
@@ -38,7 +38,7 @@ const MAX_WORK_SAVED: usize = 1 << 22;
 const MAX_UNSETTLED: usize = 4096;
 /// The graph is laid out again once as many gates as it has are new, but not within this many laps.
 const LAPS_A_LAYOUT: usize = 3;
-const PREFETCH_DIFFS: usize = 32;
+const PREFETCH_DIFFS: usize = 16;
 
 /// What has happened since the graph was last laid out, in gates.
 #[derive(Debug, Default)]
@@ -170,23 +170,33 @@ impl Extractor {
     /// [`Extractor::offer`] for each of `diffs` in turn, but quicker: the gates that a few dozen
     /// consume are first loaded together, so that their cache misses overlap.
     pub fn offer_all(&mut self, diffs: Vec<Placed>) {
-        let (mut diffs, mut nodes) = (diffs.into_iter(), Vec::new());
+        let (mut diffs, mut gates) = (diffs.into_iter(), Vec::new());
         while diffs.len() > 0 {
-            let next = diffs.as_slice().iter().take(PREFETCH_DIFFS);
-            self.pool
-                .live_nodes(next.flat_map(|placed| &placed.diff.consumed), &mut nodes);
-            for &node in &nodes {
-                self.best.graph.prefetch(node);
-                self.sweep.front.prefetch(node);
-            }
-            for &node in &nodes {
-                self.best.graph.prefetch_neighbours(node);
-            }
+            self.prefetch(diffs.as_slice(), &mut gates);
             diffs
                 .by_ref()
                 .take(PREFETCH_DIFFS)
                 .for_each(|placed| self.offer(placed));
         }
+    }
+
+    /// Starts to load what the first few of `diffs` will read, and the next few themselves.
+    fn prefetch(&self, diffs: &[Placed], gates: &mut Vec<GateIx>) {
+        let (next, later) = diffs.split_at(diffs.len().min(PREFETCH_DIFFS));
+        for placed in later.iter().take(PREFETCH_DIFFS) {
+            prefetch_range(&placed.diff.consumed, 0..placed.diff.consumed.len());
+            prefetch_range(std::slice::from_ref(&*placed.rewrite), 0..1);
+        }
+        let consumed = next.iter().flat_map(|placed| &placed.diff.consumed);
+        self.pool.prefetch(consumed, gates);
+        let nodes = gates.iter().filter_map(|&gate| self.pool.node(gate));
+        for node in nodes.clone() {
+            self.best.prefetch(node);
+            self.sweep.front.prefetch(node);
+        }
+        next.iter()
+            .for_each(|placed| self.pool.prefetch_effect(&placed.rewrite));
+        nodes.for_each(|node| self.best.graph.prefetch_neighbours(node));
     }
 
     /// The change since the last selection, if the best graph has become cheaper. A very large

@@ -9,8 +9,9 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use hashbrown::HashTable;
+use prefetch_index::prefetch_index;
 use regraft_circuit::{Circuit, Cost, Gate, GateSet};
-use regraft_diff::graph::Node;
+use regraft_diff::graph::{Node, prefetch_range};
 use regraft_diff::{DiffId, GateId, Placed, Rewrite, RewriteId};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use smallvec::SmallVec;
@@ -280,18 +281,40 @@ impl Pool {
         holder.map_or(Holder::Nobody, |holder| holder.unpack())
     }
 
-    /// Leaves in `nodes` the nodes of those of `gates` that are live.
-    pub fn live_nodes<'a>(&self, gates: impl Iterator<Item = &'a GateId>, nodes: &mut Vec<Node>) {
-        nodes.clear();
+    /// Leaves in `known` the local names of those of `gates` whose makers are known, and starts to
+    /// load their holders into the processor's cache.
+    pub fn prefetch<'a>(&self, gates: impl Iterator<Item = &'a GateId>, known: &mut Vec<GateIx>) {
+        known.clear();
         let mut last = None;
         for &GateId { diff, index } in gates {
-            last = last
-                .filter(|&maker| self.id(maker) == diff)
-                .or_else(|| self.find(diff));
-            if let Some(Holder::Live(node)) = last.map(|maker| self.holder(GateIx { maker, index }))
-            {
-                nodes.push(node);
+            let maker = match last {
+                Some((id, maker)) if id == diff => maker,
+                _ => self.find(diff),
+            };
+            last = Some((diff, maker));
+            if let Some(maker) = maker {
+                prefetch_index(&self.maker(maker).holders, index as usize);
+                known.push(GateIx { maker, index });
             }
+        }
+    }
+
+    /// Starts to load the circuits that a diff which places `rewrite` will read.
+    pub fn prefetch_effect(&self, rewrite: &Rewrite) {
+        let circuits = match self.effects.get(&rewrite.id()) {
+            Some(effect) => [&effect.before, &effect.made],
+            None => [rewrite.before(), rewrite.made()],
+        };
+        for Circuit { gates, .. } in circuits {
+            prefetch_range(gates, 0..gates.len());
+        }
+    }
+
+    /// Where the gate is in the best graph, if it is live.
+    pub fn node(&self, gate: GateIx) -> Option<Node> {
+        match self.holder(gate) {
+            Holder::Live(node) => Some(node),
+            _ => None,
         }
     }
 
@@ -433,7 +456,30 @@ impl Pool {
         while self.bytes > max_bytes
             && let Some(diff) = self.queue.pop_front()
         {
+            self.prefetch_next_to_retire();
             self.retire(diff);
+        }
+    }
+
+    /// The oldest diffs have long left the cache, and each is a chain of pointers. This follows the
+    /// chains of the next few one link further each.
+    fn prefetch_next_to_retire(&self) {
+        let entry = |place| self.queue.get(place).and_then(|&diff| self.get(diff));
+        if let Some(diff) = self.queue.get(8) {
+            prefetch_index(&self.makers, diff.0 as usize);
+        }
+        if let Some(entry) = entry(6) {
+            prefetch_index(std::slice::from_ref(entry), 0);
+        }
+        if let Some(entry) = entry(4) {
+            prefetch_range(&entry.spent, 0..entry.spent.len());
+            prefetch_index(std::slice::from_ref(&*entry.effect), 0);
+        }
+        for gate in entry(2).into_iter().flat_map(|entry| &entry.spent) {
+            prefetch_index(&self.makers, gate.maker.0 as usize);
+        }
+        for gate in entry(1).into_iter().flat_map(|entry| &entry.spent) {
+            prefetch_index(&self.maker(gate.maker).holders, gate.index as usize);
         }
     }
 

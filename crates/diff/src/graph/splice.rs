@@ -1,6 +1,7 @@
 //! Edits: cutting gates out of a [`Graph`], linking others in, and taking that back.
 
 use regraft_circuit::{Circuit, NO_WIRE};
+use smallvec::{SmallVec, smallvec};
 
 use super::{Cycle, Graph, LAYER, Links, Node, ORIGIN, Port, VACANT};
 
@@ -65,7 +66,7 @@ impl Graph {
         if before.gates.len() != consumed.len() {
             return None;
         }
-        let mut last = vec![Port::NONE; before.wires as usize];
+        let mut last: SmallVec<[Port; 32]> = smallvec![Port::NONE; before.wires as usize];
         let mut found = Vec::new();
         for (gate, &node) in before.gates.iter().zip(consumed) {
             if !self.is_live(node) || self.wires(node).len() != gate.wires().len() {

@@ -139,9 +139,14 @@ impl<'a> Growth<'a> {
                 return self.moving.push(wire);
             }
             let (node, opposite) = (port.node(), Port::new(port.node(), 1 - port.side()));
-            self.front.prefetch_around(self.graph, node, self.lease);
+            self.front
+                .prefetch_around(self.graph, Node(node.0 + 8), self.lease);
             if let Some(&other) = self.graph.wires(node).get(opposite.side()) {
                 if !self.front.is_active(other) {
+                    if let Some(next) = self.front.next(other) {
+                        self.front
+                            .prefetch_around(self.graph, next.node(), self.lease);
+                    }
                     return self.blocking.push((self.front.urgency(node), other));
                 }
                 if self.front.next(other) != Some(opposite) {
