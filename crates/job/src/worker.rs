@@ -3,45 +3,25 @@
 mod crew;
 mod outbox;
 mod scheduler;
+mod stint;
 mod venue;
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use regraft_circuit::Cost;
-use regraft_search::{Budget, Harvest, Memory, Searcher, TileSearch};
-use rustix::time::{ClockId, clock_gettime};
+use regraft_search::{Memory, Searcher};
 
 pub(crate) use self::crew::Crew;
 use self::outbox::{Delivery, Outbox};
 use self::scheduler::{Held, Leased};
-use self::venue::Venue;
-use crate::announcement::unix_ms;
-use crate::protocol::{LeaseName, Progress, Work};
+use self::stint::Stint;
+use crate::protocol::Progress;
 
 /// How long a worker that holds a whole circuit waits for the next lease before it searches on.
 const PATIENCE: Duration = Duration::from_millis(1_000);
 /// How often a worker that cannot get a new tile publishes what it has found in the old one.
 const OVERTIME: Duration = Duration::from_secs(2);
-
-/// The most diffs that a worker holds back.
-const MAX_RUN_DIFFS: u32 = 16_384;
-
-/// One tile under one lease.
-struct Stint {
-    venue: Arc<Venue>,
-    search: TileSearch,
-    lease: LeaseName,
-    lease_ms: u64,
-    whole: bool,
-    /// What the tile costs now.
-    cost: Cost,
-    credits: u32,
-    /// What has been found and not yet published, and the processor time that it took.
-    found: Option<(Harvest, f64)>,
-    exhausted: bool,
-}
 
 struct Worker {
     crew: Arc<Crew>,
@@ -51,12 +31,6 @@ struct Worker {
     /// For the library of the latest tile.
     searcher: Option<(Arc<Memory>, Searcher)>,
     outbox: Outbox,
-}
-
-/// The processor time that this thread has used.
-fn thread_seconds() -> f64 {
-    let time = clock_gettime(ClockId::ThreadCPUTime);
-    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
 }
 
 impl Worker {
@@ -91,54 +65,27 @@ impl Worker {
         let Leased {
             venue,
             setting,
-            grant,
+            mut grant,
         } = leased;
-        let (lease, lease_ms, credits) = (grant.lease, grant.lease_ms, grant.credits);
-        let Some(tile) = grant.tile else {
-            if last
-                .as_ref()
-                .is_some_and(|last| last.exhausted && !last.whole)
-            {
-                std::thread::sleep(Duration::from_millis(lease_ms));
+        let Some(tile) = grant.tile.take() else {
+            let mut stint = last?;
+            stint.renew(&grant);
+            if stint.is_exhausted() && !stint.whole {
+                std::thread::sleep(Duration::from_millis(stint.lease_ms));
             }
-            return last.map(|last| Stint {
-                lease,
-                lease_ms,
-                credits,
-                ..last
-            });
+            return Some(stint);
         };
         drop(last);
-        if self
-            .searcher
-            .as_ref()
-            .is_none_or(|(memory, _)| !Arc::ptr_eq(memory, &setting.memory))
-        {
-            let seed = venue.job.seed ^ self.id ^ lease.steward;
-            self.searcher = Some((
-                setting.memory.clone(),
-                Searcher::new(setting.memory.clone(), seed),
-            ));
-        }
-        let (_, searcher) = self.searcher.as_mut()?;
-        let cost = setting
-            .checker
-            .library()
-            .gate_set()
-            .cost_of(&tile.gates.circuit);
-        let search = searcher.open(tile, setting.coupling.clone(), grant.effort);
-        let (whole, found, exhausted) = (grant.whole, None, false);
-        Some(Stint {
-            venue,
-            search,
-            lease,
-            lease_ms,
-            whole,
-            cost,
-            credits,
-            found,
-            exhausted,
-        })
+        self.searcher
+            .take_if(|(memory, _)| !Arc::ptr_eq(memory, &setting.memory));
+        let (_, searcher) = self.searcher.get_or_insert_with(|| {
+            let (memory, seed) = (
+                &setting.memory,
+                venue.job.seed ^ self.id ^ grant.lease.steward,
+            );
+            (memory.clone(), Searcher::new(memory.clone(), seed))
+        });
+        Some(Stint::open(searcher, venue, &setting, tile, &grant))
     }
 
     /// Searches for the length of the lease. A flood of diffs is published as it comes, so that the
@@ -147,51 +94,19 @@ impl Worker {
         let job = stint.venue.job.clone();
         let end = Instant::now() + Duration::from_millis(stint.lease_ms);
         loop {
-            let credits = stint.credits;
-            self.search(
-                stint,
-                end.saturating_duration_since(Instant::now()),
-                &job.closed,
-            );
-            if credits - stint.credits < MAX_RUN_DIFFS / 2
-                || stint.credits == 0
-                || stint.exhausted
-                || Instant::now() >= end
-            {
+            let left = end.saturating_duration_since(Instant::now());
+            self.search(stint, left, &job.closed);
+            if stint.is_exhausted() || Instant::now() >= end || !stint.venue.is_open() {
                 return;
             }
-            self.publish(stint, false);
+            self.publish_if_clear(stint);
         }
     }
 
     fn search(&mut self, stint: &mut Stint, time: Duration, stop: &AtomicBool) {
-        let Some((_, searcher)) = &mut self.searcher else {
-            return;
-        };
-        let until = Some(Instant::now() + time.min(stint.venue.time_left()));
-        let began_s = thread_seconds();
-        let mut harvest = stint.search.run(
-            searcher,
-            Budget {
-                until,
-                tries: None,
-                credits: stint.credits.min(MAX_RUN_DIFFS),
-                stop,
-            },
-        );
-        let mut search_s = thread_seconds() - began_s;
-        self.crew.count(&harvest, search_s);
-        stint.credits = stint.credits.saturating_sub(harvest.diffs.len() as u32);
-        stint.cost -= harvest.gain;
-        stint.exhausted = harvest.exhausted;
-        if let Some((mut earlier, earlier_s)) = stint.found.take() {
-            earlier.diffs.append(&mut harvest.diffs);
-            harvest.diffs = earlier.diffs;
-            harvest.folded += earlier.folded;
-            harvest.reused += earlier.reused;
-            search_s += earlier_s;
+        if let Some((_, searcher)) = &mut self.searcher {
+            self.crew.count_search(stint.search(searcher, time, stop));
         }
-        stint.found = Some((harvest, search_s));
     }
 
     /// Gets the next lease, and gives the last one back. The search goes on meanwhile, so a slow
@@ -222,48 +137,45 @@ impl Worker {
                 Err(mpsc::RecvTimeoutError::Timeout) => {}
                 outcome => break outcome.ok().flatten(),
             }
-            let can_search = !stint.exhausted
-                && stint.credits > 0
-                && stint.venue.is_open()
-                && self.crew.has_outbox_room();
+            let can_search =
+                !stint.is_exhausted() && stint.venue.is_open() && self.crew.has_outbox_room();
             if can_search {
                 self.search(stint, OVERTIME, &arrived);
             }
-            if stint.found.is_some() && !arrived.load(Relaxed) {
-                self.publish(stint, false);
+            if !arrived.load(Relaxed) {
+                self.publish_if_clear(stint);
             }
             wait = if can_search { Duration::ZERO } else { PATIENCE };
         };
         let stays = leased
             .as_ref()
             .filter(|next| Arc::ptr_eq(&next.venue, &stint.venue));
-        let kept = stays.is_some_and(|next| next.grant.tile.is_none());
-        // The steward itself takes back a whole circuit when it hands out the next.
-        if stint.found.is_some() || !(kept || (stint.whole && stays.is_some())) {
-            self.publish(stint, !kept);
+        if stays.is_some_and(|next| next.grant.tile.is_none()) {
+            self.publish_if_clear(stint);
+        } else if stint.has_news() || !(stint.whole && stays.is_some()) {
+            // The steward itself takes back a whole circuit when it hands out the next.
+            self.publish(stint, true);
         }
         leased
     }
 
+    /// Publishes, unless an earlier harvest is still waiting to be saved. Wins that wait in the
+    /// tile are folded together, which leaves a busy store less to do.
+    fn publish_if_clear(&mut self, stint: &mut Stint) {
+        if stint.has_news() && (self.outbox.is_clear(&stint.venue) || !stint.venue.is_open()) {
+            self.publish(stint, false);
+        }
+    }
+
     fn publish(&mut self, stint: &mut Stint, released: bool) -> Delivery {
-        let mut progress = Progress {
-            lease: stint.lease,
+        let (_, searcher) = self.searcher.as_mut().expect("a stint has a searcher");
+        let (diffs, progress, tries) = stint.harvest(searcher);
+        self.crew.count_harvest(tries, diffs.len());
+        let progress = Progress {
             released,
             worker: self.name.clone(),
-            ..Progress::default()
+            ..progress
         };
-        let mut diffs = Vec::new();
-        if let Some((harvest, search_s)) = stint.found.take() {
-            progress.exhausted = harvest.exhausted;
-
-            progress.work = Work {
-                began_ms: unix_ms()
-                    .saturating_sub(stint.venue.job.submitted_ms + (search_s * 1e3) as u64),
-                ..Work::of(&harvest, search_s)
-            };
-            progress.effort = Some(harvest.effort);
-            diffs = harvest.diffs;
-        }
         self.outbox.send(&stint.venue, diffs, progress)
     }
 }

@@ -178,6 +178,11 @@ impl TileSearch {
         }
     }
 
+    /// Whether the last search found nothing left to try.
+    pub fn is_exhausted(&self) -> bool {
+        self.tally.exhausted
+    }
+
     /// The gain of the wins that no harvest has taken yet.
     pub fn withheld(&self) -> Cost {
         self.draft.backlog.gain

@@ -12,7 +12,7 @@ use super::arrivals::Arrivals;
 use super::terms::{MS_PER_WORKER, Terms};
 use crate::protocol::{LeaseAsk, LeaseName, Progress};
 
-/// A lease lapses when it is overdue by its own length and this much.
+/// A lease lapses when it is overdue by half its length and this much.
 const GRACE_MS: u64 = 4_000;
 /// How long a worker's last diffs have to be saved, and then to reach the extractor.
 const HANDOVER_MS: u64 = 20_000;
@@ -171,7 +171,7 @@ impl Leases {
                 )
             }
         };
-        lease.lapses_ms = now_ms + 2 * terms.lease_ms.max(terms.extension_ms) + GRACE_MS;
+        lease.lapses_ms = now_ms + lease.owed_ms + lease.owed_ms / 2 + GRACE_MS;
         (
             name,
             self.open.entry(name).insert_entry(lease).into_mut(),

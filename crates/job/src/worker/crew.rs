@@ -8,7 +8,7 @@ use std::time::Duration;
 use regraft_check::Checker;
 use regraft_node::{Catalogue, Client, GroupSpec, Host, NodeName, Reading};
 use regraft_rules::Library;
-use regraft_search::{Harvest, Memory};
+use regraft_search::Memory;
 use regraft_store::{GroupId, Libraries, Root};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -255,10 +255,13 @@ impl Crew {
         }
     }
 
-    pub(super) fn count(&self, harvest: &Harvest, search_s: f64) {
+    pub(super) fn count_search(&self, search_s: f64) {
         self.search_us.fetch_add((search_s * 1e6) as u64, Relaxed);
-        self.tries.fetch_add(harvest.tries, Relaxed);
-        self.diffs.fetch_add(harvest.diffs.len() as u64, Relaxed);
+    }
+
+    pub(super) fn count_harvest(&self, tries: u64, diffs: usize) {
+        self.tries.fetch_add(tries, Relaxed);
+        self.diffs.fetch_add(diffs as u64, Relaxed);
     }
 
     /// Numbers for the node's status and metrics.

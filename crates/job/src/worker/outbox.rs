@@ -15,7 +15,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
 
 use super::Crew;
-use super::venue::Venue;
+use super::venue::{Ticket, Venue};
 use crate::protocol::{Answer, Ask, Passage, Progress};
 use crate::service::ask_steward;
 use crate::steward::LEAST_WINDOW;
@@ -52,7 +52,7 @@ type Notice = (Progress, (oneshot::Sender<()>, Charge));
 struct Parcel {
     diffs: Vec<Placed>,
     _charge: Charge,
-    ticket: (Instant, u64),
+    ticket: Ticket,
     notice: Notice,
 }
 
@@ -60,6 +60,8 @@ struct Parcel {
 pub(super) struct Outbox {
     crew: Arc<Crew>,
     worker: u64,
+    /// How many harvests have been sent.
+    sent: u64,
     /// Bounded by [`Crew::has_outbox_room`], which workers heed.
     lanes: HashMap<GroupId, (Arc<Venue>, mpsc::UnboundedSender<Parcel>)>,
 }
@@ -95,8 +97,15 @@ impl Outbox {
         Self {
             crew,
             worker,
+            sent: 0,
             lanes: HashMap::new(),
         }
+    }
+
+    /// Whether all that this worker has sent to the circuit is saved.
+    pub fn is_clear(&self, venue: &Venue) -> bool {
+        let unsaved = &venue.state.lock().unsaved;
+        !unsaved.iter().any(|ticket| ticket.worker == self.worker)
     }
 
     /// Saves `diffs` after this worker's earlier ones, then tells the steward.
@@ -115,7 +124,12 @@ impl Outbox {
             runtime.spawn(courier.report_all(to_report));
             (venue.clone(), parcels)
         });
-        let ticket = (Instant::now(), rand::random());
+        self.sent += 1;
+        let ticket = Ticket {
+            sent: Instant::now(),
+            worker: self.worker,
+            number: self.sent,
+        };
         venue.state.lock().unsaved.insert(ticket);
         let (done, delivery) = oneshot::channel();
         let notice_charge = Charge::new(&self.crew, size_of::<Parcel>());

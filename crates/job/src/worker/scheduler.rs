@@ -134,7 +134,7 @@ impl Crew {
         let clogged = state
             .unsaved
             .first()
-            .is_some_and(|(sent, _)| sent.elapsed() >= MAX_UNSAVED);
+            .is_some_and(|ticket| ticket.sent.elapsed() >= MAX_UNSAVED);
         let exhausted = quote.flatten().is_some_and(|quote| quote.exhausted);
         if (shunned && !is_current)
             || clogged

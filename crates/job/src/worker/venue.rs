@@ -61,6 +61,14 @@ pub(super) struct Venue {
     pub state: Mutex<VenueState>,
 }
 
+/// Names a harvest in an outbox.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Ticket {
+    pub sent: Instant,
+    pub worker: u64,
+    pub number: u64,
+}
+
 #[derive(Default)]
 pub(super) struct VenueState {
     /// What its steward last said, and when. An inner `None` means that nobody has searched it.
@@ -69,8 +77,8 @@ pub(super) struct VenueState {
     pub arriving: u32,
     /// No steward answered, or it had no room, so no worker goes there until then.
     pub shunned_until: Option<Instant>,
-    /// When each harvest that is not saved yet was sent.
-    pub unsaved: BTreeSet<(Instant, u64)>,
+    /// The harvests that are not saved yet, oldest first.
+    pub unsaved: BTreeSet<Ticket>,
     pub feed: FeedCursor,
     pub saved_rewrites: HashSet<RewriteId>,
 }

@@ -1,0 +1,116 @@
+//! One tile under one lease: its search, and what has yet to be published.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::{Duration, Instant};
+
+use regraft_circuit::Cost;
+use regraft_diff::{Placed, Tile};
+use regraft_search::{Budget, Searcher, TileSearch};
+use rustix::time::{ClockId, clock_gettime};
+
+use super::venue::{Setting, Venue};
+use crate::announcement::unix_ms;
+use crate::protocol::{Grant, LeaseName, Progress, Work};
+
+/// A search pauses after this many wins, so that a flood of them can be published as it comes.
+const MAX_RUN_WINS: u32 = 16_384;
+
+pub(super) struct Stint {
+    pub venue: Arc<Venue>,
+    search: TileSearch,
+    pub lease: LeaseName,
+    pub lease_ms: u64,
+    pub whole: bool,
+    /// What the tile costs with the diffs that have been harvested.
+    pub cost: Cost,
+    credits: u32,
+    /// The processor time since the last harvest, if there has been any search.
+    unreported_s: Option<f64>,
+}
+
+/// Does `work`, and returns the processor time that it took as well.
+fn timed<T>(work: impl FnOnce() -> T) -> (T, f64) {
+    let seconds = || {
+        let time = clock_gettime(ClockId::ThreadCPUTime);
+        time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
+    };
+    let began = seconds();
+    (work(), seconds() - began)
+}
+
+impl Stint {
+    pub fn open(
+        searcher: &mut Searcher,
+        venue: Arc<Venue>,
+        setting: &Setting,
+        tile: Tile,
+        grant: &Grant,
+    ) -> Self {
+        let gate_set = setting.checker.library().gate_set();
+        Self {
+            venue,
+            cost: gate_set.cost_of(&tile.gates.circuit),
+            search: searcher.open(tile, setting.coupling.clone(), grant.effort.clone()),
+            lease: grant.lease,
+            lease_ms: grant.lease_ms,
+            whole: grant.whole,
+            credits: grant.credits,
+            unreported_s: None,
+        }
+    }
+
+    /// Goes on with the same tile on new terms.
+    pub fn renew(&mut self, grant: &Grant) {
+        (self.lease, self.lease_ms, self.credits) = (grant.lease, grant.lease_ms, grant.credits);
+    }
+
+    pub fn is_exhausted(&self) -> bool {
+        self.search.is_exhausted()
+    }
+
+    /// Whether there has been any search since the last harvest.
+    pub fn has_news(&self) -> bool {
+        self.unreported_s.is_some()
+    }
+
+    /// Searches for at most `time`, and returns the processor time that it took.
+    pub fn search(&mut self, searcher: &mut Searcher, time: Duration, stop: &AtomicBool) -> f64 {
+        let budget = Budget {
+            until: Some(Instant::now() + time.min(self.venue.time_left())),
+            tries: None,
+            credits: MAX_RUN_WINS,
+            stop,
+        };
+        let ((), search_s) = timed(|| self.search.improve(searcher, budget));
+        *self.unreported_s.get_or_insert(0.0) += search_s;
+        search_s
+    }
+
+    /// The diffs to save, the report to send after them, and the tries behind both.
+    pub fn harvest(&mut self, searcher: &mut Searcher) -> (Vec<Placed>, Progress, u64) {
+        let lease = self.lease;
+        let Some(search_s) = self.unreported_s.take() else {
+            let progress = Progress {
+                lease,
+                ..Progress::default()
+            };
+            return (Vec::new(), progress, 0);
+        };
+        let (harvest, folding_s) = timed(|| self.search.harvest(searcher, self.credits));
+        self.credits = self.credits.saturating_sub(harvest.diffs.len() as u32);
+        self.cost -= harvest.gain;
+        let since_ms = self.venue.job.submitted_ms + (search_s * 1e3) as u64;
+        let progress = Progress {
+            lease,
+            exhausted: harvest.exhausted,
+            work: Work {
+                began_ms: unix_ms().saturating_sub(since_ms),
+                ..Work::of(&harvest, search_s + folding_s)
+            },
+            effort: Some(harvest.effort),
+            ..Progress::default()
+        };
+        (harvest.diffs, progress, harvest.tries)
+    }
+}
