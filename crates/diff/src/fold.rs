@@ -1,7 +1,5 @@
 //! Fold: a chain of steps or diffs collapses into its net effect, with the joined proof.
 
-use std::collections::BTreeMap;
-
 use regraft_circuit::{Circuit, Gate, Kind, NO_WIRE};
 use regraft_rules::Library;
 
@@ -29,7 +27,7 @@ pub fn fold_steps(
     circuit: &Circuit,
     steps: &[Step],
 ) -> Result<Vec<Win>, ReplayError> {
-    let mut replay = Replay::new(library, circuit);
+    let mut replay = Replay::new(library, circuit, steps.len());
     let mut numbers: Vec<u32> = (0..circuit.gates.len() as u32).collect();
     replay.run(steps, &mut numbers)?;
     split(replay, circuit, &numbers)
@@ -44,7 +42,8 @@ pub fn fold(
     circuit: &Circuit,
     chain: &[(&Rewrite, &[u32])],
 ) -> Result<Vec<Win>, ReplayError> {
-    let mut replay = Replay::new(library, circuit);
+    let steps = chain.iter().map(|(rewrite, _)| rewrite.steps().len()).sum();
+    let mut replay = Replay::new(library, circuit, steps);
     let mut numbers: Vec<u32> = (0..circuit.gates.len() as u32).collect();
     for &(rewrite, consumed) in chain {
         let local = consumed
@@ -75,7 +74,7 @@ fn advance(replay: &Replay<'_>, edge: &mut u32) -> Option<u32> {
         let (index, port) = replay.head(*edge);
         let node = replay.nodes.get(index as usize)?;
         *edge = node.outputs[port];
-        if node.op.kind != Kind::PLACEHOLDER {
+        if node.kind != Kind::PLACEHOLDER {
             return Some(index);
         }
     }
@@ -94,22 +93,21 @@ fn split(
     circuit: &Circuit,
     numbers: &[u32],
 ) -> Result<Vec<Win>, ReplayError> {
-    let mut groups: BTreeMap<u32, Group> = BTreeMap::new();
+    let mut groups: Vec<Group> = Vec::new();
+    let mut places: Vec<u32> = Vec::with_capacity(replay.applied.len());
     for step in 0..replay.applied.len() as u32 {
-        groups
-            .entry(replay.group(step))
-            .or_default()
-            .steps
-            .push(step);
+        // A group is named after its first step.
+        let known = places.get(replay.group(step) as usize).copied();
+        let place = known.unwrap_or_else(|| {
+            groups.push(Group::default());
+            groups.len() as u32 - 1
+        });
+        places.push(place);
+        groups[place as usize].steps.push(step);
     }
-    for node in 0..circuit.gates.len() {
-        let step = replay.nodes[node].step;
-        if step != NONE {
-            groups
-                .entry(replay.group(step))
-                .or_default()
-                .consumed
-                .push(node as u32);
+    for (index, node) in (0..).zip(&replay.nodes[..circuit.gates.len()]) {
+        if let Some(&place) = places.get(node.step as usize) {
+            groups[place as usize].consumed.push(index);
         }
     }
     let mut number_of = vec![NONE; replay.nodes.len()];
@@ -118,8 +116,9 @@ fn split(
     }
     let mut scratch = vec![NONE; replay.nodes.len()];
     let mut wins = Vec::new();
-    for group in groups.values() {
-        let (before, stretches) = before_of(&replay, circuit, &group.consumed);
+    let mut ending_at = vec![NONE; replay.edge_count()];
+    for group in &groups {
+        let (before, stretches) = before_of(&replay, &group.consumed, &mut ending_at);
         let after = after_of(&replay, &stretches, &mut scratch)?;
         let (spelled_before, spelled_after) = canonical(&before.circuit, &after.circuit);
         if spelled_before.circuit == spelled_after.circuit {
@@ -153,31 +152,37 @@ impl Side {
 }
 
 /// The consumed gates, with a wire for each unbroken stretch of them along a qubit. Also returns the
-/// first and last edge of each stretch.
-fn before_of(replay: &Replay<'_>, circuit: &Circuit, consumed: &[u32]) -> (Side, Vec<(u32, u32)>) {
+/// first and last edge of each stretch. `ending_at` is a table by edge, which is left empty again.
+fn before_of(
+    replay: &Replay<'_>,
+    consumed: &[u32],
+    ending_at: &mut [u32],
+) -> (Side, Vec<(u32, u32)>) {
     let mut stretches: Vec<(u32, u32)> = Vec::new();
-    let mut stretch_ending_at: BTreeMap<u32, u32> = BTreeMap::new();
-    let (mut gates, mut nodes) = (Vec::new(), Vec::new());
+    let mut gates = Vec::with_capacity(consumed.len());
+    let mut nodes = Vec::with_capacity(consumed.len());
     for &index in consumed {
         let node = &replay.nodes[index as usize];
         let mut wires = [NO_WIRE; 2];
-        for (port, wire) in wires.iter_mut().enumerate().take(node.arity) {
-            *wire = stretch_ending_at
-                .remove(&node.inputs[port])
-                .unwrap_or_else(|| {
-                    stretches.push((node.inputs[port], NONE));
-                    stretches.len() as u32 - 1
-                });
+        for (port, wire) in wires.iter_mut().enumerate().take(node.arity()) {
+            *wire = std::mem::replace(&mut ending_at[node.inputs[port] as usize], NONE);
+            if *wire == NONE {
+                *wire = stretches.len() as u32;
+                stretches.push((node.inputs[port], NONE));
+            }
             stretches[*wire as usize].1 = node.outputs[port];
-            stretch_ending_at.insert(node.outputs[port], *wire);
+            ending_at[node.outputs[port] as usize] = *wire;
         }
-        if node.op.kind != Kind::PLACEHOLDER {
+        if node.kind != Kind::PLACEHOLDER {
             gates.push(Gate {
-                op: circuit.gates[index as usize].op.clone(),
+                op: replay.op(node),
                 wires,
             });
             nodes.push(index);
         }
+    }
+    for &(_, last) in &stretches {
+        ending_at[last as usize] = NONE;
     }
     (
         Side {
@@ -205,7 +210,7 @@ fn after_of(
             let (index, port) = replay.head(edge);
             let node = replay.nodes.get(index as usize).ok_or(ReplayError::Cycle)?;
             edge = node.outputs[port];
-            if node.op.kind == Kind::PLACEHOLDER {
+            if node.kind == Kind::PLACEHOLDER {
                 continue;
             }
             let place = &mut places[index as usize];
@@ -214,7 +219,7 @@ fn after_of(
                 found.push((
                     index,
                     Gate {
-                        op: node.op.clone(),
+                        op: replay.op(node),
                         wires: [NO_WIRE; 2],
                     },
                 ));

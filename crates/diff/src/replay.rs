@@ -1,7 +1,7 @@
 //! Applies steps to a circuit with exact angles, and records which of them depend on each other.
 
 use regraft_circuit::{Angle, Circuit, Kind, Op};
-use regraft_rules::{Library, MAX_VARIABLES, Pattern, Rule};
+use regraft_rules::{AngleExpr, Library, MAX_GATES, MAX_VARIABLES, MAX_WIRES, Pattern, Rule};
 
 use crate::canonical::NONE;
 use crate::rewrite::{RewriteError, Step};
@@ -21,24 +21,56 @@ pub enum ReplayError {
 }
 
 /// A gate or placeholder that existed at some time. Consumed nodes keep their edges.
+#[derive(Clone, Copy)]
 pub(crate) struct Node {
-    pub op: Op,
-    pub arity: usize,
+    pub kind: Kind,
+    live: bool,
+    angle: AngleIx,
     pub inputs: [u32; 2],
     pub outputs: [u32; 2],
-    pub live: bool,
     /// The step that made or consumed the node, or `NONE` for an untouched gate of the circuit.
     pub step: u32,
 }
 
+impl Node {
+    pub fn arity(&self) -> usize {
+        1 + usize::from(self.inputs[1] != NONE)
+    }
+}
+
+/// A place in the list of angles. Most steps only move angles about, and so copy none.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct AngleIx(u32);
+
+impl AngleIx {
+    const ZERO: AngleIx = AngleIx(0);
+}
+
 /// The node and port at one end of an edge.
-pub(crate) type End = (u32, usize);
+#[derive(Clone, Copy)]
+struct End(u32);
+
+impl End {
+    const OPEN: End = End(NONE);
+
+    fn new(node: u32, port: usize) -> End {
+        End(node << 1 | port as u32)
+    }
+
+    /// An open end has a node past the last.
+    fn parts(self) -> (u32, usize) {
+        (self.0 >> 1, (self.0 & 1) as usize)
+    }
+}
 
 #[derive(Clone, Copy)]
 struct Edge {
     from: End,
     to: End,
 }
+
+/// Stands for "no gate" among the gates of a rule.
+const NO_GATE: u8 = u8::MAX;
 
 /// A step that was applied, with its anchor as a node.
 pub(crate) struct Applied {
@@ -55,23 +87,27 @@ pub(crate) struct Replay<'a> {
     pub nodes: Vec<Node>,
     edges: Vec<Edge>,
     pub applied: Vec<Applied>,
+    angles: Vec<Angle>,
     /// For each gate of the left side being matched, its node; then the placeholders between them.
     matched: Vec<u32>,
-    pending: Vec<usize>,
+    pending: Vec<u8>,
     /// For each wire of the rule being applied, its first and last edge.
-    boundary: Vec<(u32, u32)>,
+    boundary: [(u32, u32); MAX_WIRES],
 }
 
 impl<'a> Replay<'a> {
-    pub fn new(library: &'a Library, circuit: &Circuit) -> Self {
+    /// With room for about this many `steps`.
+    pub fn new(library: &'a Library, circuit: &Circuit, steps: usize) -> Self {
+        let gates = circuit.gates.len();
         let mut replay = Self {
             library,
-            nodes: Vec::new(),
-            edges: Vec::new(),
-            applied: Vec::new(),
-            matched: Vec::new(),
-            pending: Vec::new(),
-            boundary: Vec::new(),
+            nodes: Vec::with_capacity(gates + 3 * steps),
+            edges: Vec::with_capacity(2 * gates + circuit.wires as usize + 2 * steps),
+            applied: Vec::with_capacity(steps),
+            angles: vec![Angle::ZERO],
+            matched: Vec::with_capacity(MAX_GATES),
+            pending: Vec::with_capacity(MAX_GATES),
+            boundary: Default::default(),
         };
         let mut open = vec![NONE; circuit.wires as usize];
         for gate in &circuit.gates {
@@ -82,14 +118,38 @@ impl<'a> Replay<'a> {
                 *edge = replay.mint();
                 outputs[port] = *edge;
             }
-            replay.make(gate.op.clone(), inputs, outputs, NONE);
+            let angle = replay.list(gate.op.angle.clone());
+            replay.make((gate.op.kind, angle), inputs, outputs, NONE);
         }
         replay
     }
 
-    /// The node that `edge` leads to now.
-    pub fn head(&self, edge: u32) -> End {
-        self.edges[edge as usize].to
+    /// The node and port that `edge` leads to now.
+    pub fn head(&self, edge: u32) -> (u32, usize) {
+        self.edges[edge as usize].to.parts()
+    }
+
+    pub fn edge_count(&self) -> usize {
+        self.edges.len()
+    }
+
+    pub fn op(&self, node: &Node) -> Op {
+        Op {
+            kind: node.kind,
+            angle: self.angle(node.angle).clone(),
+        }
+    }
+
+    fn angle(&self, angle: AngleIx) -> &Angle {
+        &self.angles[angle.0 as usize]
+    }
+
+    fn list(&mut self, angle: Angle) -> AngleIx {
+        if angle.is_zero() {
+            return AngleIx::ZERO;
+        }
+        self.angles.push(angle);
+        AngleIx(self.angles.len() as u32 - 1)
     }
 
     /// The first step of the group that `step` belongs to.
@@ -133,25 +193,33 @@ impl<'a> Replay<'a> {
 
     /// Walks the left side out from its first gate, filling `matched` and `boundary`.
     fn find(&mut self, rule: &Rule, anchor: u32) -> Option<()> {
+        let mut neighbours = [[[NO_GATE; 2]; 2]; MAX_GATES];
+        let mut last = [(NO_GATE, 0); MAX_WIRES];
+        for (at, pattern) in (0..).zip(&rule.left) {
+            for (port, &wire) in pattern.wires().iter().enumerate() {
+                let (earlier, its_port) =
+                    std::mem::replace(&mut last[usize::from(wire)], (at, port));
+                if earlier != NO_GATE {
+                    neighbours[usize::from(at)][port][0] = earlier;
+                    neighbours[usize::from(earlier)][its_port][1] = at;
+                }
+            }
+        }
         self.matched.clear();
         self.matched.resize(rule.left.len(), NONE);
-        self.boundary.clear();
-        self.boundary.resize(usize::from(rule.wires), (NONE, NONE));
         self.pending.clear();
         self.claim(&rule.left, 0, anchor)?;
-        while let Some(at) = self.pending.pop() {
-            let node = &self.nodes[self.matched[at] as usize];
-            let (inputs, outputs) = (node.inputs, node.outputs);
-            for port in 0..node.arity {
-                let wire = rule.left[at].wires[port];
-                let on_wire = |other: &usize| rule.left[*other].wires.contains(&wire);
-                match (0..at).rev().find(on_wire) {
-                    Some(other) => self.cross(&rule.left, other, wire, inputs[port], false)?,
-                    None => self.boundary[usize::from(wire)].0 = inputs[port],
+        while let Some(at) = self.pending.pop().map(usize::from) {
+            let node = self.nodes[self.matched[at] as usize];
+            for (port, &wire) in rule.left[at].wires().iter().enumerate() {
+                let (input, output) = (node.inputs[port], node.outputs[port]);
+                match neighbours[at][port][0] {
+                    NO_GATE => self.boundary[usize::from(wire)].0 = input,
+                    other => self.cross(&rule.left, other.into(), wire, input, false)?,
                 }
-                match (at + 1..rule.left.len()).find(on_wire) {
-                    Some(other) => self.cross(&rule.left, other, wire, outputs[port], true)?,
-                    None => self.boundary[usize::from(wire)].1 = outputs[port],
+                match neighbours[at][port][1] {
+                    NO_GATE => self.boundary[usize::from(wire)].1 = output,
+                    other => self.cross(&rule.left, other.into(), wire, output, true)?,
                 }
             }
         }
@@ -159,6 +227,7 @@ impl<'a> Replay<'a> {
     }
 
     /// Follows an inner edge past its placeholders, to what must be gate `at` of the left side.
+    #[inline]
     fn cross(
         &mut self,
         left: &[Pattern],
@@ -169,9 +238,9 @@ impl<'a> Replay<'a> {
     ) -> Option<()> {
         loop {
             let ends = self.edges[edge as usize];
-            let (index, port) = if forward { ends.to } else { ends.from };
+            let (index, port) = if forward { ends.to } else { ends.from }.parts();
             let node = self.nodes.get(index as usize)?;
-            if node.op.kind != Kind::PLACEHOLDER {
+            if node.kind != Kind::PLACEHOLDER {
                 return (left[at].wires[port] == wire).then(|| self.claim(left, at, index))?;
             }
             edge = if forward {
@@ -185,35 +254,44 @@ impl<'a> Replay<'a> {
         }
     }
 
+    #[inline]
     fn claim(&mut self, left: &[Pattern], at: usize, index: u32) -> Option<()> {
         if self.matched[at] == index {
             return Some(());
         }
         let node = self.nodes.get(index as usize)?;
         let free = self.matched[at] == NONE && !self.matched.contains(&index);
-        (free && node.live && node.op.kind == left[at].kind).then(|| {
+        (free && node.live && node.kind == left[at].kind).then(|| {
             self.matched[at] = index;
-            self.pending.push(at);
+            self.pending.push(at as u8);
         })
     }
 
     /// The value of each variable, if the matched angles fit the left side.
-    fn bind(&self, rule: &Rule) -> Option<[Angle; MAX_VARIABLES]> {
-        let found = self
-            .matched
-            .iter()
-            .map(|&index| &self.nodes[index as usize].op.angle);
-        let pairs = rule.left.iter().map(|pattern| &pattern.angle).zip(found);
-        let mut values = [Angle::ZERO; MAX_VARIABLES];
-        for (wanted, angle) in pairs.clone() {
-            if let Some(variable) = wanted.as_variable() {
-                values[variable] = angle.clone();
+    fn bind(&mut self, rule: &Rule) -> Option<Values> {
+        let mut values = [AngleIx::ZERO; MAX_VARIABLES];
+        for (pattern, &index) in rule.left.iter().zip(&self.matched) {
+            if let Some(variable) = pattern.angle.as_variable() {
+                values[variable] = self.nodes[index as usize].angle;
             }
         }
-        let fits = pairs
-            .into_iter()
-            .all(|(wanted, angle)| wanted.eval(&values) == *angle);
-        fits.then_some(values)
+        for (at, pattern) in rule.left.iter().enumerate() {
+            let found = self.nodes[self.matched[at] as usize].angle;
+            let wanted = self.eval(&pattern.angle, &values);
+            (wanted == found || self.angle(wanted) == self.angle(found)).then_some(())?;
+        }
+        Some(values)
+    }
+
+    #[inline]
+    fn eval(&mut self, expr: &AngleExpr, values: &Values) -> AngleIx {
+        if *expr == AngleExpr::ZERO {
+            AngleIx::ZERO
+        } else if let Some(variable) = expr.as_variable() {
+            values[variable]
+        } else {
+            self.list(expr.eval(&values.map(|value| self.angle(value).clone())))
+        }
     }
 
     fn consume(&mut self, step: u32) {
@@ -228,58 +306,58 @@ impl<'a> Replay<'a> {
         }
     }
 
-    fn splice(&mut self, rule: &Rule, angles: &[Angle], step: u32) {
+    fn splice(&mut self, rule: &Rule, values: &Values, step: u32) {
+        let mut last = [usize::MAX; MAX_WIRES];
+        for (at, pattern) in rule.right.iter().enumerate() {
+            for &wire in pattern.wires() {
+                last[usize::from(wire)] = at;
+            }
+        }
         for (at, pattern) in rule.right.iter().enumerate() {
             let (mut inputs, mut outputs) = ([NONE; 2], [NONE; 2]);
-            for (port, &wire) in pattern.wires.iter().enumerate().filter(|w| *w.1 != u8::MAX) {
-                let (first, last) = self.boundary[usize::from(wire)];
-                let goes_on = rule.right[at + 1..]
-                    .iter()
-                    .any(|later| later.wires.contains(&wire));
+            for (port, &wire) in pattern.wires().iter().enumerate() {
+                let wire = usize::from(wire);
+                let (first, end) = self.boundary[wire];
                 inputs[port] = first;
-                outputs[port] = if goes_on { self.mint() } else { last };
-                self.boundary[usize::from(wire)].0 = if goes_on { outputs[port] } else { NONE };
+                outputs[port] = if last[wire] == at { end } else { self.mint() };
+                self.boundary[wire].0 = outputs[port];
             }
-            let op = Op {
-                kind: pattern.kind,
-                angle: pattern.angle.eval(angles),
-            };
-            self.make(op, inputs, outputs, step);
+            let angle = self.eval(&pattern.angle, values);
+            self.make((pattern.kind, angle), inputs, outputs, step);
         }
-        for wire in 0..self.boundary.len() {
-            let (first, last) = self.boundary[wire];
-            if first != NONE {
-                let op = Op {
-                    kind: Kind::PLACEHOLDER,
-                    angle: Angle::ZERO,
-                };
-                self.make(op, [first, NONE], [last, NONE], step);
-            }
+        for wire in (0..usize::from(rule.wires)).filter(|&wire| last[wire] == usize::MAX) {
+            let (first, end) = self.boundary[wire];
+            let idle = (Kind::PLACEHOLDER, AngleIx::ZERO);
+            self.make(idle, [first, NONE], [end, NONE], step);
         }
     }
 
     fn mint(&mut self) -> u32 {
         self.edges.push(Edge {
-            from: (NONE, 0),
-            to: (NONE, 0),
+            from: End::OPEN,
+            to: End::OPEN,
         });
         self.edges.len() as u32 - 1
     }
 
-    fn make(&mut self, op: Op, inputs: [u32; 2], outputs: [u32; 2], step: u32) {
+    #[inline]
+    fn make(&mut self, op: (Kind, AngleIx), inputs: [u32; 2], outputs: [u32; 2], step: u32) {
         let index = self.nodes.len() as u32;
-        let arity = 1 + usize::from(inputs[1] != NONE);
-        for port in 0..arity {
-            self.edges[inputs[port] as usize].to = (index, port);
-            self.edges[outputs[port] as usize].from = (index, port);
-        }
-        self.nodes.push(Node {
-            op,
-            arity,
+        let node = Node {
+            kind: op.0,
+            live: true,
+            angle: op.1,
             inputs,
             outputs,
-            live: true,
             step,
-        });
+        };
+        for port in 0..node.arity() {
+            self.edges[inputs[port] as usize].to = End::new(index, port);
+            self.edges[outputs[port] as usize].from = End::new(index, port);
+        }
+        self.nodes.push(node);
     }
 }
+
+/// The angle of each of a rule's variables.
+type Values = [AngleIx; MAX_VARIABLES];
