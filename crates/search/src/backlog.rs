@@ -11,13 +11,13 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use regraft_circuit::Cost;
-use regraft_diff::graph::Node;
-use regraft_diff::{GateId, Placed, Rewrite, Snapshot, fold};
+use regraft_diff::graph::{Node, node_table};
+use regraft_diff::{GateId, Placed, Rewrite, fold};
 use regraft_rules::Library;
 use rustc_hash::FxBuildHasher;
 
 pub(crate) use self::public::Public;
-use crate::instances::{Instance, Instances};
+use crate::instances::Instances;
 use crate::window::cut_out;
 
 /// How often links are offered again that would have closed a cycle before some other was placed.
@@ -31,8 +31,15 @@ struct Serial(u32);
 #[derive(Clone, Copy, Default)]
 struct Origin {
     gate: Serial,
-    /// The first gate of the link that made it, if a link did.
-    maker: Option<Serial>,
+    /// The first gate of the link that made it. The default is no link's.
+    maker: Serial,
+}
+
+/// The home of a gate that is still private.
+const NOWHERE: Node = Node(u32::MAX);
+
+fn known(home: Node) -> Option<Node> {
+    (home != NOWHERE).then_some(home)
 }
 
 /// What found a win, which decides how readily it is folded.
@@ -81,7 +88,7 @@ pub(crate) struct Backlog {
     pub public: Public,
     origins: Vec<Origin>,
     /// Where each gate stands in the public graph, once it does.
-    homes: Vec<Option<Node>>,
+    homes: Vec<Node>,
     /// Oldest first.
     links: Vec<Link>,
     /// The sum of the links' gains.
@@ -89,18 +96,18 @@ pub(crate) struct Backlog {
 }
 
 impl Backlog {
-    /// For a private graph whose node `i` is gate `i`.
-    pub fn new(library: Arc<Library>, gates: Snapshot) -> Self {
-        let numbers = 0..gates.ids.len() as u32;
-        let origin = |number| Origin {
-            gate: Serial(number),
-            maker: None,
-        };
+    /// For a private graph that is a copy of the public one.
+    pub fn new(library: Arc<Library>, public: Public) -> Self {
+        let count = public.tile.graph.capacity();
+        let mut origins = node_table(Origin::default(), count);
+        for (number, origin) in (0..).zip(&mut origins) {
+            origin.gate = Serial(number);
+        }
         Self {
             library,
-            origins: numbers.clone().map(origin).collect(),
-            homes: numbers.map(|number| Some(Node(number))).collect(),
-            public: Public::new(gates),
+            origins,
+            homes: (0..count as u32).map(Node).collect(),
+            public,
             links: Vec::new(),
             gain: Cost::ZERO,
         }
@@ -108,7 +115,7 @@ impl Backlog {
 
     /// Where the gate at a private node stands in the public graph, unless it is still private.
     pub fn home(&self, node: Node) -> Option<Node> {
-        self.homes[self.origins[node.index()].gate.0 as usize]
+        known(self.homes[self.origins[node.index()].gate.0 as usize])
     }
 
     /// The ID of the gate at a private node, unless it is still private.
@@ -125,8 +132,8 @@ impl Backlog {
     ) -> Cost {
         let origin = |node: &Node| self.origins[node.index()];
         let mut parents = Vec::new();
-        for maker in (consumed.iter().chain(placeholders)).filter_map(|node| origin(node).maker) {
-            if parents.last() != Some(&maker) {
+        for maker in (consumed.iter().chain(placeholders)).map(|node| origin(node).maker) {
+            if maker != Serial::default() && parents.last() != Some(&maker) {
                 parents.push(maker);
             }
         }
@@ -142,15 +149,15 @@ impl Backlog {
             parents,
             is_published: false,
         });
-        self.number(made.iter().map(|&node| (node, None)), Some(first));
+        self.number(made.iter().map(|&node| (node, NOWHERE)), first);
         self.gain += gain;
         gain
     }
 
     /// Notes gates that have been put into both graphs without a diff.
     pub fn adopt(&mut self, private: &[Node], public: &[Node]) {
-        let pairs = private.iter().zip(public);
-        self.number(pairs.map(|(&node, &home)| (node, Some(home))), None);
+        let pairs = private.iter().copied().zip(public.iter().copied());
+        self.number(pairs, Serial::default());
     }
 
     /// Counts the gain of an exchange with the latest link, whose diff is what will bring it about.
@@ -165,7 +172,7 @@ impl Backlog {
         Serial(self.homes.len() as u32)
     }
 
-    fn number(&mut self, gates: impl Iterator<Item = (Node, Option<Node>)>, maker: Option<Serial>) {
+    fn number(&mut self, gates: impl Iterator<Item = (Node, Node)>, maker: Serial) {
         for (node, home) in gates {
             if self.origins.len() <= node.index() {
                 self.origins.resize(node.index() + 1, Origin::default());
@@ -202,11 +209,14 @@ impl Backlog {
 
     fn place_alone(&mut self, at: usize, out: &mut Published) -> Option<()> {
         let link = &mut self.links[at];
-        let homes = link.consumed.iter().map(|gate| self.homes[gate.0 as usize]);
+        let homes = link
+            .consumed
+            .iter()
+            .map(|gate| known(self.homes[gate.0 as usize]));
         let consumed: Vec<Node> = homes.collect::<Option<_>>()?;
         let (placed, made) = self.public.place(&link.rewrite, &consumed)?;
         for (home, node) in self.homes[link.first.0 as usize..].iter_mut().zip(made) {
-            *home = Some(node);
+            *home = node;
         }
         link.is_published = true;
         out.gain += link.gain;
@@ -229,15 +239,15 @@ impl Backlog {
         let rewrites = || group.iter().map(|&at| &*self.links[at].rewrite);
         let ids: Vec<_> = rewrites().map(Rewrite::id).collect();
         let hash = FxBuildHasher.hash_one((&circuit, &numbers, ids));
-        let folded = cache.get_or_replay(hash, || {
+        let folded = cache.only(hash, || {
             let links: Vec<_> = rewrites().zip(numbers.iter().map(Vec::as_slice)).collect();
-            Instance::only(fold(&self.library, &circuit, &links).ok()?)
+            fold(&self.library, &circuit, &links).ok()
         })?;
         let (placed, made) = (self.public).place(&folded.rewrite, &folded.consumed(&nodes)?)?;
         for (&number, node) in folded.made.iter().zip(made) {
             let gate = (number as usize).checked_sub(nodes.len());
             if let Some(gate) = gate.and_then(|at| chain.made.get(at)) {
-                self.homes[gate.0 as usize] = Some(node);
+                self.homes[gate.0 as usize] = node;
             }
         }
         for &at in group {
@@ -262,10 +272,10 @@ struct Chain {
 
 impl Chain {
     /// `None` if a gate is neither public nor made by one of the links.
-    fn new<'a>(links: impl Iterator<Item = &'a Link>, homes: &[Option<Node>]) -> Option<Self> {
+    fn new<'a>(links: impl Iterator<Item = &'a Link>, homes: &[Node]) -> Option<Self> {
         let (mut consumed, mut sources, mut made) = (Vec::new(), Vec::new(), Vec::new());
         for link in links {
-            let source = |gate: &Serial| match homes[gate.0 as usize] {
+            let source = |gate: &Serial| match known(homes[gate.0 as usize]) {
                 Some(node) => {
                     consumed.push(node);
                     Some(Source::Public(consumed.len() as u32 - 1))

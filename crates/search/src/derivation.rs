@@ -1,15 +1,16 @@
 //! Steps written against a tile, before it is known which of its gates they will consume.
 
-use std::sync::Arc;
+use std::hash::BuildHasher;
 
 use regraft_diff::graph::Node;
-use regraft_diff::{Step, Win, fold_steps};
+use regraft_diff::{Step, fold_steps};
 use regraft_rules::{Library, RuleIx};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::backlog::Finder;
 use crate::budget::Meter;
 use crate::draft::Draft;
+use crate::instances::{Instance, Instances};
 use crate::shape::Tokened;
 use crate::window::cut_out;
 
@@ -64,9 +65,14 @@ impl<'a> Derivation<'a> {
         self.steps.drain(..).count()
     }
 
-    /// Replays the steps. `None` if they do not hold.
-    pub fn fold(mut self, library: &Library, meter: &mut Meter<'_>) -> Option<Outcome> {
-        meter.tries += (self.steps.len() + self.consumed.len()) as u64;
+    /// Replays the steps, unless the cache has their like. `None` if they do not hold.
+    pub fn fold(
+        mut self,
+        library: &Library,
+        cache: &mut Instances,
+        meter: &mut Meter<'_>,
+    ) -> Option<Outcome> {
+        meter.tries += (self.steps.len() + self.consumed.len()) as u64 / 4;
         self.tile.graph.sort(&mut self.consumed);
         let numbers: FxHashMap<Node, u32> = self.consumed.iter().copied().zip(0..).collect();
         let count = self.consumed.len() as u32;
@@ -79,8 +85,13 @@ impl<'a> Derivation<'a> {
         };
         let steps: Vec<Step> = self.steps.iter().map(step).collect::<Option<_>>()?;
         let circuit = cut_out(self.tile, &self.consumed).circuit;
+        let wins = cache.all(FxBuildHasher.hash_one((&circuit, &steps)), || {
+            meter.tries += (steps.len() + circuit.gates.len()) as u64 / 2;
+            fold_steps(library, &circuit, &steps).ok()
+        });
+        (steps.is_empty() || !wins.is_empty()).then_some(())?;
         Some(Outcome {
-            wins: fold_steps(library, &circuit, &steps).ok()?,
+            wins: wins.to_vec(),
             consumed: self.consumed,
             made: FxHashMap::default(),
         })
@@ -90,7 +101,7 @@ impl<'a> Derivation<'a> {
 /// The net effect of a derivation, as it is placed.
 pub(crate) struct Outcome {
     /// Those not placed yet.
-    wins: Vec<Win>,
+    wins: Vec<Instance>,
     consumed: Vec<Node>,
     /// Where each gate that was made stands, by its number.
     made: FxHashMap<u32, Node>,
@@ -100,9 +111,8 @@ impl Outcome {
     /// Places as much as there is credit for. `None` if the tile refuses a part.
     pub fn place(&mut self, draft: &mut Draft, meter: &mut Meter<'_>) -> Option<()> {
         while let Some(win) = self.wins.pop_if(|_| meter.has_credit()) {
-            let node = |&place: &u32| self.consumed[place as usize];
-            let consumed: Vec<Node> = win.consumed.iter().map(node).collect();
-            let made = draft.place(&Arc::new(win.rewrite), &consumed, Finder::Pass, meter)?;
+            let consumed = win.consumed(&self.consumed)?;
+            let made = draft.place(&win.rewrite, &consumed, Finder::Pass, meter)?;
             self.made.extend(win.made.into_iter().zip(made));
         }
         Some(())

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use regraft_circuit::{Circuit, Cost, Coupling, Gate};
-use regraft_diff::graph::{Graph, Node};
-use regraft_diff::{Rewrite, Snapshot};
+use regraft_diff::graph::{Graph, Node, node_table};
+use regraft_diff::{GateId, Rewrite, Snapshot};
 use regraft_rules::Library;
 use rustc_hash::FxHashMap;
 
-use crate::backlog::{Backlog, Finder};
+use crate::backlog::{Backlog, Finder, Public};
 use crate::budget::Meter;
 use crate::shape::{Shape, Tokened};
 use crate::sites::Sites;
@@ -30,32 +30,29 @@ pub(crate) struct Draft {
     sites: Option<Sites>,
 }
 
-/// The gates in an order that keeps neighbours close in memory, and the new node of each. A file
-/// lists them layer by layer, where every step along a wire would miss the cache.
-pub(crate) fn laid_out(gates: &Snapshot) -> (Snapshot, Vec<Node>) {
-    let order = Tokened::new(&gates.circuit).last_first();
-    let mut nodes = vec![Node(0); order.len()];
-    for (number, old) in (0..).zip(order.iter().rev()) {
-        nodes[old.index()] = Node(number);
-    }
-    let places = || order.iter().rev().map(|old| old.index());
-    let circuit = Circuit {
-        wires: gates.circuit.wires,
-        gates: places().map(|at| gates.circuit.gates[at].clone()).collect(),
-    };
-    let ids = places().map(|at| gates.ids[at]).collect();
-    (Snapshot { circuit, ids }, nodes)
-}
-
 impl Draft {
-    pub fn new(library: Arc<Library>, gates: Snapshot, coupling: Option<Arc<Coupling>>) -> Self {
+    /// With each gate at the node that `nodes` gives for it.
+    pub fn new(
+        library: Arc<Library>,
+        gates: Snapshot,
+        nodes: &[Node],
+        coupling: Option<Arc<Coupling>>,
+    ) -> Self {
+        let Snapshot { circuit, ids } = gates;
+        let cost = library.gate_set().cost_of(&circuit);
+        let [tile, public] = [(); 2].map(|()| Tokened::laid_out(&circuit, nodes));
+        drop(circuit);
+        let mut placed = node_table(GateId::default(), ids.len());
+        for (node, id) in nodes.iter().zip(ids) {
+            placed[node.index()] = id;
+        }
         Self {
-            cost: library.gate_set().cost_of(&gates.circuit),
-            tile: Tokened::new(&gates.circuit),
+            cost,
             coupling,
             is_thorough: false,
-            wear: vec![0; gates.ids.len()],
-            backlog: Backlog::new(library.clone(), gates),
+            wear: node_table(0, nodes.len()),
+            backlog: Backlog::new(library.clone(), Public::new(public, placed)),
+            tile,
             library,
             sites: None,
         }

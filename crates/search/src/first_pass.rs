@@ -14,24 +14,25 @@ mod rules;
 use std::hash::BuildHasher;
 
 use regraft_circuit::Circuit;
-use regraft_diff::Step;
 use regraft_diff::graph::Node;
+use regraft_diff::{Step, fold_steps};
 use rustc_hash::FxBuildHasher;
 
 use self::fan::Fans;
 use self::parity::Parities;
 pub(crate) use self::rules::PassRules;
 use crate::backlog::Finder;
-use crate::instances::Instance;
+use crate::order::last_first;
 use crate::reuse::Placer;
-use crate::shape::Tokened;
 use crate::unswap::Unswap;
 use crate::window::cut_out;
 
 /// The gates taken between two looks at the clock.
 const BATCH_GATES: usize = 256;
 
+#[derive(Default)]
 enum Stage {
+    #[default]
     Start,
     Unswap(Box<Unswap>),
     Carry,
@@ -42,6 +43,7 @@ enum Stage {
 }
 
 /// How far the pass has come in one tile.
+#[derive(Default)]
 pub(crate) struct FirstPass {
     stage: Stage,
     /// The gates that the stage has yet to take, last first. A win consumes only gates before the
@@ -50,13 +52,6 @@ pub(crate) struct FirstPass {
 }
 
 impl FirstPass {
-    pub fn new(tile: &Tokened) -> Self {
-        Self {
-            stage: Stage::Start,
-            waiting: tile.last_first(),
-        }
-    }
-
     pub fn is_done(&self) -> bool {
         matches!(self.stage, Stage::Done)
     }
@@ -71,20 +66,15 @@ impl FirstPass {
     }
 
     fn take_swaps(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>) {
-        let stage = std::mem::replace(&mut self.stage, Stage::Carry);
-        let Some(rules) = rules.unswap.as_ref().filter(|_| !placer.draft.is_coupled()) else {
-            return;
-        };
-        let pass = if let Stage::Unswap(pass) = stage {
-            let pass = pass.advance(rules, placer.draft, placer.meter);
-            if pass.is_none() {
-                self.waiting = placer.draft.tile.last_first();
-            }
-            pass
-        } else {
-            Unswap::plan(rules, placer.draft, placer.meter)
-        };
+        let rules = rules.unswap.as_ref().filter(|_| !placer.draft.is_coupled());
+        let pass = rules.and_then(|rules| match std::mem::take(&mut self.stage) {
+            Stage::Unswap(pass) => pass.advance(rules, placer.draft, placer.meter),
+            _ => Unswap::plan(rules, placer.draft, placer.meter),
+        });
         self.stage = pass.map_or(Stage::Carry, |pass| Stage::Unswap(Box::new(pass)));
+        if matches!(self.stage, Stage::Carry) {
+            self.waiting = last_first(&placer.draft.tile.graph);
+        }
     }
 
     fn take_fans(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>) {
@@ -151,7 +141,7 @@ impl FirstPass {
             _ => Stage::Done,
         };
         if !self.is_done() {
-            self.waiting = tile.last_first();
+            self.waiting = last_first(&tile.graph);
         }
     }
 }
@@ -174,23 +164,22 @@ fn place(
 ) -> Vec<Node> {
     let circuit = cut_out(&placer.draft.tile, gates).circuit;
     let library = &placer.draft.library;
-    let instance = placer
-        .cache
-        .get_or_replay(FxBuildHasher.hash_one(&circuit), || {
-            let mut steps = prove(&circuit)?;
-            placer.meter.tries += steps.len() as u64;
-            let merged = Instance::replay(library, &circuit, &steps)?;
-            let mut after = merged.rewrite.after().gates.iter().zip(&merged.made);
-            let idle = after.find_map(|(gate, &anchor)| {
-                let rule = rules.drop(&gate.op)?;
-                Some(Step { rule, anchor })
-            });
-            let dropped = idle.and_then(|step| {
-                steps.push(step);
-                Instance::replay(library, &circuit, &steps)
-            });
-            dropped.or(Some(merged))
+    let instance = placer.cache.only(FxBuildHasher.hash_one(&circuit), || {
+        let mut steps = prove(&circuit)?;
+        placer.meter.tries += (steps.len() + gates.len()) as u64 / 2;
+        let wins = fold_steps(library, &circuit, &steps).ok()?;
+        let mut after =
+            (wins.iter()).flat_map(|win| win.rewrite.after().gates.iter().zip(&win.made));
+        let idle = after.find_map(|(gate, &anchor)| {
+            let rule = rules.drop(&gate.op)?;
+            Some(Step { rule, anchor })
         });
+        let dropped = idle.and_then(|step| {
+            steps.push(step);
+            fold_steps(library, &circuit, &steps).ok()
+        });
+        dropped.or(Some(wins))
+    });
     let made = instance.and_then(|instance| {
         let consumed = instance.consumed(gates)?;
         (placer.draft).place(&instance.rewrite, &consumed, Finder::Pass, placer.meter)

@@ -15,6 +15,7 @@ mod forms;
 mod index;
 mod instances;
 mod memory;
+mod order;
 mod reuse;
 mod search;
 mod shape;

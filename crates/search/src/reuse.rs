@@ -6,6 +6,7 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use regraft_circuit::Circuit;
+use regraft_diff::fold_steps;
 use regraft_diff::graph::Node;
 use rustc_hash::{FxHashSet, FxHasher};
 
@@ -13,7 +14,7 @@ use crate::backlog::Finder;
 use crate::budget::Meter;
 use crate::draft::Draft;
 use crate::index::Known;
-use crate::instances::{Instance, Instances};
+use crate::instances::Instances;
 use crate::memory::Memory;
 use crate::shape::Shape;
 
@@ -141,15 +142,15 @@ impl Placer<'_, '_> {
             let mut hasher = FxHasher::default();
             known.rewrite.id().hash(&mut hasher);
             ops.clone().for_each(|op| op.hash(&mut hasher));
-            let instance = self.cache.get_or_replay(hasher.finish(), || {
+            let instance = self.cache.only(hasher.finish(), || {
                 let mut circuit = before.clone();
                 circuit
                     .gates
                     .iter_mut()
                     .zip(ops)
                     .for_each(|(gate, op)| gate.op = op.clone());
-                self.meter.tries += (nodes.len() + known.rewrite.steps().len()) as u64;
-                Instance::replay(&self.draft.library, &circuit, known.rewrite.steps())
+                self.meter.tries += (nodes.len() + known.rewrite.steps().len() / 2) as u64;
+                fold_steps(&self.draft.library, &circuit, known.rewrite.steps()).ok()
             })?;
             self.draft.place(
                 &instance.rewrite,

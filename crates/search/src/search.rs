@@ -14,13 +14,13 @@ use regraft_diff::{Placed, Tile};
 
 use self::candidates::Alternative;
 use crate::budget::{Budget, Meter};
-use crate::draft::{Draft, laid_out};
+use crate::draft::Draft;
 use crate::effort::{Effort, SMALL_TILE_GATES};
 use crate::first_pass::FirstPass;
 use crate::instances::Instances;
 use crate::memory::Memory;
+use crate::order::{last_first, layout};
 use crate::reuse::Placer;
-use crate::shape::Tokened;
 
 /// The gates that one sweep looks known rewrites up at before it places any.
 const SWEEP_GATES: usize = 1 << 14;
@@ -86,22 +86,13 @@ pub struct TileSearch {
 }
 
 /// The work that needs no walk: the first pass, and then a sweep that places known rewrites.
+#[derive(Default)]
 struct Tidying {
     first_pass: FirstPass,
     /// The gates that the sweep has yet to take, last first, once it has begun.
     unswept: Option<Vec<Node>>,
     /// The tries that its diffs have not been worth, and that walks have yet to get their share for.
     unpaid_tries: u64,
-}
-
-impl Tidying {
-    fn new(tile: &Tokened) -> Self {
-        Self {
-            first_pass: FirstPass::new(tile),
-            unswept: None,
-            unpaid_tries: 0,
-        }
-    }
 }
 
 impl Searcher {
@@ -123,14 +114,13 @@ impl Searcher {
         coupling: Option<Arc<Coupling>>,
         effort: Effort,
     ) -> TileSearch {
-        let (gates, nodes) = laid_out(&tile.gates);
+        let nodes = layout(&tile.gates.circuit);
         let alternatives = Alternative::ranked(tile.candidates, &tile.gates, &nodes);
-        drop((tile.gates, nodes));
-        let draft = Draft::new(self.memory.library.clone(), gates, coupling);
+        let draft = Draft::new(self.memory.library.clone(), tile.gates, &nodes, coupling);
         let mut heard = 0;
         self.memory.news(&mut heard);
         TileSearch {
-            tidying: Some(Tidying::new(&draft.tile)),
+            tidying: Some(Tidying::default()),
             alternatives,
             draft,
             effort,
@@ -233,7 +223,7 @@ impl<'b> Run<'_, 'b> {
     fn advance(&mut self) {
         if self.tile.until_tidying == 0 {
             let tidying = self.tile.tidying.take();
-            let tidying = tidying.unwrap_or_else(|| Tidying::new(&self.tile.draft.tile));
+            let tidying = tidying.unwrap_or_default();
             self.tile.tidying = self.tidy(tidying);
         } else if self.tile.effort.is_exhausted(self.tile.draft.cost) {
             self.tile.tally.exhausted = true;
@@ -272,7 +262,7 @@ impl<'b> Run<'_, 'b> {
         }
         let unswept = tidying
             .unswept
-            .get_or_insert_with(|| draft.tile.last_first());
+            .get_or_insert_with(|| last_first(&draft.tile.graph));
         if unswept.is_empty() {
             let gates = draft.tile.graph.len() as u64;
             self.tile.until_tidying =

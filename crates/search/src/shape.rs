@@ -7,7 +7,7 @@ use std::cell::Cell;
 use std::collections::VecDeque;
 
 use regraft_circuit::{Circuit, Kind, Op};
-use regraft_diff::graph::{Graph, Node, Port};
+use regraft_diff::graph::{Graph, Node, Port, node_table};
 use regraft_diff::{MAX_PLACEHOLDERS, Rewrite};
 
 /// What a shape keeps of an operation: its kind, and its angle if that is whole quarter turns.
@@ -39,15 +39,23 @@ pub(crate) struct Tokened {
 
 impl Tokened {
     pub fn new(circuit: &Circuit) -> Self {
-        let tokens = circuit
-            .gates
-            .iter()
-            .map(|gate| Token::of(&gate.op))
-            .collect();
+        Self::of(Graph::new(circuit))
+    }
+
+    /// With each gate at the node given for it.
+    pub fn laid_out(circuit: &Circuit, nodes: &[Node]) -> Self {
+        Self::of(Graph::laid_out(circuit, nodes.iter().copied()))
+    }
+
+    fn of(graph: Graph) -> Self {
+        let mut tokens = node_table(Token::PLACEHOLDER, graph.capacity());
+        for (number, token) in (0..).zip(&mut tokens) {
+            *token = Token::of(graph.op(Node(number)));
+        }
         Self {
-            graph: Graph::new(circuit),
+            scratch: vec![Cell::new(0); graph.wire_count() as usize],
+            graph,
             tokens,
-            scratch: vec![Cell::new(0); circuit.wires as usize],
         }
     }
 
@@ -121,31 +129,6 @@ impl Tokened {
         self.edges(node)
             .filter_map(|(_, _, end)| end)
             .map(Port::node)
-    }
-
-    /// Every gate, last first. Read in time order, the list follows one thread of the circuit as far
-    /// as it can, so that gates which act on each other are taken together.
-    pub fn last_first(&self) -> Vec<Node> {
-        let graph = &self.graph;
-        let mut awaited = vec![0_u8; graph.capacity()];
-        graph
-            .nodes()
-            .for_each(|node| awaited[node.index()] = graph.predecessors(node).count() as u8);
-        let mut ready: Vec<Node> = graph
-            .nodes()
-            .filter(|node| awaited[node.index()] == 0)
-            .collect();
-        ready.reverse();
-        let mut order = Vec::with_capacity(graph.len());
-        while let Some(node) = ready.pop() {
-            order.push(node);
-            for next in graph.successors(node) {
-                awaited[next.index()] -= 1;
-                ready.extend((awaited[next.index()] == 0).then_some(next));
-            }
-        }
-        order.reverse();
-        order
     }
 
     /// The two-qubit gate farthest from the ends of the wires, where a shape says most soonest.

@@ -18,6 +18,7 @@ pub(crate) use self::rules::SwapRules;
 use crate::budget::Meter;
 use crate::derivation::{Derivation, Outcome};
 use crate::draft::Draft;
+use crate::instances::Instances;
 use crate::shape::Tokened;
 
 /// The gates of the tile that one derivation may consume: a quarter of what a rewrite holds.
@@ -107,7 +108,7 @@ impl Unswap {
         while let Some(piece) = self.waiting.pop_if(|_| proof.consumed() < BATCH_GATES) {
             self.carried.take(rules, piece, &mut proof);
         }
-        proof.fold(&draft.library, meter)
+        proof.fold(&draft.library, &mut Instances::default(), meter)
     }
 }
 

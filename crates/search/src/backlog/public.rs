@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use regraft_diff::graph::Node;
-use regraft_diff::{GateId, Placed, Rewrite, Snapshot};
+use regraft_diff::{GateId, Placed, Rewrite};
 
 use crate::shape::Tokened;
 
@@ -14,11 +14,9 @@ pub(crate) struct Public {
 }
 
 impl Public {
-    pub fn new(gates: Snapshot) -> Self {
-        Self {
-            tile: Tokened::new(&gates.circuit),
-            ids: gates.ids,
-        }
+    /// `ids` are by node.
+    pub fn new(tile: Tokened, ids: Vec<GateId>) -> Self {
+        Self { tile, ids }
     }
 
     pub fn id(&self, node: Node) -> GateId {

@@ -154,8 +154,8 @@ impl Reader<'_> {
 
     /// The largest fan whose first hub has the pieces `row`.
     fn fan(self, hub: u32, row: &[Piece]) -> Option<Fan> {
-        (row.len() >= MIN_LINKS).then_some(())?;
         let mut links: Vec<Link> = row.iter().filter_map(|&at| self.link(at, hub)).collect();
+        (links.len() >= MIN_LINKS).then_some(())?;
         let count = |other: &u32| links.iter().filter(|link| link.hub == *other).count();
         let others = links.iter().rev().map(|link| link.hub);
         let other = others.filter(|&other| other != hub).max_by_key(count)?;
@@ -197,11 +197,19 @@ impl Reader<'_> {
 /// How far the joining has come in one tile.
 #[derive(Default)]
 pub(super) struct Fans {
-    /// Ports in rows that have no fan worth joining.
-    barren: FxHashSet<Port>,
+    /// For each port, whether it is in a row that has no fan worth joining.
+    barren: Vec<[bool; 2]>,
 }
 
 impl Fans {
+    fn barren(&mut self, port: Port) -> &mut bool {
+        let index = port.node().index();
+        if self.barren.len() <= index {
+            self.barren.resize(index + 1, [false; 2]);
+        }
+        &mut self.barren[index][port.side()]
+    }
+
     /// Joins the largest fan that starts at the gate, and then each that follows on from it, so
     /// that all of a ladder is joined in one direction. Returns a gate to go on from, if it runs out
     /// of budget.
@@ -212,11 +220,12 @@ impl Fans {
         node: Node,
     ) -> Option<Node> {
         let (gadgets, join) = rules.gadgets.zip(rules.join)?;
+        (placer.draft.tile.graph.op(node).kind == gadgets.xor).then_some(())?;
         let ports = placer
             .draft
             .tile
             .ports(node)
-            .filter(|port| !self.barren.remove(port));
+            .filter(|port| !std::mem::take(self.barren(*port)));
         let mut starts: Vec<Port> = ports.collect();
         loop {
             let reader = Reader {
@@ -224,13 +233,14 @@ impl Fans {
                 rules: gadgets,
             };
             let fans = starts.iter().filter_map(|&start| {
+                reader.row(start).nth(MIN_LINKS - 1)?;
                 let row: Vec<Piece> = reader.row(start).collect();
                 placer.meter.tries += row.len() as u64 / 4;
                 let hub = reader.wire(start);
                 let fan = reader.fan(hub, &row);
                 if fan.is_none() {
                     let rest = row.iter().skip(1).flat_map(|at| [at.first(), at.last()]);
-                    self.barren.extend(rest.map(|at| reader.port(at, hub)));
+                    rest.for_each(|at| *self.barren(reader.port(at, hub)) = true);
                 }
                 fan
             });
@@ -248,7 +258,7 @@ impl Fans {
 fn place(rules: &PassRules, join: RuleIx, placer: &mut Placer<'_, '_>, fan: &Fan) -> Option<Port> {
     let mut derivation = Derivation::new(&placer.draft.tile);
     let last = proof::prove(rules, join, fan, &mut derivation)?;
-    let mut outcome = derivation.fold(&placer.draft.library, placer.meter)?;
+    let mut outcome = derivation.fold(&placer.draft.library, placer.cache, placer.meter)?;
     outcome.place(placer.draft, placer.meter)?;
     let last = Port::new(outcome.standing(last)?, 1);
     placer.draft.tile.beside(last, true)
