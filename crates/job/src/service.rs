@@ -1,6 +1,5 @@
 //! What a node runs on top of its replicas, and how others call it.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,20 +12,16 @@ use crate::protocol::{Answer, Ask};
 use crate::stewards::Stewards;
 use crate::worker::Crew;
 
+/// A steward or a worker that panics starts again after this. All that it holds can be recomputed, so
+/// a bug there should cost a lease, and not the rest of the night.
+pub(crate) const AFTER_PANIC: Duration = Duration::from_secs(1);
+
 /// Starts a steward for each of the host's replicas, and `threads` workers. They run until the host
 /// stops. Must be called within a runtime.
 pub fn serve(host: &Host, threads: usize) {
     let stewards = Arc::new(Stewards::new());
     let crew = Crew::start(host, stewards.clone(), threads);
     host.set_service(Arc::new(JobService { stewards, crew }));
-}
-
-/// Runs `work` again whenever it panics. All that a steward or a worker holds can be recomputed, so a
-/// bug there should cost a lease, and not the rest of the night.
-pub(crate) fn outlast_panics(mut work: impl FnMut()) {
-    while catch_unwind(AssertUnwindSafe(&mut work)).is_err() {
-        std::thread::sleep(Duration::from_secs(1));
-    }
 }
 
 struct JobService {

@@ -1,30 +1,34 @@
-//! Runs each of a node's stewards on a thread of its own, with a clock and its replica.
+//! Runs each of a node's stewards, with a clock, its replica, and a thread while it has work.
 
 use std::collections::HashMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use regraft_diff::{Selection, SelectionId};
-use regraft_node::{Error, GroupHandle};
+use regraft_node::{Error, GroupHandle, GroupStatus};
 use regraft_store::{Batch, GroupId, Record, Wire};
 use tokio::runtime::Handle;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use crate::protocol::{Answer, Ask, Quote, Tally};
-use crate::service::outlast_panics;
+use crate::service::AFTER_PANIC;
 use crate::steward::Steward;
 
 /// Requests beyond this many wait in their connections.
 const MAX_QUEUED_ASKS: usize = 4_096;
+const MAX_CALLS_A_ROUND: usize = 64;
 /// How long a steward trusts its last look at whether an earlier replica is alive.
 const LEADERSHIP: Duration = Duration::from_millis(400);
 /// How long after the last saved diff a later replica keeps looking.
 const VIGIL: Duration = Duration::from_secs(10);
 /// How many helpings of news a steward takes before it turns to its requests.
 const MAX_NEWS_ROUNDS: usize = 4;
+/// How long a steward with nothing to do keeps its thread.
+const LINGER: Duration = Duration::from_secs(30);
 const RETRY: Duration = Duration::from_millis(200);
 
 type Call = (Ask, oneshot::Sender<Vec<u8>>);
@@ -57,25 +61,17 @@ impl Stewards {
     }
 
     pub fn start(&self, group: GroupHandle) {
-        let (calls, mut inbox) = mpsc::channel(MAX_QUEUED_ASKS);
+        let (calls, inbox) = mpsc::channel(MAX_QUEUED_ASKS);
         let desk = Desk {
             calls,
             notices: Arc::default(),
         };
-        let (id, runtime, notices) = (group.id(), self.runtime.clone(), desk.notices.clone());
-        let work = move || {
-            outlast_panics(|| {
-                let host = StewardHost::new(group.clone(), notices.clone());
-                let _closed = runtime.block_on(host.run(&mut inbox));
-            });
-        };
-        match std::thread::Builder::new()
-            .name("steward".into())
-            .spawn(work)
-        {
-            Ok(_) => drop(self.desks.lock().insert(id, desk)),
-            Err(cause) => tracing::error!(%cause, group = %id, "cannot start an extractor"),
-        }
+        let (id, host) = (
+            group.id(),
+            StewardHost::new(group, inbox, desk.notices.clone()),
+        );
+        self.runtime.spawn(host.attend());
+        self.desks.lock().insert(id, desk);
     }
 
     pub fn stop(&self, group: GroupId) {
@@ -110,6 +106,12 @@ impl Stewards {
 struct StewardHost {
     steward: Steward,
     group: GroupHandle,
+    changes: watch::Receiver<GroupStatus>,
+    inbox: mpsc::Receiver<Call>,
+    /// Those that have been taken from the inbox.
+    calls: Vec<Call>,
+    /// How many diffs the replica had saved when it was last looked at, and since when.
+    last_diff: (u64, Instant),
     notices: Arc<Mutex<Notices>>,
     epoch: Instant,
     /// Whether this is the first live replica, and when that was last looked at.
@@ -121,10 +123,14 @@ struct StewardHost {
 }
 
 impl StewardHost {
-    fn new(group: GroupHandle, notices: Arc<Mutex<Notices>>) -> Self {
+    fn new(group: GroupHandle, inbox: mpsc::Receiver<Call>, notices: Arc<Mutex<Notices>>) -> Self {
         Self {
             steward: Steward::new(rand::random()),
+            changes: group.watch(),
             group,
+            inbox,
+            calls: Vec::new(),
+            last_diff: (0, Instant::now()),
             notices,
             epoch: Instant::now(),
             leads: (false, None),
@@ -133,40 +139,71 @@ impl StewardHost {
         }
     }
 
-    /// Returns once the group is closed.
-    async fn run(mut self, inbox: &mut mpsc::Receiver<Call>) -> Result<(), Error> {
-        let mut changes = self.group.watch();
-        let (mut calls, mut last_diff) = (Vec::new(), (0, Instant::now()));
-        loop {
-            let saved = changes.borrow_and_update().stats.saved;
-            if saved != last_diff.0 {
-                last_diff = (saved, Instant::now());
+    /// Takes a thread whenever there is a call or a new diff, until the group is closed.
+    async fn attend(mut self) {
+        while self.wait_for_work().await {
+            let (runtime, (done, returned)) = (Handle::current(), oneshot::channel());
+            let work = move || {
+                let outcome = catch_unwind(AssertUnwindSafe(|| runtime.block_on(self.run())));
+                let _stopping = done.send((self, outcome));
+            };
+            let thread = std::thread::Builder::new().name("steward".into());
+            if let Err(cause) = thread.spawn(work) {
+                tracing::error!(%cause, "cannot start an extractor");
             }
-            let vigilant = saved > 0 && last_diff.1.elapsed() < VIGIL;
-            let wanted = calls
-                .iter()
-                .any(|(ask, _): &Call| matches!(ask, Ask::Lease(_)));
+            self = match returned.await {
+                Ok((host, Ok(Ok(())))) => host,
+                Ok((_, Ok(Err(_)))) | Err(_) => return,
+                Ok((host, Err(_panic))) => {
+                    sleep(AFTER_PANIC).await;
+                    Self::new(host.group, host.inbox, host.notices)
+                }
+            };
+        }
+    }
+
+    /// False once the group is closed.
+    async fn wait_for_work(&mut self) -> bool {
+        let seen = self.last_diff.0;
+        tokio::select! {
+            count = self.inbox.recv_many(&mut self.calls, MAX_CALLS_A_ROUND) => count > 0,
+            status = self.changes.wait_for(|status| status.stats.saved != seen) => status.is_ok(),
+        }
+    }
+
+    /// Works until nothing has happened for a while. Fails once the group is closed.
+    async fn run(&mut self) -> Result<(), Error> {
+        loop {
+            let saved = self.changes.borrow_and_update().stats.saved;
+            if saved != self.last_diff.0 {
+                self.last_diff = (saved, Instant::now());
+            }
+            let vigilant = saved > 0 && self.last_diff.1.elapsed() < VIGIL;
+            let wanted = (self.calls.iter()).any(|(ask, _)| matches!(ask, Ask::Lease(_)));
             let needed = wanted || vigilant || self.steward.is_working();
             let behind = needed && self.look_at_leadership().await && self.catch_up(wanted)?;
-            for (ask, reply) in calls.drain(..).filter(|(_, reply)| !reply.is_closed()) {
-                let answer = self.answer(ask);
-                self.post();
-                let _gone = reply.send(answer.to_bytes());
+            for (ask, reply) in std::mem::take(&mut self.calls) {
+                if !reply.is_closed() {
+                    let answer = self.answer(ask);
+                    self.post();
+                    let _gone = reply.send(answer.to_bytes());
+                }
             }
             self.post();
             let pause = match self.steward.next_selection_ms() {
-                _ if behind => Duration::ZERO,
-                Some(due_ms) => Duration::from_millis(due_ms.saturating_sub(self.now_ms()).max(5)),
-                None if vigilant || self.steward.is_working() => LEADERSHIP,
-                None => Duration::from_secs(3_600),
+                _ if behind => Some(Duration::ZERO),
+                Some(due_ms) => Some(Duration::from_millis(
+                    due_ms.saturating_sub(self.now_ms()).max(5),
+                )),
+                None => (vigilant || self.steward.is_working()).then_some(LEADERSHIP),
             };
             tokio::select! {
                 biased;
-                count = inbox.recv_many(&mut calls, 64) => if count == 0 { return Ok(()) },
+                count = self.inbox.recv_many(&mut self.calls, MAX_CALLS_A_ROUND) => if count == 0 { return Err(Error::Deleted) },
                 // A later replica wakes on its timer alone while diffs pour in.
-                changed = changes.changed(), if self.leads.0 || !vigilant => changed.map_err(|_| Error::Deleted)?,
+                changed = self.changes.changed(), if self.leads.0 || !vigilant => changed.map_err(|_| Error::Deleted)?,
                 Some(Ok((selection, saved))) = self.saving.join_next() => self.steward.settle(selection, saved),
-                () = sleep(pause) => {}
+                () = sleep(pause.unwrap_or(LINGER)) => if pause.is_none() { return Ok(()) },
             }
         }
     }

@@ -1,6 +1,7 @@
 //! The workers of one process, and what they share.
 
 use std::collections::{BTreeMap, HashMap};
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -17,7 +18,7 @@ use super::Worker;
 use super::venue::{OpenJob, Setting, Venue};
 use crate::announcement::Announcement;
 use crate::learned;
-use crate::service::outlast_panics;
+use crate::service::AFTER_PANIC;
 use crate::stewards::Stewards;
 
 /// Workers stop searching while this much waits to be saved.
@@ -119,7 +120,10 @@ impl Crew {
                 .name("search".into())
                 .spawn(move || {
                     crew.give_way();
-                    outlast_panics(|| Worker::new(crew.clone(), name.clone()).run());
+                    let work = || Worker::new(crew.clone(), name.clone()).run();
+                    while catch_unwind(AssertUnwindSafe(work)).is_err() {
+                        std::thread::sleep(AFTER_PANIC);
+                    }
                 });
             if let Err(cause) = started {
                 tracing::error!(%cause, "cannot start a search thread");
