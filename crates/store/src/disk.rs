@@ -4,6 +4,18 @@ use std::fs;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::sync::Arc;
+
+use crate::chores::{self, Chore};
+
+/// The most zeros that a file may have gained at its end when it is opened again.
+pub(crate) const MAX_PADDING_BYTES: u64 = 512 << 10;
+/// Padding doubles what is written, which pays only while each sync has little to write.
+const SMALL_SYNC_BYTES: u64 = 64 << 10;
+/// A file that nobody syncs is written back in steps of this size, once it is too large to be
+/// short-lived. Left to itself the system would write gigabytes at once, with the log's syncs behind.
+const WRITE_BACK_BYTES: u64 = 2 << 20;
+const SHORT_LIVED_BYTES: u64 = 16 << 20;
 
 /// The files of one replica.
 pub trait Disk: Send {
@@ -14,7 +26,7 @@ pub trait Disk: Send {
     fn scratch(&mut self) -> io::Result<Box<dyn File>>;
 }
 
-/// An append-only file.
+/// An append-only file. When it is opened again, it may have gained zeros at its end.
 pub trait File: Send + Sync {
     /// The length in bytes.
     fn size(&self) -> u64;
@@ -30,6 +42,10 @@ pub trait File: Send + Sync {
 
     /// Returns once everything written so far would survive a power loss.
     fn sync(&mut self) -> io::Result<()>;
+
+    /// Says that what has been written will not be synced, and may go to the disk in the background.
+    /// A later [`File::sync`] may then miss a failure.
+    fn write_back(&mut self) {}
 }
 
 /// A folder of the file system.
@@ -58,18 +74,54 @@ impl Disk for Folder {
             .open(self.0.join(name))?;
         fs::File::open(&self.0)?.sync_all()?;
         let size = file.metadata()?.len();
-        Ok(Box::new(FolderFile { file, size }))
+        Ok(FolderFile::boxed(file, size))
     }
 
     fn scratch(&mut self) -> io::Result<Box<dyn File>> {
         let file = tempfile::tempfile_in(&self.0)?;
-        Ok(Box::new(FolderFile { file, size: 0 }))
+        Ok(FolderFile::boxed(file, 0))
     }
 }
 
 struct FolderFile {
-    file: fs::File,
+    /// `None` only while it is dropped.
+    file: Option<Arc<fs::File>>,
     size: u64,
+    /// The size at the last sync or write-back.
+    flushed: u64,
+    /// Where the zeros after the contents end, if there are any.
+    padded: u64,
+}
+
+impl FolderFile {
+    fn boxed(file: fs::File, size: u64) -> Box<dyn File> {
+        Box::new(Self {
+            file: Some(Arc::new(file)),
+            size,
+            flushed: size,
+            padded: 0,
+        })
+    }
+
+    fn file(&self) -> &Arc<fs::File> {
+        self.file.as_ref().expect("the file is open")
+    }
+
+    /// Writes zeros ahead of the contents. A sync that only overwrites them changes no size and
+    /// allocates no block, so it need not wait for the file system's journal.
+    fn pad(&mut self) -> io::Result<()> {
+        let zeros = vec![0; MAX_PADDING_BYTES.min(self.size / 8) as usize];
+        self.padded = self.size + zeros.len() as u64;
+        self.file().write_all_at(&zeros, self.size)
+    }
+}
+
+impl Drop for FolderFile {
+    fn drop(&mut self) {
+        if let Some(file) = self.file.take_if(|_| self.size > WRITE_BACK_BYTES) {
+            chores::hand_over(Chore::Close(file));
+        }
+    }
 }
 
 impl File for FolderFile {
@@ -78,23 +130,34 @@ impl File for FolderFile {
     }
 
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.file.read_exact_at(buffer, offset)
+        self.file().read_exact_at(buffer, offset)
     }
 
     fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.file.write_all_at(bytes, self.size)?;
+        self.file().write_all_at(bytes, self.size)?;
         self.size += bytes.len() as u64;
         Ok(())
     }
 
     fn truncate(&mut self, size: u64) -> io::Result<()> {
-        self.file.set_len(size)?;
-        self.size = size;
+        self.file().set_len(size)?;
+        (self.size, self.flushed, self.padded) = (size, size, 0);
         Ok(())
     }
 
     fn sync(&mut self) -> io::Result<()> {
-        self.file.sync_data()
+        let news = self.size - std::mem::replace(&mut self.flushed, self.size);
+        if self.size > self.padded && (1..SMALL_SYNC_BYTES).contains(&news) {
+            self.pad()?;
+        }
+        self.file().sync_data()
+    }
+
+    fn write_back(&mut self) {
+        if self.size >= SHORT_LIVED_BYTES.max(self.flushed + WRITE_BACK_BYTES) {
+            self.flushed = self.size;
+            chores::hand_over(Chore::WriteBack(self.file().clone()));
+        }
     }
 }
 

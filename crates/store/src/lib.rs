@@ -5,6 +5,7 @@
 //! majority has checked it and synced it. The caller supplies the clock, the network and a [`Disk`].
 
 mod batch;
+mod chores;
 mod config;
 mod disk;
 mod frame;

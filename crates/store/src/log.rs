@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::disk::MAX_PADDING_BYTES;
 use crate::frame::{self, Frame, invalid};
 use crate::message::Entry;
 use crate::vector::{EntryId, Stream, Vector};
@@ -94,7 +95,7 @@ impl Log {
                 log.end = at;
             }
         }
-        log.dropped_bytes = log.file.size() - at.offset;
+        log.dropped_bytes = unpadded_size(&*log.file, at.offset)? - at.offset;
         frame::cut(&mut *log.file, at.offset)?;
         if at.offset == 0 {
             log.put(&title);
@@ -210,4 +211,13 @@ impl Log {
     fn known_event(&self, at: &mut Position) -> io::Result<Event> {
         self.event(at)?.ok_or_else(|| invalid("the log is damaged"))
     }
+}
+
+/// The size of `file` without the zeros that pad it, and `least` if that is more.
+fn unpadded_size(file: &dyn File, least: u64) -> io::Result<u64> {
+    let start = least.max(file.size().saturating_sub(MAX_PADDING_BYTES));
+    let mut tail = vec![0; (file.size() - start) as usize];
+    file.read(start, &mut tail)?;
+    let last = tail.iter().rposition(|&byte| byte != 0);
+    Ok(start + last.map_or(0, |last| last as u64 + 1))
 }
