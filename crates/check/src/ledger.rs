@@ -122,15 +122,22 @@ impl<S: Shelf> Ledger<S> {
 
     /// Checks a diff against its rewrite and its parents, and adds it.
     pub fn add_diff(&mut self, diff: &Diff) -> Result<Added<DiffIx>, CheckError> {
-        let id = diff.id();
-        if let Some(ix) = self.find(id)? {
-            return Ok(Added { ix, new: false });
-        }
         let rewrite = self
             .find_rewrite(diff.rewrite)?
             .ok_or(CheckError::MissingRewrite(diff.rewrite))?;
         let (boundary, spent) =
             self.with_outline(rewrite, |outline| self.place(diff, outline))??;
+        // A copy would come after its parents, so most of a long history need not be searched.
+        // The root is the greatest number, and wraps to zero.
+        let first = spent.iter().map(|spent| spent.gate.diff.0.wrapping_add(1));
+        let (id, first) = (diff.id(), first.max().unwrap_or(0));
+        if let Some(ix) = self
+            .shelf
+            .find_from(Table::Diffs, &id.0, first)?
+            .map(DiffIx)
+        {
+            return Ok(Added { ix, new: false });
+        }
         let ix = DiffIx(self.next_number(Table::Diffs)?);
         self.scratch.clear();
         entry::write(ix, rewrite, &boundary, &spent, &mut self.scratch);

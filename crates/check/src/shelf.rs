@@ -35,6 +35,11 @@ pub trait Shelf {
     /// The number of the entry filed under `key`.
     fn find(&self, table: Table, key: &Key) -> io::Result<Option<u32>>;
 
+    /// Like [`Shelf::find`], but it need not find an entry before number `first`.
+    fn find_from(&self, table: Table, key: &Key, _first: u32) -> io::Result<Option<u32>> {
+        self.find(table, key)
+    }
+
     /// The key and the bytes of an entry. `number` is less than the table's count.
     fn entry(&self, table: Table, number: u32) -> io::Result<(Key, Self::Bytes<'_>)>;
 }

@@ -31,7 +31,8 @@ pub struct Limits {
     pub unsaved_bytes: u64,
     /// How many requests may wait for an acknowledgement, with the same allowance.
     pub waiting_requests: usize,
-    /// How much of the newest diffs' history stays in memory. All else gets as much again.
+    /// How much of the newest diffs' history stays in memory. Their index and all else get at most
+    /// twice as much.
     pub cache_bytes: usize,
     /// The size of one page of a reply, and of one fetch from a peer.
     pub page_bytes: usize,
@@ -51,7 +52,7 @@ impl Default for Limits {
             room_bytes: 32 << 20,
             unsaved_bytes: 8 << 20,
             waiting_requests: 1 << 15,
-            cache_bytes: 32 << 20,
+            cache_bytes: 64 << 20,
             page_bytes: 1 << 20,
             wait_ms: 2_000,
             retry_ms: 40,

@@ -28,14 +28,19 @@ pub(crate) fn put(out: &mut Vec<u8>, offset: u64, payload: &[u8]) -> u32 {
     sum
 }
 
+/// The payload of the frame that was read at `offset`, unless it is damaged.
+pub(crate) fn payload(offset: u64, frame: &[u8]) -> Option<&[u8]> {
+    let (header, payload) = frame.split_at_checked(HEADER_BYTES)?;
+    (header[4..] == checksum(offset, payload).to_le_bytes()).then_some(payload)
+}
+
 /// A whole frame that has passed its checksum.
 pub(crate) struct Frame(Vec<u8>);
 
 impl Frame {
     /// Takes the bytes that were read at `offset`, unless they are damaged.
     pub fn check(offset: u64, bytes: Vec<u8>) -> Option<Self> {
-        let frame = Self(bytes);
-        (frame.checksum() == checksum(offset, frame.payload())).then_some(frame)
+        payload(offset, &bytes).is_some().then_some(Self(bytes))
     }
 
     /// Reads the frame at `offset` and steps over it, unless it is cut short or damaged.

@@ -11,7 +11,7 @@ mod selections;
 use std::io;
 use std::sync::Arc;
 
-use regraft_check::{CheckError, DiffIx};
+use regraft_check::{CheckError, DiffIx, PREFETCH_DIFFS, Table};
 use regraft_circuit::{Circuit, Coupling, Kind};
 use regraft_diff::{Diff, DiffId, Rank, Rewrite, Selection};
 use regraft_rules::Library;
@@ -124,7 +124,7 @@ pub(crate) struct History {
 impl History {
     pub fn new(config: Config, disk: Box<dyn Disk>) -> Self {
         let scratch = Scratch::new(disk);
-        let stack = || Stack::new(&scratch, config.limits.cache_bytes / 8);
+        let stack = || Stack::new(&scratch, config.limits.cache_bytes / 16);
         Self {
             blobs: stack(),
             notes: stack(),
@@ -164,11 +164,25 @@ impl History {
         Ok(outcome)
     }
 
-    /// Makes the checks of a few records that are about to be added quicker.
-    pub fn prefetch<'a>(&self, records: impl Iterator<Item = &'a Record>) {
-        if let Some(Rooted { ledger, .. }) = &self.rooted {
-            ledger.prefetch(records.filter_map(Record::as_diff));
-        }
+    /// Makes the checks of the first [`PREFETCH_DIFFS`] of `records` quicker.
+    pub fn prefetch(&self, records: &[Record]) {
+        let Some(Rooted { ledger, .. }) = &self.rooted else {
+            return;
+        };
+        let diffs = || {
+            records
+                .iter()
+                .take(PREFETCH_DIFFS)
+                .filter_map(Record::as_diff)
+        };
+        ledger.prefetch(diffs());
+        let makers = diffs().flat_map(Diff::spent).map(|gate| gate.diff);
+        let mut parents: Vec<_> = makers
+            .filter(|&id| id != ledger.root_id())
+            .map(|id| id.0)
+            .collect();
+        parents.dedup();
+        ledger.shelf().warm(Table::Diffs, &parents);
     }
 
     fn rooted(&mut self) -> Result<&mut Rooted, Fault> {
@@ -223,7 +237,7 @@ impl History {
         let shelf = DiskShelf::new(diffs, Stack::new(&self.scratch, cache_bytes / 2));
         let ledger = Ledger::new(checker, circuit.clone(), coupling.clone(), shelf);
         self.rooted = Some(Rooted {
-            selections: Selections::new(&ledger, Stack::new(&self.scratch, cache_bytes / 4)),
+            selections: Selections::new(&ledger, Stack::new(&self.scratch, cache_bytes / 8)),
             origin: Origin {
                 root: root.clone(),
                 library,

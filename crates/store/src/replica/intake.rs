@@ -81,8 +81,7 @@ impl Replica {
         self.promise_if_complete(party);
         let mut records = batch.records.into_iter();
         while records.len() > 0 {
-            self.history
-                .prefetch(records.as_slice().iter().take(PREFETCH_DIFFS));
+            self.history.prefetch(records.as_slice());
             for record in records.by_ref().take(PREFETCH_DIFFS) {
                 self.take(party, record)?;
             }

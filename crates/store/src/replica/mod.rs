@@ -375,7 +375,7 @@ fn apply(
 ) -> Result<(), Stop> {
     for (place, record) in batch.records.iter().enumerate() {
         if place % PREFETCH_DIFFS == 0 {
-            history.prefetch(batch.records[place..].iter().take(PREFETCH_DIFFS));
+            history.prefetch(&batch.records[place..]);
         }
         match history.add(record, passed) {
             Ok(Outcome::New(Some(id))) => arrived(id),

@@ -6,11 +6,12 @@
 use std::collections::VecDeque;
 use std::io;
 use std::ops::{Deref, Range};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use regraft_check::Key;
 
-use super::spill::Spill;
+use super::directory::Directory;
+use super::spill::{Reread, Scratch, Spill};
 use crate::File;
 use crate::frame::Frame;
 
@@ -19,10 +20,6 @@ const BLOCK_BYTES: usize = 2048;
 
 /// How many blocks that were read back are kept, for scans and for repeated reads.
 const REREAD_BLOCKS: usize = 1024;
-
-const HINT_GAP: u32 = 32;
-
-type Reread = Vec<Option<(usize, Arc<Frame>)>>;
 
 /// An entry's bytes.
 pub struct Bytes<'a>(Source<'a>);
@@ -43,58 +40,82 @@ impl Deref for Bytes<'_> {
     }
 }
 
+/// A closed block in memory.
+struct Recent {
+    bytes: Box<[u8]>,
+    count: u16,
+}
+
+/// Where an entry is in memory: its block, counted with wrapping, and its bytes there.
+#[derive(Clone, Copy)]
+struct Spot {
+    block: u32,
+    start: u16,
+    /// [`TO_THE_END`] for one that is too long to say, and so is the last of a closed block.
+    end: u16,
+}
+
+const TO_THE_END: u16 = u16::MAX;
+
 pub struct Blocks {
-    /// The number of the first entry of each closed block, and last of the open one.
-    firsts: Vec<u32>,
-    /// The block of every [`HINT_GAP`]th entry that is in a closed one.
-    hints: Vec<u32>,
-    /// Where each block on disk begins, and last where the next will.
-    offsets: Vec<u64>,
     spill: Spill,
+    directory: Directory,
+    reread: Reread,
+    /// How many entries and, with wrapping, how many blocks are on disk.
+    spilled: (u32, u32),
     /// The closed blocks that follow those on disk.
-    recent: VecDeque<Box<[u8]>>,
+    recent: VecDeque<Recent>,
     recent_bytes: usize,
     cache_bytes: usize,
     open: Vec<u8>,
     open_starts: Vec<u16>,
-    reread: Mutex<Reread>,
+    /// For each entry that is not on disk.
+    spots: VecDeque<Spot>,
 }
 
 impl Blocks {
-    pub fn new(spill: Spill, cache_bytes: usize) -> Self {
+    /// An empty list. With a `name`, its file outlives the process.
+    pub fn new(scratch: &Scratch, name: Option<&'static str>, cache_bytes: usize) -> Self {
         Self {
-            firsts: vec![0],
-            offsets: vec![0],
-            spill,
-            hints: Vec::new(),
+            spill: Spill::new(scratch.clone(), name),
+            directory: Directory::new(scratch.clone()),
+            reread: Reread::new(REREAD_BLOCKS),
+            spilled: (0, 0),
             recent: VecDeque::new(),
             recent_bytes: 0,
             cache_bytes,
             open: Vec::new(),
             open_starts: Vec::new(),
-            reread: Mutex::default(),
+            spots: VecDeque::new(),
         }
     }
 
     pub fn count(&self) -> u32 {
-        self.first_open() + self.open_starts.len() as u32
+        self.spilled.0 + self.spots.len() as u32
     }
 
     pub fn push(&mut self, key: Key, bytes: &[u8]) -> io::Result<()> {
-        self.open_starts.push(self.open.len() as u16);
+        let start = self.open.len() as u16;
+        self.open_starts.push(start);
         self.open.extend_from_slice(&key);
         self.open.extend_from_slice(bytes);
+        self.spots.push_back(Spot {
+            block: self.spilled.1.wrapping_add(self.recent.len() as u32),
+            start,
+            end: self.open.len().try_into().unwrap_or(TO_THE_END),
+        });
         if self.open.len() >= BLOCK_BYTES {
             self.close();
         }
         while self.recent_bytes > self.cache_bytes {
-            let block = self
+            let Recent { bytes, count } = self
                 .recent
                 .pop_front()
                 .expect("the bytes are in some block");
-            self.recent_bytes -= block.len();
-            self.spill.push(&block)?;
-            self.offsets.push(self.spill.size());
+            self.recent_bytes -= bytes.len();
+            self.spill.push(&bytes)?;
+            self.spots.drain(..usize::from(count));
+            self.note_spilled(self.spilled.0 + u32::from(count), self.spill.size())?;
         }
         Ok(())
     }
@@ -118,6 +139,7 @@ impl Blocks {
     ) -> io::Result<()> {
         // The keys since the last bookmark; and for each block since, its end in those and in the file.
         let (mut keys, mut ends, mut offset) = (Vec::new(), Vec::new(), 0);
+        let mut accepted = 0;
         while let Some(frame) = Frame::read(&*file, &mut offset)? {
             let (block, count) = (frame.payload(), count(frame.payload()));
             keys.extend((0..count).map(|place| split(&block[locate(block, place)]).0));
@@ -133,56 +155,64 @@ impl Blocks {
                 .zip(first..)
                 .try_for_each(|(key, number)| index(&key, number))?;
             for (keys, end) in ends.drain(..) {
-                self.note_closed(first + keys);
-                self.offsets.push(end);
+                self.note_spilled(first + keys, end)?;
             }
+            accepted = offset;
         }
-        self.spill
-            .resume(file, self.offsets[self.offsets.len() - 1]);
+        self.spill.resume(file, accepted);
         Ok(())
     }
 
     pub fn entry(&self, number: u32) -> io::Result<(Key, Bytes<'_>)> {
-        let bytes = if let Some(place) = number.checked_sub(self.first_open()) {
-            let start = |place: usize| self.open_starts.get(place).map(|&at| usize::from(at));
-            let end = start(place as usize + 1).unwrap_or(self.open.len());
-            &self.open[usize::from(self.open_starts[place as usize])..end]
-        } else {
-            let mut block = self.hints[(number / HINT_GAP) as usize] as usize;
-            while self.firsts[block + 1] <= number {
-                block += 1;
+        if let Some(entry) = self.in_memory(number) {
+            let (key, bytes) = split(entry);
+            return Ok((key, Bytes(Source::Recent(bytes))));
+        }
+        let found = self.directory.find(number)?;
+        let block = self.reread.get(&self.spill, found.block, found.span)?;
+        let span = locate(block.payload(), (number - found.first) as usize);
+        let key = split(&block.payload()[span.clone()]).0;
+        let bytes = Source::Reread(block, span.start + key.len()..span.end);
+        Ok((key, Bytes(bytes)))
+    }
+
+    /// Loads entries into the processor's cache, a step for all of them at a time, so that their
+    /// misses overlap.
+    pub fn warm(&self, numbers: &[u32]) {
+        let spots = numbers.iter().filter_map(|&number| self.spot(number));
+        std::hint::black_box(spots.fold(0, |sum, spot| sum ^ spot.block));
+        let entries = numbers.iter().filter_map(|&number| self.in_memory(number));
+        let ends = entries.map(|entry| entry[0] ^ entry[entry.len() - 1]);
+        std::hint::black_box(ends.fold(0, |sum, ends| sum ^ ends));
+    }
+
+    fn spot(&self, number: u32) -> Option<&Spot> {
+        self.spots.get(number.checked_sub(self.spilled.0)? as usize)
+    }
+
+    /// An entry's key and bytes, unless they are on disk.
+    #[inline]
+    fn in_memory(&self, number: u32) -> Option<&[u8]> {
+        let spot = self.spot(number)?;
+        let block = self
+            .recent
+            .get(spot.block.wrapping_sub(self.spilled.1) as usize);
+        Some(match block {
+            Some(block) if spot.end == TO_THE_END => {
+                &block.bytes[locate(&block.bytes, usize::from(block.count) - 1)]
             }
-            let place = (number - self.firsts[block]) as usize;
-            let Some(recent) = block.checked_sub(self.offsets.len() - 1) else {
-                let block = self.read(block)?;
-                let span = locate(block.payload(), place);
-                let key = split(&block.payload()[span.clone()]).0;
-                return Ok((
-                    key,
-                    Bytes(Source::Reread(block, span.start + key.len()..span.end)),
-                ));
-            };
-            &self.recent[recent][locate(&self.recent[recent], place)]
-        };
-        let (key, bytes) = split(bytes);
-        Ok((key, Bytes(Source::Recent(bytes))))
+            Some(block) => &block.bytes[spot.start.into()..spot.end.into()],
+            None => &self.open[spot.start.into()..spot.end.into()],
+        })
     }
 
-    fn first_open(&self) -> u32 {
-        self.firsts[self.firsts.len() - 1]
-    }
-
-    /// Notes that one more block is closed, and that the entry after it has the number `next`.
-    fn note_closed(&mut self, next: u32) {
-        self.hints.resize(
-            next.div_ceil(HINT_GAP) as usize,
-            self.firsts.len() as u32 - 1,
-        );
-        self.firsts.push(next);
+    /// Notes one more block on disk, by the entry and the offset that follow it.
+    fn note_spilled(&mut self, next: u32, end: u64) -> io::Result<()> {
+        self.spilled = (next, self.spilled.1.wrapping_add(1));
+        self.directory.push(next, end)
     }
 
     fn close(&mut self) {
-        self.note_closed(self.count());
         let count = self.open_starts.len() as u16;
         self.open.extend(
             self.open_starts
@@ -191,26 +221,10 @@ impl Blocks {
                 .flat_map(u16::to_le_bytes),
         );
         self.recent_bytes += self.open.len();
-        self.recent.push_back(self.open[..].into());
+        let bytes = self.open[..].into();
+        self.recent.push_back(Recent { bytes, count });
         self.open.clear();
         self.open.shrink_to(2 * BLOCK_BYTES);
-    }
-
-    fn read(&self, block: usize) -> io::Result<Arc<Frame>> {
-        let mut reread = self.reread.lock().expect("no holder panics");
-        reread.resize(REREAD_BLOCKS, None);
-        let slot = &mut reread[block % REREAD_BLOCKS];
-        if let Some((_, bytes)) = slot.as_ref().filter(|kept| kept.0 == block) {
-            return Ok(bytes.clone());
-        }
-        let bytes = Arc::new(
-            self.spill
-                .read(self.offsets[block]..self.offsets[block + 1])?,
-        );
-        if bytes.payload().len() <= 16 * BLOCK_BYTES {
-            *slot = Some((block, bytes.clone()));
-        }
-        Ok(bytes)
     }
 }
 

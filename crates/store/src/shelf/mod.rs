@@ -4,7 +4,9 @@
 //! They are checksummed all the same: a flipped bit must not change what a check decides.
 
 mod blocks;
+mod directory;
 mod index;
+mod lately;
 mod run;
 mod spill;
 
@@ -18,8 +20,6 @@ use blocks::Bytes;
 use index::Index;
 pub(crate) use spill::Scratch;
 
-use spill::Spill;
-
 /// The file that keeps the diffs from one start to the next.
 const DIFFS_FILE: &str = "index";
 
@@ -30,7 +30,7 @@ pub(crate) struct Stack {
 }
 
 impl Stack {
-    /// A list that keeps about `cache_bytes` of entries in memory.
+    /// A list that keeps about `cache_bytes` of entries in memory, and half as much to find them.
     pub fn new(scratch: &Scratch, cache_bytes: usize) -> Self {
         Self::on(scratch, None, cache_bytes)
     }
@@ -42,8 +42,8 @@ impl Stack {
 
     fn on(scratch: &Scratch, name: Option<&'static str>, cache_bytes: usize) -> Self {
         Self {
-            blocks: Blocks::new(Spill::new(scratch.clone(), name), cache_bytes),
-            index: Index::new(scratch.clone(), cache_bytes / 128),
+            blocks: Blocks::new(scratch, name, cache_bytes),
+            index: Index::new(scratch.clone(), cache_bytes / 4),
         }
     }
 
@@ -68,8 +68,22 @@ impl Stack {
     }
 
     pub fn find(&self, key: &Key) -> io::Result<Option<u32>> {
+        self.find_from(key, 0)
+    }
+
+    fn find_from(&self, key: &Key, first: u32) -> io::Result<Option<u32>> {
         self.index
-            .find(key, |number| Ok(self.entry(number)?.0 == *key))
+            .find(key, first, |number| Ok(self.entry(number)?.0 == *key))
+    }
+
+    /// Loads what finding `keys` will read into the processor's cache.
+    fn warm(&self, keys: &[Key]) {
+        std::hint::black_box(keys.iter().fold(0, |sum, key| sum ^ self.index.warm(key)));
+        let numbers: Vec<_> = keys
+            .iter()
+            .filter_map(|key| self.index.guess(key))
+            .collect();
+        self.blocks.warm(&numbers);
     }
 
     pub fn entry(&self, number: u32) -> io::Result<(Key, Bytes<'_>)> {
@@ -77,7 +91,7 @@ impl Stack {
     }
 }
 
-/// A ledger's shelf with bounded memory: past its cache, two or three bytes for each diff.
+/// A ledger's shelf with bounded memory.
 pub(crate) struct DiskShelf {
     /// By [`Table`].
     stacks: [Stack; 2],
@@ -91,6 +105,11 @@ impl DiskShelf {
             stacks: [diffs, rewrites],
             bookmark: Mutex::default(),
         }
+    }
+
+    /// Makes it quicker to find some entries, by letting the processor's cache misses overlap.
+    pub fn warm(&self, table: Table, keys: &[Key]) {
+        self.stacks[table as usize].warm(keys);
     }
 
     /// Puts a bookmark after the diffs so far.
@@ -116,6 +135,10 @@ impl Shelf for DiskShelf {
 
     fn find(&self, table: Table, key: &Key) -> io::Result<Option<u32>> {
         self.stacks[table as usize].find(key)
+    }
+
+    fn find_from(&self, table: Table, key: &Key, first: u32) -> io::Result<Option<u32>> {
+        self.stacks[table as usize].find_from(key, first)
     }
 
     fn entry(&self, table: Table, number: u32) -> io::Result<(Key, Bytes<'_>)> {
@@ -159,6 +182,8 @@ mod tests {
             stack.push(key(number), &bytes(number)).unwrap();
             for earlier in [number, number / 2, number / 7] {
                 assert_eq!(stack.find(&key(earlier)).unwrap(), Some(earlier));
+                let bounded = stack.find_from(&key(earlier), earlier);
+                assert_eq!(bounded.unwrap(), Some(earlier));
             }
         }
         for number in 0..30_000 {

@@ -1,6 +1,8 @@
-//! A sorted run of index items on disk, with a Bloom filter in memory.
+//! A sorted run of index items on disk. Memory holds a bounded list of fences, between which a page
+//! is found by interpolation, and for a small run a Bloom filter.
 
 use std::io;
+use std::ops::Range;
 
 use super::spill::{Scratch, Spill};
 use crate::frame::HEADER_BYTES;
@@ -9,51 +11,62 @@ use crate::frame::HEADER_BYTES;
 pub type Item = u64;
 
 const PAGE_ITEMS: usize = 128;
-const PAGE_BYTES: u64 = (PAGE_ITEMS * size_of::<Item>() + HEADER_BYTES) as u64;
+const PAGE_BYTES: usize = PAGE_ITEMS * size_of::<Item>() + HEADER_BYTES;
 
 /// With five bits set for each item, about one absent key in sixty passes the filter.
 const ITEMS_PER_FILTER_WORD: usize = 6;
+
+/// Keys are hashes, so in a run of a hundred million this many put most guesses on the right page.
+const MAX_FENCES: usize = if cfg!(test) { 16 } else { 32 << 10 };
 
 pub fn prefix_of(item: Item) -> u32 {
     (item >> 32) as u32
 }
 
+pub fn number_of(item: Item) -> u32 {
+    item as u32
+}
+
 pub struct Run {
+    /// It has one item for each of these.
+    pub numbers: Range<u32>,
     spill: Spill,
-    /// The prefix of the last item of each page.
-    lasts: Vec<u32>,
+    /// The prefix of the first item of every `stride`th page.
+    fences: Vec<u32>,
+    stride: usize,
+    /// Empty if it has none.
     filter: Vec<u64>,
     /// Items that do not fill a page yet.
-    open: Vec<Item>,
-    len: usize,
+    open: Vec<[u8; 8]>,
+    pages: usize,
 }
 
 impl Run {
-    /// An empty run with a filter for `capacity` items.
-    pub fn new(scratch: Scratch, capacity: usize) -> Self {
+    /// An empty run, to be given an item for each of `numbers`.
+    pub fn new(scratch: Scratch, numbers: Range<u32>, filtered: bool) -> Self {
+        let words = usize::from(filtered) * (numbers.len() / ITEMS_PER_FILTER_WORD + 1);
         Self {
             spill: Spill::new(scratch, None),
-            lasts: Vec::with_capacity(capacity.div_ceil(PAGE_ITEMS)),
-            filter: vec![0; capacity / ITEMS_PER_FILTER_WORD + 1],
+            fences: Vec::new(),
+            stride: numbers.len() / (PAGE_ITEMS * MAX_FENCES) + 1,
+            filter: vec![0; words],
             open: Vec::new(),
-            len: 0,
+            pages: 0,
+            numbers,
         }
     }
 
-    pub fn len(&self) -> usize {
-        self.len
-    }
-
     pub fn pages(&self) -> usize {
-        self.lasts.len()
+        self.pages
     }
 
     /// Adds an item that is greater than all before it.
     pub fn push(&mut self, item: Item) -> io::Result<()> {
-        let (word, bits) = self.filter_bits(prefix_of(item));
-        self.filter[word] |= bits;
-        self.open.push(item);
-        self.len += 1;
+        if !self.filter.is_empty() {
+            let (word, bits) = self.filter_bits(prefix_of(item));
+            self.filter[word] |= bits;
+        }
+        self.open.push(item.to_le_bytes());
         if self.open.len() == PAGE_ITEMS {
             self.close_page()
         } else {
@@ -68,50 +81,77 @@ impl Run {
         Ok(self)
     }
 
-    pub fn page(&self, page: usize) -> io::Result<Vec<Item>> {
-        let start = page as u64 * PAGE_BYTES;
-        let frame = self
-            .spill
-            .read(start..self.spill.size().min(start + PAGE_BYTES))?;
-        Ok(frame
-            .payload()
-            .as_chunks()
-            .0
-            .iter()
-            .copied()
-            .map(Item::from_le_bytes)
-            .collect())
+    /// The items of some pages.
+    pub fn read(&self, pages: Range<usize>) -> io::Result<Vec<Item>> {
+        let offset = |page| self.spill.size().min((page * PAGE_BYTES) as u64);
+        let mut items = Vec::with_capacity(pages.len() * PAGE_ITEMS);
+        let span = offset(pages.start)..offset(pages.end);
+        self.spill.read_even(span, PAGE_BYTES, |page| {
+            items.extend(page.as_chunks().0.iter().copied().map(Item::from_le_bytes))
+        })?;
+        Ok(items)
     }
 
-    /// Whether some item may have `prefix`.
-    pub fn may_hold(&self, prefix: u32) -> bool {
-        let (word, bits) = self.filter_bits(prefix);
-        self.filter[word] & bits == bits
-    }
-
-    /// The items with `prefix`.
-    pub fn matches(&self, prefix: u32) -> io::Result<Vec<Item>> {
+    /// The numbers of the items with `prefix`.
+    pub fn matches(&self, prefix: u32) -> io::Result<Vec<u32>> {
         let mut found = Vec::new();
-        for page in self.lasts.partition_point(|&last| last < prefix)..self.pages() {
-            found.extend(
-                self.page(page)?
-                    .into_iter()
-                    .filter(|&item| prefix_of(item) == prefix),
-            );
-            if self.lasts[page] > prefix {
-                break;
-            }
+        let (word, bits) = self.filter_bits(prefix);
+        if self
+            .filter
+            .get(word)
+            .is_some_and(|word| word & bits != bits)
+        {
+            return Ok(found);
+        }
+        // Tells whether the pages before and after this one may have the prefix.
+        let mut search = |page: usize| -> io::Result<(bool, bool)> {
+            let items = self.read(page..page + 1)?;
+            let alike = items.iter().filter(|&&item| prefix_of(item) == prefix);
+            found.extend(alike.copied().map(number_of));
+            Ok((
+                page > 0 && prefix_of(items[0]) >= prefix,
+                page + 1 < self.pages && prefix_of(items[items.len() - 1]) <= prefix,
+            ))
+        };
+        let guess = self.guess_page(prefix);
+        let (mut before, mut after) = search(guess)?;
+        let (mut low, mut high) = (guess, guess);
+        while before {
+            low -= 1;
+            before = search(low)?.0;
+        }
+        while after {
+            high += 1;
+            after = search(high)?.1;
         }
         Ok(found)
     }
 
+    fn guess_page(&self, prefix: u32) -> usize {
+        let Some(fence) = self
+            .fences
+            .partition_point(|&at| at <= prefix)
+            .checked_sub(1)
+        else {
+            return 0;
+        };
+        let (first, low) = (fence * self.stride, u64::from(self.fences[fence]));
+        let high = self.fences.get(fence + 1).map_or(1 << 32, |&at| at.into());
+        let pages = self.stride.min(self.pages - first) as u64;
+        first + ((u64::from(prefix) - low) * pages / (high - low)) as usize
+    }
+
     fn close_page(&mut self) -> io::Result<()> {
-        let Some(&last) = self.open.last() else {
+        let Some(&first) = self.open.first() else {
             return Ok(());
         };
-        self.lasts.push(prefix_of(last));
-        let page: Vec<[u8; 8]> = self.open.drain(..).map(Item::to_le_bytes).collect();
-        self.spill.push(page.as_flattened())
+        if self.pages.is_multiple_of(self.stride) {
+            self.fences.push(prefix_of(Item::from_le_bytes(first)));
+        }
+        self.pages += 1;
+        self.spill.push(self.open.as_flattened())?;
+        self.open.clear();
+        Ok(())
     }
 
     /// The word rises with the prefix, so a run is built in one sweep through its filter.

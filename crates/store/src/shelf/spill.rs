@@ -70,7 +70,7 @@ impl Spill {
         let offset = self.size();
         frame::put(&mut self.pending, offset, payload);
         // Writes grow with the file, so a short one holds little back.
-        if self.pending.len() >= WRITE_BYTES.min(self.written as usize / 16) {
+        if self.pending.len() >= WRITE_BYTES.min(self.written as usize) {
             self.write()
         } else {
             Ok(())
@@ -85,23 +85,83 @@ impl Spill {
         let pending = std::mem::take(&mut self.pending);
         frame::cut(&mut **file, self.written)?;
         file.append(&pending)?;
+        file.write_back();
         self.count(pending.len() as u64);
         Ok(())
     }
 
     /// The frame that fills `span`.
     pub fn read(&self, span: Range<u64>) -> io::Result<Frame> {
+        Frame::check(span.start, self.bytes(span)?).ok_or_else(damaged)
+    }
+
+    /// Passes on the payloads of the frames that fill `span`. They must be written, and all but the
+    /// last be `frame_bytes` long.
+    pub fn read_even(
+        &self,
+        span: Range<u64>,
+        frame_bytes: usize,
+        mut take: impl FnMut(&[u8]),
+    ) -> io::Result<()> {
+        let offsets = span.clone().step_by(frame_bytes);
+        for (offset, bytes) in offsets.zip(self.bytes(span)?.chunks(frame_bytes)) {
+            take(frame::payload(offset, bytes).ok_or_else(damaged)?);
+        }
+        Ok(())
+    }
+
+    fn bytes(&self, span: Range<u64>) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; (span.end - span.start) as usize];
         match &self.file {
             Some(file) if span.start < self.written => file.read(span.start, &mut bytes)?,
             _ => self.pending.read(span.start - self.written, &mut bytes)?,
         }
-        Frame::check(span.start, bytes).ok_or_else(|| invalid("the index is damaged"))
+        Ok(bytes)
     }
 
     fn count(&mut self, bytes: u64) {
         self.written += bytes;
         self.scratch.0.1.fetch_add(bytes, Ordering::Relaxed);
+    }
+}
+
+fn damaged() -> io::Error {
+    invalid("the index is damaged")
+}
+
+/// Keeps some of the frames that were read back from one [`Spill`].
+pub struct Reread {
+    /// Empty until the first read.
+    slots: Mutex<Vec<Option<Kept>>>,
+    capacity: usize,
+}
+
+type Kept = (usize, Arc<Frame>);
+
+impl Reread {
+    /// Larger frames are not kept.
+    const MAX_FRAME_BYTES: usize = 32 << 10;
+
+    pub fn new(capacity: usize) -> Self {
+        Self {
+            slots: Mutex::default(),
+            capacity,
+        }
+    }
+
+    /// The frame that fills `span`, and has `place` frames before it.
+    pub fn get(&self, spill: &Spill, place: usize, span: Range<u64>) -> io::Result<Arc<Frame>> {
+        let mut slots = self.slots.lock().expect("no holder panics");
+        slots.resize(self.capacity, None);
+        let slot = &mut slots[place % self.capacity];
+        if let Some((_, frame)) = slot.as_ref().filter(|kept| kept.0 == place) {
+            return Ok(frame.clone());
+        }
+        let frame = Arc::new(spill.read(span)?);
+        if frame.payload().len() <= Self::MAX_FRAME_BYTES {
+            *slot = Some((place, frame.clone()));
+        }
+        Ok(frame)
     }
 }
 
