@@ -157,15 +157,16 @@ impl Client {
                 .position(|node| self.local(node).is_some())
         };
         let favourite = self.shared.favourites.lock().get(&group.id).copied();
+        // The first seat also extracts, so it has the least time to spare.
         let first = favourite
             .or_else(own)
-            .unwrap_or_else(|| rand::random_range(0..size.max(1)));
+            .unwrap_or_else(|| rand::random_range(1..size.max(2)));
         let mut seats: Vec<_> = (0..size).map(|step| (first + step) % size).collect();
         // Writers that leave a dead replica spread over the others.
         rand::seq::SliceRandom::shuffle(seats.get_mut(1..).unwrap_or_default(), &mut rand::rng());
         seats.sort_by_cached_key(|&seat| self.health(&group.replicas[seat]));
         if favourite.is_none() {
-            self.set_favourite(group, first);
+            self.set_favourite(group, first % size.max(1));
         }
         seats
     }

@@ -19,6 +19,12 @@ use crate::{Error, GroupSpec, GroupStatus, Listing};
 /// The longest that a replica's thread sleeps.
 const MAX_SLEEP: Duration = Duration::from_secs(60);
 
+/// A round with more inputs than one save brings shows that many are writing.
+const CROWDED_ROUND: usize = 6;
+/// The least time from the start of such a round to the next. Each costs a sync and eight packets,
+/// however little it holds.
+const CROWDED_PACE: Duration = Duration::from_millis(6);
+
 /// One of this node's replicas.
 #[derive(Clone)]
 pub struct GroupHandle(Arc<Shared>);
@@ -156,6 +162,7 @@ impl Driver {
         let epoch = Instant::now();
         let mut deadline = epoch;
         while let Some(inputs) = shared.inbox.take_round(deadline) {
+            let (began, crowded) = (Instant::now(), inputs.len() >= CROWDED_ROUND);
             let mut guard = shared.replica.lock();
             let replica = guard
                 .as_mut()
@@ -174,6 +181,9 @@ impl Driver {
             MutexGuard::unlock_fair(guard);
             if began_serving {
                 shared.host.introduce(&self.group);
+            }
+            if crowded && shared.host.network().is_some() {
+                std::thread::sleep(CROWDED_PACE.saturating_sub(began.elapsed()));
             }
         }
         Ok(())
