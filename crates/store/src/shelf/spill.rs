@@ -70,7 +70,7 @@ impl Spill {
         let offset = self.size();
         frame::put(&mut self.pending, offset, payload);
         // Writes grow with the file, so a short one holds little back.
-        if self.pending.len() >= WRITE_BYTES.min(self.written as usize) {
+        if self.pending.len() >= WRITE_BYTES.min(self.written as usize / 16) {
             self.write()
         } else {
             Ok(())
