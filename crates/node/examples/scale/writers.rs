@@ -1,6 +1,6 @@
 //! The writers, and their record of what they sent.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -34,7 +34,8 @@ pub struct Tally {
     /// The distinct diffs that were made, and the sum of their IDs.
     pub distinct: u64,
     pub id_sum: u128,
-    first_ids: HashSet<DiffId>,
+    /// Not a hash table, whose growth would hold up every writer for a tenth of a second and more.
+    first_ids: BTreeSet<DiffId>,
     /// Diffs that were sent before a parent.
     pub early: u64,
     /// The distinct diffs that have been acknowledged.
@@ -67,7 +68,7 @@ impl Run {
             client.root(&spec).await?;
             clients.push(client);
         }
-        let (first_ids, latency) = (HashSet::new(), Histogram::new(3)?);
+        let (first_ids, latency) = (BTreeSet::new(), Histogram::new(3)?);
         let tally = Tally {
             distinct: 0,
             id_sum: 0,
