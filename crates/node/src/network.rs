@@ -82,6 +82,7 @@ impl Network {
             let (keys, traffic) = (self.keys.clone(), self.traffic.clone());
             Link::new(
                 node.clone(),
+                self.cluster().members().len(),
                 Box::new(locate),
                 keys,
                 traffic,

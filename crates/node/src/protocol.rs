@@ -1,7 +1,7 @@
 //! What nodes and clients say to each other.
 
 use bytes::Bytes;
-use regraft_store::{GroupId, Message, Refusal, Request, Response, StartId, Wire};
+use regraft_store::{Cursor, GroupId, Message, Refusal, Request, Response, StartId, Wire};
 use serde::{Deserialize, Serialize};
 
 use crate::{Listing, NodeName, NodeStatus};
@@ -54,6 +54,9 @@ pub(crate) enum Call {
     Found(Listing, Vec<StartId>),
     /// Answered by [`Answer::Store`].
     Store(GroupId, Request),
+    /// Waits a while for the catalogue to have notes after the cursor, and then is
+    /// [`Request::Notes`]. Answered by [`Answer::Store`].
+    AwaitCatalogue(Option<Cursor>),
     /// Answered by [`Answer::Serving`].
     Serving(GroupId),
     /// Answered by [`Answer::Service`].

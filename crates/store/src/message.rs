@@ -5,6 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
+use crate::Seat;
 use crate::vector::{EntryId, Stream, Vector};
 
 /// A message between two replicas of one group. Any may be lost, late or repeated.
@@ -15,6 +16,12 @@ pub struct Message {
 }
 
 impl Message {
+    /// The sender's seat, if the message says that it has caught up.
+    pub fn caught_up_sender(&self) -> Option<Seat> {
+        matches!(&self.body, Body::Status { status, .. } if status.caught_up)
+            .then_some(self.from.seat)
+    }
+
     /// About how many bytes the message takes.
     pub fn weight(&self) -> usize {
         size_of::<Self>()

@@ -51,9 +51,14 @@ impl Client {
         group: &GroupSpec,
         request: Request,
     ) -> Result<Response, Error> {
+        self.call_any(group, Call::Store(group.id, request)).await
+    }
+
+    /// `call` must be one that the store answers.
+    pub(super) async fn call_any(&self, group: &GroupSpec, call: Call) -> Result<Response, Error> {
         let errand = Errand {
             group,
-            call: Call::Store(group.id, request),
+            call,
             encoded: OnceLock::new(),
         };
         let (mut backoff, mut last) = (Backoff::new(), Error::TimedOut);

@@ -71,11 +71,12 @@ impl Client {
         Ok(())
     }
 
-    /// Reads what is new in the catalogue from any one replica.
-    pub async fn poll_catalogue(&self) -> Result<(), Error> {
+    /// Reads what is new in the catalogue from any one replica, which waits a while for there to be
+    /// something.
+    pub(crate) async fn await_catalogue(&self) -> Result<(), Error> {
         loop {
-            let request = Request::Notes(*self.shared.catalogue_cursor.lock());
-            let Response::Notes(page) = self.ask_any(&self.shared.catalogue_spec, request).await?
+            let call = Call::AwaitCatalogue(*self.shared.catalogue_cursor.lock());
+            let Response::Notes(page) = self.call_any(&self.shared.catalogue_spec, call).await?
             else {
                 return Err(Error::wrong_answer());
             };

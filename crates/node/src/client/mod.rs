@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::join_all;
 use futures_util::stream::{self, FuturesUnordered};
 use futures_util::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
@@ -120,19 +121,32 @@ impl Client {
     }
 
     /// Saves the batches that [`Input::pack`](regraft_store::Input::pack) made: several at a time,
-    /// and the last, which holds the root, after all others.
+    /// and the root, which is the last record, after all others.
     pub async fn save_input(
         &self,
         group: &GroupSpec,
         mut batches: Vec<Batch>,
     ) -> Result<(), Error> {
-        let root = batches.pop().unwrap_or_default();
+        let root = batches.last_mut().and_then(|last| last.records.pop());
+        let root = Batch {
+            records: root.into_iter().collect(),
+        };
         let save = |batch| async move { self.save(group, batch).await.map(drop) };
         stream::iter(batches)
             .map(Ok)
             .try_for_each_concurrent(BLOBS_UNDER_WAY, save)
             .await?;
-        save(root).await
+        // A replica passes a root on only when it has decoded the circuit. Given it at once, all do
+        // that at the same time.
+        let offer = |node| self.ask(node, group.id, Request::Save(root.clone()));
+        let offers = async {
+            join_all(group.replicas.iter().map(offer)).await;
+            std::future::pending().await
+        };
+        tokio::select! {
+            outcome = save(root.clone()) => outcome,
+            never = offers => never,
+        }
     }
 
     /// Asks every replica once for the best selection. The result is never worse than `seen`, and

@@ -4,9 +4,11 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use parking_lot::{Mutex, MutexGuard};
 use regraft_store::{
-    Batch, GroupId, Output, Receipt, Replica, Request, Response, Seat, Stop, Token, Wire,
+    Batch, GroupId, Message, Output, Receipt, Replica, Request, Response, Seat, Stop, Token, Wire,
 };
 use tokio::sync::{oneshot, watch};
 
@@ -25,6 +27,11 @@ const CROWDED_ROUND: usize = 6;
 /// however little it holds.
 const CROWDED_PACE: Duration = Duration::from_millis(6);
 
+/// For how long a peer's acknowledgement shows that it is live.
+const SIGN_OF_LIFE: Duration = Duration::from_millis(700);
+/// How long each earlier replica has to say that it is live, before the next is asked as well.
+const HEAD_START: Duration = Duration::from_millis(200);
+
 /// One of this node's replicas.
 #[derive(Clone)]
 pub struct GroupHandle(Arc<Shared>);
@@ -37,6 +44,8 @@ struct Shared {
     /// `None` until the log has been read, and again once the group is closed.
     replica: Mutex<Option<Replica>>,
     status: watch::Receiver<GroupStatus>,
+    /// When a replica in an earlier seat last acknowledged something.
+    senior_heard: Mutex<Option<Instant>>,
 }
 
 impl GroupHandle {
@@ -57,6 +66,7 @@ impl GroupHandle {
             inbox,
             replica,
             status,
+            senior_heard: Mutex::new(None),
         }));
         let driver = Driver {
             group: group.clone(),
@@ -116,18 +126,34 @@ impl GroupHandle {
         }
     }
 
-    /// Asks the replicas in earlier seats, and tells whether none of them is reachable and
-    /// [serving](GroupStatus::is_serving). A silent one delays the answer once, by 1.5 s.
+    /// Tells whether no replica in an earlier seat is reachable and
+    /// [serving](GroupStatus::is_serving). It asks them unless one has just been heard. A silent
+    /// one may delay the answer once, by 1.5 s.
     pub async fn is_first_live(&self) -> bool {
-        let client = self.0.host.client();
-        let earlier = &self.spec().replicas[..self.seat().index()];
-        let calls = earlier
-            .iter()
-            .map(|node| client.call(node, Call::Serving(self.id())));
-        let answers = futures_util::future::join_all(calls).await;
-        !answers
-            .iter()
-            .any(|answer| matches!(answer, Ok(Answer::Serving(true))))
+        let heard = *self.0.senior_heard.lock();
+        if heard.is_some_and(|at| at.elapsed() < SIGN_OF_LIFE) {
+            return false;
+        }
+        let client = &self.0.host.client();
+        let ask = |(seat, node): (Seat, _)| async move {
+            tokio::time::sleep(HEAD_START * u32::from(seat.0)).await;
+            let answer = client.call(node, Call::Serving(self.id())).await;
+            matches!(answer, Ok(Answer::Serving(true)))
+        };
+        let earlier = self.spec().seats().take(self.seat().index());
+        let answers: FuturesUnordered<_> = earlier.map(ask).collect();
+        !answers.any(std::future::ready).await
+    }
+
+    /// Queues a peer's message. The peer sends again whatever a full inbox loses.
+    pub(super) fn hear(&self, message: Message) {
+        if message
+            .caught_up_sender()
+            .is_some_and(|seat| seat < self.seat())
+        {
+            *self.0.senior_heard.lock() = Some(Instant::now());
+        }
+        let _ = self.inbox().push(Input::Message(message));
     }
 
     pub(super) async fn request(&self, request: Request) -> Result<Response, Error> {
@@ -182,7 +208,7 @@ impl Driver {
             if began_serving {
                 shared.host.introduce(&self.group);
             }
-            if crowded && shared.host.network().is_some() {
+            if crowded && shared.host.network().is_some() && !shared.inbox.is_backed_up() {
                 std::thread::sleep(CROWDED_PACE.saturating_sub(began.elapsed()));
             }
         }

@@ -25,16 +25,20 @@ struct Quota {
     per_round: usize,
 }
 
-/// The lanes in the order in which a round takes them: selections and reads of the best, then
-/// peers, then all else. Peers get more of a round than clients, so overload stops at the door.
-const LANES: [Quota; 3] = [
+/// The lanes in the order in which a round takes them: selections and short reads, long reads,
+/// peers, and writers. Peers get more of a round than writers, so overload stops at the door.
+const LANES: [Quota; 4] = [
     Quota {
         held: 32 << 20,
         per_round: 1 << 20,
     },
     Quota {
+        held: 4_096 * PAGE_WEIGHT,
+        per_round: 4 * PAGE_WEIGHT,
+    },
+    Quota {
         held: 32 << 20,
-        per_round: 1 << 20,
+        per_round: 512 << 10,
     },
     Quota {
         held: 16 << 20,
@@ -42,8 +46,11 @@ const LANES: [Quota; 3] = [
     },
 ];
 const URGENT: usize = 0;
-const PEERS: usize = 1;
-const BULK: usize = 2;
+const PAGES: usize = 1;
+const PEERS: usize = 2;
+const BULK: usize = 3;
+/// The weight of a read that may be answered with a full page.
+const PAGE_WEIGHT: usize = 64 << 10;
 /// A replica this far behind its peers' messages turns writers away, and they move to the others.
 /// Their acknowledgements would have to wait behind that backlog.
 const MAX_LAG: Duration = Duration::from_millis(100);
@@ -55,7 +62,8 @@ impl Input {
         match self {
             Self::Request(request, _) if request.is_urgent() => URGENT,
             Self::Message(_) | Self::Nudge(_) => PEERS,
-            Self::Request(..) => BULK,
+            Self::Request(Request::Save(_), _) => BULK,
+            Self::Request(..) => PAGES,
         }
     }
 
@@ -66,7 +74,7 @@ impl Input {
                 Self::Request(
                     Request::Blob(_) | Request::Follow(_) | Request::Contents(_) | Request::Merges,
                     _,
-                ) => LANES[BULK].per_round / 2,
+                ) => PAGE_WEIGHT,
                 Self::Message(message) => message.weight(),
                 Self::Request(..) | Self::Nudge(_) => 0,
             }
@@ -87,7 +95,7 @@ struct Queued {
 
 pub(super) struct Inbox {
     /// `None` once closed.
-    lanes: Mutex<Option<[Lane; 3]>>,
+    lanes: Mutex<Option<[Lane; 4]>>,
     filled: Condvar,
     pushed_back: AtomicU64,
 }
@@ -114,9 +122,8 @@ impl Inbox {
             .inputs
             .front()
             .is_some_and(|oldest| now > oldest.since + MAX_LAG);
-        let is_write = index == BULK && matches!(input, Input::Request(Request::Save(_), _));
         let lane = &mut lanes[index];
-        if lane.weight >= LANES[index].held || (lags && is_write) {
+        if lane.weight >= LANES[index].held || (lags && index == BULK) {
             let is_request = matches!(input, Input::Request(..));
             self.pushed_back.fetch_add(is_request.into(), Relaxed);
             return Err(Refusal::Busy.into());
@@ -134,7 +141,7 @@ impl Inbox {
     /// Takes one round's inputs, waiting for the first until `deadline`. `None` once closed.
     pub fn take_round(&self, deadline: Instant) -> Option<Vec<Input>> {
         let mut lanes = self.lanes.lock();
-        let is_idle = |lanes: &mut Option<[Lane; 3]>| {
+        let is_idle = |lanes: &mut Option<[Lane; 4]>| {
             lanes
                 .as_ref()
                 .is_some_and(|lanes| lanes.iter().all(|lane| lane.inputs.is_empty()))
@@ -151,6 +158,13 @@ impl Inbox {
             }
         }
         Some(round)
+    }
+
+    /// Whether some lane holds more than the next round will take.
+    pub fn is_backed_up(&self) -> bool {
+        let lanes = self.lanes.lock();
+        let mut quotas = lanes.iter().flatten().zip(&LANES);
+        quotas.any(|(lane, quota)| lane.weight > quota.per_round)
     }
 
     /// How many requests have been pushed back.
@@ -183,12 +197,14 @@ mod tests {
         assert_eq!(taken, LANES[BULK].held >> 20);
         assert_eq!(inbox.pushed_back(), 1);
 
+        inbox.push(request(Request::Root)).unwrap();
         inbox.push(request(Request::Best)).unwrap();
         let round = inbox.take_round(Instant::now()).unwrap();
         assert!(matches!(
             round[..],
             [
                 Input::Request(Request::Best, _),
+                Input::Request(Request::Root, _),
                 Input::Request(Request::Save(_), _)
             ]
         ));

@@ -224,6 +224,11 @@ impl Host {
                 self.request(listing.spec.id, Request::Found(starts)).await
             }
             Call::Store(group, request) => self.request(group, request).await,
+            Call::AwaitCatalogue(cursor) => {
+                self.catalogue_passes(cursor).await;
+                self.request(GroupId::CATALOGUE, Request::Notes(cursor))
+                    .await
+            }
             Call::Serving(group) => Ok(Answer::Serving(self.group(group)?.status().is_serving())),
             Call::Service(group, request) => {
                 let service = self.service().ok_or(Refusal::Unknown)?;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use regraft_store::{GroupId, Wire};
+use regraft_store::{Cursor, GroupId, Wire};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::time::{sleep, timeout};
@@ -19,13 +19,16 @@ use crate::cluster::Role;
 use crate::network::Network;
 use crate::protocol::{Call, Outcome, PeerMessage};
 use crate::transport::{self, Handler, Link};
-use crate::{Cluster, ClusterError, Error, MAX_MESSAGE_BYTES, NodeName, metrics};
+use crate::{Cluster, ClusterError, Error, GroupStatus, MAX_MESSAGE_BYTES, NodeName, metrics};
 
-/// The time between one node's reads of the catalogue is this for each node of the cluster, so
-/// that the catalogue's load does not grow with the cluster.
+/// The least time between one node's reads of the catalogue is this for each node of the cluster, so
+/// that the load of a changing catalogue does not grow with the cluster.
 const POLL_PER_NODE: Duration = Duration::from_millis(1);
-const MIN_POLL: Duration = Duration::from_millis(200);
-const POLL_PATIENCE: Duration = Duration::from_secs(5);
+const MIN_POLL: Duration = Duration::from_millis(10);
+/// How long a replica of the catalogue holds a read for which it has nothing new.
+const CATALOGUE_WAIT: Duration = Duration::from_secs(15);
+/// Long enough that a read which is held is not sent to a second replica.
+const POLL_PATIENCE: Duration = CATALOGUE_WAIT.saturating_mul(4);
 /// Room for every node of a large cluster to connect at once.
 const LISTEN_BACKLOG: u32 = 4096;
 /// The longest that a call holds its place on a connection.
@@ -99,11 +102,21 @@ impl Host {
     async fn poll_catalogue(self, network: Arc<Network>) {
         let client = self.client().with_patience(POLL_PATIENCE);
         loop {
-            match client.poll_catalogue().await {
+            match client.await_catalogue().await {
                 Ok(()) => self.joined(),
                 Err(cause) => tracing::debug!(%cause, "cannot read the catalogue"),
             }
             sleep(MIN_POLL.max(POLL_PER_NODE * network.cluster().members().len() as u32)).await;
+        }
+    }
+
+    /// Returns once this node's replica of the catalogue may have notes after `cursor`, or it has
+    /// waited long enough.
+    pub(super) async fn catalogue_passes(&self, cursor: Option<Cursor>) {
+        let cursor = cursor.filter(|cursor| cursor.start == self.0.start);
+        if let (Some(cursor), Ok(group)) = (cursor, self.group(GroupId::CATALOGUE)) {
+            let passes = |status: &GroupStatus| status.stats.notes > cursor.position.into();
+            let _ = timeout(CATALOGUE_WAIT, group.watch().wait_for(passes)).await;
         }
     }
 
@@ -172,12 +185,7 @@ impl Handler for Host {
 
     fn hear(&self, body: Bytes) {
         match PeerMessage::from_bytes(&body) {
-            // A peer sends again whatever a full inbox or an unknown group loses.
-            Ok(PeerMessage(id, message)) => {
-                _ = self
-                    .group(id)
-                    .and_then(|group| group.inbox().push(Input::Message(message)))
-            }
+            Ok(PeerMessage(id, message)) => _ = self.group(id).map(|group| group.hear(message)),
             Err(cause) => tracing::warn!(%cause, "cannot read a peer's message"),
         }
     }

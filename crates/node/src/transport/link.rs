@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,24 +15,23 @@ use tokio::io::AsyncRead;
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, oneshot, watch};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::frame::{CONTROL_LANE, Frame, FrameReader, Kind, Lane};
 use super::outbox::Outbox;
+use super::pulse::Pulse;
 use super::{MAX_MESSAGE_BYTES, Traffic, tune};
 use crate::cluster::{Keys, NodeName};
 
 const TICK: Duration = Duration::from_millis(25);
-/// Silent ticks, with a call waiting, after which it is worth asking another node too.
-const QUIET_TICKS: u32 = 5;
-/// Silent ticks between two pings.
-const PING_TICKS: u32 = 10;
+/// Silent ticks after a ping, with a call waiting, after which it is worth asking another node too.
+const QUIET_TICKS: u32 = 4;
+/// Silent ticks between two pings that get no answer.
+const PING_TICKS: u32 = 20;
 /// Silent ticks after which calls fail. The connection stays, in case the peer wakes.
-const DOWN_TICKS: u32 = 60;
+const DOWN_TICKS: u32 = 58;
 /// Silent ticks after which the connection is given up for a new one.
 const CLOSE_TICKS: u32 = 320;
-/// How long a peer is pinged after it was last told something.
-const WATCH_TICKS: u32 = 200;
 const FIRST_RETRY: Duration = Duration::from_millis(25);
 const LAST_RETRY: Duration = Duration::from_millis(500);
 /// How long an unused connection stays open.
@@ -79,7 +78,8 @@ pub(crate) struct Link {
     health: watch::Sender<Health>,
     last_failure: Mutex<String>,
     last_used: Mutex<Instant>,
-    watch_ticks_left: AtomicU32,
+    pulse: Mutex<Pulse>,
+    /// Says that a ping is due sooner.
     wanted: Notify,
 }
 
@@ -93,8 +93,10 @@ struct Session {
 }
 
 impl Link {
+    /// A link to one of a cluster's `nodes`.
     pub fn new(
         peer: NodeName,
+        nodes: usize,
         locate: Locate,
         keys: Keys,
         traffic: Arc<Traffic>,
@@ -110,7 +112,7 @@ impl Link {
             health: watch::Sender::new(Health::Up),
             last_failure: Mutex::default(),
             last_used: Mutex::new(Instant::now()),
-            watch_ticks_left: AtomicU32::new(0),
+            pulse: Mutex::new(Pulse::new(nodes, Instant::now())),
             wanted: Notify::new(),
         })
     }
@@ -123,7 +125,7 @@ impl Link {
         let session = self.session();
         let answer = async {
             let mut call = session.open_call()?;
-            self.wanted.notify_one();
+            let began = self.expect(Pulse::called);
             session
                 .outbox
                 .push(Frame {
@@ -132,7 +134,9 @@ impl Link {
                     body,
                 })
                 .await;
-            (&mut call.answer).await.ok()
+            let answer = (&mut call.answer).await.ok();
+            self.pulse.lock().answered(began.elapsed());
+            answer
         };
         let answer = tokio::select! {
             biased;
@@ -145,7 +149,7 @@ impl Link {
     /// Sends `body` unless the peer is down or far behind. Messages of one `topic` keep their order.
     pub fn tell(self: &Arc<Self>, topic: u64, body: Bytes) {
         let session = self.session();
-        self.keep_watching();
+        self.expect(Pulse::told);
         if self.health() != Health::Down && body.len() <= MAX_MESSAGE_BYTES {
             session.outbox.offer(Frame {
                 kind: Kind::Tell,
@@ -179,10 +183,13 @@ impl Link {
             .await;
     }
 
-    fn keep_watching(&self) {
-        if self.watch_ticks_left.swap(WATCH_TICKS, Relaxed) == 0 {
+    /// Notes something that the peer should respond to. Returns the time.
+    fn expect(&self, note: fn(&mut Pulse, Instant) -> bool) -> Instant {
+        let now = Instant::now();
+        if note(&mut self.pulse.lock(), now) {
             self.wanted.notify_one();
         }
+        now
     }
 
     fn session(self: &Arc<Self>) -> Arc<Session> {
@@ -200,7 +207,7 @@ impl Link {
     async fn run(self: Arc<Self>, mut session: Arc<Session>) {
         let mut pause = FIRST_RETRY;
         loop {
-            let started = Instant::now();
+            let started = self.expect(Pulse::called);
             let outcome = tokio::select! {
                 outcome = self.converse(&session) => outcome,
                 outcome = self.watch(&session) => outcome,
@@ -276,45 +283,45 @@ impl Link {
                 }) => session.answer(lane, Err(LinkError::Busy)),
                 _ => {}
             }
+            let mut pulse = self.pulse.lock();
+            pulse.heard(Instant::now(), session.has_calls());
         }
     }
 
     /// Pings and judges the peer. Ends well when the link is idle, and badly on long silence.
     async fn watch(self: &Arc<Self>, session: &Session) -> io::Result<()> {
-        // How many of the silent ticks had a call waiting.
-        let (mut silent_ticks, mut urgent_ticks) = (0, 0);
-        while silent_ticks < CLOSE_TICKS {
-            let watched = self
-                .watch_ticks_left
-                .fetch_update(Relaxed, Relaxed, |n| n.checked_sub(1))
-                .is_ok();
-            if !watched && !session.has_calls() && self.health() == Health::Up {
-                (silent_ticks, urgent_ticks) = (0, 0);
-                if timeout(IDLE / 8, self.wanted.notified()).await.is_err() && self.retire_if_idle()
-                {
-                    return Ok(());
-                }
+        loop {
+            let (due, now) = (self.pulse.lock().due(), Instant::now());
+            if due.is_some_and(|due| due <= now) {
+                self.probe(session).await?;
                 continue;
             }
-            sleep(TICK).await;
-            if session.heard.swap(false, Relaxed) {
-                (silent_ticks, urgent_ticks) = (0, 0);
-                continue;
+            let woken = timeout_at(due.unwrap_or(now + IDLE / 4), self.wanted.notified()).await;
+            if woken.is_err() && self.pulse.lock().due().is_none() && self.retire_if_idle() {
+                return Ok(());
             }
-            silent_ticks += 1;
-            urgent_ticks = if session.has_calls() {
-                urgent_ticks + 1
-            } else {
-                0
-            };
-            if urgent_ticks == 1 || silent_ticks % PING_TICKS == 0 {
+        }
+    }
+
+    /// Pings the peer until it is heard, and thinks less of it the longer that takes.
+    async fn probe(&self, session: &Session) -> io::Result<()> {
+        let grace = self.pulse.lock().grace(Instant::now());
+        let grace_ticks = grace.div_duration_f64(TICK) as u32;
+        session.heard.store(false, Relaxed);
+        for tick in 0..CLOSE_TICKS + grace_ticks {
+            if tick % PING_TICKS == 0 {
                 session
                     .outbox
                     .offer(Frame::signal(Kind::Ping, CONTROL_LANE));
             }
-            if silent_ticks >= DOWN_TICKS {
+            sleep(TICK).await;
+            if session.heard.load(Relaxed) {
+                return Ok(());
+            }
+            let late = (tick + 1).saturating_sub(grace_ticks);
+            if late >= DOWN_TICKS {
                 self.mark_down("it does not answer".into());
-            } else if urgent_ticks >= QUIET_TICKS || silent_ticks >= 2 * PING_TICKS {
+            } else if late >= PING_TICKS || (late >= QUIET_TICKS && session.has_calls()) {
                 self.set_health(self.health().max(Health::Quiet));
             }
         }

@@ -7,6 +7,7 @@
 mod frame;
 mod link;
 mod outbox;
+mod pulse;
 mod server;
 #[cfg(test)]
 mod tests;

@@ -75,6 +75,7 @@ impl Fixture {
         let locate = Box::new(move || Some(("127.0.0.1".to_owned(), port)));
         Link::new(
             name.parse().unwrap(),
+            1,
             locate,
             keys,
             Arc::default(),
