@@ -103,7 +103,7 @@ mod tests {
     #[test]
     fn a_call_that_is_held_for_a_minute_costs_few_pings_and_the_next_is_watched_closely() {
         let start = Instant::now();
-        let mut pulse = Pulse::new(400, start);
+        let mut pulse = Pulse::new(500, start);
         pulse.called(start);
         assert_eq!(pulse.due(), Some(start + MIN_GAP));
         let mut pings = 0;
