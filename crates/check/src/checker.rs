@@ -5,10 +5,14 @@ use std::sync::Arc;
 use regraft_circuit::{Angle, Circuit, NO_WIRE, Op};
 use regraft_diff::{Rewrite, Step};
 use regraft_rules::{AngleExpr, Library, LibraryId, MAX_VARIABLES, Pattern, Rule};
+use smallvec::SmallVec;
 
 use crate::error::{Invalid, Mismatch};
 use crate::replay::Replay;
-use crate::shape::Shape;
+use crate::shape::{Shape, is_connected};
+
+/// How many steps have their rules loaded together.
+const PREFETCH_STEPS: usize = 32;
 
 /// A library, made ready for checking. Build one for each library and share it.
 pub struct Checker {
@@ -19,8 +23,8 @@ pub struct Checker {
 /// How to match one rule's left side.
 struct Matcher {
     shape: Shape,
-    /// For each variable, a position in the left side at which it stands bare.
-    binders: [Option<u8>; MAX_VARIABLES],
+    /// For each of the rule's variables, a position in the left side at which it stands bare.
+    binders: SmallVec<[u8; MAX_VARIABLES]>,
 }
 
 /// A rewrite whose proof has been replayed. Only a [`Checker`] makes one.
@@ -49,43 +53,39 @@ pub(crate) struct Matched<'a> {
     pub replay: &'a Replay,
 }
 
+/// Few rules have more variables than this.
+const QUICK_VARIABLES: usize = 3;
+
 /// The values of one step's angle variables.
 pub(crate) enum Variables {
-    /// All are whole numbers of turns, which is the common case and the quick one.
-    Turns([u64; MAX_VARIABLES]),
-    Exact([Angle; MAX_VARIABLES]),
+    /// A few whole numbers of turns, which is the common case and the quick one.
+    Turns([u64; QUICK_VARIABLES]),
+    Exact(SmallVec<[Angle; MAX_VARIABLES]>),
 }
 
 impl Variables {
     #[inline]
-    fn bind(binders: [Option<u8>; MAX_VARIABLES], replay: &Replay) -> Self {
-        let angle = |binder: u8| &replay.op(binder.into()).angle;
-        let mut turns = [0; MAX_VARIABLES];
-        for (value, binder) in turns
-            .iter_mut()
-            .zip(binders.into_iter().map_while(|binder| binder))
-        {
-            let Some(whole) = angle(binder).as_turns() else {
-                return Self::Exact(
-                    binders.map(|binder| binder.map(angle).cloned().unwrap_or_default()),
-                );
-            };
-            *value = whole;
+    fn bind(binders: &[u8], replay: &Replay) -> Self {
+        let angle = |&binder: &u8| &replay.op(binder.into()).angle;
+        // A variable that the rule lacks is multiplied by zero, so any gate's angle will do for it.
+        let turns: [_; QUICK_VARIABLES] =
+            std::array::from_fn(|variable| angle(binders.get(variable).unwrap_or(&0)).as_turns());
+        if binders.len() <= QUICK_VARIABLES && turns.iter().all(Option::is_some) {
+            Self::Turns(turns.map(Option::unwrap_or_default))
+        } else {
+            Self::Exact(binders.iter().map(angle).cloned().collect())
         }
-        Self::Turns(turns)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn eval(&self, expr: &AngleExpr) -> Angle {
         match self {
             Self::Turns(turns) => Angle::from_turns(expr.eval_turns(turns)),
-            Self::Exact(angles) => expr
-                .as_variable()
-                .map_or_else(|| expr.eval(angles), |bare| angles[bare].clone()),
+            Self::Exact(angles) => expr.eval(angles),
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn op(&self, pattern: &Pattern) -> Op {
         Op::new(pattern.kind, self.eval(&pattern.angle))
     }
@@ -112,9 +112,9 @@ impl Matcher {
         Self {
             shape: Shape::new(rule.wires.into(), rule.left.iter().map(wires_of))
                 .expect("a library lists only connected left sides"),
-            binders: std::array::from_fn(|variable| {
-                binder(variable).map(|position| position as u8)
-            }),
+            binders: (0..MAX_VARIABLES)
+                .map_while(|variable| binder(variable).map(|position| position as u8))
+                .collect(),
         }
     }
 }
@@ -146,6 +146,30 @@ impl Checker {
         }
     }
 
+    /// Loads the rules of `steps` into the processor's cache, so that their misses overlap.
+    fn prefetch(&self, steps: &[Step]) {
+        let ends = |side: &[Pattern]| {
+            let kind = |gate: Option<&Pattern>| gate.map_or(0, |gate| gate.kind.0);
+            u32::from(kind(side.first()) ^ kind(side.last()))
+        };
+        let mut sum = 0;
+        for number in steps.iter().map(|step| step.rule.0 as usize) {
+            if let Some((rule, matcher)) = self
+                .library
+                .rules()
+                .get(number)
+                .zip(self.matchers.get(number))
+            {
+                let Shape {
+                    links, last_ports, ..
+                } = &matcher.shape;
+                sum ^= ends(&rule.left) ^ ends(&rule.right) ^ last_ports[0];
+                sum ^= links.first().map_or(0, |link| link.to) ^ matcher.binders.len() as u32;
+            }
+        }
+        std::hint::black_box(sum);
+    }
+
     /// Does the work of `check`, and shows each step to `watch`.
     pub(crate) fn replay(
         &self,
@@ -163,11 +187,14 @@ impl Checker {
         {
             return Err(Invalid::Sides("holds a gate that is not the library's"));
         }
-        if Shape::of(before).is_none() {
+        if !is_connected(before) {
             return Err(Invalid::Sides("does not start from one connected circuit"));
         }
         let mut replay = Replay::new(before, 4 * steps.len());
         for (step, &Step { rule, anchor }) in steps.iter().enumerate() {
+            if step % PREFETCH_STEPS == 0 {
+                self.prefetch(&steps[step..steps.len().min(step + PREFETCH_STEPS)]);
+            }
             let Some(matcher) = self.matchers.get(rule.0 as usize) else {
                 return Err(Invalid::UnlistedRule { step, rule: rule.0 });
             };
@@ -193,7 +220,7 @@ fn apply(
     watch: &mut impl FnMut(Matched),
 ) -> Result<(), Mismatch> {
     replay.find(&matcher.shape, anchor)?;
-    let variables = &Variables::bind(matcher.binders, replay);
+    let variables = &Variables::bind(&matcher.binders, replay);
     if !rule
         .left
         .iter()

@@ -13,7 +13,7 @@ use regraft_rules::Library;
 
 use entry::EntryReader;
 pub use entry::{Boundary, DiffIx, EdgeId, RewriteIx};
-pub(crate) use entry::{GateIx, SpentList};
+pub(crate) use entry::{GateIx, Spent, SpentList};
 pub(crate) use outline::{OpIx, OpTable, Outline};
 
 use crate::checker::{CheckedRewrite, Checker};
@@ -100,6 +100,23 @@ impl<S: Shelf> Ledger<S> {
         &mut self,
         checked: &CheckedRewrite,
     ) -> Result<Added<RewriteIx>, CheckError> {
+        self.file(checked, true)
+    }
+
+    /// Adds only what placing a checked rewrite needs, for a caller that keeps its proof elsewhere.
+    /// Asking the ledger for the rewrite itself is then an error.
+    pub fn add_outline(
+        &mut self,
+        checked: &CheckedRewrite,
+    ) -> Result<Added<RewriteIx>, CheckError> {
+        self.file(checked, false)
+    }
+
+    fn file(
+        &mut self,
+        checked: &CheckedRewrite,
+        whole: bool,
+    ) -> Result<Added<RewriteIx>, CheckError> {
         let (rewrite, library) = (checked.rewrite(), self.checker.library());
         if checked.library() != library.id() {
             return Err(Invalid::OtherLibrary.into());
@@ -115,6 +132,9 @@ impl<S: Shelf> Ledger<S> {
             &mut self.ops,
             &mut self.scratch,
         )?;
+        if whole {
+            rewrite.encode(&mut self.scratch);
+        }
         self.shelf
             .push(Table::Rewrites, rewrite.id().0, &self.scratch)?;
         Ok(Added { ix, new: true })
@@ -296,7 +316,7 @@ impl<S: Shelf> Ledger<S> {
         Ok(rewrite)
     }
 
-    pub(crate) fn decode_rewrite(&self, ix: RewriteIx) -> Result<Rewrite, CheckError> {
+    fn decode_rewrite(&self, ix: RewriteIx) -> Result<Rewrite, CheckError> {
         Ok(self.with_outline(ix, |outline| {
             Rewrite::decode(&mut Reader::new(outline.encoded))
         })??)
@@ -336,12 +356,22 @@ impl<S: Shelf> Ledger<S> {
 
     /// A diff's rewrite, and what it consumes in time order.
     pub(crate) fn spent(&self, ix: DiffIx) -> Result<(RewriteIx, SpentList), CheckError> {
+        let mut list = SpentList::new();
+        Ok((self.for_each_spent(ix, |spent| list.push(spent))?, list))
+    }
+
+    /// Shows `take` what a diff consumes, in time order, and returns its rewrite.
+    #[inline]
+    pub(crate) fn for_each_spent(
+        &self,
+        ix: DiffIx,
+        take: impl FnMut(Spent),
+    ) -> Result<RewriteIx, CheckError> {
         let (_, bytes) = self.shelf.entry(Table::Diffs, ix.0)?;
         let mut entry = EntryReader::new(ix, &bytes)?;
-        let mut list = SpentList::new();
-        entry.boundary(|_| {})?;
-        entry.spent(|spent| list.push(spent))?;
-        Ok((entry.rewrite, list))
+        entry.skip_boundary()?;
+        entry.spent(take)?;
+        Ok(entry.rewrite)
     }
 
     pub(crate) fn with_outline<T>(
@@ -354,12 +384,8 @@ impl<S: Shelf> Ledger<S> {
         )))
     }
 
-    /// The operation of `gate`, whose number in the table is `op` unless it is the root's.
-    pub(crate) fn op(&self, gate: GateIx, op: OpIx) -> &Op {
-        if gate.diff == DiffIx::ROOT {
-            &self.root.gates[gate.index as usize].op
-        } else {
-            self.ops.get(op)
-        }
+    #[inline]
+    pub(crate) fn op(&self, op: OpIx) -> &Op {
+        self.ops.get(op)
     }
 }

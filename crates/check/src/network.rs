@@ -6,6 +6,7 @@
 //! network may hold a cycle, which [`Network::sweep`] finds.
 
 use std::collections::VecDeque;
+use std::hint::select_unpredictable;
 
 use regraft_circuit::NO_WIRE;
 
@@ -18,47 +19,39 @@ pub(crate) type Port = u32;
 /// What the second port of a one-wire gate links to. Slot 0 holds no gate.
 const UNUSED: Port = 0;
 
-/// The ports on either side of one port.
-#[derive(Clone, Copy)]
-struct Link {
-    prev: Port,
-    next: Port,
-}
+/// The ports on either side of one port: at [`PREV`] and at [`NEXT`].
+type Link = [Port; 2];
+const PREV: usize = 0;
+const NEXT: usize = 1;
 
-impl Link {
-    const fn both(port: Port) -> Self {
-        Self {
-            prev: port,
-            next: port,
-        }
-    }
+/// A gate and the links of its two ports, which are read together.
+#[derive(Clone)]
+struct Node<T> {
+    links: [Link; 2],
+    value: T,
 }
 
 /// Slot 0 is unused, slots `1..=wires` are the wires' end markers, and the rest hold gates.
 #[derive(Clone)]
 pub(crate) struct Network<T> {
     wires: u32,
-    values: Vec<T>,
-    /// By port. A gate's four links share a cache line.
-    links: Vec<Link>,
+    nodes: Vec<Node<T>>,
     free: Vec<Slot>,
 }
 
 impl<T: Clone> Network<T> {
     /// Empty wires, with room for `gates`. `filler` is the value of slots that hold no gate.
     pub fn new(wires: u32, gates: usize, filler: T) -> Self {
-        // A replacement inserts before it removes: without spare room the first would double every list.
-        let markers = wires as usize + 1;
-        let slots = markers + gates + gates / 16 + 32;
-        let mut values = Vec::with_capacity(slots);
-        values.resize(markers, filler);
-        let mut links = Vec::with_capacity(2 * slots);
-        links.extend((0..=wires).flat_map(|slot| [2 * slot, UNUSED].map(Link::both)));
+        // Without spare room the list would soon be copied. Room that is never touched costs nothing.
+        let mut nodes = Vec::with_capacity(wires as usize + gates + gates / 2 + 32);
+        nodes.extend((0..=wires).map(|slot| Node {
+            links: [[2 * slot; 2], [UNUSED; 2]],
+            value: filler.clone(),
+        }));
         Self {
             wires,
-            values,
-            links,
-            free: Vec::new(),
+            nodes,
+            free: Vec::with_capacity(32),
         }
     }
 
@@ -80,41 +73,46 @@ impl<T: Clone> Network<T> {
 
     /// One more than the highest slot ever used.
     pub fn slots(&self) -> usize {
-        self.values.len()
+        self.nodes.len()
     }
 
     /// The gates next after the gate in `slot` on its wires, or those just before.
     #[inline]
     pub fn adjacent(&self, slot: Slot, forward: bool) -> impl Iterator<Item = Slot> {
-        let ports = [
-            self.neighbour(2 * slot, forward),
-            self.neighbour(2 * slot + 1, forward),
-        ];
-        ports
-            .into_iter()
-            .filter(|&port| self.is_gate(port))
-            .map(|port| port / 2)
+        let beside = self.beside(slot, forward).into_iter();
+        beside.filter(|&other| self.is_gate(2 * other))
     }
 
     /// The number of gates.
     pub fn len(&self) -> usize {
-        self.values.len() - self.free.len() - self.wires as usize - 1
+        self.nodes.len() - self.free.len() - self.wires as usize - 1
     }
 
     #[inline]
     pub fn value(&self, slot: Slot) -> &T {
-        &self.values[slot as usize]
+        &self.nodes[slot as usize].value
+    }
+
+    #[inline]
+    pub fn value_mut(&mut self, slot: Slot) -> &mut T {
+        &mut self.nodes[slot as usize].value
+    }
+
+    /// The slots next after the gate in `slot`, or just before. Some may hold no gate.
+    #[inline]
+    pub fn beside(&self, slot: Slot, forward: bool) -> [Slot; 2] {
+        (self.nodes[slot as usize].links).map(|link| link[usize::from(forward)] / 2)
     }
 
     /// The number of wires of the gate in `slot`.
     pub fn arity(&self, slot: Slot) -> usize {
-        1 + usize::from(self.links[2 * slot as usize + 1].next != UNUSED)
+        1 + usize::from(self.neighbour(2 * slot + 1, true) != UNUSED)
     }
 
     /// The wire of `port`, or `NO_WIRE` if it is unused, found by walking to the end marker.
     pub fn wire(&self, mut port: Port) -> u32 {
         while self.is_gate(port) {
-            port = self.links[port as usize].next;
+            port = self.neighbour(port, true);
         }
         (port / 2).checked_sub(1).unwrap_or(NO_WIRE)
     }
@@ -122,51 +120,53 @@ impl<T: Clone> Network<T> {
     /// The port after `port` on its wire, or the one before.
     #[inline]
     pub fn neighbour(&self, port: Port, forward: bool) -> Port {
-        let link = self.links[port as usize];
-        if forward { link.next } else { link.prev }
+        self.nodes[port as usize / 2].links[port as usize % 2][usize::from(forward)]
+    }
+
+    #[inline]
+    fn link(&mut self, port: Port) -> &mut Link {
+        &mut self.nodes[port as usize / 2].links[port as usize % 2]
     }
 
     /// Adds a gate after `cursors[w]` for each `w` of `wires`, and moves those cursors onto it.
-    #[inline]
+    #[inline(always)]
     pub fn insert(&mut self, value: T, wires: [u32; 2], cursors: &mut [Port]) -> Slot {
-        let slot = self.allocate(value);
-        self.link(2 * slot, &mut cursors[wires[0] as usize]);
-        if wires[1] == NO_WIRE {
-            self.links[2 * slot as usize + 1] = Link::both(UNUSED);
-        } else {
-            self.link(2 * slot + 1, &mut cursors[wires[1] as usize]);
+        let slot = self.free.pop().unwrap_or(self.nodes.len() as Slot);
+        // Arities are too mixed to branch on. Putting `UNUSED` after `UNUSED` changes nothing.
+        let used = wires[1] != NO_WIRE;
+        let (first, second) = (wires[0], select_unpredictable(used, wires[1], wires[0]));
+        let links = [
+            self.splice(cursors[first as usize], 2 * slot),
+            self.splice(
+                select_unpredictable(used, cursors[second as usize], UNUSED),
+                select_unpredictable(used, 2 * slot + 1, UNUSED),
+            ),
+        ];
+        cursors[second as usize] = 2 * slot + 1;
+        cursors[first as usize] = 2 * slot;
+        match self.nodes.get_mut(slot as usize) {
+            Some(node) => *node = Node { links, value },
+            None => self.nodes.push(Node { links, value }),
         }
         slot
     }
 
-    #[inline]
-    fn allocate(&mut self, value: T) -> Slot {
-        if let Some(slot) = self.free.pop() {
-            self.values[slot as usize] = value;
-            return slot;
-        }
-        self.values.push(value);
-        self.links.extend([Link::both(UNUSED); 2]);
-        self.values.len() as Slot - 1
-    }
-
-    #[inline]
-    fn link(&mut self, port: Port, cursor: &mut Port) {
-        let before = std::mem::replace(cursor, port);
-        let after = std::mem::replace(&mut self.links[before as usize].next, port);
-        self.links[after as usize].prev = port;
-        self.links[port as usize].next = after;
-        self.links[port as usize].prev = before;
+    /// Points `before` and the port after it at `port`, and returns the link that `port` needs.
+    #[inline(always)]
+    fn splice(&mut self, before: Port, port: Port) -> Link {
+        let after = std::mem::replace(&mut self.link(before)[NEXT], port);
+        self.link(after)[PREV] = port;
+        [before, after]
     }
 
     /// Takes a gate out and closes the gap in each of its wires.
     #[inline]
     pub fn remove(&mut self, slot: Slot) {
         // An unused port links to `UNUSED` both ways, so unlinking it changes nothing.
-        for port in [2 * slot as usize, 2 * slot as usize + 1] {
-            let (before, after) = (self.links[port].prev, self.links[port].next);
-            self.links[before as usize].next = after;
-            self.links[after as usize].prev = before;
+        for port in [2 * slot, 2 * slot + 1] {
+            let [before, after] = *self.link(port);
+            self.link(before)[NEXT] = after;
+            self.link(after)[PREV] = before;
         }
         self.free.push(slot);
     }
@@ -176,10 +176,10 @@ impl<T: Clone> Network<T> {
     #[must_use]
     pub fn sweep(&self, mut visit: impl FnMut(Slot, [u32; 2])) -> bool {
         // For a two-wire gate that one wire has reached: that wire plus one.
-        let mut waiting = vec![0; self.values.len()];
+        let mut waiting = vec![0; self.nodes.len()];
         let mut queue: VecDeque<_> = self
             .ends()
-            .map(|end| self.links[end as usize].next)
+            .map(|end| self.neighbour(end, true))
             .zip(0..)
             .collect();
         let mut visited = 0;
@@ -188,7 +188,7 @@ impl<T: Clone> Network<T> {
                 continue;
             }
             let slot = port as usize / 2;
-            let next = [self.links[2 * slot].next, self.links[2 * slot + 1].next];
+            let next = self.nodes[slot].links.map(|link| link[NEXT]);
             let mut wires = [wire, NO_WIRE];
             if next[1] != UNUSED {
                 let Some(other) = std::mem::replace(&mut waiting[slot], wire + 1).checked_sub(1)

@@ -15,10 +15,44 @@ const REPAIR_COST: usize = 4;
 /// A repair leaves at least this much between the labels that it gives.
 const LEAST_STEP: u64 = 1 << 12;
 
+/// A value with its label. Gates have labels from one up, and slots without a gate keep zero.
 #[derive(Clone)]
+pub(crate) struct Labelled<T> {
+    label: u64,
+    pub value: T,
+}
+
+impl<T> Labelled<T> {
+    /// A filler, or a gate that is yet to be [admitted](Order::admit).
+    pub fn new(value: T) -> Self {
+        Self { label: 0, value }
+    }
+
+    /// The gate at `position` of a circuit that is inserted in time order.
+    pub fn at(position: u32, value: T) -> Self {
+        let label = (u64::from(position) + 1) << GAP_BITS;
+        Self { label, value }
+    }
+}
+
+pub(crate) type Graph<T> = Network<Labelled<T>>;
+
+#[inline]
+fn label<T: Clone>(network: &Graph<T>, slot: Slot) -> u64 {
+    network.value(slot).label
+}
+
+/// The highest label that the gate in `slot` may have for its edges to rise.
+#[inline]
+fn ceiling<T: Clone>(network: &Graph<T>, slot: Slot) -> u64 {
+    let below = |next| label(network, next).wrapping_sub(1);
+    let [first, second] = network.beside(slot, true).map(below);
+    first.min(second)
+}
+
+/// The default is the order of a network whose labels all rise.
+#[derive(Clone, Default)]
 pub(crate) struct Order {
-    /// By slot. End markers keep the label zero.
-    labels: Vec<u64>,
     pending: Vec<Slot>,
     stale: bool,
 }
@@ -32,8 +66,8 @@ struct Walk {
 }
 
 impl Walk {
-    fn new(start: Slot, forward: bool, labels: &[u64]) -> Self {
-        let key = Self::key(forward, labels[start as usize]);
+    fn new(start: Slot, forward: bool, label: u64) -> Self {
+        let key = Self::key(forward, label);
         Self {
             forward,
             frontier: BinaryHeap::from([(key, start)]),
@@ -50,7 +84,7 @@ impl Walk {
         Some(Self::key(self.forward, key))
     }
 
-    fn step<T: Clone>(&mut self, network: &Network<T>, labels: &[u64]) {
+    fn step<T: Clone>(&mut self, network: &Graph<T>) {
         // A gate that was reached twice comes up twice in a row.
         if let Some((key, slot)) = self.frontier.pop()
             && self.passed.last() != Some(&slot)
@@ -58,59 +92,30 @@ impl Walk {
             self.passed.push(slot);
             let beyond = network.adjacent(slot, self.forward);
             let beyond =
-                beyond.map(|other| (Self::key(self.forward, labels[other as usize]), other));
+                beyond.map(|other| (Self::key(self.forward, label(network, other)), other));
             self.frontier.extend(beyond.filter(|other| other.0 < key));
         }
     }
 }
 
 impl Order {
-    /// The order of a network whose slots are in time order.
-    pub fn new<T: Clone>(network: &Network<T>) -> Self {
-        let label = |slot| {
-            if network.is_gate(2 * slot) {
-                u64::from(slot) << GAP_BITS
-            } else {
-                0
-            }
-        };
-        Self {
-            labels: (0..network.slots() as Slot).map(label).collect(),
-            pending: Vec::new(),
-            stale: false,
-        }
-    }
-
     /// Labels the gates that a change has just made, given in time order. Each edge that the change
     /// made must touch one of them.
-    pub fn admit<T: Clone>(&mut self, network: &Network<T>, made: &[Slot]) {
-        self.labels.resize(network.slots(), 0);
+    pub fn admit<T: Clone>(&mut self, network: &mut Graph<T>, made: &[Slot]) {
         // First each gate's ceiling, then a label part of the way up to it.
+        let top = (network.slots() as u64 + 1) << GAP_BITS;
         for &slot in made.iter().rev() {
-            let ceiling = network
-                .adjacent(slot, true)
-                .map(|next| self.labels[next as usize])
-                .min();
-            self.labels[slot as usize] =
-                ceiling.unwrap_or((network.slots() as u64 + 1) << GAP_BITS);
+            network.value_mut(slot).label = ceiling(network, slot).min(top - 1) + 1;
         }
         for (position, &slot) in made.iter().enumerate() {
-            let floor = network
-                .adjacent(slot, false)
-                .map(|prev| self.labels[prev as usize])
-                .fold(0, u64::max);
-            let room = self.labels[slot as usize].saturating_sub(floor);
-            self.labels[slot as usize] = floor + 1 + room / (1 + made.len() - position) as u64;
+            let [first, second] = network.beside(slot, false).map(|prev| label(network, prev));
+            let floor = first.max(second);
+            let room = label(network, slot).saturating_sub(floor);
+            network.value_mut(slot).label = floor + 1 + room / (1 + made.len() - position) as u64;
         }
         // Edges from old gates now rise, so any that does not starts at a new one.
-        for &slot in made {
-            if network
-                .adjacent(slot, true)
-                .any(|next| self.labels[next as usize] <= self.labels[slot as usize])
-            {
-                self.pending.push(slot);
-            }
-        }
+        let falls = |&&slot: &&Slot| label(network, slot) > ceiling(network, slot);
+        self.pending.extend(made.iter().filter(falls));
         if self.pending.len() > network.slots() {
             self.give_up();
         }
@@ -123,24 +128,24 @@ impl Order {
 
     /// Whether the network has no cycle. Repairs labels near the changes while that is cheaper than
     /// a sweep; around a cycle repair would never end, so a sweep decides.
-    pub fn is_acyclic<T: Clone>(&mut self, network: &Network<T>) -> bool {
+    pub fn is_acyclic<T: Clone>(&mut self, network: &mut Graph<T>) -> bool {
         if !self.stale && self.repair(network) {
             return true;
         }
         self.give_up();
-        let mut label = 0;
-        self.stale = !network.sweep(|slot, _| {
-            label += 1 << GAP_BITS;
-            self.labels[slot as usize] = label;
-        });
+        let mut slots = Vec::with_capacity(network.len());
+        self.stale = !network.sweep(|slot, _| slots.push(slot));
+        for (slot, position) in slots.into_iter().zip(1..) {
+            network.value_mut(slot).label = position << GAP_BITS;
+        }
         !self.stale
     }
 
     /// Empties `pending`, unless that takes too long.
-    fn repair<T: Clone>(&mut self, network: &Network<T>) -> bool {
+    fn repair<T: Clone>(&mut self, network: &mut Graph<T>) -> bool {
         let mut budget = network.len() / REPAIR_COST;
         while let Some(&slot) = self.pending.last() {
-            match self.falling_edge(network, slot) {
+            match Self::falling_edge(network, slot) {
                 None => drop(self.pending.pop()),
                 Some(edge) if self.straighten(network, edge, &mut budget).is_some() => {}
                 Some(_) => return false,
@@ -150,11 +155,10 @@ impl Order {
     }
 
     /// An edge of the gate in `slot`, if it still holds one, along which the labels do not rise.
-    fn falling_edge<T: Clone>(&self, network: &Network<T>, slot: Slot) -> Option<[Slot; 2]> {
+    fn falling_edge<T: Clone>(network: &Graph<T>, slot: Slot) -> Option<[Slot; 2]> {
         let outgoing = network.adjacent(slot, true).map(|head| [slot, head]);
         let incoming = network.adjacent(slot, false).map(|tail| [tail, slot]);
-        let falls =
-            |&[tail, head]: &[Slot; 2]| self.labels[tail as usize] >= self.labels[head as usize];
+        let falls = |&[tail, head]: &[Slot; 2]| label(network, tail) >= label(network, head);
         outgoing
             .chain(incoming)
             .find(falls)
@@ -165,16 +169,16 @@ impl Order {
     /// the gates passed into the room between them. This is a guess, so each of them becomes pending.
     fn straighten<T: Clone>(
         &mut self,
-        network: &Network<T>,
+        network: &mut Graph<T>,
         [tail, head]: [Slot; 2],
         budget: &mut usize,
     ) -> Option<()> {
-        let mut back = Walk::new(tail, false, &self.labels);
-        let mut on = Walk::new(head, true, &self.labels);
+        let mut back = Walk::new(tail, false, label(network, tail));
+        let mut on = Walk::new(head, true, label(network, head));
         let (mut target, step) = loop {
             *budget = budget.checked_sub(2)?;
-            back.step(network, &self.labels);
-            on.step(network, &self.labels);
+            back.step(network);
+            on.step(network);
             let parts = (back.passed.len() + on.passed.len() + 1) as u64;
             let low = back.next_label().unwrap_or(0);
             let high = on
@@ -188,7 +192,7 @@ impl Order {
         let lowered = back.passed.iter().rev().map(|&slot| (slot, false));
         for (slot, rises) in lowered.chain(on.passed.iter().map(|&slot| (slot, true))) {
             target += step;
-            let label = &mut self.labels[slot as usize];
+            let label = &mut network.value_mut(slot).label;
             *label = if rises {
                 target.max(*label)
             } else {
@@ -215,13 +219,13 @@ mod tests {
             let first = rng.random_range(0..WIRES);
             [first, (first + rng.random_range(1..WIRES)) % WIRES]
         };
-        let mut network = Network::new(WIRES, 0, ());
+        let mut network = Network::new(WIRES, 0, Labelled::new(()));
         let ends: Vec<_> = network.ends().collect();
         let mut cursors = ends.clone();
-        for _ in 0..2_000 {
-            network.insert((), pair(&mut rng), &mut cursors);
+        for position in 0..2_000 {
+            network.insert(Labelled::at(position, ()), pair(&mut rng), &mut cursors);
         }
-        let mut order = Order::new(&network);
+        let mut order = Order::default();
         let (mut repaired, mut refused) = (0, 0);
         for _ in 0..1_000 {
             let (wires, depth) = (pair(&mut rng), rng.random_range(0..60));
@@ -229,19 +233,19 @@ mod tests {
                 let steps = 0..depth + rng.random_range(0..4);
                 cursors[wire] = steps.fold(ends[wire], |port, _| network.neighbour(port, true));
             }
-            let slot = network.insert((), wires, &mut cursors);
-            order.admit(&network, &[slot]);
+            let slot = network.insert(Labelled::new(()), wires, &mut cursors);
+            order.admit(&mut network, &[slot]);
             let (acyclic, falls) = (network.sweep(|_, _| {}), !order.pending.is_empty());
-            if order.repair(&network) {
+            if order.repair(&mut network) {
                 let mut gates = WIRES + 1..network.slots() as Slot;
-                assert!(acyclic && gates.all(|slot| order.falling_edge(&network, slot).is_none()));
+                assert!(acyclic && gates.all(|slot| Order::falling_edge(&network, slot).is_none()));
                 repaired += usize::from(falls);
             }
-            assert_eq!(order.is_acyclic(&network), acyclic);
+            assert_eq!(order.is_acyclic(&mut network), acyclic);
             if !acyclic {
                 refused += 1;
                 network.remove(slot);
-                assert!(!network.is_live(slot) && order.is_acyclic(&network));
+                assert!(!network.is_live(slot) && order.is_acyclic(&mut network));
             }
         }
         assert!(repaired > 100 && refused > 100, "{repaired}, {refused}");
@@ -250,19 +254,22 @@ mod tests {
     #[test]
     fn equal_labels_do_not_hide_a_cycle() {
         // The second gate comes after the first on wire 0, and before it on wire 1.
-        let mut network = Network::new(3, 0, ());
+        let mut network = Network::new(3, 0, Labelled::new(()));
         let mut cursors: Vec<_> = network.ends().collect();
         let start = cursors[1];
-        let first = network.insert((), [0, 1], &mut cursors);
+        let first = network.insert(Labelled::at(0, ()), [0, 1], &mut cursors);
         cursors[1] = start;
-        let second = network.insert((), [0, 1], &mut cursors);
+        let second = network.insert(Labelled::at(0, ()), [0, 1], &mut cursors);
         // Enough other gates that a repair has time to finish.
-        for _ in 0..100 {
-            network.insert((), [2, regraft_circuit::NO_WIRE], &mut cursors);
+        for position in 0..100 {
+            network.insert(
+                Labelled::at(position, ()),
+                [2, regraft_circuit::NO_WIRE],
+                &mut cursors,
+            );
         }
-        let mut order = Order::new(&network);
-        order.labels[second as usize] = order.labels[first as usize];
+        let mut order = Order::default();
         order.pending.extend([first, second]);
-        assert!(!order.is_acyclic(&network));
+        assert!(!order.is_acyclic(&mut network));
     }
 }

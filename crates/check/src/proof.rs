@@ -4,6 +4,8 @@
 
 mod explain;
 mod format;
+mod listing;
+mod rewrites;
 mod summary;
 mod verify;
 mod write;
@@ -11,7 +13,7 @@ mod write;
 pub use explain::explain;
 pub use summary::{RuleUse, Summary};
 pub use verify::{Verified, verify, verify_circuits};
-pub use write::write_proof;
+pub use write::{Draft, write_proof};
 
 use regraft_circuit::codec::DecodeError;
 

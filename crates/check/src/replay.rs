@@ -3,24 +3,26 @@
 //! The starting gates are numbered from zero and each replacement numbers its gates next. This
 //! serves both levels of a proof: the steps of a rewrite, and the diffs on the whole input.
 
+use std::hint::select_unpredictable;
+
 use regraft_circuit::{Circuit, Kind, Op};
 
 use crate::error::{Difference, Mismatch};
 use crate::network::{Network, Port, Slot};
 use crate::shape::Shape;
 
-const CONSUMED: Slot = 0;
-
 #[derive(Clone)]
 struct Numbered {
     op: Op,
     number: u32,
+    /// Also true of slots that hold no gate.
+    consumed: bool,
 }
 
 /// After any error a replay is of no further use.
 pub(crate) struct Replay {
     network: Network<Numbered>,
-    /// The slot of every gate so far, by number.
+    /// The slot of every gate so far, by number. A later gate may have taken it over.
     slots: Vec<Slot>,
     /// The gates that the last call of `find` matched.
     matched: Vec<Slot>,
@@ -33,13 +35,14 @@ impl Replay {
         let filler = Numbered {
             op: Op::plain(Kind::FENCE),
             number: 0,
+            consumed: true,
         };
         let network = Network::new(circuit.wires, circuit.gates.len(), filler);
         let mut replay = Self {
             cursors: network.ends().collect(),
             network,
             slots: Vec::with_capacity(circuit.gates.len() + room),
-            matched: Vec::new(),
+            matched: Vec::with_capacity(32),
         };
         for gate in &circuit.gates {
             replay.push(gate.op.clone(), gate.wires);
@@ -59,11 +62,12 @@ impl Replay {
             + self.network.slots() * (size_of::<Numbered>() + 4 * size_of::<Port>())
     }
 
-    #[inline]
+    #[inline(always)]
     fn push(&mut self, op: Op, wires: [u32; 2]) {
         let gate = Numbered {
             op,
             number: self.slots.len() as u32,
+            consumed: false,
         };
         self.slots
             .push(self.network.insert(gate, wires, &mut self.cursors));
@@ -77,28 +81,24 @@ impl Replay {
             .slots
             .get(anchor as usize)
             .ok_or(Mismatch::NoSuchGate)?;
-        if first == CONSUMED {
+        let gate = self.network.value(first);
+        if gate.consumed || gate.number != anchor {
             return Err(Mismatch::Consumed);
         }
-        self.slots[anchor as usize] = CONSUMED;
         self.matched.clear();
         self.matched.resize(shape.gates, first);
+        let mut wired = true;
         for link in &shape.links {
             let found = self.network.neighbour(self.port(link.from), link.forward);
-            if link.discovers && self.network.is_gate(found) {
-                let number = self.network.value(found / 2).number as usize;
-                if std::mem::replace(&mut self.slots[number], CONSUMED) == CONSUMED {
-                    return Err(Mismatch::Wiring);
-                }
-                self.matched[link.to as usize / 2] = found / 2;
-            } else if link.discovers {
-                return Err(Mismatch::Wiring);
-            }
-            if found != self.port(link.to) {
-                return Err(Mismatch::Wiring);
-            }
+            let slot = &mut self.matched[link.to as usize / 2];
+            *slot = select_unpredictable(link.discovers, found / 2, *slot);
+            wired &= found == 2 * *slot + link.to % 2;
         }
-        Ok(())
+        // This refuses an end marker, and a gate that was matched twice.
+        for &slot in &self.matched {
+            wired &= !std::mem::replace(&mut self.network.value_mut(slot).consumed, true);
+        }
+        if wired { Ok(()) } else { Err(Mismatch::Wiring) }
     }
 
     /// The network's port for a port of the shape last found.

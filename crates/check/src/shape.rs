@@ -59,6 +59,31 @@ impl Shape {
     }
 }
 
+/// Whether [`Shape::of`] would find a shape, at a fraction of its cost. Wires must be in range.
+pub(crate) fn is_connected(circuit: &Circuit) -> bool {
+    if circuit.gates.is_empty() || circuit.wires as usize > 2 * circuit.gates.len() {
+        return false;
+    }
+    // Each wire points towards the leader of the wires that gates have joined it to.
+    let mut leaders: Vec<u32> = (0..circuit.wires).collect();
+    let mut groups = circuit.wires;
+    for gate in circuit.gates.iter().filter(|gate| gate.arity() == 2) {
+        let [a, b] = gate.wires.map(|mut wire| {
+            while leaders[wire as usize] != wire {
+                leaders[wire as usize] = leaders[leaders[wire as usize] as usize];
+                wire = leaders[wire as usize];
+            }
+            wire
+        });
+        leaders[a.max(b) as usize] = a.min(b);
+        groups -= u32::from(a != b);
+        if groups == 1 {
+            break;
+        }
+    }
+    groups == 1
+}
+
 /// Every edge, breadth first from gate 0, if that reaches every gate.
 fn walk(neighbours: &mut [[u32; 2]]) -> Option<Box<[Link]>> {
     let mut reached = vec![false; neighbours.len() / 2];
@@ -92,4 +117,29 @@ fn walk(neighbours: &mut [[u32; 2]]) -> Option<Box<[Link]>> {
         }
     }
     Some(links.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{RngExt, SeedableRng};
+    use regraft_circuit::{Gate, Kind, Op};
+
+    use super::*;
+
+    #[test]
+    fn just_the_connected_circuits_have_a_shape() {
+        let (mut rng, mut connected) = (SmallRng::seed_from_u64(1), 0);
+        for _ in 0..10_000 {
+            let mut circuit = Circuit::new(rng.random_range(1..7));
+            for _ in 0..rng.random_range(0..9) {
+                let [a, b] = [0; 2].map(|_| rng.random_range(0..circuit.wires));
+                let b = if a == b { NO_WIRE } else { b };
+                circuit.gates.push(Gate::two(Op::plain(Kind(0)), a, b));
+            }
+            assert_eq!(is_connected(&circuit), Shape::of(&circuit).is_some());
+            connected += usize::from(is_connected(&circuit));
+        }
+        assert!((2_000..8_000).contains(&connected), "{connected}");
+    }
 }

@@ -71,8 +71,23 @@ impl Slots {
         (slot != CONSUMED).then_some(slot)
     }
 
+    /// Every live gate and its slot: the root's first, and then by diff.
+    pub fn iter(&self) -> impl Iterator<Item = (GateIx, Slot)> {
+        let pages = (0..).step_by(PAGE_DIFFS).zip(&self.pages);
+        let pages = pages.filter_map(|(first, page)| Some((first, page.as_ref()?)));
+        let made = pages.flat_map(|(first, page)| {
+            let slots = |&(start, end)| &page.slots[start as usize..end as usize];
+            (first..).map(DiffIx).zip(page.spans.iter().map(slots))
+        });
+        let by_diff = std::iter::once((DiffIx::ROOT, &self.root[..])).chain(made);
+        by_diff.flat_map(|(diff, slots)| {
+            let live = (0..).zip(slots).filter(|&(_, &slot)| slot != CONSUMED);
+            live.map(move |(index, &slot)| (GateIx { diff, index }, slot))
+        })
+    }
+
     /// Puts `gate` in a slot, or with [`CONSUMED`] in none.
-    #[inline]
+    #[inline(always)]
     pub fn set(&mut self, gate: GateIx, slot: Slot) {
         if gate.diff == DiffIx::ROOT {
             self.root[gate.index as usize] = slot;
@@ -115,6 +130,7 @@ mod tests {
             slots.set(gate, slot);
             map.extend((slot != CONSUMED).then_some((gate, slot)));
         }
+        assert_eq!(slots.iter().collect::<HashMap<_, _>>(), map);
         map.keys().for_each(|&gate| slots.set(gate, CONSUMED));
         assert!(slots.pages.iter().all(Option::is_none));
     }

@@ -80,7 +80,28 @@ impl<'a> Reader<'a> {
                 self.rest = rest;
                 Ok(u64::from(low & 0x7f) | u64::from(high) << 7)
             }
-            _ => self.long_varint(),
+            [low, middle @ 0x80..=0xff, high @ 1..0x80, ref rest @ ..] => {
+                self.rest = rest;
+                Ok(u64::from(low & 0x7f) | u64::from(middle & 0x7f) << 7 | u64::from(high) << 14)
+            }
+            [
+                a,
+                b @ 0x80..=0xff,
+                c @ 0x80..=0xff,
+                high @ 1..0x80,
+                ref rest @ ..,
+            ] => {
+                self.rest = rest;
+                let [a, b, c] = [a, b, c].map(|byte| u64::from(byte & 0x7f));
+                Ok(a | b << 7 | c << 14 | u64::from(high) << 21)
+            }
+            _ => {
+                // On a copy, so that the caller's reader can stay in registers.
+                let mut copy = self.clone();
+                let value = copy.long_varint();
+                self.rest = copy.rest;
+                value
+            }
         }
     }
 
@@ -97,6 +118,23 @@ impl<'a> Reader<'a> {
             }
         }
         Err(DecodeError::Invalid("a padded or oversized number"))
+    }
+
+    /// Steps over `count` varints without checking their form.
+    #[inline]
+    pub fn skip_varints(&mut self, mut count: usize) -> Result<(), DecodeError> {
+        while let Some((word, rest)) = self.rest.split_first_chunk() {
+            let ends = !u64::from_le_bytes(*word) >> 7 & 0x0101_0101_0101_0101;
+            let ends = (ends.wrapping_mul(0x0101_0101_0101_0101) >> 56) as usize;
+            if ends >= count {
+                break;
+            }
+            (self.rest, count) = (rest, count - ends);
+        }
+        while count > 0 {
+            count -= usize::from(self.byte()? < 0x80);
+        }
+        Ok(())
     }
 
     /// Reads what [`put_signed`] wrote.

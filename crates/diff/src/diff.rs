@@ -5,7 +5,7 @@ use std::sync::Arc;
 use regraft_circuit::codec::put_varint;
 use serde::{Deserialize, Serialize};
 
-use crate::id::{DiffId, GateId, RewriteId, content_hash};
+use crate::id::{DiffId, GateId, RewriteId, shorten};
 use crate::rewrite::Rewrite;
 
 /// The most placeholders that one diff consumes.
@@ -27,7 +27,8 @@ pub struct Diff {
 impl Diff {
     /// The hash of the effect and the consumed gates: not of the author, the time or the proof.
     pub fn id(&self) -> DiffId {
-        let mut bytes = Vec::with_capacity(24 + 20 * self.spent().count());
+        let mut bytes = Vec::with_capacity(128 + 8 * self.consumed.len());
+        bytes.push(b'D');
         bytes.extend_from_slice(&self.rewrite.0);
         put_varint(&mut bytes, self.consumed.len() as u64);
         // Neighbouring gates mostly share a parent, which is then hashed once.
@@ -39,7 +40,7 @@ impl Diff {
                 bytes.extend_from_slice(&gate.diff.0);
             }
         }
-        DiffId(content_hash(b'D', &bytes))
+        DiffId(shorten(blake3::hash(&bytes)))
     }
 
     /// Every gate and placeholder that the diff consumes.

@@ -8,9 +8,12 @@ use serde::{Deserialize, Serialize};
 pub fn content_hash(tag: u8, bytes: &[u8]) -> [u8; 16] {
     let mut hasher = blake3::Hasher::new();
     hasher.update(&[tag]).update(bytes);
-    let mut id = [0; 16];
-    id.copy_from_slice(&hasher.finalize().as_bytes()[..16]);
-    id
+    shorten(hasher.finalize())
+}
+
+/// The ID that a whole hash gives.
+pub(crate) fn shorten(hash: blake3::Hash) -> [u8; 16] {
+    *hash.as_bytes().first_chunk().expect("a hash has 32 bytes")
 }
 
 macro_rules! content_id {
@@ -74,7 +77,10 @@ pub struct GateId {
 
 /// The ID of the input circuit, which makes the first gates.
 pub fn root_id(circuit: &Circuit, library: LibraryId) -> DiffId {
-    let mut bytes = library.0.to_vec();
-    circuit.encode(&mut bytes);
-    DiffId(content_hash(b'C', &bytes))
+    let (mut hasher, mut bytes) = (blake3::Hasher::new(), [b"C", &library.0[..]].concat());
+    circuit.encode_in_pieces(&mut bytes, |bytes| {
+        hasher.update(bytes);
+        bytes.clear();
+    });
+    DiffId(shorten(hasher.update(&bytes).finalize()))
 }

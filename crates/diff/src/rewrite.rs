@@ -49,12 +49,38 @@ pub struct Rewrite {
     /// `after` with its placeholders, if it needs any.
     padded: Option<Circuit>,
     steps: Vec<Step>,
+    /// The encoding, which every machine that a rewrite passes through needs several times.
+    bytes: Box<[u8]>,
+    /// How many of `bytes` spell the two circuits.
+    side_bytes: usize,
 }
 
 impl Rewrite {
     /// Takes the circuits as they are spelled. [`crate::fold_steps`] makes canonical rewrites, which
     /// get one ID whoever finds them.
     pub fn new(before: Circuit, after: Circuit, steps: Vec<Step>) -> Result<Self, RewriteError> {
+        let gates = before.gates.len() + after.gates.len();
+        let mut bytes = Vec::with_capacity(16 + 4 * (gates + steps.len()));
+        before.encode(&mut bytes);
+        after.encode(&mut bytes);
+        let side_bytes = bytes.len();
+        put_varint(&mut bytes, steps.len() as u64);
+        let mut last = 0;
+        for step in &steps {
+            put_varint(&mut bytes, u64::from(step.rule.0));
+            put_signed(&mut bytes, i64::from(step.anchor) - last);
+            last = i64::from(step.anchor);
+        }
+        Self::spelled([before, after], steps, &bytes, side_bytes)
+    }
+
+    /// The rewrite whose encoding is `bytes`.
+    fn spelled(
+        [before, after]: [Circuit; 2],
+        steps: Vec<Step>,
+        bytes: &[u8],
+        side_bytes: usize,
+    ) -> Result<Self, RewriteError> {
         if before.gates.len().max(after.gates.len()) > MAX_REWRITE_GATES
             || before.wires as usize > 2 * MAX_REWRITE_GATES
             || steps.len() > MAX_REWRITE_STEPS
@@ -76,16 +102,14 @@ impl Rewrite {
             }));
             padded
         });
-        let mut bytes = Vec::new();
-        before.encode(&mut bytes);
-        after.encode(&mut bytes);
-        let id = RewriteId(content_hash(b'R', &bytes));
         Ok(Self {
-            id,
+            id: RewriteId(content_hash(b'R', &bytes[..side_bytes])),
             before,
             after,
             padded,
             steps,
+            bytes: bytes.into(),
+            side_bytes,
         })
     }
 
@@ -124,26 +148,27 @@ impl Rewrite {
     pub fn memory_bytes(&self) -> usize {
         let padded = self.padded.as_ref().map_or(0, |padded| padded.gates.len());
         let gates = self.before.gates.len() + self.after.gates.len() + padded;
-        size_of::<Self>() + gates * size_of::<Gate>() + size_of_val(self.steps.as_slice())
+        size_of::<Self>()
+            + gates * size_of::<Gate>()
+            + size_of_val(self.steps.as_slice())
+            + self.bytes.len()
     }
 
     /// Appends both circuits and the steps. Each anchor is written as its distance from the last.
     pub fn encode(&self, out: &mut Vec<u8>) {
-        self.before.encode(out);
-        self.after.encode(out);
-        put_varint(out, self.steps.len() as u64);
-        let mut last = 0;
-        for step in &self.steps {
-            put_varint(out, u64::from(step.rule.0));
-            put_signed(out, i64::from(step.anchor) - last);
-            last = i64::from(step.anchor);
-        }
+        out.extend_from_slice(&self.bytes);
+    }
+
+    /// The start of the encoding: both circuits, without the steps.
+    pub fn encoded_sides(&self) -> &[u8] {
+        &self.bytes[..self.side_bytes]
     }
 
     /// Reads what [`Self::encode`] wrote.
-    pub fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
-        let before = Circuit::decode(reader)?;
-        let after = Circuit::decode(reader)?;
+    pub fn decode(source: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let (mut reader, length) = (source.clone(), source.rest().len());
+        let sides = [Circuit::decode(&mut reader)?, Circuit::decode(&mut reader)?];
+        let side_bytes = length - reader.rest().len();
         let count = reader.count(MAX_REWRITE_STEPS)?;
         let mut steps = Vec::with_capacity(count);
         let mut anchor = 0_u32;
@@ -153,23 +178,27 @@ impl Rewrite {
                 .map_err(|_| DecodeError::Invalid("a step's anchor is out of range"))?;
             steps.push(Step { rule, anchor });
         }
-        Self::new(before, after, steps).map_err(|_| DecodeError::Invalid("a rewrite is malformed"))
+        // A value has one encoding, so the bytes just read are what `new` would write.
+        let bytes = source.take(length - reader.rest().len())?;
+        Self::spelled(sides, steps, bytes, side_bytes)
+            .map_err(|_| DecodeError::Invalid("a rewrite is malformed"))
     }
 }
 
 /// The wires that carry no gate. Fails unless every gate is well formed and may be rewritten.
 fn idle_wires(circuit: &Circuit) -> Result<Vec<u32>, RewriteError> {
-    let mut used = vec![false; circuit.wires as usize];
+    // The extra place takes the second wire of one-wire gates.
+    let mut used = vec![false; circuit.wires as usize + 1];
     for gate in &circuit.gates {
-        if gate.op.kind == Kind::PLACEHOLDER || gate.op.kind == Kind::FENCE {
+        let [first, second] = gate.wires;
+        if !gate.op.kind.is_gate() {
             return Err(RewriteError::Reserved);
         }
-        if gate.wires[0] == gate.wires[1] {
+        if (first == second) | (first >= circuit.wires) | (second.wrapping_add(1) > circuit.wires) {
             return Err(RewriteError::Wires);
         }
-        for &wire in gate.wires() {
-            *used.get_mut(wire as usize).ok_or(RewriteError::Wires)? = true;
-        }
+        used[first as usize] = true;
+        used[second.min(circuit.wires) as usize] = true;
     }
     Ok((0..circuit.wires)
         .filter(|&wire| !used[wire as usize])

@@ -122,7 +122,7 @@ impl<'a> EntryReader<'a> {
         })
     }
 
-    #[inline]
+    #[inline(always)]
     fn diff(&mut self) -> Result<DiffIx, DecodeError> {
         Ok(match self.reader.u32()? {
             0 => DiffIx::ROOT,
@@ -130,7 +130,7 @@ impl<'a> EntryReader<'a> {
         })
     }
 
-    #[inline]
+    #[inline(always)]
     fn edge(&mut self) -> Result<EdgeId, DecodeError> {
         Ok(EdgeId {
             diff: self.diff()?,
@@ -149,6 +149,13 @@ impl<'a> EntryReader<'a> {
             });
         }
         Ok(())
+    }
+
+    /// Steps over the boundary, in place of reading it.
+    #[inline]
+    pub fn skip_boundary(&mut self) -> Result<(), DecodeError> {
+        let wires = self.reader.u32()? as usize;
+        self.reader.skip_varints(5 * wires)
     }
 
     /// Passes each consumed gate or placeholder to `take`, in time order.

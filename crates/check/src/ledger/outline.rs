@@ -1,7 +1,7 @@
 //! A rewrite as it lies on the shelf: a flat outline that is read in place, then its encoding.
 
 use hashbrown::HashMap;
-use regraft_circuit::{Circuit, Cost, GateSet, Kind, NO_WIRE, Op};
+use regraft_circuit::{Circuit, Cost, Gate, GateSet, Kind, NO_WIRE, Op};
 use regraft_diff::Rewrite;
 
 use crate::error::Invalid;
@@ -13,6 +13,8 @@ pub(crate) type OpIx = u32;
 pub(crate) struct OpTable {
     ops: Vec<Op>,
     numbers: HashMap<Op, OpIx>,
+    /// The last number given for each of a few quick hashes, to be tried before `numbers`.
+    recent: [OpIx; 256],
 }
 
 impl OpTable {
@@ -24,6 +26,7 @@ impl OpTable {
         Self {
             ops: vec![placeholder.clone()],
             numbers: HashMap::from([(placeholder, Self::PLACEHOLDER)]),
+            recent: [Self::PLACEHOLDER; 256],
         }
     }
 
@@ -32,7 +35,17 @@ impl OpTable {
         &self.ops[op as usize]
     }
 
+    #[inline]
     fn number(&mut self, op: &Op) -> Result<OpIx, Invalid> {
+        let word = op.angle.shadow().swap_bytes() << 8 | u64::from(op.kind.0);
+        let place = (word.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as usize;
+        if self.get(self.recent[place]) != op {
+            self.recent[place] = self.look_up(op)?;
+        }
+        Ok(self.recent[place])
+    }
+
+    fn look_up(&mut self, op: &Op) -> Result<OpIx, Invalid> {
         if let Some(&number) = self.numbers.get(op) {
             return Ok(number);
         }
@@ -98,7 +111,7 @@ pub(crate) struct Outline<'a> {
     pub gain: Cost,
     before: &'a [[u8; RECORD_BYTES]],
     made: &'a [[u8; RECORD_BYTES]],
-    /// What [`Rewrite::encode`] wrote.
+    /// What follows the outline: what [`Rewrite::encode`] wrote, or nothing.
     pub encoded: &'a [u8],
 }
 
@@ -126,7 +139,6 @@ impl<'a> Outline<'a> {
         );
         write_records(before, ops, out)?;
         write_records(made, ops, out)?;
-        rewrite.encode(out);
         Ok(())
     }
 
@@ -169,19 +181,21 @@ const _: () = assert!(2 * regraft_diff::MAX_REWRITE_GATES < NONE as usize);
 
 fn write_records(circuit: &Circuit, ops: &mut OpTable, out: &mut Vec<u8>) -> Result<(), Invalid> {
     let (prev, last) = chain(circuit);
-    for ((gate, prev), first_port) in circuit.gates.iter().zip(prev).zip((0..).step_by(2)) {
-        let mut head = ops.number(&gate.op)?;
-        for (port, &wire) in (0..).zip(gate.wires()) {
-            head |= u32::from(last[wire as usize] == first_port + port) << (OP_BITS + port);
-        }
-        out.extend(head.to_le_bytes());
+    let start = out.len();
+    out.resize(start + RECORD_BYTES * prev.len(), 0);
+    let records = out[start..].as_chunks_mut::<RECORD_BYTES>().0;
+    for ((record, gate), prev) in records.iter_mut().zip(&circuit.gates).zip(prev) {
         // `NO_WIRE` and `FIRST` are all ones, so they narrow to `NONE`.
-        out.extend(
-            [gate.wires, prev]
-                .as_flattened()
-                .iter()
-                .flat_map(|&word| (word as u16).to_le_bytes()),
+        let halves = [gate.wires[0], gate.wires[1], prev[0], prev[1]];
+        record[..4].copy_from_slice(&ops.number(&gate.op)?.to_le_bytes());
+        record[4..].copy_from_slice(
+            halves
+                .map(|word| (word as u16).to_le_bytes())
+                .as_flattened(),
         );
+    }
+    for port in last.into_iter().filter(|&port| port != FIRST) {
+        records[port as usize / 2][3] |= 1 << (OP_BITS + port % 2 - 24);
     }
     Ok(())
 }
@@ -191,13 +205,17 @@ pub(crate) const FIRST: u32 = u32::MAX;
 
 /// The port before each port of `circuit`, and the last port on each wire.
 pub(crate) fn chain(circuit: &Circuit) -> (Vec<[u32; 2]>, Vec<u32>) {
-    let mut last = vec![FIRST; circuit.wires as usize];
-    let mut prev = vec![[FIRST; 2]; circuit.gates.len()];
-    for (position, gate) in circuit.gates.iter().enumerate() {
-        for (port, &wire) in gate.wires().iter().enumerate() {
-            prev[position][port] =
-                std::mem::replace(&mut last[wire as usize], (2 * position + port) as u32);
-        }
-    }
+    // The extra place takes the second port of one-wire gates.
+    let mut last = vec![FIRST; circuit.wires as usize + 1];
+    let link = |(position, gate): (usize, &Gate)| {
+        let (port, [first, second]) = (2 * position as u32, gate.wires);
+        last[circuit.wires as usize] = FIRST;
+        [
+            std::mem::replace(&mut last[first as usize], port),
+            std::mem::replace(&mut last[second.min(circuit.wires) as usize], port + 1),
+        ]
+    };
+    let prev = circuit.gates.iter().enumerate().map(link).collect();
+    last.pop();
     (prev, last)
 }

@@ -6,6 +6,7 @@
 
 use std::ops::Range;
 
+use hashbrown::HashMap;
 use regraft_circuit::{NO_WIRE, Op};
 use regraft_diff::{Diff, DiffId, GateId, MAX_PLACEHOLDERS};
 use smallvec::{SmallVec, smallvec};
@@ -15,6 +16,9 @@ use super::entry::{Boundaries, Boundary, DiffIx, EdgeId, EntryReader, GateIx, Sp
 use super::outline::{FIRST, OpTable, Outline};
 use crate::error::{CheckError, Invalid, Mismatch};
 use crate::shelf::{Shelf, Table};
+
+/// How many of a diff's parents are found by a scan. A large folded diff can have thousands.
+const SCANNED_PARENTS: usize = 16;
 
 struct Parent<'a, S: Shelf + 'a> {
     id: DiffId,
@@ -27,7 +31,9 @@ struct Parent<'a, S: Shelf + 'a> {
 struct Parents<'a, S: Shelf> {
     ledger: &'a Ledger<S>,
     known: SmallVec<[Parent<'a, S>; 8]>,
-    boundaries: SmallVec<[Boundary; 32]>,
+    /// The places in `known` of those that are not scanned.
+    later: HashMap<DiffId, usize>,
+    boundaries: SmallVec<[Boundary; 64]>,
 }
 
 /// A consumed gate as its maker left it: at each port, the edges in and out and the wire.
@@ -42,9 +48,19 @@ fn mismatch(cause: Mismatch) -> CheckError {
 }
 
 impl<'a, S: Shelf> Parents<'a, S> {
+    #[inline]
     fn position(&mut self, id: DiffId) -> Result<usize, CheckError> {
-        if let Some(position) = self.known.iter().rposition(|parent| parent.id == id) {
-            return Ok(position);
+        let mut scanned = self.known.iter().take(SCANNED_PARENTS);
+        let position = scanned.position(|parent| parent.id == id);
+        match position.or_else(|| self.later.get(&id).copied()) {
+            Some(position) => Ok(position),
+            None => self.meet(id),
+        }
+    }
+
+    fn meet(&mut self, id: DiffId) -> Result<usize, CheckError> {
+        if self.known.len() >= SCANNED_PARENTS {
+            self.later.insert(id, self.known.len());
         }
         let shelf = &self.ledger.shelf;
         let ix = self.ledger.find(id)?.ok_or(CheckError::MissingDiff(id))?;
@@ -62,7 +78,7 @@ impl<'a, S: Shelf> Parents<'a, S> {
         Ok(self.known.len() - 1)
     }
 
-    #[inline]
+    #[inline(always)]
     fn gate(&mut self, &GateId { diff, index }: &GateId) -> Result<Found<'a>, CheckError> {
         let found = if diff == self.ledger.root_id {
             self.root_gate(index)
@@ -73,7 +89,7 @@ impl<'a, S: Shelf> Parents<'a, S> {
         found.ok_or_else(|| mismatch(Mismatch::NoSuchGate))
     }
 
-    #[inline]
+    #[inline(always)]
     fn root_gate(&self, index: u32) -> Option<Found<'a>> {
         let (diff, root) = (DiffIx::ROOT, &self.ledger.root);
         let gate = root.gates.get(index as usize)?;
@@ -99,7 +115,7 @@ impl<'a, S: Shelf> Parents<'a, S> {
         })
     }
 
-    #[inline]
+    #[inline(always)]
     fn made_gate(&self, parent: &Parent<'a, S>, index: u32) -> Option<Found<'a>> {
         let diff = parent.ix;
         let record = Outline::read(&parent.outline).made_gate(index)?;
@@ -125,7 +141,7 @@ impl<'a, S: Shelf> Parents<'a, S> {
     }
 
     /// Consumes the placeholders that lead from `stretch`'s output to the edge `target`.
-    #[inline]
+    #[inline(never)]
     fn bridge<'d>(
         &mut self,
         stretch: &mut Boundary,
@@ -169,6 +185,7 @@ impl<S: Shelf> Ledger<S> {
         let mut parents = Parents {
             ledger: self,
             known: SmallVec::new(),
+            later: HashMap::new(),
             boundaries: SmallVec::new(),
         };
         let mut placeholders = diff.placeholders.iter();
@@ -192,6 +209,8 @@ impl<S: Shelf> Ledger<S> {
                 let stretch = &mut boundary[wires[port] as usize];
                 if record.prev(port).is_none() {
                     *stretch = edges;
+                } else if stretch.output == edges.input {
+                    stretch.output = edges.output;
                 } else {
                     let spend = |gate| {
                         spent.push(Spent {

@@ -6,6 +6,7 @@ use regraft_circuit::{Circuit, Gate, GateSet, Op};
 
 use super::ProofError;
 use super::format::{Placement, ProofFile, Stated, total};
+use super::rewrites::Rewrites;
 use super::verify::{Placer, open};
 use crate::checker::{Checker, Matched, wires_of};
 
@@ -19,7 +20,8 @@ pub fn explain(
     wire_name: impl Fn(u32) -> String,
 ) -> Result<String, ProofError> {
     let file = open(checker, input, proof)?;
-    let site = locate(checker, input, &file, number)?;
+    let rewrites = Rewrites::new(checker, input, &file);
+    let site = rewrites.prove_during(|| locate(&rewrites, input, &file, number))?;
     let rewrite = site.diff.rewrite as usize;
     let mut text = String::new();
     for block in file
@@ -45,12 +47,12 @@ struct Site {
 }
 
 fn locate(
-    checker: &Checker,
+    rewrites: &Rewrites,
     input: &Circuit,
     file: &ProofFile,
     wanted: usize,
 ) -> Result<Site, ProofError> {
-    let mut placer = Placer::new(checker, input, file)?;
+    let mut placer = Placer::new(input, rewrites);
     // The number of the first gate that each diff makes.
     let mut firsts = Vec::new();
     let mut site = None;

@@ -170,30 +170,31 @@ fn gates_made(library: &Library, rule: RuleIx) -> u32 {
 }
 
 /// `rewrites` must have been checked against `library`.
-pub(super) fn pack_rewrites(library: &Library, rewrites: &[Rewrite]) -> io::Result<Vec<u8>> {
+pub(super) fn pack_rewrites(library: &Library, rewrites: &[&Rewrite]) -> io::Result<Vec<u8>> {
     let mut columns = [const { Vec::new() }; 4];
     let [sides, table, rules, ages] = &mut columns;
     let mut uses = vec![0_u32; library.rules().len()];
     rewrites
         .iter()
-        .flat_map(Rewrite::steps)
+        .flat_map(|rewrite| rewrite.steps())
         .for_each(|step| uses[step.rule.0 as usize] += 1);
     let mut used: Vec<_> = (0..uses.len()).filter(|&rule| uses[rule] > 0).collect();
     used.sort_by_key(|&rule| Reverse(uses[rule]));
-    let mut ranks = vec![0; uses.len()];
+    // Each rule's place in the table, and the gates that it makes.
+    let mut ranks = vec![(0_u32, 0); uses.len()];
     for (rule, rank) in used.into_iter().zip(0..) {
         put_varint(table, rule as u64);
-        ranks[rule] = rank;
+        ranks[rule] = (rank, gates_made(library, RuleIx(rule as u32)));
     }
     for rewrite in rewrites {
-        rewrite.before().encode(sides);
-        rewrite.after().encode(sides);
+        sides.extend_from_slice(rewrite.encoded_sides());
         put_varint(sides, rewrite.steps().len() as u64);
         let mut numbered = rewrite.before().gates.len() as u32;
         for step in rewrite.steps() {
-            put_varint(rules, ranks[step.rule.0 as usize]);
+            let (rank, made) = ranks[step.rule.0 as usize];
+            put_varint(rules, rank.into());
             put_varint(ages, (numbered - 1 - step.anchor).into());
-            numbered += gates_made(library, step.rule);
+            numbered += made;
         }
     }
     pack(REWRITES, rewrites.len(), &columns)

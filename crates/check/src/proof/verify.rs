@@ -1,16 +1,13 @@
 //! Checks a proof file against an input and an output.
 
-use std::sync::atomic::{AtomicUsize, Ordering};
-
 use hashbrown::HashSet;
-use rayon::prelude::*;
-use regraft_circuit::codec::{DecodeError, Reader};
-use regraft_circuit::{Angle, AngleSum, Circuit, Cost, Coupling, Kind, Program};
+use regraft_circuit::codec::Reader;
+use regraft_circuit::{Angle, Circuit, Cost, Coupling, Kind, Program};
 use regraft_diff::root_id;
-use regraft_rules::AngleExpr;
 
 use super::ProofError;
-use super::format::{MAX_NUMBERED_GATES, Placement, ProofFile, RewriteBlock, decode_sides};
+use super::format::{Placement, ProofFile, decode_sides, total};
+use super::rewrites::Rewrites;
 use crate::checker::Checker;
 use crate::error::Mismatch;
 use crate::replay::Replay;
@@ -19,40 +16,6 @@ use crate::shape::Shape;
 /// How many rewrites are kept ready to place, and the most gates that they may hold.
 const READY_REWRITES: usize = 1 << 13;
 const READY_GATES: usize = 1 << 21;
-
-/// The memory that a proof may take up, and how much of that its rewrites have taken. A few
-/// compressed bytes can spell any number of valid rewrites or diffs.
-struct Allowance {
-    bytes: usize,
-    rewrite_bytes: AtomicUsize,
-}
-
-impl Allowance {
-    fn new(input: &Circuit, file: &ProofFile) -> Self {
-        Self {
-            bytes: (512 << 20) + 1024 * (file.bytes + input.gates.len()),
-            rewrite_bytes: AtomicUsize::new(0),
-        }
-    }
-
-    fn keep_rewrite(&self, bytes: usize) -> Result<(), ProofError> {
-        let taken = self.rewrite_bytes.fetch_add(bytes, Ordering::Relaxed) + bytes;
-        if taken <= self.bytes {
-            Ok(())
-        } else {
-            Err(ProofError::TooLarge)
-        }
-    }
-
-    fn keep_graph(&self, replay: &Replay) -> Result<(), ProofError> {
-        let taken = self.rewrite_bytes.load(Ordering::Relaxed) + replay.memory_bytes();
-        if taken <= self.bytes && replay.numbered() <= MAX_NUMBERED_GATES {
-            Ok(())
-        } else {
-            Err(ProofError::TooLarge)
-        }
-    }
-}
 
 /// What a valid proof shows.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -73,15 +36,6 @@ pub struct Verified {
     pub phase: Angle,
 }
 
-/// A rewrite whose steps have been replayed.
-pub(super) struct Proved {
-    /// Both sides, still encoded: a long proof has millions.
-    sides: Box<[u8]>,
-    phase: Angle,
-    steps: u32,
-    placements: u64,
-}
-
 /// A proved rewrite in the form that placing it needs.
 struct Ready {
     number: u32,
@@ -90,12 +44,13 @@ struct Ready {
 }
 
 /// The input, with the proof's diffs applied so far.
-pub(super) struct Placer {
+pub(super) struct Placer<'a> {
     pub replay: Replay,
-    proved: Vec<Proved>,
+    rewrites: &'a Rewrites<'a>,
+    /// How often each rewrite has been placed, as far as the highest so far.
+    placements: Vec<u64>,
     ready: Vec<Option<Ready>>,
     ready_gates: usize,
-    allowance: Allowance,
 }
 
 /// Reads a proof, and checks that it is for this library and input.
@@ -118,77 +73,20 @@ pub(super) fn open<'a>(
     Ok(file)
 }
 
-fn prove_block(
-    checker: &Checker,
-    block: &RewriteBlock,
-    allowance: &Allowance,
-) -> Result<Vec<Proved>, ProofError> {
-    let mut proved = Vec::new();
-    block.for_each(checker.library(), |number, stated| {
-        let ([before, after], mut phase) = (&stated.sides, Angle::ZERO);
-        let replayed = checker.replay(before, after, stated.steps, |step| {
-            if step.rule.phase != AngleExpr::ZERO {
-                phase = &phase + &step.variables.eval(&step.rule.phase);
-            }
-        });
-        replayed.map_err(|cause| ProofError::Rewrite { number, cause })?;
-        allowance.keep_rewrite(size_of::<Proved>() + stated.side_bytes.len())?;
-        proved.push(Proved {
-            sides: stated.side_bytes.into(),
-            phase,
-            steps: stated.steps.len() as u32,
-            placements: 0,
-        });
-        Ok(())
-    })?;
-    Ok(proved)
-}
-
-impl Placer {
-    /// Checks every rewrite of the proof, on all cores. The first fault in the file is reported.
-    pub fn new(checker: &Checker, input: &Circuit, file: &ProofFile) -> Result<Self, ProofError> {
-        let allowance = Allowance::new(input, file);
-        let first_fault = AtomicUsize::new(usize::MAX);
-        let prove = |block: &RewriteBlock| {
-            if block.first > first_fault.load(Ordering::Relaxed) {
-                return Ok(Vec::new());
-            }
-            prove_block(checker, block, &allowance).inspect_err(|_| {
-                first_fault.fetch_min(block.first, Ordering::Relaxed);
-            })
-        };
-        let (replay, blocks): (_, Vec<_>) = rayon::join(
-            || Replay::new(input, 0),
-            || {
-                file.rewrites
-                    .par_iter()
-                    .with_max_len(1)
-                    .map(prove)
-                    .collect()
-            },
-        );
-        let mut proved = Vec::new();
-        for block in blocks {
-            proved.extend(block?);
-        }
-        let ready = (0..READY_REWRITES.min(proved.len()))
-            .map(|_| None)
-            .collect();
-        Ok(Self {
-            replay,
-            proved,
-            ready,
+impl<'a> Placer<'a> {
+    pub fn new(input: &Circuit, rewrites: &'a Rewrites<'a>) -> Self {
+        let slots = READY_REWRITES.min(rewrites.count()).max(1);
+        Self {
+            replay: Replay::new(input, 0),
+            rewrites,
+            placements: Vec::new(),
+            ready: (0..slots).map(|_| None).collect(),
             ready_gates: 0,
-            allowance,
-        })
+        }
     }
 
     fn make_ready(&mut self, number: u32) -> Result<usize, ProofError> {
-        let proved = (self.proved.get_mut(number as usize)).ok_or(DecodeError::Invalid(
-            "a diff names a rewrite that the proof lacks",
-        ))?;
-        proved.placements += 1;
-        let position = number as usize % READY_REWRITES;
+        let position = number as usize % self.ready.len();
         if self.ready[position]
             .as_ref()
             .is_some_and(|ready| ready.number == number)
@@ -199,8 +97,10 @@ impl Placer {
             self.ready.fill_with(|| None);
             self.ready_gates = 0;
         }
-        let sides = decode_sides(&mut Reader::new(&proved.sides))?;
+        let sides = decode_sides(&mut Reader::new(self.rewrites.sides(number)?))?;
         let shape = Shape::of(&sides[0]).expect("a proved rewrite is connected");
+        let known = self.placements.len().max(number as usize + 1);
+        self.placements.resize(known, 0);
         self.ready_gates += sides[0].gates.len() + sides[1].gates.len();
         self.ready[position] = Some(Ready {
             number,
@@ -217,8 +117,9 @@ impl Placer {
         diff: Placement,
         watch: impl FnOnce(&Replay),
     ) -> Result<(), ProofError> {
-        self.allowance.keep_graph(&self.replay)?;
+        self.rewrites.allow_graph(&self.replay)?;
         let position = self.make_ready(diff.rewrite)?;
+        self.placements[diff.rewrite as usize] += 1;
         let Ready {
             sides: [before, after],
             shape,
@@ -245,15 +146,6 @@ impl Placer {
             after.gates.iter().map(|gate| (gate.op.clone(), gate.wires)),
         );
         Ok(())
-    }
-
-    /// The sum of the phases of all placements.
-    fn phase(&self) -> Angle {
-        let mut sum = AngleSum::default();
-        for proved in &self.proved {
-            sum.add(&proved.phase.times(proved.placements as i64));
-        }
-        sum.total()
     }
 }
 
@@ -295,11 +187,15 @@ pub fn verify_circuits(
     coupling: Option<&Coupling>,
 ) -> Result<Verified, ProofError> {
     let file = open(checker, input, proof)?;
-    let mut placer = Placer::new(checker, input, &file)?;
-    for block in &file.diffs {
-        block.for_each(|number, diff| placer.place(number, diff, |_| {}))?;
-    }
-    placer.replay.compare(output).map_err(ProofError::Output)?;
+    let rewrites = Rewrites::new(checker, input, &file);
+    let placements = rewrites.prove_during(|| {
+        let mut placer = Placer::new(input, &rewrites);
+        for block in &file.diffs {
+            block.for_each(|number, diff| placer.place(number, diff, |_| {}))?;
+        }
+        placer.replay.compare(output).map_err(ProofError::Output)?;
+        Ok(placer.placements)
+    })?;
     if let Some((a, b)) =
         coupling.and_then(|coupling| pairs(output).find(|&(a, b)| !coupling.allows(a, b)))
     {
@@ -310,14 +206,10 @@ pub fn verify_circuits(
     Ok(Verified {
         before: gate_set.cost_of(input),
         after: gate_set.cost_of(output),
-        diffs: super::format::total(&file.diffs) as u64,
-        rewrites: placer.proved.len() as u64,
-        steps: placer
-            .proved
-            .iter()
-            .map(|proved| u64::from(proved.steps))
-            .sum(),
+        diffs: total(&file.diffs) as u64,
+        rewrites: rewrites.count() as u64,
+        steps: rewrites.steps(),
         new_pairs: pairs(output).filter(|&pair| seen.insert(pair)).count() as u64,
-        phase: placer.phase(),
+        phase: rewrites.phase(&placements),
     })
 }

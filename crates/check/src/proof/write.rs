@@ -1,215 +1,204 @@
-//! Writes the proof of a selection.
+//! Writes the proof of a selection: at once, or with most of its rewrites ahead of time.
 
+use std::collections::BTreeMap;
 use std::io::{self, Write};
-use std::sync::Mutex;
+use std::sync::Arc;
 
 use rayon::prelude::*;
-use regraft_circuit::Gate;
-use regraft_circuit::codec::Reader;
+use regraft_circuit::Cost;
+use regraft_circuit::codec::{DecodeError, Reader, put_varint};
 use regraft_diff::Rewrite;
 use regraft_rules::Library;
 
-use super::format::{self, Placement};
+use super::format;
+use super::listing::Listing;
 use super::summary::{Summary, best_rules};
+use crate::checker::CheckedRewrite;
 use crate::chosen::Chosen;
-use crate::error::{CheckError, Invalid};
-use crate::ledger::{DiffIx, GateIx, Ledger, OpTable, RewriteIx};
+use crate::error::CheckError;
+use crate::ledger::{Ledger, RewriteIx};
 use crate::shelf::Shelf;
 
-/// A block of rewrites ends once they take this many bytes on the shelf. Small blocks let every
-/// core help to check even a short proof.
-const REWRITE_BLOCK_BYTES: usize = 512 << 10;
+/// A block of rewrites ends once they take this much memory. Small blocks let every core help to
+/// check even a short proof.
+const BLOCK_BYTES: usize = 3 << 20;
+/// How much of a ledger's own rewrites is decoded at once.
+const DECODED_BYTES: usize = 32 * BLOCK_BYTES;
 const DIFF_BLOCK_DIFFS: usize = 1 << 17;
-/// How many blocks of rewrites are in memory at once.
-const BLOCKS_AT_ONCE: usize = 64;
-
-/// A rewrite that the proof holds.
-struct Listed {
-    ix: RewriteIx,
-    placements: u64,
-    /// The number of gates of its `after`.
-    made: u32,
-    gain: i64,
-}
-
-/// The chosen diffs in the proof's own numbers.
-struct Listing {
-    rewrites: Vec<Listed>,
-    diffs: Vec<Placement>,
-}
 
 /// Writes a proof that the graph of `chosen` equals the ledger's root. Equal ledgers and sets give
 /// equal bytes. Failures of `out` are reported like those of the shelf.
 pub fn write_proof<S: Shelf>(
     ledger: &Ledger<S>,
     chosen: &Chosen,
-    mut out: impl Write,
+    out: impl Write,
 ) -> Result<Summary, CheckError> {
-    let (library, mut summary) = (ledger.library(), Summary::default());
-    let listing = list(ledger, chosen, &mut summary)?;
-    let mut emit = |bytes: &[u8]| {
-        summary.bytes += bytes.len() as u64;
-        out.write_all(bytes)
-    };
-    emit(&format::header(library.id(), ledger.root_id()))?;
-    let (mut rest, mut steps) = (listing.rewrites.as_slice(), 0);
-    let uses = Mutex::new(vec![0; library.rules().len()]);
-    while !rest.is_empty() {
-        let blocks = take_blocks(ledger, &mut rest)?;
-        let packed: io::Result<Vec<_>> = blocks
-            .par_iter()
-            .map(|block| pack(library, block, &uses))
-            .collect();
-        for (bytes, block_steps) in packed? {
-            steps += block_steps;
-            emit(&bytes)?;
-        }
-    }
-    let packed: io::Result<Vec<_>> = listing
-        .diffs
-        .par_chunks(DIFF_BLOCK_DIFFS)
-        .map(format::pack_diffs)
-        .collect();
-    packed?.iter().try_for_each(|bytes| emit(bytes))?;
-    emit(&format::TRAILER)?;
-    out.flush()?;
-    Ok(Summary {
-        diffs: listing.diffs.len() as u64,
-        rewrites: listing.rewrites.len() as u64,
-        steps,
-        rules: best_rules(library, &uses.into_inner().expect("packing does not panic")),
-        ..summary
-    })
+    Draft::default().finish(ledger, chosen, out)
 }
 
-/// Numbers the rewrites by first use and the gates in the order that the diffs make them.
-fn list<S: Shelf>(
-    ledger: &Ledger<S>,
-    chosen: &Chosen,
-    summary: &mut Summary,
-) -> Result<Listing, CheckError> {
-    let (root, gate_set) = (ledger.root(), ledger.library().gate_set());
-    let run = root.gates.len().div_ceil(Summary::BINS).max(1);
-    let cost = |gates: &[Gate]| {
-        gates
-            .iter()
-            .map(|gate| gate_set.cost(gate.op.kind).two_qubit)
-            .sum()
-    };
-    summary.cost_by_position = root.gates.chunks(run).map(cost).collect();
-    summary.gain_by_position = vec![0; summary.cost_by_position.len()];
+/// A proof that is written while its ledger grows, so that steps need not be kept until the end.
+///
+/// The proof is all that the methods write, in order. Every method must be given the same ledger,
+/// and after an error the draft is of no further use.
+#[derive(Default)]
+pub struct Draft {
+    waiting: BTreeMap<RewriteIx, Arc<Rewrite>>,
+    waiting_bytes: usize,
+    listing: Listing,
+    written: Written,
+}
 
-    let mut listing = Listing {
-        rewrites: Vec::new(),
-        diffs: Vec::new(),
-    };
-    let mut numbers: Vec<Option<u32>> = vec![None; ledger.rewrite_count() as usize];
-    // The number of each chosen diff's first gate, and for every gate the run that it stems from.
-    let mut firsts = vec![0; ledger.diff_count() as usize];
-    let mut runs: Vec<u8> = (0..root.gates.len())
-        .map(|gate| (gate / run) as u8)
-        .collect();
-    let mut consumed = Vec::new();
-    for ix in chosen.diffs() {
-        let (rewrite, spent) = ledger.spent(ix)?;
-        let number = *numbers[rewrite.0 as usize].get_or_insert(listing.rewrites.len() as u32);
-        if number as usize == listing.rewrites.len() {
-            listing
-                .rewrites
-                .push(ledger.with_outline(rewrite, |outline| {
-                    Listed {
-                        ix: rewrite,
-                        placements: 0,
-                        made: outline
-                            .made()
-                            .filter(|gate| gate.op() != OpTable::PLACEHOLDER)
-                            .count() as u32,
-                        gain: outline.gain.two_qubit,
-                    }
-                })?);
+#[derive(Default)]
+struct Written {
+    bytes: u64,
+    steps: u64,
+    /// The summary counts the uses of the rules that gain more than this.
+    least_gain: Cost,
+    /// For each block, and each rewrite in it: a count, then so many such rules and their uses.
+    earners: Vec<Box<[u8]>>,
+}
+
+impl Draft {
+    /// Takes a rewrite that is new to the ledger, which then needs only its outline.
+    pub fn add(&mut self, ix: RewriteIx, checked: &CheckedRewrite) {
+        self.waiting_bytes += checked.rewrite().memory_bytes();
+        self.waiting.insert(ix, checked.rewrite().clone());
+    }
+
+    /// The memory of the rewrites that are not written yet.
+    pub fn waiting_bytes(&self) -> usize {
+        self.waiting_bytes
+    }
+
+    /// Writes the rewrites that wait. They stay in the proof even if no chosen diff places them.
+    pub fn flush<S: Shelf>(&mut self, ledger: &Ledger<S>, mut out: impl Write) -> io::Result<()> {
+        // A proof this long has enough rules that remove two-qubit gates to fill the summary.
+        self.written.least_gain = Cost::new(0, i64::MAX);
+        let (gate_set, mut rewrites) = (ledger.library().gate_set(), Vec::new());
+        for (ix, rewrite) in std::mem::take(&mut self.waiting) {
+            self.listing.push(ix, &rewrite, gate_set);
+            rewrites.push(rewrite);
         }
-        let number_of = |GateIx { diff, index }| {
-            if diff == DiffIx::ROOT {
-                index
-            } else {
-                firsts[diff.0 as usize] + index
+        self.waiting_bytes = 0;
+        self.written.rewrites(ledger, &rewrites, &mut out)
+    }
+
+    /// Writes the other rewrites that `chosen` places, and its diffs.
+    pub fn finish<S: Shelf>(
+        mut self,
+        ledger: &Ledger<S>,
+        chosen: &Chosen,
+        mut out: impl Write,
+    ) -> Result<Summary, CheckError> {
+        let (library, written) = (ledger.library(), &mut self.written);
+        let (mut summary, mut late, mut decoded_bytes) = (Summary::default(), Vec::new(), 0);
+        let number = |listing: &mut Listing, ix| {
+            let rewrite = self.waiting.remove(&ix);
+            let rewrite = rewrite.map_or_else(|| ledger.rewrite(ix), Ok)?;
+            let number = listing.push(ix, &rewrite, library.gate_set());
+            decoded_bytes += rewrite.memory_bytes();
+            late.push(rewrite);
+            if decoded_bytes >= DECODED_BYTES {
+                written.rewrites(ledger, &std::mem::take(&mut late), &mut out)?;
+                decoded_bytes = 0;
             }
+            Ok(number)
         };
-        consumed.clear();
-        consumed.extend(
-            spent
-                .iter()
-                .filter(|spent| spent.placeholder_on.is_none())
-                .map(|spent| number_of(spent.gate)),
-        );
-        listing.diffs.push(Placement {
-            rewrite: number,
-            anchor: consumed[0],
-        });
-        if runs.len() > format::MAX_NUMBERED_GATES {
-            return Err(Invalid::Full.into());
+        let diffs = self.listing.diffs((ledger, chosen), &mut summary, number)?;
+        written.rewrites(ledger, &late, &mut out)?;
+        let blocks = diffs.par_chunks(DIFF_BLOCK_DIFFS).map(format::pack_diffs);
+        for block in blocks.collect::<io::Result<Vec<_>>>()? {
+            written.emit(&block, &mut out)?;
         }
-        firsts[ix.0 as usize] = runs.len() as u32;
-
-        let listed = &mut listing.rewrites[number as usize];
-        listed.placements += 1;
-        summary.attribute(&mut runs, &consumed, listed.made as usize, listed.gain);
-        let mut parents = spent
-            .iter()
-            .map(|spent| spent.gate.diff)
-            .filter(|&diff| diff != DiffIx::ROOT);
-        summary.merged += u64::from(
-            parents
-                .next()
-                .is_some_and(|first| parents.any(|other| other != first)),
-        );
+        written.emit(&format::TRAILER, &mut out)?;
+        out.flush()?;
+        Ok(Summary {
+            bytes: written.bytes,
+            diffs: diffs.len() as u64,
+            rewrites: self.listing.rewrites.len() as u64,
+            steps: written.steps,
+            rules: best_rules(library, &written.uses(library, &self.listing)?),
+            ..summary
+        })
     }
-    Ok(listing)
 }
 
-/// Some rewrites, and their encodings one after another.
-type Encoded<'a> = (&'a [Listed], Vec<u8>);
-
-/// Copies the next blocks of rewrites off the shelf.
-fn take_blocks<'a, S: Shelf>(
-    ledger: &Ledger<S>,
-    rest: &mut &'a [Listed],
-) -> Result<Vec<Encoded<'a>>, CheckError> {
-    let mut blocks = Vec::new();
-    while !rest.is_empty() && blocks.len() < BLOCKS_AT_ONCE {
-        let (mut bytes, mut count) = (Vec::new(), 0);
-        while count < rest.len() && bytes.len() < REWRITE_BLOCK_BYTES {
-            ledger.with_outline(rest[count].ix, |outline| {
-                bytes.extend_from_slice(outline.encoded)
-            })?;
-            count += 1;
-        }
-        blocks.push((&rest[..count], bytes));
-        *rest = &rest[count..];
+impl Written {
+    fn emit(&mut self, bytes: &[u8], out: &mut impl Write) -> io::Result<()> {
+        self.bytes += bytes.len() as u64;
+        out.write_all(bytes)
     }
-    Ok(blocks)
+
+    /// Packs `rewrites` into blocks on all cores, and writes them after the header.
+    fn rewrites<S: Shelf>(
+        &mut self,
+        ledger: &Ledger<S>,
+        rewrites: &[Arc<Rewrite>],
+        out: &mut impl Write,
+    ) -> io::Result<()> {
+        let library = ledger.library();
+        if self.bytes == 0 {
+            self.emit(&format::header(library.id(), ledger.root_id()), out)?;
+        }
+        let (mut blocks, mut bytes) = (Vec::<Vec<&Rewrite>>::new(), 0);
+        for rewrite in rewrites {
+            match blocks.last_mut().filter(|_| bytes < BLOCK_BYTES) {
+                Some(block) => block.push(rewrite),
+                None => {
+                    blocks.push(vec![rewrite]);
+                    bytes = 0;
+                }
+            }
+            bytes += rewrite.memory_bytes();
+            self.steps += rewrite.steps().len() as u64;
+        }
+        let rules = library.rules().iter();
+        let earns: Vec<_> = rules
+            .map(|rule| rule.gain(library.gate_set()) > self.least_gain)
+            .collect();
+        let pack = |block: &Vec<_>| {
+            (
+                format::pack_rewrites(library, block),
+                earners(block, &earns),
+            )
+        };
+        for (block, earners) in blocks.par_iter().map(pack).collect::<Vec<_>>() {
+            self.emit(&block?, out)?;
+            self.earners.push(earners);
+        }
+        Ok(())
+    }
+
+    /// The steps of each rule that earns, counted again for every placement.
+    fn uses(&self, library: &Library, listing: &Listing) -> Result<Vec<u64>, DecodeError> {
+        let (mut uses, mut rewrites) = (vec![0; library.rules().len()], listing.rewrites.iter());
+        for mut block in self.earners.iter().map(|bytes| Reader::new(bytes)) {
+            while !block.is_empty()
+                && let Some(listed) = rewrites.next()
+            {
+                for _ in 0..block.u32()? {
+                    let rule = block.u32()? as usize;
+                    uses[rule] += block.varint()? * u64::from(listed.placements);
+                }
+            }
+        }
+        Ok(uses)
+    }
 }
 
-/// Makes one block, adds its steps to the `uses` of each rule, and counts them.
-fn pack(
-    library: &Library,
-    (listed, bytes): &Encoded,
-    uses: &Mutex<Vec<u64>>,
-) -> io::Result<(Vec<u8>, u64)> {
-    let mut reader = Reader::new(bytes);
-    let rewrites: Result<Vec<_>, _> = listed
-        .iter()
-        .map(|_| Rewrite::decode(&mut reader))
-        .collect();
-    let rewrites = rewrites.map_err(io::Error::other)?;
-    let block = format::pack_rewrites(library, &rewrites)?;
-    let (mut uses, mut steps) = (uses.lock().expect("packing does not panic"), 0);
-    for (rewrite, listed) in rewrites.iter().zip(*listed) {
-        steps += rewrite.steps().len() as u64;
-        rewrite
-            .steps()
-            .iter()
-            .for_each(|step| uses[step.rule.0 as usize] += listed.placements);
+/// One block of [`Written::earners`].
+fn earners(rewrites: &[&Rewrite], earns: &[bool]) -> Box<[u8]> {
+    let (mut bytes, mut rules) = (Vec::new(), Vec::new());
+    for rewrite in rewrites {
+        rules.clear();
+        let all = rewrite.steps().iter().map(|step| step.rule.0);
+        rules.extend(all.filter(|&rule| earns[rule as usize]));
+        rules.sort_unstable();
+        put_varint(&mut bytes, rules.chunk_by(u32::eq).count() as u64);
+        for run in rules.chunk_by(u32::eq) {
+            put_varint(&mut bytes, run[0].into());
+            put_varint(&mut bytes, run.len() as u64);
+        }
     }
-    Ok((block, steps))
+    bytes.into()
 }
