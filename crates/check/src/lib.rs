@@ -31,4 +31,4 @@ pub use ledger::{Added, Boundary, DiffIx, EdgeId, Ledger, PREFETCH_DIFFS, Rewrit
 pub use proof::{
     Draft, ProofError, RuleUse, Summary, Verified, explain, verify, verify_circuits, write_proof,
 };
-pub use shelf::{Key, MemoryShelf, Shelf, Table};
+pub use shelf::{Key, MemoryShelf, Shelf, Spill, Table};

@@ -1,5 +1,6 @@
 //! The client of a job: it reads the inputs, saves them, follows the results and writes them out.
 
+mod desk;
 mod fetch;
 mod inputs;
 mod lockstep;
@@ -19,6 +20,7 @@ use regraft_diff::Rewrite;
 use regraft_node::{Client, Cluster, Host};
 use regraft_rules::Library;
 
+use self::desk::Desk;
 pub use self::fetch::fetch;
 use self::inputs::InputFile;
 pub use self::standing::Standing;
@@ -91,6 +93,7 @@ struct Session {
     /// What [`Options::rewrites`] held.
     rewrites: Vec<Arc<Rewrite>>,
     standing: Arc<Standing>,
+    desk: Desk,
 }
 
 /// Runs a job to its end, and writes its results and reports. Needs a multi-threaded runtime.
@@ -106,6 +109,12 @@ pub async fn optimize(options: Options, standing: Arc<Standing>) -> anyhow::Resu
         .map(|path| learned::load(path, &checker))
         .transpose()?;
     let session = Arc::new(Session {
+        desk: Desk::new(
+            &options.out,
+            inputs.len(),
+            options.threads,
+            options.rewrites.is_some(),
+        )?,
         options,
         checker,
         rewrites: rewrites.unwrap_or_default(),

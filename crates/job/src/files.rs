@@ -5,52 +5,63 @@ use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use tempfile::NamedTempFile;
+use tempfile::TempPath;
 
-/// A complete file that does not have its name yet.
+/// A file that does not have its name yet. It is removed if it is dropped.
 pub(crate) struct Staged {
-    file: NamedTempFile,
+    /// Made at the first write, and closed between writes: a job can have thousands.
+    part: Option<TempPath>,
     path: PathBuf,
 }
 
 impl Staged {
-    /// Runs `write` on a hidden file beside `path`.
-    pub fn new<T>(
-        path: &Path,
-        write: impl FnOnce(&mut dyn Write) -> anyhow::Result<T>,
-    ) -> anyhow::Result<(Self, T)> {
-        let stage = || {
-            let folder = path.parent().unwrap_or(Path::new("."));
-            // Made with `File::create_new`, so that it has the user's usual permissions.
-            let mut file =
-                tempfile::Builder::new().make_in(folder, |name| File::create_new(name))?;
-            let mut out = BufWriter::with_capacity(1 << 18, file.as_file_mut());
-            let value = write(&mut out)?;
-            out.flush()?;
-            drop(out);
-            anyhow::Ok((
-                Self {
-                    file,
-                    path: path.into(),
-                },
-                value,
-            ))
-        };
-        stage().with_context(|| format!("cannot write {}", path.display()))
+    /// An empty file that will be `path`.
+    pub fn new(path: &Path) -> Self {
+        Self {
+            part: None,
+            path: path.into(),
+        }
     }
 
-    /// Gives the file its name.
+    fn open(&mut self) -> std::io::Result<File> {
+        if let Some(part) = &self.part {
+            return File::options().append(true).open(part);
+        }
+        let folder = self.path.parent().unwrap_or(Path::new("."));
+        // Made with `File::create_new`, so that it has the user's usual permissions.
+        let (file, part) = tempfile::Builder::new()
+            .prefix(".regraft-")
+            .suffix(".part")
+            .make_in(folder, |name| File::create_new(name))?
+            .into_parts();
+        self.part = Some(part);
+        Ok(file)
+    }
+
+    /// Runs `write` on the end of the file.
+    pub fn append<T>(
+        &mut self,
+        write: impl FnOnce(&mut dyn Write) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        let append = || {
+            let mut out = BufWriter::new(self.open()?);
+            let value = write(&mut out)?;
+            out.flush()?;
+            anyhow::Ok(value)
+        };
+        append().with_context(|| format!("cannot write {}", self.path.display()))
+    }
+
+    /// Gives the file its name. It must have been appended to.
     pub fn commit(self) -> anyhow::Result<()> {
-        let moved = self.file.persist(&self.path);
-        moved
-            .map(drop)
-            .with_context(|| format!("cannot write {}", self.path.display()))
+        let moved = self.part.expect("it was written").persist(&self.path);
+        moved.with_context(|| format!("cannot write {}", self.path.display()))
     }
 }
 
 /// Replaces the file at `path` with `bytes`.
 pub(crate) fn replace(path: &Path, bytes: &[u8]) -> anyhow::Result<()> {
-    Staged::new(path, |out| Ok(out.write_all(bytes)?))?
-        .0
-        .commit()
+    let mut file = Staged::new(path);
+    file.append(|out| Ok(out.write_all(bytes)?))?;
+    file.commit()
 }

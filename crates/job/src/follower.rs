@@ -4,7 +4,9 @@ use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, bail};
 use rayon::prelude::*;
-use regraft_check::{Checker, Chosen, Ledger, MemoryShelf, PREFETCH_DIFFS};
+use regraft_check::{
+    CheckedRewrite, Checker, Chosen, Ledger, MemoryShelf, PREFETCH_DIFFS, RewriteIx,
+};
 use regraft_circuit::{Circuit, Cost, Coupling};
 use regraft_diff::{Rank, Selection};
 use regraft_store::{Follow, Followed, Record, better};
@@ -13,13 +15,36 @@ use regraft_store::{Follow, Followed, Record, better};
 /// most of what it has checked already in its result.
 const CATCH_UP_DIFFS: usize = 10_000;
 
+/// A page whose rewrites have been checked. That needs no follower, so it can run ahead of one.
+pub(crate) struct CheckedPage {
+    page: Followed,
+    rewrites: Vec<CheckedRewrite>,
+}
+
+impl CheckedPage {
+    /// Replays the page's rewrites on all cores.
+    pub fn new(checker: &Checker, page: Followed) -> anyhow::Result<Self> {
+        let rewrites = page.batch.records.iter().filter_map(|record| match record {
+            Record::Rewrite(rewrite) => Some(rewrite.clone()),
+            _ => None,
+        });
+        let rewrites = Vec::from_iter(rewrites).into_par_iter();
+        let rewrites = rewrites.map(|rewrite| checker.check(rewrite));
+        Ok(Self {
+            rewrites: rewrites.collect::<Result<_, _>>()?,
+            page,
+        })
+    }
+}
+
 /// Checks the records that lead to a better selection, page by page, without I/O.
 pub struct Follower {
-    checker: Arc<Checker>,
     ledger: Ledger<MemoryShelf>,
     /// Built when it is first needed, so that a job's start does not wait for it.
     chosen: OnceLock<Chosen>,
     root_cost: Cost,
+    /// Whether the ledger holds whole rewrites, and not just their outlines.
+    keeps_steps: bool,
     /// The selections from the root to the one that `chosen` is.
     chain: Vec<Selection>,
     best: Option<Rank>,
@@ -30,10 +55,17 @@ pub struct Follower {
 impl Follower {
     /// Starts at the bare root.
     pub fn new(checker: Arc<Checker>, root: Arc<Circuit>, coupling: Option<Arc<Coupling>>) -> Self {
-        let ledger = Ledger::new(checker.clone(), root, coupling, MemoryShelf::default());
+        Self::of(
+            Ledger::new(checker, root, coupling, MemoryShelf::default()),
+            true,
+        )
+    }
+
+    /// Follows with an empty ledger. Unless it `keeps_steps`, no proof can be made from that alone.
+    pub(crate) fn of(ledger: Ledger<MemoryShelf>, keeps_steps: bool) -> Self {
         Self {
             root_cost: ledger.library().gate_set().cost_of(ledger.root()),
-            checker,
+            keeps_steps,
             ledger,
             chosen: OnceLock::new(),
             chain: Vec::new(),
@@ -77,17 +109,23 @@ impl Follower {
 
     /// Checks one page, and returns the request for the next.
     pub fn take(&mut self, page: Followed) -> anyhow::Result<Option<Follow>> {
-        let rewrites = page
-            .batch
-            .records
-            .par_iter()
-            .with_min_len(256)
-            .filter_map(|record| match record {
-                Record::Rewrite(rewrite) => Some(self.checker.check(rewrite.clone())),
-                _ => None,
-            });
-        for rewrite in rewrites.collect::<Result<Vec<_>, _>>()? {
-            self.ledger.add_checked(&rewrite)?;
+        self.take_checked(CheckedPage::new(self.ledger.checker(), page)?, |_, _| {})
+    }
+
+    /// Does the rest of [`Follower::take`], and shows `meet` each rewrite that is new.
+    pub(crate) fn take_checked(
+        &mut self,
+        CheckedPage { page, rewrites }: CheckedPage,
+        mut meet: impl FnMut(RewriteIx, &CheckedRewrite),
+    ) -> anyhow::Result<Option<Follow>> {
+        for rewrite in &rewrites {
+            let added = match self.keeps_steps {
+                true => self.ledger.add_checked(rewrite)?,
+                false => self.ledger.add_outline(rewrite)?,
+            };
+            if added.new {
+                meet(added.ix, rewrite);
+            }
         }
         for records in page.batch.records.chunks(PREFETCH_DIFFS) {
             self.ledger

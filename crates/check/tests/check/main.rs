@@ -4,6 +4,7 @@ mod diffs;
 mod model;
 mod proofs;
 mod random;
+mod released;
 mod rewrites;
 mod selections;
 mod setting;

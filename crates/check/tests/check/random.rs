@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use regraft_check::{Chosen, Difference, Invalid, Ledger, verify_circuits, write_proof};
+use regraft_check::{Chosen, Difference, Draft, Invalid, Ledger, verify_circuits, write_proof};
 use regraft_circuit::Circuit;
 use regraft_circuit::simulate::{equal_up_to_phase, phase_between};
 use regraft_diff::{GateId, Placed, Rewrite, Step};
@@ -155,6 +155,57 @@ fn sets_are_accepted_exactly_when_they_have_no_cycle_and_then_their_proofs_hold(
         recovered > 20 && placeholders > 50,
         "{recovered} left a cycle, {placeholders} placeholders"
     );
+}
+
+#[test]
+fn a_proof_written_in_parts_holds_though_the_ledger_has_no_steps() {
+    let mut with_unused = 0;
+    for seed in 0..200 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let mut whole = ledger(random_circuit(rng));
+        let history = random_history(rng, &mut whole);
+        let mut lean = ledger(Circuit::clone(whole.root()));
+        let (mut draft, mut proof) = (Draft::default(), Vec::new());
+        for (placed, _) in &history {
+            let checked = CHECKER.check(placed.rewrite.clone()).unwrap();
+            let added = lean.add_outline(&checked).unwrap();
+            if added.new {
+                assert!(lean.rewrite(added.ix).is_err());
+                draft.add(added.ix, &checked);
+            }
+            lean.add_diff(&placed.diff).unwrap();
+            if rng.random_bool(0.1) {
+                draft.flush(&lean, &mut proof).unwrap();
+            }
+        }
+        let half = &history[..history.len() / 2];
+        let end = half.iter().rposition(|(_, circuit)| circuit.is_some());
+        let added: Vec<_> = half[..end.map_or(0, |last| last + 1)]
+            .iter()
+            .map(|(placed, _)| placed)
+            .collect();
+        let mut chosen = Chosen::new(&lean);
+        chosen
+            .apply(&lean, &selection(&chosen, &[], &added))
+            .unwrap();
+        let summary = draft.finish(&lean, &chosen, &mut proof).unwrap();
+        let output = chosen.circuit(&lean);
+        let verified = verify_circuits(&CHECKER, lean.root(), &output, &proof, None).unwrap();
+        assert_eq!(
+            (summary.bytes, summary.rewrites, summary.steps),
+            (proof.len() as u64, verified.rewrites, verified.steps)
+        );
+        let mut at_once = Vec::new();
+        let mut expected = write_proof(&whole, &chosen, &mut at_once).unwrap();
+        let phase = verify_circuits(&CHECKER, whole.root(), &output, &at_once, None)
+            .unwrap()
+            .phase;
+        assert_eq!(verified.phase, phase, "seed {seed}");
+        expected.rules.retain(|rule| rule.gain.two_qubit > 0);
+        assert!(summary.rules.starts_with(&expected.rules), "seed {seed}");
+        with_unused += usize::from(summary.rewrites > expected.rewrites);
+    }
+    assert!(with_unused > 50, "{with_unused}");
 }
 
 fn assert_proof_holds(ledger: &Ledger, chosen: &Chosen, expected: &Circuit) {

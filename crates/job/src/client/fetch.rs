@@ -14,6 +14,7 @@ use regraft_store::{Libraries, Root};
 use tokio::task::block_in_place;
 
 use super::Standing;
+use super::desk::Desk;
 use super::outcome::{Finished, Subject, conclude, failure};
 use super::track::{Track, counters};
 use crate::announcement::Announcement;
@@ -48,11 +49,13 @@ pub async fn fetch(client: &Client, job: &str, out: &Path) -> anyhow::Result<Rep
         });
     }
     let libraries = Arc::new(Libraries::default());
+    let cores = rayon::current_num_threads();
+    let desk = Arc::new(Desk::new(out, groups.len().min(UNDER_WAY), cores, false)?);
     let tasks = stream::iter(groups).map(|(name, spec)| {
-        let (client, libraries, out) = (client.clone(), libraries.clone(), out.to_owned());
+        let (client, libraries, desk) = (client.clone(), libraries.clone(), desk.clone());
         let file = name.clone();
         let task =
-            tokio::spawn(async move { fetch_one(&client, &libraries, &file, &spec, &out).await });
+            tokio::spawn(async move { fetch_one(&client, &libraries, &file, &spec, &desk).await });
         async move {
             let fetched = task.await.unwrap_or_else(|panic| Err(panic.into()));
             fetched
@@ -108,7 +111,7 @@ async fn fetch_one(
     libraries: &Libraries,
     name: &str,
     spec: &GroupSpec,
-    out: &Path,
+    desk: &Desk,
 ) -> anyhow::Result<(Finished, String)> {
     ensure!(
         Path::new(name).file_name().is_some_and(|file| file == name),
@@ -134,11 +137,12 @@ async fn fetch_one(
             program,
             checker,
             Root::decode_coupling(&coupling)?.map(Arc::new),
+            desk,
         ))
     })?;
     let began = Instant::now();
     let standing = Standing::new(began);
-    let mut track = Track::new(client, spec, &mut subject.follower, &standing);
+    let mut track = Track::new(client, spec, &mut subject, &standing, desk);
     for _ in 0..LOOKS {
         if let Err(cause) = track.look().await {
             tracing::warn!("cannot follow {}: {cause:#}", spec.id);
@@ -150,7 +154,7 @@ async fn fetch_one(
     }
     let stale = !track.is_fresh(began);
     track.finish();
-    let mut finished = block_in_place(|| subject.write(out, StopReason::Fetched, stale))?;
+    let mut finished = block_in_place(|| subject.write(StopReason::Fetched, stale))?;
     let (stats, tallies) = counters(client, spec, COUNTER_PATIENCE).await;
     finished.count(&subject.follower, stats, tallies);
     Ok((

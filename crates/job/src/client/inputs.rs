@@ -131,6 +131,7 @@ impl InputFile {
             program,
             session.checker.clone(),
             coupling,
+            &session.desk,
         );
         session
             .standing

@@ -13,6 +13,7 @@ use super::Session;
 use super::inputs::InputFile;
 use super::outcome::{Finished, Outcome, Subject, failure};
 use crate::Steward;
+use crate::follower::CheckedPage;
 use crate::learned::Earnings;
 use crate::protocol::{LeaseAsk, Progress, Tally, Work};
 use crate::report::StopReason;
@@ -54,9 +55,9 @@ fn see_through(
         let Response::Followed(page) = bench.request(Request::Follow(follow))? else {
             bail!("the replica gave the wrong kind of answer");
         };
-        next = subject.follower.take(page)?;
+        next = subject.take(CheckedPage::new(&session.checker, page)?)?;
     }
-    let mut finished = subject.write(&session.options.out, stopped?, false)?;
+    let mut finished = subject.write(stopped?, false)?;
     finished.earnings = Earnings::of(&subject.follower)?;
     bench.tally.gain = bench.steward.gain();
     finished.count(&subject.follower, bench.replica.stats(), vec![bench.tally]);

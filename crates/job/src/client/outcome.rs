@@ -1,15 +1,18 @@
 //! Writes a circuit's checked best and its proof, and gathers the outcomes into the reports.
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use regraft_check::{Checker, write_proof};
+use anyhow::anyhow;
+use regraft_check::{Checker, Draft, Ledger, MemoryShelf, Summary};
 use regraft_circuit::{Circuit, Coupling, Frame, GateSet, Program, write_qasm};
-use regraft_store::{Batch, GroupId, Input, Stats};
+use regraft_store::{Batch, Follow, GroupId, Input, Stats};
 
+use super::desk::Desk;
 use crate::Follower;
 use crate::files::{self, Staged};
+use crate::follower::CheckedPage;
 use crate::learned::Earnings;
 use crate::protocol::Tally;
 use crate::report::{
@@ -25,6 +28,10 @@ pub(super) struct Subject {
     pub before: Counts,
     /// The pairs of qubits that the input uses.
     pairs: Coupling,
+    path: PathBuf,
+    /// The proof so far, or why it cannot be written.
+    proof: anyhow::Result<(Draft, Staged)>,
+    waiting_bytes: usize,
 }
 
 /// What one circuit adds to the job's reports.
@@ -58,17 +65,42 @@ impl Subject {
         program: Program,
         checker: Arc<Checker>,
         coupling: Option<Arc<Coupling>>,
+        desk: &Desk,
     ) -> Self {
-        let before = counts(&program.circuit, checker.library().gate_set());
-        let pairs = Coupling::of_circuit(&program.circuit);
-        let follower = Follower::new(checker, Arc::new(program.circuit), coupling);
+        let (root, shelf) = (
+            Arc::new(program.circuit),
+            MemoryShelf::spilling(desk.spill.clone()),
+        );
+        let gates = checker.library().gate_set();
+        let (ledger, (before, pairs)) = rayon::join(
+            || Ledger::new(checker.clone(), root.clone(), coupling, shelf),
+            || (counts(&root, gates), Coupling::of_circuit(&root)),
+        );
+        let path = desk.out.join(&name);
         Self {
             name,
             frame: program.frame,
-            follower,
+            follower: Follower::of(ledger, desk.keeps_steps),
             before,
             pairs,
+            proof: Ok((Draft::default(), Staged::new(&path.with_extension("proof")))),
+            path,
+            waiting_bytes: desk.waiting_bytes,
         }
+    }
+
+    /// Checks the rest of a page, moves its rewrites on towards the proof file, and returns the
+    /// request for the next page.
+    pub fn take(&mut self, page: CheckedPage) -> anyhow::Result<Option<Follow>> {
+        let (draft, file) = self.proof.as_mut().map_err(|error| anyhow!("{error:#}"))?;
+        let next = (self.follower).take_checked(page, |ix, rewrite| draft.add(ix, rewrite))?;
+        if draft.waiting_bytes() >= self.waiting_bytes
+            && let Err(error) = file.append(|out| Ok(draft.flush(self.follower.ledger(), out)?))
+        {
+            tracing::warn!("{error:#}");
+            self.proof = Err(error);
+        }
+        Ok(next)
     }
 
     /// The circuit's group, and the records that begin it.
@@ -85,29 +117,39 @@ impl Subject {
         .pack(salt)
     }
 
-    /// Writes the best checked graph and its proof into `out`.
-    pub fn write(&self, out: &Path, stopped: StopReason, stale: bool) -> anyhow::Result<Finished> {
-        let (ledger, chosen) = (self.follower.ledger(), self.follower.chosen());
-        let (gates, path) = (ledger.library().gate_set(), out.join(&self.name));
-        let write_circuit = |mut file: &mut dyn std::io::Write| {
-            let circuit = chosen.circuit(ledger);
-            write_qasm(&self.frame, &circuit, gates, &mut file)?;
-            let pairs = Coupling::of_circuit(&circuit).pairs();
-            let new_pairs = pairs
-                .iter()
-                .filter(|&&(a, b)| !self.pairs.allows(a, b))
-                .count();
-            Ok((counts(&circuit, gates), new_pairs as u64))
-        };
-        let (circuit, proof) = rayon::join(
-            || Staged::new(&path, write_circuit),
+    /// Stages the best checked graph. Also returns its counts and its new pairs of qubits.
+    fn stage_circuit(&self) -> anyhow::Result<(Staged, Counts, u64)> {
+        let (ledger, mut file) = (self.follower.ledger(), Staged::new(&self.path));
+        let (circuit, gates) = (
+            self.follower.chosen().circuit(ledger),
+            ledger.library().gate_set(),
+        );
+        let is_new = |&(a, b): &(u32, u32)| !self.pairs.allows(a, b);
+        let (written, (after, pairs)) = rayon::join(
+            || file.append(|mut out| Ok(write_qasm(&self.frame, &circuit, gates, &mut out)?)),
             || {
-                Staged::new(&path.with_extension("proof"), |file| {
-                    Ok(write_proof(ledger, chosen, file)?)
-                })
+                (
+                    counts(&circuit, gates),
+                    Coupling::of_circuit(&circuit).pairs(),
+                )
             },
         );
-        let ((circuit_file, (after, new_qubit_pairs)), (proof_file, proof)) = (circuit?, proof?);
+        written.map(|()| (file, after, pairs.into_iter().filter(is_new).count() as u64))
+    }
+
+    fn stage_proof(&self, draft: Draft, mut file: Staged) -> anyhow::Result<(Staged, Summary)> {
+        let (ledger, chosen) = (self.follower.ledger(), self.follower.chosen());
+        let summary = file.append(|out| Ok(draft.finish(ledger, chosen, out)?))?;
+        Ok((file, summary))
+    }
+
+    /// Writes the best checked graph and ends its proof. No page can be taken after this.
+    pub fn write(&mut self, stopped: StopReason, stale: bool) -> anyhow::Result<Finished> {
+        let ended = Err(anyhow!("the proof has been written"));
+        let (draft, file) = std::mem::replace(&mut self.proof, ended)?;
+        let (circuit, proof) =
+            rayon::join(|| self.stage_circuit(), || self.stage_proof(draft, file));
+        let ((circuit_file, after, new_qubit_pairs), (proof_file, proof)) = (circuit?, proof?);
         proof_file.commit()?;
         circuit_file.commit()?;
         let report = CircuitReport {

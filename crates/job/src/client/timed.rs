@@ -83,6 +83,7 @@ pub(super) async fn run(
             &inputs,
             session.options.threads,
             clustered,
+            session.options.rewrites.is_some(),
         ),
         part: Part {
             submitted_ms: unix_ms() - standing.elapsed().as_millis() as u64,
@@ -170,7 +171,13 @@ impl Job {
             submitted.is_none() && standing.job().is_some(),
         );
         if let Some((spec, search_end)) = &submitted {
-            let mut track = Track::new(&self.client, spec, &mut subject.follower, standing);
+            let mut track = Track::new(
+                &self.client,
+                spec,
+                &mut subject,
+                standing,
+                &self.session.desk,
+            );
             let ended = tokio::select! {
                 _ = timeout_at(cutoff.into(), track.follow(*search_end, self.timetable.poll)) => *search_end,
                 () = standing.interruption() => {
@@ -194,24 +201,31 @@ impl Job {
 
     async fn write(
         &self,
-        subject: Subject,
+        mut subject: Subject,
         spec: Option<GroupSpec>,
         stopped: StopReason,
         stale: bool,
     ) -> anyhow::Result<Finished> {
         let session = self.session.clone();
-        let writing = spawn_blocking(move || {
-            let mut finished = subject.write(&session.options.out, stopped, stale)?;
+        let write = move || {
+            let mut finished = subject.write(stopped, stale)?;
             if session.options.rewrites.is_some() {
                 finished.earnings = Earnings::of(&subject.follower)?;
             }
             anyhow::Ok((finished, subject))
-        });
-        let (stats, tallies) = match spec {
-            Some(spec) => counters(&self.client, &spec, self.spare_time()).await,
-            None => Default::default(),
         };
-        let (mut finished, subject) = writing.await??;
+        let writing = async {
+            let _core = self.session.desk.core().await;
+            spawn_blocking(write).await
+        };
+        let counting = async {
+            match &spec {
+                Some(spec) => counters(&self.client, spec, self.spare_time()).await,
+                None => Default::default(),
+            }
+        };
+        let (written, (stats, tallies)) = tokio::join!(writing, counting);
+        let (mut finished, subject) = written??;
         finished.count(&subject.follower, stats, tallies);
         spawn_blocking(move || drop(subject));
         Ok(finished)

@@ -1,17 +1,23 @@
 //! Keeps one circuit's follower up with the store.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use anyhow::Context;
 use futures_util::future::join_all;
+use regraft_check::Checker;
 use regraft_circuit::Cost;
 use regraft_node::{Client, GroupSpec};
-use regraft_store::Stats;
-use tokio::task::block_in_place;
+use regraft_store::{Follow, Stats};
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::{JoinSet, block_in_place};
 use tokio::time::{sleep_until, timeout_at};
 
 use super::Standing;
-use crate::Follower;
+use super::desk::Desk;
+use super::outcome::Subject;
+use crate::follower::CheckedPage;
 use crate::protocol::{Answer, Ask, Quote, Tally};
 use crate::service::{ask_node, ask_steward};
 
@@ -21,12 +27,41 @@ const SHORTEST_POLL: Duration = Duration::from_millis(10);
 /// How long a steward has to answer once search has ended.
 const QUOTE_PATIENCE: Duration = Duration::from_millis(80);
 
+/// How many pages are fetched ahead of the one that the follower is taking.
+const PAGES_AHEAD: usize = 2;
+
+/// A page that has been fetched, and whose rewrites are being checked.
+type Pending = oneshot::Receiver<anyhow::Result<CheckedPage>>;
+
+/// Fetches pages from `first` on while `pages` has room, and starts the check of each.
+async fn fetch_ahead(
+    (client, spec): (Client, GroupSpec),
+    checker: Arc<Checker>,
+    first: Follow,
+    pages: mpsc::Sender<Pending>,
+) {
+    let mut next = Some(first);
+    while let Some(follow) = next
+        && let Ok(room) = pages.reserve().await
+    {
+        let page = client.follow(&spec, follow).await;
+        next = page.as_ref().ok().and_then(|page| page.next);
+        let ((done, pending), checker) = (oneshot::channel(), checker.clone());
+        rayon::spawn(move || {
+            let check = || CheckedPage::new(&checker, page?);
+            let _abandoned = done.send(check());
+        });
+        room.send(pending);
+    }
+}
+
 /// One saved circuit, and the client's checked copy of it.
 pub(super) struct Track<'a> {
     client: &'a Client,
     spec: &'a GroupSpec,
-    follower: &'a mut Follower,
+    subject: &'a mut Subject,
     standing: &'a Standing,
+    desk: &'a Desk,
     /// What this circuit has added to the standing: two-qubit gates as last counted, and workers.
     shown: (i64, i64),
     /// When the last look began, if it left the follower with the best of a majority.
@@ -41,15 +76,17 @@ impl<'a> Track<'a> {
     pub fn new(
         client: &'a Client,
         spec: &'a GroupSpec,
-        follower: &'a mut Follower,
+        subject: &'a mut Subject,
         standing: &'a Standing,
+        desk: &'a Desk,
     ) -> Self {
-        let shown = (follower.cost().two_qubit, 0);
+        let shown = (subject.follower.cost().two_qubit, 0);
         Self {
             client,
             spec,
-            follower,
+            subject,
             standing,
+            desk,
             shown,
             fresh_from: None,
             promised: None,
@@ -60,23 +97,49 @@ impl<'a> Track<'a> {
     /// Reads the best selection, and checks the way to it. It may be dropped at any point.
     pub async fn look(&mut self) -> anyhow::Result<()> {
         let began = Instant::now();
-        let best = self.client.read_best(self.spec, self.follower.best()).await;
-        let mut next = self.follower.aim(best.rank);
-        self.fresh_from.take_if(|_| next.is_some());
-        while let Some(follow) = next {
-            let page = self.client.follow(self.spec, follow).await?;
-            next = block_in_place(|| self.follower.take(page))?;
-            self.show_cost();
+        let best = self
+            .client
+            .read_best(self.spec, self.subject.follower.best())
+            .await;
+        if let Some(first) = self.subject.follower.aim(best.rank) {
+            self.fresh_from = None;
+            self.catch_up(first).await?;
         }
         self.fresh_from = (!best.stale).then_some(began);
         Ok(())
+    }
+
+    /// Takes every page from `first` on. Fetching, replaying steps and placing diffs overlap.
+    async fn catch_up(&mut self, first: Follow) -> anyhow::Result<()> {
+        let (sender, mut pages) = mpsc::channel(PAGES_AHEAD);
+        let source = (self.client.clone(), self.spec.clone());
+        let checker = self.subject.follower.ledger().checker().clone();
+        // Dropping the set ends its task.
+        let mut fetcher = JoinSet::new();
+        fetcher.spawn(fetch_ahead(source, checker, first, sender));
+        loop {
+            let page = pages
+                .recv()
+                .await
+                .context("the pages end too soon")?
+                .await??;
+            let core = self.desk.core().await;
+            let next = block_in_place(|| self.subject.take(page))?;
+            drop(core);
+            self.show_cost();
+            if next.is_none() {
+                return Ok(());
+            }
+            // The next page may be ready already, and the caller's deadline must get its turn.
+            tokio::task::yield_now().await;
+        }
     }
 
     /// Whether the follower holds the best that was saved by `moment`, and knows of none better.
     pub fn is_fresh(&self, moment: Instant) -> bool {
         let is_level = self
             .promised
-            .is_none_or(|cost| self.follower.cost().two_qubit <= cost.two_qubit);
+            .is_none_or(|cost| self.subject.follower.cost().two_qubit <= cost.two_qubit);
         is_level && self.fresh_from.is_some_and(|from| from >= moment)
     }
 
@@ -97,8 +160,9 @@ impl<'a> Track<'a> {
             if let Err(cause) = self.look().await {
                 tracing::debug!(group = %self.spec.id, "cannot follow: {cause:#}");
             }
-            let level = quote
-                .is_some_and(|quote| self.is_fresh(began) && self.follower.cost() <= quote.cost);
+            let level = quote.is_some_and(|quote| {
+                self.is_fresh(began) && self.subject.follower.cost() <= quote.cost
+            });
             self.exhausted = level && quote.is_some_and(|quote| quote.exhausted);
             let deserted = asked >= search_end
                 && quote.is_some_and(|quote| quote.workers + quote.handovers == 0);
@@ -133,7 +197,7 @@ impl<'a> Track<'a> {
     }
 
     fn show_cost(&mut self) {
-        let cost = self.follower.cost().two_qubit;
+        let cost = self.subject.follower.cost().two_qubit;
         self.standing
             .removed
             .fetch_add(std::mem::replace(&mut self.shown.0, cost) - cost, Relaxed);
@@ -148,7 +212,7 @@ impl<'a> Track<'a> {
 
     /// Takes in what a dropped look had already checked.
     pub fn finish(mut self) {
-        if let Err(cause) = block_in_place(|| self.follower.move_up()) {
+        if let Err(cause) = block_in_place(|| self.subject.follower.move_up()) {
             tracing::warn!(group = %self.spec.id, "a selection was refused: {cause:#}");
         }
         self.show_cost();

@@ -1,0 +1,55 @@
+//! What the circuits of one client share: the output folder, the cores and the memory.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::Context;
+use regraft_check::Spill;
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+/// How much of all ledgers' entries stays in memory.
+const LEDGER_BYTES: usize = 256 << 20;
+/// How much memory all rewrites that are not yet in a proof file may take, and the bounds on one
+/// circuit's share. A small share makes short blocks, which pack badly.
+const WAITING_BYTES: usize = 256 << 20;
+const LEAST_SHARE_BYTES: usize = 1 << 20;
+const MOST_SHARE_BYTES: usize = 24 << 20;
+
+/// See the module.
+pub(super) struct Desk {
+    /// The folder for results and proofs.
+    pub out: PathBuf,
+    /// A file in `out` that has no name. The usual folder for such files is often in memory.
+    pub spill: Arc<Spill>,
+    /// How much of one circuit's rewrites may wait to be written.
+    pub waiting_bytes: usize,
+    /// Whether rewrites will be wanted again once they are in their proofs.
+    pub keeps_steps: bool,
+    cores: Semaphore,
+}
+
+impl Desk {
+    /// For so many `circuits` at once. `out` must exist.
+    pub fn new(
+        out: &Path,
+        circuits: usize,
+        cores: usize,
+        keeps_steps: bool,
+    ) -> anyhow::Result<Self> {
+        let file = tempfile::tempfile_in(out);
+        let file = file.with_context(|| format!("cannot write in {}", out.display()))?;
+        let share = WAITING_BYTES / circuits.max(1);
+        Ok(Self {
+            out: out.into(),
+            spill: Arc::new(Spill::new(LEDGER_BYTES, file)),
+            waiting_bytes: share.clamp(LEAST_SHARE_BYTES, MOST_SHARE_BYTES),
+            keeps_steps,
+            cores: Semaphore::new(cores),
+        })
+    }
+
+    /// Waits for a turn at checking or writing. More threads than cores would only take memory.
+    pub async fn core(&self) -> SemaphorePermit<'_> {
+        self.cores.acquire().await.expect("it is never closed")
+    }
+}
