@@ -43,7 +43,6 @@ pub struct Follower {
     /// Built when it is first needed, so that a job's start does not wait for it.
     chosen: OnceLock<Chosen>,
     root_cost: Cost,
-    /// Whether the ledger holds whole rewrites, and not just their outlines.
     keeps_steps: bool,
     /// The selections from the root to the one that `chosen` is.
     chain: Vec<Selection>,
@@ -72,6 +71,11 @@ impl Follower {
             best: None,
             ahead: Vec::new(),
         }
+    }
+
+    /// Whether the ledger holds whole rewrites, and not just their outlines.
+    pub(crate) fn keeps_steps(&self) -> bool {
+        self.keeps_steps
     }
 
     /// The checked history.

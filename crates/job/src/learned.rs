@@ -87,14 +87,14 @@ pub(crate) fn from_notes(checker: &Checker, notes: &[Vec<u8>]) -> Vec<Arc<Rewrit
     checked(checker, &chunks.concat())
 }
 
-/// Rewrites in the order of their first use, with the two-qubit gates that each has removed from a
+/// Encoded rewrites in the order of first use, with the two-qubit gates that each has removed from a
 /// job's results.
 #[derive(Default)]
-pub(crate) struct Earnings(IndexMap<RewriteId, (i64, Arc<Rewrite>)>);
+pub(crate) struct Earnings(IndexMap<RewriteId, (i64, Vec<u8>)>);
 
 impl Earnings {
-    /// The best of the rewrites in one result.
-    pub fn of(follower: &Follower) -> anyhow::Result<Self> {
+    /// The best of the rewrites in one result, as many as fit in `room_bytes`.
+    pub fn of(follower: &Follower, mut room_bytes: usize) -> anyhow::Result<Self> {
         let ledger = follower.ledger();
         let mut gains = vec![None; ledger.rewrite_count() as usize];
         for diff in follower.chosen().diffs() {
@@ -106,14 +106,20 @@ impl Earnings {
             .filter_map(|(index, gain)| Some((index, gain?)))
             .collect();
         earners.sort_by_key(|&(_, gain)| Reverse(gain));
-        earners.truncate(MAX_FROM_CIRCUIT);
-        earners.sort_unstable();
-        let mut earnings = Self::default();
-        for (index, gain) in earners {
-            let rewrite = ledger.rewrite(RewriteIx(index))?;
-            earnings.0.insert(rewrite.id(), (gain, rewrite));
+        let mut kept = Vec::new();
+        for (index, gain) in earners.into_iter().take(MAX_FROM_CIRCUIT) {
+            let bytes = ledger.rewrite_bytes(RewriteIx(index))?;
+            if bytes.len() > MAX_REWRITE_BYTES {
+                continue;
+            }
+            let Some(left) = room_bytes.checked_sub(bytes.len()) else {
+                break;
+            };
+            room_bytes = left;
+            kept.push((index, (ledger.rewrite_id(RewriteIx(index))?, (gain, bytes))));
         }
-        Ok(earnings)
+        kept.sort_unstable_by_key(|&(index, _)| index);
+        Ok(Self(kept.into_iter().map(|(_, earner)| earner).collect()))
     }
 
     /// Adds another result's.
@@ -132,22 +138,21 @@ impl Earnings {
     ) -> anyhow::Result<()> {
         let mut all: IndexMap<_, _> = earlier
             .iter()
-            .map(|rewrite| (rewrite.id(), (-1, rewrite.clone())))
+            .filter_map(|rewrite| Some((rewrite.id(), (-1, encoded(rewrite)?))))
             .collect();
         all.extend(self.0);
         let mut ranked: Vec<_> = all.values().enumerate().collect();
         ranked.sort_by_key(|(_, (gain, _))| Reverse(*gain));
         let mut room = MAX_FILE_BYTES;
-        let mut kept: Vec<(usize, Vec<u8>)> = (ranked.into_iter())
-            .filter_map(|(place, (_, rewrite))| Some((place, encoded(rewrite)?)))
-            .map_while(|(place, bytes)| {
+        let mut kept: Vec<(usize, &[u8])> = (ranked.into_iter())
+            .map_while(|(place, (_, bytes))| {
                 room = room.checked_sub(bytes.len())?;
-                Some((place, bytes))
+                Some((place, &bytes[..]))
             })
             .collect();
         kept.sort_unstable();
         let mut bytes = [MAGIC, &checker.library().id().0].concat();
-        kept.iter().for_each(|(_, rewrite)| bytes.extend(rewrite));
+        kept.iter().for_each(|(_, rewrite)| bytes.extend(*rewrite));
         files::replace(path, &bytes)
     }
 }

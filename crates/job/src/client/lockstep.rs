@@ -14,7 +14,6 @@ use super::inputs::InputFile;
 use super::outcome::{Finished, Outcome, Subject, failure};
 use crate::Steward;
 use crate::follower::CheckedPage;
-use crate::learned::Earnings;
 use crate::protocol::{LeaseAsk, Progress, Tally, Work};
 use crate::report::StopReason;
 
@@ -58,7 +57,6 @@ fn see_through(
         next = subject.take(CheckedPage::new(&session.checker, page)?)?;
     }
     let mut finished = subject.write(stopped?, false)?;
-    finished.earnings = Earnings::of(&subject.follower)?;
     bench.tally.gain = bench.steward.gain();
     finished.count(&subject.follower, bench.replica.stats(), vec![bench.tally]);
     (finished.workers, finished.report.search_seconds) = (Vec::new(), None);

@@ -171,7 +171,10 @@ impl Subject {
         Ok(Finished {
             report,
             workers: Vec::new(),
-            earnings: Earnings::default(),
+            earnings: match self.follower.keeps_steps() {
+                true => Earnings::of(&self.follower, self.waiting_bytes)?,
+                false => Earnings::default(),
+            },
         })
     }
 }

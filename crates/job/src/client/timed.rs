@@ -18,7 +18,7 @@ use super::outcome::{Finished, Outcome, Subject, failure};
 use super::timetable::Timetable;
 use super::track::{Track, counters};
 use crate::announcement::{Announcement, Entry, Part, unix_ms};
-use crate::learned::{self, Earnings};
+use crate::learned;
 use crate::report::{Report, Sample, StopReason};
 
 /// How long a cluster has to show that it is there.
@@ -206,14 +206,7 @@ impl Job {
         stopped: StopReason,
         stale: bool,
     ) -> anyhow::Result<Finished> {
-        let session = self.session.clone();
-        let write = move || {
-            let mut finished = subject.write(stopped, stale)?;
-            if session.options.rewrites.is_some() {
-                finished.earnings = Earnings::of(&subject.follower)?;
-            }
-            anyhow::Ok((finished, subject))
-        };
+        let write = move || anyhow::Ok((subject.write(stopped, stale)?, subject));
         let writing = async {
             let _core = self.session.desk.core().await;
             spawn_blocking(write).await
