@@ -5,9 +5,12 @@
 //! few seconds, and `fuzz/run` hands the same targets to libFuzzer.
 
 mod bytes;
+mod jobs;
 mod lease;
+mod log;
 mod replica;
 mod sample;
+mod script;
 mod text;
 
 /// One parser or decoder, and its properties.
@@ -40,4 +43,9 @@ pub const TARGETS: &[Target] = targets![
     replica::response: response_seeds,
     lease::lease: lease_seeds,
     replica::peer: peer_seeds,
+    replica::connection: connection_seeds,
+    log::log: log_seeds,
+    jobs::catalogue: catalogue_seeds,
+    jobs::announcement: announcement_seeds,
+    jobs::rewrites: rewrites_seeds,
 ];

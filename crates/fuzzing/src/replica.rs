@@ -2,50 +2,41 @@
 
 use std::sync::{Arc, LazyLock};
 
-use regraft_circuit::codec::{Reader, put_bytes};
+pub use regraft_node::fuzz::connection;
 use regraft_store::{
     Batch, Config, Follow, GroupId, Input, Libraries, Limits, MemoryDisk, Message, Output, Record,
-    Replica, Request, Response, Seat, StartId, Token, Wire,
+    Replica, Request, Response, Seat, StartId, Stop, Token, Wire,
 };
 
 use crate::sample::SAMPLE;
+use crate::script::{messages, script};
 
 const SEATS: u8 = 3;
 
 static LIBRARIES: LazyLock<Arc<Libraries>> = LazyLock::new(Arc::default);
 
 /// The sample's group, and the batches that give it its root.
-static GROUP: LazyLock<(GroupId, Vec<Batch>)> = LazyLock::new(|| {
+pub static GROUP: LazyLock<(GroupId, Vec<Batch>)> = LazyLock::new(|| {
     let (library, circuit) = (SAMPLE.checker.library(), SAMPLE.ledger.root());
     Input {
         library,
         circuit,
-        frame: &[],
+        frame: &SAMPLE.frame,
         coupling: None,
     }
     .pack([0; 16])
 });
 
-/// Inputs here are lists of messages, each after its length.
-fn script(messages: impl IntoIterator<Item = Vec<u8>>) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    messages
-        .into_iter()
-        .for_each(|message| put_bytes(&mut bytes, &message));
-    bytes
-}
-
 fn decoded<T: Wire>(script: &[u8]) -> impl Iterator<Item = T> {
-    let mut reader = Reader::new(script);
-    std::iter::from_fn(move || reader.bytes().ok()).filter_map(|bytes| T::from_bytes(bytes).ok())
+    messages(script).filter_map(|bytes| T::from_bytes(bytes).ok())
 }
 
-fn root_requests() -> impl Iterator<Item = Request> {
+pub fn root_requests() -> impl Iterator<Item = Request> {
     GROUP.1.iter().cloned().map(Request::Save)
 }
 
 /// Saves the sample's records, and reads in every way.
-fn requests() -> Vec<Request> {
+pub fn requests() -> Vec<Request> {
     let diffs = Batch::of_diffs(&SAMPLE.diffs, |_| false);
     let records = [
         Record::Selection(SAMPLE.selection.clone().into()),
@@ -74,23 +65,30 @@ fn requests() -> Vec<Request> {
         .collect()
 }
 
-/// The answers of a lone replica that holds the root. No request may stop it.
-fn serve(requests: impl IntoIterator<Item = Request>) -> Vec<Response> {
-    let (mut replica, mut responses) = (Replica::in_memory(GROUP.0, LIBRARIES.clone()), Vec::new());
-    for (request, number) in root_requests().chain(requests).zip(0..) {
+/// A lone replica's answers to `requests`.
+pub fn answers(
+    replica: &mut Replica,
+    requests: impl IntoIterator<Item = Request>,
+) -> Result<Vec<Response>, Stop> {
+    let mut responses = Vec::new();
+    for (request, number) in requests.into_iter().zip(0..) {
         replica.request(Token(number), request);
         replica.tick(500 * number);
-        replica.sync().expect("no request stops a replica");
-        responses.extend(
-            replica
-                .take_outputs()
-                .into_iter()
-                .filter_map(|output| match output {
-                    Output::Reply(_, response) => Some(response),
-                    Output::Send(..) => None,
-                }),
-        );
+        replica.sync()?;
+        for output in replica.take_outputs() {
+            if let Output::Reply(_, response) = output {
+                responses.push(response);
+            }
+        }
     }
+    Ok(responses)
+}
+
+/// The answers of a lone replica that holds the root. No request may stop it.
+fn serve(requests: impl IntoIterator<Item = Request>) -> Vec<Response> {
+    let mut replica = Replica::in_memory(GROUP.0, LIBRARIES.clone());
+    let mut responses =
+        answers(&mut replica, root_requests().chain(requests)).expect("no request stops a replica");
     replica.snapshot().expect("the best can be read");
     responses.split_off(GROUP.1.len())
 }
@@ -123,15 +121,19 @@ pub fn response(bytes: &[u8]) -> bool {
     true
 }
 
-fn founded(seat: u8) -> Replica {
-    let config = Config {
+pub fn config(seat: u8, seats: u8, start: StartId) -> Config {
+    Config {
         group: GROUP.0,
         seat: Seat(seat),
-        size: SEATS.into(),
-        start: StartId(seat.into()),
+        size: seats.into(),
+        start,
         libraries: LIBRARIES.clone(),
         limits: Limits::default(),
-    };
+    }
+}
+
+fn founded(seat: u8) -> Replica {
+    let config = config(seat, SEATS, StartId(seat.into()));
     let mut replica = Replica::open(config, Box::new(MemoryDisk)).expect("an empty disk opens");
     replica.request(
         Token(0),
@@ -170,4 +172,10 @@ pub fn peer(bytes: &[u8]) -> bool {
         replica.take_outputs();
     }
     replica.best().is_some()
+}
+
+pub fn connection_seeds() -> Vec<Vec<u8>> {
+    let message = decoded(&peer_seeds()[0]).last().expect("a peer is heard");
+    let (request, response) = (requests().remove(0), serve(requests()).remove(0));
+    regraft_node::fuzz::connection_seeds(request, response, message)
 }

@@ -9,7 +9,7 @@ use regraft_rules::{Library, RuleIx};
 
 pub const RULES: &str = include_str!("../seeds/small.rules");
 
-const INPUT: &str = r#"OPENQASM 2.0; include "qelib1.inc"; qreg q[3];
+pub const INPUT: &str = r#"OPENQASM 2.0; include "qelib1.inc"; qreg q[3];
     rz(0.3) q[0]; cx q[0],q[1]; cx q[0],q[2]; cx q[0],q[1]; t q[0]; x q[1]; h q[1]; h q[1]; rz(sqrt(2)) q[1];"#;
 
 /// Rules and anchors: a `cx` pair cancels across a third, and two rotations merge across that; an
@@ -19,6 +19,8 @@ const FLIP: RuleIx = RuleIx(3);
 
 pub struct Sample {
     pub checker: Arc<Checker>,
+    /// The input's frame, encoded.
+    pub frame: Vec<u8>,
     pub ledger: Ledger,
     pub chosen: Chosen,
     pub output: Circuit,
@@ -30,7 +32,9 @@ pub static SAMPLE: LazyLock<Sample> = LazyLock::new(|| build().expect("the sampl
 
 fn build() -> Result<Sample, Box<dyn std::error::Error>> {
     let library = Arc::new(Library::parse(RULES)?);
-    let input = Arc::new(read_qasm(INPUT.as_bytes(), library.gate_set())?.circuit);
+    let program = read_qasm(INPUT.as_bytes(), library.gate_set())?;
+    let (input, mut frame) = (Arc::new(program.circuit), Vec::new());
+    program.frame.encode(&mut frame);
     let checker = Arc::new(Checker::new(library.clone()));
     let mut ledger = Ledger::new(checker.clone(), input.clone(), None, MemoryShelf::default());
     let mut diffs: Vec<Placed> = Vec::new();
@@ -90,6 +94,7 @@ fn build() -> Result<Sample, Box<dyn std::error::Error>> {
     Ok(Sample {
         output: chosen.circuit(&ledger),
         checker,
+        frame,
         ledger,
         chosen,
         diffs,

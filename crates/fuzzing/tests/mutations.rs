@@ -7,7 +7,13 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use regraft_fuzzing::{TARGETS, Target};
 
-const ROUNDS: u64 = 3_000;
+fn rounds(target: &Target) -> u64 {
+    match target.name {
+        // These run a whole node or job for each input.
+        "announcement" | "catalogue" | "rewrites" => 200,
+        _ => 3_000,
+    }
+}
 
 fn mutate(bytes: &mut Vec<u8>, rng: &mut StdRng) {
     let mut span = || {
@@ -33,8 +39,8 @@ fn exercise(target: &Target) {
         seeds.iter().all(|seed| (target.run)(seed)),
         "{name} refuses a seed"
     );
-    let mut accepted = 0;
-    for round in 0..ROUNDS {
+    let (rounds, mut accepted) = (rounds(target), 0);
+    for round in 0..rounds {
         let rng = &mut StdRng::seed_from_u64(round);
         let mut bytes = seeds.choose(rng).unwrap().clone();
         (0..rng.random_range(1..4)).for_each(|_| mutate(&mut bytes, rng));
@@ -44,8 +50,8 @@ fn exercise(target: &Target) {
         );
     }
     assert!(
-        0 < accepted && accepted < ROUNDS,
-        "{name} accepts {accepted} of {ROUNDS}"
+        0 < accepted && accepted < rounds,
+        "{name} accepts {accepted} of {rounds}"
     );
 }
 

@@ -23,3 +23,5 @@ pub use host::{GroupHandle, Host, Service, StartError};
 pub use protocol::Error;
 pub use status::{GroupStatus, NodeStatus, Reading};
 pub use transport::MAX_MESSAGE_BYTES;
+#[doc(hidden)]
+pub use transport::fuzz;

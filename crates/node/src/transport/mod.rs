@@ -5,6 +5,7 @@
 //! Neither knows what the bytes mean.
 
 mod frame;
+pub mod fuzz;
 mod link;
 mod outbox;
 mod pulse;
