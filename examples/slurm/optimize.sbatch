@@ -18,15 +18,9 @@ out=${2:?usage: optimize.sbatch INPUT OUT [TIME]}
 time=${3:-20m}
 
 dir=$(mktemp -d "$PWD/regraft-cluster.XXXXXX")
-data=${TMPDIR:-/tmp}/regraft-$SLURM_JOB_ID
-on_each_machine() {
-    # The loss of one machine or node must not end the others.
-    srun --overlap --ntasks-per-node 1 --cpu-bind none --no-kill --kill-on-bad-exit=0 --wait 0 "$@"
-}
 stop() {
-    scancel --signal TERM "$SLURM_JOB_ID" || true
+    scancel --quiet --signal TERM "$SLURM_JOB_ID" || true
     wait
-    on_each_machine rm -rf "$data" || true
     rm -rf "$dir"
 }
 trap stop EXIT
@@ -40,9 +34,21 @@ if [ "$SLURM_JOB_NUM_NODES" -gt 1 ]; then
 fi
 regraft cluster init --hosts "$dir/hosts" --dir "$dir"
 
-# shellcheck disable=SC2016 # Each machine expands these for itself.
-on_each_machine bash -c 'exec regraft node --cluster "$0" --name "$SLURMD_NODENAME" --data "$1/$SLURMD_NODENAME"' \
-    "$dir/cluster.toml" "$data" &
+# Slurm runs `clean` on each machine when its node ends, even after `scancel` or at the time limit.
+export REGRAFT_DATA=${TMPDIR:-/tmp}/regraft-$SLURM_JOB_ID
+cat >"$dir/clean" <<'END'
+#!/bin/sh
+rm -rf "${REGRAFT_DATA:?}-$SLURMD_NODENAME"
+END
+chmod +x "$dir/clean"
 
-regraft status --cluster "$dir/cluster.toml" --wait 2m
-regraft optimize "$input" --cluster "$dir/cluster.toml" --time "$time" --out "$out"
+# The loss of one machine or node must not end the others, nor the job.
+# shellcheck disable=SC2016 # Each machine expands these for itself.
+srun --overlap --ntasks-per-node 1 --cpu-bind none --no-kill --kill-on-bad-exit=0 --wait 0 --task-epilog "$dir/clean" \
+    bash -c 'exec regraft node --cluster "$0" --name "$SLURMD_NODENAME" --data "$REGRAFT_DATA-$SLURMD_NODENAME"' \
+    "$dir/cluster.toml" &
+regraft status --cluster "$dir/cluster.toml" --wait 2m || echo "going on with the nodes that are ready" >&2
+
+# In the background, so that after `scancel` the trap waits while it writes its checked best so far.
+regraft optimize "$input" --cluster "$dir/cluster.toml" --time "$time" --out "$out" &
+wait $!
