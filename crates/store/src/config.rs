@@ -44,6 +44,8 @@ pub struct Limits {
     pub max_retry_ms: u64,
     /// How often a group in which all agree speaks, so that a wiped node learns of it.
     pub heartbeat_ms: u64,
+    /// How long the history is unused before the replica [sleeps](crate::Replica::sleep), if ever.
+    pub sleep_ms: Option<u64>,
 }
 
 impl Default for Limits {
@@ -58,6 +60,7 @@ impl Default for Limits {
             retry_ms: 40,
             max_retry_ms: 4_000,
             heartbeat_ms: 120_000,
+            sleep_ms: None,
         }
     }
 }

@@ -111,7 +111,7 @@ impl Log {
         self.end
     }
 
-    /// Every entry of a log that has just been opened, each with the position after it.
+    /// Every entry of a log that is all in its file, each with the position after it.
     pub fn entries(&self) -> impl Iterator<Item = io::Result<(Arc<Entry>, Position)>> {
         let mut at = self.signposts.first().map_or(self.end, |first| first.0);
         std::iter::from_fn(move || {
@@ -179,7 +179,8 @@ impl Log {
         self.end.pass(payload.len(), checksum);
     }
 
-    fn write(&mut self) -> io::Result<()> {
+    /// Puts all events in the file, without a sync.
+    pub fn write(&mut self) -> io::Result<()> {
         let pending = std::mem::take(&mut self.pending);
         if pending.is_empty() {
             Ok(())

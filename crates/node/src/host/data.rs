@@ -1,5 +1,6 @@
 //! A node's data folder: a lock, the name of its owner, and a folder for each replica.
 
+use std::cmp::Reverse;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -59,13 +60,16 @@ impl DataFolder {
         })
     }
 
-    /// The groups that have a folder here with an intact listing.
+    /// The groups that have a folder here with an intact listing, the newest first.
     pub fn listings(&self) -> io::Result<Vec<Listing>> {
         let mut listings = Vec::new();
         for entry in fs::read_dir(&self.groups)? {
-            listings.extend(read_listing(&entry?.path()));
+            let folder = entry?.path();
+            let made = fs::metadata(folder.join(LISTING_FILE)).and_then(|file| file.modified());
+            listings.extend(made.ok().zip(read_listing(&folder)));
         }
-        Ok(listings)
+        listings.sort_by_key(|(made, _)| Reverse(*made));
+        Ok(listings.into_iter().map(|(_, listing)| listing).collect())
     }
 
     /// The folder of a group's replica, made if need be.

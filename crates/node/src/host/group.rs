@@ -74,6 +74,8 @@ impl GroupHandle {
             peers,
             callers: HashMap::new(),
             next_token: 0,
+            epoch: Instant::now(),
+            introduced: false,
         };
         (group, driver)
     }
@@ -109,9 +111,16 @@ impl GroupHandle {
     }
 
     /// Reads the replica. It blocks for the replica's current round, and the replica does nothing
-    /// meanwhile, so keep `read` short and off async threads. A failed disk stops the node.
+    /// meanwhile, so keep `read` short and off async threads. A replica that sleeps is woken,
+    /// which takes about as long as a start. A failed disk stops the node.
     pub fn with<T>(&self, read: impl FnOnce(&mut Replica) -> Result<T, Stop>) -> Result<T, Error> {
-        let outcome = read(self.0.replica.lock().as_mut().ok_or(Error::Deleted)?);
+        let mut guard = self.0.replica.lock();
+        let replica = guard.as_mut().ok_or(Error::Deleted)?;
+        if replica.is_asleep() {
+            let _ = self.inbox().push(Input::Woken);
+        }
+        let outcome = replica.wake().and_then(|()| read(replica));
+        drop(guard);
         outcome.map_err(|stop| {
             self.0.host.fail(self.id(), &stop);
             Error::Deleted
@@ -165,6 +174,15 @@ impl GroupHandle {
         }
     }
 
+    #[cfg(test)]
+    pub(super) fn is_dormant(&self) -> bool {
+        self.0
+            .replica
+            .lock()
+            .as_ref()
+            .is_some_and(Replica::is_dormant)
+    }
+
     pub(super) fn inbox(&self) -> &Inbox {
         &self.0.inbox
     }
@@ -178,14 +196,29 @@ pub(super) struct Driver {
     peers: Vec<Option<Arc<Link>>>,
     callers: HashMap<Token, oneshot::Sender<Response>>,
     next_token: u64,
+    epoch: Instant,
+    introduced: bool,
+}
+
+/// Why a driver has let go of its thread.
+pub(super) enum Pause {
+    /// There is nothing to do until the next input.
+    Dormant,
+    Closed,
 }
 
 impl Driver {
-    /// Runs `replica` until its inbox is closed.
-    pub fn run(&mut self, replica: Replica) -> Result<(), Stop> {
-        let shared = self.group.0.clone();
-        *shared.replica.lock() = Some(replica);
-        let epoch = Instant::now();
+    pub fn group(&self) -> &GroupHandle {
+        &self.group
+    }
+
+    pub fn install(&self, replica: Replica) {
+        *self.group.0.replica.lock() = Some(replica);
+    }
+
+    /// Runs the replica that was installed, until it is dormant or its inbox is closed.
+    pub fn run(&mut self) -> Result<Pause, Stop> {
+        let (shared, epoch) = (self.group.0.clone(), self.epoch);
         let mut deadline = epoch;
         while let Some(inputs) = shared.inbox.take_round(deadline) {
             let (began, crowded) = (Instant::now(), inputs.len() >= CROWDED_ROUND);
@@ -200,19 +233,23 @@ impl Driver {
             }
             self.send_outputs(replica);
             replica.sync()?;
-            let began_serving = self.publish_status(replica);
+            let is_wanted = self.publish_status(replica).is_serving() && !replica.is_asleep();
             self.send_outputs(replica);
             let pause = Duration::from_millis(replica.next_tick_ms().saturating_sub(now_ms));
             deadline = epoch + Duration::from_millis(now_ms) + pause.min(MAX_SLEEP);
+            let is_dormant = replica.is_dormant();
             MutexGuard::unlock_fair(guard);
-            if began_serving {
+            if is_wanted && !std::mem::replace(&mut self.introduced, true) {
                 shared.host.introduce(&self.group);
+            }
+            if is_dormant {
+                return Ok(Pause::Dormant);
             }
             if crowded && shared.host.network().is_some() && !shared.inbox.is_backed_up() {
                 std::thread::sleep(CROWDED_PACE.saturating_sub(began.elapsed()));
             }
         }
-        Ok(())
+        Ok(Pause::Closed)
     }
 
     fn feed(&mut self, replica: &mut Replica, input: Input) {
@@ -225,6 +262,7 @@ impl Driver {
             }
             Input::Message(message) => replica.receive(message),
             Input::Nudge(seat) => replica.nudge(seat),
+            Input::Woken => {}
         }
     }
 
@@ -247,28 +285,22 @@ impl Driver {
         }
     }
 
-    /// Tells whether the replica has just begun to serve.
-    fn publish_status(&self, replica: &Replica) -> bool {
+    fn publish_status(&self, replica: &Replica) -> GroupStatus {
         let old = self.group.status();
-        let input_cost = || {
-            replica
-                .origin()
-                .map(|origin| origin.library.gate_set().cost_of(&origin.circuit))
-        };
         let mut stats = replica.stats();
         stats.pushed_back += self.group.inbox().pushed_back();
         let new = GroupStatus {
             id: old.id,
             ready: replica.is_ready(),
             version: replica.version(),
-            input_cost: old.input_cost.or_else(input_cost),
+            input_cost: replica.input_cost(),
             best: replica.best(),
             stats,
         };
         if new != old {
             self.status.send_replace(new);
         }
-        new.is_serving() && !old.is_serving()
+        new
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 use regraft_store::{Message, Refusal, Request, Response, Seat};
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 
 use crate::Error;
 
@@ -16,6 +16,8 @@ pub(super) enum Input {
     Message(Message),
     /// The peer in this seat has become reachable.
     Nudge(Seat),
+    /// The replica has been woken, and its timers must run again.
+    Woken,
 }
 
 /// How much a lane may hold, and how much of it one round takes, by weight. Each is passed by at
@@ -61,7 +63,7 @@ impl Input {
     fn lane(&self) -> usize {
         match self {
             Self::Request(request, _) if request.is_urgent() => URGENT,
-            Self::Message(_) | Self::Nudge(_) => PEERS,
+            Self::Message(_) | Self::Nudge(_) | Self::Woken => PEERS,
             Self::Request(Request::Save(_), _) => BULK,
             Self::Request(..) => PAGES,
         }
@@ -76,7 +78,7 @@ impl Input {
                     _,
                 ) => PAGE_WEIGHT,
                 Self::Message(message) => message.weight(),
-                Self::Request(..) | Self::Nudge(_) => 0,
+                Self::Request(..) | Self::Nudge(_) | Self::Woken => 0,
             }
     }
 }
@@ -97,7 +99,15 @@ pub(super) struct Inbox {
     /// `None` once closed.
     lanes: Mutex<Option<[Lane; 4]>>,
     filled: Condvar,
+    /// Does for a task what `filled` does for a thread.
+    stirred: Notify,
     pushed_back: AtomicU64,
+}
+
+fn is_idle(lanes: &Option<[Lane; 4]>) -> bool {
+    lanes
+        .as_ref()
+        .is_some_and(|lanes| lanes.iter().all(|lane| lane.inputs.is_empty()))
 }
 
 impl Inbox {
@@ -105,6 +115,7 @@ impl Inbox {
         Self {
             lanes: Mutex::new(Some(Default::default())),
             filled: Condvar::new(),
+            stirred: Notify::new(),
             pushed_back: AtomicU64::new(0),
         }
     }
@@ -134,19 +145,15 @@ impl Inbox {
             weight,
             since: now,
         });
-        self.filled.notify_one();
+        self.notify();
         Ok(())
     }
 
     /// Takes one round's inputs, waiting for the first until `deadline`. `None` once closed.
     pub fn take_round(&self, deadline: Instant) -> Option<Vec<Input>> {
         let mut lanes = self.lanes.lock();
-        let is_idle = |lanes: &mut Option<[Lane; 4]>| {
-            lanes
-                .as_ref()
-                .is_some_and(|lanes| lanes.iter().all(|lane| lane.inputs.is_empty()))
-        };
-        self.filled.wait_while_until(&mut lanes, is_idle, deadline);
+        self.filled
+            .wait_while_until(&mut lanes, |lanes| is_idle(lanes), deadline);
         let mut round = Vec::new();
         for (lane, quota) in lanes.as_mut()?.iter_mut().zip(&LANES) {
             let before = lane.weight;
@@ -158,6 +165,13 @@ impl Inbox {
             }
         }
         Some(round)
+    }
+
+    /// Waits until there is an input, or the inbox is closed.
+    pub async fn stirred(&self) {
+        while is_idle(&self.lanes.lock()) {
+            self.stirred.notified().await;
+        }
     }
 
     /// Whether some lane holds more than the next round will take.
@@ -175,7 +189,12 @@ impl Inbox {
     /// Drops all that waits, and ends the thread's loop.
     pub fn close(&self) {
         *self.lanes.lock() = None;
+        self.notify();
+    }
+
+    fn notify(&self) {
         self.filled.notify_one();
+        self.stirred.notify_one();
     }
 }
 

@@ -4,9 +4,11 @@ mod data;
 mod group;
 mod inbox;
 mod serve;
+#[cfg(test)]
+mod tests;
+mod threads;
 
 use std::collections::{HashMap, HashSet};
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
@@ -14,9 +16,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
-use regraft_store::{
-    Config, GroupId, Libraries, Limits, Refusal, Replica, Request, Seat, StartId, Stop,
-};
+use regraft_store::{GroupId, Libraries, Refusal, Request, StartId, Stop};
 use tokio::sync::watch;
 
 pub use group::GroupHandle;
@@ -27,10 +27,12 @@ use crate::network::Network;
 use crate::protocol::{Answer, Call};
 use crate::{Catalogue, Client, Error, GroupSpec, Listing, NodeName, NodeStatus, Reading};
 use data::DataFolder;
+use threads::Opening;
 
 /// What runs on top of a node's replicas. No method may block.
 pub trait Service: Send + Sync + 'static {
-    /// Says, once, that a circuit's replica has caught up and holds the saved input.
+    /// Says, once, that a circuit's replica has caught up and holds the saved input. Of a
+    /// replica that began asleep, it is said only when the replica or the service is first needed.
     fn group_ready(&self, group: GroupHandle);
 
     /// Says that a group's job was deleted, or its replica has stopped. Its handle answers
@@ -44,7 +46,7 @@ pub trait Service: Send + Sync + 'static {
     fn readings(&self) -> Vec<Reading>;
 }
 
-/// One node's replicas, each on a thread of its own.
+/// One node's replicas, each on a thread of its own while it is in use.
 #[derive(Clone)]
 pub struct Host(Arc<Shared>);
 
@@ -100,11 +102,14 @@ impl Host {
             stopped: watch::Sender::new(None),
         }));
         let spec = host.0.connections.catalogue_spec.clone();
-        host.open(&Listing {
-            job: String::new(),
-            name: "catalogue".into(),
-            spec,
-        });
+        host.open(
+            &Listing {
+                job: String::new(),
+                name: "catalogue".into(),
+                spec,
+            },
+            Opening::Awake,
+        );
         host
     }
 
@@ -220,7 +225,7 @@ impl Host {
         let outcome = match call {
             Call::Start => Ok(Answer::Start(self.0.start)),
             Call::Found(listing, starts) => {
-                self.open(&listing);
+                self.open(&listing, Opening::Awake);
                 self.request(listing.spec.id, Request::Found(starts)).await
             }
             Call::Store(group, request) => self.request(group, request).await,
@@ -232,6 +237,8 @@ impl Host {
             Call::Serving(group) => Ok(Answer::Serving(self.group(group)?.status().is_serving())),
             Call::Service(group, request) => {
                 let service = self.service().ok_or(Refusal::Unknown)?;
+                let serving = self.group(group).ok().filter(|at| at.status().is_serving());
+                serving.iter().for_each(|group| self.introduce(group));
                 Ok(Answer::Service(service.call(group, request).await))
             }
             Call::Status => Ok(Answer::Status(self.status())),
@@ -287,13 +294,13 @@ impl Host {
             if deleted {
                 self.delete(listing.spec.id)
             } else {
-                self.open(&listing)
+                self.open(&listing, Opening::Awake)
             }
         }
     }
 
     /// Starts this node's replica of a group, unless it has none, runs it already or deleted it.
-    fn open(&self, listing: &Listing) {
+    fn open(&self, listing: &Listing, opening: Opening) {
         let id = listing.spec.id;
         let Some(seat) = listing
             .spec
@@ -306,57 +313,22 @@ impl Host {
         if groups.open.contains_key(&id) || groups.deleted.contains(&id) || self.is_stopped() {
             return;
         }
-        let (group, mut driver) = GroupHandle::new(self.clone(), listing.clone(), seat);
-        groups.open.insert(id, group.clone());
+        let (group, driver) = GroupHandle::new(self.clone(), listing.clone(), seat);
+        groups.open.insert(id, group);
         for peer in &listing.spec.replicas {
             if groups.watched.insert(peer.clone()) {
                 self.nudge_on_return(peer);
             }
         }
         drop(groups);
-        let host = self.clone();
-        let run = move || {
-            let run = || driver.run(host.open_replica(group.listing(), seat)?);
-            match catch_unwind(AssertUnwindSafe(run)) {
-                Ok(Ok(())) => {}
-                Ok(Err(stop)) => host.fail(id, &stop),
-                Err(_) => host.stop(format!("replica of {id} panicked")),
-            }
-            drop(driver);
-            if host.0.groups.lock().deleted.contains(&id) {
-                host.remove_folder(id);
-            }
-        };
-        if let Err(cause) = std::thread::Builder::new()
-            .name("replica".into())
-            .spawn(run)
-        {
-            self.stop(format!("cannot start a thread: {cause}"));
-        }
+        self.drive(driver, Some(opening));
     }
 
-    fn open_replica(&self, listing: &Listing, seat: Seat) -> Result<Replica, Stop> {
-        let (group, libraries) = (listing.spec.id, self.0.libraries.clone());
-        let Some(data) = &self.0.data else {
-            return Ok(Replica::in_memory(group, libraries));
-        };
-        let (size, start) = (listing.spec.replicas.len(), self.0.start);
-        let config = Config {
-            group,
-            seat,
-            size,
-            start,
-            libraries,
-            limits: Limits::default(),
-        };
-        Replica::open(config, Box::new(data.folder(listing)?))
-    }
-
-    /// Hands a group that has begun to serve to the service.
+    /// Hands a group that has begun to serve to the service, unless that has been done.
     fn introduce(&self, group: &GroupHandle) {
         let service = {
             let mut plug = self.0.plug.lock();
-            if self.group(group.id()).is_err() {
+            if self.group(group.id()).is_err() || plug.ready.contains_key(&group.id()) {
                 return;
             }
             plug.ready.insert(group.id(), group.clone());

@@ -15,6 +15,7 @@ use tokio::time::{sleep, timeout};
 use super::Host;
 use super::data::DataFolder;
 use super::inbox::Input;
+use super::threads::Opening;
 use crate::cluster::Role;
 use crate::network::Network;
 use crate::protocol::{Call, Outcome, PeerMessage};
@@ -29,6 +30,8 @@ const MIN_POLL: Duration = Duration::from_millis(10);
 const CATALOGUE_WAIT: Duration = Duration::from_secs(15);
 /// Long enough that a read which is held is not sent to a second replica.
 const POLL_PATIENCE: Duration = CATALOGUE_WAIT.saturating_mul(4);
+/// How many of its newest groups a node that starts keeps in memory.
+const AWAKE_AT_START: usize = if cfg!(test) { 1 } else { 16 };
 /// Room for every node of a large cluster to connect at once.
 const LISTEN_BACKLOG: u32 = 4096;
 /// The longest that a call holds its place on a connection.
@@ -61,7 +64,17 @@ impl Host {
         let circuits = listings
             .iter()
             .filter(|listing| listing.spec.id != GroupId::CATALOGUE);
-        circuits.for_each(|listing| host.open(listing));
+        for (place, listing) in circuits.enumerate() {
+            let is_recent = place < AWAKE_AT_START;
+            host.open(
+                listing,
+                if is_recent {
+                    Opening::Awake
+                } else {
+                    Opening::Asleep
+                },
+            );
+        }
         let (keys, traffic) = (network.keys.clone(), network.traffic.clone());
         host.spawn(transport::serve(
             listener,
@@ -86,7 +99,7 @@ impl Host {
     }
 
     /// Runs `task` until the node stops.
-    fn spawn(&self, task: impl Future + Send + 'static) {
+    pub(super) fn spawn(&self, task: impl Future + Send + 'static) {
         let host = self.clone();
         let task = async move {
             tokio::select! {

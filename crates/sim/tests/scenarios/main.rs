@@ -4,6 +4,7 @@ mod bad_bytes;
 mod group;
 mod recovery;
 mod saving;
+mod sleep;
 
 use std::sync::Arc;
 

@@ -12,7 +12,7 @@ use std::io;
 use std::sync::Arc;
 
 use regraft_check::{CheckError, DiffIx, PREFETCH_DIFFS, Table};
-use regraft_circuit::{Circuit, Coupling, Kind};
+use regraft_circuit::{Circuit, Cost, Coupling, Kind};
 use regraft_diff::{Diff, DiffId, Rank, Rewrite, Selection};
 use regraft_rules::Library;
 
@@ -49,7 +49,8 @@ pub(crate) struct Mark {
     pub records: u64,
     pub blobs: u32,
     pub notes: u32,
-    pub root: bool,
+    /// `None` until the root has come.
+    pub input_cost: Option<Cost>,
     pub rewrites: u32,
     pub digest: Digest,
     pub merged: u64,
@@ -118,12 +119,17 @@ pub(crate) struct History {
     /// Where the log ended at the last checkpoint.
     checkpoint_offset: u64,
     pub rooted: Option<Rooted>,
+    /// While it sleeps, the size of the index that it has left on disk.
+    asleep: Option<u64>,
     pub mark: Mark,
 }
 
 impl History {
     pub fn new(config: Config, disk: Box<dyn Disk>) -> Self {
-        let scratch = Scratch::new(disk);
+        Self::empty(config, Scratch::new(disk))
+    }
+
+    fn empty(config: Config, scratch: Scratch) -> Self {
         let stack = || Stack::new(&scratch, config.limits.cache_bytes / 16);
         Self {
             blobs: stack(),
@@ -131,6 +137,7 @@ impl History {
             diffs: Some(Stack::lasting(&scratch, config.limits.cache_bytes)),
             checkpoint_offset: 0,
             rooted: None,
+            asleep: None,
             mark: Mark::default(),
             scratch,
             config,
@@ -138,7 +145,26 @@ impl History {
     }
 
     pub fn disk_bytes(&self) -> u64 {
-        self.scratch.bytes()
+        self.scratch.bytes() + self.asleep.unwrap_or(0)
+    }
+
+    /// Forgets everything.
+    pub fn clear(&mut self) {
+        *self = Self::empty(self.config.clone(), self.scratch.clone());
+    }
+
+    /// Forgets all but the mark, if the root has come. Nothing may be added or read until it has
+    /// been cleared and filled again.
+    pub fn sleep(&mut self) {
+        if let Some(Rooted { ledger, .. }) = &self.rooted {
+            let kept = (self.mark, Some(ledger.shelf().lasting_bytes()));
+            self.clear();
+            (self.mark, self.asleep) = kept;
+        }
+    }
+
+    pub fn is_asleep(&self) -> bool {
+        self.asleep.is_some()
     }
 
     /// Checks `record` and adds it. A proof or a selection that has `passed` before, in an earlier
@@ -247,7 +273,7 @@ impl History {
             },
             ledger,
         });
-        self.mark.root = true;
+        self.mark.input_cost = self.rooted.as_ref().map(|at| at.selections.root_cost);
         Ok(Outcome::New(Some(RecordId::Root)))
     }
 

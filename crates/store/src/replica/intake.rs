@@ -54,6 +54,11 @@ impl Intake {
         }
     }
 
+    /// Whether records wait for a parent or for their entry.
+    pub fn is_open(&self) -> bool {
+        !self.admissions.is_empty() || self.weight > 0
+    }
+
     pub fn due_ms(&self) -> Option<u64> {
         self.admissions
             .first_key_value()

@@ -10,6 +10,7 @@ mod intake;
 mod peers;
 mod reads;
 mod saving;
+mod sleep;
 
 use std::io;
 use std::sync::Arc;
@@ -25,8 +26,8 @@ use crate::planted::Bug;
 use crate::roster::Roster;
 use crate::vector::{Stream, Vector};
 use crate::{
-    Batch, Config, Disk, GroupId, Libraries, Limits, MAX_REPLICAS, MemoryDisk, Message, Record,
-    RecordId, Refusal, Request, Response, Seat, StartId, Token,
+    Batch, Config, Disk, GroupId, Libraries, Limits, MAX_REPLICAS, MemoryDisk, Message, RecordId,
+    Refusal, Request, Response, Seat, StartId, Token,
 };
 
 /// Something for the caller to send.
@@ -120,6 +121,10 @@ pub struct Replica {
     caller_ms: Option<u64>,
     /// How many records were held at the last tick, and since when.
     quiet_since: (u64, u64),
+    /// The first tick after the history was last used.
+    unused_since_ms: Option<u64>,
+    /// How often the history has been read again after sleep.
+    wakes: u64,
     counts: Stats,
     outputs: Vec<Output>,
     stopped: Option<Stop>,
@@ -131,24 +136,13 @@ impl Replica {
     pub fn open(config: Config, mut disk: Box<dyn Disk>) -> Result<Self, Stop> {
         let mut log = Log::open(disk.open("log")?, config.group)?;
         let mut history = History::new(config.clone(), disk);
-        let indexed = history.resume(&log)?;
-        let mut counts = Stats {
-            resumed: history.mark.digest.diffs,
+        let (proposed, resumed) = sleep::replay(&mut history, &log)?;
+        let counts = Stats {
+            proposed,
+            resumed,
             dropped_bytes: log.dropped_bytes,
             ..Stats::default()
         };
-        for entry in log.entries() {
-            let (entry, end) = entry?;
-            let mut batch = decode(&entry)?;
-            if end.offset <= indexed {
-                batch
-                    .records
-                    .retain(|record| !matches!(record, Record::Diff(_)));
-            }
-            apply(&mut history, &batch, true, |_| ())?;
-            history.reached(end);
-            counts.proposed += u64::from(entry.proposed);
-        }
         let me = Stream {
             seat: config.seat,
             start: config.start,
@@ -207,6 +201,8 @@ impl Replica {
             now_ms: 0,
             caller_ms: None,
             quiet_since: (0, 0),
+            unused_since_ms: None,
+            wakes: 0,
             counts: Stats::default(),
             outputs: Vec::new(),
             stopped: None,
@@ -215,6 +211,9 @@ impl Replica {
 
     /// Takes a client's request.
     pub fn request(&mut self, token: Token, request: Request) {
+        if !matches!(request, Request::Found(_) | Request::Best | Request::Digest) {
+            self.attempt(Self::rouse);
+        }
         self.attempt(|replica| match request {
             Request::Found(starts) => {
                 replica.found(token, &starts);
@@ -239,6 +238,7 @@ impl Replica {
             replica.expire_waiters();
             replica.prompt_peers();
             replica.rest_if_idle();
+            replica.sleep_if_unused();
             replica.advance_merging()
         });
     }
@@ -250,6 +250,7 @@ impl Replica {
             self.intake.due_ms(),
             self.saving.due_ms(),
             self.peers_due_ms(),
+            self.sleep_due_ms(),
             merging,
         ];
         let due_ms = timers.into_iter().flatten().min();

@@ -183,6 +183,7 @@ impl Replica {
                 self.park(need, entry);
                 continue;
             }
+            self.rouse()?;
             // The index names rewrites by number, so a start must meet them in the same order.
             if self.intake.has_rewrites {
                 self.seal();

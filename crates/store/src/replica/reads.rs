@@ -1,6 +1,7 @@
 //! What a replica shows. All of it is cut off at the saved mark.
 
 use regraft_check::{CheckError, DiffIx};
+use regraft_circuit::Cost;
 use regraft_diff::{DiffId, Placed, Rank, Snapshot};
 use serde_bytes::ByteBuf;
 
@@ -8,7 +9,7 @@ use super::saving::Promise;
 use super::{Replica, Stop};
 use crate::history::{Ledger, MergeScan, Origin, Rooted};
 use crate::planted::Bug;
-use crate::{BlobId, Cursor, Listed, Page, Record, Refusal, Request, Response, Token};
+use crate::{BlobId, Cursor, Listed, Page, Record, Refusal, Request, Response, StartId, Token};
 
 /// The most requests that wait for one scan.
 const MAX_MERGE_READERS: usize = 64;
@@ -25,7 +26,13 @@ impl Replica {
         self.rooted().map(|rooted| &rooted.origin)
     }
 
-    /// How many diffs are saved. They are numbered from zero, parents first, until the next start.
+    /// The cost of the input, once it is saved. Sleep does not hide it.
+    pub fn input_cost(&self) -> Option<Cost> {
+        self.saved.input_cost
+    }
+
+    /// How many diffs are saved. They are numbered from zero, parents first, until the next start
+    /// or sleep.
     pub fn saved_diffs(&self) -> u32 {
         self.saved.diffs()
     }
@@ -89,11 +96,17 @@ impl Replica {
     }
 
     fn rooted(&self) -> Option<&Rooted> {
-        self.history.rooted.as_ref().filter(|_| self.saved.root)
+        self.history
+            .rooted
+            .as_ref()
+            .filter(|_| self.saved.input_cost.is_some())
     }
 
     fn rooted_mut(&mut self) -> Option<&mut Rooted> {
-        self.history.rooted.as_mut().filter(|_| self.saved.root)
+        self.history
+            .rooted
+            .as_mut()
+            .filter(|_| self.saved.input_cost.is_some())
     }
 
     fn note(&self, number: u32) -> Result<Vec<u8>, Stop> {
@@ -184,7 +197,8 @@ impl Replica {
         count: u32,
         item: impl Fn(u32) -> Result<(usize, T), Stop>,
     ) -> Result<Page<T>, Stop> {
-        let start = self.roster.me().start;
+        // Waking may change the order, so it voids cursors as a start does.
+        let start = StartId(self.roster.me().start.0.wrapping_add(self.wakes));
         let mut position = cursor
             .filter(|at| at.start == start)
             .map_or(0, |at| at.position);

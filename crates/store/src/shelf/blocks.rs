@@ -94,6 +94,10 @@ impl Blocks {
         self.spilled.0 + self.spots.len() as u32
     }
 
+    pub fn file_bytes(&self) -> u64 {
+        self.spill.size()
+    }
+
     pub fn push(&mut self, key: Key, bytes: &[u8]) -> io::Result<()> {
         let start = self.open.len() as u16;
         self.open_starts.push(start);

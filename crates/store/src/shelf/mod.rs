@@ -112,6 +112,11 @@ impl DiskShelf {
         self.stacks[table as usize].warm(keys);
     }
 
+    /// The size of the file that outlives the shelf.
+    pub fn lasting_bytes(&self) -> u64 {
+        self.stacks[Table::Diffs as usize].blocks.file_bytes()
+    }
+
     /// Puts a bookmark after the diffs so far.
     pub fn bookmark(&self, bytes: Vec<u8>) {
         *self.bookmark.lock().expect("no holder panics") = Some(bytes);
