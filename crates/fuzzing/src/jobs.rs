@@ -79,8 +79,8 @@ fn view(notes: &[&[u8]]) -> BTreeMap<String, impl PartialEq + use<>> {
             let _may_be_refused = client
                 .save_note(&here(GroupId::CATALOGUE), note.to_vec())
                 .await;
+            client.read_catalogue().await.expect("a lone node answers");
         }
-        client.poll_catalogue().await.expect("a lone node answers");
         let catalogue = client.catalogue();
         let catalogue = catalogue.borrow();
         let jobs = catalogue.jobs().iter().map(|(id, job)| {
