@@ -22,6 +22,8 @@ use crate::protocol::Progress;
 const PATIENCE: Duration = Duration::from_millis(1_000);
 /// How often a worker that cannot get a new tile publishes what it has found in the old one.
 const OVERTIME: Duration = Duration::from_secs(2);
+/// How many times its lease a worker may take to finish a tile's first pass.
+const MAX_FIRST_PASS_LEASES: u32 = 4;
 
 struct Worker {
     crew: Arc<Crew>,
@@ -92,12 +94,20 @@ impl Worker {
     /// store works on it meanwhile and little is under way at the deadline.
     fn serve(&mut self, stint: &mut Stint) {
         let job = stint.venue.job.clone();
-        let end = Instant::now() + Duration::from_millis(stint.lease_ms);
+        let (began, lease) = (Instant::now(), Duration::from_millis(stint.lease_ms));
+        let mut end = began + lease;
         loop {
             let left = end.saturating_duration_since(Instant::now());
             self.search(stint, left, &job.closed);
-            if stint.is_exhausted() || Instant::now() >= end || !stint.venue.is_open() {
+            if stint.is_exhausted() || !stint.venue.is_open() {
                 return;
+            }
+            if Instant::now() >= end {
+                // A first pass that is cut short is mostly lost, and the next holder begins it again.
+                if stint.has_had_first_pass() || began.elapsed() >= lease * MAX_FIRST_PASS_LEASES {
+                    return;
+                }
+                end = Instant::now() + lease / 2;
             }
             self.publish_if_clear(stint);
         }

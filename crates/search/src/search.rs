@@ -73,6 +73,7 @@ pub struct TileSearch {
     effort: Effort,
     /// The tidying under way, if any.
     tidying: Option<Tidying>,
+    has_had_first_pass: bool,
     /// The tries that may still go to walks before tidying goes on.
     until_tidying: u64,
     /// How many of the memory's announcements the tile has taken.
@@ -124,6 +125,7 @@ impl Searcher {
             alternatives,
             draft,
             effort,
+            has_had_first_pass: false,
             until_tidying: 0,
             heard,
             leads: Vec::new(),
@@ -166,6 +168,11 @@ impl TileSearch {
             effort: self.effort.clone(),
             exhausted: self.tally.exhausted,
         }
+    }
+
+    /// Whether the first pass is through. Until then, much of its work may show no gain.
+    pub fn has_had_first_pass(&self) -> bool {
+        self.has_had_first_pass
     }
 
     /// Whether the last search found nothing left to try.
@@ -260,6 +267,7 @@ impl<'b> Run<'_, 'b> {
             tidying.unpaid_tries += unpaid(&self.meter);
             return Some(tidying);
         }
+        self.tile.has_had_first_pass = true;
         let unswept = tidying
             .unswept
             .get_or_insert_with(|| last_first(&draft.tile.graph));

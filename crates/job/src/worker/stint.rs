@@ -69,6 +69,10 @@ impl Stint {
         self.search.is_exhausted()
     }
 
+    pub fn has_had_first_pass(&self) -> bool {
+        self.search.has_had_first_pass()
+    }
+
     /// Whether there has been any search since the last harvest.
     pub fn has_news(&self) -> bool {
         self.unreported_s.is_some()
