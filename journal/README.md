@@ -62,6 +62,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 
 - [Scheduling without a master](scheduling.md)
 - [Leases: keeping workers busy without doing work twice](leases.md)
+- [One circuit, hundreds of workers](crowds.md)
 - [Ending on time](deadline.md)
 
 ## Testing

@@ -54,14 +54,27 @@ It grows with the crowd (10 ms a worker), so an extractor grants at most 100 lea
 cluster size, and with the gates that are leased in all (2 µs each). I had missed the second: 25 workers
 had leases of half a second, which asked one core to cut and encode 1.4 million gates twice a second.
 
-## A throng
+A crowd of hundreds needed more than that: see [one circuit, hundreds of workers](crowds.md).
 
-226 one-core machines on the circuit of 2 million gates cut 2.7% in 90 s, where one core cuts over 30%. They had
-saved 296,000 diffs, and sent 60,000 of them twice when saves timed out, but the steward's replica was so far behind
-that two selections reached the client. Credits were one for each gate of the tile, which bounds the store but not the
-*backlog*. Now 48 or more workers share a window of 24,000 diffs, and a worker gets new credits only when its last
-diffs have reached the extractor: 21.6%, with 212 duplicates. I tried one window size.
+## The opening
 
-That turns a collapse into a queue; it does not scale. I had planned for the extractor's load to follow the circuit and
-not the cluster, and it does, but the circuit alone is too much for a third of a core. The next step is to split a huge
-circuit's stewardship by region, and to move it off the replica's core. Neither is built.
+Circuits that repeat lost to tiles: adder_2048 ended at 20,500 cx on one thread and at 26,600 on ten. Whatever wins first
+in a tile decides what can follow there, and a seam shifts the period, so each tile took a different line.
+
+| First leases | adder_2048 | qft_2048 |
+|---|---:|---:|
+| Tiles for all at once (`4a79daa`), 10 threads, 12 s | 26,617 | 28,956 |
+| One worker on the whole circuit for 15 µs a gate, then tiles (`8083ef5`) | 20,470 | 26,697 |
+
+In a simulation by tries, an opening on tiles of 20,000 gates gave almost none of that. The price is that the other workers
+wait, if the job has no other circuit for them. Gains are logarithmic in time, so a quarter of the time is worth under 1% on a
+circuit that does not repeat, against 8 to 23% on one that does. Nothing tells the two apart in advance. So a circuit
+that fits one tile opens whole if that takes at most a quarter of the time left. A larger one opens on the largest tiles,
+which is worth less, and gets 2% of the time at most. A steward that takes over from another skips it.
+
+## A lease that ends inside the first pass
+
+A fresh tile gets 5 µs a gate, which I had measured on a quiet fast core, on arithmetic. Fourier circuits need 13, and
+remove their cx last. In a short batch on a busy machine their workers left with nothing, the circuits looked stalled, and
+eleven of them ended at a cut of 0 to 6% where 33% was to be had. A worker now stays until the pass is through, for up to four
+times its lease.
