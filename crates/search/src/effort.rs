@@ -4,11 +4,14 @@
 //! either side of it. Every win then pulls the centre a little towards its own settings, and so the
 //! centre climbs to where the gain for each try is highest, and follows that place as it moves.
 
+mod lesson;
+
 use rand::{Rng, RngExt};
 use rand_distr::StandardNormal;
 use regraft_circuit::Cost;
 use serde::{Deserialize, Serialize};
 
+use self::lesson::Lesson;
 use crate::window::Outline;
 
 /// One setting of a walk. All but the last are base-two logarithms.
@@ -41,6 +44,9 @@ impl Dial {
 const PULL: f32 = 0.03;
 /// How much longer each failure makes walks, so that a search that wins nothing does not stay put.
 const CREEP: f32 = 0.001;
+/// How many of its spreads a setting may get ahead of a worker that reports. Lessons come late, and
+/// those of a large crowd would overshoot.
+const MOST_SPREADS_AHEAD: f32 = 1.0;
 
 /// However well short walks seem to pay, a walk gives each gate at least its age over this.
 const MOST_WALKS_A_LIFE: f32 = 32.0;
@@ -109,6 +115,10 @@ pub struct Effort {
     spare_steps: f32,
     /// The tries since the last gain.
     stalled: u64,
+    /// What has happened to the centre since the last report,
+    centre_lessons: [Lesson; 4],
+    /// and to the usual worth.
+    worth_lesson: Lesson,
 }
 
 impl Default for Effort {
@@ -119,6 +129,8 @@ impl Default for Effort {
             age: 0.0,
             spare_steps: 0.0,
             stalled: 0,
+            centre_lessons: Default::default(),
+            worth_lesson: Lesson::default(),
         }
     }
 }
@@ -147,24 +159,34 @@ impl Plan {
 }
 
 impl Effort {
+    /// A copy for [`Effort::merge`], with the lessons since the last one.
+    pub(crate) fn report(&mut self) -> Effort {
+        Effort {
+            centre_lessons: std::mem::take(&mut self.centre_lessons),
+            worth_lesson: std::mem::take(&mut self.worth_lesson),
+            ..*self
+        }
+    }
+
     /// Takes in what another lease on the same circuit has learnt, unless its numbers are not numbers.
     pub fn merge(&mut self, other: &Effort) {
-        let mut numbers =
-            other
-                .centre
-                .iter()
-                .chain([&other.usual_worth, &other.age, &other.spare_steps]);
-        if !numbers.all(|number| number.is_finite()) || other.usual_worth <= 0.0 || other.age < 0.0
-        {
+        let centre: [f32; 4] =
+            std::array::from_fn(|at| other.centre_lessons[at].applied_to(self.centre[at]));
+        let usual_worth = other.worth_lesson.applied_to(self.usual_worth);
+        let others = [usual_worth, other.age, other.spare_steps];
+        let mut numbers = centre.iter().chain(&other.centre).chain(&others);
+        if !numbers.all(|number| number.is_finite()) || usual_worth <= 0.0 || other.age < 0.0 {
             return;
         }
-        for (own, other) in self.centre.iter_mut().zip(other.centre) {
-            *own = own.midpoint(other);
+        for (at, dial) in DIALS.iter().enumerate() {
+            let lead = MOST_SPREADS_AHEAD * dial.spread;
+            self.centre[at] = centre[at].clamp(other.centre[at] - lead, other.centre[at] + lead);
         }
-        self.usual_worth = self.usual_worth.midpoint(other.usual_worth);
+        self.usual_worth = usual_worth;
         self.age = self.age.midpoint(other.age);
         self.spare_steps = self.spare_steps.midpoint(other.spare_steps);
         self.stalled = other.stalled;
+        self.keep_in_bounds();
     }
 
     pub(crate) fn plan(&self, rng: &mut impl Rng) -> Plan {
@@ -181,8 +203,12 @@ impl Effort {
             self.follow(plan, worth);
         } else {
             self.stalled = self.stalled.saturating_add(tries);
-            self.centre[TRIES_A_GATE] += CREEP;
+            self.centre_lessons[TRIES_A_GATE].shift(&mut self.centre[TRIES_A_GATE], CREEP);
         }
+        self.keep_in_bounds();
+    }
+
+    fn keep_in_bounds(&mut self) {
         let shortest = if self.is_thrifty() {
             0.0
         } else {
@@ -199,12 +225,14 @@ impl Effort {
 
     fn follow(&mut self, plan: Plan, worth: f32) {
         let pull = PULL * (worth / self.usual_worth).min(4.0);
-        self.usual_worth += PULL * (worth.min(8.0 * self.usual_worth) - self.usual_worth);
+        let capped = worth.min(8.0 * self.usual_worth);
+        self.worth_lesson.pull(&mut self.usual_worth, PULL, capped);
         // Long walks pay later than they seem to, and a search that has gone on long has time.
         let patience = (0.15 * (1.0 + self.age / 30.0).log2()).min(0.8);
         let patience = if self.is_thrifty() { 0.0 } else { patience };
-        for ((centre, drawn), dial) in self.centre.iter_mut().zip(plan.0).zip(DIALS) {
-            *centre += pull * (drawn + patience * dial.leaning - *centre);
+        for (at, dial) in DIALS.iter().enumerate() {
+            let target = plan.0[at] + patience * dial.leaning;
+            self.centre_lessons[at].pull(&mut self.centre[at], pull, target);
         }
     }
 
@@ -269,6 +297,33 @@ mod tests {
             let length = effort.centre[TRIES_A_GATE];
             assert!((length - best).abs() < 1.0, "{length} for {best}");
         }
+    }
+
+    #[test]
+    fn a_crowd_learns_from_all_its_wins_and_not_from_each_workers_alone() {
+        let mut wide = Plan(Effort::default().centre);
+        wide.0[GATES] += 0.5;
+        let (mut alone, mut shared) = (Effort::default(), Effort::default());
+        for _ in 0..40 {
+            let mut worker = Effort::default();
+            worker.record(wide, 1.0, 0, 1);
+            shared.merge(&worker.report());
+            // A second report brings no lesson twice.
+            shared.merge(&worker.report());
+            alone.record(wide, 1.0, 0, 1);
+        }
+        assert!(alone.centre[GATES] > DIALS[GATES].start + 0.3);
+        assert!((shared.centre[GATES] - alone.centre[GATES]).abs() < 1e-3);
+    }
+
+    #[test]
+    fn a_crowd_that_wins_nothing_stays_near_what_its_workers_have_tried() {
+        let (mut shared, mut worker) = (Effort::default(), Effort::default());
+        (0..100).for_each(|_| worker.record(Plan(shared.centre), 0.0, 0, 1));
+        let report = worker.report();
+        (0..1000).for_each(|_| shared.merge(&report));
+        let lead = shared.centre[TRIES_A_GATE] - report.centre[TRIES_A_GATE];
+        assert!(lead > 0.5 && lead < 1.01, "{lead}");
     }
 
     #[test]

@@ -165,7 +165,7 @@ impl TileSearch {
             tries: std::mem::take(&mut self.tally.tries),
             folded: published.folded,
             reused: std::mem::take(&mut self.tally.reused),
-            effort: self.effort.clone(),
+            effort: self.effort.report(),
             exhausted: self.tally.exhausted,
         }
     }
