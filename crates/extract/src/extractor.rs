@@ -207,7 +207,7 @@ impl Extractor {
         self.changes.next_selection()
     }
 
-    /// Leases a tile of at most `gates` gates, and on average three quarters of that: the part
+    /// Leases a tile of at most `gates` gates, and on average seven eighths of that: the part
     /// that has gone longest without one. With `gates` at least [`Self::gate_count`] it is the whole circuit.
     ///
     /// A tile is convex, or else has fences that stand for the paths which leave it and come back.

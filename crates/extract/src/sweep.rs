@@ -188,5 +188,6 @@ fn tile_size(rng: &mut SmallRng, wanted: usize, ahead: usize) -> usize {
     if ahead <= wanted {
         return wanted;
     }
-    rng.random_range(wanted.div_ceil(2).min(ahead / 3 + 1)..=wanted.min(ahead - ahead / 3))
+    let most = wanted.min(ahead - ahead / 3);
+    rng.random_range(most - most / 4..=most)
 }
