@@ -36,9 +36,7 @@ impl Coupling {
 
     /// Reads one pair of qubit numbers from each line. `#` starts a comment.
     pub fn parse(text: &str) -> Result<Coupling, CouplingError> {
-        (text.trim_start_matches('\u{feff}').lines().zip(1..))
-            .map(|(text, line)| (text.split_once('#').map_or(text, |(pair, _)| pair), line))
-            .filter(|(text, _)| !text.trim().is_empty())
+        crate::list_items(text)
             .map(|(text, line)| parse_pair(text).ok_or(CouplingError { line }))
             .collect()
     }

@@ -6,6 +6,7 @@ pub mod codec;
 mod cost;
 mod coupling;
 mod gate_set;
+mod list;
 mod matrix;
 mod qasm;
 mod real;
@@ -16,6 +17,7 @@ pub use circuit::{Circuit, Gate, Kind, NO_WIRE, Op};
 pub use cost::Cost;
 pub use coupling::{Coupling, CouplingError};
 pub use gate_set::{GateSet, GateSetError};
+pub use list::list_items;
 pub use qasm::{
     Frame, Program, QasmError, Version, WrittenCounts, limits, read_qasm, read_qasm_with_phase,
     write_qasm,

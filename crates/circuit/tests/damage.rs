@@ -99,6 +99,7 @@ fn coupling_maps_are_undirected_and_name_bad_lines() {
     let coupling = Coupling::parse("\u{feff}# a line\r\n2 1\r\n\r\n0\t1 # first\r\n").unwrap();
     assert_eq!(coupling.pairs(), [(0, 1), (1, 2)]);
     assert!(coupling.allows(1, 0) && !coupling.allows(0, 2));
+    assert_eq!(Coupling::parse("# a line\r2 1\r0 1").unwrap(), coupling);
     for bad in ["0 1\n1 1", "0 1\n2", "0 1\n1 2 3", "0 1\n-1 2"] {
         assert_eq!(Coupling::parse(bad).unwrap_err().line, 2);
     }

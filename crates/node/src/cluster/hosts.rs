@@ -1,29 +1,21 @@
 //! The hosts file that `cluster init` reads: one machine a line.
 
+use regraft_circuit::list_items;
+
 use super::{ClusterError, DEFAULT_PORT, Member};
 
 /// Reads lines of the form `HOST[:PORT] [name=NAME] [store=no] [search=no] [threads=N]`.
 /// `#` starts a comment, and an IPv6 address goes in brackets.
 pub fn parse_hosts(text: &str) -> Result<Vec<Member>, ClusterError> {
-    let mut members = Vec::new();
-    for (line, number) in text.lines().zip(1..) {
-        let mut words = line
-            .split('#')
-            .next()
-            .unwrap_or_default()
-            .split_whitespace();
-        if let Some(address) = words.next() {
-            let member = parse_member(address, words);
-            members.push(member.map_err(|e| ClusterError::Nodes(format!("line {number}: {e}")))?);
-        }
-    }
-    Ok(members)
+    let member = |(line, number)| {
+        parse_member(line).map_err(|e| ClusterError::Nodes(format!("line {number}: {e}")))
+    };
+    list_items(text).map(member).collect()
 }
 
-fn parse_member<'a>(
-    address: &str,
-    options: impl Iterator<Item = &'a str>,
-) -> Result<Member, String> {
+fn parse_member(line: &str) -> Result<Member, String> {
+    let mut options = line.split_whitespace();
+    let address = options.next().unwrap_or_default();
     let bad_address = || format!("{address:?} is not HOST or HOST:PORT");
     let authority: hyper::http::uri::Authority = address.parse().map_err(|_| bad_address())?;
     let host = authority.host().trim_matches(['[', ']']);
@@ -65,7 +57,8 @@ mod tests {
 
     #[test]
     fn reads_ports_options_and_comments() {
-        let text = "# rack 1\na\n\nb:9000 store=no threads=3 # big\n[::1]:80 name=c search=no";
+        let text =
+            "\u{feff}# rack 1\r\na\n\nb:9000 store=no threads=3 # big\r[::1]:80 name=c search=no";
         let summary: Vec<_> = parse_hosts(text)
             .unwrap()
             .iter()
