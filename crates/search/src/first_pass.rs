@@ -1,27 +1,30 @@
 //! The linear first pass, written out as steps of the library in use.
 //!
 //! Swaps are taken out first, while they are whole. Then gates are carried back until they merge or
-//! cancel; rotations on equal parities are merged, however far apart; and gates are carried again,
-//! since a rotation that has left often stood between two gates that cancel. Last, fans of xors
-//! are joined.
+//! cancel; rotations on equal parities are merged, the near ones before those with long proofs; and
+//! gates are carried again, since a rotation that has left often stood between two gates that
+//! cancel. Last, fans of xors are joined, and xors are shared between wires.
 
 mod carry;
 mod fan;
 mod gadget;
 mod parity;
 mod rules;
+mod share;
 
 use std::hash::BuildHasher;
 
 use regraft_circuit::Circuit;
-use regraft_diff::graph::Node;
+use regraft_diff::graph::{Node, Port};
 use regraft_diff::{Step, fold_steps};
 use rustc_hash::FxBuildHasher;
 
 use self::fan::Fans;
 use self::parity::Parities;
 pub(crate) use self::rules::PassRules;
+use self::share::Shares;
 use crate::backlog::Finder;
+use crate::instances::Instance;
 use crate::order::last_first;
 use crate::reuse::Placer;
 use crate::unswap::Unswap;
@@ -39,7 +42,22 @@ enum Stage {
     Parities(Parities),
     CarryAgain,
     Fans(Fans),
+    Shares(Shares),
     Done,
+}
+
+/// A flag for each port of a tile.
+#[derive(Default)]
+struct PortSet(Vec<[bool; 2]>);
+
+impl PortSet {
+    fn at(&mut self, port: Port) -> &mut bool {
+        let index = port.node().index();
+        if self.0.len() <= index {
+            self.0.resize(index + 1, [false; 2]);
+        }
+        &mut self.0[index][port.side()]
+    }
 }
 
 /// How far the pass has come in one tile.
@@ -60,7 +78,6 @@ impl FirstPass {
     pub fn advance(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>) {
         match self.stage {
             Stage::Start | Stage::Unswap(_) => self.take_swaps(rules, placer),
-            Stage::Fans(_) => self.take_fans(rules, placer),
             _ => self.take_gates(rules, placer),
         }
     }
@@ -77,23 +94,6 @@ impl FirstPass {
         }
     }
 
-    fn take_fans(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>) {
-        if let Stage::Fans(fans) = &mut self.stage {
-            for _ in 0..BATCH_GATES {
-                let Some(node) = self.waiting.pop_if(|_| placer.meter.has_credit()) else {
-                    break;
-                };
-                if placer.draft.tile.graph.is_live(node) {
-                    self.waiting.extend(fans.join(rules, placer, node));
-                }
-            }
-        }
-        placer.meter.tries += BATCH_GATES as u64 / 16;
-        if self.waiting.is_empty() {
-            self.next_stage(rules, placer);
-        }
-    }
-
     fn take_gates(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>) {
         for _ in 0..BATCH_GATES {
             let Some(node) = self.waiting.pop_if(|_| placer.meter.has_credit()) else {
@@ -104,45 +104,67 @@ impl FirstPass {
             }
         }
         placer.meter.tries += BATCH_GATES as u64 / 16;
-        if self.waiting.is_empty() {
+        if self.waiting.is_empty() && self.is_stage_over(rules, placer) {
             self.next_stage(rules, placer);
         }
     }
 
     fn take_gate(&mut self, rules: &PassRules, node: Node, placer: &mut Placer<'_, '_>) {
-        let (tile, is_thorough) = (&placer.draft.tile, placer.draft.is_thorough);
-        if let Stage::Parities(parities) = &mut self.stage
-            && let Some(gates) =
-                parities.route(rules, tile, node, is_thorough, &mut placer.meter.tries)
-        {
-            let made = place(
-                rules,
-                &gates,
-                |circuit| gadget::prove(rules, circuit),
-                placer,
-            );
-            // If both rotations have vanished, the gates around the earlier one may cancel.
-            let graph = &placer.draft.tile.graph;
-            let count = made.iter().filter(|&&at| !graph.is_placeholder(at)).count();
-            if count + 2 == gates.len() {
-                made.into_iter().any(|node| carry(rules, node, placer));
+        match &mut self.stage {
+            Stage::Fans(fans) => self.waiting.extend(fans.join(rules, placer, node)),
+            Stage::Shares(shares) => shares.read(rules, placer, node),
+            Stage::Parities(parities) => merge(rules, parities, node, placer),
+            _ => drop(carry(rules, node, placer)),
+        }
+    }
+
+    /// Goes on with what a stage does after it has taken every gate.
+    fn is_stage_over(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>) -> bool {
+        match &mut self.stage {
+            Stage::Shares(shares) => {
+                placer.meter.has_credit() && shares.share(rules, placer).is_none()
             }
-        } else {
-            carry(rules, node, placer);
+            _ => true,
         }
     }
 
     fn next_stage(&mut self, rules: &PassRules, placer: &Placer<'_, '_>) {
         let tile = &placer.draft.tile;
-        self.stage = match self.stage {
-            Stage::Carry if rules.gadgets.is_some() => Stage::Parities(Parities::new(tile)),
+        let parities = |reach| Stage::Parities(Parities::new(tile, reach));
+        self.stage = match &self.stage {
+            Stage::Carry if rules.gadgets.is_some() => parities(parity::NEAR),
+            Stage::Parities(near) if near.should_go_farther() => parities(parity::FAR),
             Stage::Parities(_) => Stage::CarryAgain,
             Stage::CarryAgain if rules.join.is_some() => Stage::Fans(Fans::default()),
+            Stage::Fans(_) if rules.shuttle.is_some() && !placer.draft.is_coupled() => {
+                Stage::Shares(Shares::default())
+            }
             _ => Stage::Done,
         };
         if !self.is_done() {
             self.waiting = last_first(&tile.graph);
         }
+    }
+}
+
+/// Merges a rotation with an earlier one on the same parity, or else carries the gate back.
+fn merge(rules: &PassRules, parities: &mut Parities, node: Node, placer: &mut Placer<'_, '_>) {
+    let (tile, is_thorough) = (&placer.draft.tile, placer.draft.is_thorough);
+    if let Some(gates) = parities.route(rules, tile, node, is_thorough, &mut placer.meter.tries) {
+        let made = place(
+            rules,
+            &gates,
+            |circuit| gadget::prove(rules, circuit),
+            placer,
+        );
+        // If both rotations have vanished, the gates around the earlier one may cancel.
+        let graph = &placer.draft.tile.graph;
+        let count = made.iter().filter(|&&at| !graph.is_placeholder(at)).count();
+        if count + 2 == gates.len() {
+            made.into_iter().any(|node| carry(rules, node, placer));
+        }
+    } else {
+        carry(rules, node, placer);
     }
 }
 
@@ -185,4 +207,26 @@ fn place(
         (placer.draft).place(&instance.rewrite, &consumed, Finder::Pass, placer.meter)
     });
     made.unwrap_or_default()
+}
+
+/// Places what `prove`'s steps make of `gates`, where their like is not expected to come again.
+fn place_new(
+    gates: &[Node],
+    prove: impl FnOnce(&Circuit) -> Option<Vec<Step>>,
+    placer: &mut Placer<'_, '_>,
+) -> Option<Vec<Node>> {
+    let circuit = cut_out(&placer.draft.tile, gates).circuit;
+    let steps = prove(&circuit)?;
+    placer.meter.tries += (steps.len() + gates.len()) as u64;
+    let win = Instance::from(
+        fold_steps(&placer.draft.library, &circuit, &steps)
+            .ok()?
+            .pop()?,
+    );
+    (placer.draft).place(
+        &win.rewrite,
+        &win.consumed(gates)?,
+        Finder::Pass,
+        placer.meter,
+    )
 }

@@ -22,6 +22,11 @@ impl Token {
         Token(u16::from(op.kind.0) << 3 | quarters.map_or(4, |turns| (turns >> 62) as u16))
     }
 
+    #[inline]
+    pub fn kind(self) -> Kind {
+        Kind((self.0 >> 3) as u8)
+    }
+
     /// A number from 1 to 15 for a port of such a gate. In a small gate set they mostly differ.
     pub fn digit(self, side: usize) -> u32 {
         let (kind, angle) = (u32::from(self.0 >> 3), u32::from(self.0 & 7));

@@ -35,7 +35,7 @@ pub(super) fn route(
     if !is_thorough && !graph.op(node).angle.is_zero() {
         return None;
     }
-    let face = |port: Port| (graph.op(port.node()).kind, port.side());
+    let face = |port: Port| (tile.token(port.node()).kind(), port.side());
     let is_on_same_wires = |other: Node| {
         let (own, others) = (graph.wires(node), graph.wires(other));
         own.len() == others.len() && own.iter().all(|wire| others.contains(wire))

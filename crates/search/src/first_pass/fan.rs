@@ -12,8 +12,8 @@ use regraft_diff::graph::{Node, Port};
 use regraft_rules::RuleIx;
 use rustc_hash::FxHashSet;
 
-use super::PassRules;
 use super::rules::GadgetRules;
+use super::{PassRules, PortSet};
 use crate::derivation::Derivation;
 use crate::reuse::Placer;
 use crate::shape::Tokened;
@@ -89,11 +89,11 @@ impl Reader<'_> {
     }
 
     fn is_turn(self, port: &Port) -> bool {
-        self.tile.graph.op(port.node()).kind == self.rules.turn
+        self.tile.token(port.node()).kind() == self.rules.turn
     }
 
     fn is_xor(self, port: &Port) -> bool {
-        self.tile.graph.op(port.node()).kind == self.rules.xor
+        self.tile.token(port.node()).kind() == self.rules.xor
     }
 
     fn gadget(self, open: Node) -> Option<Piece> {
@@ -197,19 +197,11 @@ impl Reader<'_> {
 /// How far the joining has come in one tile.
 #[derive(Default)]
 pub(super) struct Fans {
-    /// For each port, whether it is in a row that has no fan worth joining.
-    barren: Vec<[bool; 2]>,
+    /// Ports in rows that have no fan worth joining.
+    barren: PortSet,
 }
 
 impl Fans {
-    fn barren(&mut self, port: Port) -> &mut bool {
-        let index = port.node().index();
-        if self.barren.len() <= index {
-            self.barren.resize(index + 1, [false; 2]);
-        }
-        &mut self.barren[index][port.side()]
-    }
-
     /// Joins the largest fan that starts at the gate, and then each that follows on from it, so
     /// that all of a ladder is joined in one direction. Returns a gate to go on from, if it runs out
     /// of budget.
@@ -225,7 +217,7 @@ impl Fans {
             .draft
             .tile
             .ports(node)
-            .filter(|port| !std::mem::take(self.barren(*port)));
+            .filter(|port| !std::mem::take(self.barren.at(*port)));
         let mut starts: Vec<Port> = ports.collect();
         loop {
             let reader = Reader {
@@ -240,7 +232,7 @@ impl Fans {
                 let fan = reader.fan(hub, &row);
                 if fan.is_none() {
                     let rest = row.iter().skip(1).flat_map(|at| [at.first(), at.last()]);
-                    rest.for_each(|at| *self.barren(reader.port(at, hub)) = true);
+                    rest.for_each(|at| *self.barren.at(reader.port(at, hub)) = true);
                 }
                 fan
             });

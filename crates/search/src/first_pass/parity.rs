@@ -9,8 +9,10 @@ use super::PassRules;
 use super::rules::GadgetRules;
 use crate::shape::Tokened;
 
-/// The most gates that a rotation is moved past. They all become part of its diff.
-const MAX_PASSED: usize = 1024;
+/// The most gates that a rotation is moved past at first. They all become part of its diff.
+pub(super) const NEAR: usize = 48;
+/// The same once all that is cheaper to prove has been done.
+pub(super) const FAR: usize = 1024;
 /// The same for one that never leaves its wire, whose merging seldom frees a two-qubit gate.
 const MAX_PASSED_ALONE: usize = 32;
 /// The most wires that the parity may be spread over on the way.
@@ -22,17 +24,28 @@ pub(super) struct Parities {
     /// The values that have been rotated, with inverses counted as the same.
     rotated: FxHashSet<u64>,
     rng: SmallRng,
+    /// The most gates that a rotation is moved past.
+    reach: usize,
+    /// Whether that has stopped one.
+    has_fallen_short: bool,
 }
 
 impl Parities {
-    pub fn new(tile: &Tokened) -> Self {
+    pub fn new(tile: &Tokened, reach: usize) -> Self {
         let mut rng = SmallRng::seed_from_u64(0);
         let values = (0..tile.graph.wire_count()).map(|_| rng.random()).collect();
         Self {
             values,
             rotated: FxHashSet::default(),
             rng,
+            reach,
+            has_fallen_short: false,
         }
+    }
+
+    /// Whether a pass with a longer reach could find more.
+    pub fn should_go_farther(&self) -> bool {
+        self.has_fallen_short && self.reach < FAR
     }
 
     /// Takes the next gate in time order. If it rotates a value that was rotated before, returns
@@ -55,8 +68,9 @@ impl Parities {
             let value = self.values[wires[0] as usize];
             if !self.rotated.insert(value.min(!value)) {
                 let mut gates = vec![node];
-                let found = trace_back(rules, tile, &mut gates);
+                let found = trace_back(rules, tile, self.reach, &mut gates);
                 *tries += gates.len() as u64 / 16;
+                self.has_fallen_short |= gates.len() > self.reach;
                 gates.reverse();
                 let frees_xors = || {
                     [gates[0], node]
@@ -90,7 +104,12 @@ fn is_enclosed(gadgets: GadgetRules, tile: &Tokened, node: Node) -> bool {
 
 /// Follows the value that `gates[0]` rotates back in time, adding each gate met, until it stands
 /// alone on a wire with a rotation.
-fn trace_back(rules: &PassRules, tile: &Tokened, gates: &mut Vec<Node>) -> Option<()> {
+fn trace_back(
+    rules: &PassRules,
+    tile: &Tokened,
+    reach: usize,
+    gates: &mut Vec<Node>,
+) -> Option<()> {
     let (gadgets, graph) = (rules.gadgets?, &tile.graph);
     // The next gate back on each wire of the sum.
     let mut heads = vec![tile.beside(Port::new(gates[0], 0), false)?];
@@ -117,7 +136,7 @@ fn trace_back(rules: &PassRules, tile: &Tokened, gates: &mut Vec<Node>) -> Optio
             heads.push(tile.beside(port, false)?);
         }
         if heads.len() > 1 {
-            most = MAX_PASSED;
+            most = reach;
         }
     }
     None

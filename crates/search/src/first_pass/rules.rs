@@ -16,6 +16,7 @@ pub(crate) struct PassRules {
     pub(super) gadgets: Option<GadgetRules>,
     /// `xor 0 2; xor 1 2 -> xor 0 1; xor 1 2; xor 0 1`
     pub(super) join: Option<RuleIx>,
+    pub(super) shuttle: Option<ShuttleRules>,
     pub(super) unswap: Option<SwapRules>,
 }
 
@@ -35,20 +36,43 @@ pub(super) struct GadgetRules {
     pub flip: Option<(Kind, RuleIx)>,
 }
 
+/// The rules for carrying an xor along both its wires. Each is by the side of the xor that is met.
+#[derive(Clone, Copy)]
+pub(super) struct ShuttleRules {
+    pub xor: Kind,
+    /// `xor 0 2; xor 1 2 -> xor 0 1; xor 1 2; xor 0 1`, `xor 0 1; xor 0 2 -> xor 1 2; xor 0 1; xor 1 2`
+    pub launch: [RuleIx; 2],
+    /// `xor 0 1; xor 1 2 -> xor 0 2; xor 1 2; xor 0 1`, `xor 1 2; xor 0 1 -> xor 0 1; xor 0 2; xor 1 2`
+    pub copy: [RuleIx; 2],
+}
+
 impl PassRules {
     pub fn new(library: &Library) -> Self {
         let forms = Forms::new(library);
         let gadgets = GadgetRules::find(library, &forms);
+        let join = gadgets.and_then(|gadgets| {
+            let x = |from, to| two(gadgets.xor, from, to);
+            forms.get(&[x(0, 2), x(1, 2)], &[x(0, 1), x(1, 2), x(0, 1)])
+        });
         let empty = ByFace::new(library, ByFace::new(library, None));
         let mut rules = Self {
             swaps: empty.clone(),
             merges: empty,
             drops: Vec::new(),
             gadgets,
-            join: gadgets.and_then(|gadgets| {
-                let x = |from, to| two(gadgets.xor, from, to);
-                forms.get(&[x(0, 2), x(1, 2)], &[x(0, 1), x(1, 2), x(0, 1)])
-            }),
+            join,
+            shuttle: gadgets
+                .zip(join)
+                .and_then(|(GadgetRules { xor, branch, .. }, join)| {
+                    let x = |from, to| two(xor, from, to);
+                    let launch = forms.get(&[x(0, 1), x(0, 2)], &[x(1, 2), x(0, 1), x(1, 2)])?;
+                    let copy = forms.get(&[x(1, 2), x(0, 1)], &[x(0, 1), x(0, 2), x(1, 2)])?;
+                    Some(ShuttleRules {
+                        xor,
+                        launch: [join, launch],
+                        copy: [branch, copy],
+                    })
+                }),
             unswap: SwapRules::find(library, &forms),
         };
         for (ix, rule) in (0..).map(RuleIx).zip(library.rules()) {
@@ -77,6 +101,11 @@ impl PassRules {
 
     pub(super) fn swap(&self, earlier: Face, later: Face) -> Option<RuleIx> {
         *self.swaps.get(earlier)?.get(later)?
+    }
+
+    /// Whether two gates that meet so can change places, whichever is first.
+    pub(super) fn commutes(&self, one: Face, other: Face) -> bool {
+        self.swap(one, other).is_some() && self.swap(other, one).is_some()
     }
 
     pub(super) fn merge(&self, earlier: Face, later: Face) -> Option<RuleIx> {

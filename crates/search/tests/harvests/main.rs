@@ -4,6 +4,7 @@ mod circuits;
 mod credits;
 mod fans;
 mod judge;
+mod shares;
 mod swaps;
 
 use std::collections::{BTreeMap, BTreeSet};
