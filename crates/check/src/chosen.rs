@@ -2,7 +2,7 @@
 
 mod graph;
 
-use fixedbitset::FixedBitSet;
+use hashbrown::HashMap;
 use regraft_circuit::{Circuit, Cost};
 use regraft_diff::{DiffId, Selection, SelectionId, Snapshot};
 
@@ -24,7 +24,8 @@ type Move = (DiffIx, bool);
 #[derive(Clone)]
 pub struct Chosen {
     graph: LiveGraph,
-    diffs: FixedBitSet,
+    /// A bit for each diff, in words of 64 by their number. Most may never be needed.
+    diffs: HashMap<u32, u64>,
     cost: Cost,
     head: Option<(SelectionId, u64)>,
     scratch: [Exchange; MOVES_AT_ONCE],
@@ -36,7 +37,7 @@ impl Chosen {
         let root = ledger.root();
         Self {
             graph: LiveGraph::new(root),
-            diffs: FixedBitSet::new(),
+            diffs: HashMap::new(),
             cost: ledger.library().gate_set().cost_of(root),
             head: None,
             scratch: Default::default(),
@@ -55,12 +56,18 @@ impl Chosen {
 
     /// Whether a diff is in the set.
     pub fn contains(&self, ix: DiffIx) -> bool {
-        self.diffs.contains(ix.0 as usize)
+        let word = self.diffs.get(&(ix.0 / u64::BITS));
+        word.is_some_and(|word| word >> (ix.0 % u64::BITS) & 1 == 1)
     }
 
     /// The diffs of the set, parents first.
     pub fn diffs(&self) -> impl Iterator<Item = DiffIx> {
-        self.diffs.ones().map(|ix| DiffIx(ix as u32))
+        let mut words: Vec<_> = self.diffs.iter().collect();
+        words.sort_unstable();
+        words.into_iter().flat_map(|(number, word)| {
+            let bits = (0..u64::BITS).filter(move |bit| word >> bit & 1 == 1);
+            bits.map(move |bit| DiffIx(number * u64::BITS + bit))
+        })
     }
 
     /// Checks a selection that follows this one (ancestry, overlap, cost and cycles) and becomes it.
@@ -178,7 +185,6 @@ impl Chosen {
         added: impl Iterator<Item = &'a DiffId>,
         done: &mut Vec<Move>,
     ) -> Result<(), CheckError> {
-        self.diffs.grow(ledger.diff_count() as usize);
         let leaving = removed.map(|&id| (id, false));
         let mut wanted = leaving.chain(added.map(|&id| (id, true))).peekable();
         let (mut moves, mut last) = (Vec::with_capacity(MOVES_AT_ONCE), None);
@@ -209,7 +215,11 @@ impl Chosen {
         let moved = self.graph.exchange(exchange);
         if moved {
             self.cost -= exchange.gain;
-            self.diffs.set(ix.0 as usize, joins);
+            let (word, bit) = (
+                self.diffs.entry(ix.0 / u64::BITS).or_default(),
+                ix.0 % u64::BITS,
+            );
+            *word = *word & !(1 << bit) | u64::from(joins) << bit;
         }
         moved
     }

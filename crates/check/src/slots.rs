@@ -3,6 +3,8 @@
 //! Diffs that arrive together are mostly chosen together, so their gates share a page and finding
 //! them seldom misses the cache. A page goes when the last of its gates does.
 
+use hashbrown::HashMap;
+
 use crate::ledger::{DiffIx, GateIx};
 use crate::network::Slot;
 
@@ -15,7 +17,8 @@ const PAGE_DIFFS: usize = 32;
 #[derive(Clone)]
 pub(crate) struct Slots {
     root: Vec<Slot>,
-    pages: Vec<Option<Box<Page>>>,
+    /// By number. In a history of millions of diffs, few may be chosen.
+    pages: HashMap<u32, Box<Page>>,
 }
 
 /// The gates of consecutive diffs.
@@ -54,7 +57,7 @@ impl Slots {
     pub fn new(root: Vec<Slot>) -> Self {
         Self {
             root,
-            pages: Vec::new(),
+            pages: HashMap::new(),
         }
     }
 
@@ -64,8 +67,7 @@ impl Slots {
         let slot = if gate.diff == DiffIx::ROOT {
             self.root[gate.index as usize]
         } else {
-            let page = self.pages.get(gate.diff.0 as usize / PAGE_DIFFS)?;
-            let page = page.as_ref()?;
+            let page = self.pages.get(&(gate.diff.0 / PAGE_DIFFS as u32))?;
             page.slots[page.position(gate)?]
         };
         (slot != CONSUMED).then_some(slot)
@@ -73,9 +75,10 @@ impl Slots {
 
     /// Every live gate and its slot: the root's first, and then by diff.
     pub fn iter(&self) -> impl Iterator<Item = (GateIx, Slot)> {
-        let pages = (0..).step_by(PAGE_DIFFS).zip(&self.pages);
-        let pages = pages.filter_map(|(first, page)| Some((first, page.as_ref()?)));
-        let made = pages.flat_map(|(first, page)| {
+        let mut pages: Vec<_> = self.pages.iter().collect();
+        pages.sort_unstable_by_key(|(number, _)| **number);
+        let made = pages.into_iter().flat_map(|(number, page)| {
+            let first = number * PAGE_DIFFS as u32;
             let slots = |&(start, end)| &page.slots[start as usize..end as usize];
             (first..).map(DiffIx).zip(page.spans.iter().map(slots))
         });
@@ -93,16 +96,13 @@ impl Slots {
             self.root[gate.index as usize] = slot;
             return;
         }
-        let number = gate.diff.0 as usize / PAGE_DIFFS;
-        if number >= self.pages.len() {
-            self.pages.resize(number + 1, None);
-        }
-        let page = self.pages[number].get_or_insert_default();
+        let number = gate.diff.0 / PAGE_DIFFS as u32;
+        let page = self.pages.entry(number).or_default();
         let position = page.position(gate).unwrap_or_else(|| page.make_room(gate));
         page.live += usize::from(slot != CONSUMED);
         page.live -= usize::from(std::mem::replace(&mut page.slots[position], slot) != CONSUMED);
         if page.live == 0 {
-            self.pages[number] = None;
+            self.pages.remove(&number);
         }
     }
 }
@@ -132,6 +132,6 @@ mod tests {
         }
         assert_eq!(slots.iter().collect::<HashMap<_, _>>(), map);
         map.keys().for_each(|&gate| slots.set(gate, CONSUMED));
-        assert!(slots.pages.iter().all(Option::is_none));
+        assert!(slots.pages.is_empty());
     }
 }
