@@ -260,7 +260,7 @@ impl History {
         let coupling = coupling.map(Arc::new);
         let cache_bytes = self.config.limits.cache_bytes;
         let diffs = self.diffs.take().expect("only one root is taken");
-        let shelf = DiskShelf::new(diffs, Stack::new(&self.scratch, cache_bytes / 2));
+        let shelf = DiskShelf::new(diffs, Stack::new(&self.scratch, cache_bytes));
         let ledger = Ledger::new(checker, circuit.clone(), coupling.clone(), shelf);
         self.rooted = Some(Rooted {
             selections: Selections::new(&ledger, Stack::new(&self.scratch, cache_bytes / 8)),
