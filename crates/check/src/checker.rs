@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use regraft_circuit::{Angle, Circuit, NO_WIRE, Op};
+use regraft_circuit::{Angle, Circuit, Kind, NO_WIRE, Op};
 use regraft_diff::{Rewrite, Step};
 use regraft_rules::{AngleExpr, Library, LibraryId, MAX_VARIABLES, Pattern, Rule};
 use smallvec::SmallVec;
@@ -11,18 +11,25 @@ use crate::error::{Invalid, Mismatch};
 use crate::replay::Replay;
 use crate::shape::{Shape, is_connected};
 
-/// How many steps have their rules loaded together.
-const PREFETCH_STEPS: usize = 32;
-
 /// A library, made ready for checking. Build one for each library and share it.
 pub struct Checker {
     library: Arc<Library>,
     matchers: Vec<Matcher>,
 }
 
-/// How to match one rule's left side.
+/// The angle of one gate of a rule, in the form that is quickest to work out.
+enum Term {
+    Turns(u64),
+    /// The angle of the gate matched at this position.
+    Bare(usize),
+    Sum(AngleExpr),
+}
+
+/// How to apply one rule.
 struct Matcher {
     shape: Shape,
+    left: Box<[(Kind, Term)]>,
+    right: Box<[(Kind, Term)]>,
     /// For each of the rule's variables, a position in the left side at which it stands bare.
     binders: SmallVec<[u8; MAX_VARIABLES]>,
 }
@@ -49,45 +56,14 @@ impl CheckedRewrite {
 /// A step that has matched and is about to be applied.
 pub(crate) struct Matched<'a> {
     pub rule: &'a Rule,
-    pub variables: &'a Variables,
     pub replay: &'a Replay,
+    matcher: &'a Matcher,
 }
 
-/// Few rules have more variables than this.
-const QUICK_VARIABLES: usize = 3;
-
-/// The values of one step's angle variables.
-pub(crate) enum Variables {
-    /// A few whole numbers of turns, which is the common case and the quick one.
-    Turns([u64; QUICK_VARIABLES]),
-    Exact(SmallVec<[Angle; MAX_VARIABLES]>),
-}
-
-impl Variables {
-    #[inline]
-    fn bind(binders: &[u8], replay: &Replay) -> Self {
-        let angle = |&binder: &u8| &replay.op(binder.into()).angle;
-        // A variable that the rule lacks is multiplied by zero, so any gate's angle will do for it.
-        let turns: [_; QUICK_VARIABLES] =
-            std::array::from_fn(|variable| angle(binders.get(variable).unwrap_or(&0)).as_turns());
-        if binders.len() <= QUICK_VARIABLES && turns.iter().all(Option::is_some) {
-            Self::Turns(turns.map(Option::unwrap_or_default))
-        } else {
-            Self::Exact(binders.iter().map(angle).cloned().collect())
-        }
-    }
-
-    #[inline(always)]
+impl Matched<'_> {
+    /// The value of an expression in the rule's variables.
     pub fn eval(&self, expr: &AngleExpr) -> Angle {
-        match self {
-            Self::Turns(turns) => Angle::from_turns(expr.eval_turns(turns)),
-            Self::Exact(angles) => expr.eval(angles),
-        }
-    }
-
-    #[inline(always)]
-    pub fn op(&self, pattern: &Pattern) -> Op {
-        Op::new(pattern.kind, self.eval(&pattern.angle))
+        self.matcher.sum(expr, self.replay)
     }
 }
 
@@ -109,13 +85,58 @@ impl Matcher {
                 .iter()
                 .position(|gate| gate.angle.as_variable() == Some(variable))
         };
+        let binders: SmallVec<[u8; MAX_VARIABLES]> = (0..MAX_VARIABLES)
+            .map_while(|variable| binder(variable).map(|position| position as u8))
+            .collect();
+        let term = |gate: &Pattern| match (gate.angle.as_constant(), gate.angle.as_variable()) {
+            (Some(turns), _) => (gate.kind, Term::Turns(turns)),
+            (_, Some(variable)) => (gate.kind, Term::Bare(binders[variable].into())),
+            _ => (gate.kind, Term::Sum(gate.angle)),
+        };
+        let sides = [&rule.left, &rule.right].map(|side| side.iter().map(wires_of));
         Self {
-            shape: Shape::new(rule.wires.into(), rule.left.iter().map(wires_of))
+            shape: Shape::new(rule.wires.into(), sides)
                 .expect("a library lists only connected left sides"),
-            binders: (0..MAX_VARIABLES)
-                .map_while(|variable| binder(variable).map(|position| position as u8))
-                .collect(),
+            left: rule.left.iter().map(term).collect(),
+            right: rule.right.iter().map(term).collect(),
+            binders,
         }
+    }
+
+    fn sum(&self, expr: &AngleExpr, replay: &Replay) -> Angle {
+        let terms = self.binders.iter().zip(expr.coefficients);
+        terms.fold(Angle::from_turns(expr.constant), |sum, (&binder, times)| {
+            &sum + &replay.op(binder.into()).angle.times(times.into())
+        })
+    }
+
+    /// Whether the gates that were found have the kinds and the angles of the left side.
+    #[inline(always)]
+    fn fits(&self, replay: &Replay) -> bool {
+        for (position, (kind, term)) in self.left.iter().enumerate() {
+            let Op { kind: found, angle } = replay.op(position);
+            let is_equal = match term {
+                Term::Turns(turns) => angle.as_turns() == Some(*turns),
+                Term::Bare(binder) => *binder == position || *angle == replay.op(*binder).angle,
+                Term::Sum(expr) => *angle == self.sum(expr, replay),
+            };
+            if found != kind || !is_equal {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// The operation at `position` of the right side.
+    #[inline(always)]
+    fn made(&self, position: usize, replay: &Replay) -> Op {
+        let (kind, term) = &self.right[position];
+        let angle = match term {
+            Term::Turns(turns) => Angle::from_turns(*turns),
+            Term::Bare(binder) => replay.op(*binder).angle.clone(),
+            Term::Sum(expr) => self.sum(expr, replay),
+        };
+        Op::new(*kind, angle)
     }
 }
 
@@ -146,30 +167,6 @@ impl Checker {
         }
     }
 
-    /// Loads the rules of `steps` into the processor's cache, so that their misses overlap.
-    fn prefetch(&self, steps: &[Step]) {
-        let ends = |side: &[Pattern]| {
-            let kind = |gate: Option<&Pattern>| gate.map_or(0, |gate| gate.kind.0);
-            u32::from(kind(side.first()) ^ kind(side.last()))
-        };
-        let mut sum = 0;
-        for number in steps.iter().map(|step| step.rule.0 as usize) {
-            if let Some((rule, matcher)) = self
-                .library
-                .rules()
-                .get(number)
-                .zip(self.matchers.get(number))
-            {
-                let Shape {
-                    links, last_ports, ..
-                } = &matcher.shape;
-                sum ^= ends(&rule.left) ^ ends(&rule.right) ^ last_ports[0];
-                sum ^= links.first().map_or(0, |link| link.to) ^ matcher.binders.len() as u32;
-            }
-        }
-        std::hint::black_box(sum);
-    }
-
     /// Does the work of `check`, and shows each step to `watch`.
     pub(crate) fn replay(
         &self,
@@ -192,9 +189,6 @@ impl Checker {
         }
         let mut replay = Replay::new(before, 4 * steps.len());
         for (step, &Step { rule, anchor }) in steps.iter().enumerate() {
-            if step % PREFETCH_STEPS == 0 {
-                self.prefetch(&steps[step..steps.len().min(step + PREFETCH_STEPS)]);
-            }
             let Some(matcher) = self.matchers.get(rule.0 as usize) else {
                 return Err(Invalid::UnlistedRule { step, rule: rule.0 });
             };
@@ -220,25 +214,16 @@ fn apply(
     watch: &mut impl FnMut(Matched),
 ) -> Result<(), Mismatch> {
     replay.find(&matcher.shape, anchor)?;
-    let variables = &Variables::bind(&matcher.binders, replay);
-    if !rule
-        .left
-        .iter()
-        .enumerate()
-        .all(|(position, gate)| *replay.op(position) == variables.op(gate))
-    {
+    if !matcher.fits(replay) {
         return Err(Mismatch::Op);
     }
     watch(Matched {
         rule,
-        variables,
         replay,
+        matcher,
     });
-    replay.replace(
-        &matcher.shape,
-        rule.right
-            .iter()
-            .map(|gate| (variables.op(gate), wires_of(gate))),
-    );
+    replay.replace(&matcher.shape, |position, replay| {
+        matcher.made(position, replay)
+    });
     Ok(())
 }

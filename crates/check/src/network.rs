@@ -1,12 +1,11 @@
 //! Gates joined by wires, in any shape: the one graph type of the checker.
 //!
 //! Each wire is a ring of ports that passes through the wire's end marker. Ports are only ever
-//! inserted into a ring or unlinked from it, so every port stays on exactly one wire, wires are
-//! never permuted, and no loop can split off. Nothing here keeps the gates in time order: a
+//! inserted into a ring or unlinked from it, singly or in stretches, so every port stays on exactly
+//! one wire, wires are never permuted, and no loop can split off. Nothing here keeps the gates in time order: a
 //! network may hold a cycle, which [`Network::sweep`] finds.
 
 use std::collections::VecDeque;
-use std::hint::select_unpredictable;
 
 use regraft_circuit::NO_WIRE;
 
@@ -131,44 +130,75 @@ impl<T: Clone> Network<T> {
     /// Adds a gate after `cursors[w]` for each `w` of `wires`, and moves those cursors onto it.
     #[inline(always)]
     pub fn insert(&mut self, value: T, wires: [u32; 2], cursors: &mut [Port]) -> Slot {
-        let slot = self.free.pop().unwrap_or(self.nodes.len() as Slot);
-        // Arities are too mixed to branch on. Putting `UNUSED` after `UNUSED` changes nothing.
-        let used = wires[1] != NO_WIRE;
-        let (first, second) = (wires[0], select_unpredictable(used, wires[1], wires[0]));
-        let links = [
-            self.splice(cursors[first as usize], 2 * slot),
-            self.splice(
-                select_unpredictable(used, cursors[second as usize], UNUSED),
-                select_unpredictable(used, 2 * slot + 1, UNUSED),
-            ),
-        ];
-        cursors[second as usize] = 2 * slot + 1;
-        cursors[first as usize] = 2 * slot;
-        match self.nodes.get_mut(slot as usize) {
-            Some(node) => *node = Node { links, value },
-            None => self.nodes.push(Node { links, value }),
+        let (slot, place) = self.allocate();
+        *place = value;
+        self.splice(&mut cursors[wires[0] as usize], 2 * slot);
+        if wires[1] != NO_WIRE {
+            self.splice(&mut cursors[wires[1] as usize], 2 * slot + 1);
         }
         slot
     }
 
-    /// Points `before` and the port after it at `port`, and returns the link that `port` needs.
     #[inline(always)]
-    fn splice(&mut self, before: Port, port: Port) -> Link {
-        let after = std::mem::replace(&mut self.link(before)[NEXT], port);
-        self.link(after)[PREV] = port;
-        [before, after]
+    fn splice(&mut self, cursor: &mut Port, port: Port) {
+        let after = self.neighbour(*cursor, true);
+        self.join(std::mem::replace(cursor, port), port);
+        self.join(port, after);
+    }
+
+    /// A slot for a gate that is on no wire yet. The caller sets its value and joins its ports.
+    #[inline(always)]
+    pub fn allocate(&mut self) -> (Slot, &mut T) {
+        let slot = self.free.pop().unwrap_or_else(|| self.grow());
+        let node = &mut self.nodes[slot as usize];
+        node.links[1] = [UNUSED; 2];
+        (slot, &mut node.value)
+    }
+
+    #[inline(always)]
+    fn grow(&mut self) -> Slot {
+        self.nodes.push(Node {
+            links: [[UNUSED; 2]; 2],
+            value: self.nodes[0].value.clone(),
+        });
+        self.nodes.len() as Slot - 1
+    }
+
+    /// Makes `later` the port after `earlier`.
+    #[inline(always)]
+    pub fn join(&mut self, earlier: Port, later: Port) {
+        self.link(earlier)[NEXT] = later;
+        self.link(later)[PREV] = earlier;
+    }
+
+    /// Puts the ports from `new[0]` to `new[1]`, or none, in the place of a stretch of one wire.
+    #[inline(always)]
+    pub fn swap(&mut self, [first, last]: [Port; 2], new: Option<[Port; 2]>) {
+        let (before, after) = (self.neighbour(first, false), self.neighbour(last, true));
+        match new {
+            Some([first, last]) => {
+                self.join(before, first);
+                self.join(last, after);
+            }
+            None => self.join(before, after),
+        }
+    }
+
+    /// Frees the slot of a gate whose ports have been swapped out.
+    #[inline(always)]
+    pub fn release(&mut self, slot: Slot) {
+        self.free.push(slot);
     }
 
     /// Takes a gate out and closes the gap in each of its wires.
-    #[inline]
+    #[inline(always)]
     pub fn remove(&mut self, slot: Slot) {
         // An unused port links to `UNUSED` both ways, so unlinking it changes nothing.
         for port in [2 * slot, 2 * slot + 1] {
             let [before, after] = *self.link(port);
-            self.link(before)[NEXT] = after;
-            self.link(after)[PREV] = before;
+            self.join(before, after);
         }
-        self.free.push(slot);
+        self.release(slot);
     }
 
     /// Visits the gates, with their wires, in a time order that depends on the graph alone.

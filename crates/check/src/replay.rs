@@ -3,8 +3,6 @@
 //! The starting gates are numbered from zero and each replacement numbers its gates next. This
 //! serves both levels of a proof: the steps of a rewrite, and the diffs on the whole input.
 
-use std::hint::select_unpredictable;
-
 use regraft_circuit::{Circuit, Kind, Op};
 
 use crate::error::{Difference, Mismatch};
@@ -24,9 +22,16 @@ pub(crate) struct Replay {
     network: Network<Numbered>,
     /// The slot of every gate so far, by number. A later gate may have taken it over.
     slots: Vec<Slot>,
-    /// The gates that the last call of `find` matched.
+    /// The slots of the left side that was last found, and then of its right side.
     matched: Vec<Slot>,
-    cursors: Vec<Port>,
+    /// The number of gates of that left side.
+    found: usize,
+}
+
+/// The network's port for a port of a shape whose gates are in `slots`.
+#[inline(always)]
+fn port_in(slots: &[Slot], port: u32) -> Port {
+    2 * slots[port as usize / 2] + port % 2
 }
 
 impl Replay {
@@ -37,15 +42,22 @@ impl Replay {
             number: 0,
             consumed: true,
         };
-        let network = Network::new(circuit.wires, circuit.gates.len(), filler);
         let mut replay = Self {
-            cursors: network.ends().collect(),
-            network,
+            network: Network::new(circuit.wires, circuit.gates.len(), filler),
             slots: Vec::with_capacity(circuit.gates.len() + room),
-            matched: Vec::with_capacity(32),
+            matched: vec![0; 32],
+            found: 0,
         };
+        let mut cursors: Vec<Port> = replay.network.ends().collect();
         for gate in &circuit.gates {
-            replay.push(gate.op.clone(), gate.wires);
+            let slot = replay.add(gate.op.clone());
+            for (port, &wire) in (2 * slot..).zip(gate.wires()) {
+                let last = std::mem::replace(&mut cursors[wire as usize], port);
+                replay.network.join(last, port);
+            }
+        }
+        for (last, end) in cursors.into_iter().zip(replay.network.ends()) {
+            replay.network.join(last, end);
         }
         replay
     }
@@ -63,19 +75,17 @@ impl Replay {
     }
 
     #[inline(always)]
-    fn push(&mut self, op: Op, wires: [u32; 2]) {
-        let gate = Numbered {
-            op,
-            number: self.slots.len() as u32,
-            consumed: false,
-        };
-        self.slots
-            .push(self.network.insert(gate, wires, &mut self.cursors));
+    fn add(&mut self, op: Op) -> Slot {
+        let (slot, gate) = self.network.allocate();
+        (gate.number, gate.consumed) = (self.slots.len() as u32, false);
+        (gate.op.kind, gate.op.angle) = (op.kind, op.angle);
+        self.slots.push(slot);
+        slot
     }
 
     /// Finds and consumes distinct gates wired like `shape`, the first being gate `anchor`. The
     /// caller compares their operations, which settles their arities too, and then calls `replace`.
-    #[inline]
+    #[inline(always)]
     pub fn find(&mut self, shape: &Shape, anchor: u32) -> Result<(), Mismatch> {
         let first = *self
             .slots
@@ -85,26 +95,27 @@ impl Replay {
         if gate.consumed || gate.number != anchor {
             return Err(Mismatch::Consumed);
         }
-        self.matched.clear();
-        self.matched.resize(shape.gates, first);
-        let mut wired = true;
+        self.found = shape.gates[0];
+        if self.matched.len() < shape.gates[0] + shape.gates[1] {
+            self.matched.resize(shape.gates[0] + shape.gates[1], 0);
+        }
+        let matched = &mut self.matched[..];
+        matched[0] = first;
+        self.network.value_mut(first).consumed = true;
         for link in &shape.links {
-            let found = self.network.neighbour(self.port(link.from), link.forward);
-            let slot = &mut self.matched[link.to as usize / 2];
-            *slot = select_unpredictable(link.discovers, found / 2, *slot);
-            wired &= found == 2 * *slot + link.to % 2;
+            let found = (self.network).neighbour(port_in(matched, link.from), link.forward);
+            if link.discovers {
+                // This refuses an end marker, and a gate that is matched already.
+                if std::mem::replace(&mut self.network.value_mut(found / 2).consumed, true) {
+                    return Err(Mismatch::Wiring);
+                }
+                matched[link.to as usize / 2] = found / 2;
+            }
+            if found != port_in(matched, link.to) {
+                return Err(Mismatch::Wiring);
+            }
         }
-        // This refuses an end marker, and a gate that was matched twice.
-        for &slot in &self.matched {
-            wired &= !std::mem::replace(&mut self.network.value_mut(slot).consumed, true);
-        }
-        if wired { Ok(()) } else { Err(Mismatch::Wiring) }
-    }
-
-    /// The network's port for a port of the shape last found.
-    #[inline]
-    fn port(&self, port: u32) -> Port {
-        2 * self.matched[port as usize / 2] + port % 2
+        Ok(())
     }
 
     /// The operation of the gate matched at `position`.
@@ -115,30 +126,38 @@ impl Replay {
 
     /// The numbers of the gates matched.
     pub fn numbers(&self) -> impl Iterator<Item = u32> {
-        self.matched
+        self.matched[..self.found]
             .iter()
             .map(|&slot| self.network.value(slot).number)
     }
 
     /// The wires of the gates matched. This walks each wire to its end, so it is slow.
     pub fn wires(&self) -> impl Iterator<Item = [u32; 2]> {
-        self.matched
+        self.matched[..self.found]
             .iter()
             .map(|&slot| [0, 1].map(|port| self.network.wire(2 * slot + port)))
     }
 
-    /// Puts `gates`, which are on the wires of `shape`, in the place of the gates matched.
-    #[inline]
-    pub fn replace(&mut self, shape: &Shape, gates: impl Iterator<Item = (Op, [u32; 2])>) {
-        self.cursors.clear();
-        for &port in &shape.last_ports {
-            self.cursors.push(self.port(port));
+    /// Puts the right side of `shape` in the place of the gates matched. `op` gives the operation
+    /// at each position, which must take as many wires as the shape gives it.
+    #[inline(always)]
+    pub fn replace(&mut self, shape: &Shape, op: impl Fn(usize, &Self) -> Op) {
+        let [left, right] = shape.gates;
+        for position in 0..right {
+            self.matched[left + position] = self.add(op(position, self));
         }
-        for (op, wires) in gates {
-            self.push(op, wires);
+        let (matched, network) = (&self.matched[..], &mut self.network);
+        let ports = |[first, second]: [u32; 2]| [port_in(matched, first), port_in(matched, second)];
+        for &edge in &shape.edges {
+            let [earlier, later] = ports(edge);
+            network.join(earlier, later);
         }
-        for &slot in &self.matched {
-            self.network.remove(slot);
+        // One at a time, since two of them may be neighbours on one wire of the network.
+        for &(old, new) in &shape.wires {
+            network.swap(ports(old), new.map(ports));
+        }
+        for &slot in &matched[..left] {
+            network.release(slot);
         }
     }
 

@@ -1,8 +1,8 @@
-//! How the gates of a small connected circuit are wired, as a walk from its first gate.
+//! How the gates on the two sides of a replacement are wired.
 
 use regraft_circuit::{Circuit, NO_WIRE};
 
-/// One inner edge. Ports count as in a network: twice the gate's position, plus 0 or 1.
+/// One inner edge of the left side. Ports count as in a network: twice the gate's position, plus 0 or 1.
 #[derive(Clone, Copy)]
 pub(crate) struct Link {
     /// A port of a gate that an earlier link has reached.
@@ -15,46 +15,73 @@ pub(crate) struct Link {
     pub discovers: bool,
 }
 
-/// The wiring of a rule's left side or of a rewrite's `before`.
+/// The first and the last port that one side has on a wire.
+pub(crate) type Stretch = [u32; 2];
+
+/// The wiring of a rule or of a rewrite. The right side's gates are counted after the left's.
 pub(crate) struct Shape {
-    pub gates: usize,
-    /// Every inner edge, once.
+    /// The numbers of gates on the left and on the right.
+    pub gates: [usize; 2],
+    /// Every inner edge of the left side, once, as a walk from its first gate.
     pub links: Box<[Link]>,
-    /// The last port on each wire.
-    pub last_ports: Box<[u32]>,
+    /// Every inner edge of the right side, from its earlier port to its later.
+    pub edges: Box<[[u32; 2]]>,
+    /// For each wire, its stretch on the left and on the right.
+    pub wires: Box<[(Stretch, Option<Stretch>)]>,
 }
 
 const NONE: u32 = u32::MAX;
 
-impl Shape {
-    pub fn of(circuit: &Circuit) -> Option<Shape> {
-        Shape::new(circuit.wires, circuit.gates.iter().map(|gate| gate.wires))
-    }
-
-    /// The shape of gates on these wires, if they are connected and leave no wire out.
-    pub fn new(wires: u32, gates: impl ExactSizeIterator<Item = [u32; 2]>) -> Option<Shape> {
-        let count = gates.len();
-        if count == 0 || wires as usize > 2 * count {
-            return None;
-        }
-        let mut last_ports = vec![NONE; wires as usize];
-        // For each port, its neighbours backward and forward in time.
-        let mut neighbours = vec![[NONE; 2]; 2 * count];
-        for (port, wire) in (0..)
-            .zip(gates.flatten())
-            .filter(|&(_, wire)| wire != NO_WIRE)
-        {
-            let before = std::mem::replace(last_ports.get_mut(wire as usize)?, port);
-            if before != NONE {
-                neighbours[port as usize][0] = before;
-                neighbours[before as usize][1] = port;
+/// Each wire's stretch, for gates whose ports count from `first_port`. Shows `edge` each inner edge.
+fn trace(
+    wires: u32,
+    gates: impl Iterator<Item = [u32; 2]>,
+    first_port: u32,
+    mut edge: impl FnMut(u32, u32),
+) -> Option<Vec<Option<Stretch>>> {
+    let mut stretches = vec![None::<Stretch>; wires as usize];
+    for (ends, first) in gates.zip((first_port..).step_by(2)) {
+        for (port, wire) in (first..).zip(ends).filter(|&(_, wire)| wire != NO_WIRE) {
+            match stretches.get_mut(wire as usize)? {
+                Some([_, last]) => edge(std::mem::replace(last, port), port),
+                empty => *empty = Some([port; 2]),
             }
         }
-        let links = walk(&mut neighbours)?;
-        (!last_ports.contains(&NONE)).then(|| Shape {
-            gates: count,
-            links,
-            last_ports: last_ports.into(),
+    }
+    Some(stretches)
+}
+
+impl Shape {
+    pub fn of(before: &Circuit, after: &Circuit) -> Option<Shape> {
+        let sides = [before, after].map(|side| side.gates.iter().map(|gate| gate.wires));
+        Shape::new(before.wires, sides)
+    }
+
+    /// The shape of two sides on these wires, if the left is connected and leaves no wire out.
+    pub fn new(
+        wires: u32,
+        [left, right]: [impl ExactSizeIterator<Item = [u32; 2]>; 2],
+    ) -> Option<Shape> {
+        let gates = [left.len(), right.len()];
+        if gates[0] == 0 || wires as usize > 2 * gates[0] {
+            return None;
+        }
+        // For each port, its neighbours backward and forward in time.
+        let mut neighbours = vec![[NONE; 2]; 2 * gates[0]];
+        let old = trace(wires, left, 0, |earlier, later| {
+            neighbours[later as usize][0] = earlier;
+            neighbours[earlier as usize][1] = later;
+        })?;
+        let mut edges = Vec::with_capacity(2 * gates[1]);
+        let new = trace(wires, right, 2 * gates[0] as u32, |earlier, later| {
+            edges.push([earlier, later]);
+        })?;
+        let wires = old.into_iter().zip(new).map(|(old, new)| Some((old?, new)));
+        Some(Shape {
+            gates,
+            links: walk(&mut neighbours)?,
+            edges: edges.into(),
+            wires: wires.collect::<Option<_>>()?,
         })
     }
 }
@@ -137,7 +164,10 @@ mod tests {
                 let b = if a == b { NO_WIRE } else { b };
                 circuit.gates.push(Gate::two(Op::plain(Kind(0)), a, b));
             }
-            assert_eq!(is_connected(&circuit), Shape::of(&circuit).is_some());
+            assert_eq!(
+                is_connected(&circuit),
+                Shape::of(&circuit, &circuit).is_some()
+            );
             connected += usize::from(is_connected(&circuit));
         }
         assert!((2_000..8_000).contains(&connected), "{connected}");

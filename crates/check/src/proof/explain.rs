@@ -175,7 +175,7 @@ fn made(step: &Matched, gates: &[Gate]) -> Vec<Gate> {
         }
     }
     let on_rule = step.rule.right.iter().map(|gate| Gate {
-        op: step.variables.op(gate),
+        op: Op::new(gate.kind, step.eval(&gate.angle)),
         wires: wires_of(gate),
     });
     on_rule

@@ -90,7 +90,7 @@ impl<'a> Rewrites<'a> {
             let ([before, after], mut phase) = (&stated.sides, Angle::ZERO);
             let replayed = self.checker.replay(before, after, stated.steps, |step| {
                 if step.rule.phase != AngleExpr::ZERO {
-                    phase = &phase + &step.variables.eval(&step.rule.phase);
+                    phase = &phase + &step.eval(&step.rule.phase);
                 }
             });
             replayed.map_err(|cause| ProofError::Rewrite { number, cause })?;

@@ -98,7 +98,7 @@ impl<'a> Placer<'a> {
             self.ready_gates = 0;
         }
         let sides = decode_sides(&mut Reader::new(self.rewrites.sides(number)?))?;
-        let shape = Shape::of(&sides[0]).expect("a proved rewrite is connected");
+        let shape = Shape::of(&sides[0], &sides[1]).expect("a proved rewrite is connected");
         let known = self.placements.len().max(number as usize + 1);
         self.placements.resize(known, 0);
         self.ready_gates += sides[0].gates.len() + sides[1].gates.len();
@@ -141,10 +141,7 @@ impl<'a> Placer<'a> {
             });
         }
         watch(replay);
-        replay.replace(
-            shape,
-            after.gates.iter().map(|gate| (gate.op.clone(), gate.wires)),
-        );
+        replay.replace(shape, |position, _| after.gates[position].op.clone());
         Ok(())
     }
 }
