@@ -1,5 +1,7 @@
 //! Gates, and circuits as lists of gates.
 
+use rayon::prelude::*;
+
 use crate::Angle;
 use crate::codec::{DecodeError, Reader, put_signed, put_varint};
 
@@ -111,6 +113,9 @@ pub struct Circuit {
 
 const HAS_ANGLE: u64 = 1;
 const TWO_WIRES: u64 = 2;
+/// How much of a new list one thread touches at a time.
+const TOUCH_GATES: usize = 1 << 17;
+const PAGE_BYTES: usize = 4096;
 const PIECE_GATES: usize = 1 << 14;
 
 impl Circuit {
@@ -125,6 +130,21 @@ impl Circuit {
             wires,
             gates: Vec::new(),
         }
+    }
+
+    /// An empty list with room for `gates`. The first touch of fresh memory costs more than filling
+    /// it, so for a long list that is done here, on all cores.
+    pub fn room_for(gates: usize) -> Vec<Gate> {
+        let mut list = Vec::with_capacity(gates);
+        if gates > TOUCH_GATES {
+            let pieces = list.spare_capacity_mut().par_chunks_mut(TOUCH_GATES);
+            pieces.for_each(|piece| {
+                for gate in piece.iter_mut().step_by(PAGE_BYTES / size_of::<Gate>()) {
+                    gate.write(Gate::placeholder(0));
+                }
+            });
+        }
+        list
     }
 
     /// The most gates on any path. Fences and placeholders order gates but do not count.

@@ -1,11 +1,36 @@
-//! Writes a file so that a reader finds the old one or the whole new one, never a part.
+//! Reads large files quickly, and writes files so that a reader never finds a part of one.
 
 use std::fs::File;
-use std::io::{BufWriter, Write};
+use std::io::{self, BufWriter, Read, Seek, SeekFrom, Write};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use rayon::prelude::*;
 use tempfile::TempPath;
+
+/// How much of a file one thread reads at a time.
+const PIECE_BYTES: usize = 4 << 20;
+/// Past this, a lack of memory must be an error and not an abort.
+const MOST_PIECED_BYTES: usize = 1 << 30;
+
+/// A file's bytes. A large one is read on all cores, which share the cost of fresh memory.
+pub(crate) fn read(path: &Path) -> io::Result<Vec<u8>> {
+    let mut file = File::open(path)?;
+    let (metadata, mut bytes) = (file.metadata()?, Vec::new());
+    if metadata.is_file() && (PIECE_BYTES..=MOST_PIECED_BYTES).contains(&(metadata.len() as usize))
+    {
+        // The spare byte lets the end of the file be found without a copy.
+        bytes = vec![0; metadata.len() as usize + 1];
+        bytes.pop();
+        let pieces = bytes.par_chunks_mut(PIECE_BYTES).enumerate();
+        pieces.try_for_each(|(number, piece)| {
+            file.read_exact_at(piece, (number * PIECE_BYTES) as u64)
+        })?;
+        file.seek(SeekFrom::Start(metadata.len()))?;
+    }
+    file.read_to_end(&mut bytes).map(|_| bytes)
+}
 
 /// A file that does not have its name yet. It is removed if it is dropped.
 pub(crate) struct Staged {
@@ -23,7 +48,7 @@ impl Staged {
         }
     }
 
-    fn open(&mut self) -> std::io::Result<File> {
+    fn open(&mut self) -> io::Result<File> {
         if let Some(part) = &self.part {
             return File::options().append(true).open(part);
         }
@@ -64,4 +89,25 @@ pub(crate) fn replace(path: &Path, bytes: &[u8]) -> anyhow::Result<()> {
     let mut file = Staged::new(path);
     file.append(|out| Ok(out.write_all(bytes)?))?;
     file.commit()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn files_of_any_number_of_pieces_come_back_as_they_were_written() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("file");
+        for length in [0, 5, PIECE_BYTES, 2 * PIECE_BYTES + 1] {
+            let bytes: Vec<u8> = (0..length).map(|at| (at % 251) as u8).collect();
+            let mut file = Staged::new(&path);
+            for half in <[_; 2]>::from(bytes.split_at(length / 2)) {
+                file.append(|out| Ok(out.write_all(half)?)).unwrap();
+            }
+            file.commit().unwrap();
+            assert!(read(&path).unwrap() == bytes);
+        }
+        assert_eq!(std::fs::read_dir(folder.path()).unwrap().count(), 1);
+    }
 }

@@ -169,7 +169,7 @@ impl LiveGraph {
         ledger: &Ledger<S>,
         mut keep: impl FnMut(Slot, Kind) -> bool,
     ) -> Circuit {
-        let (root, mut gates) = (ledger.root(), Vec::with_capacity(self.network.len()));
+        let (root, mut gates) = (ledger.root(), Circuit::room_for(self.network.len()));
         let acyclic = self.network.sweep(|slot, wires| {
             let op = match self.network.value(slot).value {
                 Source::Root(index) => &root.gates[index as usize].op,

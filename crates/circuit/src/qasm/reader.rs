@@ -60,7 +60,7 @@ fn read(source: &[u8], gate_set: &GateSet, tracks_phase: bool) -> Result<(Progra
         ],
         calls_expanded: 0,
         lowered: Lowered {
-            gates: Vec::with_capacity(likely_gates(source)),
+            gates: Circuit::room_for(likely_gates(source)),
             ..Lowered::default()
         },
     };
@@ -72,7 +72,12 @@ fn read(source: &[u8], gate_set: &GateSet, tracks_phase: bool) -> Result<(Progra
 
 /// One gate for each statement. Growing to that size would touch twice the memory.
 fn likely_gates(source: &[u8]) -> usize {
-    let statements = source.iter().filter(|&&byte| byte == b';').count();
+    // Sums of bytes are several times quicker than sums of words.
+    let ends = |piece: &[u8]| piece.iter().map(|&byte| u8::from(byte == b';')).sum::<u8>();
+    let statements: usize = source
+        .chunks(128)
+        .map(|piece| usize::from(ends(piece)))
+        .sum();
     statements
         .min(source.len() / "h q[0];".len())
         .min(MAX_RESERVED_GATES)

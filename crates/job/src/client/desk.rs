@@ -48,6 +48,14 @@ impl Desk {
         })
     }
 
+    /// A turn that leaves another core free, if there is one now.
+    pub fn spare_core(&self) -> Option<SemaphorePermit<'_>> {
+        self.cores
+            .try_acquire()
+            .ok()
+            .filter(|_| self.cores.available_permits() > 0)
+    }
+
     /// Waits for a turn at checking or writing. More threads than cores would only take memory.
     pub async fn core(&self) -> SemaphorePermit<'_> {
         self.cores.acquire().await.expect("it is never closed")

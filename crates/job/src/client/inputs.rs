@@ -11,6 +11,7 @@ use regraft_circuit::{Coupling, read_qasm};
 
 use super::Session;
 use super::outcome::Subject;
+use crate::files;
 
 /// A statement such as `cx q[12],q[34];` and its line end.
 const BYTES_PER_GATE: u64 = 19;
@@ -109,7 +110,7 @@ impl InputFile {
     /// Reads the file and lowers it into the library's gates.
     pub fn read(&self, session: &Session) -> anyhow::Result<Subject> {
         let path = self.path.display();
-        let text = fs::read(&self.path).with_context(|| format!("cannot read {path}"))?;
+        let text = files::read(&self.path).with_context(|| format!("cannot read {path}"))?;
         let program = read_qasm(&text, session.options.library.gate_set());
         let program = program.map_err(|error| anyhow!("{path}: {error}"))?;
         drop(text);

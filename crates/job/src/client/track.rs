@@ -145,6 +145,10 @@ impl<'a> Track<'a> {
 
     /// Follows until the circuit is exhausted, or its search has ended and the result has settled.
     pub async fn follow(&mut self, search_end: Instant, longest_poll: Duration) {
+        // No diff can come for a while, so a spare core builds the graph that they will change.
+        if let Some(_core) = self.desk.spare_core() {
+            block_in_place(|| self.subject.follower.chosen());
+        }
         let mut poll = SHORTEST_POLL;
         loop {
             let asked = Instant::now();
