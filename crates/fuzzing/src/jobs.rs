@@ -122,8 +122,17 @@ struct Open(
 impl Wire for Open {}
 
 pub fn announcement_seeds() -> Vec<Vec<u8>> {
-    let circuit = ("b.qasm".into(), here(GROUP.0), [3, 9], true);
-    vec![Open(0, [1 << 40, 1 << 44, 7], 1, 9, vec![circuit]).to_bytes()]
+    let circuits = |cost| vec![("b.qasm".into(), here(GROUP.0), cost, true)];
+    let usual = Open(0, [1 << 40, 1 << 44, 7], 1, 9, circuits([3, 9]));
+    // Changes to single bytes seldom make the longest numbers.
+    let extreme = Open(
+        0,
+        [u64::MAX; 3],
+        u32::MAX,
+        u64::MAX,
+        circuits([i64::MAX; 2]),
+    );
+    vec![usual.to_bytes(), extreme.to_bytes()]
 }
 
 /// A worker and `fetch` act on an announcement. Whatever it names, `fetch` writes only in its folder.
