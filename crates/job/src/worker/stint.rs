@@ -104,7 +104,7 @@ impl Stint {
         let (harvest, folding_s) = timed(|| self.search.harvest(searcher, self.credits));
         self.credits = self.credits.saturating_sub(harvest.diffs.len() as u32);
         self.cost -= harvest.gain;
-        let since_ms = self.venue.job.submitted_ms + (search_s * 1e3) as u64;
+        let since_ms = (self.venue.job.submitted_ms).saturating_add((search_s * 1e3) as u64);
         let progress = Progress {
             lease,
             exhausted: harvest.exhausted,
