@@ -10,8 +10,8 @@ use crate::chores::{self, Chore};
 
 /// The most zeros that a file may have gained at its end when it is opened again.
 pub(crate) const MAX_PADDING_BYTES: u64 = 512 << 10;
-/// Padding doubles what is written, which pays only while each sync has little to write.
-const SMALL_SYNC_BYTES: u64 = 64 << 10;
+/// Padding doubles what is written, which pays only while syncs have little to write.
+const SMALL_SYNC_BYTES: u64 = 32 << 10;
 /// A file that nobody syncs is written back in steps of this size, once it is too large to be
 /// short-lived. Left to itself the system would write gigabytes at once, with the log's syncs behind.
 const WRITE_BACK_BYTES: u64 = 2 << 20;
@@ -91,6 +91,8 @@ struct FolderFile {
     flushed: u64,
     /// Where the zeros after the contents end, if there are any.
     padded: u64,
+    /// A moving mean of what each sync writes.
+    sync_bytes: u64,
 }
 
 impl FolderFile {
@@ -100,6 +102,7 @@ impl FolderFile {
             size,
             flushed: size,
             padded: 0,
+            sync_bytes: 0,
         })
     }
 
@@ -147,7 +150,8 @@ impl File for FolderFile {
 
     fn sync(&mut self) -> io::Result<()> {
         let news = self.size - std::mem::replace(&mut self.flushed, self.size);
-        if self.size > self.padded && (1..SMALL_SYNC_BYTES).contains(&news) {
+        self.sync_bytes = (7 * self.sync_bytes + news) / 8;
+        if news > 0 && self.size > self.padded && self.sync_bytes < SMALL_SYNC_BYTES {
             self.pad()?;
         }
         self.file().sync_data()
