@@ -68,16 +68,15 @@ impl Parities {
             let value = self.values[wires[0] as usize];
             if !self.rotated.insert(value.min(!value)) {
                 let mut gates = vec![node];
-                let found = trace_back(rules, tile, self.reach, &mut gates);
+                // A long proof is worth it only for a rotation that may free xors by leaving.
+                let may_go_far = is_enclosed(gadgets, tile, node);
+                let reach = if may_go_far { self.reach } else { NEAR };
+                let found = trace_back(rules, tile, reach, &mut gates);
                 *tries += gates.len() as u64 / 16;
-                self.has_fallen_short |= gates.len() > self.reach;
+                self.has_fallen_short |= may_go_far && gates.len() > self.reach;
                 gates.reverse();
-                let frees_xors = || {
-                    [gates[0], node]
-                        .into_iter()
-                        .any(|end| is_enclosed(gadgets, tile, end))
-                };
-                let is_wanted = found.is_some() && (is_thorough || frees_xors());
+                let is_wanted = found.is_some()
+                    && (is_thorough || may_go_far || is_enclosed(gadgets, tile, gates[0]));
                 return is_wanted.then_some(gates);
             }
         } else if kind == gadgets.xor {
