@@ -13,7 +13,7 @@ use crate::candidates;
 use crate::changes::Changes;
 use crate::component::Component;
 use crate::exchange::{Exchange, MAX_EXCHANGE, Reach};
-use crate::pool::{DiffIx, Fate, GateIx, Pool};
+use crate::pool::{DiffIx, Entry, Fate, GateIx, Pool};
 use crate::set::Set;
 use crate::solve::{Cyclic, Solver};
 use crate::stats::Stats;
@@ -275,6 +275,13 @@ impl Extractor {
     }
 
     fn weigh(&mut self, diff: DiffIx) {
+        // A diff that gains nothing is of use only to a child, or to break a cycle. The child will
+        // bring it along.
+        let Entry { effect, spent, .. } = self.pool.entry(diff);
+        let is_watched = |&gate: &GateIx| !self.pool.watchers.get(gate).is_empty();
+        if effect.gain <= Cost::ZERO && !spent.iter().any(is_watched) {
+            return self.claim(diff);
+        }
         let exchange = Exchange::to_take(&self.pool, diff, REACH);
         if let Some(exchange) = exchange.filter(|exchange| exchange.gain > Cost::ZERO) {
             match self.make(&exchange) {
