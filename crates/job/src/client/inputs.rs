@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use regraft_circuit::{Coupling, read_qasm};
@@ -107,10 +108,12 @@ fn refuse_clashes(inputs: &[InputFile], out: &Path) -> anyhow::Result<()> {
 }
 
 impl InputFile {
-    /// Reads the file and lowers it into the library's gates.
-    pub fn read(&self, session: &Session) -> anyhow::Result<Subject> {
+    /// Reads the file and lowers it into the library's gates. Also returns how long that took,
+    /// without the wait for the disk.
+    pub fn read(&self, session: &Session) -> anyhow::Result<(Subject, Duration)> {
         let path = self.path.display();
         let text = files::read(&self.path).with_context(|| format!("cannot read {path}"))?;
+        let began = Instant::now();
         let program = read_qasm(&text, session.options.library.gate_set());
         let program = program.map_err(|error| anyhow!("{path}: {error}"))?;
         drop(text);
@@ -138,6 +141,6 @@ impl InputFile {
             .standing
             .before
             .fetch_add(subject.before.two_qubit, Relaxed);
-        Ok(subject)
+        Ok((subject, began.elapsed()))
     }
 }

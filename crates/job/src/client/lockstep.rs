@@ -25,7 +25,7 @@ pub(super) fn run(session: &Session, inputs: &[InputFile], tries: u64) -> Vec<Ou
     let run_one = |input: &InputFile| {
         let finished = input
             .read(session)
-            .and_then(|subject| see_through(session, &libraries, subject, tries));
+            .and_then(|(subject, _)| see_through(session, &libraries, subject, tries));
         session.standing.finished.fetch_add(1, Relaxed);
         finished.map_err(|error| failure(&input.name, &error))
     };

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Instant;
 
 use anyhow::anyhow;
 use regraft_check::{Checker, Draft, Ledger, MemoryShelf, Summary};
@@ -145,13 +146,14 @@ impl Subject {
 
     /// Writes the best checked graph and ends its proof. No page can be taken after this.
     pub fn write(&mut self, stopped: StopReason, stale: bool) -> anyhow::Result<Finished> {
-        let ended = Err(anyhow!("the proof has been written"));
+        let (began, ended) = (Instant::now(), Err(anyhow!("the proof has been written")));
         let (draft, file) = std::mem::replace(&mut self.proof, ended)?;
         let (circuit, proof) =
             rayon::join(|| self.stage_circuit(), || self.stage_proof(draft, file));
         let ((circuit_file, after, new_qubit_pairs), (proof_file, proof)) = (circuit?, proof?);
         proof_file.commit()?;
         circuit_file.commit()?;
+        tracing::debug!(name = self.name, took = ?began.elapsed(), "written");
         let report = CircuitReport {
             name: self.name.clone(),
             written: self.frame.written(),

@@ -149,21 +149,29 @@ impl Job {
         }
     }
 
-    async fn run_one(&self, input: InputFile, rank: usize) -> anyhow::Result<Finished> {
-        let session = self.session.clone();
-        let subject = spawn_blocking(move || input.read(&session)).await;
+    async fn run_one(self: &Arc<Self>, input: InputFile, rank: usize) -> anyhow::Result<Finished> {
+        let job = self.clone();
+        let subject = spawn_blocking(move || job.read(&input)).await;
         self.readers.add_permits(1);
         let finished = async { self.see_through(subject??, rank).await }.await;
         self.session.standing.finished.fetch_add(1, Relaxed);
         finished
     }
 
+    fn read(&self, input: &InputFile) -> anyhow::Result<Subject> {
+        let (subject, took) = input.read(&self.session)?;
+        let gates = subject.follower.ledger().root().gates.len();
+        tracing::debug!(name = input.name, gates, ?took, "read");
+        self.timetable.note_read(input, gates, took);
+        Ok(subject)
+    }
+
     async fn see_through(&self, mut subject: Subject, rank: usize) -> anyhow::Result<Finished> {
-        let (standing, cutoff) = (&*self.session.standing, self.timetable.cutoff);
+        let (standing, timetable) = (&*self.session.standing, &self.timetable);
         let submitted = tokio::select! {
             biased;
             () = standing.interruption() => None,
-            () = tokio::time::sleep_until(cutoff.into()) => None,
+            () = timetable.cutoff() => None,
             submitted = self.submit(&subject, rank) => Some(submitted?),
         };
         let (mut stopped, mut stale) = (
@@ -179,9 +187,10 @@ impl Job {
                 &self.session.desk,
             );
             let ended = tokio::select! {
-                _ = timeout_at(cutoff.into(), track.follow(*search_end, self.timetable.poll)) => *search_end,
+                () = track.follow(*search_end, timetable.poll()) => *search_end,
+                () = timetable.cutoff() => *search_end,
                 () = standing.interruption() => {
-                    let now = Instant::now();
+                    let (now, cutoff) = (Instant::now(), timetable.moments().cutoff);
                     let _late = timeout_at(cutoff.min(now + LAST_LOOK).into(), track.look()).await;
                     now
                 }
@@ -228,6 +237,7 @@ impl Job {
     fn spare_time(&self) -> Duration {
         let left = self
             .timetable
+            .moments()
             .last_word
             .saturating_duration_since(Instant::now());
         left.min(3 * LAST_LOOK)
@@ -264,7 +274,7 @@ impl Job {
             drop(permit);
             sleep(RETRY).await;
         };
-        let search_end = self.timetable.search_end(Instant::now());
+        let search_end = self.timetable.moments().search_end(Instant::now());
         let cost = subject.follower.cost();
         let entry = Entry {
             name: subject.name.clone(),

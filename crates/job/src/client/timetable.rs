@@ -1,32 +1,89 @@
 //! Divides a job's time between searching, checking and writing, so that it ends when it should.
+//!
+//! How long the end takes depends on the machine and on what else runs there. Reading the inputs
+//! is much the same work as writing the results, so its pace sets what is kept back.
 
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
+
 use super::inputs::InputFile;
 
-/// Writing one gate of a result, with its share of the proof, on a slow core.
-const WRITE_S_PER_GATE: f64 = 0.45e-6;
-/// Saving, selecting and checking the last leases' diffs, for each gate of the largest circuit.
-const DRAIN_S_PER_GATE: f64 = 0.5e-6;
+/// Writing one gate of a result, with its share of the proof, on a fast core that is free.
+const WRITE_S_PER_GATE: f64 = 0.35e-6;
+/// What is kept back for writing a circuit, as a multiple of the time that reading it took.
+const WRITE_PER_READ: f64 = 2.5;
+/// The most of a job's time that slow reading can claim for writing: one stall proves little.
+const MOST_MEASURED_SHARE: f64 = 0.25;
+/// Saving, selecting and checking the last leases' diffs, as a multiple of the time for writing.
+const DRAIN_PER_WRITE: f64 = 0.8;
 /// The list of diffs and the leases grow with the time spent, so each stage also gets a share of it.
-const WRITE_SHARE: f64 = 0.005;
-/// Ranking and reading back rewrites for the next run.
-const LEARN_SHARE: f64 = 0.009;
+const WRITE_SHARE: f64 = 0.007;
 const DRAIN_SHARE: f64 = 0.006;
+/// Ranking and reading back rewrites for the next run.
+const LEARN_SHARE: f64 = 0.007;
 const LEAST_S: f64 = 0.03;
 /// A cluster's last steps also wait for disks and the network.
 const CLUSTER_S: f64 = 0.3;
+/// How often a wait for the cutoff looks whether that has moved.
+const RECHECK: Duration = Duration::from_millis(250);
+
+/// Some amount of work on each circuit.
+#[derive(Clone, Copy, Default)]
+struct Load {
+    largest: f64,
+    total: f64,
+}
+
+impl Load {
+    fn add(&mut self, amount: f64) {
+        self.largest = self.largest.max(amount);
+        self.total += amount;
+    }
+
+    /// The most that falls to one core, in whatever order the circuits come.
+    fn on(self, cores: usize) -> f64 {
+        self.largest + (self.total - self.largest) / cores as f64
+    }
+}
+
+/// What is known of the inputs that have been read.
+#[derive(Clone, Copy, Default)]
+struct Read {
+    /// Their gates as guessed beforehand.
+    guessed: f64,
+    gates: Load,
+    seconds: Load,
+}
 
 /// The moments at which a job moves on.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Timetable {
+pub(super) struct Moments {
     search_end: Instant,
     /// What has not been checked by now stays out of the results.
     pub cutoff: Instant,
     /// After this, nothing waits for another machine.
     pub last_word: Instant,
-    /// How often to look for a better selection.
-    pub poll: Duration,
+}
+
+impl Moments {
+    /// When the search of a circuit that is ready at `now` ends. However short the time, half of
+    /// what is left goes to it.
+    pub fn search_end(&self, now: Instant) -> Instant {
+        self.search_end
+            .max(now + self.cutoff.saturating_duration_since(now) / 2)
+    }
+}
+
+/// Works out the [`Moments`]. They move while inputs are being read.
+pub(super) struct Timetable {
+    started: Instant,
+    time: Duration,
+    cores: usize,
+    cluster_s: f64,
+    write_share: f64,
+    guessed: Load,
+    read: Mutex<Read>,
 }
 
 impl Timetable {
@@ -38,27 +95,70 @@ impl Timetable {
         clustered: bool,
         learns: bool,
     ) -> Self {
-        let largest = inputs.iter().map(|input| input.gates).max().unwrap_or(0) as f64;
-        let rest = inputs.iter().map(|input| input.gates).sum::<u64>() as f64 - largest;
-        let (load, seconds) = (largest + rest / cores as f64, time.as_secs_f64());
-        let cluster_s = if clustered { CLUSTER_S } else { 0.0 };
-        let write_share = WRITE_SHARE + if learns { LEARN_SHARE } else { 0.0 };
-        let write_s = LEAST_S + cluster_s / 2.0 + write_share * seconds + WRITE_S_PER_GATE * load;
-        let drain_s = LEAST_S + DRAIN_SHARE * seconds + DRAIN_S_PER_GATE * load + cluster_s;
-        let at = |seconds: f64| started + Duration::from_secs_f64(seconds.max(0.0));
+        let mut guessed = Load::default();
+        inputs
+            .iter()
+            .for_each(|input| guessed.add(input.gates as f64));
         Self {
-            search_end: at(seconds - write_s - drain_s),
-            cutoff: at(seconds - write_s),
-            last_word: at(seconds - write_s * 0.6),
-            poll: (time / 60).clamp(Duration::from_millis(50), Duration::from_secs(5)),
+            started,
+            time,
+            cores,
+            cluster_s: if clustered { CLUSTER_S } else { 0.0 },
+            write_share: WRITE_SHARE + if learns { LEARN_SHARE } else { 0.0 },
+            guessed,
+            read: Mutex::default(),
         }
     }
 
-    /// When the search of a circuit that is ready at `now` ends. However short the time, half of
-    /// what is left goes to it.
-    pub fn search_end(&self, now: Instant) -> Instant {
-        self.search_end
-            .max(now + self.cutoff.saturating_duration_since(now) / 2)
+    /// Takes note that `input` was lowered to so many `gates`, and how long that `took`.
+    pub fn note_read(&self, input: &InputFile, gates: usize, took: Duration) {
+        let mut read = self.read.lock();
+        read.guessed += input.gates as f64;
+        read.gates.add(gates as f64);
+        read.seconds.add(took.as_secs_f64());
+    }
+
+    /// How long writing all the results may take, apart from what grows with the job's time.
+    fn writing_s(&self) -> f64 {
+        let read = *self.read.lock();
+        if read.guessed == 0.0 {
+            return WRITE_S_PER_GATE * self.guessed.on(self.cores);
+        }
+        // The largest come first, and the rest are taken to be like them.
+        let scale = self.guessed.total / read.guessed;
+        let whole = |load: Load| {
+            let total = load.total * scale;
+            Load { total, ..load }.on(self.cores)
+        };
+        let measured = WRITE_PER_READ * whole(read.seconds);
+        let measured = measured.min(MOST_MEASURED_SHARE * self.time.as_secs_f64());
+        measured.max(WRITE_S_PER_GATE * whole(read.gates))
+    }
+
+    /// The moments, by all that is known now.
+    pub fn moments(&self) -> Moments {
+        let (seconds, writing_s) = (self.time.as_secs_f64(), self.writing_s());
+        let write_s = LEAST_S + self.cluster_s / 2.0 + self.write_share * seconds + writing_s;
+        let drain_s =
+            LEAST_S + self.cluster_s + DRAIN_SHARE * seconds + DRAIN_PER_WRITE * writing_s;
+        let at = |seconds: f64| self.started + Duration::from_secs_f64(seconds.max(0.0));
+        Moments {
+            search_end: at(seconds - write_s - drain_s),
+            cutoff: at(seconds - write_s),
+            last_word: at(seconds - write_s * 0.6),
+        }
+    }
+
+    /// Waits for [`Moments::cutoff`].
+    pub async fn cutoff(&self) {
+        while let Some(left) = self.moments().cutoff.checked_duration_since(Instant::now()) {
+            tokio::time::sleep(left.min(RECHECK)).await;
+        }
+    }
+
+    /// How often to look for a better selection.
+    pub fn poll(&self) -> Duration {
+        (self.time / 60).clamp(Duration::from_millis(50), Duration::from_secs(5))
     }
 }
 
@@ -66,19 +166,34 @@ impl Timetable {
 mod tests {
     use super::*;
 
+    fn input(gates: u64) -> InputFile {
+        let (path, name) = ("a".into(), "a".into());
+        InputFile { path, name, gates }
+    }
+
     #[test]
     fn the_stages_stay_in_order_however_short_the_time() {
-        let huge = [InputFile {
-            path: "a".into(),
-            name: "a".into(),
-            gates: 2_000_000,
-        }];
         let started = Instant::now();
         for millis in [0, 100, 5_000, 1_200_000] {
-            let table =
-                Timetable::new(started, Duration::from_millis(millis), &huge, 1, true, true);
+            let time = Duration::from_millis(millis);
+            let table = Timetable::new(started, time, &[input(2_000_000)], 1, true, true).moments();
             assert!(table.search_end(started) <= table.cutoff && table.cutoff <= table.last_word);
             assert_eq!(table.search_end(started) > started, millis >= 5_000);
         }
+    }
+
+    #[test]
+    fn slow_reading_or_a_file_that_expands_brings_the_cutoff_forward_within_bounds() {
+        let (started, time) = (Instant::now(), Duration::from_secs(100));
+        let inputs = vec![input(1_000_000); 9];
+        let kept_s = |gates, read_ms| {
+            let table = Timetable::new(started, time, &inputs, 4, false, false);
+            table.note_read(&inputs[0], gates, Duration::from_millis(read_ms));
+            (started + time - table.moments().cutoff).as_secs_f64()
+        };
+        assert!(kept_s(1_000_000, 100) < 2.0);
+        assert!((7.5..9.0).contains(&kept_s(1_000_000, 1_000)));
+        assert!(kept_s(1_000_000, 60_000) < 26.0);
+        assert!(kept_s(15_000_000, 100) > 15.0);
     }
 }
