@@ -1,7 +1,8 @@
 //! Where each live gate is kept.
 //!
 //! Diffs that arrive together are mostly chosen together, so their gates share a page and finding
-//! them seldom misses the cache. A page goes when the last of its gates does.
+//! them seldom misses the cache. A page goes when most of its gates have, so memory follows the
+//! live gates and not the length of the history.
 
 use hashbrown::HashMap;
 
@@ -12,6 +13,8 @@ use crate::network::Slot;
 pub(crate) const CONSUMED: Slot = 0;
 
 const PAGE_DIFFS: usize = 32;
+/// A page is broken up once it has this many places for each live gate.
+const THIN_PAGE: usize = 8;
 
 /// A slot for each live gate.
 #[derive(Clone)]
@@ -19,6 +22,8 @@ pub(crate) struct Slots {
     root: Vec<Slot>,
     /// By number. In a history of millions of diffs, few may be chosen.
     pages: HashMap<u32, Box<Page>>,
+    /// The gates that have outlived their pages.
+    loose: HashMap<GateIx, Slot>,
 }
 
 /// The gates of consecutive diffs.
@@ -30,7 +35,26 @@ struct Page {
     live: usize,
 }
 
+/// The live ones among the gates of `diff`.
+fn live_in(diff: DiffIx, slots: &[Slot]) -> impl Iterator<Item = (GateIx, Slot)> {
+    let live = (0..).zip(slots).filter(|&(_, &slot)| slot != CONSUMED);
+    live.map(move |(index, &slot)| (GateIx { diff, index }, slot))
+}
+
+fn page_of(gate: GateIx) -> u32 {
+    gate.diff.0 / PAGE_DIFFS as u32
+}
+
 impl Page {
+    /// The live gates of this page, which has that `number`.
+    fn iter(&self, number: u32) -> impl Iterator<Item = (GateIx, Slot)> {
+        let diffs = (number * PAGE_DIFFS as u32..).map(DiffIx);
+        let spans = self.spans.iter().zip(diffs);
+        spans.flat_map(|(&(start, end), diff)| {
+            live_in(diff, &self.slots[start as usize..end as usize])
+        })
+    }
+
     #[inline]
     fn position(&self, gate: GateIx) -> Option<usize> {
         let (start, end) = self.spans[gate.diff.0 as usize % PAGE_DIFFS];
@@ -58,51 +82,72 @@ impl Slots {
         Self {
             root,
             pages: HashMap::new(),
+            loose: HashMap::new(),
         }
     }
 
     /// The slot of `gate`, if it is live.
     #[inline]
     pub fn get(&self, gate: GateIx) -> Option<Slot> {
-        let slot = if gate.diff == DiffIx::ROOT {
-            self.root[gate.index as usize]
-        } else {
-            let page = self.pages.get(&(gate.diff.0 / PAGE_DIFFS as u32))?;
-            page.slots[page.position(gate)?]
-        };
-        (slot != CONSUMED).then_some(slot)
+        if gate.diff == DiffIx::ROOT {
+            return Some(self.root[gate.index as usize]).filter(|&slot| slot != CONSUMED);
+        }
+        let page = self.pages.get(&page_of(gate));
+        let paged = page.and_then(|page| Some(page.slots[page.position(gate)?]));
+        (paged.filter(|&slot| slot != CONSUMED)).or_else(|| self.loose.get(&gate).copied())
     }
 
-    /// Every live gate and its slot: the root's first, and then by diff.
+    /// Every live gate and its slot: the root's first, and then mostly by diff.
     pub fn iter(&self) -> impl Iterator<Item = (GateIx, Slot)> {
         let mut pages: Vec<_> = self.pages.iter().collect();
         pages.sort_unstable_by_key(|(number, _)| **number);
-        let made = pages.into_iter().flat_map(|(number, page)| {
-            let first = number * PAGE_DIFFS as u32;
-            let slots = |&(start, end)| &page.slots[start as usize..end as usize];
-            (first..).map(DiffIx).zip(page.spans.iter().map(slots))
-        });
-        let by_diff = std::iter::once((DiffIx::ROOT, &self.root[..])).chain(made);
-        by_diff.flat_map(|(diff, slots)| {
-            let live = (0..).zip(slots).filter(|&(_, &slot)| slot != CONSUMED);
-            live.map(move |(index, &slot)| (GateIx { diff, index }, slot))
-        })
+        let mut loose: Vec<_> = self
+            .loose
+            .iter()
+            .map(|(&gate, &slot)| (gate, slot))
+            .collect();
+        loose.sort_unstable();
+        let paged = pages
+            .into_iter()
+            .flat_map(|(&number, page)| page.iter(number));
+        live_in(DiffIx::ROOT, &self.root).chain(paged).chain(loose)
     }
 
-    /// Puts `gate` in a slot, or with [`CONSUMED`] in none.
+    /// Puts a gate that is not live in a slot.
     #[inline(always)]
-    pub fn set(&mut self, gate: GateIx, slot: Slot) {
+    pub fn put(&mut self, gate: GateIx, slot: Slot) {
         if gate.diff == DiffIx::ROOT {
             self.root[gate.index as usize] = slot;
             return;
         }
-        let number = gate.diff.0 / PAGE_DIFFS as u32;
-        let page = self.pages.entry(number).or_default();
+        let page = self.pages.entry(page_of(gate)).or_default();
         let position = page.position(gate).unwrap_or_else(|| page.make_room(gate));
-        page.live += usize::from(slot != CONSUMED);
-        page.live -= usize::from(std::mem::replace(&mut page.slots[position], slot) != CONSUMED);
-        if page.live == 0 {
-            self.pages.remove(&number);
+        page.slots[position] = slot;
+        page.live += 1;
+    }
+
+    /// Takes a live gate out.
+    #[inline(always)]
+    pub fn take(&mut self, gate: GateIx) {
+        if gate.diff == DiffIx::ROOT {
+            self.root[gate.index as usize] = CONSUMED;
+        } else if let Some(page) = self.pages.get_mut(&page_of(gate))
+            && let Some(position) = page.position(gate)
+            && std::mem::replace(&mut page.slots[position], CONSUMED) != CONSUMED
+        {
+            page.live -= 1;
+            if page.live * THIN_PAGE <= page.slots.len() {
+                self.break_up(page_of(gate));
+            }
+        } else {
+            self.loose.remove(&gate);
+        }
+    }
+
+    #[cold]
+    fn break_up(&mut self, number: u32) {
+        if let Some(page) = self.pages.remove(&number) {
+            self.loose.extend(page.iter(number));
         }
     }
 }
@@ -120,18 +165,25 @@ mod tests {
     fn slots_agree_with_a_map_and_give_their_pages_back() {
         let mut rng = SmallRng::seed_from_u64(1);
         let (mut slots, mut map) = (Slots::new(Vec::new()), HashMap::new());
-        for _ in 0..100_000 {
+        for round in 0..90_000 {
             let gate = GateIx {
                 diff: DiffIx(rng.random_range(0..200)),
                 index: rng.random_range(0..40),
             };
-            assert_eq!(slots.get(gate), map.remove(&gate));
-            let slot = rng.random_range(0..4);
-            slots.set(gate, slot);
-            map.extend((slot != CONSUMED).then_some((gate, slot)));
+            assert_eq!(slots.get(gate), map.get(&gate).copied());
+            if map.remove(&gate).is_some() {
+                slots.take(gate);
+            }
+            // Pages fill up and thin out by turns.
+            if rng.random_bool(if round / 20_000 % 2 == 0 { 0.8 } else { 0.02 }) {
+                slots.put(gate, round + 1);
+                map.insert(gate, round + 1);
+            }
         }
+        assert!(!slots.loose.is_empty() && !slots.pages.is_empty());
+        assert_eq!(slots.iter().count(), map.len());
         assert_eq!(slots.iter().collect::<HashMap<_, _>>(), map);
-        map.keys().for_each(|&gate| slots.set(gate, CONSUMED));
-        assert!(slots.pages.is_empty());
+        map.keys().for_each(|&gate| slots.take(gate));
+        assert!(slots.pages.is_empty() && slots.loose.is_empty());
     }
 }

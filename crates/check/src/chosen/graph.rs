@@ -152,11 +152,11 @@ impl LiveGraph {
         let (taken, put) = self.found.split_at(exchange.taken.len());
         // The last gate first, so that room is made once for each diff.
         for (piece, &slot) in exchange.put.iter().zip(put).rev() {
-            self.slots.set(piece.gate, slot);
+            self.slots.put(piece.gate, slot);
         }
         for (piece, &slot) in exchange.taken.iter().zip(taken) {
             self.network.remove(slot);
-            self.slots.set(piece.gate, CONSUMED);
+            self.slots.take(piece.gate);
         }
         // Both sides of a diff have a gate or a placeholder on every wire.
         self.order.admit(&mut self.network, put);
@@ -198,7 +198,7 @@ impl LiveGraph {
         });
         let mut ids = vec![GateId::default(); circuit.gates.len()];
         let (mut maker, mut diff) = (DiffIx::ROOT, ledger.root_id());
-        // In this order the shelf is read once, from front to back.
+        // In this order the shelf is read from front to back.
         for (gate, slot) in self.slots.iter() {
             if gate.diff != maker {
                 (maker, diff) = (gate.diff, ledger.id(gate.diff)?);

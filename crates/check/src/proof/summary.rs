@@ -68,6 +68,7 @@ impl Summary {
 pub(super) fn best_rules(library: &Library, uses: &[u64]) -> Vec<RuleUse> {
     let gate_set = library.gate_set();
     let mut earners: Vec<_> = (library.rules().iter().zip(uses))
+        .filter(|&(_, &uses)| uses > 0)
         .map(|(rule, &uses)| {
             let each = rule.gain(gate_set);
             (

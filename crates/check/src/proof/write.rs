@@ -152,15 +152,9 @@ impl Written {
             bytes += rewrite.memory_bytes();
             self.steps += rewrite.steps().len() as u64;
         }
-        let rules = library.rules().iter();
-        let earns: Vec<_> = rules
-            .map(|rule| rule.gain(library.gate_set()) > self.least_gain)
-            .collect();
         let pack = |block: &Vec<_>| {
-            (
-                format::pack_rewrites(library, block),
-                earners(block, &earns),
-            )
+            let earners = earners(library, block, self.least_gain);
+            (format::pack_rewrites(library, block), earners)
         };
         for (block, earners) in blocks.par_iter().map(pack).collect::<Vec<_>>() {
             self.emit(&block?, out)?;
@@ -187,12 +181,17 @@ impl Written {
 }
 
 /// One block of [`Written::earners`].
-fn earners(rewrites: &[&Rewrite], earns: &[bool]) -> Box<[u8]> {
+fn earners(library: &Library, rewrites: &[&Rewrite], least_gain: Cost) -> Box<[u8]> {
     let (mut bytes, mut rules) = (Vec::new(), Vec::new());
+    let mut known = vec![None; library.rules().len()];
+    let mut earns = |&rule: &u32| {
+        let gain = || library.rules()[rule as usize].gain(library.gate_set());
+        *known[rule as usize].get_or_insert_with(|| gain() > least_gain)
+    };
     for rewrite in rewrites {
         rules.clear();
         let all = rewrite.steps().iter().map(|step| step.rule.0);
-        rules.extend(all.filter(|&rule| earns[rule as usize]));
+        rules.extend(all.filter(&mut earns));
         rules.sort_unstable();
         put_varint(&mut bytes, rules.chunk_by(u32::eq).count() as u64);
         for run in rules.chunk_by(u32::eq) {

@@ -12,7 +12,7 @@ use super::inputs::InputFile;
 /// Writing one gate of a result, with its share of the proof, on a fast core that is free.
 const WRITE_S_PER_GATE: f64 = 0.35e-6;
 /// What is kept back for writing a circuit, as a multiple of the time that reading it took.
-const WRITE_PER_READ: f64 = 2.5;
+const WRITE_PER_READ: f64 = 2.0;
 /// The most of a job's time that slow reading can claim for writing: one stall proves little.
 const MOST_MEASURED_SHARE: f64 = 0.25;
 /// Saving, selecting and checking the last leases' diffs, as a multiple of the time for writing.
@@ -192,7 +192,7 @@ mod tests {
             (started + time - table.moments().cutoff).as_secs_f64()
         };
         assert!(kept_s(1_000_000, 100) < 2.0);
-        assert!((7.5..9.0).contains(&kept_s(1_000_000, 1_000)));
+        assert!((6.0..7.5).contains(&kept_s(1_000_000, 1_000)));
         assert!(kept_s(1_000_000, 60_000) < 26.0);
         assert!(kept_s(15_000_000, 100) > 15.0);
     }
