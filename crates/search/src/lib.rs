@@ -22,7 +22,6 @@ mod shape;
 mod sites;
 mod unswap;
 mod window;
-mod yields;
 
 pub use budget::Budget;
 pub use effort::Effort;

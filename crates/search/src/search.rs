@@ -21,7 +21,6 @@ use crate::instances::Instances;
 use crate::memory::Memory;
 use crate::order::{last_first, layout};
 use crate::reuse::Placer;
-use crate::yields::Yields;
 
 /// The gates that one sweep looks known rewrites up at before it places any.
 const SWEEP_GATES: usize = 1 << 14;
@@ -46,7 +45,6 @@ pub struct Searcher {
     memory: Arc<Memory>,
     annealer: Annealer,
     instances: Instances,
-    yields: Yields,
     rng: SmallRng,
 }
 
@@ -106,7 +104,6 @@ impl Searcher {
             annealer: Annealer::new(memory.matcher.clone(), rng.random()),
             memory,
             instances: Instances::default(),
-            yields: Yields::default(),
             rng,
         }
     }

@@ -66,13 +66,9 @@ impl Run<'_, '_> {
         let mut gates = draws.filter(is_gate).peekable();
         let first = *gates.peek()?;
         let costly = gates.filter(|&node| gate_set.cost(graph.op(node).kind).two_qubit > 0);
-        let yields = &self.searcher.yields;
-        let claim = |&node: &Node| {
-            yields.promise(&draft.tile, node).powf(1.5) / (1 + draft.wear[node.index()]) as f32
-        };
-        (costly.take(ANCHOR_CHOICES).map(|node| (claim(&node), node)))
-            .max_by(|a, b| a.0.total_cmp(&b.0))
-            .map(|(_, node)| node)
+        costly
+            .take(ANCHOR_CHOICES)
+            .min_by_key(|node| draft.wear[node.index()])
             .or(Some(first))
     }
 
@@ -98,13 +94,7 @@ impl Run<'_, '_> {
             gain: win.rewrite.gain(self.tile.draft.library.gate_set()),
             rewrite: Arc::new(win.rewrite),
         });
-        let found: Vec<Found> = found.collect();
-        let (tile, yields) = (&self.tile.draft.tile, &mut self.searcher.yields);
-        yields.note_walk(tile, &window.nodes, tries);
-        for found in found.iter().filter(|found| found.gain.two_qubit > 0) {
-            yields.note_win(tile, &found.consumed);
-        }
-        found
+        found.collect()
     }
 
     fn anneal(
