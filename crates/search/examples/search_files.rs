@@ -27,6 +27,9 @@ struct Args {
     seconds: f64,
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// The most diffs in each of the three harvests.
+    #[arg(long, default_value_t = u32::MAX)]
+    credits: u32,
 }
 
 fn main() -> Result<()> {
@@ -42,7 +45,7 @@ fn main() -> Result<()> {
             .map(search)
             .collect();
         println!(
-            "file                     cost in  at 1/16   at 1/4      out    gates    diffs   reused   folded rewrites steps/gain"
+            "file                     cost in  at 1/16   at 1/4      out    gates    diffs consumed   reused   folded rewrites steps/gain"
         );
         for thread in threads {
             println!("{}", thread.join().expect("a search does not panic")?);
@@ -56,6 +59,7 @@ fn main() -> Result<()> {
 struct Totals {
     gain: Cost,
     diffs: usize,
+    consumed: usize,
     reused: u64,
     folded: u64,
     rewrites: HashSet<RewriteId>,
@@ -69,6 +73,7 @@ impl Totals {
         self.reused += harvest.reused;
         self.folded += harvest.folded;
         for Placed { rewrite, .. } in &harvest.diffs {
+            self.consumed += rewrite.before().gates.len();
             if self.rewrites.insert(rewrite.id()) {
                 self.steps += rewrite.steps().len();
             }
@@ -90,10 +95,10 @@ fn search(file: &Path, library: &Arc<Library>, args: &Args) -> Result<String> {
     let mut search = searcher.open(tile, None, Effort::default());
     let name = file.file_stem().unwrap_or_default().to_string_lossy();
     let mut line = format!("{name:23} {:8}", cost.two_qubit);
-    let (mut totals, mut exhausted) = (Totals::default(), false);
+    let mut totals = Totals::default();
     for share in [1.0 / 16.0, 0.25, 1.0] {
         let left = || began + args.seconds * share - thread_seconds();
-        while !exhausted && left() > 0.01 {
+        while !search.is_exhausted() && left() > 0.01 {
             let until = Some(Instant::now() + Duration::from_secs_f64(left().max(0.0)));
             let budget = Budget {
                 until,
@@ -101,15 +106,15 @@ fn search(file: &Path, library: &Arc<Library>, args: &Args) -> Result<String> {
                 credits: u32::MAX,
                 stop: &AtomicBool::new(false),
             };
-            let harvest = search.run(&mut searcher, budget);
-            totals.add(&harvest);
-            exhausted = harvest.exhausted;
+            search.improve(&mut searcher, budget);
         }
+        totals.add(&search.harvest(&mut searcher, args.credits));
         line += &format!(" {:8}", (cost - totals.gain).two_qubit);
     }
     let Totals {
         gain,
         diffs,
+        consumed,
         reused,
         folded,
         rewrites,
@@ -117,7 +122,7 @@ fn search(file: &Path, library: &Arc<Library>, args: &Args) -> Result<String> {
     } = totals;
     let (gates, steps) = ((cost - gain).gates, steps as i64 / gain.two_qubit.max(1));
     Ok(format!(
-        "{line} {gates:8} {diffs:8} {reused:8} {folded:8} {:8} {steps:10}",
+        "{line} {gates:8} {diffs:8} {consumed:8} {reused:8} {folded:8} {:8} {steps:10}",
         rewrites.len()
     ))
 }

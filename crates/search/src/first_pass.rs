@@ -14,7 +14,7 @@ mod share;
 
 use std::hash::BuildHasher;
 
-use regraft_circuit::Circuit;
+use regraft_circuit::{Circuit, Cost};
 use regraft_diff::graph::{Node, Port};
 use regraft_diff::{Step, fold_steps};
 use rustc_hash::FxBuildHasher;
@@ -209,7 +209,8 @@ fn place(
     made.unwrap_or_default()
 }
 
-/// Places what `prove`'s steps make of `gates`, where their like is not expected to come again.
+/// Places what `prove`'s steps make of `gates`, if that gains. Unlike [`place`] it caches
+/// nothing, for wins whose like is not expected to come again.
 fn place_new(
     gates: &[Node],
     prove: impl FnOnce(&Circuit) -> Option<Vec<Step>>,
@@ -223,6 +224,7 @@ fn place_new(
             .ok()?
             .pop()?,
     );
+    (win.rewrite.gain(placer.draft.library.gate_set()) > Cost::ZERO).then_some(())?;
     (placer.draft).place(
         &win.rewrite,
         &win.consumed(gates)?,
