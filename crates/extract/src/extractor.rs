@@ -207,8 +207,11 @@ impl Extractor {
         self.changes.next_selection()
     }
 
-    /// Leases a tile of at most `gates` gates, and on average seven eighths of that: the part
-    /// that has gone longest without one. With `gates` at least [`Self::gate_count`] it is the whole circuit.
+    /// Leases the part that has gone longest without a lease, as a tile of on average seven eighths of
+    /// `gates`. With `gates` at least [`Self::gate_count`] it is the whole circuit.
+    ///
+    /// Tiles are smaller where the last ones gained most. Where those gained nothing they are larger
+    /// than `gates`, but only by what the open leases fall short of that size.
     ///
     /// A tile is convex, or else has fences that stand for the paths which leave it and come back.
     /// Those fences have no ID of their own, and join a wire after the circuit's last.
@@ -308,7 +311,7 @@ impl Extractor {
         self.best.open(&mut self.pool, exchange)?;
         self.best.commit();
         self.sweep
-            .follow(&self.best.graph, &self.best.turnover, exchange.gain.gates);
+            .follow(&self.best.graph, &self.best.turnover, exchange.gain);
         self.wear.made += self.best.turnover.fresh.len();
         self.changes.record(&self.pool, exchange);
         for &diff in &exchange.removed {
