@@ -207,11 +207,8 @@ impl Extractor {
         self.changes.next_selection()
     }
 
-    /// Leases the part that has gone longest without a lease, as a tile of on average seven eighths of
-    /// `gates`. With `gates` at least [`Self::gate_count`] it is the whole circuit.
-    ///
-    /// Tiles are smaller where the last ones gained most. Where those gained nothing they are larger
-    /// than `gates`, but only by what the open leases fall short of that size.
+    /// Leases a tile of at most `gates` gates, and on average seven eighths of that: the part
+    /// that has gone longest without one. With `gates` at least [`Self::gate_count`] it is the whole circuit.
     ///
     /// A tile is convex, or else has fences that stand for the paths which leave it and come back.
     /// Those fences have no ID of their own, and join a wire after the circuit's last.
@@ -311,7 +308,7 @@ impl Extractor {
         self.best.open(&mut self.pool, exchange)?;
         self.best.commit();
         self.sweep
-            .follow(&self.best.graph, &self.best.turnover, exchange.gain);
+            .follow(&self.best.graph, &self.best.turnover, exchange.gain.gates);
         self.wear.made += self.best.turnover.fresh.len();
         self.changes.record(&self.pool, exchange);
         for &diff in &exchange.removed {

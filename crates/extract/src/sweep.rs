@@ -13,11 +13,10 @@ mod far_side;
 mod front;
 mod growth;
 mod outline;
-mod sizing;
 
-use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use regraft_circuit::{Circuit, Cost};
+use rand::{RngExt, SeedableRng};
+use regraft_circuit::Circuit;
 use regraft_diff::graph::{Graph, Node};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -27,7 +26,6 @@ pub(crate) use front::Front;
 use growth::{Grown, Growth};
 pub(crate) use outline::Item;
 use outline::outline;
-use sizing::{HEAT_KEPT, Sizing};
 
 /// Tiles are disjoint while open leases cover no more than this share of the gates.
 const MAX_LEASED_PERCENT: usize = 80;
@@ -80,7 +78,6 @@ pub(crate) struct Sweep {
     passes_left: isize,
     last_lease: LeaseId,
     last_of_last_lap: LeaseId,
-    sizing: Sizing,
     rng: SmallRng,
 }
 
@@ -93,16 +90,15 @@ impl Sweep {
             passes_left: 0,
             last_lease: LeaseId::NEVER,
             last_of_last_lap: LeaseId::NEVER,
-            sizing: Sizing::default(),
             rng: SmallRng::seed_from_u64(seed),
         }
     }
 
-    /// Takes note of an exchange that was just committed, and that had this `gain`.
-    pub fn follow(&mut self, graph: &Graph, turnover: &Turnover, gain: Cost) {
-        let lease = self.front.follow(graph, turnover, gain.two_qubit as f32);
+    /// Takes note of an exchange that was just committed, and that removed `gates_removed` on balance.
+    pub fn follow(&mut self, graph: &Graph, turnover: &Turnover, gates_removed: i64) {
+        let lease = self.front.follow(graph, turnover);
         if let Some(gates) = self.open.get_mut(&lease) {
-            let left = gates.saturating_add_signed(-gain.gates as isize);
+            let left = gates.saturating_add_signed(-gates_removed as isize);
             self.leased_gates = self.leased_gates + left - std::mem::replace(gates, left);
         }
     }
@@ -113,7 +109,7 @@ impl Sweep {
             || (self.leased_gates + wanted.min(total)) * 100 <= total * MAX_LEASED_PERCENT
     }
 
-    /// Leases about `wanted` of the graph's `total` gates. Fences and placeholders do not count.
+    /// Leases up to `wanted` of the graph's `total` gates. Fences and placeholders do not count.
     pub fn lease(&mut self, graph: &Graph, wanted: usize, total: usize) -> Cut {
         let wanted = wanted.max(1).min(total);
         let crowded = !self.has_room(wanted, total);
@@ -130,9 +126,6 @@ impl Sweep {
         } else {
             self.cut(graph, wanted, total, crowded)
         };
-        for node in cut.items.iter().filter_map(|item| item.node()) {
-            self.front.cool(node, HEAT_KEPT);
-        }
         self.leased_gates += cut.gates;
         self.open.insert(cut.lease, cut.gates);
         cut
@@ -160,14 +153,10 @@ impl Sweep {
                 open: (!shared).then_some(&self.open),
                 last_of_last_lap: self.last_of_last_lap,
             };
-            let spare = (self.open.len() * wanted).saturating_sub(self.leased_gates);
-            let size = self
-                .sizing
-                .next(wanted, spare, self.front.gates_ahead(), &mut self.rng);
+            let size = tile_size(&mut self.rng, wanted, self.front.gates_ahead());
             let grown = Growth::new(graph, &mut self.front, barred, lease).run(size);
             self.passes_left -= grown.passed_over as isize;
             if grown.gates > 0 && (grown.is_new || shared || grown.gates * 4 >= wanted) {
-                self.sizing.note(grown.gates, grown.heat, total);
                 return self.describe(graph, lease, grown, shared);
             }
             self.passes_left -= grown.gates as isize;
@@ -192,4 +181,13 @@ impl Sweep {
             shared,
         }
     }
+}
+
+/// Sizes vary at random, which moves the cuts from lap to lap, and no lap ends on a sliver.
+fn tile_size(rng: &mut SmallRng, wanted: usize, ahead: usize) -> usize {
+    if ahead <= wanted {
+        return wanted;
+    }
+    let most = wanted.min(ahead - ahead / 3);
+    rng.random_range(most - most / 4..=most)
 }

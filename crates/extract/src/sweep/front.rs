@@ -30,8 +30,6 @@ pub(crate) struct Mark {
     /// that waits on an idle wire joins the tile of the gates that it waits for. A gate
     /// made since the graph was laid out has that of the gates that it replaced.
     urgency: u32,
-    /// The gate's share of what has been gained here, fading with each lease.
-    heat: f32,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -211,14 +209,6 @@ impl Front {
         }
     }
 
-    pub fn heat(&self, node: Node) -> f32 {
-        self.marks[node.index()].heat
-    }
-
-    pub fn cool(&mut self, node: Node, factor: f32) {
-        self.marks[node.index()].heat *= factor;
-    }
-
     pub fn is_gate(&self, node: Node) -> bool {
         self.marks[node.index()].is_gate
     }
@@ -233,9 +223,8 @@ impl Front {
         }
     }
 
-    /// Hands the marks of the gates that went to those that came, with the heat of their `gain`.
-    /// Returns the lease among them.
-    pub fn follow(&mut self, graph: &Graph, turnover: &Turnover, gain: f32) -> LeaseId {
+    /// Hands the marks of the gates that went to those that came. Returns the lease among them.
+    pub fn follow(&mut self, graph: &Graph, turnover: &Turnover) -> LeaseId {
         let mut heir = Mark {
             lap: self.lap,
             ..Mark::default()
@@ -244,14 +233,12 @@ impl Front {
             let mark = self.marks[node.index()];
             heir.lease = heir.lease.max(mark.lease);
             heir.is_contested |= mark.is_contested;
-            heir.heat += mark.heat;
             heir.urgency = heir.urgency.max(mark.urgency);
             if mark.lap != self.lap {
                 heir.lap = mark.lap;
                 self.gates_ahead -= usize::from(mark.is_gate);
             }
         }
-        heir.heat = (heir.heat + gain).max(0.0) / turnover.fresh.len() as f32;
         self.marks.resize(graph.capacity(), heir);
         for &node in &turnover.fresh {
             let is_gate = graph.op(node).kind.is_gate();

@@ -7,7 +7,6 @@ use rustc_hash::FxHashSet;
 
 use super::far_side::FarSide;
 use super::front::Front;
-use super::sizing::Size;
 use super::{Barred, LeaseId};
 
 /// After passing over this many gates, and half as many as the tile has, growth starts again from one
@@ -42,7 +41,6 @@ pub(super) struct Grown {
     /// Whether `nodes` has any that the front has yet to reach. If not, it is in time order.
     pub has_far_side: bool,
     pub gates: usize,
-    pub heat: f32,
     /// The gates left out because an open lease holds them.
     pub passed_over: usize,
     /// Whether any of it has never been leased.
@@ -54,7 +52,6 @@ pub(super) struct Grown {
 impl Grown {
     fn add(&mut self, front: &Front, node: Node) {
         self.nodes.push(node);
-        self.heat += front.heat(node);
         self.gates += usize::from(front.is_gate(node));
     }
 }
@@ -75,17 +72,16 @@ impl<'a> Growth<'a> {
         }
     }
 
-    /// Grows a tile of this `size`, or smaller if the lap ends. Its first half may have a far side.
-    pub fn run(mut self, size: Size) -> Grown {
-        self.grown.nodes.reserve(size.nominal + size.nominal / 4);
-        self.grow_to(size.halved());
+    /// Grows a tile of `size` gates, or fewer if the lap ends. Its first half may have a far side.
+    pub fn run(mut self, size: usize) -> Grown {
+        self.grown.nodes.reserve(size + size / 4);
+        self.grow_to(size.div_ceil(2));
         let far_side = FarSide {
             graph: self.graph,
             barred: self.barred,
             lease: self.lease,
-            room: self.grown.gates.min(size.most - self.grown.gates),
-            edges_for_each_gate: FAR_EDGES_FOR_EACH_WIRE * self.active.len() as f64
-                / (2 * self.grown.gates).max(1) as f64,
+            room: size - self.grown.gates,
+            edges_for_each_gate: FAR_EDGES_FOR_EACH_WIRE * self.active.len() as f64 / size as f64,
         };
         for node in far_side.take(self.front, &self.grown.nodes, &self.active) {
             self.grown.add(self.front, node);
@@ -96,9 +92,9 @@ impl<'a> Growth<'a> {
         self.grown
     }
 
-    /// Goes on until the tile is full, or the lap ends.
-    fn grow_to(&mut self, size: Size) {
-        while !size.is_reached(self.grown.gates, self.grown.heat) {
+    /// Goes on until the tile has `size` gates, or the lap ends.
+    fn grow_to(&mut self, size: usize) {
+        while self.grown.gates < size {
             if self.passes > PASSES_BEFORE_RESTART + self.grown.gates / 2 {
                 self.drop_wires();
             } else if let Some(wire) = self.moving.pop() {
@@ -136,10 +132,10 @@ impl<'a> Growth<'a> {
         }
     }
 
-    /// Moves the front along the wire until a gate blocks it, or the tile is full.
-    fn advance(&mut self, wire: u32, size: Size) {
+    /// Moves the front along the wire until a gate blocks it, or the tile has `size` gates.
+    fn advance(&mut self, wire: u32, size: usize) {
         while let Some(port) = self.front.next(wire) {
-            if size.is_reached(self.grown.gates, self.grown.heat) {
+            if self.grown.gates >= size {
                 return self.moving.push(wire);
             }
             let (node, opposite) = (port.node(), Port::new(port.node(), 1 - port.side()));
