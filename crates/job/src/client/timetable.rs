@@ -15,8 +15,9 @@ const WRITE_S_PER_GATE: f64 = 0.35e-6;
 const WRITE_PER_READ: f64 = 2.0;
 /// The most of a job's time that slow reading can claim for writing: one stall proves little.
 const MOST_MEASURED_SHARE: f64 = 0.25;
-/// Saving, selecting and checking the last leases' diffs, as a multiple of the time for writing.
-const DRAIN_PER_WRITE: f64 = 0.8;
+/// Saving, selecting and checking the last leases' diffs is given the time of writing on so many
+/// times the cores. A circuit that has settled is written meanwhile.
+const DRAIN_SPREAD: usize = 4;
 /// The list of diffs and the leases grow with the time spent, so each stage also gets a share of it.
 const WRITE_SHARE: f64 = 0.007;
 const DRAIN_SHARE: f64 = 0.006;
@@ -118,17 +119,17 @@ impl Timetable {
         read.seconds.add(took.as_secs_f64());
     }
 
-    /// How long writing all the results may take, apart from what grows with the job's time.
-    fn writing_s(&self) -> f64 {
+    /// How long writing all results on `cores` may take, apart from what grows with the job's time.
+    fn writing_s(&self, cores: usize) -> f64 {
         let read = *self.read.lock();
         if read.guessed == 0.0 {
-            return WRITE_S_PER_GATE * self.guessed.on(self.cores);
+            return WRITE_S_PER_GATE * self.guessed.on(cores);
         }
         // The largest come first, and the rest are taken to be like them.
         let scale = self.guessed.total / read.guessed;
         let whole = |load: Load| {
             let total = load.total * scale;
-            Load { total, ..load }.on(self.cores)
+            Load { total, ..load }.on(cores)
         };
         let measured = WRITE_PER_READ * whole(read.seconds);
         let measured = measured.min(MOST_MEASURED_SHARE * self.time.as_secs_f64());
@@ -137,10 +138,12 @@ impl Timetable {
 
     /// The moments, by all that is known now.
     pub fn moments(&self) -> Moments {
-        let (seconds, writing_s) = (self.time.as_secs_f64(), self.writing_s());
+        let (seconds, writing_s) = (self.time.as_secs_f64(), self.writing_s(self.cores));
         let write_s = LEAST_S + self.cluster_s / 2.0 + self.write_share * seconds + writing_s;
-        let drain_s =
-            LEAST_S + self.cluster_s + DRAIN_SHARE * seconds + DRAIN_PER_WRITE * writing_s;
+        let drain_s = LEAST_S
+            + self.cluster_s
+            + DRAIN_SHARE * seconds
+            + self.writing_s(DRAIN_SPREAD * self.cores);
         let at = |seconds: f64| self.started + Duration::from_secs_f64(seconds.max(0.0));
         Moments {
             search_end: at(seconds - write_s - drain_s),
