@@ -17,7 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
 from fractions import Fraction
-from functools import cache
+from functools import cache, lru_cache
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Any, Generic, TypeVar
@@ -34,6 +34,7 @@ Result = TypeVar("Result")
 
 PASS_SECONDS = 10.0
 
+_DECIMAL = re.compile(r"-?[\d.]+(?:e-?\d+)?")
 _TERM = re.compile(r"[+-]?(?:e-|[^+-])+")
 _FACTOR = re.compile(r"([*/]?)([^*/]+)")
 
@@ -171,6 +172,8 @@ class Exchange(Generic[Operation]):
 
     def _evaluate(self, text: str) -> Angle:
         """The value of a sum that the program wrote, such as `3*pi/4-s0/2+0.1`."""
+        if _DECIMAL.fullmatch(text):
+            return float(text) / math.pi if self._in_half_turns else float(text)
         constant, parts = 0.0, []
         for term in _TERM.findall(text):
             factor, name = _split_term(term)
@@ -183,6 +186,7 @@ class Exchange(Generic[Operation]):
         return balanced_sum([*parts, constant] if constant or not parts else parts)
 
 
+@lru_cache(maxsize=1024)
 def _split_term(term: str) -> tuple[float, str]:
     """The numeric factor of a product such as `-3*pi/4`, and the name in it, if any."""
     if term[-1].isdigit() and not any(mark in term for mark in "*/s"):
