@@ -44,6 +44,8 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Choosing diffs: at once if possible, by component if not](extraction.md)
 - [Refusing cycles in a graph that is edited in place](cycle-refusal.md)
 - [Tiles: a sweeping front, and the far side of long edges](tiles.md)
+- [One extractor for a crowd: replaying real runs](extractor-speed.md)
+- [Why small tiles were inefficient: not the seams](crowds.md)
 
 ## Checking
 

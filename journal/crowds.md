@@ -1,53 +1,90 @@
-# One circuit, hundreds of workers
+# Why small tiles were inefficient: not the seams
 
-## The problem
+**Problem.** With 400 workers a tile of the 2-million-gate circuit has about 1,750 gates. A crowd on such tiles needed about twice
+the tries of one worker on the whole circuit for the same count, and circuits that repeat ended 9 to 14% worse. I set out to cut
+better tiles. That turned out to be the wrong place for both.
 
-Every diff of a circuit passes through each of five replica threads and through one extractor, which shares its
-machine with the first replica. On the circuit of 2 million gates (897,015 cx), after 90 s on one-core machines:
+All runs are `examples/crowd search`, which gives the real search equal tries. Counts are of cx, and single runs of 60,000 gates
+differ by about 60.
 
-| Backlog control | Workers | cx left | Time spent searching |
+## Gain against the size of tiles, at first
+
+Two generated circuits of 40,000 gates, 2,000 tries a gate:
+
+| workers | mean tile | cut edges a gate | balanced | non-repeating |
+|---:|---:|---:|---:|---:|
+| 1 | whole | 0 | 10,337 | 12,793 |
+| 2 | 7,000 | 0.02 | 10,382 | 12,849 |
+| 8 | 1,800 | 0.07 | 10,431 | 12,879 |
+| 16 | 900 | 0.12 | 10,520 | 12,923 |
+
+Doubling the tries is worth about 190 here. The loss follows the cut edges neatly, which is what misled me.
+
+## Larger tiles did not help
+
+Two circuits that had been searched already, 3,000 more tries a gate, cx left in both together:
+
+| | mean tile | cx |
+|---|---:|---:|
+| one worker | whole | 57,053; 57,123 |
+| 20 workers | 1,550 | 57,247; 57,236 |
+| 20 workers, tiles half as large again | 2,200 | 57,204 |
+| 20 workers, overlapping tiles | 5,400 | 57,227, with 4% of the gain redone |
+| **20 workers that add up what they learn** | 1,550 | **57,100** |
+
+Tiles with half the cut edges gained nothing, so the loss came with the number of workers and not with the seams. Each worker
+moves the search's settings (see [effort](effort.md)) by 3% for each win, and the steward *averaged* the workers' settings. A
+crowd therefore learnt at the pace of one of its workers, and late in a job that is two or three wins a lease. After the run the
+crowd's windows were still at their starting size.
+
+A lease now reports its pulls as one affine map, and the steward applies that to the shared settings (`9da9422`). Lessons are a
+lease late, so the result is kept within one spread of what the worker tried. From fresh, 4,000 tries a gate:
+
+| | balanced, 60,000 gates | non-repeating | hwb8 |
 |---|---:|---:|---:|
-| none: a credit for each gate of the tile | 226 | 2.7% cut | |
-| a shared window of 24,000 credits, from 48 workers on (`e3f458e`) | 226 | 703,707 | 5% |
-| the same | 100 | 535,310 | 39% |
-| none needed | 25 | 543,453 | 73% |
+| one worker | 15,010 | 15,556 | 3,743 |
+| 16 workers, averaged | 15,287 | 15,595 | 3,776 |
+| 16 workers, wins added up | 15,126 | 15,492 | 3,738 |
+| **16 workers, wins and failures added up** | 15,087 | 15,463 | 3,739 |
 
-Without a window the store fell so far behind that 60,000 of 296,000 diffs were sent twice and two selections reached
-the client. With it, workers slept until they had credit.
+The averaged crowd ends about where the new one is after half to three quarters of its tries. And size has now all but stopped mattering, at 3,000 tries a gate:
 
-I first thought that the store had to be split. The same reports said otherwise. The 100 workers had searched for 3,455
-core-seconds, and 25 workers pass 536,500 after as many: small tiles and separate memories had cost nothing. Reuse stops
-growing after the first minute. So 400 workers need only be *kept searching* for 61% of 90 s, and what they find must fit
-through one core: about 340,000 diffs and 100 million steps.
+| workers | mean tile | balanced | non-repeating |
+|---:|---:|---:|---:|
+| 1 | whole | 15,018 | 15,639 |
+| 4 | 5,400 | 15,192 | 15,533 |
+| 16 | 1,400 | 15,210 | 15,549 |
+| 16, asking for 1/1.1 of the circuit and not 1/1.4 | 1,750 | 15,163 | 15,571; two tiles in five shared, 3% of the gain redone |
 
-## Where the core went
+So the slack stays. Sizes now vary between three quarters and all of what is asked, and not from a half, which leases 62% of the
+circuit and not 54%. I could not afford the real depth, some 50,000 tries a gate, where windows are larger and seams may count for more.
 
-A profile of the first replica's machine: replica 32 to 40%, steward 32 to 34%, network threads 5 to 7%, the tunnel 11 to
-12%, stolen 8%. I had blamed the tunnel for two thirds. It was mostly our own code, on a core half as fast as the server's,
-where the first touch of a gigabyte costs 5 s. At 226 workers there was a second cause that no smaller run shows: a link with
-a call waiting sent a ping every 50 ms, so each waiting worker cost the steward 20 round trips a second.
+## Circuits that repeat
 
-## Options
+They are lost in the first few tries. The first pass and the first wins treat every period alike only if no seam runs through
+them; afterwards each seam is a neighbourhood of its own, and no later lap repairs it. 32 workers, about 100 tries a gate:
 
-| Option | For | Against |
-|---|---|---|
-| Cut the circuit into parts, each a group of its own | Divides every serial cost | Seams stay for good unless someone coordinates rounds of new cuts, and a job must outlive its client. The best of a circuit would no longer be one record. |
-| A steward on a machine that is no replica | Halves the load on the busiest core | A second way to read a replica, and a snapshot over the network at each failover. The replicas are then the limit, at nearly the same rate. |
-| Foremen that lease a region and serve twenty workers each | Fewer tiles to cut and fewer connections | Requests were never the load: 400 workers make 250 a second. Every diff still passes the same core. |
-| **Make the serial path cheaper, and keep the backlog in the workers** | No new role and no new failure. Every run gains, on one machine too. | The ceiling stays that of one core. |
+| the first lap | adder_2048 | qft_2048 | qftadd_512 |
+|---|---:|---:|---:|
+| (one worker throughout) | 22,516 | 26,568 | 21,767 |
+| tiles like all others | 25,080 | 30,270 | 23,655 |
+| tiles of 20,000 gates, 15 tries a gate | 23,312 | 30,364 | 22,882 |
+| the whole circuit, 15 tries a gate | 22,541 | 26,610 | 21,766 |
+| **the whole circuit, 40 tries a gate** | 21,519 | 26,556 | 21,766 |
 
-I built only the last, in three parts. Diffs are fewer, since a tile keeps its wins and folds them when they are harvested.
-Checking, weighing and cutting tiles each cost less (see their entries). And the credit window became a turnstile.
+That became the opening lease. On generated circuits it makes no difference (10,522 and 12,833, against 10,431 and 12,879).
 
-## The turnstile
+## Searching harder where it pays: built, and level
 
-Credits stopped the *search* to protect the *store*. Now the search never waits. A batch waits, in the outbox, until the
-steward lets it pass, and the worker folds further wins into its next harvest.
+Late gains are very uneven. I gave each gate its share of what was gained there, fading to 0.4 with each lease. Tiles ranked by that
+went on to gain 0.6, 1.6, 3.0, 3.2 and 8.4 cx by fifths on the balanced circuit, and 0.8 to 3.7 on the non-repeating one. If gain
+grows with the logarithm of time, sharing time out by it is worth 14 to 37% more tries. So hot tiles were cut down to 0.4 of the
+size, and cold ones up to 2.5 times (`36662c6`):
 
-- The window is what reached the extractor in the last second, and at least 12,000 diffs. A fixed one cannot suit both a slow
-  virtual machine at 5,000 diffs a second and a server at 60,000.
-- Load counts 200 steps of a new rewrite as one diff. Late harvests are a few diffs with long proofs.
-- A batch passes without asking if every worker could send one as large within half the least window. So a small crowd, and
-  a large one late in the job, pay no round trip. That replaces the step at 48 workers.
-- A refused worker asks again after a random pause that grows with the crowd. I had planned a queue of waiting calls, which is
-  fair, until I saw what a waiting call cost in pings. Asking also keeps its leases alive.
+| 16 workers | even | by recent gain |
+|---|---:|---:|
+| five circuits, 1,500 tries a gate | 76,124 | 76,176 |
+| four circuits, 6,000 tries a gate | 56,758 | 56,769 |
+
+It is gone again. My guess is that a hot place is a finite job that is finished a lap later anyway, while a win in a cold place is
+new and is then placed elsewhere. With a fading of 0.7 the first pass's gain drowned the signal, and I nearly concluded that there was none.

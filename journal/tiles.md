@@ -66,7 +66,7 @@ tiles, yet barriers on all its long edges cost only 600. That gap is still unexp
 
 ## Does sharing pay?
 
-`examples/sharing.rs --workers 32 --tries-per-gate 200`, two-qubit gates left, one run each. The generated circuits have
+A simulation by tries, since replaced by [real runs](crowds.md): `examples/sharing.rs --workers 32 --tries-per-gate 200`, two-qubit gates left, one run each. The generated circuits have
 100,000 gates.
 
 | circuit | before | runs of lines, alone | one lap of tiles, alone | leases | leases and shared rewrites |

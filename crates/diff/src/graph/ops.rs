@@ -92,3 +92,35 @@ impl Ops {
         self.table.len() as u32 - 1
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{RngExt, SeedableRng};
+    use regraft_circuit::Angle;
+
+    use super::*;
+
+    #[test]
+    fn nodes_keep_their_operations_and_the_table_stays_bounded() {
+        const NODES: usize = 50;
+        let rng = &mut SmallRng::seed_from_u64(1);
+        let (mut ops, mut model) = (Ops::new(NODES), vec![Op::plain(Kind::PLACEHOLDER); NODES]);
+        for _ in 0..20_000 {
+            let kind = Kind(rng.random_range(0..10_u8).wrapping_sub(2));
+            let turns = rng.random::<u64>() << rng.random_range(58..64);
+            let (node, op) = (
+                rng.random_range(0..NODES),
+                Op::new(kind, Angle::from_turns(turns)),
+            );
+            ops.replace(Node(node as u32), &op);
+            model[node] = op;
+            assert!(
+                (0..)
+                    .zip(&model)
+                    .all(|(node, op)| ops.get(Node(node)) == op)
+            );
+        }
+        assert!(ops.table.len() <= 1 + COMMON_OPS + NODES);
+    }
+}

@@ -172,6 +172,38 @@ fn every_gate_is_leased_once_before_any_twice_and_cuts_move() {
 }
 
 #[test]
+fn laps_cover_a_graph_that_is_rewritten_many_times_over() {
+    let rng = &mut SmallRng::seed_from_u64(3);
+    let mut world = World::new(random_circuit(rng, 12, 3, 600));
+    let mut made = 0;
+    for _ in 0..40 {
+        let whole = world.extractor.snapshot();
+        let mut view = View::new(&whole);
+        for placed in (0..60).filter_map(|_| view.step(rng)) {
+            made += placed.made().count();
+            world.offer(&placed);
+        }
+        // Two laps reach every gate but for scraps, wherever the front stands.
+        let whole = world.extractor.snapshot();
+        let (mut unseen, mut leased) = (HashSet::<_>::from_iter(whole.ids.clone()), 0);
+        while leased < 2 * whole.ids.len() {
+            let (lease, tile) = world.extractor.lease(60);
+            assert_faithful(&whole, &tile);
+            leased += real_ids(&tile).inspect(|id| _ = unseen.remove(id)).count();
+            world.extractor.release(lease);
+        }
+        assert!(
+            unseen.len() * 20 < whole.ids.len(),
+            "{} gates",
+            unseen.len()
+        );
+    }
+    assert!(made > 3 * world.root.ids.len(), "{made} gates made");
+    world.select();
+    world.assert_sound();
+}
+
+#[test]
 fn tiles_of_an_even_circuit_are_convex() {
     let mut world = World::new(random_circuit(&mut SmallRng::seed_from_u64(2), 6, 5, 3_000));
     for _ in 0..100 {
