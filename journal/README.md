@@ -33,10 +33,14 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [The first pass: far rotations, and as few diffs as possible](first-pass.md)
 - [Carrying swaps to the end](swaps.md)
 - [Joining fans](fans.md)
+- [Sharing xors between wires](shuttles.md)
+- [A faster first pass, and cheap gains first](first-pass-speed.md)
+- [Wins wait in the tile, and are folded on the way out](backlog.md)
 - [Windows that are not convex](windows.md)
 - [Reuse: two indexes, shapes without angles, and the order of discovery](reuse.md)
 - [One memory of rewrites for all threads](shared-memory.md)
 - [How hard to search](effort.md)
+- [Two more ways to steer walks, neither kept](where-to-walk.md)
 - [The search with and without each part](search-ablations.md)
 
 ## Extraction

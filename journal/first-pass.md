@@ -51,3 +51,6 @@ still one rewrite.
 
 Wins of walks are not folded into each other. It would make each of them unique, and a unique rewrite is stored with its
 whole proof.
+
+The open edit has since given way to the [backlog](backlog.md), which folds across stages, and folds the wins of walks too
+when credits are short.
