@@ -11,7 +11,7 @@ job will last.
    have made it hundreds of arms, each with few wins.
 2. **One moving centre.** Each walk draws four settings around the centre, and each win pulls the centre towards its own.
    Dear settings are drawn less often in proportion to their time, so the pull is the slope of gain for each try. The whole
-   state is seven numbers, and leases merge by averaging.
+   state is seven numbers, and leases merged by averaging, until that proved [too slow for crowds](crowds.md).
 
 ## Gain for each try is short-sighted
 
