@@ -7,6 +7,9 @@ use regraft_circuit::{Circuit, Cost, Coupling, Kind};
 use regraft_diff::Win;
 
 use crate::find::Finder;
+use crate::guide::Guide;
+use crate::kinds::Energy;
+use crate::scout::Scout;
 use crate::log::Log;
 use crate::matcher::Matcher;
 use crate::prove::prove;
@@ -75,6 +78,8 @@ pub struct Annealer {
     finder: Finder,
     window: Window,
     log: Log,
+    scout: Scout,
+    guide: Option<Guide>,
     /// The greatest gain of this walk.
     best: Cost,
     /// For each gain that was the greatest in its time, how many moves of the log lead to it.
@@ -94,6 +99,8 @@ impl Annealer {
             rng,
             window: Window::new(),
             log: Log::default(),
+            scout: Scout::new(),
+            guide: None,
             best: Cost::ZERO,
             marks: Vec::new(),
             tries: 0,
@@ -154,6 +161,31 @@ impl Annealer {
         self.log.clear();
         self.window.load(&self.matcher, task.window, &mut self.log);
         (self.best, self.marks) = (self.window.gain, vec![self.log.len()]);
+        if knob("SCOUT", 0.0) > 0.0 {
+            self.scout.load(&self.matcher, &self.window);
+            let before = self.scout.links();
+            let t0 = std::time::Instant::now();
+            let rounds = knob("CHECK", 1.0) as u64;
+            let mut spent = 0.0;
+            let mut t1 = t0;
+            for r in 0..rounds {
+            self.scout.roam(task.tries / rounds, None, task.pairs, &mut self.rng, task.stop);
+            if r == 0 { self.window.find_operators(&self.matcher); }
+            let own = self.window.marks(&self.matcher);
+            let mut back = Guide::new(&self.scout.marks(), &own);
+            self.scout.roam((knob("RT", 50.0) * gates as f64) as u64, Some(&mut back), task.pairs, &mut self.rng, task.stop);
+            spent += t1.elapsed().as_secs_f64();
+            self.guide = Some(Guide::new(&own, &self.scout.marks()));
+            let n = (knob("GT", 200.0) * gates as f64) as u64 / TRIES_A_ROUND / rounds;
+            let (hot, cold) = (knob("GH", 0.25), knob("GC", 0.15));
+            for i in 0..n { self.round(task, hot + (cold - hot) * i as f64 / n as f64); }
+            t1 = std::time::Instant::now();
+            }
+            let miss = self.guide.take().unwrap().missing();
+            (0..(SETTLING_TRIES * gates as u64).div_ceil(TRIES_A_ROUND)).for_each(|_| self.round(task, 0.0));
+            eprintln!("SC {} {} {} {spent} {}", before as i64 - self.scout.links() as i64, self.best.two_qubit, miss, t0.elapsed().as_secs_f64() - spent);
+            return self.wins(task);
+        }
         let (start, settling) = (self.tries, SETTLING_TRIES * gates as u64);
         let quench = (2.0 * settling as f64 / task.tries as f64).clamp(QUENCH.0, QUENCH.1);
         loop {
@@ -193,18 +225,21 @@ impl Annealer {
             if (codes[0] != TAKEN) & Kind(self.window.gates[slot].kind).is_gate() {
                 let anchor = 2 * slot + (u16::from(codes[0] == codes[1]) & bits as u16);
                 let allowance = self.thermostat.allowance(bits >> 1);
+                let reach = self.guide.as_ref().map_or(0, |guide| guide.reach(bits >> 13));
                 self.finder
-                    .search(&self.matcher.trie, &mut self.window, anchor, allowance);
+                    .search(&self.matcher.trie, &mut self.window, anchor, allowance + reach);
                 live += 1;
-                uphill += u64::from(!self.finder.drawn.is_empty() && self.take_a_move(task));
+                uphill += u64::from(!self.finder.drawn.is_empty() && self.take_a_move(task, allowance));
             }
         }
         self.tries += TRIES_A_ROUND;
-        self.thermostat.observe(live, uphill);
+        if self.guide.is_none() {
+ self.thermostat.observe(live, uphill);
+}
     }
 
     /// Applies one of the moves drawn, if any can be applied, and tells whether it went uphill.
-    fn take_a_move(&mut self, task: Task) -> bool {
+    fn take_a_move(&mut self, task: Task, allowance: Energy) -> bool {
         let (drawn, window) = (&mut self.finder.drawn, &mut self.window);
         while !drawn.is_empty() {
             let found = drawn.swap_remove(self.rng.usize(..drawn.len()));
@@ -212,6 +247,7 @@ impl Annealer {
                 &self.matcher,
                 &found,
                 task.pairs,
+                self.guide.as_mut().map(|guide| (guide, allowance - found.rise)),
                 &mut self.rng,
                 &mut self.log,
             ) {
@@ -220,9 +256,13 @@ impl Annealer {
                     self.marks.push(self.log.len());
                     self.best = window.gain;
                 }
-                return found.uphill;
+                return found.rise > 0;
             }
         }
         false
     }
+}
+
+pub(crate) fn knob(name: &str, default: f64) -> f64 {
+    std::env::var(name).map_or(default, |text| text.parse().unwrap())
 }
