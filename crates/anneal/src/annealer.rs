@@ -161,6 +161,30 @@ impl Annealer {
         self.log.clear();
         self.window.load(&self.matcher, task.window, &mut self.log);
         (self.best, self.marks) = (self.window.gain, vec![self.log.len()]);
+        if knob("SCOUT", 0.0) > 1.0 {
+            self.scout.load(&self.matcher, &self.window);
+            let mut a = Scout::new();
+            a.load(&self.matcher, &self.window);
+            a.skeleton.level = knob("LV", 0.05) as f32;
+            let before = self.scout.links() as i64;
+            let t0 = std::time::Instant::now();
+            let mut t = 0.0; let mut miss = 0;
+            let checks = knob("CHECK", 1.0) as u64;
+            for _ in 0..checks {
+            let t1 = std::time::Instant::now();
+            self.scout.roam(task.tries / checks, None, task.pairs, &mut self.rng, task.stop);
+            t += t1.elapsed().as_secs_f64();
+            for i in 0..knob("ALT", 4.0) as u64 {
+                let mut back = Guide::new(&self.scout.marks(), &a.marks());
+                self.scout.roam((if i == 0 { knob("RT0", 30.0) } else {knob("RT", 10.0)} * gates as f64) as u64, Some(&mut back), task.pairs, &mut self.rng, task.stop);
+                let mut on = Guide::new(&a.marks(), &self.scout.marks());
+                a.roam((knob("GT", 10.0) * gates as f64) as u64, Some(&mut on), task.pairs, &mut self.rng, task.stop);
+                miss = on.missing();
+            }
+            }
+            eprintln!("SC {} {} {} {t} {} {} {}", before - self.scout.links() as i64, before - a.links() as i64, miss, t0.elapsed().as_secs_f64() - t, a.skeleton.moves[0], a.skeleton.moves[1]);
+            return Vec::new();
+        }
         if knob("SCOUT", 0.0) > 0.0 {
             self.scout.load(&self.matcher, &self.window);
             let before = self.scout.links();

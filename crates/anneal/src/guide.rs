@@ -80,7 +80,7 @@ impl Operators {
 #[derive(Default)]
 pub(crate) struct Outcome {
     pub lost: ArrayVec<Mark, MAX_LEFT>,
-    won: ArrayVec<Mark, MAX_GATES>,
+    pub won: ArrayVec<Mark, MAX_GATES>,
     /// For each gate made, its operators and whether it counts as a quarter turn.
     pub made: ArrayVec<([Operator; 2], bool), MAX_GATES>,
 }

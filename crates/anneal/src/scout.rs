@@ -26,7 +26,7 @@ use crate::window::Window;
 const TRIES_A_ROUND: u64 = 256;
 
 pub(crate) struct Scout {
-    skeleton: Skeleton,
+    pub skeleton: Skeleton,
 }
 
 impl Scout {

@@ -39,6 +39,8 @@ impl Block {
                 if route.len >= self.slots.len() && guide.rise(&outcome) > allowance {
                     return;
                 }
+                if skeleton.level < 2.0 && route.len == self.slots.len() { let r = guide.rise(&outcome); if r > 0 && rng.f32() > skeleton.level / 4.0 || (r == 0 && rng.f32() > skeleton.level) { return; } }
+                skeleton.moves[usize::from(outcome.won.is_empty() && outcome.lost.is_empty())] += 1;
                 guide.follow(&outcome);
             }
             self.lay(skeleton, &route, &outcome, rng);

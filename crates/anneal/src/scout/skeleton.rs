@@ -32,7 +32,8 @@ pub(super) struct Port {
     pub axis: Axis,
 }
 
-pub(super) struct Skeleton {
+pub(crate) struct Skeleton {
+ pub level: f32, pub moves: [u64; 2],
     pub ports: Box<Table<Port>>,
     /// Slot `w` holds the start and the end of wire `w`.
     pub slots: Pool,
@@ -44,7 +45,7 @@ pub(super) struct Skeleton {
 
 impl Skeleton {
     pub fn new() -> Self {
-        Self { ports: zeroed_box(), operators: zeroed_box(), slots: Pool::default(), wires: 0, links: 0 }
+        Self { level: 2.0, moves: [0; 2], ports: zeroed_box(), operators: zeroed_box(), slots: Pool::default(), wires: 0, links: 0 }
     }
 
     /// Starts again with empty wires.
