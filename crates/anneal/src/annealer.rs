@@ -161,6 +161,53 @@ impl Annealer {
         self.log.clear();
         self.window.load(&self.matcher, task.window, &mut self.log);
         (self.best, self.marks) = (self.window.gain, vec![self.log.len()]);
+        if knob("SCOUT", 0.0) > 2.0 {
+            let (mut n, mut got, mut used, mut t, mut steps, mut miss) = (0, 0, 0, 0.0, 0, 0);
+            let t0 = std::time::Instant::now();
+            let (m, gt, gh, gc) = (knob("M", 16.0) as usize, knob("GT", 10000.0) as usize, knob("GH", 0.3), knob("GC", 0.3));
+            let mut seen = std::collections::HashSet::new();
+            for _ in 0..8 {
+                self.log.clear();
+                self.window.load(&self.matcher, task.window, &mut self.log);
+                self.scout.load(&self.matcher, &self.window);
+                let t1 = std::time::Instant::now();
+                let found = self.scout.probe(task.tries / 8, m, &mut self.rng);
+                t += t1.elapsed().as_secs_f64();
+                if !found { continue; }
+                self.window.find_operators(&self.matcher);
+                let (own, to) = (self.window.marks(&self.matcher), self.scout.marks());
+                let g = Guide::new(&own, &to);
+                let m0 = g.missing();
+                let to: std::collections::HashSet<_> = to.into_iter().collect();
+                let odd: Vec<u16> = self.window.in_order().into_iter().filter(|&s| self.window.mark_of(&self.matcher, s).is_some_and(|m| !to.contains(&m))).collect();
+                if odd.is_empty() || odd.iter().filter(|&&s| seen.insert(s)).count() * 2 < odd.len() { continue; }
+                miss += m0;
+                n += 1;
+                self.guide = Some(g);
+                (self.best, self.marks) = (self.window.gain, vec![self.log.len()]);
+                let base = self.best.two_qubit;
+                let mut focus = vec![];
+                for &s in &odd { for p in [2*s, 2*s+1] { let r = self.window.ports[p].run; let b = self.window.runs[r].beside; for r in [r, b[0], b[1]] { focus.extend(self.window.members(r).map(|p| p / 2)); } } }
+                focus.sort(); focus.dedup();
+                focus.extend(self.window.slots.highest + 1..self.window.slots.highest + 6);
+                for i in 0..gt {
+                    if i % 64 == 0 { self.thermostat.set(gh + (gc - gh) * (i % 2048) as f64 / 2048.0); }
+                    let bits = self.rng.u64(..);
+                    let slot = focus[self.rng.usize(..focus.len())];
+                    let codes = [0, 1].map(|port| self.window.ports[2 * slot + port].code);
+                    if slot <= self.window.slots.highest && (codes[0] != TAKEN) {
+                        let allowance = self.thermostat.allowance(bits >> 1);
+                        let reach = self.guide.as_ref().map_or(0, |guide| guide.reach(bits >> 13));
+                        self.finder.search(&self.matcher.trie, &mut self.window, 2 * slot, allowance + reach);
+                        if !self.finder.drawn.is_empty() { self.take_a_move(task, allowance); }
+                    }
+                    if self.best.two_qubit > base { got += 1; used += i; steps += self.wins(task).iter().map(|w| w.rewrite.steps().len()).sum::<usize>(); break; }
+                }
+                self.guide = None;
+            }
+            eprintln!("SC {n} {got} {miss} {t} {} {used} {steps}", t0.elapsed().as_secs_f64() - t);
+            return Vec::new();
+        }
         if knob("SCOUT", 0.0) > 1.0 {
             self.scout.load(&self.matcher, &self.window);
             let mut a = Scout::new();

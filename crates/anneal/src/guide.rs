@@ -200,7 +200,7 @@ impl Window {
     }
 
     #[inline]
-    fn mark_of(&self, matcher: &Matcher, slot: Slot) -> Option<Mark> {
+    pub fn mark_of(&self, matcher: &Matcher, slot: Slot) -> Option<Mark> {
         let is_link = matcher.kinds[Kind(self.gates[slot].kind)].axes[1] != 0;
         is_link.then(|| Mark::new([0, 1].map(|port| self.operators[2 * slot + port])))
     }

@@ -110,5 +110,31 @@ impl Scout {
         }
     }
 
+    pub fn probe(&mut self, tries: u64, m: usize, rng: &mut Rng) -> bool {
+        let (atlas, sk) = (&*ATLAS, &mut self.skeleton);
+        let links = sk.links;
+        let save: Vec<_> = (0..2 * sk.slots.highest + 2).map(|p| sk.ports[p]).collect();
+        let mut used = 0;
+        while used < tries {
+            let mut hot = vec![rng.u16(sk.wires + 1..=sk.slots.highest)];
+            let (mut i, mut mv) = (0, 0);
+            while mv < m && i < 8 + mv * 12 {
+                i += 1; used += 1;
+                let mut g = hot[rng.usize(..hot.len())];
+                for _ in 0..rng.usize(..4) { let two = u16::from(sk.is_link(g)); let q = sk.ports[2 * g + (rng.u16(..2) & two)].beside[usize::from(rng.u8(..4) == 0)]; if sk.ports[q].axis != WALL { g = q / 2; sk.slide(g, rng); } }
+                if !sk.is_link(g) { continue; }
+                let margins = [0; 2].map(|_| rng.usize(..=2));
+                if let Some(mut block) = Block::around(sk, g, MAX_PATH, margins, rng) && block.has_room(sk) {
+                    block.same = 128;
+                    let old: Vec<_> = block.slots.iter().map(|&s| sk.ports[2 * s].time).collect();
+                    block.reroute(atlas, sk, false, None, None, rng);
+                    if sk.links < links { return true; }
+                    if block.slots.iter().zip(old).any(|(&s, t)| sk.ports[2 * s].time != t) { mv += 1; hot.extend(block.slots.iter().copied()); }
+                }
+            }
+            for (p, &port) in (0..).zip(&save) { sk.ports[p] = port; }
+        }
+        false
+    }
     pub fn marks(&mut self) -> Vec<Mark> { self.skeleton.marks() }
 }
