@@ -7,9 +7,6 @@ use regraft_circuit::{Circuit, Cost, Coupling, Kind};
 use regraft_diff::Win;
 
 use crate::find::Finder;
-use crate::guide::Guide;
-use crate::kinds::Energy;
-use crate::scout::Scout;
 use crate::log::Log;
 use crate::matcher::Matcher;
 use crate::prove::prove;
@@ -78,8 +75,6 @@ pub struct Annealer {
     finder: Finder,
     window: Window,
     log: Log,
-    scout: Scout,
-    guide: Option<Guide>,
     /// The greatest gain of this walk.
     best: Cost,
     /// For each gain that was the greatest in its time, how many moves of the log lead to it.
@@ -99,8 +94,6 @@ impl Annealer {
             rng,
             window: Window::new(),
             log: Log::default(),
-            scout: Scout::new(),
-            guide: None,
             best: Cost::ZERO,
             marks: Vec::new(),
             tries: 0,
@@ -161,102 +154,6 @@ impl Annealer {
         self.log.clear();
         self.window.load(&self.matcher, task.window, &mut self.log);
         (self.best, self.marks) = (self.window.gain, vec![self.log.len()]);
-        if knob("SCOUT", 0.0) > 2.0 {
-            let (mut n, mut got, mut used, mut t, mut steps, mut miss) = (0, 0, 0, 0.0, 0, 0);
-            let t0 = std::time::Instant::now();
-            let (m, gt, gh, gc) = (knob("M", 16.0) as usize, knob("GT", 10000.0) as usize, knob("GH", 0.3), knob("GC", 0.3));
-            let mut seen = std::collections::HashSet::new();
-            for _ in 0..8 {
-                self.log.clear();
-                self.window.load(&self.matcher, task.window, &mut self.log);
-                self.scout.load(&self.matcher, &self.window);
-                let t1 = std::time::Instant::now();
-                let found = self.scout.probe(task.tries / 8, m, &mut self.rng);
-                t += t1.elapsed().as_secs_f64();
-                if !found { continue; }
-                self.window.find_operators(&self.matcher);
-                let (own, to) = (self.window.marks(&self.matcher), self.scout.marks());
-                let g = Guide::new(&own, &to);
-                let m0 = g.missing();
-                let to: std::collections::HashSet<_> = to.into_iter().collect();
-                let odd: Vec<u16> = self.window.in_order().into_iter().filter(|&s| self.window.mark_of(&self.matcher, s).is_some_and(|m| !to.contains(&m))).collect();
-                if odd.is_empty() || odd.iter().filter(|&&s| seen.insert(s)).count() * 2 < odd.len() { continue; }
-                miss += m0;
-                n += 1;
-                self.guide = Some(g);
-                (self.best, self.marks) = (self.window.gain, vec![self.log.len()]);
-                let base = self.best.two_qubit;
-                let mut focus = vec![];
-                for &s in &odd { for p in [2*s, 2*s+1] { let r = self.window.ports[p].run; let b = self.window.runs[r].beside; for r in [r, b[0], b[1]] { focus.extend(self.window.members(r).map(|p| p / 2)); } } }
-                focus.sort(); focus.dedup();
-                focus.extend(self.window.slots.highest + 1..self.window.slots.highest + 6);
-                for i in 0..gt {
-                    if i % 64 == 0 { self.thermostat.set(gh + (gc - gh) * (i % 2048) as f64 / 2048.0); }
-                    let bits = self.rng.u64(..);
-                    let slot = focus[self.rng.usize(..focus.len())];
-                    let codes = [0, 1].map(|port| self.window.ports[2 * slot + port].code);
-                    if slot <= self.window.slots.highest && (codes[0] != TAKEN) {
-                        let allowance = self.thermostat.allowance(bits >> 1);
-                        let reach = self.guide.as_ref().map_or(0, |guide| guide.reach(bits >> 13));
-                        self.finder.search(&self.matcher.trie, &mut self.window, 2 * slot, allowance + reach);
-                        if !self.finder.drawn.is_empty() { self.take_a_move(task, allowance); }
-                    }
-                    if self.best.two_qubit > base { got += 1; used += i; steps += self.wins(task).iter().map(|w| w.rewrite.steps().len()).sum::<usize>(); break; }
-                }
-                self.guide = None;
-            }
-            eprintln!("SC {n} {got} {miss} {t} {} {used} {steps}", t0.elapsed().as_secs_f64() - t);
-            return Vec::new();
-        }
-        if knob("SCOUT", 0.0) > 1.0 {
-            self.scout.load(&self.matcher, &self.window);
-            let mut a = Scout::new();
-            a.load(&self.matcher, &self.window);
-            a.skeleton.level = knob("LV", 0.05) as f32;
-            let before = self.scout.links() as i64;
-            let t0 = std::time::Instant::now();
-            let mut t = 0.0; let mut miss = 0;
-            let checks = knob("CHECK", 1.0) as u64;
-            for _ in 0..checks {
-            let t1 = std::time::Instant::now();
-            self.scout.roam(task.tries / checks, None, task.pairs, &mut self.rng, task.stop);
-            t += t1.elapsed().as_secs_f64();
-            for i in 0..knob("ALT", 4.0) as u64 {
-                let mut back = Guide::new(&self.scout.marks(), &a.marks());
-                self.scout.roam((if i == 0 { knob("RT0", 30.0) } else {knob("RT", 10.0)} * gates as f64) as u64, Some(&mut back), task.pairs, &mut self.rng, task.stop);
-                let mut on = Guide::new(&a.marks(), &self.scout.marks());
-                a.roam((knob("GT", 10.0) * gates as f64) as u64, Some(&mut on), task.pairs, &mut self.rng, task.stop);
-                miss = on.missing();
-            }
-            }
-            eprintln!("SC {} {} {} {t} {} {} {}", before - self.scout.links() as i64, before - a.links() as i64, miss, t0.elapsed().as_secs_f64() - t, a.skeleton.moves[0], a.skeleton.moves[1]);
-            return Vec::new();
-        }
-        if knob("SCOUT", 0.0) > 0.0 {
-            self.scout.load(&self.matcher, &self.window);
-            let before = self.scout.links();
-            let t0 = std::time::Instant::now();
-            let rounds = knob("CHECK", 1.0) as u64;
-            let mut spent = 0.0;
-            let mut t1 = t0;
-            for r in 0..rounds {
-            self.scout.roam(task.tries / rounds, None, task.pairs, &mut self.rng, task.stop);
-            if r == 0 { self.window.find_operators(&self.matcher); }
-            let own = self.window.marks(&self.matcher);
-            let mut back = Guide::new(&self.scout.marks(), &own);
-            self.scout.roam((knob("RT", 50.0) * gates as f64) as u64, Some(&mut back), task.pairs, &mut self.rng, task.stop);
-            spent += t1.elapsed().as_secs_f64();
-            self.guide = Some(Guide::new(&own, &self.scout.marks()));
-            let n = (knob("GT", 200.0) * gates as f64) as u64 / TRIES_A_ROUND / rounds;
-            let (hot, cold) = (knob("GH", 0.25), knob("GC", 0.15));
-            for i in 0..n { self.round(task, hot + (cold - hot) * i as f64 / n as f64); }
-            t1 = std::time::Instant::now();
-            }
-            let miss = self.guide.take().unwrap().missing();
-            (0..(SETTLING_TRIES * gates as u64).div_ceil(TRIES_A_ROUND)).for_each(|_| self.round(task, 0.0));
-            eprintln!("SC {} {} {} {spent} {}", before as i64 - self.scout.links() as i64, self.best.two_qubit, miss, t0.elapsed().as_secs_f64() - spent);
-            return self.wins(task);
-        }
         let (start, settling) = (self.tries, SETTLING_TRIES * gates as u64);
         let quench = (2.0 * settling as f64 / task.tries as f64).clamp(QUENCH.0, QUENCH.1);
         loop {
@@ -296,21 +193,18 @@ impl Annealer {
             if (codes[0] != TAKEN) & Kind(self.window.gates[slot].kind).is_gate() {
                 let anchor = 2 * slot + (u16::from(codes[0] == codes[1]) & bits as u16);
                 let allowance = self.thermostat.allowance(bits >> 1);
-                let reach = self.guide.as_ref().map_or(0, |guide| guide.reach(bits >> 13));
                 self.finder
-                    .search(&self.matcher.trie, &mut self.window, anchor, allowance + reach);
+                    .search(&self.matcher.trie, &mut self.window, anchor, allowance);
                 live += 1;
-                uphill += u64::from(!self.finder.drawn.is_empty() && self.take_a_move(task, allowance));
+                uphill += u64::from(!self.finder.drawn.is_empty() && self.take_a_move(task));
             }
         }
         self.tries += TRIES_A_ROUND;
-        if self.guide.is_none() {
- self.thermostat.observe(live, uphill);
-}
+        self.thermostat.observe(live, uphill);
     }
 
     /// Applies one of the moves drawn, if any can be applied, and tells whether it went uphill.
-    fn take_a_move(&mut self, task: Task, allowance: Energy) -> bool {
+    fn take_a_move(&mut self, task: Task) -> bool {
         let (drawn, window) = (&mut self.finder.drawn, &mut self.window);
         while !drawn.is_empty() {
             let found = drawn.swap_remove(self.rng.usize(..drawn.len()));
@@ -318,7 +212,6 @@ impl Annealer {
                 &self.matcher,
                 &found,
                 task.pairs,
-                self.guide.as_mut().map(|guide| (guide, allowance - found.rise)),
                 &mut self.rng,
                 &mut self.log,
             ) {
@@ -327,13 +220,9 @@ impl Annealer {
                     self.marks.push(self.log.len());
                     self.best = window.gain;
                 }
-                return found.rise > 0;
+                return found.uphill;
             }
         }
         false
     }
-}
-
-pub(crate) fn knob(name: &str, default: f64) -> f64 {
-    std::env::var(name).map_or(default, |text| text.parse().unwrap())
 }

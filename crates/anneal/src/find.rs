@@ -21,7 +21,7 @@ const MAX_NODES: u32 = 400;
 #[derive(Clone, Copy)]
 pub(crate) struct Match {
     pub index: u32,
-    pub rise: Energy,
+    pub uphill: bool,
     pub ports: [PortIx; MAX_LEFT],
 }
 
@@ -191,7 +191,7 @@ impl Search<'_> {
             if leaf.rise != 0 || finder.rng.bool() {
                 let found = Match {
                     index: leaf.index,
-                    rise: leaf.rise,
+                    uphill: leaf.rise > 0,
                     ports: finder.path,
                 };
                 if finder.drawn.try_push(found).is_err() {

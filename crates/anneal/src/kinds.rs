@@ -1,7 +1,7 @@
 //! What the shapes of a library's rules say about each kind of gate. No gate is known by name.
 
 use regraft_circuit::{Cost, GateSet, Kind};
-use regraft_rules::{AngleExpr, Axis, Library, Pattern, Role, Rule, RuleIx};
+use regraft_rules::{AngleExpr, Library, Pattern, Rule, RuleIx};
 
 use crate::colour::{Colour, Colours};
 use crate::plan::Traits;
@@ -38,9 +38,6 @@ pub(crate) struct Facts {
     pub cancel: Option<RuleIx>,
     /// Exchanges the gate's wires.
     pub turn: Option<RuleIx>,
-    pub role: Option<Role>,
-    /// The axis that each port keeps, or 0.
-    pub axes: [Axis; 2],
     /// For each port, a guess at how many such gates a run holds.
     odds: [f32; 2],
 }
@@ -79,7 +76,6 @@ impl Kinds {
         }
         for kind in gates.kinds() {
             kinds.facts[usize::from(kind.0)] = kinds.complete(gates, kind);
-            kinds.facts[usize::from(kind.0)].cast(library.role(kind));
         }
         for gate in library.rules().iter().flat_map(|rule| &rule.left) {
             let room =
@@ -173,15 +169,6 @@ impl Kinds {
 }
 
 impl Facts {
-    fn cast(&mut self, role: Option<Role>) {
-        self.role = role;
-        self.axes = match role {
-            Some(Role::Link(axes)) => axes,
-            Some(Role::Half(axis) | Role::Quarter(axis) | Role::Rotation(axis)) => [axis, 0],
-            None => [0; 2],
-        };
-    }
-
     /// Takes note of `rule` if it has one of the shapes that windows use.
     fn learn(&mut self, index: RuleIx, rule: &Rule, has_angle: bool) {
         let general = |gate: &Pattern| !has_angle || gate.angle.as_variable().is_some();

@@ -6,8 +6,6 @@ use regraft_circuit::{Coupling, Kind};
 use regraft_rules::{AngleExpr, MAX_GATES, MAX_VARIABLES, MAX_WIRES, Pattern};
 
 use crate::find::Match;
-use crate::guide::{Guide, Outcome};
-use crate::kinds::Energy;
 use crate::log::Log;
 use crate::matcher::Matcher;
 use crate::moves::{MAX_LEFT, MatchedPort, Move};
@@ -45,7 +43,6 @@ impl Window {
         matcher: &Matcher,
         found: &Match,
         pairs: Option<&Coupling>,
-        guide: Option<(&mut Guide, Energy)>,
         rng: &mut Rng,
         log: &mut Log,
     ) -> bool {
@@ -65,16 +62,10 @@ impl Window {
         let matched = &ports[..found.left.len()];
         self.mark(matched, |_| [TAKEN; 2]);
         self.cut(&mut site, found, rng);
-        let mut outcome = Outcome::default();
-        let possible = pairs.is_none_or(|pairs| site.is_routed(found, pairs))
-            && guide.as_ref().is_none_or(|(guide, slack)| {
-                self.foresee(matcher, found, matched, &site.cuts, &mut outcome);
-                guide.rise(&outcome) <= *slack
-            })
-            && self.is_convex(&site.cuts);
+        let possible =
+            pairs.is_none_or(|pairs| site.is_routed(found, pairs)) && self.is_convex(&site.cuts);
         if possible {
-            guide.into_iter().for_each(|(guide, _)| guide.follow(&outcome));
-            self.splice(matcher, &site, found, &outcome, log);
+            self.splice(matcher, &site, found, log);
         } else {
             self.mark(matched, |kind| matcher.kinds[kind].codes);
         }
@@ -111,7 +102,7 @@ impl Window {
     }
 
     /// Replaces the matched gates, which must be convex, with the move's right side.
-    fn splice(&mut self, matcher: &Matcher, site: &Site, found: &Move, outcome: &Outcome, log: &mut Log) {
+    fn splice(&mut self, matcher: &Matcher, site: &Site, found: &Move, log: &mut Log) {
         self.turn_to_fit(matcher, site, found, log);
         let matched = found.left.iter().map(|&port| site.port(port) / 2);
         log.begin(
@@ -137,7 +128,6 @@ impl Window {
             }
             made.push(slot);
         }
-        self.note_outcome(&made, outcome);
         tails.iter().for_each(|&tail| self.absorb_next(tail));
         made.iter().for_each(|&slot| self.label(slot));
         self.gain += found.gain;

@@ -34,7 +34,6 @@ impl Window {
             let (other, gate) = (self.gates[port / 2], &mut self.gates[slot]);
             log.begin(merge, [gate.number, other.number].into_iter());
             (gate.angle, gate.number) = (gate.angle.wrapping_add(other.angle), self.numbered);
-            gate.is_quarter ^= other.is_quarter;
             self.numbered += 1;
             self.remove_gate(port / 2);
             self.note_angle(matcher, slot);

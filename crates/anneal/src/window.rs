@@ -12,7 +12,6 @@ use bytemuck::{Zeroable, zeroed_box};
 use regraft_circuit::{Circuit, Cost, Kind};
 
 use crate::colour::Colour;
-use crate::guide::Operator;
 use crate::log::Log;
 use crate::matcher::Matcher;
 use crate::trie::{Key, Register};
@@ -68,8 +67,6 @@ pub(crate) struct Gate {
     /// The last path search that met the gate.
     pub seen: u64,
     pub kind: u8,
-    /// Under a guide: whether the gate counts as exchanging two axes of its qubit.
-    pub is_quarter: bool,
 }
 
 #[derive(Clone, Copy, Default, Zeroable)]
@@ -105,7 +102,7 @@ pub(crate) struct Pool {
 
 impl Pool {
     #[inline]
-    pub fn take(&mut self) -> u16 {
+    fn take(&mut self) -> u16 {
         self.free.pop().unwrap_or_else(|| {
             self.highest += 1;
             self.highest
@@ -116,12 +113,7 @@ impl Pool {
         usize::from(self.highest) - self.free.len()
     }
 
-    #[inline]
-    pub fn give_back(&mut self, index: u16) {
-        self.free.push(index);
-    }
-
-    pub fn clear(&mut self) {
+    fn clear(&mut self) {
         self.highest = 0;
         self.free.clear();
     }
@@ -134,10 +126,7 @@ pub(crate) struct Window {
     pub runs: Box<Table<Run>>,
     /// 1 for each wire of a partial match.
     pub in_match: Box<Table<u8>>,
-    pub wires: u16,
     pub slots: Pool,
-    /// Under a guide: the operator that each port keeps.
-    pub operators: Box<Table<Operator>>,
     run_pool: Pool,
     /// How many gates have been numbered.
     pub numbered: u32,
@@ -158,9 +147,7 @@ impl Window {
             ports: zeroed_box(),
             runs: zeroed_box(),
             in_match: zeroed_box(),
-            wires: 0,
             slots: Pool::default(),
-            operators: zeroed_box(),
             run_pool: Pool::default(),
             numbered: 0,
             gain: Cost::ZERO,
@@ -172,7 +159,6 @@ impl Window {
 
     /// Starts again from `circuit`, whose gates keep their numbers, and merges its rotations.
     pub fn load(&mut self, matcher: &Matcher, circuit: &Circuit, log: &mut Log) {
-        self.wires = circuit.wires as u16;
         self.slots.clear();
         self.run_pool.clear();
         (self.numbered, self.gain, self.search) = (0, Cost::ZERO, 0);
@@ -212,7 +198,6 @@ impl Window {
             number: self.numbered,
             seen: 0,
             kind: kind.0,
-            is_quarter: false,
         };
         self.numbered += 1;
         for port in 0..2 {

@@ -4,11 +4,11 @@ use std::fmt;
 use std::io;
 use std::path::PathBuf;
 
-use regraft_circuit::{GateSet, Kind};
+use regraft_circuit::GateSet;
 
 use crate::header::Header;
 use crate::text::{self, MAGIC, VERSION};
-use crate::{Definition, Role, Rule, RuleIx};
+use crate::{Definition, Rule, RuleIx};
 
 /// The most rules in a library.
 pub const MAX_RULES: usize = 1 << 20;
@@ -112,11 +112,6 @@ impl Library {
     /// The gates, their costs, and how other gates are lowered into them.
     pub fn gate_set(&self) -> &GateSet {
         &self.gate_set
-    }
-
-    /// What one of the library's gates does to the axes of its qubits, if it keeps one of each.
-    pub fn role(&self, kind: Kind) -> Option<Role> {
-        self.header.meaning(kind).role()
     }
 
     /// The library's own definitions of gates outside its gate set.
