@@ -9,6 +9,7 @@ use regraft_diff::Win;
 use crate::find::Finder;
 use crate::log::Log;
 use crate::matcher::Matcher;
+use crate::pair::Shortener;
 use crate::prove::prove;
 use crate::thermostat::Thermostat;
 use crate::window::{MAX_WINDOW_GATES, TAKEN, Window};
@@ -26,6 +27,10 @@ const QUENCH: (f64, f64) = (0.04, 0.6);
 
 /// The tries for each gate that a window takes to settle, even when its walk is stopped.
 const SETTLING_TRIES: u64 = 8;
+
+/// The tries for each gate before the first look for shorter paths between two wires, and between
+/// one look and the next.
+const SHORTENING: (u64, u64) = (12, 24);
 
 /// The nominal temperatures of a walk, in units of the dearest gate. The defaults suit any library:
 /// the annealer scales them if far too many tries go uphill, or far too few.
@@ -74,6 +79,7 @@ pub struct Annealer {
     thermostat: Thermostat,
     finder: Finder,
     window: Window,
+    shortener: Shortener,
     log: Log,
     /// The greatest gain of this walk.
     best: Cost,
@@ -93,6 +99,7 @@ impl Annealer {
             finder: Finder::new(rng.fork()),
             rng,
             window: Window::new(),
+            shortener: Shortener::default(),
             log: Log::default(),
             best: Cost::ZERO,
             marks: Vec::new(),
@@ -156,6 +163,7 @@ impl Annealer {
         (self.best, self.marks) = (self.window.gain, vec![self.log.len()]);
         let (start, settling) = (self.tries, SETTLING_TRIES * gates as u64);
         let quench = (2.0 * settling as f64 / task.tries as f64).clamp(QUENCH.0, QUENCH.1);
+        let mut due = start + SHORTENING.0 * gates as u64;
         loop {
             let done = ((self.tries - start) as f64 / task.tries as f64)
                 .max(self.log.len() as f64 / MAX_MOVES as f64);
@@ -165,6 +173,11 @@ impl Annealer {
                 let rounds = settling.div_ceil(TRIES_A_ROUND);
                 (0..rounds).for_each(|_| self.round(task, 0.0));
                 break;
+            }
+            // A shorter path leaves one-qubit gates behind, which the quench must have time to tidy.
+            if self.tries >= due && done < 1.0 - quench / 4.0 {
+                due = self.tries + SHORTENING.1 * gates as u64;
+                self.shorten(task);
             }
             self.round(task, self.tuning.at(done, quench));
         }
@@ -203,6 +216,29 @@ impl Annealer {
         self.thermostat.observe(live, uphill);
     }
 
+    /// Shortens the paths between pairs of wires, until none can be.
+    fn shorten(&mut self, task: Task) {
+        while self.shortener.shorten(
+            &self.matcher,
+            &mut self.window,
+            task.pairs,
+            self.rng.usize(..),
+            &mut self.log,
+        ) {
+            self.note_gain(task);
+        }
+    }
+
+    #[inline]
+    fn note_gain(&mut self, task: Task) {
+        let gain = self.window.gain;
+        if gain > self.best || (task.drift && gain == self.best) {
+            self.marks.pop_if(|_| gain == self.best);
+            self.marks.push(self.log.len());
+            self.best = gain;
+        }
+    }
+
     /// Applies one of the moves drawn, if any can be applied, and tells whether it went uphill.
     fn take_a_move(&mut self, task: Task) -> bool {
         let (drawn, window) = (&mut self.finder.drawn, &mut self.window);
@@ -215,11 +251,7 @@ impl Annealer {
                 &mut self.rng,
                 &mut self.log,
             ) {
-                if window.gain > self.best || (task.drift && window.gain == self.best) {
-                    self.marks.pop_if(|_| window.gain == self.best);
-                    self.marks.push(self.log.len());
-                    self.best = window.gain;
-                }
+                self.note_gain(task);
                 return found.uphill;
             }
         }

@@ -10,6 +10,7 @@
 //! |---|---|
 //! | compiling a library | `colour`, `kinds`, `trace`, `plan`, `trie`, `moves`, `matcher` |
 //! | walking | `window`, `find`, `splice`, `order`, `tidy`, `thermostat`, `log`, `annealer` |
+//! | shorter paths between two wires | `pair` |
 //! | proving | `history`, `lane`, `erase`, `spell`, `trim`, `untangle`, `prove` |
 
 mod annealer;
@@ -23,6 +24,7 @@ mod log;
 mod matcher;
 mod moves;
 mod order;
+mod pair;
 mod plan;
 mod prove;
 mod spell;

@@ -46,6 +46,12 @@ impl Log {
         self.words.push(number << 1 | u32::from(after));
     }
 
+    /// Adds the entries of `later`, to which nothing more may be placed.
+    pub fn append(&mut self, later: &Log) {
+        self.words.extend(&later.words);
+        self.len += later.len;
+    }
+
     /// How many entries there are.
     pub fn len(&self) -> usize {
         self.len

@@ -8,6 +8,7 @@ use rustc_hash::FxHashSet;
 use crate::colour::Colours;
 use crate::kinds::Kinds;
 use crate::moves::{MAX_LEFT, Move};
+use crate::pair::Lemmas;
 use crate::plan::Planner;
 use crate::trace::Trace;
 use crate::trie::{Draft, Growth, Leaf, Trie};
@@ -17,6 +18,7 @@ pub struct Matcher {
     pub(crate) library: Arc<Library>,
     pub(crate) colours: Colours,
     pub(crate) kinds: Kinds,
+    pub(crate) lemmas: Option<Lemmas>,
     pub(crate) moves: Vec<Move>,
     pub(crate) trie: Trie,
 }
@@ -38,6 +40,7 @@ impl Matcher {
         // Every try looks for the moves that are not uphill, so they get the first choice of nodes.
         rules.sort_by_key(|&(rise, _)| rise > 0);
         let mut matcher = Self {
+            lemmas: Lemmas::find(&library),
             library,
             colours,
             kinds,

@@ -93,6 +93,28 @@ pub(crate) struct Run {
     pub register: Register,
 }
 
+/// A gate outside a window.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Placed {
+    pub kind: Kind,
+    /// The angle's shadow.
+    pub angle: u64,
+    /// As in [`Port::wire`].
+    pub wires: [u16; 2],
+    /// The gate's number in the log.
+    pub number: u32,
+}
+
+impl Placed {
+    /// The wires in use, by port.
+    pub fn wires(self) -> impl Iterator<Item = usize> {
+        self.wires
+            .into_iter()
+            .filter(|&wire| wire != 0)
+            .map(usize::from)
+    }
+}
+
 /// Hands out indices from 1, and takes them back.
 #[derive(Default)]
 pub(crate) struct Pool {
@@ -126,6 +148,7 @@ pub(crate) struct Window {
     pub runs: Box<Table<Run>>,
     /// 1 for each wire of a partial match.
     pub in_match: Box<Table<u8>>,
+    pub wires: u16,
     pub slots: Pool,
     run_pool: Pool,
     /// How many gates have been numbered.
@@ -147,6 +170,7 @@ impl Window {
             ports: zeroed_box(),
             runs: zeroed_box(),
             in_match: zeroed_box(),
+            wires: 0,
             slots: Pool::default(),
             run_pool: Pool::default(),
             numbered: 0,
@@ -159,33 +183,66 @@ impl Window {
 
     /// Starts again from `circuit`, whose gates keep their numbers, and merges its rotations.
     pub fn load(&mut self, matcher: &Matcher, circuit: &Circuit, log: &mut Log) {
+        let placed = |(gate, number): (&regraft_circuit::Gate, u32)| Placed {
+            kind: gate.op.kind,
+            angle: gate.op.angle.shadow(),
+            wires: [0, 1].map(|port| gate.wires().get(port).map_or(0, |&wire| wire as u16 + 1)),
+            number,
+        };
+        self.wires = circuit.wires as u16;
+        (self.numbered, self.gain) = (circuit.gates.len() as u32, Cost::ZERO);
+        self.fill(matcher, circuit.gates.iter().zip(0..).map(placed), log);
+    }
+
+    /// Replaces all gates with `gates`, which are in time order, and merges their rotations.
+    pub fn fill(&mut self, matcher: &Matcher, gates: impl Iterator<Item = Placed>, log: &mut Log) {
         self.slots.clear();
         self.run_pool.clear();
-        (self.numbered, self.gain, self.search) = (0, Cost::ZERO, 0);
-        let mut tails: Vec<(RunIx, Label)> = Vec::with_capacity(circuit.wires as usize);
-        for _ in 0..circuit.wires {
+        self.search = 0;
+        let mut tails: Vec<(RunIx, Label)> = vec![(0, 0); usize::from(self.wires) + 1];
+        for tail in &mut tails[1..] {
             let [start, end] = [(); 2].map(|()| self.new_run(Colour::RIGID));
             self.link(start, end);
-            tails.push((start, 0));
+            tail.0 = start;
         }
-        for gate in &circuit.gates {
-            let slot = self.new_gate(matcher, gate.op.kind, gate.op.angle.shadow());
-            let latest = gate
-                .wires()
-                .iter()
-                .map(|&wire| tails[wire as usize].1)
-                .max();
-            let label = latest.unwrap_or(0) + SPACING;
-            self.gates[slot].label = label;
-            for (port, &wire) in gate.wires().iter().enumerate() {
-                let tail = &mut tails[wire as usize];
-                *tail = (
-                    self.append(matcher, tail.0, 2 * slot + port as u16, wire as u16 + 1),
+        let numbered = self.numbered;
+        for gate in gates {
+            let slot = self.new_gate(matcher, gate.kind, gate.angle);
+            let label = gate.wires().map(|wire| tails[wire].1).fold(0, Label::max) + SPACING;
+            (self.gates[slot].label, self.gates[slot].number) = (label, gate.number);
+            for (port, wire) in (2 * slot..).zip(gate.wires()) {
+                tails[wire] = (
+                    self.append(matcher, tails[wire].0, port, wire as u16),
                     label,
                 );
             }
         }
+        self.numbered = numbered;
         (1..=self.slots.highest).for_each(|slot| self.tidy(matcher, slot, log));
+    }
+
+    /// The gate in a slot.
+    pub fn placed(&self, slot: Slot) -> Placed {
+        let Gate {
+            angle,
+            number,
+            kind,
+            ..
+        } = self.gates[slot];
+        let wires = [0, 1].map(|port| self.ports[2 * slot + port].wire);
+        Placed {
+            kind: Kind(kind),
+            angle,
+            wires,
+            number,
+        }
+    }
+
+    /// Lists the live gates in time order.
+    pub fn list_in_order(&self, slots: &mut Vec<Slot>) {
+        slots.clear();
+        slots.extend((1..=self.slots.highest).filter(|&slot| self.ports[2 * slot].code != TAKEN));
+        slots.sort_unstable_by_key(|&slot| self.gates[slot].label);
     }
 
     /// A gate that is on no wire yet.

@@ -298,3 +298,55 @@ fn hot_walks_between_fences_are_proved_too() {
         }
     }
 }
+
+/// What a walk gains that never goes uphill.
+fn cold_gain(library: &Arc<Library>, window: &Circuit, pairs: Option<&Coupling>) -> i64 {
+    let mut annealer = annealer(library, 1);
+    annealer.tuning = Tuning {
+        hot: 0.0,
+        cold: 0.0,
+    };
+    let wins = annealer.walk(window, pairs, 100 * window.gates.len() as u64, &|| false);
+    let result = apply(window, &wins);
+    let allowed = |gate: &Gate| match (pairs, gate.wires()) {
+        (Some(pairs), &[a, b]) => pairs.allows(a, b),
+        _ => true,
+    };
+    assert!(result.gates.iter().all(allowed));
+    judge(&Checker::new(Arc::clone(library)), window, &wins).two_qubit
+}
+
+#[test]
+fn a_link_is_saved_by_moving_many_guests_to_the_other_wire_if_the_coupling_allows() {
+    let guests: String = (2..8)
+        .map(|wire| format!("cx q[1],q[{wire}]; t q[{wire}];"))
+        .collect();
+    let body = format!("cx q[0],q[1]; {guests} cx q[0],q[1]; cx q[1],q[0];");
+    let library = Library::builtin();
+    let window = parse(&library, 8, &body);
+    assert_eq!(cold_gain(&library, &window, None), 2);
+    assert_eq!(
+        cold_gain(&library, &window, Some(&Coupling::of_circuit(&window))),
+        0
+    );
+}
+
+#[test]
+fn links_between_two_wires_with_only_quarter_turns_come_down_to_three() {
+    let (library, mut rng) = (Library::builtin(), Rng::with_seed(5));
+    let gates = [
+        "cx q[0],q[1];",
+        "cx q[1],q[0];",
+        "h q[0];",
+        "h q[1];",
+        "s q[0];",
+        "sdg q[1];",
+        "x q[0];",
+    ];
+    for _ in 0..100 {
+        let body: String = (0..60).filter_map(|_| rng.choice(gates)).collect();
+        let window = parse(&library, 2, &body);
+        let links = library.gate_set().cost_of(&window).two_qubit;
+        assert!(links - cold_gain(&library, &window, None) <= 3, "{body}");
+    }
+}

@@ -29,6 +29,7 @@ pub use chosen::Chosen;
 pub use error::{CheckError, Difference, Invalid, Mismatch};
 pub use ledger::{Added, Boundary, DiffIx, EdgeId, Ledger, PREFETCH_DIFFS, RewriteIx};
 pub use proof::{
-    Draft, ProofError, RuleUse, Summary, Verified, explain, verify, verify_circuits, write_proof,
+    Draft, ProofError, RuleUse, Summary, Verified, edition_for, explain, verify, verify_circuits,
+    write_proof,
 };
 pub use shelf::{Key, MemoryShelf, Shelf, Spill, Table};

@@ -12,7 +12,7 @@ mod write;
 
 pub use explain::explain;
 pub use summary::{RuleUse, Summary};
-pub use verify::{Verified, verify, verify_circuits};
+pub use verify::{Verified, edition_for, verify, verify_circuits};
 pub use write::{Draft, write_proof};
 
 use regraft_circuit::codec::DecodeError;

@@ -14,6 +14,7 @@ use rayon::prelude::*;
 use regraft_check::{Checker, RewriteIx};
 use regraft_circuit::codec::Reader;
 use regraft_diff::{Rewrite, RewriteId};
+use regraft_rules::LibraryId;
 use regraft_store::MAX_BLOB_BYTES;
 
 use crate::{Follower, files};
@@ -43,7 +44,8 @@ fn encoded(rewrite: &Rewrite) -> Option<Vec<u8>> {
 }
 
 /// Reads the file and checks every proof. A missing file holds nothing, and so does one that was made
-/// with another library; any other kind of file is refused, so that it is not written over.
+/// with another library, unless that is an earlier edition; any other kind of file is refused, so
+/// that it is not written over.
 pub(crate) fn load(path: &Path, checker: &Checker) -> anyhow::Result<Vec<Arc<Rewrite>>> {
     let bytes = match std::fs::read(path) {
         // Made now, so that a path that cannot be written is found before the search and not after.
@@ -57,7 +59,8 @@ pub(crate) fn load(path: &Path, checker: &Checker) -> anyhow::Result<Vec<Arc<Rew
     let body = bytes
         .strip_prefix(MAGIC)
         .with_context(|| format!("{} is not a file of rewrites", path.display()))?;
-    let Some(rewrites) = body.strip_prefix(&checker.library().id().0) else {
+    let is_known = |(id, _): &(&[u8; 16], _)| checker.library().edition(LibraryId(**id)).is_some();
+    let Some((_, rewrites)) = body.split_first_chunk().filter(is_known) else {
         tracing::warn!(
             "{} was made with another rule library, and will be replaced",
             path.display()

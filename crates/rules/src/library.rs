@@ -3,6 +3,7 @@
 use std::fmt;
 use std::io;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use regraft_circuit::GateSet;
 
@@ -49,6 +50,14 @@ pub enum LibraryError {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LibraryId(pub [u8; 16]);
 
+impl LibraryId {
+    fn of(text: &blake3::Hasher) -> Self {
+        let mut id = Self([0; 16]);
+        text.finalize_xof().fill(&mut id.0);
+        id
+    }
+}
+
 impl fmt::Display for LibraryId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:032x}", u128::from_be_bytes(self.0))
@@ -85,11 +94,7 @@ impl Library {
                 .try_for_each(|rule| writeln!(f, "{}", rule.display(&gate_set)))
         })
         .to_string();
-        let mut id = LibraryId([0; 16]);
-        blake3::Hasher::new()
-            .update(text.as_bytes())
-            .finalize_xof()
-            .fill(&mut id.0);
+        let id = LibraryId::of(blake3::Hasher::new().update(text.as_bytes()));
         Ok(Library {
             header,
             gate_set,
@@ -107,6 +112,21 @@ impl Library {
     /// What identifies this library in proofs and stores.
     pub fn id(&self) -> LibraryId {
         self.id
+    }
+
+    /// The library with this ID, if it is this one or became this one by rules being added at its
+    /// end. Whatever an earlier edition proves, this one proves by the same steps.
+    pub fn edition(self: &Arc<Self>, id: LibraryId) -> Option<Arc<Library>> {
+        if id == self.id {
+            return Some(Arc::clone(self));
+        }
+        let mut text = blake3::Hasher::new();
+        let lines = self.text.split_inclusive('\n');
+        let mut ids = lines.map(|line| LibraryId::of(text.update(line.as_bytes())));
+        ids.find(|&other| other == id)?;
+        let rules = self.rules.len().checked_sub(ids.count())?;
+        let edition = Self::assemble(self.header.clone(), self.rules[..rules].to_vec());
+        edition.ok().map(Arc::new)
     }
 
     /// The gates, their costs, and how other gates are lowered into them.

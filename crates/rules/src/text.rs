@@ -16,11 +16,19 @@ const MAX_COST: u32 = 1_000;
 /// The most characters of a bad line that an error repeats.
 const MAX_QUOTED: usize = 400;
 
-/// Reads and checks a library's header and rules. In a recipe, `families` takes the number and the
-/// rest of each `enumerate` line.
+/// The lines that only a recipe has.
+#[derive(Default)]
+pub(crate) struct Directives<'a> {
+    /// The number and the rest of each `enumerate` line.
+    pub families: Vec<(usize, &'a str)>,
+    /// The rules of the `append` lines.
+    pub appended: Vec<Rule>,
+}
+
+/// Reads and checks a library's header and rules, or with `directives` a recipe's.
 pub(crate) fn parse<'a>(
     text: &'a str,
-    mut families: Option<&mut Vec<(usize, &'a str)>>,
+    mut directives: Option<&mut Directives<'a>>,
 ) -> Result<(Header, Vec<Rule>), LibraryError> {
     let mut lines = (1..)
         .zip(text.trim_start_matches('\u{feff}').lines())
@@ -34,11 +42,14 @@ pub(crate) fn parse<'a>(
         match line.split_once(char::is_whitespace) {
             Some(("gate", rest)) => parse_gate(&mut header, rest),
             Some(("define", rest)) => parse_definition(&mut header, rest),
-            Some(("enumerate", rest)) => (families.as_mut())
-                .map(|families| families.push((number, rest)))
-                .ok_or_else(|| {
-                    "this is a recipe; `regraft rules generate` makes its library".into()
-                }),
+            Some((word @ ("enumerate" | "append"), rest)) => match directives.as_mut() {
+                Some(all) if word == "append" => parse_rule(&header, rest, &mut all.appended),
+                Some(all) => {
+                    all.families.push((number, rest));
+                    Ok(())
+                }
+                None => Err("this is a recipe; `regraft rules generate` makes its library".into()),
+            },
             _ => parse_rule(&header, line, &mut rules),
         }
         .map_err(at(number))?;

@@ -1,8 +1,9 @@
 //! The generator, and the built-in libraries that it made.
 
 use std::path::Path;
+use std::sync::Arc;
 
-use regraft_rules::{Library, generate, generate_from};
+use regraft_rules::{Library, LibraryId, generate, generate_from};
 
 const HEADER: &str =
     "regraft-rules 1\ngate h cost 0\ngate x cost 0\ngate rz cost 0\ngate cx cost 1\n";
@@ -88,5 +89,30 @@ fn bad_families_are_refused() {
             error.starts_with("line 6: ") && error.contains(cause),
             "{error}"
         );
+    }
+}
+
+#[test]
+fn appended_rules_come_last_and_leave_the_library_before_as_an_edition() {
+    let recipe = format!("{HEADER}enumerate 1 wires 2 gates of h, x\n");
+    let earlier = generate(&recipe).unwrap();
+    let later = recipe.replace("enumerate", "append x 0 -> x 0; x 0; x 0\nenumerate");
+    let later = Arc::new(generate(&later).unwrap());
+    assert_eq!(
+        later.text(),
+        format!("{}x 0 -> x 0; x 0; x 0\n", earlier.text())
+    );
+    assert_eq!(later.edition(earlier.id()).unwrap().text(), earlier.text());
+    assert!(Arc::new(earlier).edition(later.id()).is_none());
+}
+
+#[test]
+fn released_libraries_are_editions_of_the_built_in_ones() {
+    for (name, id) in [
+        ("h-x-rz-cx", 0x1b8cc76c3e12085791067764205a6fa7_u128),
+        ("rz-sx-x-cz", 0x3df66ea3d089904d15881adb60a1d2d1),
+    ] {
+        let id = LibraryId(id.to_be_bytes());
+        assert_eq!(Library::named(name).unwrap().edition(id).unwrap().id(), id);
     }
 }

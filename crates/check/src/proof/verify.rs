@@ -1,9 +1,12 @@
 //! Checks a proof file against an input and an output.
 
+use std::sync::Arc;
+
 use hashbrown::HashSet;
 use regraft_circuit::codec::Reader;
 use regraft_circuit::{Angle, Circuit, Cost, Coupling, Kind, Program};
 use regraft_diff::root_id;
+use regraft_rules::Library;
 
 use super::ProofError;
 use super::format::{Placement, ProofFile, decode_sides, total};
@@ -51,6 +54,13 @@ pub(super) struct Placer<'a> {
     placements: Vec<u64>,
     ready: Vec<Option<Ready>>,
     ready_gates: usize,
+}
+
+/// The edition of `library` that a proof names, or else `library` itself.
+pub fn edition_for(library: Arc<Library>, proof: &[u8]) -> Arc<Library> {
+    let file = ProofFile::read(proof).ok();
+    let edition = file.and_then(|file| library.edition(file.library));
+    edition.unwrap_or(library)
 }
 
 /// Reads a proof, and checks that it is for this library and input.

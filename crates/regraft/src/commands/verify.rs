@@ -5,7 +5,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use regraft_check::{Checker, ProofError, Verified, verify};
+use regraft_check::{Checker, ProofError, Verified, edition_for, verify};
 use regraft_circuit::Angle;
 use regraft_rules::Library;
 use serde_json::json;
@@ -48,6 +48,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 fn check(args: &Args) -> anyhow::Result<ExitCode> {
     let library = Library::resolve(args.rules.as_deref())?;
     let proof = read_file(&args.proof)?;
+    let library = edition_for(library, &proof);
     let (input, output) = rayon::join(
         || read_program(&args.input, &library),
         || read_program(&args.output, &library),

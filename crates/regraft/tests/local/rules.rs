@@ -79,3 +79,19 @@ fn no_file_is_replaced() {
     );
     assert_eq!(desk.read("recipe"), GATES);
 }
+
+/// The first release wrote these files with its built-in library. They never change.
+#[test]
+fn files_of_an_earlier_edition_of_the_built_in_library_need_no_option() {
+    let desk = Desk::new();
+    let released = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/local/released");
+    for name in ["input.qasm", "output.qasm", "output.proof", "rewrites"] {
+        std::fs::copy(released.join(name), desk.path(name)).unwrap();
+    }
+    desk.succeed("verify input.qasm output.qasm output.proof");
+    desk.succeed("explain input.qasm output.proof");
+    let forged = desk.run("verify input.qasm input.qasm output.proof");
+    assert_eq!(forged.status.code(), Some(1));
+    let warm = desk.run("optimize input.qasm --out out --tries 1000 --rewrites rewrites");
+    assert!(warm.status.success() && !stderr(&warm).contains("another rule library"));
+}

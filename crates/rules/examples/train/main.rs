@@ -70,7 +70,7 @@ fn main() -> anyhow::Result<()> {
     let listed = Library::parse(
         &fixed
             .lines()
-            .filter(|line| !line.starts_with("enumerate"))
+            .filter(|line| !line.starts_with("enumerate") && !line.starts_with("append"))
             .join("\n"),
     )?;
     let mut learned = String::new();

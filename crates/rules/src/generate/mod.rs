@@ -8,8 +8,9 @@ use crate::normal::Normaliser;
 use crate::{Library, LibraryError, text};
 use family::Family;
 
-/// Makes the library that `recipe` describes: the rules that it lists, the swaps of its gates, and
-/// what each of its `enumerate` lines finds. The result depends on nothing but the recipe.
+/// Makes the library that `recipe` describes: the rules that it lists, the swaps of its gates, what
+/// each of its `enumerate` lines finds, and the rules of its `append` lines. The result
+/// depends on nothing but the recipe.
 pub fn generate(recipe: &str) -> Result<Library, LibraryError> {
     generate_with(recipe, |_| Ok(()))
 }
@@ -19,15 +20,17 @@ pub(crate) fn generate_with(
     recipe: &str,
     add: impl FnOnce(&mut Collection) -> Result<(), String>,
 ) -> Result<Library, LibraryError> {
-    let mut families = Vec::new();
-    let (header, listed) = text::parse(recipe, Some(&mut families))?;
+    let mut directives = text::Directives::default();
+    let (header, listed) = text::parse(recipe, Some(&mut directives))?;
     let normaliser = Normaliser::over(header);
     let mut collection = Collection::new(&normaliser, listed);
     collection.add_swaps();
     add(&mut collection).map_err(LibraryError::Invalid)?;
-    for (line, family) in families {
+    for (line, family) in directives.families {
         enumerate(family, &mut collection).map_err(|cause| LibraryError::Line { line, cause })?;
     }
+    collection.rules.extend(directives.appended);
+    collection.check_size().map_err(LibraryError::Invalid)?;
     let rules = collection.rules;
     Library::assemble(normaliser.header, rules)
 }
