@@ -56,6 +56,8 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [The ledger and the check of selections](ledger.md)
 - [The proof file](proof-format.md)
 - [The serial path of a diff](diff-pipeline.md)
+- [Cheaper checks, and why not several times cheaper](cost-of-checking.md)
+- [A client that does not hold its proofs](client-memory.md)
 
 ## The store
 

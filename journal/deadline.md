@@ -42,3 +42,31 @@ percent or two early. An adaptive reserve would win that percent, which is worth
   following, and selections of 16,000 diffs, the cut is 17.6% after 8 s, and 36.5% instead of 24.1% after 15 s.
   The path of a diff is still serial for each circuit, at about 30,000 a second, and that is what limits a
   short run on a huge circuit.
+
+## A reserve that follows the machine
+
+The fixed reserve did not hold. With the cores shared two to one, 300 circuits without a cluster took 106 s of 100, and 100
+circuits on a cluster took 120.75 s of 120. It also guessed gates from a file's size, which is 15 times too few for a file of `ccx`.
+
+| Option | |
+|---|---|
+| Larger constants | Wrong by the same factor on the next machine, and wasteful on a quiet one |
+| A rehearsal of the writing, late in the job | The best measure, but the end of search has been announced by then. Not built. |
+| **A multiple of the time that reading took** (`900484a`) | Free, known before the announcement, and made with as many circuits at once as writing has |
+
+| Summed over circuits | Reading | Writing |
+|---|---:|---:|
+| 2 million gates | 0.47 s | 0.34 s |
+| 100 circuits | 5.4 s | 4.7 s |
+| 300 circuits, at a load of 50 to 70 | 36 s, 39 s | 26 s, 16 s |
+
+Twice the reading is kept back, up to a quarter of the job, so that one stall cannot take the search away.
+
+Those sums did not explain the overrun: 26 s on ten threads is not the 10 s that the end took. A profile of the last seconds showed
+half the machine in `smaps_account`. Each circuit asked for a node's status to fill in its report, and a status measured memory by
+walking every page of the process, on the threads that run the timers. With that gone (`4185605`) the 300 circuits ended 1.2 s after the cutoff
+instead of 9.8 s, and 4 results were stale instead of 80. I would have blamed writing and raised the constant.
+
+At the other end, reading 2 million gates took 0.6 s, of which half was the kernel clearing pages for the text and the gates. All cores now
+share that, and it takes 0.3 s. Parsing in parallel could win 0.2 s more, and I left it. The rest of the wait for the first tile is in the replicas and the steward.
+Pages of a selection are now fetched and their steps replayed two ahead of the follower, so that it does not wait for a busy replica between pages.
