@@ -47,3 +47,14 @@ Then I counted 3.5 million steps on gf2^128 in diffs that removed no cx, and tri
 
 So the merges that I had called idle were not: a rotation left in the middle of a wire pins its value there, and walks do
 better without it.
+
+## Through the whole program
+
+`regraft optimize FILE --threads 1 --time T` on one core of a loaded machine, one run each. The later build also has that
+day's faster checker, store and extractor, so not all of this is the search's.
+
+| cx left | `4a79daa` | `76688d1` |
+|---|---:|---:|
+| 2 million gates, 10 s and 20 s | 803,413; 629,029 | 730,270; 600,670 |
+| multiplier_n400, 3 s and 6 s | 212,966; 84,431 | 108,808; 76,637 |
+| hwb12, 3 s and 6 s | 140,211; 118,852 | 127,239; 113,073 |
