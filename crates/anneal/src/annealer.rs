@@ -176,7 +176,7 @@ impl Annealer {
             }
             // A shorter path leaves one-qubit gates behind, which the quench must have time to tidy.
             if self.tries >= due && done < 1.0 - quench / 4.0 {
-                due = self.tries + knob("EV", 24.0) as u64 * gates as u64;
+                due = self.tries + SHORTENING.1 * gates as u64;
                 self.shorten(task);
             }
             self.round(task, self.tuning.at(done, quench));
@@ -218,16 +218,11 @@ impl Annealer {
 
     /// Shortens the paths between pairs of wires, until none can be.
     fn shorten(&mut self, task: Task) {
-        let n = task.window.gates.len() as f64 * knob("W", 0.0) + self.rng.f64();
-        for _ in 0..n as usize {
-            self.shortener.shorten(&self.matcher, &mut self.window, task.pairs, self.rng.usize(..), true, &mut self.log);
-            self.note_gain(task);
-        }
         while self.shortener.shorten(
             &self.matcher,
             &mut self.window,
             task.pairs,
-            self.rng.usize(..), false,
+            self.rng.usize(..),
             &mut self.log,
         ) {
             self.note_gain(task);
@@ -262,8 +257,4 @@ impl Annealer {
         }
         false
     }
-}
-
-pub(crate) fn knob(name: &str, default: f64) -> f64 {
-    std::env::var(name).map_or(default, |text| text.parse().unwrap())
 }

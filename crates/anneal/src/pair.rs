@@ -79,7 +79,7 @@ impl Shortener {
         matcher: &Matcher,
         window: &mut Window,
         pairs: Option<&Coupling>,
-        draw: usize, wander: bool,
+        draw: usize,
         log: &mut Log,
     ) -> bool {
         let Some(lemmas) = &matcher.lemmas else {
@@ -102,9 +102,10 @@ impl Shortener {
                 pairs,
                 wires,
             };
-            let Some((origin, gains)) = self.scan(scene, span) else { return false; };
-            let legs = if gains { self.router.legs(scene.atlas) } else if wander { self.router.detour(scene.atlas, &mut fastrand::Rng::new()) } else { None };
-            legs.and_then(|legs| self.lay(matcher, scene, origin, &legs, window, log)).is_some()
+            let Some(origin) = self.scan(scene, span) else {
+                return false;
+            };
+            self.lay(matcher, scene, origin, window, log).is_some()
         })
     }
 
@@ -144,7 +145,7 @@ impl Shortener {
 
     /// Follows two wires between the places of their first and last link, until a path has saved a
     /// link. Then it returns the link from which the classes count.
-    fn scan(&mut self, scene: Scene, [from, to]: [[u16; 2]; 2]) -> Option<(Slot, bool)> {
+    fn scan(&mut self, scene: Scene, [from, to]: [[u16; 2]; 2]) -> Option<Slot> {
         let Scene {
             atlas,
             pairs,
@@ -193,10 +194,10 @@ impl Shortener {
                     hosts,
                 },
             ) {
-                return Some((origin?, true));
+                return origin;
             }
         }
-        Some((origin?, false))
+        None
     }
 
     /// Proves the path that the router has found, and puts it into the window.
@@ -204,17 +205,19 @@ impl Shortener {
         &self,
         matcher: &Matcher,
         scene: Scene,
-        origin: Slot, legs: &[route::Leg],
+        origin: Slot,
         window: &mut Window,
         log: &mut Log,
     ) -> Option<()> {
+        let legs = self.router.legs(scene.atlas)?;
         let mut sketch = Sketch::new(matcher, matcher.lemmas.as_ref()?, window, &self.order);
         let laid = Carrier::lay(
             scene.atlas,
             &mut sketch,
             scene.wires.map(usize::from),
             origin.into(),
-legs,        );
+            &legs,
+        );
         let gates = laid.and_then(|()| sketch.in_order());
         debug_assert!(gates.is_some(), "the lemmas prove every path");
         let gates = gates.filter(|gates| gates.len() <= MAX_LIVE_GATES)?;

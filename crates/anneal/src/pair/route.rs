@@ -4,8 +4,6 @@
 //! other wires, are *guests*: each needs only that its product lie on one wire when its turn comes.
 //! So any path will do that has the same ends and hosts the guests in order.
 
-use fastrand::Rng;
-
 use super::frame::{Atlas, Class, Classes};
 use crate::trace::bits;
 use crate::window::Slot;
@@ -79,22 +77,9 @@ impl Router {
 
     /// The path that has saved a link, from where it leaves the present one.
     pub fn legs(&self, atlas: &Atlas) -> Option<Vec<Leg>> {
-        self.trace(atlas, self.events.len(), LEVEL - 1, None)
-    }
-
-    /// Some other path with as many links, that ends at a random link.
-    pub fn detour(&self, atlas: &Atlas, rng: &mut Rng) -> Option<Vec<Leg>> {
-        let ends = (2..self.events.len()).filter(|&at| self.events[at].0.hosts.is_none());
-        let end = rng.choice(ends.collect::<Vec<_>>())?;
-        let legs = self.trace(atlas, end + 1, LEVEL, Some(rng))?;
-        let old = self.events[end - legs.len()..=end].iter().fold(0, |all, (event, _)| all | 1 << event.class);
-        legs.iter().any(|leg| old >> leg.class & 1 == 0).then_some(legs)
-    }
-
-    fn trace(&self, atlas: &Atlas, len: usize, mut level: usize, mut rng: Option<&mut Rng>) -> Option<Vec<Leg>> {
-        let mut class = self.events[len - 1].0.class;
+        let (mut class, mut level) = (self.events.last()?.0.class, LEVEL - 1);
         let mut legs = Vec::new();
-        for pair in self.events[..len].windows(2).rev() {
+        for pair in self.events.windows(2).rev() {
             let [(earlier, reach), (event, _)] = [pair[0], pair[1]];
             legs.push(Leg { event, class });
             let is_link = event.hosts.is_none();
@@ -106,11 +91,6 @@ impl Router {
                 let may_part = is_link || links == 0 || from != earlier.class;
                 (may_part && reach[level] >> from & 1 == 1).then_some(level)
             };
-            if let Some(rng) = rng.take() {
-                let others = bits(atlas.neighbours(1 << class) & !(1 << earlier.class));
-                (class, level) = rng.choice(others.filter_map(|from| Some((from, level_at(from)?))).collect::<Vec<_>>())?;
-                continue;
-            }
             if level_at(earlier.class).is_some() {
                 legs.reverse();
                 return Some(legs);
