@@ -32,6 +32,9 @@ const SETTLING_TRIES: u64 = 8;
 /// one look and the next.
 const SHORTENING: (u64, u64) = (12, 24);
 
+/// The most paths that one look shortens.
+const MAX_SHORTENED: usize = 32;
+
 /// The nominal temperatures of a walk, in units of the dearest gate. The defaults suit any library:
 /// the annealer scales them if far too many tries go uphill, or far too few.
 #[derive(Clone, Copy, Debug)]
@@ -216,15 +219,17 @@ impl Annealer {
         self.thermostat.observe(live, uphill);
     }
 
-    /// Shortens the paths between pairs of wires, until none can be.
+    /// Shortens paths between pairs of wires. Each takes a pass over the window, so a long series
+    /// is left to the cheaper moves.
     fn shorten(&mut self, task: Task) {
-        while self.shortener.shorten(
-            &self.matcher,
-            &mut self.window,
-            task.pairs,
-            self.rng.usize(..),
-            &mut self.log,
-        ) {
+        for _ in 0..MAX_SHORTENED {
+            let (draw, window, log) = (self.rng.usize(..), &mut self.window, &mut self.log);
+            if !self
+                .shortener
+                .shorten(&self.matcher, window, task.pairs, draw, log)
+            {
+                break;
+            }
             self.note_gain(task);
         }
     }
