@@ -47,7 +47,10 @@ lease late, so the result is kept within one spread of what the worker tried. Fr
 | 16 workers, wins added up | 15,126 | 15,492 | 3,738 |
 | **16 workers, wins and failures added up** | 15,087 | 15,463 | 3,739 |
 
-The averaged crowd ends about where the new one is after half to three quarters of its tries. And size has now all but stopped mattering, at 3,000 tries a gate:
+The averaged crowd ends about where the new one is after half to three quarters of its tries. With 128 workers on
+400,000 gates and 1,500 tries a gate it is 115,680 against 114,922, and the settings do not run away.
+
+Size has now all but stopped mattering, at 3,000 tries a gate:
 
 | workers | mean tile | balanced | non-repeating |
 |---:|---:|---:|---:|
