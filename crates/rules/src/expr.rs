@@ -42,8 +42,12 @@ impl AngleExpr {
     }
 
     /// The variable's number, if this is one bare variable.
+    #[inline]
     pub fn as_variable(&self) -> Option<usize> {
-        (0..MAX_VARIABLES).find(|&number| *self == Self::variable(number))
+        let bits = u64::from_le_bytes(self.coefficients.map(i8::cast_unsigned));
+        let is_bare =
+            self.constant == 0 && bits.is_power_of_two() && bits.ilog2().is_multiple_of(8);
+        is_bare.then(|| bits.ilog2() as usize / 8)
     }
 
     /// The value in turns, if no variable takes part.
