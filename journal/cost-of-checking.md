@@ -67,3 +67,7 @@ now takes each block as soon as it is proved, and proves one itself when it woul
 have not been replayed, which kept it as simple as it was. Placing unproved sides would have needed every check of
 form twice. Placing is still serial: it follows links through the one graph, and for a short run on 2 million gates
 it is most of the wall time.
+
+On one thread the gain is small. The nine large circuits after 100 s, with 12.3 million steps, took 2.99 and 3.00 s before and 2.83 and
+2.96 s after: 4.1 against 4.2 million steps a second, where the aim is 5. Steps are only a third of that time. The rest is placing, parsing,
+fresh pages and proving the library, so the rate depends on how long the proofs are.

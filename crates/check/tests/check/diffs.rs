@@ -164,3 +164,23 @@ fn a_root_gate_with_a_wire_too_many_is_never_consumed() {
     let placed = on_root(&ledger, CANCEL_H, &[0, 1]);
     assert_eq!(fault(&mut ledger, &placed), Mismatch::Op);
 }
+
+#[test]
+fn a_diff_with_many_parents_finds_each_gate_in_its_own() {
+    const PARENTS: u32 = 40;
+    let (pair, swapped) = ("cx 0 1; cx 0 2;", "cx 0 2; cx 0 1;");
+    let mut ledger = ledger(circuit(3, &pair.repeat(PARENTS as usize)));
+    let mut consumed = Vec::new();
+    for first in (0..2 * PARENTS).step_by(2) {
+        let parent = on_root(&ledger, SHARED_CONTROL, &[first, first + 1]);
+        ledger.add_placed(&parent).unwrap();
+        consumed.extend(parent.made());
+    }
+    let side = swapped.repeat(PARENTS as usize);
+    let place = |consumed| Placed::new(rewrite(3, &side, &side, &[]), consumed, Vec::new());
+    let child = ledger.add_placed(&place(consumed.clone())).unwrap().ix;
+    assert_eq!(ledger.parents(child).unwrap().len(), PARENTS as usize);
+    consumed.swap(61, 71);
+    let refused = refusal(ledger.add_placed(&place(consumed)));
+    assert_eq!(refused, Invalid::Diff(Mismatch::Wiring));
+}

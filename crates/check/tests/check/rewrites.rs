@@ -200,3 +200,22 @@ fn one_gate_cannot_match_two() {
         at_step(0, Mismatch::Wiring)
     );
 }
+
+#[test]
+fn a_variable_that_stands_twice_on_the_left_must_agree_with_itself() {
+    let header = &RULES[..RULES.find("h 0;").unwrap()];
+    for (second, good, bad) in [("a", 1, 7), ("-a", 7, 1)] {
+        let text =
+            format!("{header}rz(a) 0; cx 0 1; rz({second}) 0 -> rz(a) 0; rz({second}) 0; cx 0 1\n");
+        let checker = Checker::new(Arc::new(Library::parse(&text).unwrap()));
+        let check = |angle| {
+            let before = format!("rz 0 1; cx 0 1; rz 0 {angle}");
+            let after = format!("rz 0 1; rz 0 {good}; cx 0 1");
+            let (rule, anchor) = (RuleIx(0), 0);
+            checker.check(rewrite(2, &before, &after, &[Step { rule, anchor }]))
+        };
+        check(good).unwrap();
+        let cause = Mismatch::Op;
+        assert_eq!(check(bad).unwrap_err(), Invalid::Step { step: 0, cause });
+    }
+}
