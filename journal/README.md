@@ -27,6 +27,8 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Matching modulo commutation](matching-modulo-commutation.md)
 - [Temperature, energies and the shape of a walk](temperature.md)
 - [Short proofs from long walks](short-proofs.md)
+- [A scout that is ten to thirty times faster, and that no proof can follow](scout.md)
+- [Shorter paths between two wires](two-wires.md)
 
 ## Searching a tile
 
