@@ -68,6 +68,7 @@ have not been replayed, which kept it as simple as it was. Placing unproved side
 form twice. Placing is still serial: it follows links through the one graph, and for a short run on 2 million gates
 it is most of the wall time.
 
-On one thread the gain is small. The nine large circuits after 100 s, with 12.3 million steps, took 2.99 and 3.00 s before and 2.83 and
-2.96 s after: 4.1 against 4.2 million steps a second, where the aim is 5. Steps are only a third of that time. The rest is placing, parsing,
-fresh pages and proving the library, so the rate depends on how long the proofs are.
+The gain is within the noise. On one thread, the nine large circuits after 100 s, with 12.3 million steps, took 2.9 to 4.2 s before and 2.8 to
+3.6 s at `ffa7dfc`: at best 4.3 against 4.4 million steps a second, where the aim is 5. Steps are only a third of that time. The rest is placing,
+parsing, fresh pages and proving the library, so the rate depends on how long the proofs are. On nine cores, a proof of 270,000 diffs on
+2 million gates took 1.16 to 1.37 s before and 1.06 to 1.19 s after. The peak memory rose by up to a sixth.

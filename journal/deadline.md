@@ -70,3 +70,14 @@ instead of 9.8 s, and 4 results were stale instead of 80. I would have blamed wr
 At the other end, reading 2 million gates took 0.6 s, of which half was the kernel clearing pages for the text and the gates. All cores now
 share that, and it takes 0.3 s. Parsing in parallel could win 0.2 s more, and I left it. The rest of the wait for the first tile is in the replicas and the steward.
 Pages of a selection are now fetched and their steps replayed two ahead of the follower, so that it does not wait for a busy replica between pages.
+
+Three alternating runs of 2 million gates on nine shared cores, without a cluster. The later program also has a better search and quicker stewards.
+
+| `--time` | `4a79daa` | `ffa7dfc` |
+|---|---|---|
+| 5 s | 11.8 to 14.8% cut, all stale | 34.2 to 35.2%, none stale |
+| 8 s | 30.3 to 31.2% | 35.8 to 36.5% |
+| First checked gain | 1.7 to 2.5 s | 1.0 to 1.7 s |
+| First tile | 0.7 to 0.9 s | 0.6 to 0.9 s |
+
+The first tile came no sooner here. Most likely these runs got pages that the host had backed already, and then there is little clearing to share.
