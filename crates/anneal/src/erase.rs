@@ -332,19 +332,13 @@ fn copy(spare: &mut Vec<Lane>, lane: &Lane) -> Lane {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use regraft_circuit::read_qasm;
-    use regraft_rules::{Library, RuleIx};
+    use regraft_rules::{RuleIx, sample};
 
     use super::*;
     use crate::log::Log;
 
-    const LIBRARY: &str = "regraft-rules 1
-        gate h cost 0
-        gate x cost 0
-        gate rz cost 0
-        gate cx cost 1
+    const LIBRARY: &str = "\
         cx 0 1; rz(a) 1; cx 0 1 -> cx 1 0; rz(a) 0; cx 1 0
         cx 0 1; rz(a) 1; cx 0 1; cx 1 2 -> cx 1 2; cx 0 1; rz(a) 1; cx 0 1
         cx 1 2; cx 0 1; rz(a) 1; cx 0 1 -> cx 0 1; rz(a) 1; cx 0 1; cx 1 2
@@ -357,7 +351,7 @@ mod tests {
 
     /// The moves that stand, given each as a rule and the gates that it matches.
     fn standing(body: &str, moves: &[(u32, &[u32])]) -> Vec<u32> {
-        let matcher = Matcher::new(Arc::new(Library::parse(LIBRARY).unwrap()));
+        let matcher = Matcher::new(sample::library(LIBRARY));
         let text = format!("OPENQASM 2.0; include \"qelib1.inc\"; qreg q[3]; {body}");
         let circuit = read_qasm(text.as_bytes(), matcher.library.gate_set())
             .unwrap()

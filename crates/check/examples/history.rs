@@ -26,18 +26,12 @@ const BLOCK_WIRES: usize = 5;
 fn run_of(gate_set: &GateSet, start: usize, end: usize) -> Circuit {
     let op = |name| Op::plain(gate_set.kind(name).expect("the built-in library has it"));
     let wire = |position: usize| ((position / 2 - start.div_ceil(2)) % BLOCK_WIRES) as u32;
-    let gates: Vec<_> = (start..end)
+    (start..end)
         .map(|at| match at % 2 {
             0 => Gate::two(op("cx"), wire(at), wire(at + 2)),
             _ => Gate::one(op("h"), wire(at + 1)),
         })
-        .collect();
-    let wires = gates
-        .iter()
-        .flat_map(Gate::wires)
-        .max()
-        .map_or(0, |last| last + 1);
-    Circuit { wires, gates }
+        .collect()
 }
 
 fn timed<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
@@ -109,7 +103,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         mut writing,
         mut verifying,
     ] = [Duration::ZERO; 5];
-    for number in 1..=(diffs / batch) as u64 {
+    for _ in 0..diffs / batch {
         let mut place = |_| {
             let (parity, length, rewrite) = &rewrites[rng.random_range(0..rewrites.len())];
             let offset = parity + 2 * rng.random_range(0..=(BLOCK_GATES - parity - length) / 2);
@@ -127,17 +121,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
                 .iter()
                 .try_for_each(|placed| ledger.add_diff(&placed.diff).map(drop))
         })?;
-        let (parent, added) = (
-            chosen.head().map(|head| head.0),
-            placed.iter().map(|placed| placed.id).collect(),
-        );
-        let selection = Selection {
-            parent,
-            number,
-            removed: Vec::new(),
-            added,
-            cost: chosen.cost(),
-        };
+        let added = placed.iter().map(|placed| placed.id).collect();
+        let selection = Selection::adding(chosen.head(), added, chosen.cost());
         timed(&mut applying, || chosen.apply(&ledger, &selection))?;
     }
     let mut proof = Vec::new();

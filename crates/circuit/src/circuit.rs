@@ -118,6 +118,16 @@ const TOUCH_GATES: usize = 1 << 17;
 const PAGE_BYTES: usize = 4096;
 const PIECE_GATES: usize = 1 << 14;
 
+/// The circuit that is just wide enough for the gates.
+impl FromIterator<Gate> for Circuit {
+    fn from_iter<I: IntoIterator<Item = Gate>>(gates: I) -> Self {
+        let gates: Vec<Gate> = gates.into_iter().collect();
+        let last = gates.iter().flat_map(Gate::wires).max();
+        let wires = last.map_or(0, |last| last + 1);
+        Self { wires, gates }
+    }
+}
+
 impl Circuit {
     /// The most wires that a circuit may have.
     pub const MAX_WIRES: u32 = 1 << 22;

@@ -38,6 +38,17 @@ pub struct Rank {
 }
 
 impl Selection {
+    /// The selection that only adds diffs, to the `parent` with that ID and number or to the bare root.
+    pub fn adding(parent: Option<(SelectionId, u64)>, added: Vec<DiffId>, cost: Cost) -> Self {
+        Self {
+            parent: parent.map(|(id, _)| id),
+            number: parent.map_or(1, |(_, number)| number + 1),
+            removed: Vec::new(),
+            added,
+            cost,
+        }
+    }
+
     /// The hash of every field.
     pub fn id(&self) -> SelectionId {
         let mut bytes = Vec::with_capacity(64 + 16 * (self.removed.len() + self.added.len()));

@@ -78,13 +78,7 @@ fn build() -> Result<Sample, Box<dyn std::error::Error>> {
     ));
 
     let mut chosen = Chosen::new(&ledger);
-    let mut selection = Selection {
-        parent: None,
-        number: 1,
-        removed: vec![],
-        added: vec![],
-        cost: chosen.cost(),
-    };
+    let mut selection = Selection::adding(None, Vec::new(), chosen.cost());
     for placed in &diffs {
         ledger.add_placed(placed)?;
         selection.added.push(placed.id);

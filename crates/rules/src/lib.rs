@@ -10,6 +10,7 @@ mod meaning;
 mod normal;
 mod order;
 mod rule;
+pub mod sample;
 mod sound;
 mod source;
 mod text;

@@ -2,10 +2,8 @@
 
 use std::path::Path;
 
+use regraft_rules::sample::HEADER;
 use regraft_rules::{Library, LibraryError};
-
-const HEADER: &str =
-    "regraft-rules 1\ngate h cost 0\ngate x cost 0\ngate rz cost 0\ngate cx cost 1\n";
 
 fn parse(lines: &str) -> Result<Library, LibraryError> {
     Library::parse(&format!("{HEADER}{lines}"))

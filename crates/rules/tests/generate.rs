@@ -3,10 +3,8 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use regraft_rules::sample::HEADER;
 use regraft_rules::{Library, LibraryId, generate, generate_from};
-
-const HEADER: &str =
-    "regraft-rules 1\ngate h cost 0\ngate x cost 0\ngate rz cost 0\ngate cx cost 1\n";
 
 fn rules_of(families: &str) -> Vec<String> {
     let library = generate(&format!("{HEADER}{families}")).unwrap();

@@ -3,10 +3,8 @@
 use fastrand::Rng;
 use regraft_circuit::Angle;
 use regraft_circuit::simulate::{equal_up_to_phase, phase_between};
+use regraft_rules::sample::HEADER;
 use regraft_rules::{Library, MAX_VARIABLES, Rule, generate};
-
-const HEADER: &str =
-    "regraft-rules 1\ngate h cost 0\ngate x cost 0\ngate rz cost 0\ngate cx cost 1\n";
 
 fn random_angles(rng: &mut Rng) -> [Angle; MAX_VARIABLES] {
     std::array::from_fn(|_| Angle::from_turns(rng.u64(..)))

@@ -10,14 +10,10 @@ use std::sync::Arc;
 
 use regraft_circuit::{Angle, Circuit, Gate, Op};
 use regraft_diff::{DiffId, GateId, Placed, Rewrite, Step, root_id};
-use regraft_rules::{Library, RuleIx};
+use regraft_rules::{Library, RuleIx, sample};
 use regraft_store::{Batch, GroupId, Input, Record};
 
-const RULES: &str = "regraft-rules 1
-gate h cost 0
-gate x cost 0
-gate rz cost 0
-gate cx cost 1
+const RULES: &str = "\
 cx 0 1; cx 0 2 -> cx 0 2; cx 0 1
 cx 0 1; cx 0 1 -> nothing
 ";
@@ -69,7 +65,7 @@ pub struct Load {
 impl Load {
     /// Builds the circuit for `shape`.
     pub fn new(shape: Shape) -> Arc<Self> {
-        let library = Arc::new(Library::parse(RULES).expect("the rules are sound"));
+        let library = sample::library(RULES);
         let kind = library
             .gate_set()
             .kind("cx")

@@ -12,7 +12,7 @@ use regraft_circuit::codec::{put_bytes, put_signed, put_varint};
 use regraft_circuit::simulate::equal_up_to_phase;
 use regraft_circuit::{Angle, Circuit, Coupling, Gate, Op};
 use regraft_diff::{Placed, Rewrite, Step, root_id};
-use regraft_rules::{Library, RuleIx};
+use regraft_rules::{RuleIx, sample};
 
 use crate::random::{random_circuit, random_history};
 use crate::setting::*;
@@ -223,9 +223,9 @@ fn diffs_that_close_a_cycle_are_refused() {
 #[test]
 fn a_proof_is_for_one_input_one_library_and_one_version() {
     let (proof, input, output) = (honest().bytes(), honest().input, circuit(2, "rz 0 3; h 1"));
-    let other = Checker::new(Arc::new(
-        Library::parse(&format!("{RULES}x 1; cx 0 1 -> cx 0 1; x 1\n")).unwrap(),
-    ));
+    let other = Checker::new(sample::library(&format!(
+        "{RULES}x 1; cx 0 1 -> cx 0 1; x 1\n"
+    )));
     assert_eq!(
         verify_circuits(&other, &input, &output, &proof, None),
         Err(ProofError::OtherLibrary)

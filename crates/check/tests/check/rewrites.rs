@@ -5,7 +5,7 @@ use std::sync::Arc;
 use regraft_check::{Checker, Difference, Invalid, Mismatch};
 use regraft_circuit::{Angle, Circuit, Gate, Kind, Op};
 use regraft_diff::{Rewrite, Step};
-use regraft_rules::{Library, RuleIx};
+use regraft_rules::{RuleIx, sample};
 
 use crate::setting::*;
 
@@ -161,10 +161,8 @@ fn the_sides_hold_only_library_gates_and_the_first_is_connected() {
 
 #[test]
 fn a_check_holds_for_one_library_only() {
-    let other = Library::parse(&format!("{RULES}x 1; cx 0 1 -> cx 0 1; x 1\n")).unwrap();
-    let checked = Checker::new(Arc::new(other))
-        .check(instance(CANCEL_H))
-        .unwrap();
+    let other = sample::library(&format!("{RULES}x 1; cx 0 1 -> cx 0 1; x 1\n"));
+    let checked = Checker::new(other).check(instance(CANCEL_H)).unwrap();
     assert_eq!(
         refusal(ledger(circuit(1, "h 0")).add_checked(&checked)),
         Invalid::OtherLibrary
@@ -203,11 +201,9 @@ fn one_gate_cannot_match_two() {
 
 #[test]
 fn a_variable_that_stands_twice_on_the_left_must_agree_with_itself() {
-    let header = &RULES[..RULES.find("h 0;").unwrap()];
     for (second, good, bad) in [("a", 1, 7), ("-a", 7, 1)] {
-        let text =
-            format!("{header}rz(a) 0; cx 0 1; rz({second}) 0 -> rz(a) 0; rz({second}) 0; cx 0 1\n");
-        let checker = Checker::new(Arc::new(Library::parse(&text).unwrap()));
+        let text = format!("rz(a) 0; cx 0 1; rz({second}) 0 -> rz(a) 0; rz({second}) 0; cx 0 1\n");
+        let checker = Checker::new(sample::library(&text));
         let check = |angle| {
             let before = format!("rz 0 1; cx 0 1; rz 0 {angle}");
             let after = format!("rz 0 1; rz 0 {good}; cx 0 1");

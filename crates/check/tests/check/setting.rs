@@ -5,13 +5,9 @@ use std::sync::{Arc, LazyLock};
 use regraft_check::{CheckError, Checker, Chosen, Invalid, Ledger, MemoryShelf};
 use regraft_circuit::{Angle, Circuit, Cost, Gate, GateSet, NO_WIRE, Op};
 use regraft_diff::{DiffId, GateId, Placed, Rewrite, Selection, Step};
-use regraft_rules::{Library, RuleIx};
+use regraft_rules::{RuleIx, sample};
 
-pub const RULES: &str = "regraft-rules 1
-gate h cost 0
-gate x cost 0
-gate rz cost 0
-gate cx cost 1
+pub const RULES: &str = "\
 h 0; h 0 -> nothing
 x 0; x 0 -> nothing
 cx 0 1; cx 0 1 -> nothing
@@ -41,7 +37,7 @@ pub const CHAIN: &str = "cx 0 1; cx 1 2 -> cx 1 2; cx 0 1; cx 0 2";
 pub const CYCLE_TRAP: &str = "cx 0 1; cx 2 3; h 1; h 3; cx 2 1; cx 0 3";
 
 pub static CHECKER: LazyLock<Arc<Checker>> =
-    LazyLock::new(|| Arc::new(Checker::new(Arc::new(Library::parse(RULES).unwrap()))));
+    LazyLock::new(|| Arc::new(Checker::new(sample::library(RULES))));
 
 pub fn gate_set() -> &'static GateSet {
     CHECKER.library().gate_set()

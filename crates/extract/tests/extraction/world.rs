@@ -11,13 +11,9 @@ use regraft_circuit::{Circuit, Cost, Gate, Op};
 use regraft_diff::graph::{Graph, Node, Port};
 use regraft_diff::{GateId, Placed, Rewrite, Selection, Snapshot, Step};
 use regraft_extract::Extractor;
-use regraft_rules::{Library, RuleIx};
+use regraft_rules::{Library, RuleIx, sample};
 
-const RULES: &str = "regraft-rules 1
-gate h cost 0
-gate x cost 0
-gate rz cost 0
-gate cx cost 1
+const RULES: &str = "\
 cx 0 1; cx 0 2 -> cx 0 2; cx 0 1
 cx 0 1; cx 2 1 -> cx 2 1; cx 0 1
 cx 0 1; rz(0) 0; cx 0 2 -> cx 0 2; cx 0 1
@@ -38,7 +34,7 @@ h 0; cx 0 1; h 0 -> h 1; cx 1 0; h 1
 ";
 
 static CHECKER: LazyLock<Arc<Checker>> =
-    LazyLock::new(|| Arc::new(Checker::new(Library::parse(RULES).unwrap().into())));
+    LazyLock::new(|| Arc::new(Checker::new(sample::library(RULES))));
 
 /// Each rule as a rewrite of one step.
 static REWRITES: LazyLock<Vec<Arc<Rewrite>>> = LazyLock::new(|| {
@@ -71,13 +67,7 @@ pub fn circuit(text: &str) -> Circuit {
             ref wires => Gate::one(op, wires[0]),
         }
     });
-    let gates: Vec<Gate> = gates.collect();
-    let wires = gates
-        .iter()
-        .flat_map(Gate::wires)
-        .max()
-        .map_or(0, |last| last + 1);
-    Circuit { wires, gates }
+    gates.collect()
 }
 
 /// Random gates, each cx between wires at most `reach` apart around a ring.
@@ -289,13 +279,7 @@ impl World {
                 .map(|placed| placed.rewrite.gain(library().gate_set()))
                 .sum();
             let added = diffs.map(|placed| placed.id).collect();
-            let selection = Selection {
-                parent: None,
-                number: 1,
-                removed: Vec::new(),
-                added,
-                cost: start - gain,
-            };
+            let selection = Selection::adding(None, added, start - gain);
             if selection.cost < best
                 && Chosen::new(&self.ledger)
                     .apply(&self.ledger, &selection)

@@ -1,9 +1,8 @@
 //! `regraft rules`, and the libraries it makes at work in `optimize` and `verify`.
 
-use crate::harness::{Desk, HEADER, stderr};
+use regraft_rules::sample::HEADER as GATES;
 
-const GATES: &str =
-    "regraft-rules 1\ngate h cost 0\ngate x cost 0\ngate rz cost 0\ngate cx cost 1\n";
+use crate::harness::{Desk, HEADER, stderr};
 
 /// The two `cx` cancel once the rotation has passed one of them.
 fn assert_removes_both_cx(desk: &Desk, rules: &str) {

@@ -6,16 +6,12 @@ use std::sync::Arc;
 use regraft_check::{Checker, Chosen, Ledger, MemoryShelf, write_proof};
 use regraft_circuit::{read_qasm, write_qasm};
 use regraft_diff::{GateId, Placed, Selection, Step, fold_steps};
-use regraft_rules::{Library, RuleIx};
+use regraft_rules::{RuleIx, sample};
 use serde_json::{Value, json};
 
 use crate::harness::Desk;
 
-const RULES: &str = "regraft-rules 1
-gate h cost 0
-gate x cost 0
-gate rz cost 0
-gate cx cost 1
+const RULES: &str = "\
 cx 0 1; cx 0 1 -> nothing
 x 0; rz(a) 0 -> rz(-a) 0; x 0
 ";
@@ -40,7 +36,7 @@ struct Files(Desk);
 
 impl Files {
     fn new() -> Self {
-        let library = Arc::new(Library::parse(RULES).unwrap());
+        let library = sample::library(RULES);
         let program = read_qasm(INPUT.as_bytes(), library.gate_set()).unwrap();
         let steps = [(0, 0), (1, 2)].map(|(rule, anchor)| Step {
             rule: RuleIx(rule),
@@ -55,13 +51,7 @@ impl Files {
             MemoryShelf::default(),
         );
         let mut chosen = Chosen::new(&ledger);
-        let mut selection = Selection {
-            parent: None,
-            number: 1,
-            removed: vec![],
-            added: vec![],
-            cost: chosen.cost(),
-        };
+        let mut selection = Selection::adding(None, Vec::new(), chosen.cost());
         for win in wins {
             let consumed = win.consumed.iter().map(|&index| GateId {
                 diff: ledger.root_id(),
@@ -85,7 +75,7 @@ impl Files {
         )
         .unwrap();
         files.0.write("in.qasm", INPUT);
-        files.0.write("rules", RULES);
+        files.0.write("rules", library.text());
         files
     }
 

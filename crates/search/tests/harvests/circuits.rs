@@ -31,13 +31,7 @@ pub fn cx(control: u32, target: u32) -> Gate {
 }
 
 pub fn circuit(gates: impl IntoIterator<Item = Gate>) -> Circuit {
-    let gates: Vec<Gate> = gates.into_iter().collect();
-    let wires = gates
-        .iter()
-        .flat_map(Gate::wires)
-        .max()
-        .map_or(1, |last| last + 1);
-    Circuit { wires, gates }
+    gates.into_iter().collect()
 }
 
 /// A rotation on the parity of two qubits.

@@ -83,14 +83,8 @@ impl Judge {
         for placed in &harvest.diffs {
             self.ledger.add_placed(placed).unwrap();
         }
-        let head = self.chosen.head();
-        let selection = Selection {
-            parent: head.map(|(id, _)| id),
-            number: head.map_or(1, |(_, number)| number + 1),
-            removed: Vec::new(),
-            added: harvest.diffs.iter().map(|placed| placed.id).collect(),
-            cost: self.cost() - harvest.gain,
-        };
+        let added = harvest.diffs.iter().map(|placed| placed.id).collect();
+        let selection = Selection::adding(self.chosen.head(), added, self.cost() - harvest.gain);
         self.chosen.apply(&self.ledger, &selection).unwrap();
     }
 

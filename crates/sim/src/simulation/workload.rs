@@ -7,14 +7,10 @@ use regraft_circuit::{Angle, Circuit, Cost, Gate, Kind, NO_WIRE, Op};
 use regraft_diff::{
     DiffId, GateId, Placed, Rewrite, Selection, Snapshot, Step, Win, fold_steps, root_id,
 };
-use regraft_rules::{Library, RuleIx};
+use regraft_rules::{Library, RuleIx, sample};
 use regraft_store::{Batch, GroupId, Input, Record};
 
-const RULES: &str = "regraft-rules 1
-gate h cost 0
-gate x cost 0
-gate rz cost 0
-gate cx cost 1
+const RULES: &str = "\
 cx 0 1; cx 0 2 -> cx 0 2; cx 0 1
 cx 0 1; cx 0 1 -> nothing
 cx 0 1; cx 2 1 -> cx 2 1; cx 0 1
@@ -27,8 +23,7 @@ const SWAP: RuleIx = RuleIx(0);
 const CANCEL: RuleIx = RuleIx(1);
 const WIRES: u32 = 4;
 
-static LIBRARY: LazyLock<Arc<Library>> =
-    LazyLock::new(|| Arc::new(Library::parse(RULES).expect("the rules are sound")));
+static LIBRARY: LazyLock<Arc<Library>> = LazyLock::new(|| sample::library(RULES));
 
 /// One circuit with much to gain. It begins with six gates on which two valid diffs close a cycle.
 pub struct Workload {
@@ -156,15 +151,7 @@ impl Workload {
         let pair = self.cyclic_pair();
         let [first, second] = &pair;
         let cost = self.library.gate_set().cost_of(&self.root.circuit);
-        let select = |added: Vec<DiffId>, cost| {
-            Record::from(Selection {
-                parent: None,
-                number: 1,
-                removed: Vec::new(),
-                added,
-                cost,
-            })
-        };
+        let select = |added: Vec<DiffId>, cost| Record::from(Selection::adding(None, added, cost));
         let forged = match random.u8(..5) {
             0 => select(vec![first.id, second.id], cost),
             1 => select(vec![first.id, first.id], cost),

@@ -47,13 +47,7 @@ fn scene(size: usize, random: &mut Rng) -> (Group, Vec<Request>) {
         diffs.iter().map(|placed| placed.id).collect(),
         gates.cost_of(&workload.root.circuit) - gain,
     );
-    let selection = Selection {
-        parent: None,
-        number: 1,
-        removed: Vec::new(),
-        added,
-        cost,
-    };
+    let selection = Selection::adding(None, added, cost);
     let follow = Request::Follow(Follow {
         from: None,
         to: selection.id(),

@@ -18,13 +18,11 @@ fn batch(diffs: &[Placed]) -> Batch {
 fn select(workload: &Workload, parent: Option<&Selection>, diffs: &[Placed]) -> Selection {
     let gates = workload.library.gate_set();
     let before = parent.map_or(gates.cost_of(&workload.root.circuit), |parent| parent.cost);
-    Selection {
-        parent: parent.map(Selection::id),
-        number: parent.map_or(1, |parent| parent.number + 1),
-        removed: Vec::new(),
-        added: diffs.iter().map(|placed| placed.id).collect(),
-        cost: before - diffs.iter().map(|placed| placed.rewrite.gain(gates)).sum(),
-    }
+    Selection::adding(
+        parent.map(|parent| (parent.id(), parent.number)),
+        diffs.iter().map(|placed| placed.id).collect(),
+        before - diffs.iter().map(|placed| placed.rewrite.gain(gates)).sum(),
+    )
 }
 
 fn searched(limits: Limits) -> (Workload, Group, Vec<Placed>) {
