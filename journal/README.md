@@ -65,6 +65,8 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 
 - [Replication: streams and version vectors, not gossip of batch hashes](replication.md)
 - [History on disk: our own index, verified and never synced](history-on-disk.md)
+- [Slow saves and growing memory, on real machines](store-stalls.md)
+- [What a node spends when it is not searching](quiet-nodes.md)
 - [How a node knows what it holds](membership.md)
 - [The transport, and how a client finds a live replica](transport.md)
 
