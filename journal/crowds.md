@@ -91,3 +91,29 @@ size, and cold ones up to 2.5 times (`36662c6`):
 
 It is gone again. My guess is that a hot place is a finite job that is finished a lap later anyway, while a win in a cold place is
 new and is then placed elsewhere. With a fading of 0.7 the first pass's gain drowned the signal, and I nearly concluded that there was none.
+
+## Does sharing pay? Real runs
+
+`benchmarks/sharing.py --seconds 15` on 32 quiet cores (`ffa7dfc`), one run each. The pieces are cut as well as tiles, at no charge,
+and each has a core and a process of its own. The generated circuits have 300,000 gates, but for the first.
+
+| circuit | before | 32 pieces | shared | more removed |
+|---|---:|---:|---:|---:|
+| 2 million gates | 897,015 | 548,120 | 544,851 | +0.9% |
+| balanced | 132,417 | 84,897 | 84,248 | +1.4% |
+| wide | 124,625 | 76,256 | 75,633 | +1.3% |
+| hot-spot | 130,236 | 74,529 | 74,286 | +0.4% |
+| non-repeating | 128,878 | 87,935 | 87,911 | +0.1% |
+| deep | 124,352 | 65,400 | 65,736 | -0.6% |
+| adder_2048 | 77,763 | 36,848 | 26,608 | +25.0% |
+| qftadd_512 | 37,420 | 22,781 | 21,255 | +10.4% |
+| multiplier_n400 | 216,000 | 86,012 | 81,319 | +3.6% |
+| gf2^128_mult | 98,685 | 80,230 | 79,612 | +3.3% |
+| hwb12 | 191,803 | 96,684 | 96,888 | -0.2% |
+
+Sharing wins on nine of eleven, but clearly only where the circuit repeats; differences under half a percent are noise. The two that
+it loses are deep and narrow, so fixed pieces have almost no seams. There the opening is the likely cost: 31 cores wait for up to a
+quarter of so short a run, and it gains nothing on such circuits. I did not confirm that.
+
+One loss that this table hides: multiplier_n400 ends at 76,647 on *one* core in the same 15 s, and at 79,494 on six. At 514,000 gates its
+opening does not fit into a quarter of the time, so it is cut into tiles too early.

@@ -58,3 +58,17 @@ search's graphs gain too: 36 bytes a node for 56. The pool gets 8 bytes for each
 
 A tile takes 6.9 bytes a gate, down from 7.4, since a gate of the same diff as the last no longer names it. About 3 of those
 bytes are diffs' IDs, which are hashes; a worker needs them whole to name its own diffs.
+
+## In all
+
+A quiet machine, three alternating replays of one recording (204,322 diffs, 4,800 tiles), medians and ranges:
+
+| | `4a79daa` | `ffa7dfc` |
+|---|---:|---:|
+| cutting, for each gate | 254 ns (221 to 298) | 91 ns (85 to 92) |
+| encoding, for each gate | 24 ns | 22 ns |
+| taking one diff | 5.6 µs (5.0 to 6.8) | 5.1 µs (4.9 to 5.2) |
+| the start | 0.08 s | 0.08 s |
+| all, with 18% more gates leased by the new one | 3.53 s (3.12 to 4.20) | 2.23 s (2.09 to 2.25) |
+
+The gain on diffs is within the old range. An extractor of 2 million gates starts at 121 MB, where it had 160.
