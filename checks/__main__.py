@@ -12,7 +12,7 @@ from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
-from checks import job_scenarios, store_scenarios
+from checks import client_scenarios, crowd_scenarios, job_scenarios, rest_scenarios, store_scenarios
 from checks.client import Client
 from checks.judge import judge
 from checks.program import Program
@@ -28,6 +28,17 @@ SCENARIOS: dict[str, Callable[[Trial], None]] = {
     "unreachable-late": job_scenarios.unreachable_late,
     "two-dead": job_scenarios.two_dead,
     "workers-cut-off": job_scenarios.workers_cut_off,
+    "opener-lost": job_scenarios.opener_lost,
+    "crowd-killed": crowd_scenarios.killed,
+    "crowd-paused": crowd_scenarios.paused,
+    "crowd-cut-off": crowd_scenarios.cut_off,
+    "upgrade": rest_scenarios.upgrade,
+    "many-restarted": rest_scenarios.many_restarted,
+    "asleep-two-dead": rest_scenarios.asleep_two_dead,
+    "asleep-wiped": rest_scenarios.asleep_wiped,
+    "asleep-damaged": rest_scenarios.asleep_damaged,
+    "client-stopped": client_scenarios.stopped,
+    "client-disk-full": client_scenarios.disk_full,
 }
 # The scenarios of one wave run side by side.
 WAVES = {
@@ -36,6 +47,12 @@ WAVES = {
         ["crashes", "partitions", "workers-cut-off"],
         ["storm", "failover", "three-unreachable", "unreachable-late"],
         ["two-dead"],
+        ["opener-lost"],
+        ["crowd-killed"],
+        ["crowd-paused"],
+        ["crowd-cut-off"],
+        ["upgrade", "many-restarted", "client-stopped", "client-disk-full"],
+        ["asleep-two-dead", "asleep-wiped", "asleep-damaged"],
     ],
 }
 
@@ -44,6 +61,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python3 -m checks", description=__doc__)
     shared = argparse.ArgumentParser(add_help=False)
     shared.add_argument("--regraft", type=Path, default=Path("target/release/regraft"))
+    shared.add_argument("--old", type=Path, help="an earlier release, for the scenario upgrade")
     shared.add_argument("--seed", type=int, default=1)
     shared.add_argument("--out", type=Path, help="a new folder in which to keep records and logs")
     modes = parser.add_subparsers(dest="mode", required=True)
@@ -77,7 +95,8 @@ def run_scenario(name: str, arguments: argparse.Namespace, folder: Path) -> None
             client = Client(Program([binary], arguments.cluster), record, folder, cleanup)
             store_scenarios.observe(client, seed, arguments.seconds)
         else:
-            SCENARIOS[name](Trial(binary, folder, seed, full, record, cleanup, random.Random(seed)))
+            chance, old = random.Random(seed), arguments.old and arguments.old.resolve()
+            SCENARIOS[name](Trial(binary, folder, seed, full, record, cleanup, chance, old))
         record.add("done")
     record.close()
     sys.exit(0 if judge(path) else 1)
@@ -100,8 +119,13 @@ def run_wave(names: list[str], arguments: argparse.Namespace, out: Path) -> list
 def run_all(arguments: argparse.Namespace) -> list[bool]:
     waves = [["observe"]]
     if arguments.mode in WAVES:
-        waves = [[n for n in wave if n in arguments.only] for wave in WAVES[arguments.mode]]
+        names = set(arguments.only)
+        if "upgrade" in names and arguments.old is None:
+            print("upgrade: skipped, since --old names no earlier release", flush=True)
+            names.remove("upgrade")
+        waves = [[n for n in wave if n in names] for wave in WAVES[arguments.mode]]
     out: Path = arguments.out or Path(tempfile.mkdtemp(prefix="regraft-check-"))
+    out = out.resolve()
     out.mkdir(parents=True, exist_ok=True)
     held = [each for wave in waves for each in run_wave(wave, arguments, out)]
     if all(held) and arguments.out is None:
@@ -116,6 +140,9 @@ def main() -> int:
         held = [judge(path) for path in arguments.records]
     elif not arguments.regraft.is_file():
         print(f"{arguments.regraft} is missing: build it, or give --regraft", file=sys.stderr)
+        return 2
+    elif arguments.old and not arguments.old.is_file():
+        print(f"{arguments.old}, given as --old, is missing", file=sys.stderr)
         return 2
     else:
         held = run_all(arguments)

@@ -1,6 +1,7 @@
 """A cluster of real node processes on this machine, and the faults that it can suffer."""
 
 import itertools
+import os
 import shutil
 import signal
 import subprocess
@@ -16,6 +17,7 @@ from checks.record import Record
 STORES = "search=no"
 SEARCHES = "store=no threads=1"
 BOTH = "threads=1"
+DISK_FAILED = 2
 
 
 class Cluster:
@@ -93,7 +95,7 @@ class Cluster:
             self._record.add("fault", action="roll back", node=node)
 
     def damage(self, node: str) -> None:
-        """Flips a bit in the middle of each log of a stopped node."""
+        """Flips a bit in the middle of each log of a node that is not writing."""
         logs = list(self._data(node).rglob("log"))
         assert logs, "a replica's folder holds a file named log"
         for log in logs:
@@ -101,6 +103,26 @@ class Cluster:
             content[len(content) // 2] ^= 1
             log.write_bytes(content)
         self._record.add("fault", action="damage", node=node)
+
+    def truncate(self, node: str) -> None:
+        """Drops the later half of each log of a node that is not writing."""
+        for log in self._data(node).rglob("log"):
+            os.truncate(log, log.stat().st_size // 2)
+        self._record.add("fault", action="truncate", node=node)
+
+    def revive(self, *nodes: str) -> None:
+        """Starts those again that have stopped as the manual says a node does if its disk fails."""
+        self.start(*(node for node in nodes if self._running[node].poll() == DISK_FAILED))
+
+    def processor_seconds(self, node: str) -> float:
+        return sum(map(int, self._stat(node)[11:13])) / os.sysconf("SC_CLK_TCK")
+
+    def threads(self, node: str) -> int:
+        return int(self._stat(node)[17])
+
+    def _stat(self, node: str) -> list[str]:
+        """The fields of the kernel's line on a process, from its state on."""
+        return Path(f"/proc/{self._running[node].pid}/stat").read_text().rpartition(")")[2].split()
 
     def partition(self, *sides: Sequence[str], one_way: bool = False) -> None:
         """Parts the sides; a host on no side reaches all. No sides heal the network.

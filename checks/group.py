@@ -3,6 +3,7 @@
 import hashlib
 import itertools
 import json
+import time
 from collections.abc import Callable, Sequence
 
 from checks.client import Client
@@ -29,8 +30,8 @@ class Group:
             self._record.add("best", start, circuit=self.name, **reply)
         return reply
 
-    def watch(self) -> None:
-        """Keeps one client reading the best. `watched` is its last line."""
+    def watch(self) -> Callable[[], None]:
+        """Keeps one client reading the best. `watched` is its last line. Returns what stops it."""
         start = self._record.now()
 
         def note(line: Json) -> None:
@@ -41,6 +42,7 @@ class Group:
         words = ("store", "best", self.address, "--every", "100ms", "--timeout", "2s")
         stream = Stream(self.client.program.client_command(*words), note)
         self.client.cleanup.callback(stream.close)
+        return stream.close
 
     def wait_for_new_best(self) -> None:
         """Waits until the watcher sees a cheaper graph than a fresh read now gives."""
@@ -52,6 +54,14 @@ class Group:
 
         self._record.wait("a fresh read", fresh)
         self._record.wait("a new best", lambda: cost(self.watched) < cost(seen))
+
+    def time_failover(self, how: str, harm: Callable[[], object]) -> None:
+        """Harms the extractor, and records how long the next best takes."""
+        start = self._record.now()
+        harm()
+        time.sleep(0.25)  # Lets what it had sent be saved, so that it is not taken as new.
+        self.wait_for_new_best()
+        self._record.add("failover", start, circuit=self.name, how=how)
 
     def keep_reading(self, pause_seconds: float) -> Callable[[], None]:
         """Starts a reader for each replica and one of the best. Returns what stops them."""

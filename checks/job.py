@@ -24,23 +24,23 @@ class Job:
         self.groups: list[Group] = []
         self._client, self._record = client, client.record
         self._folder = client.folder / name
-        self._inputs = self._folder / "in"
-        self._inputs.mkdir(parents=True)
-        self._names = [f"c{index}.qasm" for index in range(len(sizes))]
+        self.inputs, self.out = self._folder / "in", self._folder / "out"
+        self.inputs.mkdir(parents=True)
+        self.names = [f"c{index}.qasm" for index in range(len(sizes))]
         self._fetches = 0
-        for index, (file, gates) in enumerate(zip(self._names, sizes, strict=True)):
+        for index, (file, gates) in enumerate(zip(self.names, sizes, strict=True)):
             self._generate(file, "--gates", gates, "--seed", 100 * seed + index)
         self._generate(SMALL, "--gates", 1000, "--qubits", 8, "--seed", seed)
-        self._names.append(SMALL)
-        text = (self._inputs / SMALL).read_text()
+        self.names.append(SMALL)
+        text = (self.inputs / SMALL).read_text()
         self._record.add("input", circuit=f"{name}/{SMALL}", text=text)
 
     def _generate(self, file: str, *options: str | int) -> None:
-        self._client.program.must("generate", "--out", self._inputs / file, *options)
+        self._client.program.must("generate", "--out", self.inputs / file, *options)
 
     def start(self) -> None:
         """Starts the client, and waits until `status` lists every circuit."""
-        words = ("optimize", self._inputs, "--out", self._folder / "out", "--threads", 2)
+        words = ("optimize", self.inputs, "--out", self.out, "--threads", 2)
         command = self._client.program.client_command(*words, "--time", f"{self.seconds}s")
         self._start = self._record.now()
         with (self._folder / "log").open("wb") as log:
@@ -58,16 +58,16 @@ class Job:
         self._process.kill()
         self._waiter.join()
 
-    def _id(self) -> str | None:
+    def id(self) -> str | None:
         lines = (self._folder / "log").read_text().splitlines()
         return next((line.split()[1] for line in lines if line.startswith("job ")), None)
 
     def _find_groups(self) -> bool:
         circuits = self._client.status()["circuits"]
-        listed = {each["name"]: each for each in circuits if each["job"] == self._id()}
-        if set(listed) != set(self._names):
+        listed = {each["name"]: each for each in circuits if each["job"] == self.id()}
+        if set(listed) != set(self.names):
             return False
-        for name in self._names:
+        for name in self.names:
             group, replicas = listed[name]["group"], listed[name]["replicas"]
             self.groups.append(Group(self._client, f"{self.name}/{name}", group, replicas))
         return True
@@ -83,14 +83,18 @@ class Job:
         """Waits for the client, and records what it wrote."""
         self._waiter.join(max(0, self.seconds - self.elapsed()) + PATIENCE_SECONDS)
         self._stop()
+        self.collect()
+
+    def collect(self) -> None:
+        """Records what the client wrote, with the verdicts of the program as it is now."""
         ending = {"code": self._process.returncode, "said": (self._folder / "log").read_text()}
         ending |= {"command": "optimize", "allowed_seconds": self.seconds}
-        self._note_results(self._folder / "out", self._start, self._end, ending)
+        self._note_results(self.out, self._start, self._end, ending)
 
     def fetch(self) -> None:
         self._fetches += 1
         out, start = self._folder / f"fetch{self._fetches}", self._record.now()
-        reply = self._client.program.ask("fetch", str(self._id()), "--out", out)
+        reply = self._client.program.ask("fetch", str(self.id()), "--out", out)
         ending = {"command": "fetch", "code": reply.code, "said": reply.stderr}
         self._note_results(out, start, self._record.now(), ending)
 
@@ -104,9 +108,9 @@ class Job:
                 "circuit": f"{self.name}/{name}",
                 "cost": {field: circuit["after"][field] for field in ("two_qubit", "gates")},
                 "stale": circuit["stale"],
-                "verify": self._client.verify(self._inputs / name, out / name),
+                "verify": self._client.verify(self.inputs / name, out / name),
                 "text": (out / name).read_text() if name == SMALL else None,
             }
             self._record.add("graph", start, end=end, **graph)
-        fields = {"job": self.name, "inputs": self._names, "report": report, **ending}
+        fields = {"job": self.name, "inputs": self.names, "report": report, **ending}
         self._record.add("result", start, end=end, **fields)

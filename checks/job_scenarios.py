@@ -2,13 +2,17 @@
 
 import itertools
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 from checks.cluster import BOTH, SEARCHES, STORES, Cluster
 from checks.job import Job
 from checks.trial import Trial
 
 CUT_OFF_SECONDS = 60
+OPENER_SECONDS = 0.5
+"""More processor time than a worker needs to load a job."""
 
 
 def failover(trial: Trial) -> None:
@@ -27,11 +31,7 @@ def failover(trial: Trial) -> None:
 
     harms = {"killed": cluster.kill} | ({"frozen": cluster.pause} if trial.full else {})
     for extractor, (how, harm) in zip(group.replicas, harms.items(), strict=False):
-        start = trial.record.now()
-        harm(extractor)
-        time.sleep(0.25)  # Lets what it had sent be saved, so that it is not taken as new.
-        group.wait_for_new_best()
-        trial.record.add("failover", start, circuit=group.name, how=how)
+        group.time_failover(how, partial(harm, extractor))
 
     trial.record.add("join", node=cluster.join(), job=kept.name)
     orphan.fetch()
@@ -95,15 +95,52 @@ def two_dead(trial: Trial) -> None:
         list(pool.map(Job.start, jobs))
     time.sleep(max(0, 5 - jobs[2].elapsed()))
     clusters[2].kill(*jobs[2].groups[0].replicas[:2])
+    _compare(trial, clusters, jobs)
+
+
+def opener_lost(trial: Trial) -> None:
+    """The worker that opens a fresh circuit is killed or paused. Compared as in `two_dead`."""
+    names = ("undisturbed", "opener killed", "opener paused")
+    roles = [STORES] * 5 + [SEARCHES] * 4
+    clusters = [trial.cluster(roles, name.replace(" ", "-")) for name in names]
+    pairs = zip(clusters, names, strict=True)
+    jobs = [Job(cluster.client, name, trial.seed, [200_000], 45) for cluster, name in pairs]
+    with ThreadPoolExecutor(2 * len(jobs)) as pool:
+        harms = [
+            pool.submit(_harm_opener, trial, clusters[1], jobs[1], clusters[1].kill),
+            pool.submit(_harm_opener, trial, clusters[2], jobs[2], clusters[2].pause),
+        ]
+        list(pool.map(Job.start, jobs))
+    for harm in harms:
+        harm.result()
+    _compare(trial, clusters, jobs)
+
+
+def _harm_opener(trial: Trial, cluster: Cluster, job: Job, harm: Callable[[str], None]) -> None:
+    """The opener is the first worker to get busy. `status` is too slow to catch it at it."""
+    idle = {node: cluster.processor_seconds(node) for node in cluster.nodes[5:]}
+
+    def used() -> dict[str, float]:
+        return {node: cluster.processor_seconds(node) - before for node, before in idle.items()}
+
+    trial.record.wait("a busy worker", lambda: max(used().values()) > OPENER_SECONDS)
+    seconds = used()
+    harm(max(seconds, key=seconds.__getitem__))
+    shown = ", ".join(f"{each:.2f}" for each in sorted(seconds.values(), reverse=True))
+    trial.record.add("figure", what=f"{job.name} when the workers had used {shown} s")
+
+
+def _compare(trial: Trial, clusters: list[Cluster], jobs: list[Job]) -> None:
+    """Finishes like jobs, of which the first was undisturbed."""
     for job in jobs:
         job.finish()
     searched = [
         sum(node.get("readings", {}).get("search_seconds", 0) for node in status["nodes"])
         for status in (cluster.client.status() for cluster in clusters)
     ]
-    for name, seconds in zip(names[1:], searched[1:], strict=True):
+    for job, seconds in zip(jobs[1:], searched[1:], strict=True):
         share = seconds / searched[0]
-        trial.record.add("comparison", job=name, undisturbed=names[0], search_share=share)
+        trial.record.add("comparison", job=job.name, undisturbed=jobs[0].name, search_share=share)
 
 
 def workers_cut_off(trial: Trial) -> None:

@@ -3,7 +3,7 @@
 from collections import Counter
 from pathlib import Path
 
-from checks import judge_jobs, judge_store, record
+from checks import judge_client, judge_jobs, judge_store, record
 from checks.evidence import Evidence, Finding, Violation
 from checks.record import Json
 
@@ -12,7 +12,8 @@ SHOWN_OF_EACH_PROMISE = 5
 
 def findings(events: list[Json]) -> list[Finding]:
     evidence = Evidence(events)
-    return [found for rule in (*judge_store.RULES, *judge_jobs.RULES) for found in rule(evidence)]
+    rules = (*judge_store.RULES, *judge_jobs.RULES, *judge_client.RULES)
+    return [found for rule in rules for found in rule(evidence)]
 
 
 def judge(path: Path) -> bool:

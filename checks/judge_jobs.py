@@ -90,13 +90,26 @@ def only_lost_circuits_are_stale(record: Evidence) -> Iterator[Finding]:
 def cut_off_workers_keep_searching(record: Evidence) -> Iterator[Finding]:
     for cut in record("cut off"):
         for node in cut["nodes"]:
-            during = [(s["end"], r) for s, r in _readings(record, node) if within(s, cut)]
-            rises = [b[0] for a, b in itertools.pairwise(during) if b[1]["tries"] > a[1]["tries"]]
-            idle = max(b - a for a, b in itertools.pairwise([cut["start"], *rises, cut["end"]]))
-            if idle > IDLE_SECONDS:
+            if (idle := _longest_idle(record, node, cut)) > IDLE_SECONDS:
                 yield Violation("5", f"{node} made no try for {idle:.0f} s", cut)
-            if during:
-                yield from _work_is_weighed(record, cut, node, during[0][1], during[-1][1])
+            if during := [r for s, r in _readings(record, node) if within(s, cut)]:
+                yield from _work_is_weighed(record, cut, node, during[0], during[-1])
+
+
+def a_crowd_keeps_searching(record: Evidence) -> Iterator[Finding]:
+    for crowd in record("crowd"):
+        idle = {node: _longest_idle(record, node, crowd) for node in crowd["nodes"]}
+        yield f"no node of the crowd went more than {max(idle.values()):.1f} s without a try"
+        for node, seconds in idle.items():
+            if seconds > IDLE_SECONDS:
+                yield Violation("5", f"{node} of the crowd made no try for {seconds:.0f} s", crowd)
+
+
+def _longest_idle(record: Evidence, node: str, stretch: Json) -> float:
+    during = [(s["end"], r["tries"]) for s, r in _readings(record, node) if within(s, stretch)]
+    rises = [b[0] for a, b in itertools.pairwise(during) if b[1] > a[1]]
+    moments: list[float] = [stretch["start"], *rises, stretch["end"]]
+    return max(b - a for a, b in itertools.pairwise(moments))
 
 
 def _work_is_weighed(
@@ -126,6 +139,25 @@ def a_new_node_works(record: Evidence) -> Iterator[Finding]:
             yield Violation("join", "it published nothing", join)
 
 
+def a_finished_job_is_fresh(record: Evidence) -> Iterator[Finding]:
+    """For a `fetch` of a finished job, however long its replicas have lain unused."""
+    for window in record("window", name="long after the job"):
+        for graph in record("graph"):
+            if within(graph, window) and graph["stale"]:
+                yield Violation("stale", "a finished job with a majority is stale", graph)
+
+
+def a_deleted_job_stays_deleted(record: Evidence) -> Iterator[Finding]:
+    for deletion in record("deletion"):
+        for status in (each for each in record("status") if each["start"] > deletion["end"]):
+            if any(each["job"] == deletion["id"] for each in status.get("circuits", [])):
+                yield Violation("deletion", "a deleted job is listed again", status)
+
+
+def figures(record: Evidence) -> Iterator[Finding]:
+    return (figure["what"] for figure in record("figure"))
+
+
 def _report(record: Evidence, job: str) -> Json:
     report: Json = record("result", job=job, command="optimize")[0]["report"]
     return report
@@ -152,5 +184,9 @@ RULES = (
     two_dead_cost_little,
     only_lost_circuits_are_stale,
     cut_off_workers_keep_searching,
+    a_crowd_keeps_searching,
     a_new_node_works,
+    a_finished_job_is_fresh,
+    a_deleted_job_stays_deleted,
+    figures,
 )

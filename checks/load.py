@@ -42,12 +42,25 @@ class Load:
         self._exports = itertools.count()
         self.group, plan = self._create(Workload(seed, int(seconds * LINES_PER_SECOND), salt))
         self._waiting = deque(plan)
+        self.resume()
+
+    def resume(self) -> None:
+        """Starts the writers and readers, as new processes."""
         entries = [None] * ROAMING_WRITERS + self.group.replicas
         self._writers = [self._writer(number, node) for number, node in enumerate(entries)]
-        self._stop_writing = client.repeat(self._tick, TICK_SECONDS)
-        self._stop_reading = self.group.keep_reading(0.5)
-        self._stop_exporting = client.repeat(self._export, 3)
-        self.group.watch()
+        self._stops = [
+            self._client.repeat(self._tick, TICK_SECONDS),
+            self.group.keep_reading(0.5),
+            self._client.repeat(self._export, 3),
+        ]
+        self._stop_watching = self.group.watch()
+
+    def rest(self) -> None:
+        """Once all that was sent is saved, ends every client until `resume`."""
+        self._drain()
+        self._stop_watching()
+        for stream, _ in self._writers:
+            stream.close()
 
     def wait_for_save(self) -> list[str]:
         """Waits until a diff that is not yet sent has been saved, and returns its holders."""
@@ -57,13 +70,17 @@ class Load:
 
     def finish(self) -> None:
         """Sends nothing new, and takes the final views once all that was sent is saved."""
-        with self._lock:
-            self._waiting = deque(self._ancestors_of_unsaved())
-        self._record.wait("every sound line is saved", lambda: not (self._unsaved or self._waiting))
-        for stop in (self._stop_writing, self._stop_reading, self._stop_exporting):
-            stop()
+        self._drain()
         self.group.settle()
         self._record.wait("an export", self._export)
+
+    def _drain(self) -> None:
+        with self._lock:
+            later, self._waiting = self._waiting, deque(self._ancestors_of_unsaved())
+        self._record.wait("every sound line is saved", lambda: not (self._unsaved or self._waiting))
+        for stop in self._stops:
+            stop()
+        self._waiting = later
 
     def _ancestors_of_unsaved(self) -> list[Planned]:
         needed, found = list(self._unsaved), dict[str, Planned]()

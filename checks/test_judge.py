@@ -24,12 +24,15 @@ def event(kind: str, end: float, label: str = "", **fields: object) -> Json:
 
 def store_events() -> list[Json]:
     lines = [diff | {"flaw": None} for diff in (PARENT, CHILD)]
+    lines.append({"id": "03", "parents": [], "flaw": None})
     lines.append({"id": "0f", "parents": [], "flaw": "it is false"})
     verdict = {"code": 0, "error": "", "before": BEFORE, "after": AFTER}
     events = [
         event("group", 1, replicas=NODES),
         event("input", 1, text=INPUT),
-        event("plan", 1, lines=[line | {"line": {"rule": ""}} for line in lines]),
+        event(
+            "plan", 1, lines=[x | {"line": {} if x["id"] == "03" else {"rule": ""}} for x in lines]
+        ),
         event("send", 2, id="02"),
         event("send", 2, id="0f"),
         event("save", 3, "refusal", id="0f", status="invalid", holders=NODES, error=""),
@@ -87,6 +90,35 @@ def job_events() -> list[Json]:
     ]
 
 
+def rest_events() -> list[Json]:
+    def status(end: int) -> Json:
+        nodes = [{"name": "v", "readings": {"tries": end}}]
+        return event("status", end, f"status {end}", nodes=nodes, circuits=[{"job": "kept"}])
+
+    return [
+        event("window", 11, start=10.4, name="long after the job", sides=[NODES]),
+        event("save", 10.9, id="03", status="saved", holders=NODES),
+        event("send", 10.9, start=10.5, id="03"),
+        event("deletion", 60, id="deleted"),
+        *map(status, (61, 68, 75)),
+        event("crowd", 80, start=60, nodes=["v"]),
+    ]
+
+
+def client_events() -> list[Json]:
+    def rerun(fault: str, code: int, after: Json, said: str = "") -> Json:
+        ending = {"command": "optimize", "fault": fault, "code": code, "said": said}
+        folder = {"before": earlier, "after": after, "verify": {"x": {"code": 0, "error": ""}}}
+        return event("rerun", 90, fault, allowed_seconds=1, **ending, **folder)
+
+    earlier = {"x": "old", "report.json": "old"}
+    return [
+        rerun("SIGKILL", -9, earlier | {".regraft-1.part": ""}),
+        rerun("SIGINT", 130, dict.fromkeys(earlier, "new")),
+        rerun("a full disk", 2, earlier, "No space left on device"),
+    ]
+
+
 @dataclass(frozen=True)
 class Doctoring:
     """Sets the value at `path` in one event; `caught_as` is part of the violation's text."""
@@ -107,6 +139,7 @@ class Doctoring:
 
 def violations(doctor: Callable[[list[Json]], object], timed: bool = True) -> list[str]:
     events = [event("run", 0, timed=timed), *store_events(), *job_events()]
+    events += [*rest_events(), *client_events()]
     doctor(events)
     events.sort(key=lambda each: each["end"])
     return [str(found) for found in judge.findings(events) if isinstance(found, Violation)]
@@ -153,6 +186,18 @@ DOCTORINGS = [
     Doctoring("wait", "happened", False, "recovery: gave up waiting"),
     Doctoring("wait", "kind", "crash", "recovery: it"),
     Doctoring("done", "kind", "fault", "recovery: the scenario did not reach its end"),
+    Doctoring("graph", "stale", True, "stale: a finished job with a majority is stale"),
+    Doctoring("status 75", "circuits.job", "deleted", "deletion: a deleted job is listed"),
+    Doctoring("status 68", "nodes.readings.tries", 61, "5: v of the crowd made no try"),
+    Doctoring("SIGKILL", "after", {"report.json": "old"}, "SIGKILL removed ['x']"),
+    Doctoring("SIGKILL", "verify.x.code", 1, "SIGKILL spoilt x"),
+    Doctoring("SIGKILL", "after.other", "", "SIGKILL left other behind"),
+    Doctoring("SIGKILL", "fault", "a disk that fills", "left .regraft-1.part behind"),
+    Doctoring("SIGINT", "code", 0, "SIGINT exited with 0"),
+    Doctoring("SIGINT", "after", {"x": "old", "report.json": "old"}, "SIGINT wrote no report"),
+    Doctoring("a full disk", "code", 0, "a full disk exited with 0"),
+    Doctoring("a full disk", "said", "error 28", "said 'error 28'"),
+    Doctoring("a full disk", "start", 88, "deadline: optimize with a full disk took 2.00 s"),
 ]
 
 

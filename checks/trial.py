@@ -13,7 +13,10 @@ from checks.record import Record
 
 @dataclass(frozen=True)
 class Trial:
-    """`full` asks for long faults and large circuits, and has the judge apply time limits."""
+    """`full` asks for long faults and large circuits, and has the judge apply time limits.
+
+    `old_binary` is an earlier release, if the user gave one.
+    """
 
     binary: Path
     folder: Path
@@ -22,6 +25,7 @@ class Trial:
     record: Record
     cleanup: ExitStack
     chance: random.Random
+    old_binary: Path | None
 
     def cluster(
         self, roles: Sequence[str], name: str = "cluster", namespaces: bool = False, late: int = 0
