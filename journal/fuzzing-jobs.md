@@ -27,6 +27,11 @@ changes to single bytes seldom grow a ten-byte varint, and it failed at once. A 
 edge cases as seeds. The twelve older targets ran for 3 minutes each, 10.7 million inputs in all, and
 found nothing.
 
+A later round of all 17 stopped once, in `log`: a selection with a false cost and a forged checksum
+passed the start, and the replica stopped with a disk error when it later applied it. That is the
+store's design, since a start does not check again what it logged, and damage does not forge checksums.
+My property was too strong. It now allows that stop, only where the target made the checksums.
+
 Saving sample files as editors do found more than the fuzzers, because a misreading does not panic. In a
 hosts or coupling file with lone carriage returns, the first comment swallowed the rest: a cluster of
 three came out as one node, without a word. Both files now share one reader of lists.

@@ -72,6 +72,9 @@ On a quiet machine, median of three (`python/benchmarks/pass_overhead.py --only 
 | `4a79daa` | 1.33 | 1.23 | 2.56 | 11.70 | 11.99 |
 | `201a7f7` | 0.99 | 0.78 | 1.70 | 10.88 | 11.23 |
 
+With the quicker `verify` of `77edc2e`, one run of each on the shared machine, side by side, added 1.46 s
+against 2.50 s. With every angle a distinct decimal the caches miss, and it was 3.1 s against 3.9 s.
+
 **That misses 1 s.** Only native code on the C API would reach it: about 0.35 s out, and back as long as
 `verify` takes, then 0.55 s. I did not ship that. The wheel would need a shared library beside the
 program, which maturin's `bin` layout does not build. Kept operations and parameters would need a second
@@ -106,8 +109,9 @@ My first version lost `Phase` gates, which lie on no wire. Every test of the pas
 and the one that compares matrices caught it. Circuits with boxes, conditions or named groups, and narrow
 ones, still use `get_commands`.
 
-On the shared machine the pass went from 52 s out and 12 s back to 26 s and 12 s. A `CustomPass` that
-does nothing costs 6 to 14 s of that, in pytket's copies of the circuit; our own way back is 1.8 s.
+On the shared machine the pass went from 52 s out and 12 s back to 26 s and 12 s; in a
+later pair of runs side by side, from 38 s and 7 s to 17 s and 9 s. A
+`CustomPass` that does nothing costs 6 to 14 s of that, in pytket's copies of the circuit; our own way back is 1.8 s.
 
 ## Surprises
 

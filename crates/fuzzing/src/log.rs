@@ -102,15 +102,21 @@ fn digest(disk: &KeptLog) -> Result<(Replica, Vec<Response>), Stop> {
 
 /// Tries the bytes as a log, and as a log's payloads. A replica may refuse a log. If it starts, it
 /// must answer reads, take saves, and start again with all that it had and with nothing to cut.
+///
+/// A start trusts what passes its checksum. So with forged checksums, a replica may find out later,
+/// and stop then.
 pub fn log(bytes: &[u8]) -> bool {
-    let holds_best = |log: &[u8]| {
+    let holds_best = |log: &[u8], is_forged: bool| {
         let disk = KeptLog::holding(log);
         let Ok((mut replica, _)) = digest(&disk) else {
             return false;
         };
         let held = replica.best().is_some();
         let work = root_requests().chain(requests()).chain([Request::Digest]);
-        let before = answers(&mut replica, work).expect("a replica that started goes on");
+        let before = match answers(&mut replica, work) {
+            Err(Stop::Disk(_)) if is_forged => return false,
+            answers => answers.expect("a replica that started goes on"),
+        };
         drop(replica);
         let (again, after) = digest(&disk).expect("a log that opened opens again");
         assert_eq!(again.stats().dropped_bytes, 0);
@@ -119,5 +125,5 @@ pub fn log(bytes: &[u8]) -> bool {
         }
         held
     };
-    holds_best(bytes) | holds_best(&framed(messages(bytes)))
+    holds_best(bytes, false) | holds_best(&framed(messages(bytes)), true)
 }
