@@ -10,6 +10,7 @@ import tempfile
 import threading
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
+from multiprocessing.process import BaseProcess
 from pathlib import Path
 
 from checks import client_scenarios, crowd_scenarios, job_scenarios, rest_scenarios, store_scenarios
@@ -40,7 +41,8 @@ SCENARIOS: dict[str, Callable[[Trial], None]] = {
     "client-stopped": client_scenarios.stopped,
     "client-disk-full": client_scenarios.disk_full,
 }
-# The scenarios of one wave run side by side.
+# The scenarios of one wave run side by side. This one mostly waits, so it runs beside the others.
+IDLE_WAVE = ["asleep-two-dead", "asleep-wiped", "asleep-damaged"]
 WAVES = {
     "quick": [["crashes", "partitions"], ["failover", "three-unreachable"]],
     "full": [
@@ -52,7 +54,7 @@ WAVES = {
         ["crowd-paused"],
         ["crowd-cut-off"],
         ["upgrade", "many-restarted", "client-stopped", "client-disk-full"],
-        ["asleep-two-dead", "asleep-wiped", "asleep-damaged"],
+        IDLE_WAVE,
     ],
 }
 
@@ -102,8 +104,8 @@ def run_scenario(name: str, arguments: argparse.Namespace, folder: Path) -> None
     sys.exit(0 if judge(path) else 1)
 
 
-def run_wave(names: list[str], arguments: argparse.Namespace, out: Path) -> list[bool]:
-    processes = [
+def start_wave(names: list[str], arguments: argparse.Namespace, out: Path) -> list[BaseProcess]:
+    processes: list[BaseProcess] = [
         multiprocessing.get_context("fork").Process(
             target=run_scenario, args=(name, arguments, out / name), daemon=True
         )
@@ -111,6 +113,10 @@ def run_wave(names: list[str], arguments: argparse.Namespace, out: Path) -> list
     ]
     for process in processes:
         process.start()
+    return processes
+
+
+def finish_wave(processes: list[BaseProcess]) -> list[bool]:
     for process in processes:
         process.join()
     return [process.exitcode == 0 for process in processes]
@@ -127,7 +133,10 @@ def run_all(arguments: argparse.Namespace) -> list[bool]:
     out: Path = arguments.out or Path(tempfile.mkdtemp(prefix="regraft-check-"))
     out = out.resolve()
     out.mkdir(parents=True, exist_ok=True)
-    held = [each for wave in waves for each in run_wave(wave, arguments, out)]
+    idle = start_wave([n for wave in waves for n in wave if n in IDLE_WAVE], arguments, out)
+    busy = [[n for n in wave if n not in IDLE_WAVE] for wave in waves]
+    held = [each for wave in busy for each in finish_wave(start_wave(wave, arguments, out))]
+    held += finish_wave(idle)
     if all(held) and arguments.out is None:
         shutil.rmtree(out)
     return held

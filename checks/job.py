@@ -15,10 +15,16 @@ SMALL = "small.qasm"
 
 
 class Job:
-    """A batch of seeded circuits with these numbers of gates, and one small one."""
+    """A batch of seeded circuits with these numbers of gates, and as a rule a small one."""
 
     def __init__(
-        self, client: Client, name: str, seed: int, sizes: Sequence[int], seconds: int
+        self,
+        client: Client,
+        name: str,
+        seed: int,
+        sizes: Sequence[int],
+        seconds: int,
+        small: bool = True,
     ) -> None:
         self.name, self.seconds = name, seconds
         self.groups: list[Group] = []
@@ -30,10 +36,14 @@ class Job:
         self._fetches = 0
         for index, (file, gates) in enumerate(zip(self.names, sizes, strict=True)):
             self._generate(file, "--gates", gates, "--seed", 100 * seed + index)
+        if small:
+            self._add_small(seed)
+
+    def _add_small(self, seed: int) -> None:
         self._generate(SMALL, "--gates", 1000, "--qubits", 8, "--seed", seed)
         self.names.append(SMALL)
         text = (self.inputs / SMALL).read_text()
-        self._record.add("input", circuit=f"{name}/{SMALL}", text=text)
+        self._record.add("input", circuit=f"{self.name}/{SMALL}", text=text)
 
     def _generate(self, file: str, *options: str | int) -> None:
         self._client.program.must("generate", "--out", self.inputs / file, *options)

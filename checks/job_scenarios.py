@@ -12,7 +12,7 @@ from checks.trial import Trial
 
 CUT_OFF_SECONDS = 60
 OPENER_SECONDS = 0.5
-"""More processor time than a worker needs to load a job."""
+"""A lead in processor time that marks the opener."""
 
 
 def failover(trial: Trial) -> None:
@@ -104,7 +104,10 @@ def opener_lost(trial: Trial) -> None:
     roles = [STORES] * 5 + [SEARCHES] * 4
     clusters = [trial.cluster(roles, name.replace(" ", "-")) for name in names]
     pairs = zip(clusters, names, strict=True)
-    jobs = [Job(cluster.client, name, trial.seed, [200_000], 45) for cluster, name in pairs]
+    jobs = [
+        Job(cluster.client, name, trial.seed, [200_000], 45, small=False) for cluster, name in pairs
+    ]
+    time.sleep(5)  # Lets the nodes finish the work of starting.
     with ThreadPoolExecutor(2 * len(jobs)) as pool:
         harms = [
             pool.submit(_harm_opener, trial, clusters[1], jobs[1], clusters[1].kill),
@@ -117,13 +120,17 @@ def opener_lost(trial: Trial) -> None:
 
 
 def _harm_opener(trial: Trial, cluster: Cluster, job: Job, harm: Callable[[str], None]) -> None:
-    """The opener is the first worker to get busy. `status` is too slow to catch it at it."""
+    """The opener is busy while the other workers wait. `status` is too slow to show that."""
     idle = {node: cluster.processor_seconds(node) for node in cluster.nodes[5:]}
 
     def used() -> dict[str, float]:
         return {node: cluster.processor_seconds(node) - before for node, before in idle.items()}
 
-    trial.record.wait("a busy worker", lambda: max(used().values()) > OPENER_SECONDS)
+    def one_leads() -> bool:
+        *_, second, first = sorted(used().values())
+        return first - second > OPENER_SECONDS
+
+    trial.record.wait("one worker opens the circuit", one_leads)
     seconds = used()
     harm(max(seconds, key=seconds.__getitem__))
     shown = ", ".join(f"{each:.2f}" for each in sorted(seconds.values(), reverse=True))
