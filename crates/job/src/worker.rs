@@ -107,7 +107,7 @@ impl Worker {
                 if stint.has_had_first_pass() || began.elapsed() >= lease * MAX_FIRST_PASS_LEASES {
                     return;
                 }
-                end = Instant::now() + lease / 2;
+                end = Instant::now() + OVERTIME.min(lease / 2);
             }
             self.publish_if_clear(stint);
         }
@@ -115,7 +115,8 @@ impl Worker {
 
     fn search(&mut self, stint: &mut Stint, time: Duration, stop: &AtomicBool) {
         if let Some((_, searcher)) = &mut self.searcher {
-            self.crew.count_search(stint.search(searcher, time, stop));
+            let (tries, search_s) = stint.search(searcher, time, stop);
+            self.crew.count_search(tries, search_s);
         }
     }
 
@@ -179,8 +180,8 @@ impl Worker {
 
     fn publish(&mut self, stint: &mut Stint, released: bool) -> Delivery {
         let (_, searcher) = self.searcher.as_mut().expect("a stint has a searcher");
-        let (diffs, progress, tries) = stint.harvest(searcher);
-        self.crew.count_harvest(tries, diffs.len());
+        let (diffs, progress) = stint.harvest(searcher);
+        self.crew.count_diffs(diffs.len());
         let progress = Progress {
             released,
             worker: self.name.clone(),

@@ -136,8 +136,8 @@ impl Searcher {
 
 impl TileSearch {
     /// Searches in private until the budget is spent or nothing is left to try. A later call goes on
-    /// from here.
-    pub fn improve(&mut self, searcher: &mut Searcher, budget: Budget<'_>) {
+    /// from here. Returns the tries that it made.
+    pub fn improve(&mut self, searcher: &mut Searcher, budget: Budget<'_>) -> u64 {
         self.tally.exhausted = false;
         let mut run = Run {
             tile: self,
@@ -150,7 +150,9 @@ impl TileSearch {
             let gain = (cost - run.tile.draft.cost).two_qubit;
             run.tile.effort.account(gain, 0, cost.gates);
         }
-        self.tally.tries += run.meter.tries;
+        let tries = run.meter.tries;
+        self.tally.tries += tries;
+        tries
     }
 
     /// Turns wins into at most `credits` diffs, the best first. The fewer the credits, the more wins

@@ -1,5 +1,6 @@
 //! What the circuits of one client share: the output folder, the cores and the memory.
 
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -14,6 +15,8 @@ const LEDGER_BYTES: usize = 256 << 20;
 const WAITING_BYTES: usize = 256 << 20;
 const LEAST_SHARE_BYTES: usize = 1 << 20;
 const MOST_SHARE_BYTES: usize = 24 << 20;
+/// Written at the start, so that a full disk stops a job before its search and not after.
+const PROBE_BYTES: usize = 64 << 10;
 
 /// See the module.
 pub(super) struct Desk {
@@ -36,7 +39,10 @@ impl Desk {
         cores: usize,
         keeps_steps: bool,
     ) -> anyhow::Result<Self> {
-        let file = tempfile::tempfile_in(out);
+        let file = tempfile::tempfile_in(out).and_then(|file| {
+            file.write_all_at(&[0; PROBE_BYTES], 0)?;
+            file.set_len(0).map(|()| file)
+        });
         let file = file.with_context(|| format!("cannot write in {}", out.display()))?;
         let share = WAITING_BYTES / circuits.max(1);
         Ok(Self {

@@ -259,12 +259,12 @@ impl Crew {
         }
     }
 
-    pub(super) fn count_search(&self, search_s: f64) {
+    pub(super) fn count_search(&self, tries: u64, search_s: f64) {
+        self.tries.fetch_add(tries, Relaxed);
         self.search_us.fetch_add((search_s * 1e6) as u64, Relaxed);
     }
 
-    pub(super) fn count_harvest(&self, tries: u64, diffs: usize) {
-        self.tries.fetch_add(tries, Relaxed);
+    pub(super) fn count_diffs(&self, diffs: usize) {
         self.diffs.fetch_add(diffs as u64, Relaxed);
     }
 

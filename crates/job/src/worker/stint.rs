@@ -78,28 +78,33 @@ impl Stint {
         self.unreported_s.is_some()
     }
 
-    /// Searches for at most `time`, and returns the processor time that it took.
-    pub fn search(&mut self, searcher: &mut Searcher, time: Duration, stop: &AtomicBool) -> f64 {
+    /// Searches for at most `time`, and returns its tries and the processor time that they took.
+    pub fn search(
+        &mut self,
+        searcher: &mut Searcher,
+        time: Duration,
+        stop: &AtomicBool,
+    ) -> (u64, f64) {
         let budget = Budget {
             until: Some(Instant::now() + time.min(self.venue.time_left())),
             tries: None,
             credits: MAX_RUN_WINS,
             stop,
         };
-        let ((), search_s) = timed(|| self.search.improve(searcher, budget));
+        let (tries, search_s) = timed(|| self.search.improve(searcher, budget));
         *self.unreported_s.get_or_insert(0.0) += search_s;
-        search_s
+        (tries, search_s)
     }
 
-    /// The diffs to save, the report to send after them, and the tries behind both.
-    pub fn harvest(&mut self, searcher: &mut Searcher) -> (Vec<Placed>, Progress, u64) {
+    /// The diffs to save, and the report to send after them.
+    pub fn harvest(&mut self, searcher: &mut Searcher) -> (Vec<Placed>, Progress) {
         let lease = self.lease;
         let Some(search_s) = self.unreported_s.take() else {
             let progress = Progress {
                 lease,
                 ..Progress::default()
             };
-            return (Vec::new(), progress, 0);
+            return (Vec::new(), progress);
         };
         let (harvest, folding_s) = timed(|| self.search.harvest(searcher, self.credits));
         self.credits = self.credits.saturating_sub(harvest.diffs.len() as u32);
@@ -115,6 +120,6 @@ impl Stint {
             effort: Some(harvest.effort),
             ..Progress::default()
         };
-        (harvest.diffs, progress, harvest.tries)
+        (harvest.diffs, progress)
     }
 }
