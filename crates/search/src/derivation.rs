@@ -52,10 +52,21 @@ impl<'a> Derivation<'a> {
 
     /// Adds a step whose rule makes `N` gates, and returns them.
     pub fn apply<const N: usize>(&mut self, rule: RuleIx, anchor: Handle) -> [Handle; N] {
-        self.steps.push((rule, anchor));
         let first = self.made;
-        self.made += N as u32;
+        drop(self.apply_many(rule, anchor, N));
         std::array::from_fn(|at| Handle::Made(first + at as u32))
+    }
+
+    /// The same for a rule that makes `count` gates.
+    pub fn apply_many(
+        &mut self,
+        rule: RuleIx,
+        anchor: Handle,
+        count: usize,
+    ) -> impl Iterator<Item = Handle> + use<> {
+        self.steps.push((rule, anchor));
+        self.made += count as u32;
+        (self.made - count as u32..self.made).map(Handle::Made)
     }
 
     /// Forgets the steps, and returns how many there were.

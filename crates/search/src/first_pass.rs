@@ -1,7 +1,7 @@
 //! The linear first pass, written out as steps of the library in use.
 //!
 //! Swaps are taken out first, while they are whole. Then gates are carried back until they merge or
-//! cancel; rotations on equal parities are merged, the near ones before those with long proofs; and
+//! cancel; rows of Toffolis are stacked, while those are whole; rotations on equal parities are merged, the near ones before those with long proofs; and
 //! gates are carried again, since a rotation that has left often stood between two gates that
 //! cancel. Last, fans of xors are joined, and xors are shared between wires.
 
@@ -11,6 +11,7 @@ mod gadget;
 mod parity;
 mod rules;
 mod share;
+mod stack;
 
 use std::hash::BuildHasher;
 
@@ -23,6 +24,7 @@ use self::fan::Fans;
 use self::parity::Parities;
 pub(crate) use self::rules::PassRules;
 use self::share::Shares;
+use self::stack::Stacks;
 use crate::backlog::Finder;
 use crate::instances::Instance;
 use crate::order::last_first;
@@ -39,6 +41,7 @@ enum Stage {
     Start,
     Unswap(Box<Unswap>),
     Carry,
+    Stacks(Box<Stacks>),
     Parities(Parities),
     CarryAgain,
     Fans(Fans),
@@ -113,6 +116,7 @@ impl FirstPass {
         match &mut self.stage {
             Stage::Fans(fans) => self.waiting.extend(fans.join(rules, placer, node)),
             Stage::Shares(shares) => shares.read(rules, placer, node),
+            Stage::Stacks(stacks) => stacks.read(rules, &placer.draft.tile, node),
             Stage::Parities(parities) => merge(rules, parities, node, placer),
             _ => drop(carry(rules, node, placer)),
         }
@@ -124,6 +128,9 @@ impl FirstPass {
             Stage::Shares(shares) => {
                 placer.meter.has_credit() && shares.share(rules, placer).is_none()
             }
+            Stage::Stacks(stacks) => {
+                placer.meter.has_credit() && stacks.stack(rules, placer).is_none()
+            }
             _ => true,
         }
     }
@@ -132,7 +139,10 @@ impl FirstPass {
         let tile = &placer.draft.tile;
         let parities = |reach| Stage::Parities(Parities::new(tile, reach));
         self.stage = match &self.stage {
-            Stage::Carry if rules.gadgets.is_some() => parities(parity::NEAR),
+            Stage::Carry if rules.stack.is_some() && !placer.draft.is_coupled() => {
+                Stage::Stacks(Box::default())
+            }
+            Stage::Carry | Stage::Stacks(_) if rules.gadgets.is_some() => parities(parity::NEAR),
             Stage::Parities(near) if near.should_go_farther() => parities(parity::FAR),
             Stage::Parities(_) => Stage::CarryAgain,
             Stage::CarryAgain if rules.join.is_some() => Stage::Fans(Fans::default()),

@@ -4,16 +4,12 @@ use regraft_circuit::Kind;
 use regraft_rules::{AngleExpr, Library, Pattern, RuleIx};
 use rustc_hash::FxHashMap;
 
-/// No directed pass uses a rule with more gates on a side.
-const MAX_GATES: usize = 6;
-
 pub(crate) struct Forms(FxHashMap<[Vec<Pattern>; 2], RuleIx>);
 
 impl Forms {
     pub fn new(library: &Library) -> Self {
         let rules = (0..).map(RuleIx).zip(library.rules());
-        let short = rules.filter(|(_, rule)| rule.left.len().max(rule.right.len()) <= MAX_GATES);
-        let forms = short.map(|(ix, rule)| (form(&rule.left, &rule.right), ix));
+        let forms = rules.map(|(ix, rule)| (form(&rule.left, &rule.right), ix));
         Self(forms.collect())
     }
 

@@ -3,6 +3,7 @@
 use regraft_circuit::{Cost, Kind, Op};
 use regraft_rules::{AngleExpr, Library, Pattern, Rule, RuleIx};
 
+use super::stack::StackRules;
 use crate::forms::{ByFace, Face, Forms, one, two};
 use crate::unswap::SwapRules;
 
@@ -17,6 +18,7 @@ pub(crate) struct PassRules {
     /// `xor 0 2; xor 1 2 -> xor 0 1; xor 1 2; xor 0 1`
     pub(super) join: Option<RuleIx>,
     pub(super) shuttle: Option<ShuttleRules>,
+    pub(super) stack: Option<StackRules>,
     pub(super) unswap: Option<SwapRules>,
 }
 
@@ -73,6 +75,7 @@ impl PassRules {
                         copy: [branch, copy],
                     })
                 }),
+            stack: gadgets.and_then(|kinds| StackRules::find(&forms, kinds)),
             unswap: SwapRules::find(library, &forms),
         };
         for (ix, rule) in (0..).map(RuleIx).zip(library.rules()) {

@@ -1,0 +1,107 @@
+//! Recognising the phases of a Toffoli, in the ways that compilers spell them.
+//!
+//! They are a *square*, four xors from `q` and `p` in turn onto `r` with three rotations between,
+//! and a *pair*, a rotation on the sum of `p` and `q`. Rotations on single wires are no part of it.
+
+use regraft_diff::graph::{Node, Port};
+
+use super::rules::EIGHTH;
+use crate::first_pass::rules::GadgetRules;
+use crate::shape::Tokened;
+
+/// The most rotations in a row that are looked past.
+const MAX_TURNS: usize = 16;
+
+pub(super) struct Toffoli {
+    /// The square's seven gates, and then the pair's three.
+    pub gates: [Node; 10],
+    /// `p`, `q` and `r`.
+    pub qubits: [u32; 3],
+    /// The first and last port on each.
+    pub ends: [[Port; 2]; 3],
+    pub is_pair_first: bool,
+    /// Whether the pair's rotation is on `p`.
+    pub is_mirrored: bool,
+    /// Whether the first rotation of the square is positive.
+    pub is_negated: bool,
+}
+
+/// The nearest gate along the wire that is no rotation.
+pub(super) fn past_turns(
+    kinds: GadgetRules,
+    tile: &Tokened,
+    port: Port,
+    forwards: bool,
+) -> Option<Port> {
+    let mut near = tile.along(port, forwards).take(MAX_TURNS + 1);
+    near.find(|at| tile.token(at.node()).kind() != kinds.turn)
+}
+
+impl Toffoli {
+    /// The Toffoli whose square starts with `node`, if its pair `is_free`.
+    pub fn at(
+        kinds: GadgetRules,
+        tile: &Tokened,
+        node: Node,
+        is_free: impl Fn(&Node) -> bool,
+    ) -> Option<Self> {
+        let is_xor = |node| tile.token(node).kind() == kinds.xor;
+        let turns = |node| {
+            let op = tile.graph.op(node);
+            op.angle.as_turns().filter(|_| op.kind == kinds.turn)
+        };
+        let (control, target) = (|xor| Port::new(xor, 0), |xor| Port::new(xor, 1));
+        // The rotation by `angle` that is next on an xor's target, and the xor onto that wire after
+        // it. Or the same, backwards.
+        let hop = |xor, angle, forwards| {
+            let mut wire = tile.along(target(xor), forwards);
+            let turn = wire.next().filter(|at| turns(at.node()) == Some(angle))?;
+            let next = wire
+                .next()
+                .filter(|at| at.side() == 1 && is_xor(at.node()))?;
+            Some([turn.node(), next.node()])
+        };
+        let leads_to = |from, to, forwards| past_turns(kinds, tile, from, forwards) == Some(to);
+
+        let angle = turns(
+            is_xor(node)
+                .then(|| tile.beside(target(node), true))??
+                .node(),
+        )?;
+        (angle == EIGHTH || angle == EIGHTH.wrapping_neg()).then_some(())?;
+        let [one, second] = hop(node, angle, true)?;
+        let [two, third] = hop(second, angle.wrapping_neg(), true)?;
+        let [three, fourth] = hop(third, angle, true)?;
+        let is_square = leads_to(control(node), control(third), true)
+            && leads_to(control(second), control(fourth), true);
+        (is_square && is_free(&node) && is_free(&fourth)).then_some(())?;
+
+        let square = [
+            [second, fourth].map(control),
+            [node, third].map(control),
+            [node, fourth].map(target),
+        ];
+        [true, false].into_iter().find_map(|forwards| {
+            let way = usize::from(forwards);
+            let on_p = past_turns(kinds, tile, square[0][way], forwards)?;
+            let near = Some(on_p.node()).filter(|near| is_xor(*near) && is_free(near))?;
+            let [turn, far] = hop(near, angle, forwards)?;
+            let sides = [on_p.side(), 1 - on_p.side()];
+            let is_pair = leads_to(square[1][way], Port::new(near, sides[1]), forwards)
+                && leads_to(control(near), control(far), forwards);
+            let mut ends = square;
+            (0..2).for_each(|wire| ends[wire][way] = Port::new(far, sides[wire]));
+            let [early, late] = if forwards { [near, far] } else { [far, near] };
+            is_pair.then(|| Self {
+                gates: [
+                    node, one, second, two, third, three, fourth, early, turn, late,
+                ],
+                qubits: square.map(|[port, _]| tile.graph.wires(port.node())[port.side()]),
+                ends,
+                is_pair_first: !forwards,
+                is_mirrored: on_p.side() == 1,
+                is_negated: angle == EIGHTH,
+            })
+        })
+    }
+}
