@@ -95,6 +95,8 @@ impl Stacks {
     }
 
     fn link(&mut self, rules: &PassRules, tile: &Tokened) -> Option<()> {
+        // By its second xor a Toffoli has met all three wires, so this is a time order.
+        (self.toffolis).sort_by_key(|toffoli| tile.graph.label(toffoli.gates[2]));
         let (kinds, count) = (rules.gadgets?, self.toffolis.len());
         let slots = || (0..count).flat_map(|at| (0..3).map(move |wire| (at, wire)));
         let ends = |(at, wire): Slot| self.toffolis[at].ends[wire];

@@ -5,6 +5,7 @@ mod credits;
 mod fans;
 mod judge;
 mod shares;
+mod stacks;
 mod swaps;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -1,0 +1,116 @@
+//! Rows of Toffolis are stacked, however they are spelt.
+
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+use regraft_circuit::{Coupling, Gate, Op};
+use regraft_rules::Library;
+use regraft_search::{Budget, Searcher};
+
+use crate::circuits::{EIGHTH, circuit, cx, h, rz, toffoli, x};
+use crate::judge::{Judge, memory, tries};
+
+/// The wires of each Toffoli in the first `rows` rows of a product of polynomials modulo xⁿ + 1.
+fn product(rows: u32, n: u32) -> impl Iterator<Item = [u32; 3]> {
+    (0..rows).flat_map(move |i| (0..n).map(move |j| [2 * n + i, j, n + (i + j) % n]))
+}
+
+/// A doubly controlled sign, with its wires in any order, either sign, its pair either way round,
+/// and forwards or backwards.
+fn spelt_anyhow(mut wires: [u32; 3], rng: &mut SmallRng) -> Vec<Gate> {
+    wires.shuffle(rng);
+    let [a, b, c] = wires;
+    let (from, onto) = if rng.random() { (a, b) } else { (b, a) };
+    let mut gates = toffoli(a, b, c)[1..9].to_vec();
+    gates.extend([rz(EIGHTH, onto), cx(from, onto), rz(EIGHTH, from)]);
+    gates.extend([rz(EIGHTH.wrapping_neg(), onto), cx(from, onto)]);
+    if rng.random() {
+        gates.reverse();
+    }
+    let sign = if rng.random() { 1 } else { -1 };
+    let signed = |gate: Gate| Gate {
+        op: Op::new(gate.op.kind, gate.op.angle.times(sign)),
+        ..gate
+    };
+    gates.into_iter().map(signed).collect()
+}
+
+#[test]
+fn a_toffoli_in_a_product_costs_three_gates() {
+    let gates = product(24, 24).flat_map(|[a, b, c]| toffoli(a, b, c));
+    let mut judge = Judge::new(circuit(gates));
+    let mut searcher = Searcher::new(memory(), 1);
+    let mut search = judge.open(&mut searcher);
+    while !search.has_had_first_pass() {
+        let budget = Budget {
+            credits: 5,
+            ..tries(5000)
+        };
+        judge.take(&search.run(&mut searcher, budget));
+    }
+    judge.take(&search.harvest(&mut searcher, u32::MAX));
+    let cost = judge.cost().two_qubit;
+    assert!(cost <= 3 * 24 * 24 + 5 * 24, "{cost}");
+}
+
+#[test]
+fn a_triangle_is_stacked_as_it_grows() {
+    let rows = (8..30).flat_map(|k| (0..k).map(move |i| [60 + k, i, 30 + k - i]));
+    let mut judge = Judge::new(circuit(rows.flat_map(|[c, a, b]| toffoli(a, b, c))));
+    let before = judge.cost().two_qubit;
+    judge.lease(&mut Searcher::new(memory(), 1), tries(100_000));
+    assert!(
+        judge.cost().two_qubit < before * 2 / 3,
+        "{:?}",
+        judge.cost()
+    );
+}
+
+#[test]
+fn every_spelling_is_stacked() {
+    let mut rng = SmallRng::seed_from_u64(1);
+    let mut gates = Vec::new();
+    for (at, wires) in product(16, 16).enumerate() {
+        // The first row's spelling decides which wires carry.
+        gates.extend(match at < 16 {
+            true => toffoli(wires[0], wires[1], wires[2])[1..14].to_vec(),
+            false => spelt_anyhow(wires, &mut rng),
+        });
+    }
+    let mut judge = Judge::new(circuit(gates));
+    judge.lease(&mut Searcher::new(memory(), 1), tries(100_000));
+    let cost = judge.cost().two_qubit;
+    assert!(cost <= 3 * 16 * 16 + 5 * 16, "{cost}");
+}
+
+#[test]
+fn disturbed_products_come_back_equal() {
+    let mut searcher = Searcher::new(memory(), 2);
+    for seed in 0..40 {
+        let (mut rng, mut gates) = (SmallRng::seed_from_u64(seed), Vec::new());
+        for wires in product(4, 4) {
+            gates.extend(spelt_anyhow(wires, &mut rng));
+            let (a, step) = (rng.random_range(0..12), rng.random_range(1..12));
+            let strays = [h(a), x(a), rz(seed, a), cx(a, (a + step) % 12)];
+            gates.extend(strays.get(rng.random_range(0..24)).cloned());
+        }
+        let mut judge = Judge::new(circuit(gates));
+        judge.lease(&mut searcher, tries(5000));
+        judge.assert_equal_to_input();
+    }
+}
+
+#[test]
+fn a_coupling_is_kept() {
+    let input = circuit(product(6, 6).flat_map(|[a, b, c]| toffoli(a, b, c)));
+    let pairs = input.gates.iter().filter_map(|gate| match *gate.wires() {
+        [a, b] => Some((a, b)),
+        _ => None,
+    });
+    let coupling: Coupling = pairs.collect();
+    let mut judge = Judge::with(Library::builtin(), input, Some(coupling));
+    let gain = judge
+        .lease(&mut Searcher::new(memory(), 1), tries(200_000))
+        .gain;
+    assert!(gain.gates > 0);
+}
