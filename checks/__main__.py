@@ -13,7 +13,14 @@ from contextlib import ExitStack, suppress
 from multiprocessing.process import BaseProcess
 from pathlib import Path
 
-from checks import client_scenarios, crowd_scenarios, job_scenarios, rest_scenarios, store_scenarios
+from checks import (
+    client_scenarios,
+    crowd_scenarios,
+    job_scenarios,
+    rest_scenarios,
+    sharing_scenarios,
+    store_scenarios,
+)
 from checks.client import Client
 from checks.judge import judge
 from checks.program import Program
@@ -23,13 +30,21 @@ from checks.trial import Trial
 SCENARIOS: dict[str, Callable[[Trial], None]] = {
     "crashes": store_scenarios.crashes,
     "partitions": store_scenarios.partitions,
+    "disks-full": store_scenarios.disks_full,
     "storm": store_scenarios.storm,
     "failover": job_scenarios.failover,
     "three-unreachable": job_scenarios.three_unreachable,
     "unreachable-late": job_scenarios.unreachable_late,
+    "orphan-early": job_scenarios.orphan_early,
+    "orphan-unreachable": job_scenarios.orphan_unreachable,
+    "three-dead": job_scenarios.three_dead,
+    "client-cut-off": job_scenarios.client_cut_off,
     "two-dead": job_scenarios.two_dead,
     "workers-cut-off": job_scenarios.workers_cut_off,
     "opener-lost": job_scenarios.opener_lost,
+    "batches": sharing_scenarios.batches,
+    "churn": sharing_scenarios.churn,
+    "strangers": sharing_scenarios.strangers,
     "crowd-killed": crowd_scenarios.killed,
     "crowd-paused": crowd_scenarios.paused,
     "crowd-cut-off": crowd_scenarios.cut_off,
@@ -48,6 +63,8 @@ WAVES = {
     "full": [
         ["crashes", "partitions", "workers-cut-off"],
         ["storm", "failover", "three-unreachable", "unreachable-late"],
+        ["orphan-unreachable", "three-dead", "client-cut-off", "strangers"],
+        ["batches", "churn", "orphan-early", "disks-full"],
         ["two-dead"],
         ["opener-lost"],
         ["crowd-killed"],

@@ -1,17 +1,16 @@
 """Faults of a client that writes into a folder which holds the results of an earlier run."""
 
 import hashlib
-import os
 import shutil
 import signal
 import subprocess
 import time
 from collections.abc import Callable
-from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
 from checks.cluster import SEARCHES, STORES
+from checks.disk import Disk
 from checks.job import Job
 from checks.program import Word
 from checks.record import PATIENCE_SECONDS
@@ -112,24 +111,20 @@ def stopped(trial: Trial) -> None:
 
 def disk_full(trial: Trial) -> None:
     """The disk of `--out` is full from the start, has little room, or fills in mid-job."""
-    disk = trial.folder / "disk"
-    disk.mkdir()
-    subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={DISK_BYTES}", "none", disk], check=True)
-    trial.cleanup.callback(subprocess.run, ["umount", str(disk)])
-    reruns = Reruns(trial, disk / "place" / "out")
-    ballast = disk / "place" / "ballast"
-
-    def fill(room_bytes: int = 0) -> None:
-        with ballast.open("ab", buffering=0) as file, suppress(OSError):
-            while True:
-                file.write(bytes(1 << 20))
-        os.truncate(ballast, ballast.stat().st_size - room_bytes)
+    disk = Disk(trial.folder / "disk", DISK_BYTES, trial.cleanup)
+    reruns = Reruns(trial, disk.folder / "place" / "out")
 
     def fill_later(_: object) -> None:
         time.sleep(HARM_SECONDS)
-        fill()
+        disk.fill()
 
-    reruns.run("fetch", "a full disk", prepare=fill)
-    reruns.run("optimize", "a full disk", prepare=fill)
-    reruns.run("optimize --cluster", "a disk with 1 MiB free", prepare=partial(fill, 1 << 20))
+    def nearly_fill() -> None:
+        disk.fill(room_bytes=1 << 20)
+
+    reruns.run("fetch", "a full disk", prepare=disk.fill)
+    disk.free()
+    reruns.run("optimize", "a full disk", prepare=disk.fill)
+    disk.free()
+    reruns.run("optimize --cluster", "a disk with 1 MiB free", prepare=nearly_fill)
+    disk.free()
     reruns.run("optimize --cluster", "a disk that fills", fill_later)

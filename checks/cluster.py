@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import subprocess
+import tomllib
 from collections.abc import Iterable, Sequence
 from contextlib import ExitStack
 from pathlib import Path
@@ -49,6 +50,12 @@ class Cluster:
 
     def others(self, nodes: Iterable[str]) -> list[str]:
         return sorted(set(self.nodes).difference(nodes))
+
+    def address(self, node: str) -> str:
+        return self._network.address(node)
+
+    def catalogue(self) -> list[str]:
+        return list(tomllib.loads(self.client.program.cluster_file.read_text())["catalogue"])
 
     def start(self, *nodes: str) -> None:
         for node in nodes:
@@ -110,9 +117,16 @@ class Cluster:
             os.truncate(log, log.stat().st_size // 2)
         self._record.add("fault", action="truncate", node=node)
 
+    def move_data(self, node: str, folder: Path) -> None:
+        """Moves a stopped node's data to another disk."""
+        self._data(node).symlink_to(shutil.move(self._data(node), folder))
+
+    def has_failed(self, node: str) -> bool:
+        """Whether it has stopped as the manual says a node does if its disk fails."""
+        return self._running[node].poll() == DISK_FAILED
+
     def revive(self, *nodes: str) -> None:
-        """Starts those again that have stopped as the manual says a node does if its disk fails."""
-        self.start(*(node for node in nodes if self._running[node].poll() == DISK_FAILED))
+        self.start(*filter(self.has_failed, nodes))
 
     def processor_seconds(self, node: str) -> float:
         return sum(map(int, self._stat(node)[11:13])) / os.sysconf("SC_CLK_TCK")
@@ -154,7 +168,7 @@ class Cluster:
 
     def _write_cluster_file(self) -> None:
         hosts = self._folder / "hosts.txt"
-        lines = (f"{self._network.address(n)} name={n} {self._roles[n]}\n" for n in self.nodes)
+        lines = (f"{self.address(n)} name={n} {self._roles[n]}\n" for n in self.nodes)
         hosts.write_text("".join(lines))
         self.client.program.must("cluster", "init", "--hosts", hosts, "--dir", self._folder)
 

@@ -50,6 +50,10 @@ class Job:
 
     def start(self) -> None:
         """Starts the client, and waits until `status` lists every circuit."""
+        self.launch()
+        self._record.wait("the job is listed", self._find_groups)
+
+    def launch(self) -> None:
         words = ("optimize", self.inputs, "--out", self.out, "--threads", 2)
         command = self._client.program.client_command(*words, "--time", f"{self.seconds}s")
         self._start = self._record.now()
@@ -58,7 +62,6 @@ class Job:
         self._waiter = threading.Thread(target=self._wait)
         self._waiter.start()
         self._client.cleanup.callback(self._stop)
-        self._record.wait("the job is listed", self._find_groups)
 
     def _wait(self) -> None:
         self._process.wait()
@@ -107,6 +110,10 @@ class Job:
         reply = self._client.program.ask("fetch", str(self.id()), "--out", out)
         ending = {"command": "fetch", "code": reply.code, "said": reply.stderr}
         self._note_results(out, start, self._record.now(), ending)
+
+    def delete(self) -> None:
+        program = self._client.program
+        program.must("cluster", "delete", str(self.id()), "--cluster", program.cluster_file)
 
     def _note_results(self, out: Path, start: float, end: float, ending: Json) -> None:
         file = out / "report.json"

@@ -8,6 +8,7 @@ from functools import partial
 
 from checks.cluster import BOTH, SEARCHES, STORES, Cluster
 from checks.job import Job
+from checks.network import CLIENT
 from checks.trial import Trial
 
 CUT_OFF_SECONDS = 60
@@ -82,6 +83,77 @@ def unreachable_late(trial: Trial) -> None:
     cluster, job, silent = _job_with_a_victim(trial, workers=1, seconds=15)
     time.sleep(max(0, job.seconds - 1.5 - job.elapsed()))
     _finish_without(trial, cluster, job, silent)
+
+
+def orphan_early(trial: Trial) -> None:
+    """The client is killed as soon as it names the job, maybe before it has sent every input."""
+    cluster = trial.cluster([STORES] * 5 + [SEARCHES])
+    job = Job(cluster.client, "job", trial.seed, [2_000_000, 5_000], 30)
+    job.launch()
+    trial.record.wait("the job has an ID", job.id)
+    job.kill_client()
+    trial.record.add("cut short", job=job.name)
+    time.sleep(5)
+    job.fetch()
+
+
+def orphan_unreachable(trial: Trial) -> None:
+    """The client is killed, and `fetch` finds three of a circuit's replicas silent, then dead.
+
+    The catalogue keeps its majority.
+    """
+    cluster, job, _ = _job_with_a_victim(trial, workers=2, seconds=30)
+    job.kill_client()
+    catalogue = set(cluster.catalogue())
+    trios = (trio for group in job.groups for trio in itertools.combinations(group.replicas, 3))
+    lost = next(trio for trio in trios if not catalogue.issuperset(trio))
+    time.sleep(max(0, job.seconds + 2 - job.elapsed()))
+    for harm in (cluster.pause, cluster.kill):
+        for group in job.groups:
+            group.best()
+        time.sleep(1)
+        harm(*lost)
+        with trial.window("three unreachable", cluster.others(lost)):
+            time.sleep(1)
+            job.fetch()
+
+
+def _job_on_five(trial: Trial) -> tuple[Cluster, Job]:
+    """Starts a job whose circuits share five replicas with the catalogue, and lets it gain."""
+    cluster = trial.cluster([STORES] * 5 + [SEARCHES] * 2, namespaces=True)
+    job = Job(cluster.client, "job", trial.seed, [60_000, 10_000], 25)
+    job.start()
+    for group in job.groups:
+        group.watch()
+    trial.record.wait("a best", lambda: all(g.watched.get("selection") for g in job.groups))
+    time.sleep(3)
+    return cluster, job
+
+
+def three_dead(trial: Trial) -> None:
+    """Three replicas of every circuit and of the catalogue die. `fetch` has only the other two."""
+    cluster, job = _job_on_five(trial)
+    dead = trial.chance.sample(cluster.nodes[:5], 3)
+    cluster.kill(*dead)
+    with trial.window("three unreachable", cluster.others(dead)):
+        job.finish()
+        job.fetch()
+    cluster.start(*dead)
+    cluster.client.wait_until_ready()
+    with trial.window("long after the job", cluster.nodes):
+        job.fetch()
+
+
+def client_cut_off(trial: Trial) -> None:
+    """The client reaches no node from mid-job until after the deadline."""
+    cluster, job = _job_on_five(trial)
+    cluster.partition([CLIENT], cluster.nodes)
+    with trial.window("three unreachable", []):
+        job.finish()
+    cluster.partition()
+    cluster.client.wait_until_ready()
+    with trial.window("long after the job", cluster.nodes):
+        job.fetch()
 
 
 def two_dead(trial: Trial) -> None:

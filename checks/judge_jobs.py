@@ -24,9 +24,12 @@ def nothing_hangs_or_crashes(record: Evidence) -> Iterator[Finding]:
 
 
 def every_circuit_comes_back(record: Evidence) -> Iterator[Finding]:
+    """An input that a killed client had no time to send may be named as a failure instead."""
     for result in record("result"):
         names = {circuit["name"] for circuit in result["report"]["circuits"]}
-        if result["code"] != 0 or names != set(result["inputs"]):
+        failures = result["report"].get("failures", [])
+        excused = {f["name"] for f in failures if record("cut short", job=result["job"])}
+        if result["code"] != (1 if excused else 0) or names | excused != set(result["inputs"]):
             what = f"{result['command']} exited with {result['code']} and {sorted(names)}"
             yield Violation("results", f"{what}: {result['said']}", result)
 
@@ -63,7 +66,7 @@ def two_dead_cost_little(record: Evidence) -> Iterator[Finding]:
 
 def only_lost_circuits_are_stale(record: Evidence) -> Iterator[Finding]:
     """For the results of a job that ended while some replicas were out of reach."""
-    for window, result in itertools.product(record("window"), record("result", command="optimize")):
+    for window, result in itertools.product(record("window"), record("result")):
         if window["name"] != "three unreachable":
             continue
         if not window["start"] + WRITING_SECONDS < result["end"] <= window["end"]:
@@ -139,6 +142,26 @@ def a_new_node_works(record: Evidence) -> Iterator[Finding]:
             yield Violation("join", "it published nothing", join)
 
 
+def every_batch_is_served(record: Evidence) -> Iterator[Finding]:
+    for served in record("served") if record.timed else ():
+        report = _report(record, served["job"])
+        yield f"{served['job']}: removed {_removed(report)}"
+        for circuit in report["circuits"]:
+            if circuit["after"]["two_qubit"] >= circuit["before"]["two_qubit"]:
+                yield Violation("batches", f"{circuit['name']} gained nothing", served)
+
+
+def a_stranger_gets_nothing(record: Evidence) -> Iterator[Finding]:
+    for secrets in record("secrets"):
+        for attempt in record("stranger"):
+            if attempt["served"] or any(word in attempt["got"] for word in secrets["words"]):
+                what = f"{attempt['what']} with {attempt['keys']} keys got {attempt['got'][:200]!r}"
+                yield Violation("keys", what, attempt)
+        if secrets["before"] != secrets["after"]:
+            yield Violation("keys", "strangers changed the list of circuits", secrets)
+        yield f"{len(record('stranger', served=False))} attempts without the key refused"
+
+
 def a_finished_job_is_fresh(record: Evidence) -> Iterator[Finding]:
     """For a `fetch` of a finished job, however long its replicas have lain unused."""
     for window in record("window", name="long after the job"):
@@ -186,6 +209,8 @@ RULES = (
     cut_off_workers_keep_searching,
     a_crowd_keeps_searching,
     a_new_node_works,
+    every_batch_is_served,
+    a_stranger_gets_nothing,
     a_finished_job_is_fresh,
     a_deleted_job_stays_deleted,
     figures,

@@ -118,9 +118,7 @@ def upgrade(trial: Trial) -> None:
     deleted = Job(client, "deleted", trial.seed + 1, [], 5)
     deleted.start()
     deleted.finish()
-    client.program.must(
-        "cluster", "delete", str(deleted.id()), "--cluster", client.program.cluster_file
-    )
+    deleted.delete()
     running = Job(client, "running", trial.seed + 2, [100_000], 45)
     running.start()
     stop_watching = running.groups[0].watch()

@@ -1,9 +1,11 @@
 """Faults of the replicas, under a load of diffs and beside a real job."""
 
 import time
+from functools import partial
 
 from checks.client import Client
 from checks.cluster import SEARCHES, STORES, Cluster
+from checks.disk import Disk
 from checks.job import Job
 from checks.load import Load
 from checks.network import CLIENT
@@ -11,6 +13,7 @@ from checks.trial import Trial
 from checks.weather import Weather
 
 PLANNED_SECONDS = 150
+DISK_BYTES = 1 << 28
 
 
 class Siege:
@@ -129,6 +132,38 @@ def partitions(trial: Trial) -> None:
     cluster.partition()
     siege.recover()
     conclude(siege.load, siege.job)
+
+
+def disks_full(trial: Trial) -> None:
+    """The disks of two replicas fill, and then those of all five. Each node must stop."""
+    siege = Siege(trial, namespaces=False)
+    cluster = siege.cluster
+    disks = {n: Disk(trial.folder / n, DISK_BYTES, trial.cleanup) for n in siege.replicas}
+    cluster.kill(*disks)
+    for node, disk in disks.items():
+        cluster.move_data(node, disk.folder)
+    siege.recover(*disks)
+    for number, full in enumerate((siege.pick(2), siege.replicas)):
+        # A new job must write to every disk, however much the logs have written ahead.
+        newcomer = Job(cluster.client, f"newcomer{number}", trial.seed + 1 + number, [], 20)
+        for node in full:
+            disks[node].fill()
+        newcomer.launch()
+        trial.record.wait("the nodes stop", partial(_enough_failed, cluster, full))
+        if len(full) == 2:
+            siege.go_on_without("two disks full", full)
+        for node in full:
+            disks[node].free()
+        stop_reviving = cluster.client.repeat(partial(cluster.revive, *full), 0.5)
+        siege.recover()
+        newcomer.finish()
+        stop_reviving()
+    conclude(siege.load, siege.job)
+
+
+def _enough_failed(cluster: Cluster, full: list[str]) -> bool:
+    """Once three have stopped, the others may have nothing more to write."""
+    return sum(map(cluster.has_failed, full)) >= min(3, len(full))
 
 
 def storm(trial: Trial) -> None:

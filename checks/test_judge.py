@@ -66,6 +66,7 @@ def result(job: str, end: float) -> Json:
     circuit = {"name": "x", "before": BEFORE, "after": AFTER}
     report = {
         "circuits": [circuit],
+        "failures": [{"name": "y"}] if job == "orphan" else [],
         "timeline": [BEFORE, AFTER],
         "workers": [{"name": "w/0", "diffs": 7}],
     }
@@ -85,6 +86,11 @@ def job_events() -> list[Json]:
         event("cut off", 40, start=20, nodes=["w"], job="long"),
         event("failover", 20, "failover", how="killed"),
         event("join", 20, "join", node="w"),
+        event("cut short", 1, job="orphan"),
+        result("orphan", 5) | {"code": 1, "inputs": ["x", "y"]},
+        event("served", 50, job="long"),
+        event("stranger", 20, "stranger", what="fetch", keys="no", served=False, got="refused"),
+        event("secrets", 21, "secrets", words=["x.qasm"], before=["x"], after=["x"]),
         event("wait", 20, "wait", what="it", happened=True),
         event("done", 51, "done"),
     ]
@@ -181,8 +187,15 @@ DOCTORINGS = [
     Doctoring("long", "allowed_seconds", 49, "deadline: took 50.00 s of 49"),
     Doctoring("long", "code", 1, "results: optimize exited with 1"),
     Doctoring("long", "inputs", ["x", "y"], "results: optimize exited with 0 and ['x']"),
+    Doctoring("orphan", "code", 0, "results: optimize exited with 0"),
+    Doctoring("orphan", "report.failures", [], "results: optimize exited with 1"),
+    Doctoring("orphan", "job", "not cut short", "results: optimize exited with 1"),
     Doctoring("failover", "start", 14.9, "failover: a new best came 5.10 s"),
     Doctoring("join", "node", "idle", "join: it published nothing"),
+    Doctoring("long", "report.circuits.after", {"two_qubit": 3}, "batches: x gained nothing"),
+    Doctoring("stranger", "served", True, "keys: fetch with no keys got 'refused'"),
+    Doctoring("stranger", "got", "no x.qasm", "keys: fetch with no keys got 'no x.qasm'"),
+    Doctoring("secrets", "after", [], "keys: strangers changed the list"),
     Doctoring("wait", "happened", False, "recovery: gave up waiting"),
     Doctoring("wait", "kind", "crash", "recovery: it"),
     Doctoring("done", "kind", "fault", "recovery: the scenario did not reach its end"),
