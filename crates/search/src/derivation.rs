@@ -129,6 +129,11 @@ impl Outcome {
         Some(())
     }
 
+    /// The gates that have been placed, in no order.
+    pub fn made(&self) -> impl Iterator<Item = Node> {
+        self.made.values().copied()
+    }
+
     pub fn is_placed(&self) -> bool {
         self.wins.is_empty()
     }

@@ -8,6 +8,7 @@
 //!
 //! The first row's spine holds `z`. Each `r` is a *carrier*: it holds `z+r` between the rows.
 
+mod differences;
 mod proof;
 mod rules;
 mod toffoli;
@@ -15,6 +16,7 @@ mod toffoli;
 use regraft_diff::graph::{Node, Port};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use self::differences::Differences;
 pub(super) use self::rules::StackRules;
 use self::toffoli::Toffoli;
 use super::PassRules;
@@ -63,6 +65,12 @@ pub(super) struct Stacks {
     rows: Vec<Row>,
     /// The latest row, while there is no credit to place the rest of it.
     unplaced: Option<Outcome>,
+    /// The `q` wires of the present stack's first row.
+    first_row: Vec<u32>,
+    /// The gates that the present stack's rows have made. Later rows have consumed some.
+    made: Vec<Node>,
+    /// What is left to do for the last stack, once its rows are placed.
+    differences: Option<Differences>,
 }
 
 impl Stacks {
@@ -78,20 +86,41 @@ impl Stacks {
         }
     }
 
-    /// Places one more row. `None` once all is done.
+    /// Places one more row, or one more change to a finished stack. `None` once all is done.
     pub fn stack(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>) -> Option<()> {
         if self.beside.len() < self.toffolis.len() {
             self.link(rules, &placer.draft.tile)?;
         }
-        while self.rows.is_empty() && self.unplaced.is_none() {
+        if let Some(mut differences) = self.differences.take() {
+            self.differences = differences.advance(rules, placer).map(|()| differences);
+            return Some(());
+        }
+        while self.is_between_stacks() {
             self.toffolis.get(self.tried)?;
             self.rows = self.best_plan(self.tried, &mut placer.meter.tries);
             self.tried += 1;
+            let first_row = self.rows.last().into_iter().flatten();
+            self.first_row = first_row
+                .map(|member| self.qubit((member.toffoli, member.roles[1])))
+                .collect();
         }
         if self.place_row(rules, placer).is_none() {
             self.rows.clear();
         }
+        if self.is_between_stacks() {
+            placer.meter.tries += self.made.len() as u64 / 4;
+            self.differences = Differences::plan(
+                rules,
+                &placer.draft.tile,
+                std::mem::take(&mut self.made),
+                &self.first_row,
+            );
+        }
         Some(())
+    }
+
+    fn is_between_stacks(&self) -> bool {
+        self.rows.is_empty() && self.unplaced.is_none()
     }
 
     fn link(&mut self, rules: &PassRules, tile: &Tokened) -> Option<()> {
@@ -125,7 +154,10 @@ impl Stacks {
             }
         };
         outcome.place(draft, meter)?;
-        self.unplaced = (!outcome.is_placed()).then_some(outcome);
+        match outcome.is_placed() {
+            true => self.made.extend(outcome.made()),
+            false => self.unplaced = Some(outcome),
+        }
         Some(())
     }
 

@@ -36,7 +36,7 @@ fn spelt_anyhow(mut wires: [u32; 3], rng: &mut SmallRng) -> Vec<Gate> {
 }
 
 #[test]
-fn a_toffoli_in_a_product_costs_three_gates() {
+fn a_toffoli_in_a_product_costs_little_more_than_two_gates() {
     let gates = product(24, 24).flat_map(|[a, b, c]| toffoli(a, b, c));
     let mut judge = Judge::new(circuit(gates));
     let mut searcher = Searcher::new(memory(), 1);
@@ -50,7 +50,7 @@ fn a_toffoli_in_a_product_costs_three_gates() {
     }
     judge.take(&search.harvest(&mut searcher, u32::MAX));
     let cost = judge.cost().two_qubit;
-    assert!(cost <= 3 * 24 * 24 + 5 * 24, "{cost}");
+    assert!(cost <= 2 * 24 * 24 + 10 * 24, "{cost}");
 }
 
 #[test]

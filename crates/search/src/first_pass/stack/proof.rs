@@ -4,7 +4,7 @@ use regraft_diff::graph::{Node, Port};
 use regraft_rules::RuleIx;
 use rustc_hash::FxHashMap;
 
-use super::rules::{Move, OPEN, ORDERS};
+use super::rules::{ADDER, CORE_XOR, Move, OPEN, ORDERS, SHUTTLE};
 use super::toffoli::Toffoli;
 use super::{MAX_ROW, Member, StackRules};
 use crate::derivation::{Derivation, Handle};
@@ -226,7 +226,10 @@ impl Proof<'_> {
             .collect();
         let lined = self.line_up(&xors)?;
         let named = |gate| lined.get(&gate).copied().unwrap_or(Handle::Standing(gate));
-        let (mut shuttle, mut trailing) = (Vec::new(), Vec::new());
+        // The xor that adds the spine to `z` is taken along past the cores, unless an opening needs it
+        // first. Then no core waits for `z`, which leaves them free to be sorted into phases.
+        let is_adder_late = row[1..].iter().all(|member| member.is_open == [true; 2]);
+        let (mut shuttle, mut trailing, mut adder) = (Vec::new(), Vec::new(), None);
         for (member, closings) in row.iter().zip(closings) {
             let spelt = self.respell(&toffolis[member.toffoli], member.roles)?;
             let ([on_p, on_q, on_r], mut left) = (spelt.before, shuttle);
@@ -247,7 +250,12 @@ impl Proof<'_> {
             left.extend(spelt.gates);
             let case = OPEN.iter().position(|&is_open| is_open == member.is_open)?;
             let mut made = self.apply(moves[case], &left);
-            (shuttle, trailing) = (made.split_off(made.len() - 4), spelt.after);
+            let from_end = |place| made[made.len() - place];
+            if is_adder_late {
+                let gates = [adder.unwrap_or_else(|| from_end(ADDER)), from_end(CORE_XOR)];
+                adder = Some(self.exchange([(self.kinds.xor, 0); 2], gates)?[1]);
+            }
+            (shuttle, trailing) = (made.split_off(made.len() - SHUTTLE), spelt.after);
         }
         Some(())
     }

@@ -16,6 +16,13 @@ pub(super) const ORDERS: [[usize; 3]; 5] = [[0, 2, 1], [1, 0, 2], [1, 2, 0], [2,
 /// Whether `q` and `r` are open, in each case that has a rule.
 pub(super) const OPEN: [[bool; 2]; 3] = [[true, true], [false, true], [true, false]];
 
+/// Counted from the end of what a launch or a sweep makes: where the shuttle starts.
+pub(super) const SHUTTLE: usize = 4;
+/// The same for the core's xor from `p`.
+pub(super) const CORE_XOR: usize = 14;
+/// The same for a launch's xor from `p` onto `z`.
+pub(super) const ADDER: usize = 17;
+
 /// A rule, and how many gates it makes.
 pub(super) type Move = (RuleIx, usize);
 
