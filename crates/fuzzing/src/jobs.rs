@@ -121,6 +121,12 @@ struct Open(
 
 impl Wire for Open {}
 
+/// Likewise its kind, and the names of a job's inputs.
+#[derive(Serialize, Deserialize)]
+struct Inputs(u32, Vec<String>);
+
+impl Wire for Inputs {}
+
 pub fn announcement_seeds() -> Vec<Vec<u8>> {
     let circuits = |cost| vec![("b.qasm".into(), here(GROUP.0), cost, true)];
     let usual = Open(0, [1 << 40, 1 << 44, 7], 1, 9, circuits([3, 9]));
@@ -132,7 +138,8 @@ pub fn announcement_seeds() -> Vec<Vec<u8>> {
         u64::MAX,
         circuits([i64::MAX; 2]),
     );
-    vec![usual.to_bytes(), extreme.to_bytes()]
+    let names = Inputs(2, vec!["a.qasm".into(), "unsent.qasm".into()]);
+    vec![usual.to_bytes(), extreme.to_bytes(), names.to_bytes()]
 }
 
 /// A worker and `fetch` act on an announcement. Whatever it names, `fetch` writes only in its folder.
@@ -150,10 +157,8 @@ pub fn announcement(bytes: &[u8]) -> bool {
     let written = fs::read_dir(folder.path()).expect("the folder is there");
     assert!(written.flatten().all(|entry| entry.path() == out));
     report.is_some_and(|report| {
-        report
-            .circuits
-            .iter()
-            .any(|circuit| circuit.name == "b.qasm")
+        report.circuits.iter().any(|it| it.name == "b.qasm")
+            || report.failures.iter().any(|it| it.name == "unsent.qasm")
     })
 }
 

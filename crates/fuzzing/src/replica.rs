@@ -56,6 +56,7 @@ pub fn requests() -> Vec<Request> {
         Request::Contents(None),
         Request::Merges,
         Request::Digest,
+        Request::SavedNotes(None),
     ];
     diffs
         .into_iter()

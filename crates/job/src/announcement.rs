@@ -14,6 +14,8 @@ pub(crate) enum Announcement {
     Open(Part),
     /// The client wants no more search.
     Closed,
+    /// Some of the names of the job's inputs. All are saved before the job's ID is shown.
+    Inputs(Vec<String>),
 }
 
 impl Wire for Announcement {}

@@ -40,6 +40,8 @@ pub enum Request {
     Merges,
     /// Answered by [`Response::Digest`].
     Digest,
+    /// Answered by [`Response::Notes`] at once, with those that the replica knows to be saved.
+    SavedNotes(Option<Cursor>),
 }
 
 impl Request {

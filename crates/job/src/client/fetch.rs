@@ -31,23 +31,18 @@ const COUNTER_PATIENCE: Duration = Duration::from_secs(3);
 /// and the reports. Needs a multi-threaded runtime.
 pub async fn fetch(client: &Client, job: &str, out: &Path) -> anyhow::Result<Report> {
     let started = Instant::now();
-    client
-        .read_catalogue()
-        .await
-        .context("cannot reach the cluster")?;
-    let (groups, expected) = groups_of(client, job)?;
+    // A minority of the catalogue will do if it knows the job: what it lacks is named as a failure.
+    let whole = client.read_catalogue().await;
+    if !client.catalogue().borrow().jobs().contains_key(job) {
+        whole.context("cannot reach the cluster")?;
+    }
+    let (groups, failures) = groups_of(client, job)?;
     std::fs::create_dir_all(out).with_context(|| format!("cannot write in {}", out.display()))?;
     let mut report = Report {
         job: Some(job.into()),
+        failures,
         ..Report::default()
     };
-    if let Some(missing @ 1..) = expected.checked_sub(groups.len()) {
-        let error = format!("{missing} of the job's {expected} inputs are not in the store");
-        report.failures.push(Failure {
-            name: String::new(),
-            error,
-        });
-    }
     let libraries = Arc::new(Libraries::default());
     let cores = rayon::current_num_threads();
     let desk = Arc::new(Desk::new(out, groups.len().min(UNDER_WAY), cores, false)?);
@@ -78,8 +73,11 @@ pub async fn fetch(client: &Client, job: &str, out: &Path) -> anyhow::Result<Rep
     Ok(report)
 }
 
-/// The group of each circuit by name, and how many inputs the job had.
-fn groups_of(client: &Client, id: &str) -> anyhow::Result<(BTreeMap<String, GroupSpec>, usize)> {
+/// The group of each circuit by name, and the inputs that have none.
+fn groups_of(
+    client: &Client,
+    id: &str,
+) -> anyhow::Result<(BTreeMap<String, GroupSpec>, Vec<Failure>)> {
     let catalogue = client.catalogue();
     let catalogue = catalogue.borrow();
     let Some(job) = catalogue.jobs().get(id) else {
@@ -90,19 +88,34 @@ fn groups_of(client: &Client, id: &str) -> anyhow::Result<(BTreeMap<String, Grou
         .circuits
         .iter()
         .map(|listing| (listing.name.clone(), listing.spec.clone()));
-    let (mut groups, mut expected): (BTreeMap<_, _>, _) = (listed.collect(), 0);
-    // A circuit whose first upload failed is listed twice. The announced group is the whole one.
+    let mut groups: BTreeMap<_, _> = listed.collect();
+    let (mut names, mut expected) = (Vec::new(), 0);
     for announcement in Announcement::of(job) {
-        if let Announcement::Open(part) = announcement {
-            expected = part.job_circuits as usize;
-            groups.extend(
-                part.circuits
-                    .into_iter()
-                    .map(|entry| (entry.name, entry.spec)),
-            );
+        match announcement {
+            // A circuit whose first upload failed is listed twice. The announced group is the whole one.
+            Announcement::Open(part) => {
+                expected = part.job_circuits as usize;
+                let saved = part.circuits.into_iter();
+                groups.extend(saved.map(|entry| (entry.name, entry.spec)));
+            }
+            Announcement::Inputs(part) => names.extend(part),
+            Announcement::Closed => {}
         }
     }
-    Ok((groups, expected))
+    names.retain(|name| !groups.contains_key(name));
+    let unnamed = expected.saturating_sub(groups.len() + names.len());
+    let absent = |name| Failure {
+        error: format!(
+            "{name} is not in the store: its client could not read it, or stopped first"
+        ),
+        name,
+    };
+    let mut failures: Vec<Failure> = names.into_iter().map(absent).collect();
+    failures.extend((unnamed > 0).then(|| Failure {
+        name: String::new(),
+        error: format!("{unnamed} of the job's {expected} inputs are not in the store"),
+    }));
+    Ok((groups, failures))
 }
 
 /// Also returns the ID of the circuit's library.

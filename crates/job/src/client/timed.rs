@@ -28,6 +28,8 @@ const UPLOADS: usize = 32;
 /// How many groups get a copy of the rewrites to start from, to share the load of serving them.
 const REWRITE_HOLDERS: usize = 8;
 const MAX_PART_CIRCUITS: usize = 256;
+/// So many file names of the greatest length fit into one note.
+const MAX_NOTE_NAMES: usize = 1024;
 const RETRY: Duration = Duration::from_millis(250);
 /// What an interrupted job still spends on the latest selection, and any job on its last words.
 const LAST_LOOK: Duration = Duration::from_secs(1);
@@ -64,9 +66,7 @@ pub(super) async fn run(
     )
     .replace([':', 'Z'], "");
     if clustered {
-        client
-            .with_patience(GREETING.min(time))
-            .read_catalogue()
+        name_inputs(&client.with_patience(GREETING.min(time)), &id, &inputs)
             .await
             .context("cannot reach the cluster")?;
         standing.job.get_or_init(|| id.clone());
@@ -122,6 +122,16 @@ pub(super) async fn run(
         },
         outcomes,
     ))
+}
+
+/// Saves the names of the inputs, so that `fetch` can tell which never reached the store.
+async fn name_inputs(client: &Client, job: &str, inputs: &[InputFile]) -> anyhow::Result<()> {
+    for part in inputs.chunks(MAX_NOTE_NAMES) {
+        let names = part.iter().map(|input| input.name.clone()).collect();
+        let note = Announcement::Inputs(names).to_bytes();
+        client.announce(job, note.into()).await?;
+    }
+    Ok(())
 }
 
 impl Job {

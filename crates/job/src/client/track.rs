@@ -100,7 +100,7 @@ impl<'a> Track<'a> {
         let best = self
             .client
             .read_best(self.spec, self.subject.follower.best())
-            .await;
+            .await?;
         if let Some(first) = self.subject.follower.aim(best.rank) {
             self.fresh_from = None;
             self.catch_up(first).await?;

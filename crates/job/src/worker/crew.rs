@@ -71,8 +71,8 @@ impl Board {
             let mut closed = job.deleted;
             if std::mem::replace(read, job.announcements.len()) != job.announcements.len() {
                 for announcement in Announcement::of(job) {
+                    closed |= matches!(announcement, Announcement::Closed);
                     let Announcement::Open(part) = announcement else {
-                        closed = true;
                         continue;
                     };
                     let open = open.get_or_insert_with(|| Arc::new(OpenJob::new(&part)));

@@ -104,7 +104,8 @@ async fn time_selections(client: &Client, run: &Run, longest: &std::cell::Cell<D
         while client
             .read_best(&run.spec, None)
             .await
-            .rank
+            .ok()
+            .and_then(|best| best.rank)
             .map_or(input, |rank| rank.cost.two_qubit)
             > target
         {

@@ -6,9 +6,9 @@ use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
-use regraft_store::{GroupId, Refusal, Request, Response, StartId, Wire, quorum};
+use regraft_store::{Cursor, GroupId, Refusal, Request, Response, StartId, Wire, quorum};
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::Client;
 use super::failover::Backoff;
@@ -66,9 +66,22 @@ impl Client {
     }
 
     /// Reads from a majority, so that [`Client::catalogue`] holds every entry saved before now.
+    /// After an error it holds those that the replicas within reach know to be saved.
     pub async fn read_catalogue(&self) -> Result<(), Error> {
-        self.learn(self.notes(&self.shared.catalogue_spec).await?);
-        Ok(())
+        let spec = &self.shared.catalogue_spec;
+        let glean = |node| async move {
+            let notes = self.notes_at(node, spec.id, Request::SavedNotes).await;
+            self.learn(notes.unwrap_or_default());
+        };
+        let gleaning = async {
+            sleep(self.patience / 2).await;
+            join_all(spec.replicas.iter().map(glean)).await;
+            std::future::pending().await
+        };
+        tokio::select! {
+            notes = self.notes(spec) => notes.map(|notes| self.learn(notes)),
+            never = gleaning => never,
+        }
     }
 
     /// Reads what is new in the catalogue from any one replica, which waits a while for there to be
@@ -94,7 +107,7 @@ impl Client {
             let mut lists: FuturesUnordered<_> = group
                 .replicas
                 .iter()
-                .map(|node| self.notes_at(node, group.id))
+                .map(|node| self.notes_at(node, group.id, Request::Notes))
                 .collect();
             let (mut notes, mut needed) = (BTreeSet::new(), quorum(group.replicas.len()));
             let mut last = Refusal::NoQuorum.into();
@@ -112,10 +125,15 @@ impl Client {
         self.persist(read).await
     }
 
-    async fn notes_at(&self, node: &NodeName, group: GroupId) -> Result<Vec<Vec<u8>>, Error> {
+    async fn notes_at(
+        &self,
+        node: &NodeName,
+        group: GroupId,
+        request: fn(Option<Cursor>) -> Request,
+    ) -> Result<Vec<Vec<u8>>, Error> {
         let (mut notes, mut cursor) = (Vec::new(), None);
         loop {
-            let Response::Notes(page) = self.ask(node, group, Request::Notes(cursor)).await? else {
+            let Response::Notes(page) = self.ask(node, group, request(cursor)).await? else {
                 return Err(Error::wrong_answer());
             };
             notes.extend(page.items.into_iter().map(|note| note.into_vec()));

@@ -150,9 +150,10 @@ impl Client {
     }
 
     /// Asks every replica once for the best selection. The result is never worse than `seen`, and
-    /// is stale unless a majority vouched for it.
-    pub async fn read_best(&self, group: &GroupSpec, seen: Option<Rank>) -> Best {
+    /// is stale unless a majority vouched for it. Fails if none answers.
+    pub async fn read_best(&self, group: &GroupSpec, seen: Option<Rank>) -> Result<Best, Error> {
         let mut read = BestRead::new(group.replicas.len(), seen);
+        let mut heard = Err(Error::wrong_answer());
         let ask =
             |(seat, node)| async move { (seat, self.ask(node, group.id, Request::Best).await) };
         let mut answers: FuturesUnordered<_> = group.seats().map(ask).collect();
@@ -162,8 +163,9 @@ impl Client {
             if let Ok(Response::Best(answer)) = response {
                 read.answer(seat, answer);
             }
+            heard = heard.or(response.map(drop));
         }
-        read.best()
+        heard.map(|()| read.best())
     }
 
     /// One page of the records that lead from one saved selection to another.

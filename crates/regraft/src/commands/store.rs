@@ -133,10 +133,7 @@ impl Group {
             return Ok(spec);
         }
         let id: GroupId = self.group.parse()?;
-        client
-            .read_catalogue()
-            .await
-            .context("cannot read the catalogue")?;
+        let whole = client.read_catalogue().await;
         let catalogue = client.catalogue();
         let spec = catalogue
             .borrow()
@@ -144,6 +141,9 @@ impl Group {
             .map(|listing| &listing.spec)
             .find(|spec| spec.id == id)
             .cloned();
+        if spec.is_none() {
+            whole.context("cannot read the catalogue")?;
+        }
         spec.context("it is not in the catalogue")
     }
 }

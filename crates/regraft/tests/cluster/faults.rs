@@ -79,6 +79,14 @@ fn saving_goes_on_with_two_replicas_paused_and_waits_with_three() {
 }
 
 #[test]
+fn the_best_is_unknown_while_no_replica_answers() {
+    let cluster = Cluster::new(5);
+    let group = cluster.create_pairs(1);
+    assert!(cluster.down().status.success());
+    assert_eq!(group.best()["status"], "unknown");
+}
+
+#[test]
 fn a_group_can_be_founded_while_two_of_five_nodes_are_dead() {
     let cluster = Cluster::new(5);
     cluster.kill("node1");

@@ -1,6 +1,7 @@
 //! Whole jobs on a cluster, while its nodes or their client die.
 
-use std::process::{Child, Stdio};
+use std::io::{BufRead, BufReader};
+use std::process::{Child, Command, Stdio};
 
 use nix::sys::signal::Signal::SIGSTOP;
 use serde_json::Value;
@@ -62,13 +63,18 @@ impl<'a> Job<'a> {
         serde_json::from_slice::<Value>(&report).unwrap()["circuits"][0].take()
     }
 
+    /// Fetches the result into an empty folder, and returns its report.
+    fn fetch(&self, circuit: &Value, timeout: &str) -> Value {
+        let (job, out) = (circuit["job"].as_str().unwrap(), self.cluster.path("out"));
+        std::fs::remove_dir_all(&out).unwrap();
+        let mut command = self.cluster.command(&["fetch", job, "--timeout", timeout]);
+        succeed(command.arg("--out").arg(out));
+        self.verified()
+    }
+
     /// Fetches the result, which must be fresh and cost at most what `circuit` showed.
     fn fetch_at_least(&self, circuit: &Value) {
-        let mut command = self
-            .cluster
-            .command(&["fetch", circuit["job"].as_str().unwrap()]);
-        succeed(command.arg("--out").arg(self.cluster.path("out")));
-        let report = self.verified();
+        let report = self.fetch(circuit, "10s");
         assert!(
             report["after"]["two_qubit"].as_i64().unwrap() <= best(circuit),
             "{report}"
@@ -128,4 +134,27 @@ fn a_circuit_that_loses_three_replicas_comes_back_checked_and_stale() {
         .for_each(|node| cluster.kill(node));
     job.interrupt();
     assert_eq!(job.verified()["stale"], true);
+    // The catalogue has lost the same three.
+    assert_eq!(job.fetch(&circuit, "3s")["stale"], true);
+}
+
+#[test]
+fn fetch_names_the_inputs_that_never_reached_the_store() {
+    let cluster = Cluster::searching(5);
+    // Reading a pipe that nobody writes to holds the client up for good.
+    let (input, out) = (cluster.path("late.qasm"), cluster.path("out"));
+    succeed(Command::new("mkfifo").arg(&input));
+    let mut command = cluster.command(&["optimize", "--time", "10m"]);
+    command.arg(input).arg("--out").arg(&out);
+    let mut client = command.stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(client.stderr.take().unwrap()).lines();
+    let job = lines.find_map(|line| Some(line.unwrap().strip_prefix("job ")?.to_owned()));
+    client.kill().unwrap();
+    client.wait().unwrap();
+
+    let mut command = cluster.command(&["fetch", &job.unwrap(), "--json"]);
+    let fetched = command.arg("--out").arg(out).output().unwrap();
+    assert_eq!(fetched.status.code(), Some(1), "{fetched:?}");
+    let report: Value = serde_json::from_slice(&fetched.stdout).unwrap();
+    assert_eq!(report["failures"][0]["name"], "late.qasm");
 }

@@ -119,6 +119,7 @@ impl Replica {
             _ if !self.ready => None,
             Request::Best if held.best == saved.best => Some(self.best_answer(true)),
             Request::Notes(cursor) if held.notes == saved.notes => Some(self.notes_page(cursor)?),
+            Request::SavedNotes(cursor) => Some(self.notes_page(cursor)?),
             Request::Best => return self.read_when_saved(token, Promise::Best),
             Request::Notes(cursor) => return self.read_when_saved(token, Promise::Notes(cursor)),
             Request::Merges => return self.begin_merging(token),

@@ -37,7 +37,7 @@ pub async fn export(
         Arc::new(circuit),
         None,
     );
-    let best = client.read_best(group, None).await;
+    let best = client.read_best(group, None).await?;
     let mut next = follower.aim(best.rank);
     while let Some(follow) = next {
         let page = client.follow(group, follow).await?;

@@ -72,7 +72,8 @@ fn digest_json(digest: Digest) -> Value {
     })
 }
 
-/// Prints the best once, or at each `interval`, and never worse than it printed before.
+/// Prints the best once, or at each `interval`, and never worse than it printed before. A watch
+/// goes on while no replica answers.
 pub async fn best(
     client: &Client,
     group: &GroupSpec,
@@ -80,7 +81,13 @@ pub async fn best(
 ) -> anyhow::Result<()> {
     let mut seen = None;
     loop {
-        let best = client.read_best(group, seen).await;
+        let best = match client.read_best(group, seen).await {
+            Err(_) if interval.is_some() => Best {
+                rank: seen,
+                stale: true,
+            },
+            read => read?,
+        };
         seen = best.rank;
         print_best(best)?;
         let Some(interval) = interval else {
