@@ -23,8 +23,8 @@ use self::feed::Feed;
 use self::leases::Leases;
 use self::payoff::Payoff;
 pub use self::payoff::Rate;
-pub(crate) use self::terms::MS_PER_WORKER;
 use self::terms::Terms;
+pub(crate) use self::terms::{MS_PER_WORKER, TRIES_PER_MS, race_tries};
 pub(crate) use self::turnstile::LEAST_WINDOW;
 use self::turnstile::Turnstile;
 use crate::protocol::{FeedCursor, Grant, LeaseAsk, LeaseName, Passage, Progress, Quote};
@@ -186,10 +186,10 @@ impl Steward {
         self.crowd = self.leases.demand(ask, now_ms).max(expected);
         let Extraction {
             extractor,
-            is_from_root,
+            wants_opening,
             ..
         } = self.extraction.as_mut()?;
-        let opening_ms = if *is_from_root { ask.left_ms } else { 0 };
+        let opening_ms = if *wants_opening { ask.left_ms } else { 0 };
         let terms = Terms::new(extractor.gate_count(), self.crowd, spent_s, opening_ms);
         self.leases.settle(&self.arrivals, now_ms, extractor);
         if self.leases.turn_away(ask, terms, extractor, now_ms) {

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use regraft_search::{Memory, Searcher};
+use regraft_search::{Memory, Searcher, repeats};
 
 pub(crate) use self::crew::Crew;
 use self::outbox::{Delivery, Outbox};
@@ -68,6 +68,7 @@ impl Worker {
             venue,
             setting,
             mut grant,
+            race_tries,
         } = leased;
         let Some(tile) = grant.tile.take() else {
             let mut stint = last?;
@@ -87,7 +88,12 @@ impl Worker {
             );
             (memory.clone(), Searcher::new(memory.clone(), seed))
         });
-        Some(Stint::open(searcher, venue, &setting, tile, &grant))
+        let race_tries = race_tries.filter(|_| repeats(&tile.gates.circuit));
+        let mut stint = Stint::open(searcher, venue, &setting, tile, &grant);
+        if let Some(tries) = race_tries {
+            stint.begin_opening(tries);
+        }
+        Some(stint)
     }
 
     /// Searches for the length of the lease. A flood of diffs is published as it comes, so that the
@@ -104,7 +110,12 @@ impl Worker {
             }
             if Instant::now() >= end {
                 // A first pass that is cut short is mostly lost, and the next holder begins it again.
-                if stint.has_had_first_pass() || began.elapsed() >= lease * MAX_FIRST_PASS_LEASES {
+                let stays = if stint.has_had_first_pass() {
+                    stint.is_still_opening()
+                } else {
+                    began.elapsed() < lease * MAX_FIRST_PASS_LEASES
+                };
+                if !stays {
                     return;
                 }
                 end = Instant::now() + OVERTIME.min(lease / 2);

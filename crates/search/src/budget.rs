@@ -14,13 +14,15 @@ pub struct Budget<'a> {
     /// The most tries. Work outside the walks is counted in tries of about the same duration, so
     /// a run with this limit alone gives the same result on any machine.
     pub tries: Option<u64>,
-    /// The most wins to place. Several may become one diff.
+    /// The wins after which no more are looked for. One that has been found still goes to all its
+    /// places, or a circuit that repeats would cease to. Several may become one diff.
     pub credits: u32,
     /// Ends the run promptly once set.
     pub stop: &'a AtomicBool,
 }
 
 /// A budget in use.
+#[derive(Clone, Copy)]
 pub(crate) struct Meter<'a> {
     budget: Budget<'a>,
     began: Instant,

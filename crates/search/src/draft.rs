@@ -59,8 +59,7 @@ impl Draft {
     }
 
     /// Places `rewrite` on the distinct gates `consumed`, and returns the gates that it makes.
-    /// Changes nothing if it does not fit there, breaks the coupling, closes a cycle, or there is
-    /// no credit left.
+    /// Changes nothing if it does not fit there, breaks the coupling or closes a cycle.
     pub fn place(
         &mut self,
         rewrite: &Arc<Rewrite>,
@@ -68,7 +67,7 @@ impl Draft {
         finder: Finder,
         meter: &mut Meter<'_>,
     ) -> Option<Vec<Node>> {
-        (meter.has_credit() && self.keeps_coupling(rewrite, consumed)).then_some(())?;
+        self.keeps_coupling(rewrite, consumed).then_some(())?;
         meter.tries += match finder {
             Finder::Pass => 4 + consumed.len() as u64 / 2,
             Finder::Walk => PLACING_TRIES + consumed.len() as u64,

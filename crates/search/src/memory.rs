@@ -25,7 +25,7 @@ const MAX_NEWS: usize = 256;
 pub struct Memory {
     pub(crate) library: Arc<Library>,
     pub(crate) matcher: Arc<Matcher>,
-    pub(crate) pass_rules: PassRules,
+    pub(crate) pass_rules: Arc<PassRules>,
     pub(crate) index: RwLock<Index>,
     /// Rewrites that are not in the index yet, because it was being read.
     unfiled: Mutex<Vec<Arc<Known>>>,
@@ -43,9 +43,23 @@ struct News {
 impl Memory {
     /// Knows no rewrite yet.
     pub fn new(library: Arc<Library>) -> Self {
+        let (matcher, pass_rules) = (Matcher::new(library.clone()), PassRules::new(&library));
+        Self::of(library, Arc::new(matcher), Arc::new(pass_rules))
+    }
+
+    /// Another for the same library, which knows no rewrite and shares none with this one.
+    pub(crate) fn blank(&self) -> Self {
+        Self::of(
+            self.library.clone(),
+            self.matcher.clone(),
+            self.pass_rules.clone(),
+        )
+    }
+
+    fn of(library: Arc<Library>, matcher: Arc<Matcher>, pass_rules: Arc<PassRules>) -> Self {
         Self {
-            matcher: Arc::new(Matcher::new(library.clone())),
-            pass_rules: PassRules::new(&library),
+            matcher,
+            pass_rules,
             library,
             index: RwLock::default(),
             unfiled: Mutex::default(),

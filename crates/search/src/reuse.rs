@@ -68,7 +68,7 @@ impl Placer<'_, '_> {
     fn place_at_each(&mut self, known: &Known, shape: &Shape, anchors: &[Node]) -> Vec<Node> {
         let mut made = Vec::new();
         for (count, &anchor) in anchors.iter().enumerate() {
-            if !self.meter.has_credit() || (count % 16 == 15 && self.meter.is_late()) {
+            if count % 16 == 15 && self.meter.is_late() {
                 break;
             }
             made.extend(self.place(known, shape, anchor).into_iter().flatten());
@@ -82,7 +82,7 @@ impl Placer<'_, '_> {
         let mut fitting = Fitting::new();
         self.look_up(memory, anchors, &mut fitting);
         while let Some((_, (known, mut anchors))) = fitting.pop_first() {
-            if !self.meter.has_credit() || self.meter.is_late() {
+            if self.meter.is_late() {
                 return;
             }
             self.draft.tile.graph.sort(&mut anchors);

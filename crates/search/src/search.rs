@@ -1,6 +1,7 @@
 //! The search of one tile, from the first pass to long walks.
 
 mod candidates;
+mod race;
 mod walk;
 
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use regraft_diff::graph::Node;
 use regraft_diff::{Placed, Tile};
 
 use self::candidates::Alternative;
+use self::race::Race;
 use crate::budget::{Budget, Meter};
 use crate::draft::Draft;
 use crate::effort::{Effort, SMALL_TILE_GATES};
@@ -74,6 +76,9 @@ pub struct TileSearch {
     /// The tidying under way, if any.
     tidying: Option<Tidying>,
     has_had_first_pass: bool,
+    race: Option<Race>,
+    /// Whether a race has taken time since [`TileSearch::take_has_raced`].
+    has_raced: bool,
     /// The tries that may still go to walks before tidying goes on.
     until_tidying: u64,
     /// How many of the memory's announcements the tile has taken.
@@ -121,20 +126,41 @@ impl Searcher {
         let mut heard = 0;
         self.memory.news(&mut heard);
         TileSearch {
-            tidying: Some(Tidying::default()),
             alternatives,
-            draft,
-            effort,
-            has_had_first_pass: false,
-            until_tidying: 0,
             heard,
-            leads: Vec::new(),
-            tally: Harvest::default(),
+            ..TileSearch::new(draft, effort)
         }
     }
 }
 
 impl TileSearch {
+    fn new(draft: Draft, effort: Effort) -> Self {
+        Self {
+            tidying: Some(Tidying::default()),
+            alternatives: Vec::new(),
+            draft,
+            effort,
+            has_had_first_pass: false,
+            race: None,
+            has_raced: false,
+            until_tidying: 0,
+            heard: 0,
+            leads: Vec::new(),
+            tally: Harvest::default(),
+        }
+    }
+
+    /// Says that the tile is a whole circuit that repeats, and that nobody has searched. Up to about
+    /// `tries` may go to a race between several openings, which shows no gain until it is over.
+    pub fn allow_race(&mut self, tries: u64) {
+        self.race = Race::within(tries, self.draft.cost.gates as usize);
+    }
+
+    /// Whether any of the search since the last call has gone to a race.
+    pub fn take_has_raced(&mut self) -> bool {
+        std::mem::take(&mut self.has_raced)
+    }
+
     /// Searches in private until the budget is spent or nothing is left to try. A later call goes on
     /// from here. Returns the tries that it made.
     pub fn improve(&mut self, searcher: &mut Searcher, budget: Budget<'_>) -> u64 {
@@ -228,9 +254,11 @@ impl<'b> Run<'_, 'b> {
         }
     }
 
-    /// Does the next piece of work: tidying when it is due, or else a walk.
+    /// Does the next piece of work: a race or tidying when one is due, or else a walk.
     fn advance(&mut self) {
-        if self.tile.until_tidying == 0 {
+        if let Some(race) = self.tile.race.take_if(|_| self.tile.has_had_first_pass) {
+            self.tile.race = self.race(race);
+        } else if self.tile.until_tidying == 0 {
             let tidying = self.tile.tidying.take();
             let tidying = tidying.unwrap_or_default();
             self.tile.tidying = self.tidy(tidying);
@@ -269,7 +297,10 @@ impl<'b> Run<'_, 'b> {
             tidying.unpaid_tries += unpaid(&self.meter);
             return Some(tidying);
         }
-        self.tile.has_had_first_pass = true;
+        if !std::mem::replace(&mut self.tile.has_had_first_pass, true) {
+            // A race comes before the sweep, which would let other circuits' wins choose the opening.
+            return Some(tidying);
+        }
         let unswept = tidying
             .unswept
             .get_or_insert_with(|| last_first(&draft.tile.graph));
@@ -281,9 +312,7 @@ impl<'b> Run<'_, 'b> {
         }
         let rest = unswept.len().saturating_sub(SWEEP_GATES);
         self.reusing(|placer| placer.settle(&memory, &unswept[rest..]));
-        if self.meter.has_credit() {
-            unswept.truncate(rest);
-        }
+        unswept.truncate(rest);
         // A sweep that finds little takes turns with walks, so it cannot use up a short lease.
         self.tile.until_tidying = WALKS_A_TIDYING / 2 * unpaid(&self.meter);
         tidying.unpaid_tries += unpaid(&self.meter) / 2;

@@ -6,19 +6,16 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, bail};
 use rayon::prelude::*;
-use regraft_search::{Budget, Memory, Searcher, TileSearch};
+use regraft_search::{Budget, Memory, Searcher, TileSearch, repeats};
 use regraft_store::{Batch, Libraries, Output, Record, Replica, Request, Response, Token};
 
 use super::Session;
 use super::inputs::InputFile;
 use super::outcome::{Finished, Outcome, Subject, failure};
-use crate::Steward;
 use crate::follower::CheckedPage;
 use crate::protocol::{LeaseAsk, Progress, Tally, Work};
 use crate::report::StopReason;
-
-/// The steward's clock is made of tries, at about the rate of one core.
-const TRIES_PER_MS: u64 = 2_000;
+use crate::steward::{Steward, TRIES_PER_MS, race_tries};
 
 pub(super) fn run(session: &Session, inputs: &[InputFile], tries: u64) -> Vec<Outcome> {
     let libraries = Arc::new(Libraries::default());
@@ -72,6 +69,7 @@ struct Bench {
 }
 
 impl Bench {
+    /// The steward's clock is made of tries.
     fn now_ms(&self) -> u64 {
         self.spent / TRIES_PER_MS
     }
@@ -131,7 +129,12 @@ impl Bench {
                 return Ok(StopReason::Interrupted);
             }
             if let Some(tile) = grant.tile {
-                open = Some(searcher.open(tile, ledger.coupling().cloned(), grant.effort));
+                let is_opening = grant.whole && self.spent == 0 && repeats(&tile.gates.circuit);
+                let mut search = searcher.open(tile, ledger.coupling().cloned(), grant.effort);
+                if is_opening {
+                    search.allow_race(race_tries(tries));
+                }
+                open = Some(search);
             }
             let share = Some((grant.lease_ms * TRIES_PER_MS).min(tries - self.spent));
             let budget = Budget {

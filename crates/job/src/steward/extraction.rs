@@ -3,6 +3,7 @@
 use regraft_circuit::Cost;
 use regraft_diff::{Placed, Rank, Selection, Snapshot};
 use regraft_extract::Extractor;
+use regraft_search::repeats;
 use regraft_store::{Origin, Replica, Stop, better};
 
 use crate::report::GainCounts;
@@ -89,8 +90,8 @@ impl Reading {
 /// An extractor and the chain of selections that it has proposed.
 pub(super) struct Extraction {
     pub extractor: Extractor,
-    /// Whether it began with no selection. One that takes over from another is past the opening.
-    pub is_from_root: bool,
+    /// Whether it began on a circuit that repeats. One that takes over from another is past the opening.
+    pub wants_opening: bool,
     /// The last selection.
     pub head: Option<Rank>,
     /// The best. A large change comes in parts, and the first may be a step back.
@@ -121,7 +122,7 @@ impl Extraction {
         Self {
             proposed: extractor.cost(),
             extractor,
-            is_from_root: best.is_none(),
+            wants_opening: best.is_none() && repeats(&circuit),
             head: best,
             record: best,
             saving: false,

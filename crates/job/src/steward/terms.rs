@@ -26,9 +26,8 @@ const FIRST_PASS_MS_PER_GATE: f64 = 0.005;
 /// A circuit that repeats does so only until tiles have cut through its first wins. So it opens with
 /// the largest tiles that there are, for about this long, while other workers wait or go elsewhere.
 const OPENING_MS_PER_GATE: f64 = 0.015;
-/// The most of the time left that an opening may take. One in several tiles is worth less.
-const WHOLE_OPENING_SHARE: f64 = 0.25;
-const PARTED_OPENING_SHARE: f64 = 0.02;
+/// The most of the time left that an opening is granted. Its worker stays longer while it pays.
+const OPENING_SHARE: f64 = 0.5;
 /// Leases grow with the time that each worker has spent here, as walks do.
 const LEASE_SHARE_OF_SPENT: f64 = 0.05;
 /// A lease may publish one diff for each gate of its tile, and this many more.
@@ -36,6 +35,15 @@ const SPARE_CREDITS: usize = 64;
 /// What an extractor spends on its feed each second, for all workers together.
 const FEED_BYTES_PER_S: f64 = 2e6;
 const MAX_FEED_BYTES: f64 = 1e6;
+/// About the pace of one core.
+pub(crate) const TRIES_PER_MS: u64 = 2_000;
+/// A race between openings takes at most one part in this many of a circuit's time.
+const RACE_PART: u64 = 7;
+
+/// The tries that a race may take, out of all that one worker will give a circuit.
+pub(crate) fn race_tries(all_tries: u64) -> u64 {
+    all_tries / RACE_PART
+}
 
 /// The terms of one lease.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -52,17 +60,12 @@ pub(crate) struct Terms {
 
 impl Terms {
     /// The terms for a circuit of `gates` that `workers` share and have given `spent_s` in all.
-    /// An opening gets its share of `left_ms`.
+    /// An opening gets its share of `left_ms`, which is zero if the circuit should have none.
     pub fn new(gates: usize, workers: usize, spent_s: f64, left_ms: u64) -> Self {
         let usual = Self::usual(gates, workers, spent_s);
         let tile_gates = gates.min(MAX_TILE_GATES);
-        let share = if tile_gates == gates {
-            WHOLE_OPENING_SHARE
-        } else {
-            PARTED_OPENING_SHARE
-        };
         let wanted_ms = OPENING_MS_PER_GATE * tile_gates as f64;
-        let lease_ms = wanted_ms.min(share * left_ms as f64);
+        let lease_ms = wanted_ms.min(OPENING_SHARE * left_ms as f64);
         let is_young = spent_s * 1e3 < OPENING_MS_PER_GATE / 2.0 * gates as f64;
         if !is_young || usual.tile_gates >= tile_gates || lease_ms < wanted_ms / 2.0 {
             return usual;
@@ -133,6 +136,7 @@ mod tests {
     fn a_fresh_circuit_opens_whole_if_there_is_time() {
         let tile = |spent_s, left_ms| Terms::new(200_000, 32, spent_s, left_ms).tile_gates;
         assert_eq!(tile(0.0, 60_000), 200_000);
+        assert_eq!(tile(0.0, 3_000), 200_000);
         assert!(tile(0.0, 2_000) < 200_000 / 32);
         assert!(tile(3.0, 57_000) < 200_000 / 32);
     }

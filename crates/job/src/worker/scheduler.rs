@@ -14,7 +14,7 @@ use super::outbox::Delivery;
 use super::venue::{Setting, Venue};
 use crate::protocol::{Answer, Ask, Grant, LeaseAsk, LeaseName};
 use crate::service::ask_steward;
-use crate::steward::Rate;
+use crate::steward::{Rate, TRIES_PER_MS, race_tries};
 
 /// Moving costs a worker its tile, so the other circuit must pay this many times more.
 const INERTIA: f64 = 1.3;
@@ -44,6 +44,8 @@ pub(super) struct Leased {
     pub venue: Arc<Venue>,
     pub setting: Setting,
     pub grant: Box<Grant>,
+    /// What a race between openings may take, if this is the first lease and on the whole circuit.
+    pub race_tries: Option<u64>,
 }
 
 fn size(venue: &Arc<Venue>) -> f64 {
@@ -198,11 +200,13 @@ impl Crew {
         } else {
             (size(venue) / venue.job.gates as f64).min(1.0)
         };
+        let workers = share * (nodes * self.threads) as f64;
+        let left_ms = venue.time_left().as_millis() as u64;
         let ask = Ask::Lease(LeaseAsk {
             worker,
             held: held.map(|held| (held.lease, held.cost)),
-            expected_workers: (share * (nodes * self.threads) as f64).round() as u32,
-            left_ms: venue.time_left().as_millis() as u64,
+            expected_workers: workers.round() as u32,
+            left_ms,
             feed: self.client.cluster().map(|_| venue.state.lock().feed),
         });
         let mut grant = match ask_steward(&self.client, &venue.entry.spec, &ask).await? {
@@ -224,7 +228,12 @@ impl Crew {
                 setting.memory.learn(rewrite);
             }
         }
+        // A steward that takes over numbers its leases anew.
+        let is_first = grant.lease.number == 0 && grant.quote.cost == venue.entry.cost;
+        // In a large batch a circuit has a worker for only a part of the time.
+        let tries = workers.min(1.0) * left_ms as f64 * TRIES_PER_MS as f64;
         Some(Leased {
+            race_tries: (is_first && grant.whole).then(|| race_tries(tries as u64)),
             venue: venue.clone(),
             setting,
             grant,

@@ -15,6 +15,8 @@ use crate::protocol::{Grant, LeaseName, Progress, Work};
 
 /// A search pauses after this many wins, so that a flood of them can be published as it comes.
 const MAX_RUN_WINS: u32 = 16_384;
+/// An opening goes on while each stretch of it removes more than one part in this many of the cost.
+const PAYING_PART: i64 = 100;
 
 pub(super) struct Stint {
     pub venue: Arc<Venue>,
@@ -25,6 +27,8 @@ pub(super) struct Stint {
     /// What the tile costs with the diffs that have been harvested.
     pub cost: Cost,
     credits: u32,
+    /// During an opening, what the tile cost when that was last seen to pay.
+    opening: Option<Cost>,
     /// The processor time since the last harvest, if there has been any search.
     unreported_s: Option<f64>,
 }
@@ -56,6 +60,7 @@ impl Stint {
             lease_ms: grant.lease_ms,
             whole: grant.whole,
             credits: grant.credits,
+            opening: None,
             unreported_s: None,
         }
     }
@@ -71,6 +76,21 @@ impl Stint {
 
     pub fn has_had_first_pass(&self) -> bool {
         self.search.has_had_first_pass()
+    }
+
+    /// Makes this the opening of a circuit that repeats, with up to `race_tries` for a race.
+    pub fn begin_opening(&mut self, race_tries: u64) {
+        self.search.allow_race(race_tries);
+        self.opening = Some(self.cost);
+    }
+
+    /// Whether this is an opening that has raced, or gained well, since the last call.
+    pub fn is_still_opening(&mut self) -> bool {
+        let cost = self.cost - self.search.withheld();
+        let has_raced = self.search.take_has_raced();
+        let pays = |then: &Cost| (*then - cost).two_qubit * PAYING_PART > cost.two_qubit;
+        self.opening = (self.opening.filter(|then| has_raced || pays(then))).and(Some(cost));
+        self.opening.is_some()
     }
 
     /// Whether there has been any search since the last harvest.

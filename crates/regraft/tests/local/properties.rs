@@ -102,3 +102,18 @@ fn many_workers_on_many_tiles_keep_a_circuit_s_meaning() {
     desk.succeed("optimize in --out out --time 8s --threads 8");
     assert_equal_and_cheaper(&desk, "");
 }
+
+#[test]
+fn a_circuit_that_repeats_keeps_its_meaning_through_its_opening() {
+    let desk = Desk::new();
+    let pair = |a| format!("rzz(0.3) q[{a}],q[{0}];\nrxx(0.2) q[{a}],q[{0}];\n", a + 1);
+    let steps = (0..4).map(pair).collect::<String>().repeat(300);
+    let header = "OPENQASM 2.0;\ninclude \"qelib1.inc\";\nqreg q[5];\n";
+    desk.write("in/steps.qasm", &format!("{header}{steps}"));
+    for limit in ["--time 8s --threads 4", "--tries 4M"] {
+        desk.succeed(&format!("optimize in --out out {limit}"));
+        assert_equal_and_cheaper(&desk, "");
+    }
+    desk.succeed("optimize in --out again --tries 4M");
+    assert_eq!(desk.read("out/steps.qasm"), desk.read("again/steps.qasm"));
+}

@@ -54,7 +54,7 @@ impl Run<'_, '_> {
     }
 
     /// Where the latest win fell, or else a gate with a cost that few windows have held.
-    fn anchor(&mut self) -> Option<Node> {
+    pub(super) fn anchor(&mut self) -> Option<Node> {
         let draft = &self.tile.draft;
         let (graph, gate_set) = (&draft.tile.graph, draft.library.gate_set());
         let is_gate = |node: &Node| graph.is_live(*node) && graph.op(*node).kind.is_gate();
