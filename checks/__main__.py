@@ -53,11 +53,12 @@ SCENARIOS: dict[str, Callable[[Trial], None]] = {
     "asleep-two-dead": rest_scenarios.asleep_two_dead,
     "asleep-wiped": rest_scenarios.asleep_wiped,
     "asleep-damaged": rest_scenarios.asleep_damaged,
+    "asleep-running": rest_scenarios.asleep_running,
     "client-stopped": client_scenarios.stopped,
     "client-disk-full": client_scenarios.disk_full,
 }
 # The scenarios of one wave run side by side. This one mostly waits, so it runs beside the others.
-IDLE_WAVE = ["asleep-two-dead", "asleep-wiped", "asleep-damaged"]
+IDLE_WAVE = ["asleep-two-dead", "asleep-wiped", "asleep-damaged", "asleep-running"]
 WAVES = {
     "quick": [["crashes", "partitions"], ["failover", "three-unreachable"]],
     "full": [

@@ -94,6 +94,35 @@ def asleep_damaged(trial: Trial) -> None:
     archive.conclude()
 
 
+def asleep_running(trial: Trial) -> None:
+    """Two running jobs, one without its client, have no worker for long. Then an extractor dies."""
+    cluster = trial.cluster([STORES] * 5 + [SEARCHES] * 4, late=2)
+    kept, orphan = jobs = [
+        Job(cluster.client, name, trial.seed + index, [100_000], QUIET_SECONDS + 50)
+        for index, name in enumerate(("kept", "orphan"))
+    ]
+    for job in jobs:
+        job.start()
+    orphan.kill_client()
+    time.sleep(5)
+    cluster.kill(*cluster.nodes[5:])
+    time.sleep(QUIET_SECONDS)
+    extractor = kept.groups[0].replicas[0]
+    cluster.kill(extractor)
+    for _ in jobs:
+        trial.record.add("join", node=cluster.join())
+    for job in jobs:
+        job.groups[0].watch()
+        job.groups[0].wait_for_new_best()
+    cluster.start(extractor)
+    kept.finish()
+    time.sleep(max(0, orphan.seconds + 2 - orphan.elapsed()))
+    for job in jobs:
+        job.groups[0].settle()
+        with trial.window("long after the job", cluster.nodes):
+            job.fetch()
+
+
 def many_restarted(trial: Trial) -> None:
     """Nodes that start with more circuits than they keep awake, and must repair each other."""
     archive = Archive(trial, MANY)
