@@ -39,6 +39,10 @@ class Job:
         if small:
             self._add_small(seed)
 
+    def add(self, file: str, text: str) -> None:
+        (self.inputs / file).write_text(text)
+        self.names.append(file)
+
     def _add_small(self, seed: int) -> None:
         self._generate(SMALL, "--gates", 1000, "--qubits", 8, "--seed", seed)
         self.names.append(SMALL)

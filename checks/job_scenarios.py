@@ -171,14 +171,15 @@ def two_dead(trial: Trial) -> None:
 
 
 def opener_lost(trial: Trial) -> None:
-    """The worker that opens a fresh circuit is killed or paused. Compared as in `two_dead`."""
+    """The worker that opens a repeating circuit is killed or paused. Compared as in `two_dead`."""
     names = ("undisturbed", "opener killed", "opener paused")
     roles = [STORES] * 5 + [SEARCHES] * 4
     clusters = [trial.cluster(roles, name.replace(" ", "-")) for name in names]
     pairs = zip(clusters, names, strict=True)
-    jobs = [
-        Job(cluster.client, name, trial.seed, [200_000], 45, small=False) for cluster, name in pairs
-    ]
+    jobs = [Job(cluster.client, name, trial.seed, [], 45, small=False) for cluster, name in pairs]
+    circuit = _trotter_steps(trial)
+    for job in jobs:
+        job.add("c0.qasm", circuit)
     time.sleep(5)  # Lets the nodes finish the work of starting.
     with ThreadPoolExecutor(2 * len(jobs)) as pool:
         harms = [
@@ -189,6 +190,14 @@ def opener_lost(trial: Trial) -> None:
     for harm in harms:
         harm.result()
     _compare(trial, clusters, jobs)
+
+
+def _trotter_steps(trial: Trial) -> str:
+    """200,000 gates once lowered. Only a circuit that repeats has an opener."""
+    zz, xx = (trial.chance.randint(100, 900) / 1000 for _ in range(2))
+    pairs = (f"q[{a}],q[{a + 1}]" for a in range(50))
+    step = "".join(f"rzz({zz}) {pair};\nrxx({xx}) {pair};\n" for pair in pairs)
+    return 'OPENQASM 2.0;\ninclude "qelib1.inc";\nqreg q[51];\n' + step * 400
 
 
 def _harm_opener(trial: Trial, cluster: Cluster, job: Job, harm: Callable[[str], None]) -> None:
