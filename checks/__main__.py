@@ -36,6 +36,7 @@ SCENARIOS: dict[str, Callable[[Trial], None]] = {
     "three-unreachable": job_scenarios.three_unreachable,
     "unreachable-late": job_scenarios.unreachable_late,
     "orphan-early": job_scenarios.orphan_early,
+    "orphan-midway": job_scenarios.orphan_midway,
     "orphan-unreachable": job_scenarios.orphan_unreachable,
     "three-dead": job_scenarios.three_dead,
     "client-cut-off": job_scenarios.client_cut_off,
@@ -64,7 +65,7 @@ WAVES = {
     "full": [
         ["crashes", "partitions", "workers-cut-off"],
         ["storm", "failover", "three-unreachable", "unreachable-late"],
-        ["orphan-unreachable", "three-dead", "client-cut-off", "strangers"],
+        ["orphan-unreachable", "three-dead", "client-cut-off", "strangers", "orphan-midway"],
         ["batches", "churn", "orphan-early", "disks-full"],
         ["two-dead"],
         ["opener-lost"],

@@ -97,6 +97,24 @@ def orphan_early(trial: Trial) -> None:
     job.fetch()
 
 
+def orphan_midway(trial: Trial) -> None:
+    """Clients are killed while they send their inputs. What did arrive must be searched."""
+    cluster = trial.cluster([STORES] * 5 + [SEARCHES] * 3)
+    delays = (0, 0.005, 0.01, 0.02, 0.04, 0.08)
+    jobs = [Job(cluster.client, f"after {s} s", trial.seed, [3_000] * 8, 40) for s in delays]
+    for job, seconds in zip(jobs, delays, strict=True):
+        job.launch()
+        trial.record.wait("the job has an ID", job.id, poll_seconds=0.001)
+        time.sleep(seconds)
+        job.kill_client()
+        trial.record.add("cut short", job=job.name)
+    time.sleep(jobs[-1].seconds)
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(Job.fetch, jobs))
+    for job in jobs:
+        trial.record.add("served", job=job.name, command="fetch")
+
+
 def orphan_unreachable(trial: Trial) -> None:
     """The client is killed, and `fetch` finds three of a circuit's replicas silent, then dead.
 

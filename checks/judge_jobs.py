@@ -144,7 +144,7 @@ def a_new_node_works(record: Evidence) -> Iterator[Finding]:
 
 def every_batch_is_served(record: Evidence) -> Iterator[Finding]:
     for served in record("served") if record.timed else ():
-        report = _report(record, served["job"])
+        report = _report(record, served["job"], served["command"])
         yield f"{served['job']}: removed {_removed(report)}"
         for circuit in report["circuits"]:
             if circuit["after"]["two_qubit"] >= circuit["before"]["two_qubit"]:
@@ -181,8 +181,8 @@ def figures(record: Evidence) -> Iterator[Finding]:
     return (figure["what"] for figure in record("figure"))
 
 
-def _report(record: Evidence, job: str) -> Json:
-    report: Json = record("result", job=job, command="optimize")[0]["report"]
+def _report(record: Evidence, job: str, command: str = "optimize") -> Json:
+    report: Json = record("result", job=job, command=command)[0]["report"]
     return report
 
 

@@ -43,14 +43,14 @@ class Record:
             self._file.write(line + "\n")
             self._file.flush()
 
-    def wait(self, what: str, happened: Callable[[], object]) -> None:
+    def wait(self, what: str, happened: Callable[[], object], poll_seconds: float = 0.1) -> None:
         """Polls until something happens, and records how long that took."""
         start = self.now()
         while not happened():
             if self.now() - start > PATIENCE_SECONDS:
                 self.add("wait", start, what=what, happened=False)
                 raise GaveUpError(what)
-            time.sleep(0.1)
+            time.sleep(poll_seconds)
         self.add("wait", start, what=what, happened=True)
 
     def close(self) -> None:

@@ -27,7 +27,7 @@ def batches(trial: Trial) -> None:
         list(pool.map(Job.start, (first, twin, other)))
     for job in (first, twin, other):
         job.finish()
-        trial.record.add("served", job=job.name)
+        trial.record.add("served", job=job.name, command="optimize")
     first.delete()
     time.sleep(5)  # Lets the nodes remove its folders.
     trial.record.add("deletion", id=first.id())

@@ -88,7 +88,7 @@ def job_events() -> list[Json]:
         event("join", 20, "join", node="w"),
         event("cut short", 1, job="orphan"),
         result("orphan", 5) | {"code": 1, "inputs": ["x", "y"]},
-        event("served", 50, job="long"),
+        event("served", 50, job="long", command="optimize"),
         event("stranger", 20, "stranger", what="fetch", keys="no", served=False, got="refused"),
         event("secrets", 21, "secrets", words=["x.qasm"], before=["x"], after=["x"]),
         event("wait", 20, "wait", what="it", happened=True),
