@@ -1,12 +1,14 @@
 //! The live graph of one selection, and the check of each change to it.
 
 mod graph;
+mod sketch;
 
 use hashbrown::HashMap;
 use regraft_circuit::{Circuit, Cost};
 use regraft_diff::{DiffId, Selection, SelectionId, Snapshot};
 
 use self::graph::{Exchange, LiveGraph};
+pub use self::sketch::Sketch;
 use crate::error::{CheckError, Invalid};
 use crate::ledger::{DiffIx, Ledger};
 use crate::shelf::Shelf;
@@ -231,6 +233,13 @@ impl Chosen {
 
     /// The graph to build on: every live gate and placeholder, with its ID.
     pub fn snapshot<S: Shelf>(&self, ledger: &Ledger<S>) -> Result<Snapshot, CheckError> {
-        self.graph.snapshot(ledger)
+        let mut sketch = self.sketch(ledger);
+        sketch.name(ledger, usize::MAX)?;
+        Ok(sketch.finish())
+    }
+
+    /// The part of [`Chosen::snapshot`] that reads no history.
+    pub fn sketch<S: Shelf>(&self, ledger: &Ledger<S>) -> Sketch {
+        self.graph.sketch(ledger)
     }
 }

@@ -25,7 +25,7 @@ mod shelf;
 mod slots;
 
 pub use checker::{CheckedRewrite, Checker};
-pub use chosen::Chosen;
+pub use chosen::{Chosen, Sketch};
 pub use error::{CheckError, Difference, Invalid, Mismatch};
 pub use ledger::{Added, Boundary, DiffIx, EdgeId, Ledger, PREFETCH_DIFFS, RewriteIx};
 pub use proof::{

@@ -90,7 +90,9 @@ fn serve(requests: impl IntoIterator<Item = Request>) -> Vec<Response> {
     let mut replica = Replica::in_memory(GROUP.0, LIBRARIES.clone());
     let mut responses =
         answers(&mut replica, root_requests().chain(requests)).expect("no request stops a replica");
-    replica.snapshot().expect("the best can be read");
+    let mut sketch = replica.sketch().expect("the best can be read");
+    let sketch = sketch.as_mut().expect("the root is saved");
+    (replica.name_gates(sketch, usize::MAX)).expect("its gates have IDs");
     responses.split_off(GROUP.1.len())
 }
 

@@ -20,4 +20,4 @@ mod worker;
 pub use client::{CouplingChoice, Limit, Options, Place, Standing, fetch, optimize};
 pub use follower::Follower;
 pub use service::serve;
-pub use steward::{News, Rate, Reading, Steward};
+pub use steward::{Lender, News, Rate, Reading, Steward};

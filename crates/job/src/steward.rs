@@ -7,6 +7,7 @@ mod arrivals;
 mod extraction;
 mod feed;
 mod leases;
+mod news;
 mod payoff;
 mod terms;
 mod turnstile;
@@ -18,9 +19,9 @@ use regraft_store::{Batch, Record};
 
 use self::arrivals::Arrivals;
 use self::extraction::Extraction;
-pub use self::extraction::{News, Reading};
 use self::feed::Feed;
 use self::leases::Leases;
+pub use self::news::{Lender, News, Reading};
 use self::payoff::Payoff;
 pub use self::payoff::Rate;
 use self::terms::Terms;

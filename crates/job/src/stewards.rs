@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use regraft_diff::{Selection, SelectionId};
 use regraft_node::{Error, GroupHandle, GroupStatus};
-use regraft_store::{Batch, GroupId, Record, Wire};
+use regraft_store::{Batch, GroupId, Record, Replica, Stop, Wire};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
@@ -16,7 +16,7 @@ use tokio::time::sleep;
 
 use crate::protocol::{Answer, Ask, Quote, Tally};
 use crate::service::AFTER_PANIC;
-use crate::steward::Steward;
+use crate::steward::{Lender, Steward};
 
 /// Requests beyond this many wait in their connections.
 const MAX_QUEUED_ASKS: usize = 4_096;
@@ -29,6 +29,8 @@ const VIGIL: Duration = Duration::from_secs(10);
 const MAX_NEWS_ROUNDS: usize = 4;
 /// How long a steward with nothing to do keeps its thread.
 const LINGER: Duration = Duration::from_secs(30);
+/// How long a steward with much to read holds up its replica at a time.
+const LOAN: Duration = Duration::from_millis(25);
 const RETRY: Duration = Duration::from_millis(200);
 
 type Call = (Ask, oneshot::Sender<Vec<u8>>);
@@ -100,6 +102,28 @@ impl Stewards {
             answer.await.ok()
         };
         answer.await.unwrap_or_else(|| Answer::Elsewhere.to_bytes())
+    }
+}
+
+impl Lender for GroupHandle {
+    type Error = Error;
+
+    fn lend<T>(
+        &mut self,
+        mut step: impl FnMut(&mut Replica) -> Result<Option<T>, Stop>,
+    ) -> Result<T, Error> {
+        loop {
+            let loan = self.with(|replica| {
+                let began = Instant::now();
+                replica.lend(|replica| {
+                    let result = step(replica)?;
+                    Ok((result.is_some() || began.elapsed() >= LOAN).then_some(result))
+                })
+            });
+            if let Some(result) = loan? {
+                return Ok(result);
+            }
+        }
     }
 }
 
@@ -235,8 +259,7 @@ impl StewardHost {
             if self.read_version == version && self.steward.is_working() {
                 break;
             }
-            let reading = self.steward.reading(wanted);
-            let news = self.group.with(|replica| reading.news(replica))?;
+            let news = self.steward.reading(wanted).news(&mut self.group)?;
             let more = news.as_ref().is_some_and(|news| news.more);
             if let Some(news) = news {
                 self.steward.absorb(news, self.now_ms());

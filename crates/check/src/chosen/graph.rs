@@ -1,8 +1,8 @@
 //! The live gates of a set of diffs, and the exchange of one side of a diff for the other.
 
 use regraft_circuit::{Circuit, Cost, Gate, Kind, NO_WIRE};
-use regraft_diff::{GateId, Snapshot};
 
+use super::Sketch;
 use crate::error::CheckError;
 use crate::ledger::{DiffIx, GateIx, Ledger, OpIx, OpTable};
 use crate::network::{Port, Slot};
@@ -189,23 +189,15 @@ impl LiveGraph {
         self.list(ledger, |_, kind| kind != Kind::PLACEHOLDER)
     }
 
-    pub fn snapshot<S: Shelf>(&self, ledger: &Ledger<S>) -> Result<Snapshot, CheckError> {
+    pub fn sketch<S: Shelf>(&self, ledger: &Ledger<S>) -> Sketch {
         let (mut positions, mut count) = (vec![0; self.network.slots()], 0_u32);
         let circuit = self.list(ledger, |slot, _| {
             positions[slot as usize] = count;
             count += 1;
             true
         });
-        let mut ids = vec![GateId::default(); circuit.gates.len()];
-        let (mut maker, mut diff) = (DiffIx::ROOT, ledger.root_id());
-        // In this order the shelf is read from front to back.
-        for (gate, slot) in self.slots.iter() {
-            if gate.diff != maker {
-                (maker, diff) = (gate.diff, ledger.id(gate.diff)?);
-            }
-            let index = gate.index;
-            ids[positions[slot as usize] as usize] = GateId { diff, index };
-        }
-        Ok(Snapshot { circuit, ids })
+        let gates = self.slots.iter();
+        let gates = gates.map(|(gate, slot)| (gate, positions[slot as usize]));
+        Sketch::new(circuit, gates.collect())
     }
 }

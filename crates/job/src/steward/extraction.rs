@@ -1,91 +1,18 @@
-//! Keeps an extractor in step with a replica, and turns its progress into selections.
+//! Turns an extractor's progress into selections.
 
 use regraft_circuit::Cost;
-use regraft_diff::{Placed, Rank, Selection, Snapshot};
+use regraft_diff::{Rank, Selection};
 use regraft_extract::Extractor;
 use regraft_search::repeats;
-use regraft_store::{Origin, Replica, Stop, better};
+use regraft_store::{Origin, better};
 
+use super::news::Start;
 use crate::report::GainCounts;
 
-/// The most diffs taken from the replica at once, so that it is never held up for long.
-const MAX_NEWS_DIFFS: usize = 8_192;
-/// The most unchosen diffs that a new extractor weighs again.
-const MAX_UNCHOSEN_DIFFS: usize = 200_000;
 const MIN_SELECTION_GAP_MS: u64 = 20;
 /// A replica may have to search the whole graph for cycles before it accepts a selection, so large
 /// graphs get fewer.
 const GATES_PER_SELECTION_GAP_MS: usize = 8_000;
-
-/// How much of a replica's contents a steward has taken in.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Reading {
-    /// How many saved diffs.
-    pub(super) diffs: u32,
-    /// The best selection that the steward's extractor began with or has made, if it has one.
-    pub(super) record: Option<Option<Rank>>,
-    /// Whether an extractor is wanted even if no diff is new.
-    pub(super) wanted: bool,
-}
-
-/// What a replica has that a steward does not.
-pub struct News {
-    /// Where to start from, if the steward has no extractor or another's selection is better.
-    pub(super) start: Option<Start>,
-    pub(super) diffs: Vec<Placed>,
-    /// How many saved diffs the steward has been told of, with these.
-    pub(super) read: u32,
-    /// Whether the replica has more.
-    pub more: bool,
-}
-
-pub(super) struct Start {
-    origin: Origin,
-    /// The best selection and its graph, or `None` for the bare root.
-    best: Option<(Rank, Snapshot)>,
-}
-
-impl Reading {
-    /// What is new in `replica`, if anything is.
-    pub fn news(self, replica: &mut Replica) -> Result<Option<News>, Stop> {
-        let Some(origin) = replica.origin().filter(|_| replica.is_ready()) else {
-            return Ok(None);
-        };
-        let (best, saved) = (replica.best(), replica.saved_diffs());
-        let overtaken = self
-            .record
-            .is_some_and(|record| better(record, best) != record);
-        if overtaken || (self.record.is_none() && (self.wanted || saved > self.diffs)) {
-            let origin = origin.clone();
-            let snapshot = best.map(|_| replica.snapshot()).transpose()?.flatten();
-            let start = Some(Start {
-                origin,
-                best: best.zip(snapshot),
-            });
-            // After a rest with nothing new, every unchosen diff has been weighed already.
-            let is_weighed = !overtaken && saved == self.diffs;
-            let diffs = if is_weighed {
-                Vec::new()
-            } else {
-                replica.unchosen(MAX_UNCHOSEN_DIFFS)?
-            };
-            return Ok(Some(News {
-                start,
-                diffs,
-                read: saved,
-                more: false,
-            }));
-        }
-        let diffs = replica.diffs(self.diffs, MAX_NEWS_DIFFS)?;
-        let read = self.diffs + diffs.len() as u32;
-        Ok((read > self.diffs).then_some(News {
-            start: None,
-            diffs,
-            read,
-            more: read < saved,
-        }))
-    }
-}
 
 /// An extractor and the chain of selections that it has proposed.
 pub(super) struct Extraction {

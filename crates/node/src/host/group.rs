@@ -120,7 +120,7 @@ impl GroupHandle {
             let _ = self.inbox().push(Input::Woken);
         }
         let outcome = replica.wake().and_then(|()| read(replica));
-        drop(guard);
+        MutexGuard::unlock_fair(guard);
         outcome.map_err(|stop| {
             self.0.host.fail(self.id(), &stop);
             Error::Deleted

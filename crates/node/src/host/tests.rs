@@ -89,7 +89,7 @@ async fn idle_groups_let_go_of_their_threads_and_serve_again() {
     let is_dormant = |host: &Host, spec: &GroupSpec| host.group(spec.id).unwrap().is_dormant();
     until(|| specs.iter().all(|spec| is_dormant(&host, spec))).await;
     let group = host.group(specs[0].id).unwrap();
-    assert_eq!(group.with(|at| at.diffs(0, 1_000)).unwrap().len(), 100);
+    assert_eq!(group.with(|at| at.diffs(0..1_000)).unwrap().len(), 100);
     until(|| is_dormant(&host, &specs[0])).await;
 
     let copy = tempfile::tempdir().unwrap();

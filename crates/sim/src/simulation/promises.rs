@@ -86,7 +86,7 @@ fn ask(replica: &mut Replica, request: Request) -> Result<Response> {
 /// Which of the records that clients know to be saved a replica shows, in the history's order.
 fn shown(replica: &mut Replica, history: &History) -> Result<Vec<bool>> {
     let diffs: BTreeSet<DiffId> = replica
-        .diffs(0, usize::MAX)?
+        .diffs(0..replica.saved_diffs())?
         .iter()
         .map(|placed| placed.id)
         .collect();
@@ -194,7 +194,7 @@ impl World {
             self.tally.merge_results = merges.edges.len() as u64;
             self.tally.digest = merges.digest.diff_sum ^ merges.digest.selection_sum;
             let contents: BTreeSet<DiffId> = replica
-                .diffs(0, usize::MAX)?
+                .diffs(0..replica.saved_diffs())?
                 .iter()
                 .map(|at| at.id)
                 .collect();

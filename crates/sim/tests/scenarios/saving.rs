@@ -1,14 +1,23 @@
 //! Saving, waiting, push-back and reading.
 
 use fastrand::Rng;
-use regraft_diff::{Placed, Selection};
+use regraft_diff::{Placed, Selection, Snapshot};
 use regraft_sim::simulation::Workload;
 use regraft_store::{
-    Batch, BestAnswer, Follow, Limits, MAX_BLOB_BYTES, Record, RecordId, Refusal, Request,
+    Batch, BestAnswer, Follow, Limits, MAX_BLOB_BYTES, Record, RecordId, Refusal, Replica, Request,
     Response, Seat,
 };
 
 use crate::{Group, five, load};
+
+/// The best graph, named `diffs` makers at a time.
+fn snapshot(replica: &mut Replica, diffs: usize) -> Snapshot {
+    let mut sketch = replica.sketch().unwrap().unwrap();
+    while !sketch.is_named() {
+        replica.name_gates(&mut sketch, diffs).unwrap();
+    }
+    sketch.finish()
+}
 
 fn batch(diffs: &[Placed]) -> Batch {
     Batch::of_diffs(diffs, |_| false).remove(0)
@@ -283,9 +292,9 @@ fn a_group_that_has_rested_goes_on_from_its_best() {
     group.save(0, batch(&diffs)).unwrap();
     let first = select(&workload, None, &diffs[..20]);
     group.save(0, Record::from(first.clone()).into()).unwrap();
-    let graph = group.replica(1).snapshot().unwrap();
+    let graph = snapshot(group.replica(1), usize::MAX);
     group.wait(2_000);
-    assert_eq!(group.replica(1).snapshot().unwrap(), graph);
+    assert_eq!(snapshot(group.replica(1), 3), graph);
     assert_eq!(group.replica(1).unchosen(100).unwrap().len(), 10);
     group
         .save(

@@ -1,8 +1,8 @@
 //! What a replica shows. All of it is cut off at the saved mark.
 
-use regraft_check::{CheckError, DiffIx};
+use regraft_check::{CheckError, DiffIx, Sketch};
 use regraft_circuit::Cost;
-use regraft_diff::{DiffId, Placed, Rank, Snapshot};
+use regraft_diff::{DiffId, Placed, Rank};
 use serde_bytes::ByteBuf;
 
 use super::saving::Promise;
@@ -37,13 +37,13 @@ impl Replica {
         self.saved.diffs()
     }
 
-    /// At most `limit` saved diffs from number `from` on.
-    pub fn diffs(&self, from: u32, limit: usize) -> Result<Vec<Placed>, Stop> {
+    /// The saved diffs among those with these `numbers`.
+    pub fn diffs(&self, numbers: impl Iterator<Item = u32>) -> Result<Vec<Placed>, Stop> {
         let Some(rooted) = self.rooted() else {
             return Ok(Vec::new());
         };
-        let numbers = (from..self.saved.diffs()).take(limit);
         numbers
+            .filter(|&number| number < self.saved.diffs())
             .map(|number| Ok(rooted.ledger.placed(DiffIx(number))?))
             .collect()
     }
@@ -61,7 +61,7 @@ impl Replica {
     }
 
     /// The graph of [`Replica::best`], once the root is saved.
-    pub fn snapshot(&mut self) -> Result<Option<Snapshot>, Stop> {
+    pub fn sketch(&mut self) -> Result<Option<Sketch>, Stop> {
         let best = self.best();
         let Some(Rooted {
             ledger, selections, ..
@@ -69,11 +69,18 @@ impl Replica {
         else {
             return Ok(None);
         };
-        Ok(Some(selections.chosen(ledger, best)?.snapshot(ledger)?))
+        Ok(Some(selections.chosen(ledger, best)?.sketch(ledger)))
     }
 
-    /// The latest saved diffs, at most `limit`, that [`Replica::best`] does not hold, parents first.
-    pub fn unchosen(&mut self, limit: usize) -> Result<Vec<Placed>, Stop> {
+    /// Does [`Sketch::name`] for a sketch that this replica has made.
+    pub fn name_gates(&self, sketch: &mut Sketch, diffs: usize) -> Result<(), Stop> {
+        let rooted = self.rooted().expect("a sketch is of a saved root");
+        Ok(sketch.name(&rooted.ledger, diffs)?)
+    }
+
+    /// The numbers of the latest saved diffs, at most `limit`, that [`Replica::best`] does not hold,
+    /// parents first.
+    pub fn unchosen(&mut self, limit: usize) -> Result<Vec<u32>, Stop> {
         let saved = self.saved;
         let Some(Rooted {
             ledger, selections, ..
@@ -83,16 +90,13 @@ impl Replica {
         };
         let chosen = saved.best.map(|best| selections.chosen(ledger, Some(best)));
         let chosen = chosen.transpose()?;
-        let latest = (0..saved.diffs()).rev().map(DiffIx);
-        let picked: Vec<DiffIx> = latest
-            .filter(|&diff| chosen.is_none_or(|chosen| !chosen.contains(diff)))
+        let mut picked: Vec<u32> = (0..saved.diffs())
+            .rev()
+            .filter(|&number| chosen.is_none_or(|chosen| !chosen.contains(DiffIx(number))))
             .take(limit)
             .collect();
-        picked
-            .into_iter()
-            .rev()
-            .map(|diff| Ok(ledger.placed(diff)?))
-            .collect()
+        picked.reverse();
+        Ok(picked)
     }
 
     fn rooted(&self) -> Option<&Rooted> {

@@ -1,0 +1,144 @@
+//! Reads what a steward lacks from its replica, a little at a time, since saving waits meanwhile.
+
+use regraft_check::Sketch;
+use regraft_diff::{Placed, Rank, Snapshot};
+use regraft_store::{Origin, Replica, Stop, better};
+
+/// The most diffs taken from the replica at once.
+const MAX_NEWS_DIFFS: usize = 8_192;
+/// Likewise for old diffs, each of which may cost a read from the disk.
+const MAX_OLD_DIFFS: usize = 256;
+/// The most unchosen diffs that a new extractor weighs again.
+const MAX_UNCHOSEN_DIFFS: usize = 200_000;
+
+/// Whatever owns a replica, and can let a steward read it.
+pub trait Lender {
+    /// Why it could not.
+    type Error;
+
+    /// Repeats `step` until it gives a result. The replica may go on between two steps.
+    fn lend<T>(
+        &mut self,
+        step: impl FnMut(&mut Replica) -> Result<Option<T>, Stop>,
+    ) -> Result<T, Self::Error>;
+}
+
+impl Lender for Replica {
+    type Error = Stop;
+
+    fn lend<T>(
+        &mut self,
+        mut step: impl FnMut(&mut Replica) -> Result<Option<T>, Stop>,
+    ) -> Result<T, Stop> {
+        loop {
+            if let Some(result) = step(self)? {
+                return Ok(result);
+            }
+        }
+    }
+}
+
+/// How much of a replica's contents a steward has taken in.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Reading {
+    /// How many saved diffs.
+    pub(super) diffs: u32,
+    /// The best selection that the steward's extractor began with or has made, if it has one.
+    pub(super) record: Option<Option<Rank>>,
+    /// Whether an extractor is wanted even if no diff is new.
+    pub(super) wanted: bool,
+}
+
+/// What a replica has that a steward does not.
+pub struct News {
+    /// Where to start from, if the steward has no extractor or another's selection is better.
+    pub(super) start: Option<Start>,
+    pub(super) diffs: Vec<Placed>,
+    /// How many saved diffs the steward has been told of, with these.
+    pub(super) read: u32,
+    /// Whether the replica has more.
+    pub more: bool,
+}
+
+pub(super) struct Start {
+    pub origin: Origin,
+    /// The best selection and its graph, or `None` for the bare root.
+    pub best: Option<(Rank, Snapshot)>,
+}
+
+/// What one short look at a replica finds.
+enum Look {
+    Update(Option<News>),
+    /// A start, of which much is still on disk.
+    Restart {
+        origin: Origin,
+        best: Option<(Rank, Sketch)>,
+        unchosen: Vec<u32>,
+        saved: u32,
+    },
+}
+
+impl Reading {
+    /// What is new in the replica, if anything is.
+    pub fn news<L: Lender>(self, lender: &mut L) -> Result<Option<News>, L::Error> {
+        let (origin, mut best, unchosen, saved) =
+            match lender.lend(|replica| self.look(replica).map(Some))? {
+                Look::Update(news) => return Ok(news),
+                Look::Restart {
+                    origin,
+                    best,
+                    unchosen,
+                    saved,
+                } => (origin, best, unchosen, saved),
+            };
+        let (mut parts, mut diffs) = (unchosen.chunks(MAX_OLD_DIFFS), Vec::new());
+        lender.lend(|replica| {
+            if let Some((_, sketch)) = best.as_mut().filter(|(_, sketch)| !sketch.is_named()) {
+                replica.name_gates(sketch, MAX_OLD_DIFFS)?;
+            } else if let Some(numbers) = parts.next() {
+                diffs.extend(replica.diffs(numbers.iter().copied())?);
+            } else {
+                return Ok(Some(()));
+            }
+            Ok(None)
+        })?;
+        let best = best.map(|(rank, sketch)| (rank, sketch.finish()));
+        Ok(Some(News {
+            start: Some(Start { origin, best }),
+            diffs,
+            read: saved,
+            more: false,
+        }))
+    }
+
+    fn look(self, replica: &mut Replica) -> Result<Look, Stop> {
+        let Some(origin) = replica.origin().filter(|_| replica.is_ready()) else {
+            return Ok(Look::Update(None));
+        };
+        let (best, saved) = (replica.best(), replica.saved_diffs());
+        let overtaken = self
+            .record
+            .is_some_and(|record| better(record, best) != record);
+        if overtaken || (self.record.is_none() && (self.wanted || saved > self.diffs)) {
+            // After a rest with nothing new, every unchosen diff has been weighed already.
+            let is_weighed = !overtaken && saved == self.diffs;
+            return Ok(Look::Restart {
+                origin: origin.clone(),
+                best: best.zip(best.map(|_| replica.sketch()).transpose()?.flatten()),
+                unchosen: match is_weighed {
+                    true => Vec::new(),
+                    false => replica.unchosen(MAX_UNCHOSEN_DIFFS)?,
+                },
+                saved,
+            });
+        }
+        let diffs = replica.diffs((self.diffs..saved).take(MAX_NEWS_DIFFS))?;
+        let read = self.diffs + diffs.len() as u32;
+        Ok(Look::Update((read > self.diffs).then_some(News {
+            start: None,
+            diffs,
+            read,
+            more: read < saved,
+        })))
+    }
+}
