@@ -1,17 +1,24 @@
 //! The linear first pass, written out as steps of the library in use.
 //!
 //! Swaps are taken out first, while they are whole. Then gates are carried back until they merge or
-//! cancel; rows of Toffolis are stacked, while those are whole; rotations on equal parities are merged, the near ones before those with long proofs; and
-//! gates are carried again, since a rotation that has left often stood between two gates that
-//! cancel. Last, fans of xors are joined, and xors are shared between wires.
+//! cancel; rows of Toffolis are stacked, while those are whole; rotations on equal parities are
+//! merged, the near ones before those with long proofs; and gates are carried again, since a rotation
+//! that has left often stood between two gates that cancel. Sparse layers of commuting phases are
+//! braided, which makes swaps to take out, and dense ones are rebuilt as webs. Last, fans of xors are
+//! joined, and xors are shared between wires.
 
+mod braid;
 mod carry;
 mod fan;
 mod gadget;
+mod lanes;
 mod parity;
+mod pieces;
 mod rules;
+mod runs;
 mod share;
 mod stack;
+mod web;
 
 use std::hash::BuildHasher;
 
@@ -20,11 +27,14 @@ use regraft_diff::graph::{Node, Port};
 use regraft_diff::{Step, fold_steps};
 use rustc_hash::FxBuildHasher;
 
+use self::braid::Braids;
 use self::fan::Fans;
 use self::parity::Parities;
 pub(crate) use self::rules::PassRules;
+use self::runs::Runs;
 use self::share::Shares;
 use self::stack::Stacks;
+use self::web::Webs;
 use crate::backlog::Finder;
 use crate::instances::Instance;
 use crate::order::last_first;
@@ -44,6 +54,9 @@ enum Stage {
     Stacks(Box<Stacks>),
     Parities(Parities),
     CarryAgain,
+    Runs(Runs),
+    Braids(Braids),
+    Webs(Webs),
     Fans(Fans),
     Shares(Shares),
     Done,
@@ -70,6 +83,8 @@ pub(crate) struct FirstPass {
     /// The gates that the stage has yet to take, last first. A win consumes only gates before the
     /// one taken, so these stay in place.
     waiting: Vec<Node>,
+    /// Whether the swaps to take out are those of braids, after which the runs are read again.
+    has_braided: bool,
 }
 
 impl FirstPass {
@@ -91,13 +106,25 @@ impl FirstPass {
             Stage::Unswap(pass) => pass.advance(rules, placer.draft, placer.meter),
             _ => Unswap::plan(rules, placer.draft, placer.meter),
         });
-        self.stage = pass.map_or(Stage::Carry, |pass| Stage::Unswap(Box::new(pass)));
-        if matches!(self.stage, Stage::Carry) {
-            self.waiting = last_first(&placer.draft.tile.graph);
+        let next = match pass {
+            Some(pass) => Stage::Unswap(Box::new(pass)),
+            None if self.has_braided => Stage::Runs(Runs::default()),
+            None => Stage::Carry,
+        };
+        self.enter(next, placer);
+    }
+
+    fn enter(&mut self, stage: Stage, placer: &Placer<'_, '_>) {
+        match stage {
+            Stage::Braids(_) => self.has_braided = true,
+            Stage::Start | Stage::Unswap(_) | Stage::Webs(_) | Stage::Done => {}
+            _ => self.waiting = last_first(&placer.draft.tile.graph),
         }
+        self.stage = stage;
     }
 
     fn take_gates(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>) {
+        placer.meter.tries += 1 + self.waiting.len().min(BATCH_GATES) as u64 / 16;
         for _ in 0..BATCH_GATES {
             let Some(node) = self.waiting.pop_if(|_| placer.meter.has_credit()) else {
                 break;
@@ -106,7 +133,6 @@ impl FirstPass {
                 self.take_gate(rules, node, placer);
             }
         }
-        placer.meter.tries += BATCH_GATES as u64 / 16;
         if self.waiting.is_empty() && self.is_stage_over(rules, placer) {
             self.next_stage(rules, placer);
         }
@@ -117,6 +143,11 @@ impl FirstPass {
             Stage::Fans(fans) => self.waiting.extend(fans.join(rules, placer, node)),
             Stage::Shares(shares) => shares.read(rules, placer, node),
             Stage::Stacks(stacks) => stacks.read(rules, &placer.draft.tile, node),
+            Stage::Runs(runs) => {
+                if let Some(reader) = rules.reader(&placer.draft.tile) {
+                    runs.read(reader, node);
+                }
+            }
             Stage::Parities(parities) => merge(rules, parities, node, placer),
             _ => drop(carry(rules, node, placer)),
         }
@@ -131,6 +162,10 @@ impl FirstPass {
             Stage::Stacks(stacks) => {
                 placer.meter.has_credit() && stacks.stack(rules, placer).is_none()
             }
+            Stage::Braids(braids) => {
+                placer.meter.has_credit() && braids.cross(rules, placer).is_none()
+            }
+            Stage::Webs(webs) => placer.meter.has_credit() && webs.rebuild(rules, placer).is_none(),
             _ => true,
         }
     }
@@ -138,22 +173,27 @@ impl FirstPass {
     fn next_stage(&mut self, rules: &PassRules, placer: &Placer<'_, '_>) {
         let tile = &placer.draft.tile;
         let parities = |reach| Stage::Parities(Parities::new(tile, reach));
-        self.stage = match &self.stage {
-            Stage::Carry if rules.stack.is_some() && !placer.draft.is_coupled() => {
-                Stage::Stacks(Box::default())
-            }
+        let is_free = !placer.draft.is_coupled();
+        let next = match &self.stage {
+            Stage::Carry if rules.stack.is_some() && is_free => Stage::Stacks(Box::default()),
             Stage::Carry | Stage::Stacks(_) if rules.gadgets.is_some() => parities(parity::NEAR),
             Stage::Parities(near) if near.should_go_farther() => parities(parity::FAR),
             Stage::Parities(_) => Stage::CarryAgain,
-            Stage::CarryAgain if rules.join.is_some() => Stage::Fans(Fans::default()),
-            Stage::Fans(_) if rules.shuttle.is_some() && !placer.draft.is_coupled() => {
+            Stage::CarryAgain if rules.lanes.is_some() && is_free => Stage::Runs(Runs::default()),
+            Stage::Runs(runs) => (rules.reader(tile))
+                .filter(|_| rules.unswap.is_some() && !self.has_braided)
+                .and_then(|reader| Braids::plan(rules, reader, runs))
+                .map_or_else(|| Stage::Webs(Webs::new(runs)), Stage::Braids),
+            Stage::Braids(_) => Stage::Start,
+            Stage::CarryAgain | Stage::Webs(_) if rules.join.is_some() => {
+                Stage::Fans(Fans::default())
+            }
+            Stage::Fans(_) if rules.shuttle.is_some() && is_free => {
                 Stage::Shares(Shares::default())
             }
             _ => Stage::Done,
         };
-        if !self.is_done() {
-            self.waiting = last_first(&tile.graph);
-        }
+        self.enter(next, placer);
     }
 }
 

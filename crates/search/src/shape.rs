@@ -27,6 +27,10 @@ impl Token {
         Kind((self.0 >> 3) as u8)
     }
 
+    pub fn is_quarter_turns(self) -> bool {
+        self.0 & 4 == 0
+    }
+
     /// A number from 1 to 15 for a port of such a gate. In a small gate set they mostly differ.
     pub fn digit(self, side: usize) -> u32 {
         let (kind, angle) = (u32::from(self.0 >> 3), u32::from(self.0 & 7));

@@ -12,11 +12,10 @@ use regraft_diff::graph::{Node, Port};
 use regraft_rules::RuleIx;
 use rustc_hash::FxHashSet;
 
-use super::rules::GadgetRules;
+use super::pieces::{Piece, Reader};
 use super::{PassRules, PortSet};
 use crate::derivation::Derivation;
 use crate::reuse::Placer;
-use crate::shape::Tokened;
 
 /// The fewest wires in a fan that is joined. Walks do as well on smaller ones.
 const MIN_LINKS: usize = 4;
@@ -24,28 +23,6 @@ const MIN_LINKS: usize = 4;
 const MAX_PIECES: usize = 128;
 /// The most rotations between the two xors on one wire.
 const MAX_TURNS: usize = 4;
-
-/// Gates that leave the value of a hub as it is.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Piece {
-    Turn(Node),
-    /// An xor from the hub.
-    Xor(Node),
-    /// An xor, a rotation and the same xor. Either wire can be made the one that it changes.
-    Gadget([Node; 3]),
-}
-
-impl Piece {
-    fn first(self) -> Node {
-        let (Piece::Turn(node) | Piece::Xor(node) | Piece::Gadget([node, ..])) = self;
-        node
-    }
-
-    fn last(self) -> Node {
-        let (Piece::Turn(node) | Piece::Xor(node) | Piece::Gadget([.., node])) = self;
-        node
-    }
-}
 
 /// A wire that one hub is added to, and then another.
 struct Link {
@@ -66,62 +43,7 @@ struct Fan {
     links: Vec<Link>,
 }
 
-/// Reads a tile as pieces.
-#[derive(Clone, Copy)]
-struct Reader<'a> {
-    tile: &'a Tokened,
-    rules: GadgetRules,
-}
-
 impl Reader<'_> {
-    fn wire(self, port: Port) -> u32 {
-        self.tile.graph.wires(port.node())[port.side()]
-    }
-
-    /// The gate's port on `wire`, or else its second.
-    fn port(self, node: Node, wire: u32) -> Port {
-        Port::new(node, usize::from(self.tile.graph.wires(node)[0] != wire))
-    }
-
-    /// The wire of a two-wire gate that is not `wire`.
-    fn across(self, node: Node, wire: u32) -> u32 {
-        self.wire(Port::new(node, 1 - self.port(node, wire).side()))
-    }
-
-    fn is_turn(self, port: &Port) -> bool {
-        self.tile.token(port.node()).kind() == self.rules.turn
-    }
-
-    fn is_xor(self, port: &Port) -> bool {
-        self.tile.token(port.node()).kind() == self.rules.xor
-    }
-
-    fn gadget(self, open: Node) -> Option<Piece> {
-        let turn = self.tile.beside(Port::new(open, 1), true);
-        let turn = turn.filter(|port| self.is_turn(port))?;
-        let close = self
-            .tile
-            .beside(turn, true)
-            .filter(|port| self.is_xor(port))?;
-        let beside = self.tile.beside(Port::new(open, 0), true)?;
-        (close.side() == 1 && beside == Port::new(close.node(), 0))
-            .then(|| Piece::Gadget([open, turn.node(), close.node()]))
-    }
-
-    /// The piece that starts at `port`, where a lone xor must have that `side`.
-    fn piece(self, port: Port, side: usize) -> Option<Piece> {
-        if self.is_turn(&port) {
-            return Some(Piece::Turn(port.node()));
-        }
-        let node = self.is_xor(&port).then(|| port.node())?;
-        self.gadget(node)
-            .or((port.side() == side).then_some(Piece::Xor(node)))
-    }
-
-    fn after(self, piece: Piece, wire: u32) -> Option<Port> {
-        self.tile.beside(self.port(piece.last(), wire), true)
-    }
-
     /// The pieces along a hub from `start`.
     fn row(self, start: Port) -> impl Iterator<Item = Piece> {
         let hub = self.wire(start);

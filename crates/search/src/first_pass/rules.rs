@@ -3,8 +3,12 @@
 use regraft_circuit::{Cost, Kind, Op};
 use regraft_rules::{AngleExpr, Library, Pattern, Rule, RuleIx};
 
+use super::braid::BraidRules;
+use super::lanes::LaneRules;
+use super::pieces::Reader;
 use super::stack::StackRules;
 use crate::forms::{ByFace, Face, Forms, one, two};
+use crate::shape::Tokened;
 use crate::unswap::SwapRules;
 
 pub(crate) struct PassRules {
@@ -19,6 +23,8 @@ pub(crate) struct PassRules {
     pub(super) join: Option<RuleIx>,
     pub(super) shuttle: Option<ShuttleRules>,
     pub(super) stack: Option<StackRules>,
+    pub(super) lanes: Option<LaneRules>,
+    pub(super) braid: Option<BraidRules>,
     pub(super) unswap: Option<SwapRules>,
 }
 
@@ -76,6 +82,8 @@ impl PassRules {
                     })
                 }),
             stack: gadgets.and_then(|kinds| StackRules::find(&forms, kinds)),
+            lanes: gadgets.and_then(|kinds| LaneRules::find(&forms, kinds)),
+            braid: gadgets.and_then(|kinds| BraidRules::find(library, &forms, kinds)),
             unswap: SwapRules::find(library, &forms),
         };
         for (ix, rule) in (0..).map(RuleIx).zip(library.rules()) {
@@ -100,6 +108,10 @@ impl PassRules {
             }
         }
         rules
+    }
+
+    pub(super) fn reader<'a>(&self, tile: &'a Tokened) -> Option<Reader<'a>> {
+        self.gadgets.map(|rules| Reader { tile, rules })
     }
 
     pub(super) fn swap(&self, earlier: Face, later: Face) -> Option<RuleIx> {

@@ -67,3 +67,13 @@ pub fn random(wires: u32, pieces: usize, seed: u64) -> Circuit {
         }
     }))
 }
+
+/// Puts `count` stray gates in at random places.
+pub fn disturb(gates: &mut Vec<Gate>, wires: u32, count: u64, rng: &mut SmallRng) {
+    for _ in 0..count {
+        let (a, step) = (rng.random_range(0..wires), rng.random_range(1..wires));
+        let strays = [h(a), x(a), rz(rng.random(), a), cx(a, (a + step) % wires)];
+        let stray = strays[rng.random_range(0..4)].clone();
+        gates.insert(rng.random_range(0..gates.len()), stray);
+    }
+}

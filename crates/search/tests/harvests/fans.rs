@@ -5,7 +5,7 @@ use rand::{RngExt, SeedableRng};
 use regraft_circuit::Gate;
 use regraft_search::Searcher;
 
-use crate::circuits::{circuit, cx, gadget, h, rz, x};
+use crate::circuits::{circuit, disturb, gadget, h, rz};
 use crate::judge::{Judge, memory, tries};
 
 /// A Fourier transform with arbitrary angles, in which each qubit reaches `reach` others.
@@ -50,12 +50,7 @@ fn disturbed_ladders_come_back_equal() {
     for seed in 0..30 {
         let mut rng = SmallRng::seed_from_u64(seed);
         let mut gates = [ladder(9, 8, &mut rng), ladder(9, 6, &mut rng)].concat();
-        for _ in 0..seed {
-            let (a, step) = (rng.random_range(0..9), rng.random_range(1..9));
-            let strays = [h(a), x(a), rz(rng.random(), a), cx(a, (a + step) % 9)];
-            let stray = strays[rng.random_range(0..4)].clone();
-            gates.insert(rng.random_range(0..gates.len()), stray);
-        }
+        disturb(&mut gates, 9, seed, &mut rng);
         let mut judge = Judge::new(circuit(gates));
         let harvest = judge.lease(&mut searcher, tries(20_000));
         assert!(harvest.gain.two_qubit > 0, "seed {seed}");

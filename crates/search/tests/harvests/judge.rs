@@ -78,6 +78,20 @@ impl Judge {
         harvest
     }
 
+    /// The first pass over the whole graph, a few diffs at a time.
+    pub fn first_pass(&mut self) {
+        let mut searcher = Searcher::new(memory(), 1);
+        let mut search = self.open(&mut searcher);
+        while !search.has_had_first_pass() {
+            let budget = Budget {
+                credits: 5,
+                ..tries(5000)
+            };
+            self.take(&search.run(&mut searcher, budget));
+        }
+        self.take(&search.harvest(&mut searcher, u32::MAX));
+    }
+
     /// Checks every diff, and that choosing them all gives the gain that the harvest claims.
     pub fn take(&mut self, harvest: &Harvest) {
         for placed in &harvest.diffs {

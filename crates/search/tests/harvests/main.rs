@@ -4,6 +4,7 @@ mod circuits;
 mod credits;
 mod fans;
 mod judge;
+mod layers;
 mod openings;
 mod shares;
 mod stacks;

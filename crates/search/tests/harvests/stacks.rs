@@ -5,7 +5,7 @@ use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use regraft_circuit::{Coupling, Gate, Op};
 use regraft_rules::Library;
-use regraft_search::{Budget, Searcher};
+use regraft_search::Searcher;
 
 use crate::circuits::{EIGHTH, circuit, cx, h, rz, toffoli, x};
 use crate::judge::{Judge, memory, tries};
@@ -39,16 +39,7 @@ fn spelt_anyhow(mut wires: [u32; 3], rng: &mut SmallRng) -> Vec<Gate> {
 fn a_toffoli_in_a_product_costs_little_more_than_two_gates() {
     let gates = product(24, 24).flat_map(|[a, b, c]| toffoli(a, b, c));
     let mut judge = Judge::new(circuit(gates));
-    let mut searcher = Searcher::new(memory(), 1);
-    let mut search = judge.open(&mut searcher);
-    while !search.has_had_first_pass() {
-        let budget = Budget {
-            credits: 5,
-            ..tries(5000)
-        };
-        judge.take(&search.run(&mut searcher, budget));
-    }
-    judge.take(&search.harvest(&mut searcher, u32::MAX));
+    judge.first_pass();
     let cost = judge.cost().two_qubit;
     assert!(cost <= 2 * 24 * 24 + 10 * 24, "{cost}");
 }

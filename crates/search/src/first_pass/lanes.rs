@@ -1,0 +1,176 @@
+//! Steps that reorder commuting phases, one wire at a time.
+//!
+//! A *lane* lists what stands on a stretch of one wire. Sorting it changes no other wire, so the
+//! steps may pass through graphs that have cycles.
+
+use regraft_diff::graph::Node;
+use regraft_rules::{AngleExpr, Pattern, RuleIx};
+use rustc_hash::FxHashMap;
+
+use super::pieces::Piece;
+use super::rules::GadgetRules;
+use crate::derivation::{Derivation, Handle};
+use crate::forms::{Forms, one, two};
+
+/// A gate's number among those of some [`Lanes`], which it keeps while steps move it about.
+pub(super) type Name = usize;
+
+/// What a lane lists.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Atom {
+    Turn(Name),
+    /// An xor from the wire. A gadget that changes its other wire is two of these.
+    Control(Name),
+    /// A gadget that changes the wire.
+    Gadget([Name; 3]),
+}
+
+impl Atom {
+    pub fn names(&self) -> &[Name] {
+        match self {
+            Atom::Turn(name) | Atom::Control(name) => std::slice::from_ref(name),
+            Atom::Gadget(names) => names,
+        }
+    }
+
+    fn index(self) -> usize {
+        match self {
+            Atom::Turn(_) => 0,
+            Atom::Control(_) => 1,
+            Atom::Gadget(_) => 2,
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct LaneRules {
+    /// By the kinds of an atom and the next, the rule that exchanges them.
+    exchanges: [[RuleIx; 3]; 3],
+    mirror: RuleIx,
+}
+
+impl LaneRules {
+    pub(super) fn find(forms: &Forms, kinds: GadgetRules) -> Option<Self> {
+        let atom = |kind, other, variable| -> Vec<Pattern> {
+            let turn = one(kinds.turn, AngleExpr::variable(variable), 0);
+            match kind {
+                0 => vec![turn],
+                1 => vec![two(kinds.xor, 0, other)],
+                _ => vec![two(kinds.xor, other, 0), turn, two(kinds.xor, other, 0)],
+            }
+        };
+        let mut exchanges = [[RuleIx(0); 3]; 3];
+        for (early, late) in (0..9).map(|at| (at / 3, at % 3)) {
+            let (first, second) = (atom(early, 1, 0), atom(late, 2, usize::from(early != 1)));
+            let left = [&first[..], &second].concat();
+            exchanges[early][late] = forms.get(&left, &[second, first].concat())?;
+        }
+        Some(Self {
+            exchanges,
+            mirror: kinds.mirror,
+        })
+    }
+}
+
+pub(super) struct Lanes<'a> {
+    rules: LaneRules,
+    pub steps: Derivation<'a>,
+    /// By name.
+    gates: Vec<Handle>,
+    names: FxHashMap<Node, Name>,
+    /// The wire that each mirrored gadget now changes, by its first gate.
+    pivots: FxHashMap<Node, u32>,
+}
+
+impl<'a> Lanes<'a> {
+    pub fn new(rules: LaneRules, steps: Derivation<'a>) -> Self {
+        Self {
+            rules,
+            steps,
+            gates: Vec::new(),
+            names: FxHashMap::default(),
+            pivots: FxHashMap::default(),
+        }
+    }
+
+    /// The name of a gate of the tile.
+    pub fn name(&mut self, node: Node) -> Name {
+        *self.names.entry(node).or_insert_with(|| {
+            self.steps.consume([node]);
+            self.gates.push(Handle::Standing(node));
+            self.gates.len() - 1
+        })
+    }
+
+    /// A name for a gate that a step is about to make.
+    pub fn fresh(&mut self) -> Name {
+        self.gates.push(Handle::Made(u32::MAX));
+        self.gates.len() - 1
+    }
+
+    /// Adds a step whose left side starts with `anchor`, and names the gates that it makes.
+    pub fn apply(&mut self, rule: RuleIx, anchor: Name, made: &[Name]) {
+        let handles = self.steps.apply_many(rule, self.gates[anchor], made.len());
+        for (&name, handle) in made.iter().zip(handles) {
+            self.gates[name] = handle;
+        }
+    }
+
+    fn pivot(&self, gadget: [Node; 3]) -> u32 {
+        let mirrored = self.pivots.get(&gadget[0]).copied();
+        mirrored.unwrap_or_else(|| self.steps.tile.graph.wires(gadget[0])[1])
+    }
+
+    /// Makes a gadget change `wire`.
+    pub fn pivot_on(&mut self, gadget: [Node; 3], wire: u32) {
+        if self.pivot(gadget) != wire {
+            self.pivots.insert(gadget[0], wire);
+            let names = gadget.map(|node| self.name(node));
+            self.apply(self.rules.mirror, names[0], &names);
+        }
+    }
+
+    /// The lane of `pieces`, which follow each other on `wire`.
+    pub fn lane(&mut self, wire: u32, pieces: &[Piece]) -> Vec<Atom> {
+        let mut lane = Vec::with_capacity(2 * pieces.len());
+        for &piece in pieces {
+            match piece {
+                Piece::Turn(turn) => lane.push(Atom::Turn(self.name(turn))),
+                Piece::Xor(xor) => lane.push(Atom::Control(self.name(xor))),
+                Piece::Gadget(gadget) => {
+                    let names = gadget.map(|node| self.name(node));
+                    match self.pivot(gadget) == wire {
+                        true => lane.push(Atom::Gadget(names)),
+                        false => lane.extend([names[0], names[2]].map(Atom::Control)),
+                    }
+                }
+            }
+        }
+        lane
+    }
+
+    /// Puts `late` before `early`, which it follows directly.
+    pub fn exchange(&mut self, early: Atom, late: Atom) {
+        let rule = self.rules.exchanges[early.index()][late.index()];
+        let (early, late) = (early.names(), late.names());
+        let made = (self.steps).apply_many(rule, self.gates[early[0]], early.len() + late.len());
+        for (&name, handle) in late.iter().chain(early).zip(made) {
+            self.gates[name] = handle;
+        }
+    }
+
+    /// Sorts a lane by `key`, which is given each atom and its place. Equals keep their order.
+    pub fn sort<K: Ord>(&mut self, lane: &mut [Atom], key: impl Fn(usize, Atom) -> K) {
+        let mut keys: Vec<K> = (lane.iter().enumerate())
+            .map(|(at, &atom)| key(at, atom))
+            .collect();
+        for mut at in 1..lane.len() {
+            while at > 0 && keys[at - 1] > keys[at] {
+                self.exchange(lane[at - 1], lane[at]);
+                lane.swap(at - 1, at);
+                keys.swap(at - 1, at);
+                at -= 1;
+            }
+        }
+    }
+}

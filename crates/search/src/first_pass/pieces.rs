@@ -1,0 +1,114 @@
+//! Reading a wire as the rotations, xors and gadgets that leave its value as it is.
+
+use regraft_diff::graph::{Node, Port};
+
+use super::rules::GadgetRules;
+use crate::shape::Tokened;
+
+/// Gates that leave the value of a wire as it is.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Piece {
+    Turn(Node),
+    /// An xor from that wire.
+    Xor(Node),
+    /// An xor, a rotation and the same xor. Either wire can be made the one that it changes.
+    Gadget([Node; 3]),
+}
+
+impl Piece {
+    pub fn first(self) -> Node {
+        let (Piece::Turn(node) | Piece::Xor(node) | Piece::Gadget([node, ..])) = self;
+        node
+    }
+
+    pub fn last(self) -> Node {
+        let (Piece::Turn(node) | Piece::Xor(node) | Piece::Gadget([.., node])) = self;
+        node
+    }
+}
+
+/// Reads a tile as pieces.
+#[derive(Clone, Copy)]
+pub(super) struct Reader<'a> {
+    pub tile: &'a Tokened,
+    pub rules: GadgetRules,
+}
+
+impl Reader<'_> {
+    pub fn wire(self, port: Port) -> u32 {
+        self.tile.graph.wires(port.node())[port.side()]
+    }
+
+    /// The gate's port on `wire`, or else its second.
+    pub fn port(self, node: Node, wire: u32) -> Port {
+        Port::new(node, usize::from(self.tile.graph.wires(node)[0] != wire))
+    }
+
+    /// The wire of a two-wire gate that is not `wire`.
+    pub fn across(self, node: Node, wire: u32) -> u32 {
+        self.wire(Port::new(node, 1 - self.port(node, wire).side()))
+    }
+
+    pub fn is_turn(self, port: &Port) -> bool {
+        self.tile.token(port.node()).kind() == self.rules.turn
+    }
+
+    pub fn is_xor(self, port: &Port) -> bool {
+        self.tile.token(port.node()).kind() == self.rules.xor
+    }
+
+    pub fn gadget(self, open: Node) -> Option<Piece> {
+        let turn = self.tile.beside(Port::new(open, 1), true);
+        let turn = turn.filter(|port| self.is_turn(port))?;
+        let close = self
+            .tile
+            .beside(turn, true)
+            .filter(|port| self.is_xor(port))?;
+        let beside = self.tile.beside(Port::new(open, 0), true)?;
+        (close.side() == 1 && beside == Port::new(close.node(), 0))
+            .then(|| Piece::Gadget([open, turn.node(), close.node()]))
+    }
+
+    /// The piece that starts at `port`, where a lone xor must have that `side`.
+    pub fn piece(self, port: Port, side: usize) -> Option<Piece> {
+        if self.is_turn(&port) {
+            return Some(Piece::Turn(port.node()));
+        }
+        let node = self.is_xor(&port).then(|| port.node())?;
+        self.gadget(node)
+            .or((port.side() == side).then_some(Piece::Xor(node)))
+    }
+
+    /// The rotation or gadget that starts at `port`, or with `forwards` false, that ends there.
+    pub fn phase(self, port: Port, forwards: bool) -> Option<Piece> {
+        if self.is_turn(&port) {
+            return Some(Piece::Turn(port.node()));
+        }
+        let near = self.is_xor(&port).then(|| port.node())?;
+        if forwards {
+            return self.gadget(near);
+        }
+        let open = self.tile.beside(Port::new(near, 0), false);
+        let gadget = self.gadget(open.filter(|port| self.is_xor(port))?.node());
+        gadget.filter(|gadget| gadget.last() == near)
+    }
+
+    /// The rotations and gadgets that follow each other along a wire from `start`.
+    pub fn phases(self, start: Option<Port>, forwards: bool) -> impl Iterator<Item = Piece> {
+        let phase =
+            move |port: Option<Port>| Some((self.phase(port?, forwards)?, self.wire(port?)));
+        let next = move |&(piece, wire): &(Piece, u32)| {
+            let far = if forwards {
+                piece.last()
+            } else {
+                piece.first()
+            };
+            phase(self.tile.beside(self.port(far, wire), forwards))
+        };
+        std::iter::successors(phase(start), next).map(|(piece, _)| piece)
+    }
+
+    pub fn after(self, piece: Piece, wire: u32) -> Option<Port> {
+        self.tile.beside(self.port(piece.last(), wire), true)
+    }
+}

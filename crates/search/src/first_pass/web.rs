@@ -1,0 +1,146 @@
+//! Rebuilding a web: gadgets that all commute, as in one layer of QAOA, seen as the edges of a graph.
+//!
+//! The wires become *hubs* in turn. Each wire *visits* every earlier hub that it has an edge with, by
+//! holding its sum with that hub. If the next hub on its way is a visitor of the present one, a single
+//! xor takes it there; otherwise it takes one to leave and one to arrive. A visit without an edge, a
+//! *detour*, pays where several wires can follow it. In a dense graph little more than one xor is
+//! left for each edge.
+
+mod plan;
+mod proof;
+
+use regraft_diff::MAX_REWRITE_GATES;
+use regraft_diff::graph::Node;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use self::plan::Plan;
+use super::PassRules;
+use super::runs::{Gadget, RunIx, Runs};
+use crate::instances::Instances;
+use crate::reuse::Placer;
+
+/// The most edges in a web, which is one rewrite.
+const MAX_EDGES: usize = MAX_REWRITE_GATES / 3;
+/// The most pairs of edges that share a wire. The proof takes a step or two for each.
+const MAX_PAIRS: usize = 1 << 20;
+/// The most such pairs that removing one xor is worth.
+const PAIRS_A_GAIN: usize = 400;
+/// The fewest edges in a web that is rebuilt. Walks do as well on smaller ones.
+const MIN_EDGES: usize = 12;
+
+/// Gadgets on different pairs of wires, in time order.
+#[derive(Default)]
+struct Web {
+    gadgets: Vec<[Node; 3]>,
+    /// For each gadget, its two vertices, the lower first.
+    edges: Vec<[usize; 2]>,
+    /// For each vertex, its wire and how many edges it has.
+    vertices: Vec<(u32, usize)>,
+    /// The pairs of edges that share a vertex.
+    pairs: usize,
+}
+
+/// The webs of a tile that are yet to be rebuilt, last first.
+pub(super) struct Webs(Vec<Vec<Gadget>>);
+
+impl Webs {
+    pub fn new(runs: &Runs) -> Self {
+        let mut groups = components(runs);
+        groups.reverse();
+        Self(groups)
+    }
+
+    /// Rebuilds one more web if that pays, for which there must be credit. `None` once all is done.
+    pub fn rebuild(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>) -> Option<()> {
+        let mut gadgets = self.0.pop()?;
+        let web = Web::of_first(&gadgets, placer);
+        gadgets.drain(..web.edges.len());
+        self.0.extend((!gadgets.is_empty()).then_some(gadgets));
+        web.rebuild(rules, placer);
+        Some(())
+    }
+}
+
+impl Web {
+    /// As many of `gadgets` as one web can hold.
+    fn of_first(gadgets: &[Gadget], placer: &Placer<'_, '_>) -> Self {
+        let graph = &placer.draft.tile.graph;
+        let share = gadgets.len().div_ceil(gadgets.len().div_ceil(MAX_EDGES));
+        let mut numbers: FxHashMap<RunIx, usize> = FxHashMap::default();
+        let (mut web, mut seen) = (Self::default(), FxHashSet::default());
+        for gadget in &gadgets[..share] {
+            let mut edge = [0, 1].map(|side| {
+                *numbers.entry(gadget.runs[side]).or_insert_with(|| {
+                    web.vertices.push((graph.wires(gadget.gates[0])[side], 0));
+                    web.vertices.len() - 1
+                })
+            });
+            edge.sort_unstable();
+            if !seen.insert(edge) || web.pairs > MAX_PAIRS {
+                break;
+            }
+            for vertex in edge {
+                web.pairs += web.vertices[vertex].1;
+                web.vertices[vertex].1 += 1;
+            }
+            web.gadgets.push(gadget.gates);
+            web.edges.push(edge);
+        }
+        web
+    }
+
+    fn rebuild(&self, rules: &PassRules, placer: &mut Placer<'_, '_>) -> Option<()> {
+        (self.edges.len() >= MIN_EDGES).then_some(())?;
+        placer.meter.tries += (self.edges.len() + self.pairs / 16) as u64;
+        let plan = Plan::new(self.vertices.len(), &self.edges);
+        let gain = (2 * self.edges.len()).checked_sub(plan.xors)?;
+        (gain * PAIRS_A_GAIN >= self.pairs + 8 * self.edges.len()).then_some(())?;
+        let Placer { draft, meter, .. } = placer;
+        let proof = proof::derive(rules, &draft.tile, self, &plan)?;
+        let mut outcome = proof.fold(&draft.library, &mut Instances::default(), meter)?;
+        outcome.place(draft, meter)
+    }
+}
+
+/// The connected sets of gadgets of one level, each in time order, but for those with no loop.
+fn components(runs: &Runs) -> Vec<Vec<Gadget>> {
+    // A vertex is a run's part in one level. Each gadget has two numbers, for those that it starts.
+    let mut latest = vec![(0, 0); runs.runs.len()];
+    let mut parents: Vec<usize> = (0..2 * runs.gadgets.len()).collect();
+    let mut closers = Vec::new();
+    for (at, gadget) in runs.gadgets.iter().enumerate() {
+        let [one, other] = [0, 1].map(|side| {
+            let (level, vertex) = &mut latest[gadget.runs[side]];
+            if std::mem::replace(level, gadget.level) != gadget.level {
+                *vertex = 2 * at + side;
+            }
+            root(&mut parents, *vertex)
+        });
+        closers.extend((one == other).then_some(one));
+        let first = one.min(other);
+        for vertex in [one, other, 2 * at] {
+            parents[vertex] = first;
+        }
+    }
+    let mut places = FxHashMap::default();
+    for closer in closers {
+        let count = places.len();
+        places.entry(root(&mut parents, closer)).or_insert(count);
+    }
+    let mut groups = vec![Vec::new(); places.len()];
+    for (at, gadget) in runs.gadgets.iter().enumerate() {
+        if let Some(&place) = places.get(&root(&mut parents, 2 * at)) {
+            groups[place].push(*gadget);
+        }
+    }
+    groups.retain(|group| group.len() >= MIN_EDGES);
+    groups
+}
+
+fn root(parents: &mut [usize], mut vertex: usize) -> usize {
+    while parents[vertex] != vertex {
+        parents[vertex] = parents[parents[vertex]];
+        vertex = parents[vertex];
+    }
+    vertex
+}

@@ -1,0 +1,193 @@
+//! The steps that rebuild a web.
+//!
+//! Each gadget is made to change its later wire, so its xors are that wire's *arrival* at a hub and
+//! its *departure*. Then each hub, from the last to the first, joins the departures and arrivals of
+//! the wires that hop to it. Joining makes the hub's own detours.
+
+use std::collections::BTreeMap;
+
+use regraft_diff::graph::Node;
+use rustc_hash::FxHashMap;
+
+use super::{Plan, Web};
+use crate::derivation::Derivation;
+use crate::first_pass::PassRules;
+use crate::first_pass::lanes::{Atom, Lanes, Name};
+use crate::first_pass::pieces::{Piece, Reader};
+use crate::shape::Tokened;
+
+/// A hub and a wire that visits it, by their ranks.
+type Visit = [usize; 2];
+
+struct Proof<'a> {
+    rules: &'a PassRules,
+    steps: Lanes<'a>,
+    /// By rank.
+    lanes: Vec<Vec<Atom>>,
+    /// The arrival and the departure of each visit.
+    xors: FxHashMap<Visit, [Name; 2]>,
+    /// The visit of each of those xors.
+    visits: FxHashMap<Name, Visit>,
+}
+
+pub(super) fn derive<'a>(
+    rules: &'a PassRules,
+    tile: &'a Tokened,
+    web: &Web,
+    plan: &Plan,
+) -> Option<Derivation<'a>> {
+    let mut proof = Proof {
+        rules,
+        steps: Lanes::new(rules.lanes?, Derivation::new(tile)),
+        lanes: vec![Vec::new(); web.vertices.len()],
+        xors: FxHashMap::default(),
+        visits: FxHashMap::default(),
+    };
+    let mut rows = vec![Vec::new(); web.vertices.len()];
+    for (&gadget, &edge) in web.gadgets.iter().zip(&web.edges) {
+        let mut ends = edge;
+        ends.sort_unstable_by_key(|&vertex| plan.ranks[vertex]);
+        proof.steps.pivot_on(gadget, web.vertices[ends[1]].0);
+        let xors = [gadget[0], gadget[2]].map(|xor| proof.steps.name(xor));
+        proof.note(ends.map(|vertex| plan.ranks[vertex]), xors);
+        edge.iter().for_each(|&vertex| rows[vertex].push(gadget));
+    }
+    let reader = rules.reader(tile)?;
+    for ((row, &(wire, _)), &rank) in rows.iter().zip(&web.vertices).zip(&plan.ranks) {
+        let lane = proof.steps.lane(wire, &with_turns(reader, wire, row)?);
+        proof.lanes[rank] = proof.tidy(lane)?;
+    }
+    for hub in (0..web.vertices.len()).rev() {
+        proof.receive(plan, hub)?;
+    }
+    Some(proof.steps.steps)
+}
+
+/// A wire's gadgets and the rotations between them. `None` if anything else stands there.
+fn with_turns(reader: Reader<'_>, wire: u32, row: &[[Node; 3]]) -> Option<Vec<Piece>> {
+    let mut along = reader.phases(row.first().map(|first| reader.port(first[0], wire)), true);
+    let mut pieces = Vec::new();
+    for &gadget in row {
+        while pieces.last() != Some(&Piece::Gadget(gadget)) {
+            let is_own = |at: &Piece| matches!(at, Piece::Turn(_)) || *at == Piece::Gadget(gadget);
+            pieces.push(along.next().filter(is_own)?);
+        }
+    }
+    Some(pieces)
+}
+
+impl Proof<'_> {
+    fn note(&mut self, visit: Visit, xors: [Name; 2]) {
+        self.xors.insert(visit, xors);
+        self.visits.extend(xors.map(|xor| (xor, visit)));
+    }
+
+    /// Merges a lane's rotations into one after its end, and returns the rest of it.
+    ///
+    /// Neighbours are exchanged there and back, so that the whole web is one rewrite. A part of it
+    /// alone might close a cycle, or gain nothing and so not be selected.
+    fn tidy(&mut self, lane: Vec<Atom>) -> Option<Vec<Atom>> {
+        let face = (self.rules.gadgets?.turn, 0);
+        let (mut rest, mut carried) = (Vec::new(), None);
+        for atom in lane {
+            match (atom, carried) {
+                (Atom::Turn(_), Some(sum)) => {
+                    self.steps.apply(self.rules.merge(face, face)?, sum, &[sum]);
+                }
+                (_, Some(sum)) => self.steps.exchange(Atom::Turn(sum), atom),
+                (_, None) => {
+                    if let Some(&last) = rest.last() {
+                        self.steps.exchange(last, atom);
+                        self.steps.exchange(atom, last);
+                    }
+                }
+            }
+            match atom {
+                Atom::Turn(turn) => carried = carried.or(Some(turn)),
+                _ => rest.push(atom),
+            }
+        }
+        Some(rest)
+    }
+
+    /// Puts a hub's wire in its final order, and makes every hop to it one xor.
+    fn receive(&mut self, plan: &Plan, hub: usize) -> Option<()> {
+        let mut lane = std::mem::take(&mut self.lanes[hub]);
+        let mut parties: BTreeMap<usize, Vec<usize>> = BTreeMap::new();
+        for wire in lane.iter().filter_map(|&atom| self.arriver(atom)) {
+            if let Some(source) = plan.source(wire, hub) {
+                parties.entry(source).or_default().push(wire);
+            }
+        }
+        let mut places = FxHashMap::default();
+        for (&source, party) in &mut parties {
+            *party = self.gather([source, hub], party)?;
+            places.extend((party.iter().zip(1..)).map(|(&wire, at)| (wire, (source, at))));
+        }
+        let keys: Vec<(usize, usize)> = (lane.iter())
+            .map(|&atom| match (atom, self.arriver(atom)) {
+                (Atom::Gadget([open, ..]), _) => (self.visits[&open][0], 0),
+                (_, Some(wire)) => places.get(&wire).copied().unwrap_or((hub, 0)),
+                (_, None) => (hub, 1),
+            })
+            .collect();
+        self.steps.sort(&mut lane, |at, _| keys[at]);
+        (parties.into_iter()).try_for_each(|(source, party)| self.join([source, hub], &party))
+    }
+
+    /// The wire that arrives by this atom of its hub's lane.
+    fn arriver(&self, atom: Atom) -> Option<usize> {
+        let Atom::Control(xor) = atom else {
+            return None;
+        };
+        let visit = self.visits[&xor];
+        (self.xors[&visit][0] == xor).then_some(visit[1])
+    }
+
+    /// Brings the departures of a party together, straight after that of the wire that it follows if
+    /// there is one. Returns the party in their order.
+    fn gather(&mut self, visit @ [source, _]: Visit, party: &[usize]) -> Option<Vec<usize>> {
+        let departure = |&wire: &usize| (self.xors[&[source, wire]][1], wire);
+        let members: FxHashMap<Name, usize> = party.iter().map(departure).collect();
+        let member = |atom: &Atom| members.get(&atom.names()[0]).copied();
+        let lane = &mut self.lanes[source];
+        let mut places = (0..lane.len()).filter(|&at| member(&lane[at]).is_some());
+        let anchor = match self.xors.get(&visit) {
+            Some(&[_, leader]) => lane.iter().position(|&at| at == Atom::Control(leader)),
+            None => places.nth(party.len() / 2),
+        }?;
+        self.steps.sort(lane, |at, atom| match member(&atom) {
+            Some(_) => 1,
+            None => 2 * u8::from(at > anchor),
+        });
+        Some(lane.iter().filter_map(member).collect())
+    }
+
+    /// Lets a party follow `hub` away from `source`.
+    fn join(&mut self, visit @ [source, hub]: Visit, party: &[usize]) -> Option<()> {
+        let face = (self.rules.gadgets?.xor, 0);
+        let (join, cancel) = (self.rules.join?, self.rules.merge(face, face)?);
+        let first = Atom::Control(self.xors[&[source, party[0]]][1]);
+        let start = self.lanes[source].iter().position(|&atom| atom == first)?;
+        let own = self.xors.get(&visit).copied();
+        let (mut arrival, mut departure) = (own.map(|own| own[0]), own.map(|own| own[1]));
+        for &wire in party {
+            let [before, after] = [self.steps.fresh(), self.steps.fresh()];
+            let made = [before, self.xors[&[hub, wire]][0], after];
+            self.steps.apply(join, self.xors[&[source, wire]][1], &made);
+            match departure.replace(after) {
+                Some(undone) => self.steps.apply(cancel, undone, &[]),
+                None => arrival = Some(before),
+            }
+        }
+        let xors = [arrival?, departure?];
+        self.note(visit, xors);
+        let (from, kept) = match own {
+            Some(_) => (start - 1, &xors[1..]),
+            None => (start, &xors[..]),
+        };
+        let kept = kept.iter().map(|&xor| Atom::Control(xor));
+        self.lanes[source].splice(from..start + party.len(), kept);
+        Some(())
+    }
+}

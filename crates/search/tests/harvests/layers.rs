@@ -1,0 +1,89 @@
+//! Layers of commuting phases: dense ones are rebuilt as webs, and sparse ones are braided.
+
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+use regraft_circuit::Gate;
+use regraft_search::Searcher;
+
+use crate::circuits::{circuit, disturb, gadget, h, rz};
+use crate::judge::{Judge, memory, tries};
+
+fn random_graph(vertices: u32, density: f64, rng: &mut SmallRng) -> Vec<[u32; 2]> {
+    let all = (0..vertices).flat_map(|a| (0..a).map(move |b| [a, b]));
+    all.filter(|_| rng.random_bool(density)).collect()
+}
+
+fn grid(rows: u32, columns: u32) -> Vec<[u32; 2]> {
+    let across = (0..rows * columns).filter(|at| at % columns > 0);
+    let down = (columns..rows * columns).map(|at| [at - columns, at]);
+    across.map(|at| [at - 1, at]).chain(down).collect()
+}
+
+/// In each layer the edges come in any order and either way round, some with a rotation beside them.
+fn evolution(mut edges: Vec<[u32; 2]>, layers: usize, rng: &mut SmallRng) -> Vec<Gate> {
+    let wires = edges.iter().flatten().max().map_or(0, |last| last + 1);
+    let mut gates = Vec::new();
+    for _ in 0..layers {
+        edges.shuffle(rng);
+        for edge in &mut edges {
+            edge.shuffle(rng);
+            gates.extend(gadget(rng.random(), edge[0], edge[1]));
+            gates.extend(rng.random_bool(0.2).then(|| rz(rng.random(), edge[0])));
+        }
+        gates.extend((0..wires).flat_map(|wire| [h(wire), rz(rng.random(), wire), h(wire)]));
+    }
+    gates
+}
+
+fn cx_after_first_pass(gates: Vec<Gate>) -> usize {
+    let mut judge = Judge::new(circuit(gates));
+    judge.first_pass();
+    judge.cost().two_qubit as usize
+}
+
+#[test]
+fn a_dense_graph_takes_little_more_than_one_cx_an_edge() {
+    let mut rng = SmallRng::seed_from_u64(1);
+    for (density, hundredths) in [(1.0, 104), (0.5, 115), (0.25, 140)] {
+        let edges = random_graph(60, density, &mut rng);
+        let most = 2 * edges.len() * hundredths / 100;
+        let cost = cx_after_first_pass(evolution(edges, 2, &mut rng));
+        assert!(cost <= most, "{cost} against {most} at {density}");
+    }
+}
+
+#[test]
+fn a_graph_too_large_for_one_rewrite_is_rebuilt_in_parts() {
+    let mut rng = SmallRng::seed_from_u64(2);
+    let edges = random_graph(160, 0.6, &mut rng);
+    let most = edges.len() * 13 / 10;
+    let cost = cx_after_first_pass(evolution(edges, 1, &mut rng));
+    assert!(cost <= most, "{cost} against {most}");
+}
+
+#[test]
+fn a_lattice_saves_one_cx_for_two_qubits_at_all_but_one_mixing() {
+    let mut rng = SmallRng::seed_from_u64(3);
+    for edges in [grid(1, 36), grid(6, 6)] {
+        let most = 2 * 10 * edges.len() - 8 * 17;
+        let cost = cx_after_first_pass(evolution(edges, 10, &mut rng));
+        assert!(cost <= most, "{cost} against {most}");
+    }
+}
+
+#[test]
+fn disturbed_layers_come_back_equal() {
+    let mut searcher = Searcher::new(memory(), 4);
+    for seed in 0..60 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let mut gates = match seed % 2 {
+            0 => evolution(random_graph(10, 0.7, &mut rng), 2, &mut rng),
+            _ => evolution(grid(2, 5), 8, &mut rng),
+        };
+        disturb(&mut gates, 10, seed / 6, &mut rng);
+        let mut judge = Judge::new(circuit(gates));
+        judge.lease(&mut searcher, tries(20_000));
+        judge.assert_equal_to_input();
+    }
+}
