@@ -180,9 +180,8 @@ impl FirstPass {
             Stage::Parities(near) if near.should_go_farther() => parities(parity::FAR),
             Stage::Parities(_) => Stage::CarryAgain,
             Stage::CarryAgain if rules.lanes.is_some() && is_free => Stage::Runs(Runs::default()),
-            Stage::Runs(runs) => (rules.reader(tile))
-                .filter(|_| rules.unswap.is_some() && !self.has_braided)
-                .and_then(|reader| Braids::plan(rules, reader, runs))
+            Stage::Runs(runs) if self.has_braided => Stage::Webs(Webs::new(runs)),
+            Stage::Runs(runs) => Braids::plan(rules, placer.draft, runs)
                 .map_or_else(|| Stage::Webs(Webs::new(runs)), Stage::Braids),
             Stage::Braids(_) => Stage::Start,
             Stage::CarryAgain | Stage::Webs(_) if rules.join.is_some() => {

@@ -50,19 +50,24 @@ pub(crate) struct Unswap {
 }
 
 impl Unswap {
-    /// `None` if the pass would not pay.
-    pub fn plan(rules: &SwapRules, draft: &Draft, meter: &mut Meter<'_>) -> Option<Self> {
-        let tile = &draft.tile;
+    /// The fewest opposed xors for which the pass is rehearsed.
+    pub fn fewest_opposed(draft: &Draft) -> usize {
         let rarest = match draft.is_thorough {
             true => THOROUGH_GATES_AN_OPPOSED,
             false => GATES_AN_OPPOSED,
         };
+        2 + draft.tile.graph.len() / rarest
+    }
+
+    /// `None` if the pass would not pay.
+    pub fn plan(rules: &SwapRules, draft: &Draft, meter: &mut Meter<'_>) -> Option<Self> {
+        let tile = &draft.tile;
         meter.tries += tile.graph.len() as u64 / 32;
         let is_opposed = |node: &Node| opposed(rules, tile, *node).is_some();
         tile.graph
             .nodes()
             .filter(is_opposed)
-            .nth(1 + tile.graph.len() / rarest)?;
+            .nth(Self::fewest_opposed(draft) - 1)?;
         meter.tries += tile.graph.len() as u64 / 2;
         let order = deep_order(tile);
         let (_, mut waiting) = [true, false]

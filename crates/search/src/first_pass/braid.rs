@@ -18,8 +18,10 @@ use super::pieces::{Piece, Reader};
 use super::rules::GadgetRules;
 use super::runs::Runs;
 use crate::derivation::{Derivation, Outcome};
+use crate::draft::Draft;
 use crate::forms::{Forms, one, two};
 use crate::reuse::Placer;
+use crate::unswap::Unswap;
 
 /// The most gadgets in a run that is braided. Denser layers do better as webs.
 const MAX_GADGETS: usize = 6;
@@ -62,10 +64,11 @@ pub(super) struct Braids {
 }
 
 impl Braids {
-    /// `None` if there is no crossing to make.
-    pub fn plan(rules: &PassRules, reader: Reader<'_>, runs: &Runs) -> Option<Self> {
-        let waiting = plan::crossings(rules.braid?, reader, runs);
-        (!waiting.is_empty()).then_some(Self {
+    /// `None` if there are too few crossings for their swaps to be taken out.
+    pub fn plan(rules: &PassRules, draft: &Draft, runs: &Runs) -> Option<Self> {
+        rules.unswap.as_ref()?;
+        let waiting = plan::crossings(rules.braid?, rules.reader(&draft.tile)?, runs);
+        (waiting.len() >= Unswap::fewest_opposed(draft)).then_some(Self {
             waiting,
             unplaced: None,
         })
