@@ -127,3 +127,30 @@ the node's own count: 7,740 and 9,594 for the two cut off, which found 628 and 4
 The report gives n6 81.9 s of search, as does the node.
 
 **The window of credits is not tested here:** no scenario has 48 worker nodes.
+
+## A lost violation, and four found in its place
+
+A violation was seen just after the crowd, opener, sleep and disk scenarios were added, and its record was lost
+before anyone had read it. **It was not found again.** On bbd5f71 the crowds and `opener-lost` held with three seeds,
+the three sleeps with four, `client-disk-full` with three, and every older scenario with two. My guess was that
+fccb614 had fixed it, since that commit mends the count of tries and the full output disk. But its parent held too,
+in one run each of `crowd-cut-off` and `client-disk-full`. The thinnest margin in any run was the deadline, 0.18 s of
+15, so an overrun on a busy machine is the best remaining guess. A failover took 2.3 s at most, of 5.
+
+More seeds found nothing: 111 runs in all, on a shared machine at loads of 17 to 114, and all seven that failed
+were of new scenarios. Those came from listing the promises against the judge's rules. The gaps were the keys,
+workers that leave, twin batches, a replica's full disk, sleep within a job, and above all `fetch`, which had only
+ever been run with a majority in reach and after the client had sent everything.
+
+| Scenario | What broke | Failed | Since |
+|---|---|---|---|
+| `strangers` | With a wrong key, `store best` printed the bare input as stale and exited with 0. Nothing leaked. | 2 of 2 on bbd5f71 | 3a47bdb fixed it; 2 of 2 held |
+| `three-dead` | With the catalogue's majority gone, `fetch` gave nothing, though two replicas held it all. | 2 of 2 on bbd5f71 | 3a47bdb fixed it; 2 of 2 held |
+| `orphan-early` | After an early kill of the client, `fetch` left out an unsent input: once silently with exit code 0, once without its name. | 2 of 2 on bbd5f71 | 3a47bdb fixed it; 5 of 5 held |
+| `orphan-midway` | An input that arrived just before the kill was never searched, and came back bare and fresh. | 1 of 1 on 071d757 | Open at that commit |
+
+`orphan-midway` aims at a window of milliseconds, and on a loaded machine only one of its 54 inputs arrived at all.
+A pass in which every job "removed 0" shows nothing.
+
+`opener-lost` now uses Trotter steps, since only a circuit that repeats has an opener. Its limits are the same, and
+three seeds gave 99.0% to 100.7%.
