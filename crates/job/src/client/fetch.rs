@@ -1,6 +1,6 @@
 //! Writes the results of a job that another client submitted, finished or not.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -9,7 +9,7 @@ use anyhow::{Context, bail, ensure};
 use futures_util::{StreamExt, stream};
 use regraft_circuit::codec::Reader;
 use regraft_circuit::{Frame, Program};
-use regraft_node::{Client, GroupSpec};
+use regraft_node::{Client, GroupSpec, Listing};
 use regraft_store::{Libraries, Root};
 use tokio::task::block_in_place;
 
@@ -84,15 +84,9 @@ fn groups_of(
         bail!("there is no job {id}; `regraft status` lists the jobs");
     };
     ensure!(!job.deleted, "job {id} was deleted");
-    let listed = job
-        .circuits
-        .iter()
-        .map(|listing| (listing.name.clone(), listing.spec.clone()));
-    let mut groups: BTreeMap<_, _> = listed.collect();
-    let (mut names, mut expected) = (Vec::new(), 0);
+    let (mut groups, mut names, mut expected) = (BTreeMap::new(), BTreeSet::new(), 0);
     for announcement in Announcement::of(job) {
         match announcement {
-            // A circuit whose first upload failed is listed twice. The announced group is the whole one.
             Announcement::Open(part) => {
                 expected = part.job_circuits as usize;
                 let saved = part.circuits.into_iter();
@@ -102,12 +96,16 @@ fn groups_of(
             Announcement::Closed => {}
         }
     }
+    // An input is sent once it is announced. Until then its group may be partial, and gets no search.
+    for Listing { name, spec, .. } in &job.circuits {
+        if !names.contains(name) {
+            groups.entry(name.clone()).or_insert_with(|| spec.clone());
+        }
+    }
     names.retain(|name| !groups.contains_key(name));
     let unnamed = expected.saturating_sub(groups.len() + names.len());
     let absent = |name| Failure {
-        error: format!(
-            "{name} is not in the store: its client could not read it, or stopped first"
-        ),
+        error: format!("{name} was never sent: its client could not read it, or stopped first"),
         name,
     };
     let mut failures: Vec<Failure> = names.into_iter().map(absent).collect();
