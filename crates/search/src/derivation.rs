@@ -121,11 +121,22 @@ pub(crate) struct Outcome {
 impl Outcome {
     /// Places as much as there is credit for. `None` if the tile refuses a part.
     pub fn place(&mut self, draft: &mut Draft, meter: &mut Meter<'_>) -> Option<()> {
-        while let Some(win) = self.wins.pop_if(|_| meter.has_credit()) {
-            let consumed = win.consumed(&self.consumed)?;
-            let made = draft.place(&win.rewrite, &consumed, Finder::Pass, meter)?;
-            self.made.extend(win.made.into_iter().zip(made));
+        while !self.is_placed() && meter.has_credit() {
+            self.place_one(draft, meter)?;
         }
+        Some(())
+    }
+
+    /// The same whatever the credit, for a few parts that are of no use alone.
+    pub fn place_all(&mut self, draft: &mut Draft, meter: &mut Meter<'_>) -> Option<()> {
+        (0..self.wins.len()).try_for_each(|_| self.place_one(draft, meter))
+    }
+
+    fn place_one(&mut self, draft: &mut Draft, meter: &mut Meter<'_>) -> Option<()> {
+        let win = self.wins.pop()?;
+        let consumed = win.consumed(&self.consumed)?;
+        let made = draft.place(&win.rewrite, &consumed, Finder::Pass, meter)?;
+        self.made.extend(win.made.into_iter().zip(made));
         Some(())
     }
 

@@ -29,6 +29,7 @@ use rustc_hash::FxBuildHasher;
 
 use self::braid::Braids;
 use self::fan::Fans;
+use self::lanes::LaneRules;
 use self::parity::Parities;
 pub(crate) use self::rules::PassRules;
 use self::runs::Runs;
@@ -179,7 +180,9 @@ impl FirstPass {
             Stage::Carry | Stage::Stacks(_) if rules.gadgets.is_some() => parities(parity::NEAR),
             Stage::Parities(near) if near.should_go_farther() => parities(parity::FAR),
             Stage::Parities(_) => Stage::CarryAgain,
-            Stage::CarryAgain if rules.lanes.is_some() && is_free => Stage::Runs(Runs::default()),
+            Stage::CarryAgain if rules.lanes.is_some_and(LaneRules::is_complete) && is_free => {
+                Stage::Runs(Runs::default())
+            }
             Stage::Runs(runs) if self.has_braided => Stage::Webs(Webs::new(runs)),
             Stage::Runs(runs) => Braids::plan(rules, placer.draft, runs)
                 .map_or_else(|| Stage::Webs(Webs::new(runs)), Stage::Braids),
@@ -193,6 +196,13 @@ impl FirstPass {
             _ => Stage::Done,
         };
         self.enter(next, placer);
+        if matches!(self.stage, Stage::Fans(_)) {
+            let leads = self
+                .waiting
+                .iter()
+                .filter(|&&at| Fans::is_lead(rules, tile, at));
+            self.waiting.extend(Vec::from_iter(leads.copied()));
+        }
     }
 }
 

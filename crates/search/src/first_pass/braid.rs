@@ -17,7 +17,7 @@ use super::lanes::Lanes;
 use super::pieces::{Piece, Reader};
 use super::rules::GadgetRules;
 use super::runs::Runs;
-use crate::derivation::{Derivation, Outcome};
+use crate::derivation::Derivation;
 use crate::draft::Draft;
 use crate::forms::{Forms, one, two};
 use crate::reuse::Placer;
@@ -55,37 +55,23 @@ impl BraidRules {
 
 type Mixer = [Node; 3];
 
-/// How far the braiding has come in one tile.
-pub(super) struct Braids {
-    /// The mixers of the crossings that are yet to be made, last first.
-    waiting: Vec<[Mixer; 2]>,
-    /// The latest crossing, while there is no credit to place the rest of it.
-    unplaced: Option<Outcome>,
-}
+/// The mixers of the crossings that are yet to be made in a tile, last first.
+pub(super) struct Braids(Vec<[Mixer; 2]>);
 
 impl Braids {
     /// `None` if there are too few crossings for their swaps to be taken out.
     pub fn plan(rules: &PassRules, draft: &Draft, runs: &Runs) -> Option<Self> {
         rules.unswap.as_ref()?;
         let waiting = plan::crossings(rules.braid?, rules.reader(&draft.tile)?, runs);
-        (waiting.len() >= Unswap::fewest_opposed(draft)).then_some(Self {
-            waiting,
-            unplaced: None,
-        })
+        (waiting.len() >= Unswap::fewest_opposed(draft)).then_some(Self(waiting))
     }
 
     /// Makes one more crossing. `None` once all are made.
     pub fn cross(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>) -> Option<()> {
         let Placer { draft, meter, .. } = placer;
-        let outcome = match self.unplaced.take() {
-            Some(outcome) => Some(outcome),
-            None => derive(rules, rules.reader(&draft.tile)?, self.waiting.pop()?)
-                .and_then(|proof| proof.fold(&draft.library, placer.cache, meter)),
-        };
-        self.unplaced = outcome.and_then(|mut outcome| {
-            outcome.place(draft, meter)?;
-            (!outcome.is_placed()).then_some(outcome)
-        });
+        derive(rules, rules.reader(&draft.tile)?, self.0.pop()?)
+            .and_then(|proof| proof.fold(&draft.library, placer.cache, meter))
+            .and_then(|mut outcome| outcome.place_all(draft, meter));
         Some(())
     }
 }
@@ -122,7 +108,7 @@ fn derive<'a>(rules: &PassRules, reader: Reader<'a>, mixers: [Mixer; 2]) -> Opti
             let mut lane = lanes.lane(wire, &pieces);
             lanes.sort(&mut lane, |_, atom| {
                 own.contains(&atom.names()[0]) != forwards
-            });
+            })?;
         }
         let [a, b, c] = mixers[way].map(|node| lanes.name(node));
         match forwards {

@@ -7,18 +7,21 @@
 //! line up whole rows, and line up every row of a ladder in the same direction.
 
 mod proof;
+mod tuck;
 
 use regraft_diff::graph::{Node, Port};
-use regraft_rules::RuleIx;
 use rustc_hash::FxHashSet;
 
+pub(super) use self::tuck::TuckRules;
 use super::pieces::{Piece, Reader};
 use super::{PassRules, PortSet};
-use crate::derivation::Derivation;
 use crate::reuse::Placer;
+use crate::shape::Tokened;
 
 /// The fewest wires in a fan that is joined. Walks do as well on smaller ones.
 const MIN_LINKS: usize = 4;
+/// The same after a change of frame, where a tuck saves two more xors.
+const MIN_LED_LINKS: usize = 2;
 /// The most pieces looked at along a hub.
 const MAX_PIECES: usize = 128;
 /// The most rotations between the two xors on one wire.
@@ -74,10 +77,10 @@ impl Reader<'_> {
         })
     }
 
-    /// The largest fan whose first hub has the pieces `row`.
-    fn fan(self, hub: u32, row: &[Piece]) -> Option<Fan> {
+    /// The largest fan whose first hub has the pieces `row`, if it has `least` links.
+    fn fan(self, hub: u32, row: &[Piece], least: usize) -> Option<Fan> {
         let mut links: Vec<Link> = row.iter().filter_map(|&at| self.link(at, hub)).collect();
-        (links.len() >= MIN_LINKS).then_some(())?;
+        (links.len() >= least).then_some(())?;
         let count = |other: &u32| links.iter().filter(|link| link.hub == *other).count();
         let others = links.iter().rev().map(|link| link.hub);
         let other = others.filter(|&other| other != hub).max_by_key(count)?;
@@ -103,7 +106,7 @@ impl Reader<'_> {
             .collect();
         links.retain(|link| second.contains(&link.opening));
 
-        (links.len() >= MIN_LINKS).then_some(())?;
+        (links.len() >= least).then_some(())?;
         let is_closing = |at: &Piece| links.iter().any(|link| link.closing == *at);
         let is_opening = |at: &Piece| links.iter().any(|link| link.opening == *at);
         first.truncate(first.iter().rposition(is_closing)? + 1);
@@ -121,9 +124,21 @@ impl Reader<'_> {
 pub(super) struct Fans {
     /// Ports in rows that have no fan worth joining.
     barren: PortSet,
+    /// Where the ladder goes on that the budget has interrupted, and whether it began at a lead.
+    paused: Option<(Port, bool)>,
 }
 
 impl Fans {
+    /// Whether the gate is a change of frame before a long row. A ladder can be joined along either
+    /// side of those, but tucked only along the rows after them, so these gates are taken first.
+    pub fn is_lead(rules: &PassRules, tile: &Tokened, node: Node) -> bool {
+        let port = Port::new(node, 0);
+        (rules.tuck.zip(rules.reader(tile))).is_some_and(|(tuck, reader)| {
+            let row = || reader.row(tile.beside(port, true)?).nth(MIN_LED_LINKS);
+            tuck.is_frame(reader, Some(port)) && row().is_some()
+        })
+    }
+
     /// Joins the largest fan that starts at the gate, and then each that follows on from it, so
     /// that all of a ladder is joined in one direction. Returns a gate to go on from, if it runs out
     /// of budget.
@@ -133,25 +148,33 @@ impl Fans {
         placer: &mut Placer<'_, '_>,
         node: Node,
     ) -> Option<Node> {
-        let (gadgets, join) = rules.gadgets.zip(rules.join)?;
-        (placer.draft.tile.graph.op(node).kind == gadgets.xor).then_some(())?;
-        let ports = placer
-            .draft
-            .tile
-            .ports(node)
-            .filter(|port| !std::mem::take(self.barren.at(*port)));
-        let mut starts: Vec<Port> = ports.collect();
+        let gadgets = rules.gadgets?;
+        let tile = &placer.draft.tile;
+        let (mut starts, is_led) = if let Some((start, is_led)) = self.paused.take() {
+            (vec![start], is_led)
+        } else if tile.token(node).kind() == gadgets.xor {
+            let is_new = |port: &Port| !std::mem::take(self.barren.at(*port));
+            (tile.ports(node).filter(is_new).collect(), false)
+        } else {
+            Self::is_lead(rules, tile, node).then_some(())?;
+            (vec![tile.beside(Port::new(node, 0), true)?], true)
+        };
+        let least = if is_led { MIN_LED_LINKS } else { MIN_LINKS };
         loop {
             let reader = Reader {
                 tile: &placer.draft.tile,
                 rules: gadgets,
             };
             let fans = starts.iter().filter_map(|&start| {
-                reader.row(start).nth(MIN_LINKS - 1)?;
+                reader.row(start).nth(least - 1)?;
                 let row: Vec<Piece> = reader.row(start).collect();
                 placer.meter.tries += row.len() as u64 / 4;
                 let hub = reader.wire(start);
-                let fan = reader.fan(hub, &row);
+                let fan = reader.fan(hub, &row, least);
+                if is_led {
+                    return fan
+                        .filter(|fan| rules.tuck.is_some_and(|tuck| tuck.suits(reader, fan)));
+                }
                 if fan.is_none() {
                     let rest = row.iter().skip(1).flat_map(|at| [at.first(), at.last()]);
                     rest.for_each(|at| *self.barren.at(reader.port(at, hub)) = true);
@@ -159,8 +182,9 @@ impl Fans {
                 fan
             });
             let fan = fans.max_by_key(|fan| fan.links.len())?;
-            let next = place(rules, join, placer, &fan)?;
+            let next = place(rules, placer, &fan)?;
             if placer.meter.is_spent() {
+                self.paused = Some((next, is_led));
                 return Some(next.node());
             }
             starts = vec![next];
@@ -169,11 +193,13 @@ impl Fans {
 }
 
 /// Joins the fan, and returns what follows it on the second hub.
-fn place(rules: &PassRules, join: RuleIx, placer: &mut Placer<'_, '_>, fan: &Fan) -> Option<Port> {
-    let mut derivation = Derivation::new(&placer.draft.tile);
-    let last = proof::prove(rules, join, fan, &mut derivation)?;
+fn place(rules: &PassRules, placer: &mut Placer<'_, '_>, fan: &Fan) -> Option<Port> {
+    let reader = rules.reader(&placer.draft.tile)?;
+    let (derivation, last) = proof::prove(rules, reader, fan)?;
     let mut outcome = derivation.fold(&placer.draft.library, placer.cache, placer.meter)?;
-    outcome.place(placer.draft, placer.meter)?;
-    let last = Port::new(outcome.standing(last)?, 1);
-    placer.draft.tile.beside(last, true)
+    outcome.place_all(placer.draft, placer.meter)?;
+    let last = outcome.standing(last)?;
+    let next = placer.draft.tile.beside(Port::new(last, 1), true);
+    tuck::place(rules, placer, last);
+    next
 }

@@ -7,6 +7,7 @@ use regraft_diff::graph::Node;
 use regraft_rules::{AngleExpr, Pattern, RuleIx};
 use rustc_hash::FxHashMap;
 
+use super::PassRules;
 use super::pieces::Piece;
 use super::rules::GadgetRules;
 use crate::derivation::{Derivation, Handle};
@@ -45,7 +46,8 @@ impl Atom {
 #[derive(Clone, Copy)]
 pub(crate) struct LaneRules {
     /// By the kinds of an atom and the next, the rule that exchanges them.
-    exchanges: [[RuleIx; 3]; 3],
+    exchanges: [[Option<RuleIx>; 3]; 3],
+    merge: RuleIx,
     mirror: RuleIx,
 }
 
@@ -59,16 +61,25 @@ impl LaneRules {
                 _ => vec![two(kinds.xor, other, 0), turn, two(kinds.xor, other, 0)],
             }
         };
-        let mut exchanges = [[RuleIx(0); 3]; 3];
+        let mut exchanges = [[None; 3]; 3];
         for (early, late) in (0..9).map(|at| (at / 3, at % 3)) {
             let (first, second) = (atom(early, 1, 0), atom(late, 2, usize::from(early != 1)));
             let left = [&first[..], &second].concat();
-            exchanges[early][late] = forms.get(&left, &[second, first].concat())?;
+            exchanges[early][late] = forms.get(&left, &[second, first].concat());
         }
+        let mut sum = AngleExpr::variable(0);
+        sum.coefficients[1] = 1;
+        let turns = [atom(0, 0, 0), atom(0, 0, 1)].concat();
         Some(Self {
             exchanges,
+            merge: forms.get(&turns, &[one(kinds.turn, sum, 0)])?,
             mirror: kinds.mirror,
         })
+    }
+
+    /// Whether any two atoms can be exchanged.
+    pub(super) fn is_complete(self) -> bool {
+        self.exchanges.iter().flatten().all(Option::is_some)
     }
 }
 
@@ -100,6 +111,10 @@ impl<'a> Lanes<'a> {
             self.gates.push(Handle::Standing(node));
             self.gates.len() - 1
         })
+    }
+
+    pub fn handle(&self, name: Name) -> Handle {
+        self.gates[name]
     }
 
     /// A name for a gate that a step is about to make.
@@ -150,27 +165,94 @@ impl<'a> Lanes<'a> {
     }
 
     /// Puts `late` before `early`, which it follows directly.
-    pub fn exchange(&mut self, early: Atom, late: Atom) {
-        let rule = self.rules.exchanges[early.index()][late.index()];
+    pub fn exchange(&mut self, early: Atom, late: Atom) -> Option<()> {
+        let rule = self.rules.exchanges[early.index()][late.index()]?;
         let (early, late) = (early.names(), late.names());
         let made = (self.steps).apply_many(rule, self.gates[early[0]], early.len() + late.len());
         for (&name, handle) in late.iter().chain(early).zip(made) {
             self.gates[name] = handle;
         }
+        Some(())
+    }
+
+    /// Merges a lane's rotations into one at its end, or with `forwards` false, at its start.
+    pub fn sweep(&mut self, lane: &mut Vec<Atom>, forwards: bool) -> Option<()> {
+        let in_time = |first, second| {
+            if forwards {
+                [first, second]
+            } else {
+                [second, first]
+            }
+        };
+        if !forwards {
+            lane.reverse();
+        }
+        let mut carried = None;
+        for atom in std::mem::take(lane) {
+            match (carried, atom) {
+                (None, Atom::Turn(_)) => carried = Some(atom),
+                (None, _) => lane.push(atom),
+                (Some(sum), Atom::Turn(_)) => {
+                    self.apply(
+                        self.rules.merge,
+                        in_time(sum, atom)[0].names()[0],
+                        sum.names(),
+                    );
+                }
+                (Some(sum), _) => {
+                    let [early, late] = in_time(sum, atom);
+                    self.exchange(early, late)?;
+                    lane.push(atom);
+                }
+            }
+        }
+        lane.extend(carried);
+        if !forwards {
+            lane.reverse();
+        }
+        Some(())
+    }
+
+    /// Joins links, each an xor from one hub and the next on its target, from another. They must follow
+    /// each other on both hubs. Returns the xors that make the sum of the hubs and undo it, or if the
+    /// links come straight after `sum`, which are such xors, what is left of that.
+    pub fn join(
+        &mut self,
+        rules: &PassRules,
+        sum: Option<[Name; 2]>,
+        links: &[[Name; 2]],
+    ) -> Option<[Name; 2]> {
+        let face = (rules.gadgets?.xor, 0);
+        let (join, cancel) = (rules.join?, rules.merge(face, face)?);
+        let [mut make, mut undo] = [0, 1].map(|end| sum.map(|xors| xors[end]));
+        for &[closing, opening] in links {
+            let [before, after] = [self.fresh(), self.fresh()];
+            self.apply(join, closing, &[before, opening, after]);
+            match undo.replace(after) {
+                Some(undone) => self.apply(cancel, undone, &[]),
+                None => make = Some(before),
+            }
+        }
+        Some([make?, undo?])
     }
 
     /// Sorts a lane by `key`, which is given each atom and its place. Equals keep their order.
-    pub fn sort<K: Ord>(&mut self, lane: &mut [Atom], key: impl Fn(usize, Atom) -> K) {
+    pub fn sort<K: Ord>(
+        &mut self,
+        lane: &mut [Atom],
+        key: impl Fn(usize, Atom) -> K,
+    ) -> Option<()> {
         let mut keys: Vec<K> = (lane.iter().enumerate())
             .map(|(at, &atom)| key(at, atom))
             .collect();
         for mut at in 1..lane.len() {
             while at > 0 && keys[at - 1] > keys[at] {
-                self.exchange(lane[at - 1], lane[at]);
+                self.exchange(lane[at - 1], lane[at])?;
                 lane.swap(at - 1, at);
                 keys.swap(at - 1, at);
                 at -= 1;
             }
         }
+        Some(())
     }
 }

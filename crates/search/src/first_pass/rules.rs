@@ -4,6 +4,7 @@ use regraft_circuit::{Cost, Kind, Op};
 use regraft_rules::{AngleExpr, Library, Pattern, Rule, RuleIx};
 
 use super::braid::BraidRules;
+use super::fan::TuckRules;
 use super::lanes::LaneRules;
 use super::pieces::Reader;
 use super::stack::StackRules;
@@ -25,6 +26,7 @@ pub(crate) struct PassRules {
     pub(super) stack: Option<StackRules>,
     pub(super) lanes: Option<LaneRules>,
     pub(super) braid: Option<BraidRules>,
+    pub(super) tuck: Option<TuckRules>,
     pub(super) unswap: Option<SwapRules>,
 }
 
@@ -84,6 +86,7 @@ impl PassRules {
             stack: gadgets.and_then(|kinds| StackRules::find(&forms, kinds)),
             lanes: gadgets.and_then(|kinds| LaneRules::find(&forms, kinds)),
             braid: gadgets.and_then(|kinds| BraidRules::find(library, &forms, kinds)),
+            tuck: gadgets.and_then(|kinds| TuckRules::find(library, &forms, kinds)),
             unswap: SwapRules::find(library, &forms),
         };
         for (ix, rule) in (0..).map(RuleIx).zip(library.rules()) {

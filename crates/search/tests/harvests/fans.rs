@@ -26,19 +26,19 @@ fn ladder(wires: u32, reach: u32, rng: &mut SmallRng) -> Vec<Gate> {
 }
 
 #[test]
-fn a_ladder_takes_three_more_cx_a_row_than_it_has_phases() {
+fn a_ladder_takes_one_more_cx_a_row_than_it_has_phases() {
     let mut rng = SmallRng::seed_from_u64(1);
-    for is_reversed in [false, true] {
-        let mut gates = ladder(100, 10, &mut rng);
+    for (is_reversed, reach) in [(false, 3), (false, 10), (true, 10), (true, 99)] {
+        let mut gates = ladder(100, reach, &mut rng);
         if is_reversed {
             gates.reverse();
         }
         let mut judge = Judge::new(circuit(gates));
         let phases = judge.cost().two_qubit / 2;
-        judge.lease(&mut Searcher::new(memory(), 1), tries(200_000));
+        judge.first_pass();
         assert!(
-            judge.cost().two_qubit <= phases + 3 * 100,
-            "{:?}",
+            judge.cost().two_qubit <= phases + 100 + 10,
+            "{:?} for {phases} phases",
             judge.cost()
         );
     }

@@ -83,31 +83,16 @@ impl Proof<'_> {
     }
 
     /// Merges a lane's rotations into one after its end, and returns the rest of it.
-    ///
-    /// Neighbours are exchanged there and back, so that the whole web is one rewrite. A part of it
-    /// alone might close a cycle, or gain nothing and so not be selected.
-    fn tidy(&mut self, lane: Vec<Atom>) -> Option<Vec<Atom>> {
-        let face = (self.rules.gadgets?.turn, 0);
-        let (mut rest, mut carried) = (Vec::new(), None);
-        for atom in lane {
-            match (atom, carried) {
-                (Atom::Turn(_), Some(sum)) => {
-                    self.steps.apply(self.rules.merge(face, face)?, sum, &[sum]);
-                }
-                (_, Some(sum)) => self.steps.exchange(Atom::Turn(sum), atom),
-                (_, None) => {
-                    if let Some(&last) = rest.last() {
-                        self.steps.exchange(last, atom);
-                        self.steps.exchange(atom, last);
-                    }
-                }
-            }
-            match atom {
-                Atom::Turn(turn) => carried = carried.or(Some(turn)),
-                _ => rest.push(atom),
-            }
+    fn tidy(&mut self, mut lane: Vec<Atom>) -> Option<Vec<Atom>> {
+        // Neighbours are exchanged there and back, so that the whole web is one rewrite. A part of it
+        // alone might close a cycle, or gain nothing and so not be selected.
+        for pair in lane.windows(2) {
+            self.steps.exchange(pair[0], pair[1])?;
+            self.steps.exchange(pair[1], pair[0])?;
         }
-        Some(rest)
+        self.steps.sweep(&mut lane, true)?;
+        lane.pop_if(|atom| matches!(atom, Atom::Turn(_)));
+        Some(lane)
     }
 
     /// Puts a hub's wire in its final order, and makes every hop to it one xor.
@@ -131,7 +116,7 @@ impl Proof<'_> {
                 (_, None) => (hub, 1),
             })
             .collect();
-        self.steps.sort(&mut lane, |at, _| keys[at]);
+        self.steps.sort(&mut lane, |at, _| keys[at])?;
         (parties.into_iter()).try_for_each(|(source, party)| self.join([source, hub], &party))
     }
 
@@ -159,28 +144,18 @@ impl Proof<'_> {
         self.steps.sort(lane, |at, atom| match member(&atom) {
             Some(_) => 1,
             None => 2 * u8::from(at > anchor),
-        });
+        })?;
         Some(lane.iter().filter_map(member).collect())
     }
 
     /// Lets a party follow `hub` away from `source`.
     fn join(&mut self, visit @ [source, hub]: Visit, party: &[usize]) -> Option<()> {
-        let face = (self.rules.gadgets?.xor, 0);
-        let (join, cancel) = (self.rules.join?, self.rules.merge(face, face)?);
         let first = Atom::Control(self.xors[&[source, party[0]]][1]);
         let start = self.lanes[source].iter().position(|&atom| atom == first)?;
         let own = self.xors.get(&visit).copied();
-        let (mut arrival, mut departure) = (own.map(|own| own[0]), own.map(|own| own[1]));
-        for &wire in party {
-            let [before, after] = [self.steps.fresh(), self.steps.fresh()];
-            let made = [before, self.xors[&[hub, wire]][0], after];
-            self.steps.apply(join, self.xors[&[source, wire]][1], &made);
-            match departure.replace(after) {
-                Some(undone) => self.steps.apply(cancel, undone, &[]),
-                None => arrival = Some(before),
-            }
-        }
-        let xors = [arrival?, departure?];
+        let link = |&wire: &usize| [self.xors[&[source, wire]][1], self.xors[&[hub, wire]][0]];
+        let links: Vec<[Name; 2]> = party.iter().map(link).collect();
+        let xors = self.steps.join(self.rules, own, &links)?;
         self.note(visit, xors);
         let (from, kept) = match own {
             Some(_) => (start - 1, &xors[1..]),

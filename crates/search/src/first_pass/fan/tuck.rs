@@ -1,0 +1,154 @@
+//! Tucking away two of the three xors that pass from one hub of a Fourier transform to the next.
+//!
+//! The last gadget on the next hub ends with an xor from the present one. After a change of frame,
+//! the joined fan makes the sum of the two hubs and undoes it. If a quarter turn stands before the
+//! change of frame, the first two of these xors are one gate that commutes with the fan, and that
+//! gate and the third are one xor.
+
+use regraft_circuit::Kind;
+use regraft_diff::graph::{Node, Port};
+use regraft_rules::{AngleExpr, Library, RuleIx};
+
+use super::{Fan, MAX_PIECES};
+use crate::derivation::Derivation;
+use crate::first_pass::PassRules;
+use crate::first_pass::lanes::{Atom, Lanes};
+use crate::first_pass::pieces::{Piece, Reader};
+use crate::first_pass::rules::GadgetRules;
+use crate::forms::{Forms, one, two};
+use crate::reuse::Placer;
+
+const QUARTER: u64 = 1 << 62;
+
+#[derive(Clone, Copy)]
+pub(crate) struct TuckRules {
+    frame: Kind,
+    /// An xor gets a quarter turn before its control, and the opposite one after.
+    twist: RuleIx,
+    /// The first two xors become one from the next hub, amid gates on the present one.
+    fold: RuleIx,
+    /// That and the third become one.
+    close: RuleIx,
+}
+
+impl TuckRules {
+    pub(in crate::first_pass) fn find(
+        library: &Library,
+        forms: &Forms,
+        kinds: GadgetRules,
+    ) -> Option<Self> {
+        let turn = |angle, quarters: u64, wire| {
+            let constant = quarters * QUARTER;
+            one(kinds.turn, AngleExpr { constant, ..angle }, wire)
+        };
+        let (a, zero) = (AngleExpr::variable(0), AngleExpr::ZERO);
+        let (xor, back) = (two(kinds.xor, 0, 1), turn(zero, 3, 1));
+        library.gate_set().kinds().find_map(|frame| {
+            let [here, next] = [0, 1].map(|wire| one(frame, zero, wire));
+            let folded = [turn(zero, 1, 0), here, two(kinds.xor, 1, 0), here];
+            Some(Self {
+                frame,
+                twist: forms.get(&[xor], &[turn(zero, 1, 0), xor, turn(zero, 3, 0)])?,
+                fold: forms.get(
+                    &[turn(a, 0, 1), xor, back, next, xor],
+                    &[&[turn(a, 3, 1), next], &folded[..]].concat(),
+                )?,
+                close: forms.get(
+                    &[&folded[..], &[xor]].concat(),
+                    &[back, xor, turn(zero, 1, 1)],
+                )?,
+            })
+        })
+    }
+
+    pub(super) fn is_frame(self, reader: Reader<'_>, port: Option<Port>) -> bool {
+        port.is_some_and(|port| reader.tile.token(port.node()).kind() == self.frame)
+    }
+
+    /// Whether the fan's second hub has just changed frame, after an xor with the first.
+    pub(super) fn suits(self, reader: Reader<'_>, fan: &Fan) -> bool {
+        let [first, second] = fan.hubs;
+        let start = reader.port(fan.rows[1][0].first(), second);
+        let mut before = reader.tile.along(start, false).take(MAX_PIECES);
+        self.is_frame(reader, before.next())
+            && (before.find(|at| !reader.is_turn(at)))
+                .is_some_and(|at| reader.is_xor(&at) && reader.across(at.node(), second) == first)
+    }
+
+    /// Puts the quarter turn that a tuck needs after a row, and returns the lane that is left before it.
+    pub(super) fn leave_quarter(
+        self,
+        reader: Reader<'_>,
+        lanes: &mut Lanes<'_>,
+        wire: u32,
+        row: &[Piece],
+    ) -> Option<Vec<Atom>> {
+        let last = row.iter().rposition(|at| !matches!(at, Piece::Turn(_)))?;
+        if let Piece::Gadget(gadget) = row[last] {
+            lanes.pivot_on(gadget, reader.across(gadget[0], wire));
+        }
+        let mut lane = lanes.lane(wire, &row[..=last]);
+        let (xor, [forth, back]) = (lanes.name(row[last].last()), [lanes.fresh(), lanes.fresh()]);
+        lanes.apply(self.twist, xor, &[forth, xor, back]);
+        lane.insert(lane.len() - 1, Atom::Turn(forth));
+        for turn in lanes.lane(wire, &row[last + 1..]) {
+            lanes.exchange(Atom::Turn(back), turn)?;
+            lane.push(turn);
+        }
+        Some(lane)
+    }
+}
+
+/// Tucks at the fan that ends with `undo`, if it has the shape for it.
+pub(super) fn place(rules: &PassRules, placer: &mut Placer<'_, '_>, undo: Node) -> Option<()> {
+    let proof = derive(rules, rules.reader(&placer.draft.tile)?, undo)?;
+    let mut outcome = proof.fold(&placer.draft.library, placer.cache, placer.meter)?;
+    outcome.place_all(placer.draft, placer.meter)
+}
+
+fn derive<'a>(rules: &PassRules, reader: Reader<'a>, undo: Node) -> Option<Derivation<'a>> {
+    let (tile, tuck) = (reader.tile, rules.tuck?);
+    let make = tile.beside(Port::new(undo, 0), false)?.node();
+    let mut before = tile.along(Port::new(make, 1), false);
+    let frame = before
+        .next()
+        .filter(|&at| tuck.is_frame(reader, Some(at)))?;
+    let is_quarter = |at: &Port| tile.graph.op(at.node()).angle.as_turns() == Some(3 * QUARTER);
+    let quarter = before.next().filter(is_quarter)?;
+    let closing = before
+        .next()
+        .filter(|at| reader.is_xor(at) && at.side() == 1)?;
+    let turn = before.next().filter(|at| reader.is_turn(at))?;
+
+    let mut lanes = Lanes::new(rules.lanes?, Derivation::new(tile));
+    // Takes a gate along its first wire, from `start` to just before `end`.
+    let carry = |lanes: &mut Lanes<'_>, gate, start: Port, end: Node| {
+        let (mut at, wire) = (tile.beside(start, true)?, reader.wire(start));
+        for _ in 0..2 * MAX_PIECES {
+            if at.node() == end {
+                return Some(());
+            }
+            let piece: Piece = reader.piece(at, 0)?;
+            for atom in lanes.lane(wire, &[piece]) {
+                lanes.exchange(Atom::Control(gate), atom)?;
+            }
+            at = reader.after(piece, wire)?;
+        }
+        None
+    };
+    let gates = [turn, closing, quarter, frame].map(Port::node);
+    let [turn, moving, ..] = gates.map(|node| lanes.name(node));
+    for xor in [make, undo] {
+        lanes.name(xor);
+    }
+    carry(&mut lanes, moving, Port::new(closing.node(), 0), make)?;
+    let [first, spare] = [lanes.fresh(), lanes.fresh()];
+    lanes.apply(
+        tuck.fold,
+        turn,
+        &[spare, spare, first, spare, moving, spare],
+    );
+    carry(&mut lanes, moving, Port::new(make, 1), undo)?;
+    lanes.apply(tuck.close, first, &[spare; 3]);
+    Some(lanes.steps)
+}
