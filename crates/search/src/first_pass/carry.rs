@@ -18,7 +18,7 @@ pub(super) struct Route {
 }
 
 /// The steps that merge the gate with an earlier one, or drop it. Only a thorough pass carries
-/// rotations.
+/// rotations, but any cancels one with the opposite rotation beside it.
 pub(super) fn route(
     rules: &PassRules,
     tile: &Tokened,
@@ -32,7 +32,7 @@ pub(super) fn route(
             steps: vec![Step { rule, anchor: 0 }],
         });
     }
-    if !is_thorough && !graph.op(node).angle.is_zero() {
+    if !is_thorough && !graph.op(node).angle.is_zero() && !undoes_previous(tile, node) {
         return None;
     }
     let face = |port: Port| (tile.token(port.node()).kind(), port.side());
@@ -71,4 +71,12 @@ pub(super) fn route(
     route.gates.push(node);
     route.steps.push(Step { rule, anchor: 0 });
     Some(route)
+}
+
+fn undoes_previous(tile: &Tokened, node: Node) -> bool {
+    let op = tile.graph.op(node);
+    (tile.beside(Port::new(node, 0), false)).is_some_and(|at| {
+        let previous = tile.graph.op(at.node());
+        previous.kind == op.kind && (&previous.angle + &op.angle).is_zero()
+    })
 }

@@ -23,7 +23,7 @@ const MIN_LINKS: usize = 4;
 /// The same after a change of frame, where a tuck saves two more xors.
 const MIN_LED_LINKS: usize = 2;
 /// The most pieces looked at along a hub.
-const MAX_PIECES: usize = 128;
+const MAX_PIECES: usize = 384;
 /// The most rotations between the two xors on one wire.
 const MAX_TURNS: usize = 4;
 
