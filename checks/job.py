@@ -108,12 +108,14 @@ class Job:
         ending |= {"command": "optimize", "allowed_seconds": self.seconds}
         self._note_results(self.out, self._start, self._end, ending)
 
-    def fetch(self) -> None:
+    def fetch(self) -> list[Path]:
+        """Records what `fetch` writes, and returns the circuits among it."""
         self._fetches += 1
         out, start = self._folder / f"fetch{self._fetches}", self._record.now()
         reply = self._client.program.ask("fetch", str(self.id()), "--out", out)
         ending = {"command": "fetch", "code": reply.code, "said": reply.stderr}
         self._note_results(out, start, self._record.now(), ending)
+        return list(out.glob("*.qasm"))
 
     def delete(self) -> None:
         program = self._client.program

@@ -92,23 +92,37 @@ def orphan_early(trial: Trial) -> None:
     job.launch()
     trial.record.wait("the job has an ID", job.id)
     job.kill_client()
-    trial.record.add("cut short", job=job.name)
+    trial.record.add("cut short", job=job.name, id=job.id())
     time.sleep(5)
+    cluster.client.status()
     job.fetch()
 
 
 def orphan_midway(trial: Trial) -> None:
-    """Clients are killed while they send their inputs. What did arrive must be searched."""
+    """Clients are killed while they send their inputs. What did arrive must be searched.
+
+    Small inputs may all arrive at once or not at all. So further clients also have a large one to
+    read, and are killed ever later until something has arrived.
+    """
     cluster = trial.cluster([STORES] * 5 + [SEARCHES] * 3)
-    delays = (0, 0.005, 0.01, 0.02, 0.04, 0.08)
-    jobs = [Job(cluster.client, f"after {s} s", trial.seed, [3_000] * 8, 40) for s in delays]
-    for job, seconds in zip(jobs, delays, strict=True):
+    jobs = []
+
+    def orphan(seconds: float, *large: int) -> Job:
+        job = Job(cluster.client, f"after {seconds} s", trial.seed, [3_000] * 8 + [*large], 40)
+        jobs.append(job)
         job.launch()
         trial.record.wait("the job has an ID", job.id, poll_seconds=0.001)
         time.sleep(seconds)
         job.kill_client()
-        trial.record.add("cut short", job=job.name)
+        trial.record.add("cut short", job=job.name, id=job.id())
+        return job
+
+    for seconds in (0, 0.005, 0.01, 0.02, 0.04, 0.08):
+        orphan(seconds)
+    delays = (0.1 * 2**doublings for doublings in itertools.count())
+    trial.record.wait("an input arrives", lambda: orphan(next(delays), 2_000_000).fetch())
     time.sleep(jobs[-1].seconds)
+    cluster.client.status()
     with ThreadPoolExecutor() as pool:
         list(pool.map(Job.fetch, jobs))
     for job in jobs:

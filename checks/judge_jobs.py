@@ -34,6 +34,16 @@ def every_circuit_comes_back(record: Evidence) -> Iterator[Finding]:
             yield Violation("results", f"{what}: {result['said']}", result)
 
 
+def only_unsent_inputs_are_excused(record: Evidence) -> Iterator[Finding]:
+    """An input that has saved diffs was sent."""
+    for cut, status in itertools.product(record("cut short"), record("status")):
+        circuits = (each for each in status.get("circuits", []) if each["job"] == cut["id"])
+        sent = {each["name"] for each in circuits if each["diffs_saved"]}
+        for result in (r for r in record("result", job=cut["job"]) if r["start"] > status["end"]):
+            for name in sent & {f["name"] for f in result["report"].get("failures", [])}:
+                yield Violation("results", f"{name} was sent, but is named as a failure", result)
+
+
 def jobs_end_on_time(record: Evidence) -> Iterator[Finding]:
     for result in record("result", command="optimize") if record.timed else ():
         took = f"took {result['end'] - result['start']:.2f} s of {result['allowed_seconds']}"
@@ -151,6 +161,15 @@ def every_batch_is_served(record: Evidence) -> Iterator[Finding]:
                 yield Violation("batches", f"{circuit['name']} gained nothing", served)
 
 
+def some_circuit_is_served(record: Evidence) -> Iterator[Finding]:
+    """Otherwise the rule above has judged nothing."""
+    if served := record("served"):
+        count = sum(len(_report(record, s["job"], s["command"])["circuits"]) for s in served)
+        yield f"{count} circuits of {len(served)} batches came back"
+        if not count:
+            yield Violation("batches", "no circuit came back", served[-1])
+
+
 def a_stranger_gets_nothing(record: Evidence) -> Iterator[Finding]:
     for secrets in record("secrets"):
         for attempt in record("stranger"):
@@ -182,7 +201,7 @@ def figures(record: Evidence) -> Iterator[Finding]:
 
 
 def _report(record: Evidence, job: str, command: str = "optimize") -> Json:
-    report: Json = record("result", job=job, command=command)[0]["report"]
+    report: Json = record("result", job=job, command=command)[-1]["report"]
     return report
 
 
@@ -202,6 +221,7 @@ def _readings(record: Evidence, node: str) -> list[tuple[Json, Json]]:
 RULES = (
     nothing_hangs_or_crashes,
     every_circuit_comes_back,
+    only_unsent_inputs_are_excused,
     jobs_end_on_time,
     extraction_fails_over,
     two_dead_cost_little,
@@ -210,6 +230,7 @@ RULES = (
     a_crowd_keeps_searching,
     a_new_node_works,
     every_batch_is_served,
+    some_circuit_is_served,
     a_stranger_gets_nothing,
     a_finished_job_is_fresh,
     a_deleted_job_stays_deleted,

@@ -79,6 +79,7 @@ def job_events() -> list[Json]:
         readings = {"tries": end, "found_diffs": 7, "outbox_bytes": outbox_bytes}
         return event("status", end, f"status {end}", nodes=[{"name": "w", "readings": readings}])
 
+    unsent = {"job": "7", "name": "y", "diffs_saved": 0}
     return [
         *(result("short", 9.5), result("long", 50)),
         event("comparison", 50, job="short", undisturbed="long", search_share=1),
@@ -86,9 +87,11 @@ def job_events() -> list[Json]:
         event("cut off", 40, start=20, nodes=["w"], job="long"),
         event("failover", 20, "failover", how="killed"),
         event("join", 20, "join", node="w"),
-        event("cut short", 1, job="orphan"),
-        result("orphan", 5) | {"code": 1, "inputs": ["x", "y"]},
-        event("served", 50, job="long", command="optimize"),
+        event("cut short", 1, job="orphan", id="7"),
+        event("status", 2, "unsent", nodes=[], circuits=[unsent]),
+        result("orphan", 5) | {"start": 3, "code": 1, "inputs": ["x", "y"]},
+        result("served", 50),
+        event("served", 50, job="served", command="optimize"),
         event("stranger", 20, "stranger", what="fetch", keys="no", served=False, got="refused"),
         event("secrets", 21, "secrets", words=["x.qasm"], before=["x"], after=["x"]),
         event("wait", 20, "wait", what="it", happened=True),
@@ -190,9 +193,11 @@ DOCTORINGS = [
     Doctoring("orphan", "code", 0, "results: optimize exited with 0"),
     Doctoring("orphan", "report.failures", [], "results: optimize exited with 1"),
     Doctoring("orphan", "job", "not cut short", "results: optimize exited with 1"),
+    Doctoring("unsent", "circuits.diffs_saved", 1, "results: y was sent, but"),
+    Doctoring("served", "report.circuits", [], "batches: no circuit came back"),
     Doctoring("failover", "start", 14.9, "failover: a new best came 5.10 s"),
     Doctoring("join", "node", "idle", "join: it published nothing"),
-    Doctoring("long", "report.circuits.after", {"two_qubit": 3}, "batches: x gained nothing"),
+    Doctoring("served", "report.circuits.after", {"two_qubit": 3}, "batches: x gained nothing"),
     Doctoring("stranger", "served", True, "keys: fetch with no keys got 'refused'"),
     Doctoring("stranger", "got", "no x.qasm", "keys: fetch with no keys got 'no x.qasm'"),
     Doctoring("secrets", "after", [], "keys: strangers changed the list"),
