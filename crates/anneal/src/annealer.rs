@@ -12,7 +12,7 @@ use crate::matcher::Matcher;
 use crate::pair::Shortener;
 use crate::prove::prove;
 use crate::thermostat::Thermostat;
-use crate::window::{MAX_WINDOW_GATES, TAKEN, Window};
+use crate::window::{MAX_WINDOW_GATES, Slot, TAKEN, Window};
 
 /// How many tries share one temperature and one look at the stop signal.
 const TRIES_A_ROUND: u64 = 256;
@@ -23,14 +23,14 @@ const MAX_MOVES: usize = 1 << 18;
 
 /// The least and the greatest part of a walk that its quench takes. In the first half of the quench
 /// the temperature falls to zero, and in the second the window settles.
-const QUENCH: (f64, f64) = (0.04, 0.6);
+const QUENCH: (f64, f64) = (0.1, 0.6);
 
 /// The tries for each gate that a window takes to settle, even when its walk is stopped.
 const SETTLING_TRIES: u64 = 8;
 
 /// The tries for each gate before the first look for shorter paths between two wires, and between
 /// one look and the next.
-const SHORTENING: (u64, u64) = (12, 24);
+const SHORTENING: (u64, u64) = (12, 12);
 
 /// The most paths that one look shortens.
 const MAX_SHORTENED: usize = 32;
@@ -84,6 +84,8 @@ pub struct Annealer {
     window: Window,
     shortener: Shortener,
     log: Log,
+    /// Where the latest try was made.
+    slot: Slot,
     /// The greatest gain of this walk.
     best: Cost,
     /// For each gain that was the greatest in its time, how many moves of the log lead to it.
@@ -104,6 +106,7 @@ impl Annealer {
             window: Window::new(),
             shortener: Shortener::default(),
             log: Log::default(),
+            slot: 0,
             best: Cost::ZERO,
             marks: Vec::new(),
             tries: 0,
@@ -203,7 +206,10 @@ impl Annealer {
         let (mut live, mut uphill) = (0, 0);
         for _ in 0..TRIES_A_ROUND {
             let bits = self.rng.u64(..);
-            let slot = 1 + (((bits >> 32) * u64::from(self.window.slots.highest)) >> 32) as u16;
+            // In turn, no gate is tried twice before its surroundings have had a chance to change.
+            let is_last = self.slot >= self.window.slots.highest;
+            let slot = if is_last { 1 } else { self.slot + 1 };
+            self.slot = slot;
             // A gate that can be turned round has equal codes, and is matched from either port.
             let codes = [0, 1].map(|port| self.window.ports[2 * slot + port].code);
             if (codes[0] != TAKEN) & Kind(self.window.gates[slot].kind).is_gate() {
@@ -248,7 +254,10 @@ impl Annealer {
     fn take_a_move(&mut self, task: Task) -> bool {
         let (drawn, window) = (&mut self.finder.drawn, &mut self.window);
         while !drawn.is_empty() {
-            let found = drawn.swap_remove(self.rng.usize(..drawn.len()));
+            // Long rules match seldom, and lead farther.
+            let gates = |at: usize| self.matcher.moves[drawn[at].index as usize].left.len();
+            let [a, b] = [(); 2].map(|()| self.rng.usize(..drawn.len()));
+            let found = drawn.swap_remove(if gates(a) < gates(b) { b } else { a });
             if window.apply(
                 &self.matcher,
                 &found,

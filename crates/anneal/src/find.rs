@@ -179,8 +179,7 @@ impl Search<'_> {
         }
     }
 
-    /// Draws the moves that end at `node`. Level ones are drawn half the time: more of them only
-    /// lengthen the proof.
+    /// Draws the moves that end at `node`.
     fn draw(&mut self, node: &Node) {
         let finder = &mut *self.finder;
         let leaves = &self.trie.leaves[node.leaves.start as usize..node.leaves.end as usize];
@@ -188,15 +187,13 @@ impl Search<'_> {
             .iter()
             .take_while(|leaf| leaf.rise <= finder.allowance)
         {
-            if leaf.rise != 0 || finder.rng.bool() {
-                let found = Match {
-                    index: leaf.index,
-                    uphill: leaf.rise > 0,
-                    ports: finder.path,
-                };
-                if finder.drawn.try_push(found).is_err() {
-                    finder.drawn[finder.rng.usize(..MAX_DRAWN)] = found;
-                }
+            let found = Match {
+                index: leaf.index,
+                uphill: leaf.rise > 0,
+                ports: finder.path,
+            };
+            if finder.drawn.try_push(found).is_err() {
+                finder.drawn[finder.rng.usize(..MAX_DRAWN)] = found;
             }
         }
     }

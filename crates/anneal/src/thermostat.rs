@@ -59,10 +59,13 @@ impl Thermostat {
         self.energy = (nominal * self.scale * f64::from(UNIT)) as f32;
     }
 
-    /// The greatest rise that one try accepts, from some random bits.
+    /// The greatest rise that one try accepts, from some random bits. Half of all tries may only go
+    /// down: more level moves would only lengthen the proof.
     #[inline]
     pub fn allowance(&self, bits: u64) -> Energy {
-        (self.energy * self.quantiles[bits as usize % ALLOWANCES]) as Energy
+        let at = bits as usize % ALLOWANCES;
+        let rise = (self.energy * self.quantiles[at]) as Energy;
+        if at < ALLOWANCES / 2 { rise } else { -1 }
     }
 
     /// Notes that `uphill` of `tries` went uphill at the temperature last set.
@@ -93,6 +96,16 @@ mod tests {
             thermostat.observe(100_000, (share * 1e5) as u64);
         }
         thermostat.scale
+    }
+
+    #[test]
+    fn half_of_all_tries_may_stay_level_at_any_temperature() {
+        let mut thermostat = Thermostat::new();
+        for nominal in [0.0, REFERENCE.0] {
+            thermostat.set(nominal);
+            let allowances = (0..ALLOWANCES as u64).map(|bits| thermostat.allowance(bits));
+            assert_eq!(allowances.filter(|&rise| rise >= 0).count(), ALLOWANCES / 2);
+        }
     }
 
     #[test]

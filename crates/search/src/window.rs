@@ -21,6 +21,9 @@ const MAX_WIRES: usize = 128;
 
 /// How much nearer a gate counts for each further edge into the window. Holes need fences.
 const CLOSING_BONUS: f32 = 3.0;
+/// How much farther a gate counts if it starts a second stretch of a qubit. That needs a fence, and
+/// no rule joins the two.
+const SPLITTING_PENALTY: f32 = 6.0;
 
 /// Some gates of a tile as a circuit of their own, with a wire for each unbroken stretch of a qubit.
 pub(crate) struct Cutting {
@@ -109,17 +112,19 @@ impl Growth<'_> {
             }
             let wires = tile.graph.wires(next);
             let step = if wires.len() == 2 {
-                0.5 + rng.random::<f32>()
+                rng.random_range(0.75..1.25)
             } else {
                 0.0
             };
             let distance = *self.distances.entry(next).or_insert(distance + step);
             let price = if wires.len() == 1 {
                 0.0
-            } else if wires.iter().all(|qubit| self.qubits.contains(qubit)) {
-                distance - CLOSING_BONUS * (self.edges_inside(next) - 1) as f32
-            } else {
+            } else if !wires.iter().all(|qubit| self.qubits.contains(qubit)) {
                 distance + self.narrowness
+            } else if self.edges_inside(next) > 1 {
+                distance - CLOSING_BONUS
+            } else {
+                distance + SPLITTING_PENALTY
             };
             self.frontier
                 .push(Reverse((price.max(0.0).to_bits(), next)));
@@ -147,7 +152,7 @@ impl Window {
             // A full window still takes the gates that add no wire, up to a point.
             let adds_wire = growth.edges_inside(node) < tile.graph.wires(node).len();
             let is_full = nodes.len() >= outline.gates || growth.wires == MAX_WIRES;
-            if nodes.len() < outline.gates + outline.gates / 4 && !(is_full && adds_wire) {
+            if nodes.len() < outline.gates + outline.gates / 2 && !(is_full && adds_wire) {
                 growth.take(node, rng);
                 nodes.push(node);
             }
@@ -157,6 +162,29 @@ impl Window {
             cutting: cut_out(tile, &nodes),
             nodes,
             inside: growth.inside,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand::rngs::SmallRng;
+    use regraft_circuit::{Kind, Op};
+
+    use super::*;
+
+    #[test]
+    fn a_second_stretch_of_a_qubit_is_taken_only_when_other_gates_are_far() {
+        // The first and last gate are neighbours on qubit 0, and far apart on qubit 1.
+        let others = std::iter::once(0).chain(2..40).chain([0]);
+        let gates = others.map(|other| Gate::two(Op::plain(Kind(0)), other, 1));
+        let tile = Tokened::new(&gates.collect());
+        let (order, mut rng) = (tile.graph.order(), SmallRng::seed_from_u64(1));
+        for (gates, has_last) in [(4, false), (20, true)] {
+            let narrowness = 0.0;
+            let window = Window::grow(&tile, order[0], Outline { gates, narrowness }, &mut rng);
+            assert_eq!(window.nodes.contains(&order[39]), has_last);
         }
     }
 }

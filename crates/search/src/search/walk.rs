@@ -44,7 +44,7 @@ impl Run<'_, '_> {
             .map_or(Vec::new(), |anchor| self.walk(anchor, plan));
         // Where two threads have won on one shape, both take the first win, and their tiles stay alike.
         self.take_news();
-        let worth = wins.iter().map(|found| self.commit(found)).sum();
+        let worth = self.commit_all(&wins);
         self.tile.effort.record(
             plan,
             worth,
@@ -126,18 +126,32 @@ impl Run<'_, '_> {
         }
     }
 
-    /// Places a new win, and returns what the walk that found it was worth.
-    fn commit(&mut self, found: &Found) -> f32 {
+    /// Places one walk's wins, and returns what it was worth. Together they leave no cycle, but one
+    /// may close a cycle until another has been placed.
+    fn commit_all(&mut self, wins: &[Found]) -> f32 {
+        let (mut worth, mut refused) = (0.0, Vec::new());
+        for found in wins {
+            match self.commit(found) {
+                Some(more) => worth += more,
+                None => refused.push(found),
+            }
+        }
+        if refused.len() < wins.len() {
+            worth += (refused.iter().filter_map(|found| self.commit(found))).sum::<f32>();
+        }
+        worth
+    }
+
+    /// Places a new win, and returns its worth unless it was refused.
+    fn commit(&mut self, found: &Found) -> Option<f32> {
         if found.gain.two_qubit <= 0 {
             self.break_tie(found);
-            return 0.0;
+            return Some(0.0);
         }
         let wins = self.meter.wins;
         let made = self.place_everywhere(found);
         let placed = self.meter.wins - wins;
-        let Some(&lead) = made.choose(&mut self.searcher.rng) else {
-            return 0.0;
-        };
+        let &lead = made.choose(&mut self.searcher.rng)?;
         if self.tile.leads.len() < MAX_LEADS {
             self.tile.leads.push(lead);
         }
@@ -149,7 +163,7 @@ impl Run<'_, '_> {
         }
         let (effort, steps) = (&mut self.tile.effort, found.rewrite.steps().len());
         effort.account(0, steps, self.tile.draft.cost.gates);
-        effort.worth(found.gain.two_qubit, placed, steps)
+        Some(effort.worth(found.gain.two_qubit, placed, steps))
     }
 
     /// Remembers the win, places it wherever it fits, and returns the gates made.
