@@ -3,7 +3,7 @@
 use std::io::{IsTerminal, Write};
 use std::path::Path;
 use std::process::ExitCode;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use indicatif::{HumanBytes, HumanCount, ProgressBar, ProgressStyle};
@@ -19,8 +19,15 @@ const LOG_GAP: Duration = Duration::from_secs(10);
 
 /// A progress line on standard error.
 pub struct Progress {
-    bar: ProgressBar,
+    line: Line,
     task: JoinHandle<()>,
+}
+
+#[derive(Clone)]
+struct Line {
+    bar: ProgressBar,
+    standing: Arc<Standing>,
+    named: Arc<Once>,
 }
 
 fn cut_percent(before: i64, after: i64) -> f64 {
@@ -56,31 +63,46 @@ impl Progress {
         let style =
             ProgressStyle::with_template("{spinner} {wide_msg}").expect("the template is valid");
         let bar = ProgressBar::new_spinner().with_style(style);
-        let shown = bar.clone();
-        let task = tokio::spawn(async move {
-            let (mut named, mut next_log) = (false, LOG_GAP);
-            loop {
-                if let Some(job) = standing.job().filter(|_| !named) {
-                    shown.suspend(|| note(format_args!("job {job}")));
-                    named = true;
-                }
-                if std::io::stderr().is_terminal() {
-                    shown.set_message(line(&standing, time));
-                    shown.tick();
-                } else if standing.elapsed() >= next_log {
-                    note(format_args!("{}", line(&standing, time)));
-                    next_log += LOG_GAP;
-                }
-                tokio::time::sleep(REDRAW).await;
-            }
-        });
-        Self { bar, task }
+        let line = Line {
+            bar,
+            standing,
+            named: Arc::new(Once::new()),
+        };
+        let task = tokio::spawn(line.clone().redraw(time));
+        Self { line, task }
     }
 
     /// Takes the line away.
     pub fn finish(self) {
         self.task.abort();
-        self.bar.finish_and_clear();
+        // A job can end between two redraws.
+        self.line.name_job();
+        self.line.bar.finish_and_clear();
+    }
+}
+
+impl Line {
+    /// Prints the job's ID, if it has one that has not been printed.
+    fn name_job(&self) {
+        if let Some(job) = self.standing.job() {
+            let print = || note(format_args!("job {job}"));
+            self.named.call_once(|| self.bar.suspend(print));
+        }
+    }
+
+    async fn redraw(self, time: Option<Duration>) {
+        let mut next_log = LOG_GAP;
+        loop {
+            self.name_job();
+            if std::io::stderr().is_terminal() {
+                self.bar.set_message(line(&self.standing, time));
+                self.bar.tick();
+            } else if self.standing.elapsed() >= next_log {
+                note(format_args!("{}", line(&self.standing, time)));
+                next_log += LOG_GAP;
+            }
+            tokio::time::sleep(REDRAW).await;
+        }
     }
 }
 

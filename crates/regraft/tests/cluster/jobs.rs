@@ -158,3 +158,17 @@ fn fetch_names_the_inputs_that_never_reached_the_store() {
     let report: Value = serde_json::from_slice(&fetched.stdout).unwrap();
     assert_eq!(report["failures"][0]["name"], "late.qasm");
 }
+
+#[test]
+fn a_job_that_ends_at_once_still_prints_its_id() {
+    let cluster = Cluster::searching(1);
+    let input = cluster.path("a.qasm");
+    std::fs::write(&input, "not a circuit").unwrap();
+    let mut command = cluster.command(&["optimize", "--time", "10m", "--json"]);
+    command.arg(input).arg("--out").arg(cluster.path("out"));
+    let output = command.output().unwrap();
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    let line = format!("job {}\n", report["job"].as_str().unwrap());
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert_eq!(said.matches(&line).count(), 1, "{said}");
+}
