@@ -174,13 +174,15 @@ impl Totals {
             .map(|circuit| {
                 100.0 * (1.0 - circuit.after.two_qubit as f64 / circuit.before.two_qubit as f64)
             });
+        // The `sum` of no floats is -0.0.
+        let sum = cuts.clone().fold(0.0, |sum, cut| sum + cut);
         Self {
             two_qubit_before: circuits
                 .iter()
                 .map(|circuit| circuit.before.two_qubit)
                 .sum(),
             two_qubit_after: circuits.iter().map(|circuit| circuit.after.two_qubit).sum(),
-            mean_cut_percent: cuts.clone().sum::<f64>() / cuts.count().max(1) as f64,
+            mean_cut_percent: sum / cuts.count().max(1) as f64,
             proof_bytes: circuits.iter().map(|circuit| circuit.proof.bytes).sum(),
         }
     }

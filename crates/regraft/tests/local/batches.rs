@@ -177,3 +177,11 @@ fn ctrl_c_writes_the_checked_best() {
     assert_eq!(circuit["stopped"], "interrupted");
     assert!(circuit["after"]["two_qubit"].as_i64() < circuit["before"]["two_qubit"].as_i64());
 }
+
+#[test]
+fn a_batch_without_two_qubit_gates_has_a_cut_of_plain_zero() {
+    let desk = Desk::new();
+    desk.optimize("h q[0];");
+    let mean = &desk.report("out")["totals"]["mean_cut_percent"];
+    assert_eq!(mean.to_string(), "0.0");
+}
