@@ -1,11 +1,11 @@
 //! The linear first pass, written out as steps of the library in use.
 //!
-//! Swaps are taken out first, while they are whole. Then gates are carried back until they merge or
-//! cancel; rows of Toffolis are stacked, while those are whole; rotations on equal parities are
-//! merged, the near ones before those with long proofs; and gates are carried again, since a rotation
-//! that has left often stood between two gates that cancel. Sparse layers of commuting phases are
-//! braided, which makes swaps to take out, and dense ones are rebuilt as webs. Last, fans of xors are
-//! joined, and xors are shared between wires.
+//! Swaps are taken out first, while they are whole. Then gates are respelt, and carried back until
+//! they merge or cancel; rows of Toffolis are stacked, while those are whole; rotations on equal
+//! parities are merged, the near ones before those with long proofs; and gates are carried again,
+//! since a rotation that has left often stood between two gates that cancel. Sparse layers of
+//! commuting phases are braided, which makes swaps to take out, and dense ones are rebuilt as webs.
+//! Last, fans of xors are joined, and xors are shared between wires.
 
 mod braid;
 mod carry;
@@ -17,6 +17,7 @@ mod pieces;
 mod rules;
 mod runs;
 mod share;
+mod spell;
 mod stack;
 mod web;
 
@@ -81,8 +82,8 @@ impl PortSet {
 #[derive(Default)]
 pub(crate) struct FirstPass {
     stage: Stage,
-    /// The gates that the stage has yet to take, last first. A win consumes only gates before the
-    /// one taken, so these stay in place.
+    /// The gates that the stage has yet to take, last first. Where a stage depends on their order,
+    /// its wins consume only gates before the one taken, so these stay in place.
     waiting: Vec<Node>,
     /// Whether the swaps to take out are those of braids, after which the runs are read again.
     has_braided: bool,
@@ -150,7 +151,12 @@ impl FirstPass {
                 }
             }
             Stage::Parities(parities) => merge(rules, parities, node, placer),
-            _ => drop(carry(rules, node, placer)),
+            stage => {
+                let is_first = matches!(stage, Stage::Carry);
+                if !respell(rules, node, is_first, placer) {
+                    carry(rules, node, placer);
+                }
+            }
         }
     }
 
@@ -227,6 +233,30 @@ fn merge(rules: &PassRules, parities: &mut Parities, node: Node, placer: &mut Pl
     }
 }
 
+/// Respells what starts with the gate, and returns whether there was anything to respell.
+fn respell(rules: &PassRules, node: Node, straightens: bool, placer: &mut Placer<'_, '_>) -> bool {
+    let Some((spell, reader)) = rules.spell.as_ref().zip(rules.reader(&placer.draft.tile)) else {
+        return false;
+    };
+    let made = if let Some(word) = spell.word(reader, node) {
+        place(rules, &word, |circuit| spell.shorten(circuit), placer)
+    } else if let Some(gates) = straightens
+        .then(|| spell.slanted_in_layer(reader, node))
+        .flatten()
+    {
+        let rule = spell.straighten;
+        place(
+            rules,
+            &gates,
+            |_| Some(vec![Step { rule, anchor: 0 }]),
+            placer,
+        )
+    } else {
+        Vec::new()
+    };
+    !made.is_empty()
+}
+
 /// Carries the gate back, and returns whether it met one to merge with.
 fn carry(rules: &PassRules, node: Node, placer: &mut Placer<'_, '_>) -> bool {
     let route = carry::route(rules, &placer.draft.tile, node, placer.draft.is_thorough);
@@ -245,7 +275,7 @@ fn place(
 ) -> Vec<Node> {
     let circuit = cut_out(&placer.draft.tile, gates).circuit;
     let library = &placer.draft.library;
-    let instance = placer.cache.only(FxBuildHasher.hash_one(&circuit), || {
+    let instances = placer.cache.all(FxBuildHasher.hash_one(&circuit), || {
         let mut steps = prove(&circuit)?;
         placer.meter.tries += (steps.len() + gates.len()) as u64 / 2;
         let wins = fold_steps(library, &circuit, &steps).ok()?;
@@ -261,11 +291,11 @@ fn place(
         });
         dropped.or(Some(wins))
     });
-    let made = instance.and_then(|instance| {
+    let made = instances.iter().filter_map(|instance| {
         let consumed = instance.consumed(gates)?;
         (placer.draft).place(&instance.rewrite, &consumed, Finder::Pass, placer.meter)
     });
-    made.unwrap_or_default()
+    made.flatten().collect()
 }
 
 /// Places what `prove`'s steps make of `gates`, if that gains. Unlike [`place`] it caches

@@ -10,7 +10,7 @@ mod plan;
 
 use regraft_circuit::Kind;
 use regraft_diff::graph::{Node, Port};
-use regraft_rules::{AngleExpr, Library, RuleIx};
+use regraft_rules::{AngleExpr, RuleIx};
 
 use super::PassRules;
 use super::lanes::Lanes;
@@ -38,17 +38,16 @@ pub(crate) struct BraidRules {
 }
 
 impl BraidRules {
-    pub(super) fn find(library: &Library, forms: &Forms, kinds: GadgetRules) -> Option<Self> {
-        library.gate_set().kinds().find_map(|frame| {
-            let side = one(frame, AngleExpr::ZERO, 1);
-            let mixer = [side, one(kinds.turn, AngleExpr::variable(0), 1), side];
-            let xor = [two(kinds.xor, 0, 1)];
-            let (late, early) = ([&xor[..], &mixer].concat(), [&mixer[..], &xor].concat());
-            Some(Self {
-                frame,
-                backwards: forms.get(&late, &early)?,
-                forwards: forms.get(&early, &late)?,
-            })
+    pub(super) fn find(forms: &Forms, kinds: GadgetRules) -> Option<Self> {
+        let frame = kinds.frame?;
+        let side = one(frame, AngleExpr::ZERO, 1);
+        let mixer = [side, one(kinds.turn, AngleExpr::variable(0), 1), side];
+        let xor = [two(kinds.xor, 0, 1)];
+        let (late, early) = ([&xor[..], &mixer].concat(), [&mixer[..], &xor].concat());
+        Some(Self {
+            frame,
+            backwards: forms.get(&late, &early)?,
+            forwards: forms.get(&early, &late)?,
         })
     }
 }

@@ -7,10 +7,14 @@ use super::braid::BraidRules;
 use super::fan::TuckRules;
 use super::lanes::LaneRules;
 use super::pieces::Reader;
+use super::spell::SpellRules;
 use super::stack::StackRules;
 use crate::forms::{ByFace, Face, Forms, one, two};
 use crate::shape::Tokened;
 use crate::unswap::SwapRules;
+
+/// A quarter turn.
+pub(super) const QUARTER: u64 = 1 << 62;
 
 pub(crate) struct PassRules {
     /// Two gates that meet on one wire, the earlier first, change places.
@@ -27,6 +31,7 @@ pub(crate) struct PassRules {
     pub(super) lanes: Option<LaneRules>,
     pub(super) braid: Option<BraidRules>,
     pub(super) tuck: Option<TuckRules>,
+    pub(super) spell: Option<SpellRules>,
     pub(super) unswap: Option<SwapRules>,
 }
 
@@ -44,6 +49,8 @@ pub(super) struct GadgetRules {
     pub mirror: RuleIx,
     /// The flip's kind, and `flip 0; turn(a) 0 -> turn(-a) 0; flip 0`.
     pub flip: Option<(Kind, RuleIx)>,
+    /// A change of frame exchanges the axis that an xor's control keeps with that of its target.
+    pub frame: Option<Kind>,
 }
 
 /// The rules for carrying an xor along both its wires. Each is by the side of the xor that is met.
@@ -85,8 +92,9 @@ impl PassRules {
                 }),
             stack: gadgets.and_then(|kinds| StackRules::find(&forms, kinds)),
             lanes: gadgets.and_then(|kinds| LaneRules::find(&forms, kinds)),
-            braid: gadgets.and_then(|kinds| BraidRules::find(library, &forms, kinds)),
-            tuck: gadgets.and_then(|kinds| TuckRules::find(library, &forms, kinds)),
+            braid: gadgets.and_then(|kinds| BraidRules::find(&forms, kinds)),
+            tuck: gadgets.and_then(|kinds| TuckRules::find(&forms, kinds)),
+            spell: gadgets.and_then(|kinds| SpellRules::find(library, &forms, kinds)),
             unswap: SwapRules::find(library, &forms),
         };
         for (ix, rule) in (0..).map(RuleIx).zip(library.rules()) {
@@ -156,6 +164,10 @@ impl GadgetRules {
                     sprout: listed(&[x(0, 1), t(1)], &[x(1, 0), t(0), x(1, 0), x(0, 1)])?,
                     branch: listed(&[x(0, 1), x(1, 2)], &[x(0, 2), x(1, 2), x(0, 1)])?,
                     mirror: listed(&[x(0, 1), t(1), x(0, 1)], &[x(1, 0), t(0), x(1, 0)])?,
+                    frame: kinds().find(|&kind| {
+                        let [a, b] = [0, 1].map(|wire| one(kind, AngleExpr::ZERO, wire));
+                        listed(&[a, b, x(0, 1)], &[x(1, 0), a, b]).is_some()
+                    }),
                     flip: kinds().find_map(|kind| {
                         let flip = one(kind, AngleExpr::ZERO, 0);
                         Some((kind, listed(&[flip, t(0)], &[one(turn, minus_a, 0), flip])?))

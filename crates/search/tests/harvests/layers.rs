@@ -6,7 +6,7 @@ use rand::{RngExt, SeedableRng};
 use regraft_circuit::Gate;
 use regraft_search::Searcher;
 
-use crate::circuits::{circuit, disturb, gadget, h, rz};
+use crate::circuits::{EIGHTH, circuit, cx, disturb, gadget, h, rz};
 use crate::judge::{Judge, memory, tries};
 
 fn random_graph(vertices: u32, density: f64, rng: &mut SmallRng) -> Vec<[u32; 2]> {
@@ -69,6 +69,44 @@ fn a_lattice_saves_one_cx_for_two_qubits_at_all_but_one_mixing() {
         let most = 2 * 10 * edges.len() - 8 * 17;
         let cost = cx_after_first_pass(evolution(edges, 10, &mut rng));
         assert!(cost <= most, "{cost} against {most}");
+    }
+}
+
+/// The gates as they come back from a machine whose only other one-qubit gate is the root of `x`.
+fn through_roots(gates: Vec<Gate>) -> Vec<Gate> {
+    let respelt = |gate: Gate| {
+        let (wire, s) = (gate.wires[0], rz(2 * EIGHTH, gate.wires[0]));
+        match gate == h(wire) {
+            true => vec![s.clone(), h(wire), s.clone(), h(wire), s],
+            false => vec![gate],
+        }
+    };
+    gates.into_iter().flat_map(respelt).collect()
+}
+
+/// An evolution with the two axes exchanged, as `rxx` and `rz` would write it.
+fn about_other_axis(gates: Vec<Gate>) -> Vec<Gate> {
+    let mut is_mixing = false;
+    let respelt = |gate: Gate| match *gate.wires() {
+        [a, b] => vec![cx(b, a)],
+        _ if gate == h(gate.wires[0]) => {
+            is_mixing = !is_mixing;
+            Vec::new()
+        }
+        _ if is_mixing => vec![gate],
+        _ => vec![h(gate.wires[0]), gate.clone(), h(gate.wires[0])],
+    };
+    gates.into_iter().flat_map(respelt).collect()
+}
+
+#[test]
+fn other_spellings_of_a_chain_are_braided() {
+    let gates = evolution(grid(1, 12), 10, &mut SmallRng::seed_from_u64(5));
+    for gates in [through_roots(gates.clone()), about_other_axis(gates)] {
+        let mut judge = Judge::new(circuit(gates));
+        judge.first_pass();
+        judge.assert_equal_to_input();
+        assert!(judge.cost().two_qubit <= 220 - 8 * 5, "{:?}", judge.cost());
     }
 }
 

@@ -341,3 +341,21 @@ fn a_library_with_other_gates_needs_no_change() {
     );
     assert_eq!(judge.cost(), Cost::new(0, 1));
 }
+
+#[test]
+fn one_qubit_words_come_back_equal_and_no_longer() {
+    let mut searcher = Searcher::new(memory(), 1);
+    for seed in 0..200 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let letters = (0..40).map(|_| match rng.random_range(0..8) {
+            0 => x(0),
+            1 => rz(rng.random(), 0),
+            2..5 => rz(rng.random_range(0..4) * 2 * EIGHTH, 0),
+            _ => h(0),
+        });
+        let mut judge = Judge::new(circuit(letters.collect::<Vec<_>>()));
+        judge.lease(&mut searcher, tries(200));
+        judge.assert_equal_to_input();
+        assert!(judge.cost().gates < 30, "seed {seed}: {:?}", judge.cost());
+    }
+}

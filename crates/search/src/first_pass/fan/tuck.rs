@@ -7,18 +7,16 @@
 
 use regraft_circuit::Kind;
 use regraft_diff::graph::{Node, Port};
-use regraft_rules::{AngleExpr, Library, RuleIx};
+use regraft_rules::{AngleExpr, RuleIx};
 
 use super::{Fan, MAX_PIECES};
 use crate::derivation::Derivation;
 use crate::first_pass::PassRules;
 use crate::first_pass::lanes::{Atom, Lanes};
 use crate::first_pass::pieces::{Piece, Reader};
-use crate::first_pass::rules::GadgetRules;
+use crate::first_pass::rules::{GadgetRules, QUARTER};
 use crate::forms::{Forms, one, two};
 use crate::reuse::Placer;
-
-const QUARTER: u64 = 1 << 62;
 
 #[derive(Clone, Copy)]
 pub(crate) struct TuckRules {
@@ -32,32 +30,27 @@ pub(crate) struct TuckRules {
 }
 
 impl TuckRules {
-    pub(in crate::first_pass) fn find(
-        library: &Library,
-        forms: &Forms,
-        kinds: GadgetRules,
-    ) -> Option<Self> {
+    pub(in crate::first_pass) fn find(forms: &Forms, kinds: GadgetRules) -> Option<Self> {
         let turn = |angle, quarters: u64, wire| {
             let constant = quarters * QUARTER;
             one(kinds.turn, AngleExpr { constant, ..angle }, wire)
         };
         let (a, zero) = (AngleExpr::variable(0), AngleExpr::ZERO);
         let (xor, back) = (two(kinds.xor, 0, 1), turn(zero, 3, 1));
-        library.gate_set().kinds().find_map(|frame| {
-            let [here, next] = [0, 1].map(|wire| one(frame, zero, wire));
-            let folded = [turn(zero, 1, 0), here, two(kinds.xor, 1, 0), here];
-            Some(Self {
-                frame,
-                twist: forms.get(&[xor], &[turn(zero, 1, 0), xor, turn(zero, 3, 0)])?,
-                fold: forms.get(
-                    &[turn(a, 0, 1), xor, back, next, xor],
-                    &[&[turn(a, 3, 1), next], &folded[..]].concat(),
-                )?,
-                close: forms.get(
-                    &[&folded[..], &[xor]].concat(),
-                    &[back, xor, turn(zero, 1, 1)],
-                )?,
-            })
+        let frame = kinds.frame?;
+        let [here, next] = [0, 1].map(|wire| one(frame, zero, wire));
+        let folded = [turn(zero, 1, 0), here, two(kinds.xor, 1, 0), here];
+        Some(Self {
+            frame,
+            twist: forms.get(&[xor], &[turn(zero, 1, 0), xor, turn(zero, 3, 0)])?,
+            fold: forms.get(
+                &[turn(a, 0, 1), xor, back, next, xor],
+                &[&[turn(a, 3, 1), next], &folded[..]].concat(),
+            )?,
+            close: forms.get(
+                &[&folded[..], &[xor]].concat(),
+                &[back, xor, turn(zero, 1, 1)],
+            )?,
         })
     }
 
