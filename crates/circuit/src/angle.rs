@@ -19,7 +19,7 @@ use crate::real::{Atom, Rational, Real, low_word, scatter};
 /// of symbols and of formulas such as `sqrt(2)`.
 ///
 /// Multiples of 2π / 2⁶⁴, which most angles are, take one word and no allocation.
-#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Angle {
     turns: u64,
     rest: Option<Arc<Rest>>,
@@ -31,6 +31,15 @@ struct Rest {
     shadow: u64,
     /// Its multiple of π is one that [`split_turns`] leaves alone.
     radians: Real,
+}
+
+/// Common angles differ only in their highest bits, which a hasher that multiplies never spreads:
+/// two half turns anywhere in a circuit would cancel in its hash.
+impl Hash for Angle {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (self.turns ^ self.turns >> 32 ^ self.turns >> 56).hash(state);
+        self.rest.hash(state);
+    }
 }
 
 impl Hash for Rest {

@@ -135,3 +135,11 @@ fn a_sum_that_lands_next_to_a_multiple_of_pi_reads_back_as_the_sum() {
     assert_ne!(total, angle("pi/4"));
     assert_eq!(angle(&total.to_string()), total);
 }
+
+#[test]
+fn lists_of_eighth_turns_hash_apart() {
+    use std::hash::BuildHasher;
+    let list = |code: u64| [0, 3, 6, 9].map(|shift| Angle::from_turns(code >> shift << 61));
+    let hashes = (0..4096).map(|code| rustc_hash::FxBuildHasher.hash_one(list(code)));
+    assert_eq!(std::collections::BTreeSet::from_iter(hashes).len(), 4096);
+}
