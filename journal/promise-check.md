@@ -147,7 +147,7 @@ ever been run with a majority in reach and after the client had sent everything.
 | `strangers` | With a wrong key, `store best` printed the bare input as stale and exited with 0. Nothing leaked. | 2 of 2 on bbd5f71 | 3a47bdb fixed it; 2 of 2 held |
 | `three-dead` | With the catalogue's majority gone, `fetch` gave nothing, though two replicas held it all. | 2 of 2 on bbd5f71 | 3a47bdb fixed it; 2 of 2 held |
 | `orphan-early` | After an early kill of the client, `fetch` left out an unsent input: once silently with exit code 0, once without its name. | 2 of 2 on bbd5f71 | 3a47bdb fixed it; 5 of 5 held |
-| `orphan-midway` | An input that arrived just before the kill was never searched, and came back bare and fresh. | 1 of 1 on 071d757 | Open at that commit |
+| `orphan-midway` | An input that arrived just before the kill was never searched, and came back bare and fresh. | 1 of 1 on 071d757 | 850c5ff counts an input as sent only once it is announced |
 
 `orphan-midway` aims at a window of milliseconds, and on a loaded machine only one of its 54 inputs arrived at all.
 A pass in which every job "removed 0" shows nothing.

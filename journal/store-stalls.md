@@ -103,6 +103,27 @@ The new build still showed 136 ms at 20 s and 260 ms at 40 s, and never again. T
 is a hash table doubling: the benchmark's set of first IDs, under the lock that all writers share. With a B-tree the
 first two rows are 33 and 27 ms. The old figures include those pauses too.
 
+## The extractor's replica dies (a7e8c80)
+
+Every earlier run had happened to cut the power of a replica that did not extract. When I cut the first one, after 45 million
+diffs, the slowest 1% of saves took 3.3 s. Its successor read the ID of every live gate's maker, and 200,000 unchosen diffs, in one
+hold of the replica. Pings were still answered, so no writer moved elsewhere. After 25 million diffs sent in 100 s, the same hold
+took only 0.56 s, a third of it for the IDs, so a short run hides most of it.
+
+| Option | Outcome |
+|---|---|
+| Refuse saves as busy during a long hold | Not built. Those already inside still wait, and with two replicas dead all do. |
+| A fixed count of reads for each hold | Not built. 1,200 holds, each behind a round of the replica, would pass the 5 s for a new best. |
+| **Copy the graph, then read from disk for 25 ms at a time** | See below |
+
+| Power cut after 15 of 20 minutes, one run each | bbd5f71 | a7e8c80 |
+|---|---:|---:|
+| p99 of the worst second | 3,250 ms | 236 ms |
+| Longest wait for a best that holds all acknowledged gain | 3.9 s | 4.5 s |
+| p99 of the run | 28 ms | 26 ms |
+
+Both margins are thin, at a history a hundred times that of the largest real job.
+
 ## Disk: still 117 bytes a diff
 
 The log has 41, the index's entries 68 and its runs 8.
