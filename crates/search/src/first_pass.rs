@@ -4,7 +4,7 @@
 //! they merge or cancel; rows of Toffolis are stacked, while those are whole; rotations on equal
 //! parities are merged, the near ones before those with long proofs; and gates are carried again,
 //! since a rotation that has left often stood between two gates that cancel. Sparse layers of
-//! commuting phases are braided, which makes swaps to take out, and dense ones are rebuilt as webs.
+//! commuting phases are braided, and dense ones are rebuilt as webs.
 //! Last, fans of xors are joined, and xors are shared between wires.
 
 mod braid;
@@ -16,6 +16,7 @@ mod parity;
 mod pieces;
 mod rules;
 mod runs;
+mod sets;
 mod share;
 mod spell;
 mod stack;
@@ -85,7 +86,7 @@ pub(crate) struct FirstPass {
     /// The gates that the stage has yet to take, last first. Where a stage depends on their order,
     /// its wins consume only gates before the one taken, so these stay in place.
     waiting: Vec<Node>,
-    /// Whether the swaps to take out are those of braids, after which the runs are read again.
+    /// After braids the runs are read again, for webs alone.
     has_braided: bool,
 }
 
@@ -110,7 +111,6 @@ impl FirstPass {
         });
         let next = match pass {
             Some(pass) => Stage::Unswap(Box::new(pass)),
-            None if self.has_braided => Stage::Runs(Runs::default()),
             None => Stage::Carry,
         };
         self.enter(next, placer);
@@ -170,7 +170,7 @@ impl FirstPass {
                 placer.meter.has_credit() && stacks.stack(rules, placer).is_none()
             }
             Stage::Braids(braids) => {
-                placer.meter.has_credit() && braids.cross(rules, placer).is_none()
+                placer.meter.has_credit() && braids.advance(rules, placer).is_none()
             }
             Stage::Webs(webs) => placer.meter.has_credit() && webs.rebuild(rules, placer).is_none(),
             _ => true,
@@ -190,9 +190,9 @@ impl FirstPass {
                 Stage::Runs(Runs::default())
             }
             Stage::Runs(runs) if self.has_braided => Stage::Webs(Webs::new(runs)),
-            Stage::Runs(runs) => Braids::plan(rules, placer.draft, runs)
+            Stage::Runs(runs) => Braids::plan(rules, tile, runs)
                 .map_or_else(|| Stage::Webs(Webs::new(runs)), Stage::Braids),
-            Stage::Braids(_) => Stage::Start,
+            Stage::Braids(_) => Stage::Runs(Runs::default()),
             Stage::CarryAgain | Stage::Webs(_) if rules.join.is_some() => {
                 Stage::Fans(Fans::default())
             }

@@ -12,6 +12,7 @@ use std::collections::VecDeque;
 
 use regraft_circuit::Kind;
 use regraft_diff::graph::{Node, Port};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::permutation::Permutation;
 pub(crate) use self::rules::SwapRules;
@@ -50,30 +51,51 @@ pub(crate) struct Unswap {
 }
 
 impl Unswap {
-    /// The fewest opposed xors for which the pass is rehearsed.
-    pub fn fewest_opposed(draft: &Draft) -> usize {
+    /// `None` if the pass would not pay.
+    pub fn plan(rules: &SwapRules, draft: &Draft, meter: &mut Meter<'_>) -> Option<Self> {
+        let tile = &draft.tile;
         let rarest = match draft.is_thorough {
             true => THOROUGH_GATES_AN_OPPOSED,
             false => GATES_AN_OPPOSED,
         };
-        2 + draft.tile.graph.len() / rarest
-    }
-
-    /// `None` if the pass would not pay.
-    pub fn plan(rules: &SwapRules, draft: &Draft, meter: &mut Meter<'_>) -> Option<Self> {
-        let tile = &draft.tile;
         meter.tries += tile.graph.len() as u64 / 32;
         let is_opposed = |node: &Node| opposed(rules, tile, *node).is_some();
         tile.graph
             .nodes()
             .filter(is_opposed)
-            .nth(Self::fewest_opposed(draft) - 1)?;
+            .nth(1 + tile.graph.len() / rarest)?;
         meter.tries += tile.graph.len() as u64 / 2;
         let order = deep_order(tile);
-        let (_, mut waiting) = [true, false]
+        let (_, pieces) = [true, false]
             .map(|takes_pairs| rehearse(rules, tile, pieces(rules, tile, &order, takes_pairs)))
             .into_iter()
             .max_by_key(|(worth, _)| *worth)?;
+        Self::of(tile, pieces)
+    }
+
+    /// The same for only the opposed pairs that start with `pairs`, which are in time order, and the
+    /// gates between them on their wires. Their swaps must cancel.
+    pub fn among(rules: &SwapRules, tile: &Tokened, pairs: &[Node]) -> Option<Self> {
+        let (mut latest, mut gates) = (FxHashMap::default(), pairs.to_vec());
+        for &pair in pairs {
+            let second = opposed(rules, tile, pair)?;
+            for (port, &wire) in tile.ports(second).zip(tile.graph.wires(second)) {
+                let between = latest.insert(wire, port).map(|from| tile.along(from, true));
+                let between = between.into_iter().flatten().map(Port::node);
+                gates.extend(between.take_while(|&gate| gate != pair));
+            }
+        }
+        tile.graph.sort(&mut gates);
+        gates.dedup();
+        let pairs: FxHashSet<&Node> = pairs.iter().collect();
+        let piece = |gate: &Node| match pairs.contains(gate) {
+            true => Piece::Pair(*gate),
+            false => Piece::Gate(*gate),
+        };
+        Self::of(tile, gates.iter().map(piece).collect())
+    }
+
+    fn of(tile: &Tokened, mut waiting: Vec<Piece>) -> Option<Self> {
         waiting.reverse();
         (!waiting.is_empty()).then(|| Self {
             waiting,

@@ -17,16 +17,19 @@ use super::lanes::Lanes;
 use super::pieces::{Piece, Reader};
 use super::rules::GadgetRules;
 use super::runs::Runs;
-use crate::derivation::Derivation;
-use crate::draft::Draft;
+use crate::derivation::{Derivation, Handle};
 use crate::forms::{Forms, one, two};
 use crate::reuse::Placer;
+use crate::shape::Tokened;
 use crate::unswap::Unswap;
 
 /// The most gadgets in a run that is braided. Denser layers do better as webs.
 const MAX_GADGETS: usize = 6;
 /// The most pieces that a gadget is moved past on one wire.
 const MAX_PASSED: usize = 4 * MAX_GADGETS;
+
+/// A tile is braided if it has a crossing for this many gates.
+const GATES_A_CROSSING: usize = 1024;
 
 #[derive(Clone, Copy)]
 pub(crate) struct BraidRules {
@@ -54,32 +57,63 @@ impl BraidRules {
 
 type Mixer = [Node; 3];
 
-/// The mixers of the crossings that are yet to be made in a tile, last first.
-pub(super) struct Braids(Vec<[Mixer; 2]>);
+/// The mixers of some crossings, in time order, whose swaps cancel among themselves.
+type Braid = Vec<[Mixer; 2]>;
+
+/// How far the braiding has come in one tile.
+pub(super) struct Braids {
+    /// Last first.
+    waiting: Vec<Braid>,
+    /// What takes out the swaps of the latest.
+    unswap: Option<Box<Unswap>>,
+}
 
 impl Braids {
-    /// `None` if there are too few crossings for their swaps to be taken out.
-    pub fn plan(rules: &PassRules, draft: &Draft, runs: &Runs) -> Option<Self> {
+    /// `None` if there are too few crossings to be worth reading the tile again.
+    pub fn plan(rules: &PassRules, tile: &Tokened, runs: &Runs) -> Option<Self> {
         rules.unswap.as_ref()?;
-        let waiting = plan::crossings(rules.braid?, rules.reader(&draft.tile)?, runs);
-        (waiting.len() >= Unswap::fewest_opposed(draft)).then_some(Self(waiting))
+        let waiting = plan::braids(rules.braid?, rules.reader(tile)?, runs);
+        let crossings: usize = waiting.iter().map(Vec::len).sum();
+        (crossings * GATES_A_CROSSING > tile.graph.len()).then_some(Self {
+            waiting,
+            unswap: None,
+        })
     }
 
-    /// Makes one more crossing. `None` once all are made.
-    pub fn cross(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>) -> Option<()> {
-        let Placer { draft, meter, .. } = placer;
-        derive(rules, rules.reader(&draft.tile)?, self.0.pop()?)
-            .and_then(|proof| proof.fold(&draft.library, placer.cache, meter))
-            .and_then(|mut outcome| outcome.place_all(draft, meter));
+    /// Makes one more braid's crossings, or takes out some of their swaps. `None` once all is done.
+    pub fn advance(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>) -> Option<()> {
+        let swaps = rules.unswap.as_ref()?;
+        let unswap = match self.unswap.take() {
+            Some(unswap) => unswap.advance(swaps, placer.draft, placer.meter),
+            None => (self.waiting.pop()?.into_iter())
+                .map(|mixers| cross(rules, placer, mixers))
+                .collect::<Option<Vec<Node>>>()
+                .and_then(|pairs| Unswap::among(swaps, &placer.draft.tile, &pairs)),
+        };
+        self.unswap = unswap.map(Box::new);
         Some(())
     }
 }
 
-/// The steps that make a crossing at two mixers.
-fn derive<'a>(rules: &PassRules, reader: Reader<'a>, mixers: [Mixer; 2]) -> Option<Derivation<'a>> {
+/// Makes a crossing, and returns its first xor.
+fn cross(rules: &PassRules, placer: &mut Placer<'_, '_>, mixers: [Mixer; 2]) -> Option<Node> {
+    let Placer { draft, meter, .. } = placer;
+    let (proof, first) = derive(rules, rules.reader(&draft.tile)?, mixers)?;
+    let mut outcome = proof.fold(&draft.library, placer.cache, meter)?;
+    outcome.place_all(draft, meter)?;
+    outcome.standing(first)
+}
+
+/// The steps that make a crossing at two mixers, and its first xor.
+fn derive<'a>(
+    rules: &PassRules,
+    reader: Reader<'a>,
+    mixers: [Mixer; 2],
+) -> Option<(Derivation<'a>, Handle)> {
     let (tile, braid) = (reader.tile, rules.braid?);
     let mut lanes = Lanes::new(rules.lanes?, Derivation::new(tile));
     let wires = mixers.map(|mixer| tile.graph.wires(mixer[0])[0]);
+    let mut first = None;
     // The earlier gadget takes in the first mixer, and the later one the second.
     for (way, forwards) in [false, true].into_iter().enumerate() {
         let [one, other] = [0, 1].map(|side| {
@@ -109,11 +143,13 @@ fn derive<'a>(rules: &PassRules, reader: Reader<'a>, mixers: [Mixer; 2]) -> Opti
                 own.contains(&atom.names()[0]) != forwards
             })?;
         }
+        first.get_or_insert(own[2]);
         let [a, b, c] = mixers[way].map(|node| lanes.name(node));
         match forwards {
             false => lanes.apply(braid.backwards, own[2], &[a, b, c, own[2]]),
             true => lanes.apply(braid.forwards, a, &[own[0], a, b, c]),
         }
     }
-    Some(lanes.steps)
+    let first = lanes.handle(first?);
+    Some((lanes.steps, first))
 }

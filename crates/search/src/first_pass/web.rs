@@ -16,6 +16,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use self::plan::Plan;
 use super::PassRules;
 use super::runs::{Gadget, RunIx, Runs};
+use super::sets::Sets;
 use crate::instances::Instances;
 use crate::reuse::Placer;
 
@@ -106,7 +107,7 @@ impl Web {
 fn components(runs: &Runs) -> Vec<Vec<Gadget>> {
     // A vertex is a run's part in one level. Each gadget has two numbers, for those that it starts.
     let mut latest = vec![(0, 0); runs.runs.len()];
-    let mut parents: Vec<usize> = (0..2 * runs.gadgets.len()).collect();
+    let mut sets = Sets::new(2 * runs.gadgets.len());
     let mut closers = Vec::new();
     for (at, gadget) in runs.gadgets.iter().enumerate() {
         let [one, other] = [0, 1].map(|side| {
@@ -114,33 +115,23 @@ fn components(runs: &Runs) -> Vec<Vec<Gadget>> {
             if std::mem::replace(level, gadget.level) != gadget.level {
                 *vertex = 2 * at + side;
             }
-            root(&mut parents, *vertex)
+            sets.root(*vertex)
         });
         closers.extend((one == other).then_some(one));
-        let first = one.min(other);
-        for vertex in [one, other, 2 * at] {
-            parents[vertex] = first;
-        }
+        sets.join(one, other);
+        sets.join(one, 2 * at);
     }
     let mut places = FxHashMap::default();
     for closer in closers {
         let count = places.len();
-        places.entry(root(&mut parents, closer)).or_insert(count);
+        places.entry(sets.root(closer)).or_insert(count);
     }
     let mut groups = vec![Vec::new(); places.len()];
     for (at, gadget) in runs.gadgets.iter().enumerate() {
-        if let Some(&place) = places.get(&root(&mut parents, 2 * at)) {
+        if let Some(&place) = places.get(&sets.root(2 * at)) {
             groups[place].push(*gadget);
         }
     }
     groups.retain(|group| group.len() >= MIN_EDGES);
     groups
-}
-
-fn root(parents: &mut [usize], mut vertex: usize) -> usize {
-    while parents[vertex] != vertex {
-        parents[vertex] = parents[parents[vertex]];
-        vertex = parents[vertex];
-    }
-    vertex
 }

@@ -4,6 +4,7 @@ use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use regraft_circuit::Gate;
+use regraft_rules::Library;
 use regraft_search::Searcher;
 
 use crate::circuits::{EIGHTH, circuit, cx, disturb, gadget, h, rz};
@@ -70,6 +71,21 @@ fn a_lattice_saves_one_cx_for_two_qubits_at_all_but_one_mixing() {
         let cost = cx_after_first_pass(evolution(edges, 10, &mut rng));
         assert!(cost <= most, "{cost} against {most}");
     }
+}
+
+#[test]
+fn a_wide_lattice_gains_before_an_extractor_loses_patience() {
+    let gates = evolution(grid(20, 20), 30, &mut SmallRng::seed_from_u64(6));
+    let mut judge = Judge::new(circuit(gates));
+    let harvest = judge.lease(&mut Searcher::new(memory(), 1), tries(1_500_000));
+    let (mut gain, mut best, mut waited) = (0, 0, 0);
+    for placed in &harvest.diffs {
+        gain += placed.rewrite.gain(Library::builtin().gate_set()).two_qubit;
+        waited = if gain > best { 0 } else { waited + 1 };
+        best = best.max(gain);
+        assert!(waited < 1024, "after a gain of {best}");
+    }
+    assert!(best > 3000, "{best}");
 }
 
 /// The gates as they come back from a machine whose only other one-qubit gate is the root of `x`.

@@ -2,18 +2,25 @@
 //!
 //! A *strand* is the runs of one wire that have only a mixer between each and the next. Its crossings
 //! are chosen from the middle outwards, so those of its second half mirror those of its first.
+//! Strands that cross form a *braid*.
 
-use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use regraft_diff::graph::Port;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{BraidRules, MAX_GADGETS, MAX_PASSED, Mixer};
+use super::{Braid, BraidRules, MAX_GADGETS, MAX_PASSED, Mixer};
 use crate::first_pass::pieces::Reader;
 use crate::first_pass::runs::{Run, RunIx, Runs};
+use crate::first_pass::sets::Sets;
 
 /// Two crossings on one pair of wires need two gadgets each.
 const MIN_LAYERS: usize = 4;
+/// The most runs in a braid. Its crossings are diffs that gain nothing until its swaps cancel, and an
+/// extractor keeps, and takes along with one that gains, only so many of those.
+const MAX_RUNS: usize = 1280;
+/// The most runs in a strand, so that a braid has room for many. Each new strand loses a crossing or two.
+const MAX_LAYERS: usize = 40;
 
 /// A run's place in its strand.
 #[derive(Clone, Copy)]
@@ -36,12 +43,13 @@ struct Crossing {
     gadgets: [usize; 2],
 }
 
-/// The mixers of each crossing to make, last first.
-pub(super) fn crossings(braid: BraidRules, reader: Reader<'_>, runs: &Runs) -> Vec<[Mixer; 2]> {
+/// Last first.
+pub(super) fn braids(braid: BraidRules, reader: Reader<'_>, runs: &Runs) -> Vec<Braid> {
     let mut places: Vec<Place> = Vec::with_capacity(runs.runs.len());
     let mut layers = vec![0; runs.runs.len()];
     for (at, run) in runs.runs.iter().enumerate() {
         let entry = entry(braid, reader, runs, run);
+        let entry = entry.filter(|&(earlier, _)| places[earlier].layer + 1 < MAX_LAYERS);
         let (strand, layer) = entry.map_or((at, 0), |(earlier, _)| {
             (places[earlier].strand, places[earlier].layer + 1)
         });
@@ -53,9 +61,14 @@ pub(super) fn crossings(braid: BraidRules, reader: Reader<'_>, runs: &Runs) -> V
         });
     }
     let is_long = |run: RunIx| layers[places[run].strand] >= MIN_LAYERS;
-    let mut chosen = choose(&candidates(reader, runs, &places, is_long), &layers, runs);
-    chosen.sort_unstable_by_key(|crossing| Reverse(crossing.gadgets));
-    chosen.iter().map(|crossing| crossing.mixers).collect()
+    let (mut chosen, mut sets) = choose(&candidates(reader, runs, &places, is_long), &layers, runs);
+    chosen.sort_unstable_by_key(|crossing| crossing.gadgets);
+    let mut braids: BTreeMap<RunIx, Braid> = BTreeMap::new();
+    for crossing in chosen {
+        let braid = braids.entry(sets.root(crossing.places[0].strand));
+        braid.or_default().push(crossing.mixers);
+    }
+    braids.into_values().rev().collect()
 }
 
 fn entry(braid: BraidRules, reader: Reader<'_>, runs: &Runs, run: &Run) -> Option<(RunIx, Mixer)> {
@@ -109,8 +122,9 @@ fn candidates(
     pairs.into_iter().filter_map(crossing).collect()
 }
 
-/// Pairs each crossing of the first half, if it is free, with the nearest of the second.
-fn choose(all: &[Crossing], layers: &[usize], runs: &Runs) -> Vec<Crossing> {
+/// Pairs each crossing of the first half, if it is free, with the nearest of the second. Also returns
+/// which strands form a braid.
+fn choose(all: &[Crossing], layers: &[usize], runs: &Runs) -> (Vec<Crossing>, Sets) {
     let strands = |crossing: &Crossing| crossing.places.map(|place| place.strand);
     let middle = |strand: RunIx| layers[strand].div_ceil(2);
     let mut early = Vec::new();
@@ -127,7 +141,10 @@ fn choose(all: &[Crossing], layers: &[usize], runs: &Runs) -> Vec<Crossing> {
     // For each strand, the layers that its chosen crossings span.
     let mut spans: Vec<_> = (0..layers.len()).map(|at| middle(at)..middle(at)).collect();
     let (mut chosen, mut taken) = (Vec::new(), FxHashSet::default());
+    let (mut braids, mut sizes) = (Sets::new(layers.len()), layers.to_vec());
     for (_, first) in early {
+        let [one, other] = strands(&first).map(|strand| braids.root(strand));
+        let size = sizes[one] + if one == other { 0 } else { sizes[other] };
         let is_free = |crossing: &Crossing| !crossing.gadgets.iter().any(|at| taken.contains(at));
         let is_before = |place: &Place| place.layer < spans[place.strand].start;
         let is_after = |place: &Place| place.layer >= spans[place.strand].end;
@@ -138,7 +155,8 @@ fn choose(all: &[Crossing], layers: &[usize], runs: &Runs) -> Vec<Crossing> {
         let second = (seconds[outside..].iter())
             .find(|second| is_free(second) && second.gadgets[0] != first.gadgets[1])
             .filter(|_| is_free(&first) && first.places.iter().all(is_before));
-        if let Some(&second) = second {
+        if let Some(&second) = second.filter(|_| size <= MAX_RUNS) {
+            sizes[braids.join(one, other)] = size;
             for (from, to) in first.places.into_iter().zip(second.places) {
                 spans[from.strand] = from.layer..to.layer + 1;
             }
@@ -146,5 +164,5 @@ fn choose(all: &[Crossing], layers: &[usize], runs: &Runs) -> Vec<Crossing> {
             chosen.extend([first, second]);
         }
     }
-    chosen
+    (chosen, braids)
 }

@@ -1,0 +1,30 @@
+//! Disjoint sets of numbers.
+
+pub(super) struct Sets {
+    parents: Vec<usize>,
+}
+
+impl Sets {
+    /// Each number below `count` on its own.
+    pub fn new(count: usize) -> Self {
+        Self {
+            parents: (0..count).collect(),
+        }
+    }
+
+    /// The least number in the set of `number`.
+    pub fn root(&mut self, mut number: usize) -> usize {
+        while self.parents[number] != number {
+            self.parents[number] = self.parents[self.parents[number]];
+            number = self.parents[number];
+        }
+        number
+    }
+
+    /// Makes one set of those of two numbers, and returns its root.
+    pub fn join(&mut self, one: usize, other: usize) -> usize {
+        let [one, other] = [one, other].map(|number| self.root(number));
+        self.parents[one.max(other)] = one.min(other);
+        one.min(other)
+    }
+}
