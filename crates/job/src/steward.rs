@@ -191,8 +191,7 @@ impl Steward {
             ..
         } = self.extraction.as_mut()?;
         let opening_ms = if *wants_opening { ask.left_ms } else { 0 };
-        let (gates, is_flooded) = (extractor.gate_count(), self.turnstile.has_queue(now_ms));
-        let terms = Terms::new(gates, self.crowd, spent_s, opening_ms, is_flooded);
+        let terms = Terms::new(extractor.gate_count(), self.crowd, spent_s, opening_ms);
         self.leases.settle(&self.arrivals, now_ms, extractor);
         if self.leases.turn_away(ask, terms, extractor, now_ms) {
             return None;

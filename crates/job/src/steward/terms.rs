@@ -13,8 +13,6 @@ const MAX_LEASE_MS: f64 = 10_000.0;
 /// A worker waits this long between two requests for each worker on its circuit, so a steward's load
 /// does not grow with the cluster.
 pub(crate) const MS_PER_WORKER: u64 = 10;
-/// The same while no diffs wait for the store, and the steward has time to move the cuts more often.
-const CALM_MS_PER_WORKER: u64 = 4;
 /// A lease that is extended because the store is behind gets this part of the usual time.
 const EXTENSION_SHARE: f64 = 1.0 / 3.0;
 /// With this much for each gate, cutting and opening a tile are a small part of its lease.
@@ -63,9 +61,8 @@ pub(crate) struct Terms {
 impl Terms {
     /// The terms for a circuit of `gates` that `workers` share and have given `spent_s` in all.
     /// An opening gets its share of `left_ms`, which is zero if the circuit should have none.
-    /// `is_flooded` says that diffs are waiting for the store.
-    pub fn new(gates: usize, workers: usize, spent_s: f64, left_ms: u64, is_flooded: bool) -> Self {
-        let usual = Self::usual(gates, workers, spent_s, is_flooded);
+    pub fn new(gates: usize, workers: usize, spent_s: f64, left_ms: u64) -> Self {
+        let usual = Self::usual(gates, workers, spent_s);
         let tile_gates = gates.min(MAX_TILE_GATES);
         let wanted_ms = OPENING_MS_PER_GATE * tile_gates as f64;
         let lease_ms = wanted_ms.min(OPENING_SHARE * left_ms as f64);
@@ -82,7 +79,7 @@ impl Terms {
         }
     }
 
-    fn usual(gates: usize, workers: usize, spent_s: f64, is_flooded: bool) -> Self {
+    fn usual(gates: usize, workers: usize, spent_s: f64) -> Self {
         let crowd = workers.max(1) as f64;
         let share = if workers <= 1 && gates <= MAX_TILE_GATES {
             gates
@@ -94,12 +91,7 @@ impl Terms {
         } else {
             share.clamp(MIN_TILE_GATES, MAX_TILE_GATES)
         };
-        let ms_per_worker = if is_flooded {
-            MS_PER_WORKER
-        } else {
-            CALM_MS_PER_WORKER
-        };
-        let (tile, turn_ms) = (tile_gates as f64, ms_per_worker as f64 * crowd);
+        let (tile, turn_ms) = (tile_gates as f64, MS_PER_WORKER as f64 * crowd);
         let is_fresh = spent_s * 1e3 < FIRST_PASS_MS_PER_GATE * gates as f64;
         let lease_ms = if is_fresh {
             MIN_LEASE_MS.max(FIRST_PASS_MS_PER_GATE * tile)
@@ -126,25 +118,23 @@ mod tests {
     use super::*;
 
     #[test]
-    fn an_extractor_grants_a_hundred_leases_a_second_in_a_flood_and_250_after_it() {
+    fn an_extractor_grants_at_most_a_hundred_leases_a_second() {
         for workers in [1, 25, 400, 1000] {
-            for (is_flooded, most) in [(true, 100), (false, 250)] {
-                let terms = Terms::new(2_000_000, workers, 100.0, 90_000, is_flooded);
-                assert!(
-                    workers as u64 * 1000 / terms.lease_ms.min(terms.extension_ms) <= most,
-                    "{workers}: {terms:?}"
-                );
-                assert!(
-                    terms.tile_gates * workers <= 2_000_000,
-                    "tiles are disjoint"
-                );
-            }
+            let terms = Terms::new(2_000_000, workers, 100.0, 90_000);
+            assert!(
+                workers as u64 * 1000 / terms.lease_ms.min(terms.extension_ms) <= 100,
+                "{workers}: {terms:?}"
+            );
+            assert!(
+                terms.tile_gates * workers <= 2_000_000,
+                "tiles are disjoint"
+            );
         }
     }
 
     #[test]
     fn a_fresh_circuit_opens_whole_if_there_is_time() {
-        let tile = |spent_s, left_ms| Terms::new(200_000, 32, spent_s, left_ms, false).tile_gates;
+        let tile = |spent_s, left_ms| Terms::new(200_000, 32, spent_s, left_ms).tile_gates;
         assert_eq!(tile(0.0, 60_000), 200_000);
         assert_eq!(tile(0.0, 3_000), 200_000);
         assert!(tile(0.0, 2_000) < 200_000 / 32);
@@ -153,6 +143,6 @@ mod tests {
 
     #[test]
     fn a_small_circuit_is_never_cut() {
-        assert_eq!(Terms::new(900, 64, 100.0, 90_000, false).tile_gates, 900);
+        assert_eq!(Terms::new(900, 64, 100.0, 90_000).tile_gates, 900);
     }
 }

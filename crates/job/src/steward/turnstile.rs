@@ -13,8 +13,6 @@ pub(crate) const LEAST_WINDOW: u32 = 12_000;
 const WINDOW_MS: f64 = 1_000.0;
 /// A batch that has not arrived by then is taken to be lost with its worker.
 const PASSAGE_MS: u64 = 6_000;
-/// So long after the last refusal, nobody is taken to be waiting.
-const QUEUE_MS: u64 = 2_000;
 
 #[derive(Default)]
 pub(super) struct Turnstile {
@@ -22,8 +20,6 @@ pub(super) struct Turnstile {
     under_way: Vec<(Passage, u64)>,
     /// The load that has arrived, fading with [`WINDOW_MS`], and when it was counted.
     arrived: (f64, u64),
-    /// When a batch last had to wait.
-    refused_ms: Option<u64>,
 }
 
 impl Turnstile {
@@ -33,16 +29,8 @@ impl Turnstile {
         let has_room = load.sum::<f64>() < self.arrived.0.max(LEAST_WINDOW.into());
         if has_room {
             self.under_way.push((passage, now_ms + PASSAGE_MS));
-        } else {
-            self.refused_ms = Some(now_ms);
         }
         has_room
-    }
-
-    /// Whether batches have lately had to wait.
-    pub fn has_queue(&self, now_ms: u64) -> bool {
-        self.refused_ms
-            .is_some_and(|then_ms| now_ms < then_ms + QUEUE_MS)
     }
 
     /// Makes room for the batches that have arrived or are lost.
@@ -117,7 +105,5 @@ mod tests {
         assert!(!turnstile.admit(passage(100), PASSAGE_MS - 1));
         turnstile.settle(&arrivals, PASSAGE_MS);
         assert!(turnstile.admit(passage(100), PASSAGE_MS));
-        assert!(turnstile.has_queue(PASSAGE_MS));
-        assert!(!turnstile.has_queue(PASSAGE_MS + QUEUE_MS));
     }
 }
