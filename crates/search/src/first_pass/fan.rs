@@ -6,6 +6,7 @@
 //! phases comes down to about one xor for each. A walk seldom gets there, since it must first
 //! line up whole rows, and line up every row of a ladder in the same direction.
 
+mod column;
 mod proof;
 mod tuck;
 
@@ -40,7 +41,7 @@ struct Link {
 /// Two hubs and their links.
 struct Fan {
     hubs: [u32; 2],
-    /// What stands on each hub from its first link to its last.
+    /// What stands on each hub from its first link to its last, and what has to pass those.
     rows: [Vec<Piece>; 2],
     /// In their order on the first hub.
     links: Vec<Link>,
@@ -87,30 +88,38 @@ impl Reader<'_> {
         let mut seen = FxHashSet::default();
         links.retain(|link| link.hub == other && seen.insert(link.wire));
 
+        // A piece on both hubs must end up on one side of all links, whichever side it has on the other.
         let touches = |piece: Piece, wire| self.tile.graph.wires(piece.first()).contains(&wire);
+        let time = |piece: Piece| self.tile.graph.label(piece.first());
+        let opening = links.iter().map(|link| link.opening);
+        let opening = opening.min_by_key(|&at| time(at))?;
         let from = row.iter().position(|&at| at == links[0].closing)?;
-        let mut first: Vec<Piece> = row[from..].to_vec();
-        first.truncate(first.iter().take_while(|&&at| !touches(at, other)).count());
+        let is_movable = |&at: &Piece| !touches(at, other) || time(at) < time(opening);
+        let mut first: Vec<Piece> = row[from..].iter().copied().take_while(is_movable).collect();
         links.retain(|link| first.contains(&link.closing));
 
-        let openings = links.iter().map(|link| link.opening.first());
-        let start = self.port(openings.min_by_key(|&at| self.tile.graph.label(at))?, other);
-        let leading = self.tile.along(start, false).take(MAX_TURNS);
-        let start = leading
-            .take_while(|at| self.is_turn(at))
-            .last()
-            .unwrap_or(start);
-        let mut second: Vec<Piece> = self
-            .row(start)
-            .take_while(|&at| !touches(at, hub))
-            .collect();
+        let start = self.port(opening.first(), other);
+        let mut second: Vec<Piece> = self.row(start).collect();
         links.retain(|link| second.contains(&link.opening));
-
         (links.len() >= least).then_some(())?;
         let is_closing = |at: &Piece| links.iter().any(|link| link.closing == *at);
         let is_opening = |at: &Piece| links.iter().any(|link| link.opening == *at);
-        first.truncate(first.iter().rposition(is_closing)? + 1);
+        first.truncate(
+            first
+                .iter()
+                .rposition(|at| is_closing(at) || touches(*at, other))?
+                + 1,
+        );
         second.truncate(second.iter().rposition(is_opening)? + 1);
+
+        let earlier = self
+            .phases(self.tile.beside(start, false), false)
+            .take(MAX_PIECES);
+        let last = time(*first.last()?);
+        let earlier: Vec<Piece> = earlier
+            .take_while(|&at| !touches(at, hub) || time(at) > last)
+            .collect();
+        second.splice(..0, earlier.into_iter().rev());
         Some(Fan {
             hubs: [hub, other],
             rows: [first, second],
@@ -161,6 +170,9 @@ impl Fans {
         };
         let least = if is_led { MIN_LED_LINKS } else { MIN_LINKS };
         loop {
+            if is_led {
+                starts = vec![column::sort_all(rules, placer, starts[0])?];
+            }
             let reader = Reader {
                 tile: &placer.draft.tile,
                 rules: gadgets,

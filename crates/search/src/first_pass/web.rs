@@ -132,6 +132,14 @@ fn components(runs: &Runs) -> Vec<Vec<Gadget>> {
             groups[place].push(*gadget);
         }
     }
-    groups.retain(|group| group.len() >= MIN_EDGES);
+    groups.retain(|group| group.len() >= MIN_EDGES && fills_its_runs(group, runs));
     groups
+}
+
+/// Whether the gadgets are most of those in their runs. If not, they are likely a slice of a ladder,
+/// which fans do better on.
+fn fills_its_runs(gadgets: &[Gadget], runs: &Runs) -> bool {
+    let own: FxHashSet<RunIx> = gadgets.iter().flat_map(|gadget| gadget.runs).collect();
+    let ends: usize = own.into_iter().map(|run| runs.runs[run].gadgets).sum();
+    3 * gadgets.len() > ends
 }

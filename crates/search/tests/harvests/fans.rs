@@ -1,6 +1,7 @@
 //! Ladders of controlled phases come down to about one `cx` for each.
 
 use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use regraft_circuit::Gate;
 use regraft_search::Searcher;
@@ -9,11 +10,15 @@ use crate::circuits::{circuit, disturb, gadget, h, rz};
 use crate::judge::{Judge, memory, tries};
 
 /// A Fourier transform with arbitrary angles, in which each qubit reaches `reach` others.
-fn ladder(wires: u32, reach: u32, rng: &mut SmallRng) -> Vec<Gate> {
+fn ladder(wires: u32, reach: u32, is_shuffled: bool, rng: &mut SmallRng) -> Vec<Gate> {
     let mut gates = Vec::new();
     for target in 0..wires {
         gates.push(h(target));
-        for control in target + 1..wires.min(target + 1 + reach) {
+        let mut row = Vec::from_iter(target + 1..wires.min(target + 1 + reach));
+        if is_shuffled {
+            row.shuffle(rng);
+        }
+        for control in row {
             gates.push(rz(rng.random(), control));
             gates.extend(match rng.random() {
                 true => gadget(rng.random(), control, target),
@@ -29,7 +34,7 @@ fn ladder(wires: u32, reach: u32, rng: &mut SmallRng) -> Vec<Gate> {
 fn a_ladder_takes_one_more_cx_a_row_than_it_has_phases() {
     let mut rng = SmallRng::seed_from_u64(1);
     for (is_reversed, reach) in [(false, 3), (false, 10), (true, 10), (true, 99)] {
-        let mut gates = ladder(100, reach, &mut rng);
+        let mut gates = ladder(100, reach, false, &mut rng);
         if is_reversed {
             gates.reverse();
         }
@@ -45,11 +50,26 @@ fn a_ladder_takes_one_more_cx_a_row_than_it_has_phases() {
 }
 
 #[test]
+fn the_order_within_a_row_or_column_does_not_matter() {
+    let mut rng = SmallRng::seed_from_u64(3);
+    for is_reversed in [false, true] {
+        let mut gates = ladder(50, 49, true, &mut rng);
+        if is_reversed {
+            gates.reverse();
+        }
+        let mut judge = Judge::new(circuit(gates));
+        let most = judge.cost().two_qubit / 2 + 50 + 10;
+        judge.first_pass();
+        assert!(judge.cost().two_qubit <= most, "{:?}", judge.cost());
+    }
+}
+
+#[test]
 fn disturbed_ladders_come_back_equal() {
     let mut searcher = Searcher::new(memory(), 2);
     for seed in 0..30 {
         let mut rng = SmallRng::seed_from_u64(seed);
-        let mut gates = [ladder(9, 8, &mut rng), ladder(9, 6, &mut rng)].concat();
+        let mut gates = [ladder(9, 8, false, &mut rng), ladder(9, 6, true, &mut rng)].concat();
         disturb(&mut gates, 9, seed, &mut rng);
         let mut judge = Judge::new(circuit(gates));
         let harvest = judge.lease(&mut searcher, tries(20_000));

@@ -1,0 +1,95 @@
+//! Sorting the columns of a ladder.
+//!
+//! A *column* is the gadgets on one wire before its change of frame. They commute, so a file may list
+//! them in any order, but fans need them in the order in which their hubs changed frame.
+
+use regraft_diff::graph::Port;
+use rustc_hash::FxHashMap;
+
+use super::MAX_PIECES;
+use crate::derivation::Derivation;
+use crate::first_pass::PassRules;
+use crate::first_pass::lanes::Lanes;
+use crate::first_pass::pieces::{Piece, Reader};
+use crate::reuse::Placer;
+
+/// Sorts each column that the row from `start` has a gadget in. Returns where that row now starts.
+pub(super) fn sort_all(
+    rules: &PassRules,
+    placer: &mut Placer<'_, '_>,
+    start: Port,
+) -> Option<Port> {
+    let anchor = placer.draft.tile.beside(start, false)?;
+    let mut done = 0;
+    loop {
+        let reader = rules.reader(&placer.draft.tile)?;
+        let start = reader.tile.beside(anchor, true)?;
+        let found = reader
+            .row(start)
+            .enumerate()
+            .skip(done)
+            .find_map(|(at, piece)| {
+                let Piece::Gadget([open, ..]) = piece else {
+                    return None;
+                };
+                let port = reader.port(open, reader.across(open, reader.wire(start)));
+                Some((at, derive(rules, reader, port, &mut placer.meter.tries)?))
+            });
+        let Some((at, proof)) = found else {
+            return Some(start);
+        };
+        done = at + 1;
+        let outcome = proof.fold(&placer.draft.library, placer.cache, placer.meter);
+        outcome.and_then(|mut outcome| outcome.place_all(placer.draft, placer.meter));
+    }
+}
+
+/// The steps that sort the column of the gadget that starts at `port`. `None` if it is in order.
+fn derive<'a>(
+    rules: &PassRules,
+    reader: Reader<'a>,
+    port: Port,
+    tries: &mut u64,
+) -> Option<Derivation<'a>> {
+    let (tile, tuck, wire) = (reader.tile, rules.tuck?, reader.wire(port));
+    let before = reader.phases(tile.beside(port, false), false);
+    let first = before.take(MAX_PIECES).filter(is_gadget).last();
+    let start = first.map_or(port, |first| reader.port(first.first(), wire));
+    let column: Vec<Piece> = reader.phases(Some(start), true).take(MAX_PIECES).collect();
+    let end = reader.after(*column.last()?, wire);
+    let mut after = tile.along(end?, true).take(MAX_PIECES);
+    // A second change of frame would make it a rotation about the other axis, and this a mere layer.
+    let [is_framed, is_framed_again] =
+        [end, after.find(|at| !reader.is_turn(at))].map(|at| tuck.is_frame(reader, at));
+    (is_framed && !is_framed_again).then_some(())?;
+
+    // When each gadget's hub took the value that it has there.
+    let since = |piece: &Piece| {
+        let hub = reader.across(piece.first(), wire);
+        let way = tile.along(reader.port(piece.first(), hub), false);
+        let mut way = way.take(3 * MAX_PIECES);
+        let change = way.find(|at| !reader.is_turn(at) && !reader.is_xor(at));
+        change.map_or(0, |at| tile.graph.label(at.node()))
+    };
+    let gadgets = || column.iter().filter(|piece| is_gadget(piece));
+    let times: Vec<u64> = gadgets().map(since).collect();
+    *tries += (times.len() * times.len() / 16) as u64;
+    (!times.is_sorted()).then_some(())?;
+
+    let mut lanes = Lanes::new(rules.lanes?, Derivation::new(tile));
+    let mut keys = FxHashMap::default();
+    for (piece, time) in gadgets().zip(times) {
+        if let Piece::Gadget(gadget) = *piece {
+            lanes.pivot_on(gadget, wire);
+            keys.insert(lanes.name(gadget[0]), time);
+        }
+    }
+    let mut lane = lanes.lane(wire, &column);
+    lanes.sweep(&mut lane, false)?;
+    lanes.sort(&mut lane, |_, atom| keys.get(&atom.names()[0]))?;
+    Some(lanes.steps)
+}
+
+fn is_gadget(piece: &Piece) -> bool {
+    matches!(piece, Piece::Gadget(_))
+}
