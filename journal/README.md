@@ -36,6 +36,9 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Carrying swaps to the end](swaps.md)
 - [Joining fans](fans.md)
 - [Sharing xors between wires](shuttles.md)
+- [Stacking rows of Toffolis](stacks.md)
+- [Layers of commuting phases: webs and braids](layers.md)
+- [One circuit, many spellings](spellings.md)
 - [A faster first pass, and cheap gains first](first-pass-speed.md)
 - [Wins wait in the tile, and are folded on the way out](backlog.md)
 - [Windows that are not convex](windows.md)

@@ -56,13 +56,35 @@ differences as noise.
 A batch (`generate --circuits 30 --gates 1500k --seed 11`, 60 s, 4 threads) went from 709,921 to
 473,321 without and 419,837 with. Both runs left some circuits almost unsearched, so that is rough.
 
+## The last two cx of a row
+
+At `fccb614`, qft_2048 stayed at r + 2 for every seed, where the release had reached r + 1. I did not bisect: the release's
+result showed that it had been luck. The step needs a quarter turn on a wire while that holds its own value, r rows
+earlier, so a walk finds it only if the gathered rotations happen to leave one.
+
+| Option | |
+|---|---|
+| Carry a quarter turn back afterwards, as a gadget | About 3r² steps a row. Not built. |
+| Join the fans from last to first | Would undo the gathering. Not built. |
+| **Leave a quarter turn behind when rotations are gathered** | Free. Two new rules then *tuck* three cx into one. |
+
+That alone did nothing for inverse transforms. A ladder can be joined with its hubs before their `h` or after it, the
+pass took whichever it met first, and only the second can be tucked. So rows after an `h` now go first, if the next hub has
+the shape for a tuck, and two links are then enough. The search alone, 2 or 3 s, cx left:
+
+| | Before | Tucks | Rows after `h` first | Two links, and only with that shape |
+|---|---:|---:|---:|---:|
+| qft_2048 | 28,591 | 26,547 | 26,549 | 26,548 |
+| qftadd_512 | 21,767 | 21,258 | 20,245 | 20,245 |
+| fourier, 100,000 gates | 26,447 | 25,746 | 24,344 | 22,945 |
+
 ## Left out, on paper only
 
 - **Batches of Toffolis**, as in GF(2) multipliers. Each needs four parities of its own, and every
   regular schedule that I tried wastes a fifth cx, which is where walks already are. Moving the
   control-control phases of G rows together and joining their fans gives 4.5 + 1/G, for about G times
   the steps: under 10% of those blocks, and about 1% of a batch. Going lower takes Karatsuba's
-  identity, which is a different circuit for one function.
+  identity, which is a different circuit for one function. (This was wrong: see [stacks](stacks.md).)
 - **The dual fan**, one control onto the same two targets. In a table of density d, two columns share
   d x d of the rows and differ in more, so it loses over any long stretch.
 - Fans stop at any stray gate inside a controlled phase, so a non-repeating transform gains little.
