@@ -8,9 +8,9 @@ bit, Heisenberg bonds at 3, controlled swaps at 7.
 
 | Guess | What I found |
 |---|---|
-| Resynthesis of Pauli networks would beat walks | No. pytket's `GreedyPauliSimp` left 566 cx where 8 s of ours left 492, and was behind on the others that it could read. Cancelling between neighbouring strings would leave 7,148 on a molecule; 20 s of walks left 4,970. |
+| Resynthesis of Pauli networks would beat walks | No. pytket's `GreedyPauliSimp` left 566 cx where 8 s of ours left 492, and was behind on the others that I compared. Cancelling between neighbouring strings would leave 7,148 on a molecule; 20 s of walks left 4,970. |
 | Two-qubit blocks with spare cx | Even with inexact angles, 0 to 3% of cx, and under 0.3% on most |
-| Walks should treat a swap as free | One round would gain 0.7 to 2.6% on molecules and look-ups, but must rewrite the whole circuit. Not built. |
+| Walks should treat a swap as free | One round would gain 0.7 to 2.6% on molecules and reversible logic, but must rewrite the whole circuit. Not built. |
 | QAOA is at its limit | Far from it: 5% on a complete graph in random order, where 49% is possible |
 | An Ising chain needs two cx a bond | Wrong. 25 s of walks took 18% off a chain of 8 qubits. On 100 qubits 8 s took 6%. |
 
@@ -55,7 +55,7 @@ The pass that [carries swaps](swaps.md) then cancels them.
 **It first shipped broken.** I had measured up to 400 qubits and 35,000 gates. On a lattice of 1,600 the search alone
 cut 16%, and the program cut nothing at all. Every crossing was published before the first swap was carried, thousands of
 diffs with no gain, and the extractor took none. I blamed its limit of 1,024 unchosen ancestors, but four times as many
-changed nothing on that circuit, nor on a chain that needed under a hundred crossings to gain. What remained was the size of its pool.
+changed nothing on that circuit, nor on a chain that needed under a hundred crossings to gain. That leaves the size of its pool, which I did not test apart.
 Now a braid has at most 1,280 runs, and its swaps go before the next starts. That costs about half a point of cut.
 
 ## Measured

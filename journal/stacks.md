@@ -25,8 +25,8 @@ Both have an overhead for each wire, about 18 cx for each bit of a multiplier wi
 
 | Option | |
 |---|---|
-| Derive the identity from short rules | Not possible: it holds only for eighth turns, and no listed rule knew that. |
-| **Fourteen long rules** | Eight respell a Toffoli, and six add one to a stack. They are proved at load like any other. |
+| Derive the identity from short rules | It holds only for eighth turns, so rules for all angles cannot give it. |
+| **Fourteen long rules** | Seven respell a Toffoli, and seven add one to a stack. They are proved at load like any other. |
 
 A row is one rewrite. Differences need the stack sorted first, so that no other gate reads a wire while it holds a
 sum. The sorting diffs gain nothing, and only wires that take a sum are reordered: no later diff would build on the
@@ -58,7 +58,7 @@ On 2 million generated gates, stacks took the first pass from 6.1 s to 6.4 s, an
 
 ## What is left
 
-- A stray gate inside a Toffoli hides it, and one between two ends a stack. Non-repeating arithmetic is cut by 22%,
+- A stray gate inside a Toffoli hides it, and one between two ends a stack. Non-repeating arithmetic is cut by 23%,
   against 44% without strays.
 - Karatsuba's identity would remove a quarter of the Toffolis for each level. It needs all of them reordered, which I
   put at 2,000 steps for each cx. Not built.
