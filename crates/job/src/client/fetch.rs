@@ -105,7 +105,9 @@ fn groups_of(
     names.retain(|name| !groups.contains_key(name));
     let unnamed = expected.saturating_sub(groups.len() + names.len());
     let absent = |name| Failure {
-        error: format!("{name} was never sent: its client could not read it, or stopped first"),
+        error: format!(
+            "{name} has not been sent: its client could not read it, stopped first, or is still at it"
+        ),
         name,
     };
     let mut failures: Vec<Failure> = names.into_iter().map(absent).collect();
