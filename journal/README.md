@@ -46,6 +46,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [One memory of rewrites for all threads](shared-memory.md)
 - [How hard to search](effort.md)
 - [Two more ways to steer walks, neither kept](where-to-walk.md)
+- [Circuits that repeat: who gets an opening, for how long, and a race](races.md)
 - [The search with and without each part](search-ablations.md)
 
 ## Extraction

@@ -113,7 +113,7 @@ and each has a core and a process of its own. The generated circuits have 300,00
 
 Sharing wins on nine of eleven, but clearly only where the circuit repeats; differences under half a percent are noise. The two that
 it loses are deep and narrow, so fixed pieces have almost no seams. There the opening is the likely cost: 31 cores wait for up to a
-quarter of so short a run, and it gains nothing on such circuits. I did not confirm that.
+quarter of so short a run, and it gains nothing on such circuits. That was [confirmed later](races.md).
 
 One loss that this table hides: multiplier_n400 ends at 76,647 on *one* core in the same 15 s, and at 79,494 on six. At 514,000 gates its
 opening does not fit into a quarter of the time, so it is cut into tiles too early.

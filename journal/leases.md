@@ -71,6 +71,7 @@ wait, if the job has no other circuit for them. Gains are logarithmic in time, s
 circuit that does not repeat, against 8 to 23% on one that does. Nothing tells the two apart in advance. So a circuit
 that fits one tile opens whole if that takes at most a quarter of the time left. A larger one opens on the largest tiles,
 which is worth less, and gets 2% of the time at most. A steward that takes over from another skips it.
+A test for repetition later [replaced these shares](races.md).
 
 ## A lease that ends inside the first pass
 

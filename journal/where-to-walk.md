@@ -39,3 +39,4 @@ All within the spread of the seeds.
 That spread is itself a gain. The best of five seeds beats their mean by 12% on adder_2048, 2% on multiplier_n400 and 1% on
 gf2^128, and a bad start was still bad four times later. Now that wins can stay private, a worker could race several openings
 and publish the best. It needs a memory of rewrites for each trial, and an opening lease whose length the search can ask for.
+It [was built](races.md).
