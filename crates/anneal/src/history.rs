@@ -5,7 +5,9 @@ use std::ops::Range;
 use arrayvec::ArrayVec;
 use regraft_circuit::{Circuit, Gate, Kind};
 use regraft_diff::Step;
-use regraft_rules::{Library, MAX_VARIABLES, MAX_WIRES, RuleIx};
+use regraft_rules::{Library, MAX_WIRES, RuleIx};
+
+use crate::moves::bind;
 
 /// Stands for no gate, no port or no record.
 pub(crate) const NONE: u32 = u32::MAX;
@@ -90,16 +92,9 @@ impl<'a> History<'a> {
         let consumed = append(&mut self.consumed, consumed);
         let placed = append(&mut self.placed, placed);
         let sides = &self.library.rules()[rule.0 as usize];
-        let (mut wires, mut variables) = ([0; MAX_WIRES], [0; MAX_VARIABLES]);
-        for (pattern, &number) in sides.left.iter().zip(part(&self.consumed, &consumed)) {
-            let gate = self.gates[number as usize];
-            for (&wire, real) in pattern.wires().iter().zip(gate.wires) {
-                wires[usize::from(wire)] = real;
-            }
-            if let Some(variable) = pattern.angle.as_variable() {
-                variables[variable] = gate.angle;
-            }
-        }
+        let gates = part(&self.consumed, &consumed).iter();
+        let gates = gates.map(|&number| self.gates[number as usize]);
+        let (wires, variables) = bind(&sides.left, gates.map(|gate| (gate.wires, gate.angle)));
         let real = |wire: u8| {
             wires
                 .get(usize::from(wire))

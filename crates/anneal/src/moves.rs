@@ -82,3 +82,21 @@ pub(crate) fn ports_on(side: &[Pattern], wire: u8) -> impl Iterator<Item = (usiz
         Some((index, port, gate.kind))
     })
 }
+
+/// What a rule's wires and variables stand for, where `left` lies on gates with these wires and angles.
+#[inline]
+pub(crate) fn bind(
+    left: &[Pattern],
+    gates: impl Iterator<Item = ([u16; 2], u64)>,
+) -> ([u16; MAX_WIRES], [u64; MAX_VARIABLES]) {
+    let (mut wires, mut variables) = ([0; MAX_WIRES], [0; MAX_VARIABLES]);
+    for (pattern, (real, angle)) in left.iter().zip(gates) {
+        for (&wire, real) in pattern.wires().iter().zip(real) {
+            wires[usize::from(wire)] = real;
+        }
+        if let Some(variable) = pattern.angle.as_variable() {
+            variables[variable] = angle;
+        }
+    }
+    (wires, variables)
+}

@@ -2,13 +2,13 @@
 
 use arrayvec::ArrayVec;
 use regraft_circuit::{Cost, Kind};
-use regraft_rules::{MAX_GATES, MAX_VARIABLES, MAX_WIRES, Pattern};
+use regraft_rules::{MAX_GATES, Pattern};
 
 use super::lemmas::{Cast, Lemma, Lemmas, QUARTER};
 use crate::colour::Colour;
 use crate::log::Log;
 use crate::matcher::Matcher;
-use crate::moves::ports_on;
+use crate::moves::{bind, ports_on};
 use crate::window::{Placed, Slot, Window};
 
 /// A gate of a sketch. Those of the window keep their slots.
@@ -108,15 +108,8 @@ impl<'a> Sketch<'a> {
     pub fn apply(&mut self, lemma: Lemma, ids: &[Id]) -> Option<std::ops::Range<Id>> {
         let (index, library) = (self.lemmas.rule(lemma), &self.matcher.library);
         let rule = library.rule(index)?;
-        let (mut wires, mut variables) = ([0; MAX_WIRES], [0; MAX_VARIABLES]);
-        for (pattern, gate) in rule.left.iter().zip(ids.iter().map(|&id| self.gates[id])) {
-            for (&wire, real) in pattern.wires().iter().zip(gate.wires) {
-                wires[usize::from(wire)] = real;
-            }
-            if let Some(variable) = pattern.angle.as_variable() {
-                variables[variable] = gate.angle;
-            }
-        }
+        let gates = ids.iter().map(|&id| self.gates[id]);
+        let (wires, variables) = bind(&rule.left, gates.map(|gate| (gate.wires, gate.angle)));
         let instance = |pattern: &Pattern, number| Placed {
             kind: pattern.kind,
             angle: pattern.angle.eval_turns(&variables),
