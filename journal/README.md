@@ -47,6 +47,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [How hard to search](effort.md)
 - [Two more ways to steer walks, neither kept](where-to-walk.md)
 - [Circuits that repeat: who gets an opening, for how long, and a race](races.md)
+- [Late in a search: many small changes, measured at once](late-walks.md)
 - [The search with and without each part](search-ablations.md)
 
 ## Extraction

@@ -60,4 +60,4 @@ Proofs start at 16 bytes for each cx removed and grow with the search: 160 after
 430 after 7 to 20 ms a gate on four smaller ones. The effort therefore keeps an account of steps against gain. While it is
 overdrawn, the lean and the floor are off and a long proof lowers a win's worth sooner. On those four circuits, with 120
 steps allowed for each cx, the worst went from 712 to 652 bytes and the count from 9,732 to 9,761. It is a brake and not a
-cap: refusing long wins outright would trade the headline for disk.
+cap: refusing long wins outright would trade the headline for disk. [Later trials](late-walks.md) of these settings found nothing better.

@@ -34,7 +34,7 @@ Eight cores, 15 s, two seeds:
 
 | | multiplier_n400 | gf2^128_mult |
 |---|---|---|
-| No opening: it does not fit a quarter of the time (for gf2^128 it does, cut short) | 81,312; 81,367 | 43,077; 43,185 |
+| A quarter of the time: none for the first, a short one for the second | 81,312; 81,367 | 43,077; 43,185 |
 | A full opening | 71,333; 69,442 | 43,843; 43,185 |
 | And staying while it pays | 73,029; 73,414 | 40,268; 44,294 |
 
@@ -51,7 +51,18 @@ the first pass is dear, a fixed one ends before the first wins.
 | multiplier_n400, cx on 32 cores | 82,835; 84,219; 84,463 | 73,389; 77,358; 72,417 |
 | multiplier_n400, cx on one core | 73,982; 73,484; 75,290 | 75,438; 74,842; 75,063 |
 
-Many cores are now no worse than one on average. In a single run they still can be, by the luck of the opening.
+Fresh seeds, 10 s, the mean of three:
+
+| | One core | Eight |
+|---|---:|---:|
+| *Fourier multiplier* | 7,896 | 7,425 |
+| *Cumulative multiplier* | 7,033 | 6,874 |
+| *Weighted sum* | 7,261 | 6,821 |
+| *Ripple-carry adder* | 11,992 | 11,992 |
+| *Hubbard steps* | 8,408 (8,286 to 8,620) | 8,609 (8,089 to 9,049) |
+
+So many cores can still end behind one, where the luck of the opening outweighs all later search. Three seeds cannot say whether
+the last row is more than that.
 
 ## The race
 
