@@ -79,7 +79,8 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 
 - [Scheduling without a master](scheduling.md)
 - [Leases: keeping workers busy without doing work twice](leases.md)
-- [One circuit, hundreds of workers](crowds.md)
+- [One circuit, hundreds of workers](turnstile.md)
+- [Hundreds of machines on one circuit: what limits them](scale-runs.md)
 - [Ending on time](deadline.md)
 
 ## Testing

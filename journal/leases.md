@@ -54,7 +54,7 @@ It grows with the crowd (10 ms a worker), so an extractor grants at most 100 lea
 cluster size, and with the gates that are leased in all (2 µs each). I had missed the second: 25 workers
 had leases of half a second, which asked one core to cut and encode 1.4 million gates twice a second.
 
-A crowd of hundreds needed more than that: see [one circuit, hundreds of workers](crowds.md).
+A crowd of hundreds needed more than that: see [one circuit, hundreds of workers](turnstile.md).
 
 ## The opening
 
