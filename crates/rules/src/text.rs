@@ -1,5 +1,7 @@
 //! Reads the text of a library. `docs/rules.md` describes the format.
 
+use regraft_circuit::list_items;
+
 use crate::expr::{PI, VARIABLE_NAMES};
 use crate::header::Header;
 use crate::{AngleExpr, LibraryError, MAX_GATES, MAX_RULES, MAX_WIRES, Pattern, Rule};
@@ -30,10 +32,7 @@ pub(crate) fn parse<'a>(
     text: &'a str,
     mut directives: Option<&mut Directives<'a>>,
 ) -> Result<(Header, Vec<Rule>), LibraryError> {
-    let mut lines = (1..)
-        .zip(text.trim_start_matches('\u{feff}').lines())
-        .map(|(number, line)| (number, line.split('#').next().unwrap_or("").trim()))
-        .filter(|(_, line)| !line.is_empty());
+    let mut lines = list_items(text).map(|(line, number)| (number, line.trim()));
     let at = |line| move |cause| LibraryError::Line { line, cause };
     let (number, first) = lines.next().unwrap_or((1, ""));
     check_version(first).map_err(at(number))?;

@@ -4,8 +4,8 @@
 //! they merge or cancel; rows of Toffolis are stacked, while those are whole; rotations on equal
 //! parities are merged, the near ones before those with long proofs; and gates are carried again,
 //! since a rotation that has left often stood between two gates that cancel. Sparse layers of
-//! commuting phases are braided, and dense ones are rebuilt as webs.
-//! Last, fans of xors are joined, and xors are shared between wires.
+//! commuting phases are braided, and dense ones are rebuilt as webs. Last, fans of xors are joined,
+//! and xors are shared between wires.
 
 mod braid;
 mod carry;
@@ -14,6 +14,7 @@ mod gadget;
 mod lanes;
 mod parity;
 mod pieces;
+mod place;
 mod rules;
 mod runs;
 mod sets;
@@ -22,28 +23,21 @@ mod spell;
 mod stack;
 mod web;
 
-use std::hash::BuildHasher;
-
-use regraft_circuit::{Circuit, Cost};
 use regraft_diff::graph::{Node, Port};
-use regraft_diff::{Step, fold_steps};
-use rustc_hash::FxBuildHasher;
 
 use self::braid::Braids;
 use self::fan::Fans;
 use self::lanes::LaneRules;
 use self::parity::Parities;
+use self::place::{carry, merge, respell};
 pub(crate) use self::rules::PassRules;
 use self::runs::Runs;
 use self::share::Shares;
 use self::stack::Stacks;
 use self::web::Webs;
-use crate::backlog::Finder;
-use crate::instances::Instance;
 use crate::order::last_first;
 use crate::reuse::Placer;
 use crate::unswap::Unswap;
-use crate::window::cut_out;
 
 /// The gates taken between two looks at the clock.
 const BATCH_GATES: usize = 256;
@@ -163,16 +157,15 @@ impl FirstPass {
     /// Goes on with what a stage does after it has taken every gate.
     fn is_stage_over(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>) -> bool {
         match &mut self.stage {
-            Stage::Shares(shares) => {
-                placer.meter.has_credit() && shares.share(rules, placer).is_none()
+            Stage::Shares(_) | Stage::Stacks(_) | Stage::Braids(_) | Stage::Webs(_)
+                if !placer.meter.has_credit() =>
+            {
+                false
             }
-            Stage::Stacks(stacks) => {
-                placer.meter.has_credit() && stacks.stack(rules, placer).is_none()
-            }
-            Stage::Braids(braids) => {
-                placer.meter.has_credit() && braids.advance(rules, placer).is_none()
-            }
-            Stage::Webs(webs) => placer.meter.has_credit() && webs.rebuild(rules, placer).is_none(),
+            Stage::Shares(shares) => shares.share(rules, placer).is_none(),
+            Stage::Stacks(stacks) => stacks.stack(rules, placer).is_none(),
+            Stage::Braids(braids) => braids.advance(rules, placer).is_none(),
+            Stage::Webs(webs) => webs.rebuild(rules, placer).is_none(),
             _ => true,
         }
     }
@@ -210,114 +203,4 @@ impl FirstPass {
             self.waiting.extend(Vec::from_iter(leads.copied()));
         }
     }
-}
-
-/// Merges a rotation with an earlier one on the same parity, or else carries the gate back.
-fn merge(rules: &PassRules, parities: &mut Parities, node: Node, placer: &mut Placer<'_, '_>) {
-    let (tile, is_thorough) = (&placer.draft.tile, placer.draft.is_thorough);
-    if let Some(gates) = parities.route(rules, tile, node, is_thorough, &mut placer.meter.tries) {
-        let made = place(
-            rules,
-            &gates,
-            |circuit| gadget::prove(rules, circuit),
-            placer,
-        );
-        // If both rotations have vanished, the gates around the earlier one may cancel.
-        let graph = &placer.draft.tile.graph;
-        let count = made.iter().filter(|&&at| !graph.is_placeholder(at)).count();
-        if count + 2 == gates.len() {
-            made.into_iter().any(|node| carry(rules, node, placer));
-        }
-    } else {
-        carry(rules, node, placer);
-    }
-}
-
-/// Respells what starts with the gate, and returns whether there was anything to respell.
-fn respell(rules: &PassRules, node: Node, straightens: bool, placer: &mut Placer<'_, '_>) -> bool {
-    let Some((spell, reader)) = rules.spell.as_ref().zip(rules.reader(&placer.draft.tile)) else {
-        return false;
-    };
-    let made = if let Some(word) = spell.word(reader, node) {
-        place(rules, &word, |circuit| spell.shorten(circuit), placer)
-    } else if let Some(gates) = straightens
-        .then(|| spell.slanted_in_layer(reader, node))
-        .flatten()
-    {
-        let rule = spell.straighten;
-        place(
-            rules,
-            &gates,
-            |_| Some(vec![Step { rule, anchor: 0 }]),
-            placer,
-        )
-    } else {
-        Vec::new()
-    };
-    !made.is_empty()
-}
-
-/// Carries the gate back, and returns whether it met one to merge with.
-fn carry(rules: &PassRules, node: Node, placer: &mut Placer<'_, '_>) -> bool {
-    let route = carry::route(rules, &placer.draft.tile, node, placer.draft.is_thorough);
-    route
-        .map(|route| place(rules, &route.gates, |_| Some(route.steps), placer))
-        .is_some()
-}
-
-/// Places what `prove`'s steps make of `gates`, which are in time order, and returns the gates made.
-/// If they leave a gate that does nothing, that is dropped too.
-fn place(
-    rules: &PassRules,
-    gates: &[Node],
-    prove: impl FnOnce(&Circuit) -> Option<Vec<Step>>,
-    placer: &mut Placer<'_, '_>,
-) -> Vec<Node> {
-    let circuit = cut_out(&placer.draft.tile, gates).circuit;
-    let library = &placer.draft.library;
-    let instances = placer.cache.all(FxBuildHasher.hash_one(&circuit), || {
-        let mut steps = prove(&circuit)?;
-        placer.meter.tries += (steps.len() + gates.len()) as u64 / 2;
-        let wins = fold_steps(library, &circuit, &steps).ok()?;
-        let mut after =
-            (wins.iter()).flat_map(|win| win.rewrite.after().gates.iter().zip(&win.made));
-        let idle = after.find_map(|(gate, &anchor)| {
-            let rule = rules.drop(&gate.op)?;
-            Some(Step { rule, anchor })
-        });
-        let dropped = idle.and_then(|step| {
-            steps.push(step);
-            fold_steps(library, &circuit, &steps).ok()
-        });
-        dropped.or(Some(wins))
-    });
-    let made = instances.iter().filter_map(|instance| {
-        let consumed = instance.consumed(gates)?;
-        (placer.draft).place(&instance.rewrite, &consumed, Finder::Pass, placer.meter)
-    });
-    made.flatten().collect()
-}
-
-/// Places what `prove`'s steps make of `gates`, if that gains. Unlike [`place`] it caches
-/// nothing, for wins whose like is not expected to come again.
-fn place_new(
-    gates: &[Node],
-    prove: impl FnOnce(&Circuit) -> Option<Vec<Step>>,
-    placer: &mut Placer<'_, '_>,
-) -> Option<Vec<Node>> {
-    let circuit = cut_out(&placer.draft.tile, gates).circuit;
-    let steps = prove(&circuit)?;
-    placer.meter.tries += (steps.len() + gates.len()) as u64;
-    let win = Instance::from(
-        fold_steps(&placer.draft.library, &circuit, &steps)
-            .ok()?
-            .pop()?,
-    );
-    (win.rewrite.gain(placer.draft.library.gate_set()) > Cost::ZERO).then_some(())?;
-    (placer.draft).place(
-        &win.rewrite,
-        &win.consumed(gates)?,
-        Finder::Pass,
-        placer.meter,
-    )
 }

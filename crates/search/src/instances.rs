@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use regraft_circuit::Circuit;
 use regraft_diff::graph::Node;
 use regraft_diff::{Rewrite, Win};
 use rustc_hash::FxHashMap;
@@ -40,29 +41,38 @@ impl Instance {
     }
 }
 
-/// The wins of replays, by a hash of what was replayed. A collision costs a placement at worst,
-/// because a placement compares every gate.
+/// The wins of replays, by the circuit or by a hash of what was replayed. A collision of hashes
+/// costs a placement at worst, because a placement compares every gate.
 #[derive(Default)]
 pub(crate) struct Instances {
     by_hash: FxHashMap<u64, Box<[Instance]>>,
+    by_circuit: FxHashMap<Circuit, Box<[Instance]>>,
     bytes: usize,
 }
 
 impl Instances {
     /// The wins of `replay`, which is called only if the hash is new. A failure has none.
     pub fn all(&mut self, hash: u64, replay: impl FnOnce() -> Option<Vec<Win>>) -> &[Instance] {
-        if self.bytes > MAX_BYTES {
-            *self = Self::default();
-        }
-        self.by_hash.entry(hash).or_insert_with(|| {
-            let wins = replay().unwrap_or_default();
-            let held = wins.iter().map(|win| win.rewrite.memory_bytes());
-            self.bytes += ENTRY_BYTES + held.sum::<usize>();
-            wins.into_iter().map(Instance::from).collect()
-        })
+        self.make_room();
+        (self.by_hash.entry(hash)).or_insert_with(|| kept(replay(), &mut self.bytes))
     }
 
-    /// The same for a replay that should make exactly one win.
+    /// The same for wins that depend on the circuit alone, which is compared in full.
+    pub fn of_circuit(
+        &mut self,
+        circuit: Circuit,
+        replay: impl FnOnce(&Circuit) -> Option<Vec<Win>>,
+    ) -> &[Instance] {
+        self.make_room();
+        self.by_circuit
+            .entry(circuit)
+            .or_insert_with_key(|circuit| {
+                self.bytes += size_of_val(&circuit.gates[..]);
+                kept(replay(circuit), &mut self.bytes)
+            })
+    }
+
+    /// Like [`Self::all`], for a replay that should make exactly one win.
     pub fn only(
         &mut self,
         hash: u64,
@@ -73,4 +83,18 @@ impl Instances {
             _ => None,
         }
     }
+
+    fn make_room(&mut self) {
+        if self.bytes > MAX_BYTES {
+            *self = Self::default();
+        }
+    }
+}
+
+/// The cache's entry for `wins`, whose size is added to `bytes`.
+fn kept(wins: Option<Vec<Win>>, bytes: &mut usize) -> Box<[Instance]> {
+    let wins = wins.unwrap_or_default();
+    let held = wins.iter().map(|win| win.rewrite.memory_bytes());
+    *bytes += ENTRY_BYTES + held.sum::<usize>();
+    wins.into_iter().map(Instance::from).collect()
 }

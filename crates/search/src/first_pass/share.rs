@@ -20,6 +20,7 @@ use regraft_diff::graph::{Node, Port};
 use rustc_hash::FxHashMap;
 
 use self::tally::{Tally, Tie, Ties, bound};
+use super::place::place_new;
 use super::{PassRules, PortSet};
 use crate::reuse::Placer;
 use crate::shape::Tokened;
@@ -310,7 +311,7 @@ impl Shares {
             .map(|port| (port, tile.graph.wires(port.node())[port.side()]))
             .collect();
         let prove = |circuit: &_| proof::prove(rules, circuit, &gates, trip);
-        let made = super::place_new(&gates, prove, placer)?;
+        let made = place_new(&gates, prove, placer)?;
         let graph = &placer.draft.tile.graph;
         let moved = lost.into_iter().filter_map(|(port, wire)| {
             let row = self.rows.remove(&port)?;

@@ -1,0 +1,132 @@
+//! Placing the small wins that the first pass finds at one gate.
+
+use regraft_circuit::{Circuit, Cost};
+use regraft_diff::graph::Node;
+use regraft_diff::{Step, fold_steps};
+
+use super::parity::Parities;
+use super::{PassRules, carry, gadget};
+use crate::backlog::Finder;
+use crate::instances::Instance;
+use crate::reuse::Placer;
+use crate::window::cut_out;
+
+/// Merges a rotation with an earlier one on the same parity, or else carries the gate back.
+pub(super) fn merge(
+    rules: &PassRules,
+    parities: &mut Parities,
+    node: Node,
+    placer: &mut Placer<'_, '_>,
+) {
+    let (tile, is_thorough) = (&placer.draft.tile, placer.draft.is_thorough);
+    if let Some(gates) = parities.route(rules, tile, node, is_thorough, &mut placer.meter.tries) {
+        let made = place(
+            rules,
+            &gates,
+            |circuit| gadget::prove(rules, circuit),
+            placer,
+        );
+        // If both rotations have vanished, the gates around the earlier one may cancel.
+        let graph = &placer.draft.tile.graph;
+        let count = made.iter().filter(|&&at| !graph.is_placeholder(at)).count();
+        if count + 2 == gates.len() {
+            made.into_iter().any(|node| carry(rules, node, placer));
+        }
+    } else {
+        carry(rules, node, placer);
+    }
+}
+
+/// Respells what starts with the gate, and returns whether there was anything to respell.
+pub(super) fn respell(
+    rules: &PassRules,
+    node: Node,
+    straightens: bool,
+    placer: &mut Placer<'_, '_>,
+) -> bool {
+    let Some((spell, reader)) = rules.spell.as_ref().zip(rules.reader(&placer.draft.tile)) else {
+        return false;
+    };
+    let made = if let Some(word) = spell.word(reader, node) {
+        place(rules, &word, |circuit| spell.shorten(circuit), placer)
+    } else if let Some(gates) = straightens
+        .then(|| spell.slanted_in_layer(reader, node))
+        .flatten()
+    {
+        let rule = spell.straighten;
+        place(
+            rules,
+            &gates,
+            |_| Some(vec![Step { rule, anchor: 0 }]),
+            placer,
+        )
+    } else {
+        Vec::new()
+    };
+    !made.is_empty()
+}
+
+/// Carries the gate back, and returns whether it met one to merge with.
+pub(super) fn carry(rules: &PassRules, node: Node, placer: &mut Placer<'_, '_>) -> bool {
+    let route = carry::route(rules, &placer.draft.tile, node, placer.draft.is_thorough);
+    route
+        .map(|route| place(rules, &route.gates, |_| Some(route.steps), placer))
+        .is_some()
+}
+
+/// Places what `prove`'s steps make of `gates`, which are in time order, and returns the gates made.
+/// If they leave a gate that does nothing, that is dropped too.
+fn place(
+    rules: &PassRules,
+    gates: &[Node],
+    prove: impl FnOnce(&Circuit) -> Option<Vec<Step>>,
+    placer: &mut Placer<'_, '_>,
+) -> Vec<Node> {
+    let circuit = cut_out(&placer.draft.tile, gates).circuit;
+    let library = &placer.draft.library;
+    let instances = placer.cache.of_circuit(circuit, |circuit| {
+        let mut steps = prove(circuit)?;
+        placer.meter.tries += (steps.len() + gates.len()) as u64 / 2;
+        let wins = fold_steps(library, circuit, &steps).ok()?;
+        let mut after =
+            (wins.iter()).flat_map(|win| win.rewrite.after().gates.iter().zip(&win.made));
+        let idle = after.find_map(|(gate, &anchor)| {
+            let rule = rules.drop(&gate.op)?;
+            Some(Step { rule, anchor })
+        });
+        let dropped = idle.and_then(|step| {
+            steps.push(step);
+            fold_steps(library, circuit, &steps).ok()
+        });
+        dropped.or(Some(wins))
+    });
+    let made = instances.iter().filter_map(|instance| {
+        let consumed = instance.consumed(gates)?;
+        (placer.draft).place(&instance.rewrite, &consumed, Finder::Pass, placer.meter)
+    });
+    made.flatten().collect()
+}
+
+/// Places what `prove`'s steps make of `gates`, if that gains. Unlike [`place`] it caches
+/// nothing, for wins whose like is not expected to come again.
+pub(super) fn place_new(
+    gates: &[Node],
+    prove: impl FnOnce(&Circuit) -> Option<Vec<Step>>,
+    placer: &mut Placer<'_, '_>,
+) -> Option<Vec<Node>> {
+    let circuit = cut_out(&placer.draft.tile, gates).circuit;
+    let steps = prove(&circuit)?;
+    placer.meter.tries += (steps.len() + gates.len()) as u64;
+    let win = Instance::from(
+        fold_steps(&placer.draft.library, &circuit, &steps)
+            .ok()?
+            .pop()?,
+    );
+    (win.rewrite.gain(placer.draft.library.gate_set()) > Cost::ZERO).then_some(())?;
+    (placer.draft).place(
+        &win.rewrite,
+        &win.consumed(gates)?,
+        Finder::Pass,
+        placer.meter,
+    )
+}
