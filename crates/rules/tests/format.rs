@@ -23,6 +23,13 @@ fn comments_spacing_and_spelling_leave_the_id_alone() {
 }
 
 #[test]
+fn lone_carriage_returns_end_lines_and_comments() {
+    let lines = "# pairs\nh 0; h 0 -> nothing # cancel\nx 0; x 0 -> nothing\n";
+    let old = Library::parse(&format!("{HEADER}{lines}").replace('\n', "\r")).unwrap();
+    assert_eq!(old.id(), parse(lines).unwrap().id());
+}
+
+#[test]
 fn costs_and_the_order_of_rules_are_part_of_the_id() {
     let (one, other) = ("h 0; h 0 -> nothing\n", "x 0; x 0 -> nothing\n");
     let library = parse(&format!("{one}{other}")).unwrap();

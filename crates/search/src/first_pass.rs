@@ -1,12 +1,13 @@
 //! The linear first pass, written out as steps of the library in use.
 //!
-//! Swaps are taken out first, while they are whole. Then gates are respelt, and carried back until
-//! they merge or cancel; rows of Toffolis are stacked, while those are whole; rotations on equal
-//! parities are merged, the near ones before those with long proofs; and gates are carried again,
-//! since a rotation that has left often stood between two gates that cancel. Sparse layers of
+//! Swaps are aligned and taken out first, while they are whole. Then gates are respelt, and carried
+//! back until they merge or cancel; rows of Toffolis are stacked, while those are whole; rotations
+//! on equal parities are merged, the near ones before those with long proofs; and gates are carried
+//! again, since a rotation that has left often stood between two gates that cancel. Sparse layers of
 //! commuting phases are braided, and dense ones are rebuilt as webs. Last, fans of xors are joined,
 //! and xors are shared between wires.
 
+mod align;
 mod braid;
 mod carry;
 mod fan;
@@ -29,7 +30,6 @@ use self::braid::Braids;
 use self::fan::Fans;
 use self::lanes::LaneRules;
 use self::parity::Parities;
-use self::place::{carry, merge, respell};
 pub(crate) use self::rules::PassRules;
 use self::runs::Runs;
 use self::share::Shares;
@@ -46,6 +46,8 @@ const BATCH_GATES: usize = 256;
 enum Stage {
     #[default]
     Start,
+    Align,
+    Aligned,
     Unswap(Box<Unswap>),
     Carry,
     Stacks(Box<Stacks>),
@@ -92,7 +94,8 @@ impl FirstPass {
     /// Takes a few more gates.
     pub fn advance(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>) {
         match self.stage {
-            Stage::Start | Stage::Unswap(_) => self.take_swaps(rules, placer),
+            Stage::Start if has_swaps_to_align(rules, placer) => self.enter(Stage::Align, placer),
+            Stage::Start | Stage::Aligned | Stage::Unswap(_) => self.take_swaps(rules, placer),
             _ => self.take_gates(rules, placer),
         }
     }
@@ -113,7 +116,7 @@ impl FirstPass {
     fn enter(&mut self, stage: Stage, placer: &Placer<'_, '_>) {
         match stage {
             Stage::Braids(_) => self.has_braided = true,
-            Stage::Start | Stage::Unswap(_) | Stage::Webs(_) | Stage::Done => {}
+            Stage::Start | Stage::Aligned | Stage::Unswap(_) | Stage::Webs(_) | Stage::Done => {}
             _ => self.waiting = last_first(&placer.draft.tile.graph),
         }
         self.stage = stage;
@@ -136,6 +139,7 @@ impl FirstPass {
 
     fn take_gate(&mut self, rules: &PassRules, node: Node, placer: &mut Placer<'_, '_>) {
         match &mut self.stage {
+            Stage::Align => place::align(rules, node, placer),
             Stage::Fans(fans) => self.waiting.extend(fans.join(rules, placer, node)),
             Stage::Shares(shares) => shares.read(rules, placer, node),
             Stage::Stacks(stacks) => stacks.read(rules, &placer.draft.tile, node),
@@ -144,11 +148,11 @@ impl FirstPass {
                     runs.read(reader, node);
                 }
             }
-            Stage::Parities(parities) => merge(rules, parities, node, placer),
+            Stage::Parities(parities) => place::merge(rules, parities, node, placer),
             stage => {
                 let is_first = matches!(stage, Stage::Carry);
-                if !respell(rules, node, is_first, placer) {
-                    carry(rules, node, placer);
+                if !place::respell(rules, node, is_first, placer) {
+                    place::carry(rules, node, placer);
                 }
             }
         }
@@ -175,6 +179,7 @@ impl FirstPass {
         let parities = |reach| Stage::Parities(Parities::new(tile, reach));
         let is_free = !placer.draft.is_coupled();
         let next = match &self.stage {
+            Stage::Align => Stage::Aligned,
             Stage::Carry if rules.stack.is_some() && is_free => Stage::Stacks(Box::default()),
             Stage::Carry | Stage::Stacks(_) if rules.gadgets.is_some() => parities(parity::NEAR),
             Stage::Parities(near) if near.should_go_farther() => parities(parity::FAR),
@@ -203,4 +208,10 @@ impl FirstPass {
             self.waiting.extend(Vec::from_iter(leads.copied()));
         }
     }
+}
+
+fn has_swaps_to_align(rules: &PassRules, placer: &Placer<'_, '_>) -> bool {
+    let is_listed = rules.align.is_some() && rules.spell.is_some() && rules.unswap.is_some();
+    let reader = rules.reader(&placer.draft.tile);
+    is_listed && !placer.draft.is_coupled() && reader.is_some_and(align::is_needed)
 }

@@ -5,11 +5,20 @@ use regraft_diff::graph::Node;
 use regraft_diff::{Step, fold_steps};
 
 use super::parity::Parities;
-use super::{PassRules, carry, gadget};
+use super::{PassRules, align, carry, gadget};
 use crate::backlog::Finder;
 use crate::instances::Instance;
 use crate::reuse::Placer;
 use crate::window::cut_out;
+
+/// Aligns the swap that the gate opens, if there is one.
+pub(super) fn align(rules: &PassRules, node: Node, placer: &mut Placer<'_, '_>) {
+    let reader = rules.reader(&placer.draft.tile);
+    if let Some(gates) = reader.and_then(|reader| align::opened_by(reader, node)) {
+        let prove = |circuit: &Circuit| rules.align.as_ref()?.prove(rules.spell.as_ref()?, circuit);
+        place(rules, &gates, prove, placer);
+    }
+}
 
 /// Merges a rotation with an earlier one on the same parity, or else carries the gate back.
 pub(super) fn merge(

@@ -3,6 +3,7 @@
 use regraft_circuit::{Cost, Kind, Op};
 use regraft_rules::{AngleExpr, Library, Pattern, Rule, RuleIx};
 
+use super::align::AlignRules;
 use super::braid::BraidRules;
 use super::fan::TuckRules;
 use super::lanes::LaneRules;
@@ -32,6 +33,7 @@ pub(crate) struct PassRules {
     pub(super) braid: Option<BraidRules>,
     pub(super) tuck: Option<TuckRules>,
     pub(super) spell: Option<SpellRules>,
+    pub(super) align: Option<AlignRules>,
     pub(super) unswap: Option<SwapRules>,
 }
 
@@ -95,6 +97,7 @@ impl PassRules {
             braid: gadgets.and_then(|kinds| BraidRules::find(&forms, kinds)),
             tuck: gadgets.and_then(|kinds| TuckRules::find(&forms, kinds)),
             spell: gadgets.and_then(|kinds| SpellRules::find(library, &forms, kinds)),
+            align: gadgets.and_then(|kinds| AlignRules::find(library, &forms, kinds)),
             unswap: SwapRules::find(library, &forms),
         };
         for (ix, rule) in (0..).map(RuleIx).zip(library.rules()) {

@@ -3,6 +3,8 @@
 //! Lowering `u3`, `sx` or `cz` leaves changes of frame that undo each other, or would but for a
 //! quarter turn between them. And a layer of gadgets may be about the axis of an xor's target.
 
+use std::ops::RangeFrom;
+
 use regraft_circuit::{Angle, Circuit, Kind, Op};
 use regraft_diff::Step;
 use regraft_diff::graph::{Node, Port};
@@ -13,10 +15,13 @@ use super::rules::{GadgetRules, QUARTER};
 use crate::forms::{Forms, one, two};
 
 /// The most one-qubit gates in a row that are respelt together.
-const MAX_WORD: usize = 32;
+pub(super) const MAX_WORD: usize = 32;
 
 /// The most gates that are looked at on a wire to find the next gadget of a layer.
 const NEAR: usize = 8;
+
+/// One-qubit gates in a row, each with the number by which steps name it.
+pub(super) type Word = Vec<(Op, u32)>;
 
 pub(crate) struct SpellRules {
     frame: Kind,
@@ -87,8 +92,19 @@ impl SpellRules {
     /// The steps that shorten a word, if any do.
     pub(super) fn shorten(&self, circuit: &Circuit) -> Option<Vec<Step>> {
         let ops = circuit.gates.iter().map(|gate| gate.op.clone());
-        let mut word: Vec<(Op, u32)> = ops.zip(0..).collect();
+        let mut word: Word = ops.zip(0..).collect();
         let (mut steps, mut numbers) = (Vec::new(), word.len() as u32..);
+        self.shorten_word(&mut word, &mut steps, &mut numbers);
+        (word.len() < circuit.gates.len()).then_some(steps)
+    }
+
+    /// Shortens `word` by further `steps`, whose gates take the next `numbers`.
+    pub(super) fn shorten_word(
+        &self,
+        word: &mut Word,
+        steps: &mut Vec<Step>,
+        numbers: &mut RangeFrom<u32>,
+    ) {
         while let Some((at, (ix, rule), angles)) = (self.shortenings.iter()).find_map(|listed| {
             let mut places = word.windows(listed.1.left.len()).enumerate();
             places.find_map(|(at, gates)| Some((at, listed, bind(&listed.1.left, gates)?)))
@@ -98,9 +114,8 @@ impl SpellRules {
                 anchor: word[at].1,
             });
             let made = rule.right.iter().map(|pattern| pattern.gate(&angles).op);
-            word.splice(at..at + rule.left.len(), made.zip(&mut numbers));
+            word.splice(at..at + rule.left.len(), made.zip(&mut *numbers));
         }
-        (word.len() < circuit.gates.len()).then_some(steps)
     }
 
     /// The gadget about the other axis that `node` opens, if it is one of a layer: another follows it
