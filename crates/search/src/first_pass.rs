@@ -46,9 +46,11 @@ const BATCH_GATES: usize = 256;
 enum Stage {
     #[default]
     Start,
-    Align,
-    Aligned,
+    AlignSwaps,
     Unswap(Box<Unswap>),
+    /// Shortens the words that aligned swaps have left, which pile up where the swaps were.
+    Shorten,
+    AlignGadgets,
     Carry,
     Stacks(Box<Stacks>),
     Parities(Parities),
@@ -82,6 +84,8 @@ pub(crate) struct FirstPass {
     /// The gates that the stage has yet to take, last first. Where a stage depends on their order,
     /// its wins consume only gates before the one taken, so these stay in place.
     waiting: Vec<Node>,
+    /// After swaps are aligned the pass starts again, and later aligns gadgets too.
+    has_aligned: bool,
     /// After braids the runs are read again, for webs alone.
     has_braided: bool,
 }
@@ -94,8 +98,10 @@ impl FirstPass {
     /// Takes a few more gates.
     pub fn advance(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>) {
         match self.stage {
-            Stage::Start if has_swaps_to_align(rules, placer) => self.enter(Stage::Align, placer),
-            Stage::Start | Stage::Aligned | Stage::Unswap(_) => self.take_swaps(rules, placer),
+            Stage::Start if !self.has_aligned && has_swaps_to_align(rules, placer) => {
+                self.enter(Stage::AlignSwaps, placer)
+            }
+            Stage::Start | Stage::Unswap(_) => self.take_swaps(rules, placer),
             _ => self.take_gates(rules, placer),
         }
     }
@@ -108,6 +114,7 @@ impl FirstPass {
         });
         let next = match pass {
             Some(pass) => Stage::Unswap(Box::new(pass)),
+            None if self.has_aligned => Stage::Shorten,
             None => Stage::Carry,
         };
         self.enter(next, placer);
@@ -116,9 +123,10 @@ impl FirstPass {
     fn enter(&mut self, stage: Stage, placer: &Placer<'_, '_>) {
         match stage {
             Stage::Braids(_) => self.has_braided = true,
-            Stage::Start | Stage::Aligned | Stage::Unswap(_) | Stage::Webs(_) | Stage::Done => {}
+            Stage::Start | Stage::Unswap(_) | Stage::Webs(_) | Stage::Done => {}
             _ => self.waiting = last_first(&placer.draft.tile.graph),
         }
+        self.has_aligned |= matches!(stage, Stage::AlignSwaps);
         self.stage = stage;
     }
 
@@ -139,7 +147,9 @@ impl FirstPass {
 
     fn take_gate(&mut self, rules: &PassRules, node: Node, placer: &mut Placer<'_, '_>) {
         match &mut self.stage {
-            Stage::Align => place::align(rules, node, placer),
+            Stage::AlignSwaps => place::align_swap(rules, node, placer),
+            Stage::Shorten => _ = place::respell(rules, node, false, placer),
+            Stage::AlignGadgets => place::align_gadget(rules, node, placer),
             Stage::Fans(fans) => self.waiting.extend(fans.join(rules, placer, node)),
             Stage::Shares(shares) => shares.read(rules, placer, node),
             Stage::Stacks(stacks) => stacks.read(rules, &placer.draft.tile, node),
@@ -179,7 +189,9 @@ impl FirstPass {
         let parities = |reach| Stage::Parities(Parities::new(tile, reach));
         let is_free = !placer.draft.is_coupled();
         let next = match &self.stage {
-            Stage::Align => Stage::Aligned,
+            Stage::AlignSwaps => Stage::Start,
+            Stage::Shorten => Stage::AlignGadgets,
+            Stage::AlignGadgets => Stage::Carry,
             Stage::Carry if rules.stack.is_some() && is_free => Stage::Stacks(Box::default()),
             Stage::Carry | Stage::Stacks(_) if rules.gadgets.is_some() => parities(parity::NEAR),
             Stage::Parities(near) if near.should_go_farther() => parities(parity::FAR),

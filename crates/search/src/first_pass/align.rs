@@ -3,10 +3,13 @@
 //! A swap in `cz`, in `ecr` or in xors of one direction has quarter turns and changes of frame
 //! between its xors. An xor can be turned round, and can pass a quarter turn about its axis on
 //! either wire. That moves everything between the xors out to the ends, a gap at a time.
+//!
+//! A compiler that has disguised the swaps has disguised the gadgets too. They are aligned in the
+//! same way once the swaps have gone, since a swap often takes a gadget's second xor with it.
 
 use std::ops::RangeFrom;
 
-use regraft_circuit::{Circuit, Op};
+use regraft_circuit::{Circuit, Kind, Op};
 use regraft_diff::Step;
 use regraft_diff::graph::{Node, Port};
 use regraft_rules::{AngleExpr, Library, Pattern, Rule, RuleIx};
@@ -21,12 +24,16 @@ const GATES_A_SWAP: usize = 512;
 
 /// Each rule's right side is one xor amid one-qubit gates.
 pub(crate) struct AlignRules {
+    turn: Kind,
+    flip: Kind,
     /// Turns an xor round.
     reverse: (RuleIx, Rule),
     /// By side: puts a quarter turn before an xor, and its inverse after.
     twists: [(RuleIx, Rule); 2],
     /// By side: takes a half turn about the other axis from before an xor to after it.
     passes: [(RuleIx, Rule); 2],
+    /// Takes a flip of the target from before an xor to after it.
+    flip_pass: (RuleIx, Rule),
 }
 
 impl AlignRules {
@@ -40,6 +47,9 @@ impl AlignRules {
             Some((ix, library.rules()[ix.0 as usize].clone()))
         };
         Some(Self {
+            turn: kinds.turn,
+            flip: x0.kind,
+            flip_pass: listed(&[x1, xor], &[xor, x1])?,
             reverse: listed(&[xor], &[h0, h1, two(kinds.xor, 1, 0), h0, h1])?,
             twists: [
                 listed(&[xor], &[q(1, 0), xor, q(3, 0)])?,
@@ -52,51 +62,75 @@ impl AlignRules {
         })
     }
 
-    /// The steps that leave the xors of what [`opened_by`] found opposed, with nothing between them.
-    pub(super) fn prove(&self, spell: &SpellRules, circuit: &Circuit) -> Option<Vec<Step>> {
-        let mut chain = Chain::new(circuit);
+    /// The steps that leave the xors of [`opposed_gates`] with nothing between them.
+    pub(super) fn prove_opposed(&self, spell: &SpellRules, circuit: &Circuit) -> Option<Vec<Step>> {
+        let mut chain = Chain::new(spell, circuit);
         for gap in 1..chain.xors.len() {
             if chain.xors[gap].1 == chain.xors[gap - 1].1 {
-                chain.apply(gap, &self.reverse, spell)?;
+                chain.apply(gap, &self.reverse)?;
             }
             for side in 0..2 {
-                let mut twists = (0..16).map(|count| [count / 4, count % 4]);
-                chain = twists.find_map(|twists| self.clear(spell, &chain, gap, side, twists))?;
+                chain = self.twisted(&chain, gap, side, Word::is_empty)?;
             }
         }
         Some(chain.steps)
     }
 
-    /// Empties the gap before an xor on one of its sides, if so many twists of the first xor and of
-    /// this one do it. The first xor may be twisted only while the gap after it is not yet empty.
-    fn clear(
-        &self,
-        spell: &SpellRules,
-        chain: &Chain,
-        gap: usize,
-        side: usize,
-        [earlier, own]: [usize; 2],
-    ) -> Option<Chain> {
-        (gap == 1 || earlier == 0).then_some(())?;
-        let mut chain = chain.clone();
-        let wire = chain.xors[gap].1[side] as usize;
-        spell.shorten_word(
-            &mut chain.words[gap][wire],
-            &mut chain.steps,
-            &mut chain.numbers,
-        );
-        (0..earlier).try_for_each(|_| chain.apply(0, &self.twists[1 - side], spell))?;
-        (0..own).try_for_each(|_| chain.apply(gap, &self.twists[side], spell))?;
-        if gap > 1 && !chain.words[gap][wire].is_empty() {
-            chain.apply(gap, &self.passes[side], spell)?;
+    /// The steps that leave the xors of [`gadget_gates`] with at most a rotation of their target
+    /// between them. Flips go on past the gadget, since one between two gadgets would end a layer.
+    pub(super) fn prove_gadget(&self, spell: &SpellRules, circuit: &Circuit) -> Option<Vec<Step>> {
+        let is_turn =
+            |word: &Word| word.len() < 2 && word.iter().all(|(op, _)| op.kind == self.turn);
+        let bare =
+            |chain| self.twisted(&self.twisted(&chain, 1, 0, Word::is_empty)?, 1, 1, is_turn);
+        let start = Chain::new(spell, circuit);
+        let mut chain = start.xors[0].1.into_iter().find_map(|control| {
+            let mut chain = start.clone();
+            for at in (0..2).filter(|&at| start.xors[at].1[0] != control) {
+                chain.apply(at, &self.reverse)?;
+            }
+            bare(chain)
+        })?;
+        let [control, target] = chain.xors[0].1.map(|wire| wire as usize);
+        let ends_in_flip = |word: &Word| word.last().is_some_and(|(op, _)| op.kind == self.flip);
+        if ends_in_flip(&chain.words[0][control]) {
+            chain.apply(0, &self.passes[0])?;
         }
-        chain.words[gap][wire].is_empty().then_some(chain)
+        if ends_in_flip(&chain.words[0][target]) {
+            chain.apply(0, &self.flip_pass)?;
+        }
+        Some(bare(chain)?.steps)
+    }
+
+    /// The chain with twists that make the word before an xor, on one of its sides, as `is_done` asks.
+    fn twisted<'a>(
+        &self,
+        chain: &Chain<'a>,
+        at: usize,
+        side: usize,
+        is_done: impl Fn(&Word) -> bool,
+    ) -> Option<Chain<'a>> {
+        let wire = chain.xors[at].1[side];
+        let first_side = usize::from(chain.xors[0].1[0] != wire);
+        let is_done = |chain: &Chain<'_>| is_done(&chain.words[at][wire as usize]);
+        // Twisting the second of three would fill the gap before it again.
+        let choices = if at == 1 { 16 } else { 4 };
+        (0..choices).find_map(|choice| {
+            let mut chain = chain.clone();
+            (0..choice / 4).try_for_each(|_| chain.apply(0, &self.twists[first_side]))?;
+            (0..choice % 4).try_for_each(|_| chain.apply(at, &self.twists[side]))?;
+            if !is_done(&chain) {
+                chain.apply(at, &self.passes[side])?;
+            }
+            is_done(&chain).then_some(chain)
+        })
     }
 }
 
 /// Xors on two wires, as steps have left them.
 #[derive(Clone)]
-struct Chain {
+struct Chain<'a> {
+    spell: &'a SpellRules,
     /// The number and the wires of each.
     xors: Vec<(u32, [u32; 2])>,
     /// What stands on each wire before each xor, and after the last.
@@ -105,8 +139,8 @@ struct Chain {
     numbers: RangeFrom<u32>,
 }
 
-impl Chain {
-    fn new(circuit: &Circuit) -> Self {
+impl<'a> Chain<'a> {
+    fn new(spell: &'a SpellRules, circuit: &Circuit) -> Self {
         let (mut xors, mut words) = (Vec::new(), vec![<[Word; 2]>::default()]);
         for (gate, number) in circuit.gates.iter().zip(0..) {
             if let &[wire] = gate.wires() {
@@ -116,16 +150,26 @@ impl Chain {
                 words.push(Default::default());
             }
         }
-        Self {
+        let mut chain = Self {
+            spell,
             xors,
             words,
             steps: Vec::new(),
             numbers: circuit.gates.len() as u32..,
+        };
+        chain.shorten();
+        chain
+    }
+
+    fn shorten(&mut self) {
+        for word in self.words.iter_mut().flatten() {
+            self.spell
+                .shorten_word(word, &mut self.steps, &mut self.numbers);
         }
     }
 
     /// Uses a rule on the xor at `at`, and shortens the words around it.
-    fn apply(&mut self, at: usize, (ix, rule): &(RuleIx, Rule), spell: &SpellRules) -> Option<()> {
+    fn apply(&mut self, at: usize, (ix, rule): &(RuleIx, Rule)) -> Option<()> {
         let (mut anchor, wires) = self.xors[at];
         let own = rule.left.last()?.wires;
         let wire_of = |wire: u8| wires[usize::from(wire != own[0])];
@@ -148,9 +192,7 @@ impl Chain {
         for (word, made) in self.words[at + 1].iter_mut().zip(after?) {
             word.splice(..0, made);
         }
-        for word in self.words[at..=at + 1].iter_mut().flatten() {
-            spell.shorten_word(word, &mut self.steps, &mut self.numbers);
-        }
+        self.shorten();
         Some(())
     }
 }
@@ -164,19 +206,44 @@ pub(super) fn is_needed(reader: Reader<'_>) -> bool {
 }
 
 /// The gates, in time order, of the swap or else the opposed pair that `node` opens, unless it is bare.
-pub(super) fn opened_by(reader: Reader<'_>, node: Node) -> Option<Vec<Node>> {
-    let mut gates = match swap(reader, node) {
-        Some(xors) => xors.to_vec(),
-        None => {
-            let (second, _) = opposed(reader, node)?;
-            swap(reader, second).is_none().then(|| vec![node, second])?
-        }
+pub(super) fn opposed_gates(reader: Reader<'_>, node: Node) -> Option<Vec<Node>> {
+    if let Some(xors) = swap(reader, node) {
+        return spanned(reader, &xors, []);
+    }
+    let (second, _) = opposed(reader, node)?;
+    swap(reader, second)
+        .is_none()
+        .then(|| spanned(reader, &[node, second], []))?
+}
+
+/// The same for what may be a gadget, with the one-qubit gates before it: two xors on one pair
+/// that have the same axis on one of its wires.
+pub(super) fn gadget_gates(reader: Reader<'_>, node: Node) -> Option<Vec<Node>> {
+    let tile = reader.tile;
+    reader.is_xor(&Port::new(node, 0)).then_some(())?;
+    let is_single = |at: &Port| {
+        tile.token(at.node()).kind().is_gate() && tile.graph.wires(at.node()).len() == 1
     };
-    let inner: Vec<Node> = between(reader, &gates).collect();
-    (!inner.is_empty()).then_some(())?;
-    gates.extend(inner);
+    let close = (0..2).find_map(|side| {
+        let (end, axis) = reach(reader, Port::new(node, side), AXES[side])?;
+        let mut others = tile.along(Port::new(node, 1 - side), true).take(MAX_WORD);
+        let other = others.find(|at| !is_single(at))?;
+        (axis == AXES[end.side()] && other.node() == end.node()).then_some(end.node())
+    })?;
+    let word = |port| tile.along(port, false).take(MAX_WORD).take_while(is_single);
+    spanned(reader, &[node, close], tile.ports(node).flat_map(word))
+}
+
+/// The xors, the gates between them and `others` in time order, if that is more than the xors.
+fn spanned(
+    reader: Reader<'_>,
+    xors: &[Node],
+    others: impl IntoIterator<Item = Port>,
+) -> Option<Vec<Node>> {
+    let mut gates: Vec<Node> = between(reader, xors).chain(xors.iter().copied()).collect();
+    gates.extend(others.into_iter().map(Port::node));
     reader.tile.graph.sort(&mut gates);
-    Some(gates)
+    (gates.len() > xors.len()).then_some(gates)
 }
 
 /// The one-qubit gates between xors that follow each other on both wires.
@@ -204,23 +271,21 @@ fn opposed(reader: Reader<'_>, node: Node) -> Option<(Node, [Axis; 2])> {
     follow(reader, node, AXES).filter(|(_, axes)| axes[0] != AXES[0] && axes[1] != AXES[1])
 }
 
-/// Takes an axis on each side of an xor to the next xor, if only quarter turns and the like lie between.
-fn follow(reader: Reader<'_>, node: Node, axes: [Axis; 2]) -> Option<(Node, [Axis; 2])> {
-    let reach = |side: usize| {
-        let mut axis = axes[side];
-        for at in reader
-            .tile
-            .along(Port::new(node, side), true)
-            .take(MAX_WORD)
-        {
-            if reader.is_xor(&at) {
-                return Some((at, axis));
-            }
-            axis = axis.after(reader.rules, reader.tile.graph.op(at.node()))?;
+/// Takes an axis along a wire to the next xor, if only quarter turns and the like lie between.
+fn reach(reader: Reader<'_>, from: Port, mut axis: Axis) -> Option<(Port, Axis)> {
+    for at in reader.tile.along(from, true).take(MAX_WORD) {
+        if reader.is_xor(&at) {
+            return Some((at, axis));
         }
-        None
-    };
-    let ((one, first), (other, second)) = (reach(0)?, reach(1)?);
+        axis = axis.after(reader.rules, reader.tile.graph.op(at.node()))?;
+    }
+    None
+}
+
+/// The same for an axis on each side of an xor, if they reach one xor.
+fn follow(reader: Reader<'_>, node: Node, axes: [Axis; 2]) -> Option<(Node, [Axis; 2])> {
+    let (one, first) = reach(reader, Port::new(node, 0), axes[0])?;
+    let (other, second) = reach(reader, Port::new(node, 1), axes[1])?;
     let axes = if one.side() == 0 {
         [first, second]
     } else {

@@ -5,6 +5,7 @@ use regraft_diff::graph::Node;
 use regraft_diff::{Step, fold_steps};
 
 use super::parity::Parities;
+use super::spell::{MAX_WORD, SpellRules};
 use super::{PassRules, align, carry, gadget};
 use crate::backlog::Finder;
 use crate::instances::Instance;
@@ -12,10 +13,29 @@ use crate::reuse::Placer;
 use crate::window::cut_out;
 
 /// Aligns the swap that the gate opens, if there is one.
-pub(super) fn align(rules: &PassRules, node: Node, placer: &mut Placer<'_, '_>) {
+pub(super) fn align_swap(rules: &PassRules, node: Node, placer: &mut Placer<'_, '_>) {
     let reader = rules.reader(&placer.draft.tile);
-    if let Some(gates) = reader.and_then(|reader| align::opened_by(reader, node)) {
-        let prove = |circuit: &Circuit| rules.align.as_ref()?.prove(rules.spell.as_ref()?, circuit);
+    if let Some(gates) = reader.and_then(|reader| align::opposed_gates(reader, node)) {
+        let prove = |circuit: &Circuit| {
+            rules
+                .align
+                .as_ref()?
+                .prove_opposed(rules.spell.as_ref()?, circuit)
+        };
+        place(rules, &gates, prove, placer);
+    }
+}
+
+/// Aligns the gadget that the gate opens, if there is one.
+pub(super) fn align_gadget(rules: &PassRules, node: Node, placer: &mut Placer<'_, '_>) {
+    let reader = rules.reader(&placer.draft.tile);
+    if let Some(gates) = reader.and_then(|reader| align::gadget_gates(reader, node)) {
+        let prove = |circuit: &Circuit| {
+            rules
+                .align
+                .as_ref()?
+                .prove_gadget(rules.spell.as_ref()?, circuit)
+        };
         place(rules, &gates, prove, placer);
     }
 }
@@ -57,7 +77,7 @@ pub(super) fn respell(
         return false;
     };
     let made = if let Some(word) = spell.word(reader, node) {
-        place(rules, &word, |circuit| spell.shorten(circuit), placer)
+        shorten(rules, spell, word, placer)
     } else if let Some(gates) = straightens
         .then(|| spell.slanted_in_layer(reader, node))
         .flatten()
@@ -73,6 +93,27 @@ pub(super) fn respell(
         Vec::new()
     };
     !made.is_empty()
+}
+
+/// Shortens a word, again and again if it is too long to take at once. Returns the first gates made.
+fn shorten(
+    rules: &PassRules,
+    spell: &SpellRules,
+    mut word: Vec<Node>,
+    placer: &mut Placer<'_, '_>,
+) -> Vec<Node> {
+    let mut first = None;
+    loop {
+        let made = place(rules, &word, |circuit| spell.shorten(circuit), placer);
+        let rest = (rules.reader(&placer.draft.tile))
+            .filter(|_| word.len() == MAX_WORD && placer.meter.has_credit())
+            .and_then(|reader| made.iter().find_map(|&at| spell.word(reader, at)));
+        let first = first.get_or_insert(made);
+        match rest {
+            Some(rest) => word = rest,
+            None => return std::mem::take(first),
+        }
+    }
 }
 
 /// Carries the gate back, and returns whether it met one to merge with.
