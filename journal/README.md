@@ -39,6 +39,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Stacking rows of Toffolis](stacks.md)
 - [Layers of commuting phases: webs and braids](layers.md)
 - [One circuit, many spellings](spellings.md)
+- [Swaps in cz and ecr](alignment.md)
 - [A faster first pass, and cheap gains first](first-pass-speed.md)
 - [Wins wait in the tile, and are folded on the way out](backlog.md)
 - [Windows that are not convex](windows.md)

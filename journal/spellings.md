@@ -42,5 +42,4 @@ eight other circuits moved by half a percent or less.
 
 - Where a translator has rounded its angles, as in `rz(1.5707971854057323)`, the gadget is no longer one. A Fourier transform
   in `cz` keeps 1,250 cx of 1,560.
-- Swaps in `cz` or `ecr`, or in a cx that has only one direction, are left to walks. On four routed circuits of 36 qubits
-  that cost up to 16 points of cut.
+- Swaps in `cz` or `ecr`, or in a cx that has only one direction, needed [a stage of their own](alignment.md).

@@ -66,4 +66,4 @@ Whole proofs took 12 to 14 bytes and 7 or 8 steps for each cx removed.
 - On small, narrow circuits a long search gets most of the way alone (1,117 against 918 above).
 - With one thread on 2 million gates the result was 379,000 to 438,000 in 35 to 40 s, and 60,000 to
   320,000 cx of gain were redone. I did not find out why; four threads redid 3,000.
-- A swap with a gate inside it, or lowered to `cz` and `sx`, is not recognised.
+- A swap with a gate inside it is not recognised. One in `cz` or `ecr` is [aligned](alignment.md) first.

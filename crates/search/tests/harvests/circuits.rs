@@ -77,3 +77,31 @@ pub fn disturb(gates: &mut Vec<Gate>, wires: u32, count: u64, rng: &mut SmallRng
         gates.insert(rng.random_range(0..gates.len()), stray);
     }
 }
+
+/// Spells each `cx` anew: either way round, amid quarter turns and flips that leave it as it is.
+pub fn disguised(plain: &Circuit, seed: u64) -> Circuit {
+    let mut rng = SmallRng::seed_from_u64(seed);
+    circuit(plain.gates.iter().flat_map(|gate| {
+        let &[a, b] = gate.wires() else {
+            return vec![gate.clone()];
+        };
+        let core = match rng.random_range(0..3) {
+            0 => vec![h(a), h(b), cx(b, a), h(a), h(b)],
+            1 => vec![x(a), cx(a, b), x(a), x(b)],
+            _ => vec![
+                rz(4 * EIGHTH, b),
+                cx(a, b),
+                rz(4 * EIGHTH, a),
+                rz(4 * EIGHTH, b),
+            ],
+        };
+        let twist = |[p, q]: [u64; 2]| [rz(p, a), h(b), rz(q, b), h(b)];
+        let turns = [(); 2].map(|()| rng.random_range(0..4) * 2 * EIGHTH);
+        [
+            &twist(turns)[..],
+            &core,
+            &twist(turns.map(u64::wrapping_neg)),
+        ]
+        .concat()
+    }))
+}

@@ -7,7 +7,7 @@ use regraft_circuit::Gate;
 use regraft_rules::Library;
 use regraft_search::Searcher;
 
-use crate::circuits::{EIGHTH, circuit, cx, disturb, gadget, h, rz};
+use crate::circuits::{EIGHTH, circuit, cx, disguised, disturb, gadget, h, rz};
 use crate::judge::{Judge, memory, tries};
 
 fn random_graph(vertices: u32, density: f64, rng: &mut SmallRng) -> Vec<[u32; 2]> {
@@ -52,6 +52,27 @@ fn a_dense_graph_takes_little_more_than_one_cx_an_edge() {
         let cost = cx_after_first_pass(evolution(edges, 2, &mut rng));
         assert!(cost <= most, "{cost} against {most} at {density}");
     }
+}
+
+#[test]
+fn a_routed_graph_is_rebuilt_however_its_cx_are_spelt() {
+    let mut rng = SmallRng::seed_from_u64(7);
+    let (edges, mut gates) = (random_graph(40, 0.6, &mut rng), Vec::new());
+    let mut places: Vec<u32> = (0..40).collect();
+    for &[a, b] in &edges {
+        let [from, to] = [a, b].map(|qubit| places[qubit as usize]);
+        gates.extend(gadget(rng.random(), from, to));
+        if rng.random_bool(0.5) {
+            gates.pop();
+            gates.extend([cx(to, from), cx(from, to)]);
+        } else {
+            gates.extend([cx(from, to), cx(to, from), cx(from, to)]);
+        }
+        places.swap(a as usize, b as usize);
+    }
+    let most = edges.len() * 125 / 100 + 3 * 39;
+    let cost = cx_after_first_pass(disguised(&circuit(gates), 7).gates);
+    assert!(cost <= most, "{cost} against {most}");
 }
 
 #[test]

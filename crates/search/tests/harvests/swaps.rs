@@ -6,7 +6,7 @@ use regraft_circuit::{Circuit, Coupling, Gate, Kind, Op};
 use regraft_rules::Library;
 use regraft_search::{Budget, Searcher};
 
-use crate::circuits::{EIGHTH, circuit, cx, h, rz, x};
+use crate::circuits::{circuit, cx, disguised, h, rz, x};
 use crate::judge::{Judge, memory, tries};
 
 fn swap(a: u32, b: u32) -> [Gate; 3] {
@@ -54,34 +54,6 @@ fn at_most_one_swap_a_qubit_is_left() {
 fn a_wide_circuit_loses_its_swaps_over_many_diffs() {
     let mut judge = Judge::new(routed(300, 6000, 1));
     assert_reaches(&mut judge, 6000 + 3 * 299);
-}
-
-/// Spells each `cx` anew: either way round, amid quarter turns and flips that leave it as it is.
-fn disguised(plain: &Circuit, seed: u64) -> Circuit {
-    let mut rng = SmallRng::seed_from_u64(seed);
-    circuit(plain.gates.iter().flat_map(|gate| {
-        let &[a, b] = gate.wires() else {
-            return vec![gate.clone()];
-        };
-        let core = match rng.random_range(0..3) {
-            0 => vec![h(a), h(b), cx(b, a), h(a), h(b)],
-            1 => vec![x(a), cx(a, b), x(a), x(b)],
-            _ => vec![
-                rz(4 * EIGHTH, b),
-                cx(a, b),
-                rz(4 * EIGHTH, a),
-                rz(4 * EIGHTH, b),
-            ],
-        };
-        let twist = |[p, q]: [u64; 2]| [rz(p, a), h(b), rz(q, b), h(b)];
-        let turns = [(); 2].map(|()| rng.random_range(0..4) * 2 * EIGHTH);
-        [
-            &twist(turns)[..],
-            &core,
-            &twist(turns.map(u64::wrapping_neg)),
-        ]
-        .concat()
-    }))
 }
 
 #[test]
