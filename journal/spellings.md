@@ -38,6 +38,29 @@ between them, and the cache gave out the wrong proof. A placement compares every
 I expected the fix to help all arithmetic. Over three seeds at 6 s, multiplier_n400 went from 78,219 to 75,315, and
 eight other circuits moved by half a percent or less.
 
+## The library for cz
+
+`rz-sx-x-cz` has none of the directed passes. cz left by one core, one seed:
+
+| Circuit | In | That library, 10 s | The default for 8 s, then that library for 2 s |
+|---|---:|---:|---:|
+| gf2^8 | 405 | 343 | 240 |
+| Fourier, 40 qubits | 1,560 | 1,321 | 821 |
+| QAOA | 3,744 | 3,042 | 2,054 |
+| Table look-up | 54,994 | 44,829 | 35,155 |
+| adder_8 | 409 | 191 | 183 |
+
+| Option | |
+|---|---|
+| List the passes' rules with each cx written out | A cx is six gates, so the long rules pass the limit of 32, and each recogniser would have to read them. Not built. |
+| Let the library hold cx as a dearer gate | At the deadline some could be left in the result. Not built. |
+| **Two runs, each with its proof** | It works today, and the manual says so. |
+| **Shorten words in `sx` too** | The nine rules have counterparts that the library already lists. |
+
+Shortening mostly saves one-qubit gates: the second run on the look-up ends at 134,033 gates instead of 244,631. Alone for 5 s
+that library left fewer cz on 16 of 21 circuits, by up to 10%, and more on five, by up to 3%. At 15 s on eight others it
+left 8% fewer on a look-up and **8% more** on a routed circuit. I did not find out why.
+
 ## Still not seen
 
 - Where a translator has rounded its angles, as in `rz(1.5707971854057323)`, the gadget is no longer one. A Fourier transform

@@ -23,6 +23,7 @@ mod share;
 mod spell;
 mod stack;
 mod web;
+mod words;
 
 use regraft_diff::graph::{Node, Port};
 
@@ -148,7 +149,7 @@ impl FirstPass {
     fn take_gate(&mut self, rules: &PassRules, node: Node, placer: &mut Placer<'_, '_>) {
         match &mut self.stage {
             Stage::AlignSwaps => place::align_swap(rules, node, placer),
-            Stage::Shorten => _ = place::respell(rules, node, false, placer),
+            Stage::Shorten => _ = place::shorten(rules, node, placer),
             Stage::AlignGadgets => place::align_gadget(rules, node, placer),
             Stage::Fans(fans) => self.waiting.extend(fans.join(rules, placer, node)),
             Stage::Shares(shares) => shares.read(rules, placer, node),
@@ -161,7 +162,9 @@ impl FirstPass {
             Stage::Parities(parities) => place::merge(rules, parities, node, placer),
             stage => {
                 let is_first = matches!(stage, Stage::Carry);
-                if !place::respell(rules, node, is_first, placer) {
+                let is_respelt = place::shorten(rules, node, placer)
+                    || is_first && place::straighten(rules, node, placer);
+                if !is_respelt {
                     place::carry(rules, node, placer);
                 }
             }
@@ -223,7 +226,7 @@ impl FirstPass {
 }
 
 fn has_swaps_to_align(rules: &PassRules, placer: &Placer<'_, '_>) -> bool {
-    let is_listed = rules.align.is_some() && rules.spell.is_some() && rules.unswap.is_some();
+    let is_listed = rules.align.is_some() && rules.words.is_some() && rules.unswap.is_some();
     let reader = rules.reader(&placer.draft.tile);
     is_listed && !placer.draft.is_coupled() && reader.is_some_and(align::is_needed)
 }

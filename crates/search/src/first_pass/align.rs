@@ -16,7 +16,7 @@ use regraft_rules::{AngleExpr, Library, Pattern, Rule, RuleIx};
 
 use super::pieces::Reader;
 use super::rules::{GadgetRules, QUARTER};
-use super::spell::{MAX_WORD, SpellRules, Word};
+use super::words::{MAX_WORD, Word, WordRules};
 use crate::forms::{Forms, one, two};
 
 /// The stage runs if one gate in this many opens a swap that needs it.
@@ -63,8 +63,12 @@ impl AlignRules {
     }
 
     /// The steps that leave the xors of [`opposed_gates`] with nothing between them.
-    pub(super) fn prove_opposed(&self, spell: &SpellRules, circuit: &Circuit) -> Option<Vec<Step>> {
-        let mut chain = Chain::new(spell, circuit);
+    pub(super) fn prove_opposed(
+        &self,
+        shortener: &WordRules,
+        circuit: &Circuit,
+    ) -> Option<Vec<Step>> {
+        let mut chain = Chain::new(shortener, circuit);
         for gap in 1..chain.xors.len() {
             if chain.xors[gap].1 == chain.xors[gap - 1].1 {
                 chain.apply(gap, &self.reverse)?;
@@ -78,12 +82,16 @@ impl AlignRules {
 
     /// The steps that leave the xors of [`gadget_gates`] with at most a rotation of their target
     /// between them. Flips go on past the gadget, since one between two gadgets would end a layer.
-    pub(super) fn prove_gadget(&self, spell: &SpellRules, circuit: &Circuit) -> Option<Vec<Step>> {
+    pub(super) fn prove_gadget(
+        &self,
+        shortener: &WordRules,
+        circuit: &Circuit,
+    ) -> Option<Vec<Step>> {
         let is_turn =
             |word: &Word| word.len() < 2 && word.iter().all(|(op, _)| op.kind == self.turn);
         let bare =
             |chain| self.twisted(&self.twisted(&chain, 1, 0, Word::is_empty)?, 1, 1, is_turn);
-        let start = Chain::new(spell, circuit);
+        let start = Chain::new(shortener, circuit);
         let mut chain = start.xors[0].1.into_iter().find_map(|control| {
             let mut chain = start.clone();
             for at in (0..2).filter(|&at| start.xors[at].1[0] != control) {
@@ -130,7 +138,7 @@ impl AlignRules {
 /// Xors on two wires, as steps have left them.
 #[derive(Clone)]
 struct Chain<'a> {
-    spell: &'a SpellRules,
+    shortener: &'a WordRules,
     /// The number and the wires of each.
     xors: Vec<(u32, [u32; 2])>,
     /// What stands on each wire before each xor, and after the last.
@@ -140,7 +148,7 @@ struct Chain<'a> {
 }
 
 impl<'a> Chain<'a> {
-    fn new(spell: &'a SpellRules, circuit: &Circuit) -> Self {
+    fn new(shortener: &'a WordRules, circuit: &Circuit) -> Self {
         let (mut xors, mut words) = (Vec::new(), vec![<[Word; 2]>::default()]);
         for (gate, number) in circuit.gates.iter().zip(0..) {
             if let &[wire] = gate.wires() {
@@ -151,7 +159,7 @@ impl<'a> Chain<'a> {
             }
         }
         let mut chain = Self {
-            spell,
+            shortener,
             xors,
             words,
             steps: Vec::new(),
@@ -163,7 +171,7 @@ impl<'a> Chain<'a> {
 
     fn shorten(&mut self) {
         for word in self.words.iter_mut().flatten() {
-            self.spell
+            self.shortener
                 .shorten_word(word, &mut self.steps, &mut self.numbers);
         }
     }

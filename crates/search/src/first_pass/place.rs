@@ -5,7 +5,7 @@ use regraft_diff::graph::Node;
 use regraft_diff::{Step, fold_steps};
 
 use super::parity::Parities;
-use super::spell::{MAX_WORD, SpellRules};
+use super::words::MAX_WORD;
 use super::{PassRules, align, carry, gadget};
 use crate::backlog::Finder;
 use crate::instances::Instance;
@@ -20,7 +20,7 @@ pub(super) fn align_swap(rules: &PassRules, node: Node, placer: &mut Placer<'_, 
             rules
                 .align
                 .as_ref()?
-                .prove_opposed(rules.spell.as_ref()?, circuit)
+                .prove_opposed(rules.words.as_ref()?, circuit)
         };
         place(rules, &gates, prove, placer);
     }
@@ -34,7 +34,7 @@ pub(super) fn align_gadget(rules: &PassRules, node: Node, placer: &mut Placer<'_
             rules
                 .align
                 .as_ref()?
-                .prove_gadget(rules.spell.as_ref()?, circuit)
+                .prove_gadget(rules.words.as_ref()?, circuit)
         };
         place(rules, &gates, prove, placer);
     }
@@ -66,54 +66,32 @@ pub(super) fn merge(
     }
 }
 
-/// Respells what starts with the gate, and returns whether there was anything to respell.
-pub(super) fn respell(
-    rules: &PassRules,
-    node: Node,
-    straightens: bool,
-    placer: &mut Placer<'_, '_>,
-) -> bool {
+/// Shortens the word that starts with the gate, again and again if it is too long to take at once.
+/// Returns whether it was shortened.
+pub(super) fn shorten(rules: &PassRules, node: Node, placer: &mut Placer<'_, '_>) -> bool {
+    let Some(words) = &rules.words else {
+        return false;
+    };
+    let (mut next, mut is_shortened) = (words.word(&placer.draft.tile, node), false);
+    while let Some(word) = next.take() {
+        let made = place(rules, &word, |circuit| words.shorten(circuit), placer);
+        is_shortened |= !made.is_empty();
+        if word.len() == MAX_WORD && placer.meter.has_credit() {
+            next = (made.iter()).find_map(|&at| words.word(&placer.draft.tile, at));
+        }
+    }
+    is_shortened
+}
+
+/// Straightens the gadget that the gate opens, and returns whether there was one to straighten.
+pub(super) fn straighten(rules: &PassRules, node: Node, placer: &mut Placer<'_, '_>) -> bool {
     let Some((spell, reader)) = rules.spell.as_ref().zip(rules.reader(&placer.draft.tile)) else {
         return false;
     };
-    let made = if let Some(word) = spell.word(reader, node) {
-        shorten(rules, spell, word, placer)
-    } else if let Some(gates) = straightens
-        .then(|| spell.slanted_in_layer(reader, node))
-        .flatten()
-    {
-        let rule = spell.straighten;
-        place(
-            rules,
-            &gates,
-            |_| Some(vec![Step { rule, anchor: 0 }]),
-            placer,
-        )
-    } else {
-        Vec::new()
-    };
-    !made.is_empty()
-}
-
-/// Shortens a word, again and again if it is too long to take at once. Returns the first gates made.
-fn shorten(
-    rules: &PassRules,
-    spell: &SpellRules,
-    mut word: Vec<Node>,
-    placer: &mut Placer<'_, '_>,
-) -> Vec<Node> {
-    let mut first = None;
-    loop {
-        let made = place(rules, &word, |circuit| spell.shorten(circuit), placer);
-        let rest = (rules.reader(&placer.draft.tile))
-            .filter(|_| word.len() == MAX_WORD && placer.meter.has_credit())
-            .and_then(|reader| made.iter().find_map(|&at| spell.word(reader, at)));
-        let first = first.get_or_insert(made);
-        match rest {
-            Some(rest) => word = rest,
-            None => return std::mem::take(first),
-        }
-    }
+    let rule = spell.straighten;
+    let prove = |_: &Circuit| Some(vec![Step { rule, anchor: 0 }]);
+    (spell.slanted_in_layer(reader, node))
+        .is_some_and(|gates| !place(rules, &gates, prove, placer).is_empty())
 }
 
 /// Carries the gate back, and returns whether it met one to merge with.

@@ -10,6 +10,7 @@ use super::lanes::LaneRules;
 use super::pieces::Reader;
 use super::spell::SpellRules;
 use super::stack::StackRules;
+use super::words::WordRules;
 use crate::forms::{ByFace, Face, Forms, one, two};
 use crate::shape::Tokened;
 use crate::unswap::SwapRules;
@@ -33,6 +34,7 @@ pub(crate) struct PassRules {
     pub(super) braid: Option<BraidRules>,
     pub(super) tuck: Option<TuckRules>,
     pub(super) spell: Option<SpellRules>,
+    pub(super) words: Option<WordRules>,
     pub(super) align: Option<AlignRules>,
     pub(super) unswap: Option<SwapRules>,
 }
@@ -96,7 +98,8 @@ impl PassRules {
             lanes: gadgets.and_then(|kinds| LaneRules::find(&forms, kinds)),
             braid: gadgets.and_then(|kinds| BraidRules::find(&forms, kinds)),
             tuck: gadgets.and_then(|kinds| TuckRules::find(&forms, kinds)),
-            spell: gadgets.and_then(|kinds| SpellRules::find(library, &forms, kinds)),
+            spell: gadgets.and_then(|kinds| SpellRules::find(&forms, kinds)),
+            words: WordRules::find(library, &forms),
             align: gadgets.and_then(|kinds| AlignRules::find(library, &forms, kinds)),
             unswap: SwapRules::find(library, &forms),
         };

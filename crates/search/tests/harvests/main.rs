@@ -359,3 +359,22 @@ fn one_qubit_words_come_back_equal_and_no_longer() {
         assert!(judge.cost().gates < 30, "seed {seed}: {:?}", judge.cost());
     }
 }
+
+#[test]
+fn long_words_of_quarter_turns_in_sx_are_shortened_without_a_walk() {
+    let text = include_str!("../../../rules/libraries/rz-sx-x-cz.rules");
+    let library = Arc::new(Library::parse(text).unwrap());
+    let [turn, root] = ["rz", "sx"].map(|name| library.gate_set().kind(name).unwrap());
+    let mut searcher = Searcher::new(Arc::new(Memory::new(library.clone())), 1);
+    for seed in 0..20 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let letters = (0..50).flat_map(|_| {
+            let angle = regraft_circuit::Angle::from_turns(rng.random_range(0..4) * 2 * EIGHTH);
+            [Op::plain(root), Op::new(turn, angle)].map(|op| Gate::one(op, 0))
+        });
+        let mut judge = Judge::with(library.clone(), circuit(letters), None);
+        judge.lease(&mut searcher, tries(1));
+        judge.assert_equal_to_input();
+        assert!(judge.cost().gates < 12, "seed {seed}: {:?}", judge.cost());
+    }
+}
