@@ -205,7 +205,9 @@ impl Courier {
         while !self.venue.is_over(GRACE)
             && let Some(Answer::Pass(false)) = self.ask(&ask).await
         {
-            sleep(self.venue.turn()).await;
+            let pause = self.venue.turn();
+            self.venue.note_backlog(pause + RETRY);
+            sleep(pause).await;
         }
     }
 

@@ -17,6 +17,11 @@ use crate::protocol::{Grant, LeaseName, Progress, Work};
 const MAX_RUN_WINS: u32 = 16_384;
 /// An opening goes on while each stretch of it removes more than one part in this many of the cost.
 const PAYING_PART: i64 = 100;
+/// While the store is behind, a tile gets at most this for each gate. The proofs of a longer search
+/// would hold up the cheap gains of other tiles.
+const BACKLOG_S_PER_GATE: f64 = 0.001;
+/// How soon a worker that has stopped for that reason looks again.
+const REST: Duration = Duration::from_millis(50);
 
 pub(super) struct Stint {
     pub venue: Arc<Venue>,
@@ -31,6 +36,8 @@ pub(super) struct Stint {
     opening: Option<Cost>,
     /// The processor time since the last harvest, if there has been any search.
     unreported_s: Option<f64>,
+    /// The processor time that the tile may still get while the store is behind.
+    allowance_s: f64,
 }
 
 /// Does `work`, and returns the processor time that it took as well.
@@ -54,6 +61,7 @@ impl Stint {
         let gate_set = setting.checker.library().gate_set();
         Self {
             venue,
+            allowance_s: BACKLOG_S_PER_GATE * tile.gates.ids.len() as f64,
             cost: gate_set.cost_of(&tile.gates.circuit),
             search: searcher.open(tile, setting.coupling.clone(), grant.effort.clone()),
             lease: grant.lease,
@@ -65,9 +73,13 @@ impl Stint {
         }
     }
 
-    /// Goes on with the same tile on new terms.
+    /// Goes on with the same tile on new terms. For a part of a circuit, that means that no other is free.
     pub fn renew(&mut self, grant: &Grant) {
         (self.lease, self.lease_ms, self.credits) = (grant.lease, grant.lease_ms, grant.credits);
+        if !self.whole {
+            let time = Duration::from_millis(self.lease_ms);
+            self.venue.note_backlog(time);
+        }
     }
 
     pub fn is_exhausted(&self) -> bool {
@@ -102,9 +114,16 @@ impl Stint {
     pub fn search(
         &mut self,
         searcher: &mut Searcher,
-        time: Duration,
+        mut time: Duration,
         stop: &AtomicBool,
     ) -> (u64, f64) {
+        if !self.whole && self.has_had_first_pass() && self.venue.has_backlog() {
+            if self.allowance_s < REST.as_secs_f64() {
+                std::thread::sleep(time.min(REST));
+                return (0, 0.0);
+            }
+            time = time.min(Duration::from_secs_f64(self.allowance_s));
+        }
         let budget = Budget {
             until: Some(Instant::now() + time.min(self.venue.time_left())),
             tries: None,
@@ -113,6 +132,7 @@ impl Stint {
         };
         let (tries, search_s) = timed(|| self.search.improve(searcher, budget));
         *self.unreported_s.get_or_insert(0.0) += search_s;
+        self.allowance_s -= search_s;
         (tries, search_s)
     }
 

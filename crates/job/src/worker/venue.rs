@@ -77,6 +77,8 @@ pub(super) struct VenueState {
     pub arriving: u32,
     /// No steward answered, or it had no room, so no worker goes there until then.
     pub shunned_until: Option<Instant>,
+    /// Its steward has said that the store is behind, and that holds until then.
+    behind_until: Option<Instant>,
     /// The harvests that are not saved yet, oldest first.
     pub unsaved: BTreeSet<Ticket>,
     pub feed: FeedCursor,
@@ -116,6 +118,18 @@ impl Venue {
     pub fn turn(&self) -> Duration {
         let mean = Duration::from_millis(MS_PER_WORKER * u64::from(self.crowd()));
         mean.mul_f64(rand::random_range(0.0..2.0))
+    }
+
+    /// Notes that the store is behind, and that the steward will be heard again within `time`.
+    pub fn note_backlog(&self, time: Duration) {
+        let until = &mut self.state.lock().behind_until;
+        *until = Some(Instant::now() + time).max(*until);
+    }
+
+    /// Whether the steward has lately said that the store is behind. A silent one says no such thing.
+    pub fn has_backlog(&self) -> bool {
+        let until = self.state.lock().behind_until;
+        until.is_some_and(|until| Instant::now() < until)
     }
 
     /// Keeps this process's workers away for a moment.
