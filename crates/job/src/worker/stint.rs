@@ -19,7 +19,7 @@ const MAX_RUN_WINS: u32 = 16_384;
 const PAYING_PART: i64 = 100;
 /// While the store is behind, a tile gets at most this for each gate. The proofs of a longer search
 /// would hold up the cheap gains of other tiles.
-const BACKLOG_S_PER_GATE: f64 = 0.001;
+const BACKLOG_S_PER_GATE: f64 = 0.003;
 /// How soon a worker that has stopped for that reason looks again.
 const REST: Duration = Duration::from_millis(50);
 
