@@ -2,6 +2,7 @@
 
 mod crew;
 mod outbox;
+mod ration;
 mod scheduler;
 mod stint;
 mod venue;

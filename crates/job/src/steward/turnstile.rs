@@ -2,7 +2,7 @@
 //!
 //! Hundreds of workers find diffs faster than one core checks and weighs them. A backlog in the store
 //! would hold up selections and time saves out. In the workers' outboxes it does no harm, and they
-//! search on meanwhile. So a large batch waits there until the steward lets it pass.
+//! search on for a while. So a large batch waits there until the steward lets it pass.
 
 use super::arrivals::Arrivals;
 use crate::protocol::Passage;

@@ -9,6 +9,7 @@ use regraft_diff::{Placed, Tile};
 use regraft_search::{Budget, Searcher, TileSearch};
 use rustix::time::{ClockId, clock_gettime};
 
+use super::ration::{REST, Ration};
 use super::venue::{Setting, Venue};
 use crate::announcement::unix_ms;
 use crate::protocol::{Grant, LeaseName, Progress, Work};
@@ -17,11 +18,6 @@ use crate::protocol::{Grant, LeaseName, Progress, Work};
 const MAX_RUN_WINS: u32 = 16_384;
 /// An opening goes on while each stretch of it removes more than one part in this many of the cost.
 const PAYING_PART: i64 = 100;
-/// While the store is behind, a tile gets at most this for each gate. The proofs of a longer search
-/// would hold up the cheap gains of other tiles.
-const BACKLOG_S_PER_GATE: f64 = 0.003;
-/// How soon a worker that has stopped for that reason looks again.
-const REST: Duration = Duration::from_millis(50);
 
 pub(super) struct Stint {
     pub venue: Arc<Venue>,
@@ -36,8 +32,7 @@ pub(super) struct Stint {
     opening: Option<Cost>,
     /// The processor time since the last harvest, if there has been any search.
     unreported_s: Option<f64>,
-    /// The processor time that the tile may still get while the store is behind.
-    allowance_s: f64,
+    ration: Ration,
 }
 
 /// Does `work`, and returns the processor time that it took as well.
@@ -61,7 +56,7 @@ impl Stint {
         let gate_set = setting.checker.library().gate_set();
         Self {
             venue,
-            allowance_s: BACKLOG_S_PER_GATE * tile.gates.ids.len() as f64,
+            ration: Ration::new(tile.gates.ids.len()),
             cost: gate_set.cost_of(&tile.gates.circuit),
             search: searcher.open(tile, setting.coupling.clone(), grant.effort.clone()),
             lease: grant.lease,
@@ -118,11 +113,11 @@ impl Stint {
         stop: &AtomicBool,
     ) -> (u64, f64) {
         if !self.whole && self.has_had_first_pass() && self.venue.has_backlog() {
-            if self.allowance_s < REST.as_secs_f64() {
+            let Some(allowed) = self.ration.allow(time) else {
                 std::thread::sleep(time.min(REST));
                 return (0, 0.0);
-            }
-            time = time.min(Duration::from_secs_f64(self.allowance_s));
+            };
+            time = allowed;
         }
         let budget = Budget {
             until: Some(Instant::now() + time.min(self.venue.time_left())),
@@ -132,7 +127,7 @@ impl Stint {
         };
         let (tries, search_s) = timed(|| self.search.improve(searcher, budget));
         *self.unreported_s.get_or_insert(0.0) += search_s;
-        self.allowance_s -= search_s;
+        self.ration.spend(search_s);
         (tries, search_s)
     }
 
