@@ -35,7 +35,8 @@ I gave a crowd shorter leases whenever no batch waits at the turnstile (`4e26e2f
 | 369 | 123 | 492,099 | 492,247; 491,689 with ten times the feed |
 | 304 | 304 | 482,100 | 482,480; 482,669 with leases that grow faster |
 
-The two rows are different builds. Shorter leases were ahead in the middle of the first row's runs and level at the end.
+The two rows are different builds. Shorter leases were ahead in the middle of the first row's runs and level at the end, so I took
+them out again (`24d6e1d`).
 
 What the model lacks is the store. Its flood of first diffs is over in 8 s. At full size every replica must check 215,000 diffs and
 over 200 MiB of proofs, and the first shares its core with the extractor and with the tunnel to every worker. That takes from 20 s
@@ -61,3 +62,40 @@ replay of steps is a fifth, and the kernel's zeroing of fresh pages a seventh.
 With tiles of 1/1.15 of a worker's share and not 1/1.4, 304 workers ended at 500,536, and 63% of their gain was redone. The first pass
 halves the circuit while leases keep their size. Once the tiles no longer all fit, the steward hands out overlapping ones, in the middle of
 the flood. The model had shown 2% redone for this setting.
+
+## A thousand workers
+
+I expected that replicas with four cores of their own would lift the limit. 1,000 workers ended at 582,945 and 546,526, both stale: worse
+than one worker. All five replica threads were 88% busy to the end, and a profile put 63% of the node's time in the replay of steps.
+
+A worker that cannot hand its tile back goes on to ever longer walks in it, and those have long proofs. They queue at the turnstile
+with the first-pass harvests of other tiles. A tile is free only when its last diff is in, so the cuts hardly move, and a third of
+the circuit was still waiting for its first pass after half a minute.
+
+| Option | Outcome |
+|---|---|
+| Let the batches with most gain for their load pass first | Not built. A tile still waits for its heavy second harvest. |
+| Replay proofs on several threads | Not built. It does nothing for machines of one core, which are the job. |
+| Price steps in the search while the store is behind | Not built. The settings move by 3% a win, and a stuck tile has some tens of wins. |
+| **Rest once a tile has had its ration, while the steward says that the store is behind** | Below |
+
+| cx after 90 s | No ration (`69fe08c`) | 1 ms a gate (`66a6061`) | **3 ms a gate** (`f724490`) |
+|---|---:|---:|---:|
+| 400, replicas on their machines | 488,475 | 485,230 | 488,733 |
+| 400, replicas on four cores | 483,634 | 486,480 | 486,044 |
+| 1,000, replicas on four cores | 582,945; 546,526 with longer leases | | 502,912 |
+
+It is a real trade. The ration ends the collapse at 1,000. At 400 it is lost in the luck of the extractor's machine, and with good
+replicas it costs about 2,500 cx, or 0.6% of the gain. Resting explains little of that, since the 3 ms run searched only 5% less. It may
+be that deep search on an untouched tile finds better minima than the same search after many shallow wins; I did not test that. I took
+3 ms because it is the one that I measured at 1,000. These runs still had the shorter calm leases. The ration without them, which is what
+ships, has run only on one machine.
+
+## What is left
+
+25 workers reach 481,430 in 16 minutes, so 400 miss the aim by 2,200 to 7,300 cx. On the circuit that does not repeat they meet it:
+552,038 against 553,339. A thousand are slower than 400.
+
+My guess in [the turnstile](turnstile.md), that 100 million steps would fit through one core, was right for 400 workers with nothing
+to spare. A worker makes about 5,000 steps of proof a second whatever the crowd, so 1,000 need several cores of checking. The next step is
+to split a circuit's checking: by threads where replicas have cores, or by regions with a group each where they do not.

@@ -51,3 +51,5 @@ steward lets it pass, and the worker folds further wins into its next harvest.
   a large one late in the job, pay no round trip. That replaces the step at 48 workers.
 - A refused worker asks again after a random pause that grows with the crowd. I had planned a queue of waiting calls, which is
   fair, until I saw what a waiting call cost in pings. Asking also keeps its leases alive.
+
+"The search never waits" held up to 400 workers and not at 1,000: see [the runs on hundreds of machines](scale-runs.md).
