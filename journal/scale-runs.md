@@ -69,8 +69,8 @@ I expected that replicas with four cores of their own would lift the limit. 1,00
 than one worker. All five replica threads were 88% busy to the end, and a profile put 63% of the node's time in the replay of steps.
 
 A worker that cannot hand its tile back goes on to ever longer walks in it, and those have long proofs. They queue at the turnstile
-with the first-pass harvests of other tiles. A tile is free only when its last diff is in, so the cuts hardly move, and a third of
-the circuit was still waiting for its first pass after half a minute.
+with the first-pass harvests of other tiles. A tile is free only when its last diff is in, so the cuts hardly move. After half a
+minute the client had checked a half to two thirds of what 100 workers give it in 17 s.
 
 | Option | Outcome |
 |---|---|
@@ -97,5 +97,5 @@ ships, has run only on one machine.
 552,038 against 553,339. A thousand are slower than 400.
 
 My guess in [the turnstile](turnstile.md), that 100 million steps would fit through one core, was right for 400 workers with nothing
-to spare. A worker makes about 5,000 steps of proof a second whatever the crowd, so 1,000 need several cores of checking. The next step is
+to spare. By the size of the proofs, a worker makes some 4,000 steps a second whatever the crowd, so 1,000 need several cores of checking. The next step is
 to split a circuit's checking: by threads where replicas have cores, or by regions with a group each where they do not.
