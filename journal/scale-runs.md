@@ -91,6 +91,10 @@ be that deep search on an untouched tile finds better minima than the same searc
 3 ms because it is the one that I measured at 1,000. These runs still had the shorter calm leases. The ration without them, which is what
 ships, has run only on one machine.
 
+As first written, the ration could break promise 5: a steward on the minority's side of a partition still answers, and would have told
+its workers to wait for as long as its turnstile stayed full. I saw that by reading, not in a test. It now says "behind" only within 3 s
+of the last diff that reached it.
+
 ## What is left
 
 25 workers reach 481,430 in 16 minutes, so 400 miss the aim by 2,200 to 7,300 cx. On the circuit that does not repeat they meet it:

@@ -32,6 +32,7 @@ pub fn lease_seeds() -> Vec<Vec<u8>> {
             candidates: vec![candidate],
         }),
         whole: true,
+        is_behind: false,
         lease_ms: 1_000,
         credits: 100,
         effort: Default::default(),

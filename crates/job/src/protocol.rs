@@ -141,14 +141,26 @@ impl Work {
 pub enum Answer {
     /// A lease.
     Grant(Box<Grant>),
-    /// Whether the batch may be saved now. If not, ask again later.
-    Pass(bool),
+    /// Whether the batch may be saved now.
+    Pass(Verdict),
     /// How the circuit is doing, unless this steward has never extracted it.
     Quote(Option<Quote>),
     /// What the steward has counted.
     Tally(Tally),
     /// This replica is not extracting: an earlier one is alive, or it does not hold the root yet.
     Elsewhere,
+}
+
+/// What a steward says of a [`Passage`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Verdict {
+    /// Save it now.
+    Go,
+    /// Ask again later.
+    Wait {
+        /// As in [`Grant::is_behind`].
+        is_behind: bool,
+    },
 }
 
 /// A lease on a tile. It is a hint: safety never rests on it.
@@ -160,6 +172,9 @@ pub struct Grant {
     pub tile: Option<Tile>,
     /// Whether the tile is the whole circuit.
     pub whole: bool,
+    /// Whether the worker must wait for a store that is working off a backlog. One that saves
+    /// nothing at all may be in a partition, and is no reason to rest.
+    pub is_behind: bool,
     /// How long to search before publishing.
     pub lease_ms: u64,
     /// The most diffs to publish.

@@ -28,7 +28,7 @@ use self::terms::Terms;
 pub(crate) use self::terms::{MS_PER_WORKER, TRIES_PER_MS, race_tries};
 pub(crate) use self::turnstile::LEAST_WINDOW;
 use self::turnstile::Turnstile;
-use crate::protocol::{FeedCursor, Grant, LeaseAsk, LeaseName, Passage, Progress, Quote};
+use crate::protocol::{FeedCursor, Grant, LeaseAsk, LeaseName, Passage, Progress, Quote, Verdict};
 use crate::report::GainCounts;
 
 /// An extractor that nobody has needed for this long gives its memory back.
@@ -101,7 +101,7 @@ impl Steward {
             .get_or_insert_with(|| Payoff::new(extractor.cost()));
         for placed in &news.diffs {
             self.feed.count(&placed.rewrite);
-            self.arrivals.note(placed.id);
+            self.arrivals.note(placed.id, now_ms);
         }
         extractor.offer_all(news.diffs);
         self.read_diffs = news.read;
@@ -213,6 +213,7 @@ impl Steward {
             self.feed.since(read, terms.feed_bytes)
         });
         Some(Grant {
+            is_behind: tile.is_none() && !whole && self.arrivals.are_flowing(now_ms),
             lease: name,
             tile,
             whole,
@@ -231,10 +232,14 @@ impl Steward {
     }
 
     /// Whether a large batch may be saved now. While a worker waits for that, it keeps its tiles.
-    pub fn pass(&mut self, passage: Passage, now_ms: u64) -> bool {
+    pub fn pass(&mut self, passage: Passage, now_ms: u64) -> Verdict {
         self.leases.hold(passage.worker, now_ms);
         self.turnstile.settle(&self.arrivals, now_ms);
-        !self.is_working() || self.turnstile.admit(passage, now_ms)
+        if !self.is_working() || self.turnstile.admit(passage, now_ms) {
+            return Verdict::Go;
+        }
+        let is_behind = self.arrivals.are_flowing(now_ms);
+        Verdict::Wait { is_behind }
     }
 
     /// Takes a worker's report.

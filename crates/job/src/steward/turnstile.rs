@@ -75,7 +75,7 @@ mod tests {
             if let Some((number, sent_ms)) =
                 queue.pop_front_if(|&mut (_, sent_ms)| sent_ms + latency_ms <= now_ms)
             {
-                arrivals.note(passage(number).last);
+                arrivals.note(passage(number).last, now_ms);
                 longest_ms = longest_ms.max(now_ms - sent_ms);
             }
             turnstile.settle(&arrivals, now_ms);

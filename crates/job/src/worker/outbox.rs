@@ -16,7 +16,7 @@ use tokio::time::sleep;
 
 use super::Crew;
 use super::venue::{Ticket, Venue};
-use crate::protocol::{Answer, Ask, Passage, Progress};
+use crate::protocol::{Answer, Ask, Passage, Progress, Verdict};
 use crate::service::ask_steward;
 use crate::steward::LEAST_WINDOW;
 
@@ -203,10 +203,12 @@ impl Courier {
             load,
         });
         while !self.venue.is_over(GRACE)
-            && let Some(Answer::Pass(false)) = self.ask(&ask).await
+            && let Some(Answer::Pass(Verdict::Wait { is_behind })) = self.ask(&ask).await
         {
             let pause = self.venue.turn();
-            self.venue.note_backlog(pause + RETRY);
+            if is_behind {
+                self.venue.note_backlog(pause + RETRY);
+            }
             sleep(pause).await;
         }
     }

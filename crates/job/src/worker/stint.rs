@@ -68,10 +68,10 @@ impl Stint {
         }
     }
 
-    /// Goes on with the same tile on new terms. For a part of a circuit, that means that no other is free.
+    /// Goes on with the same tile on new terms.
     pub fn renew(&mut self, grant: &Grant) {
         (self.lease, self.lease_ms, self.credits) = (grant.lease, grant.lease_ms, grant.credits);
-        if !self.whole {
+        if grant.is_behind {
             let time = Duration::from_millis(self.lease_ms);
             self.venue.note_backlog(time);
         }
