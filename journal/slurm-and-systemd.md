@@ -20,8 +20,29 @@ All the `slurmd` shared one disk, and none was really cut off.
 
 ## systemd
 
-**The units have still not run under a live systemd.** The test machine was not booted with it, and
-`systemd --user` refuses to start there. `systemd-analyze verify` accepts all three. Their commands ran
-as an unprivileged user, with the paths moved under a scratch folder: a node, and three nights in a row,
-the last stopped by `SIGINT`. Each night deleted the job before it. The first logged an error for the
-missing report, and no longer does. `ProtectSystem`, `PrivateTmp`, the restart and the timer are untried.
+`systemd-analyze verify` accepted all three units, and their commands worked by hand. That missed three
+faults, which showed under systemd 252 in an emulated Debian 12 machine. The units were installed by the
+commands in their comments, for a cluster of one node. The batch was `examples/adder.qasm`, with a shorter `--time`.
+
+| Case | At first | Now |
+|---|---|---|
+| The node gets `SIGTERM` from outside systemd | It stayed down, since `Restart=on-failure` counts that as a clean exit | `Restart=always`: ready again |
+| `systemctl stop` during the batch | Result valid, but exit code 130 marked the unit as failed | `SuccessExitStatus=130`: valid, and not failed |
+| The node's data folder | Every user could read the circuits' logs, with no key | `StateDirectoryMode=0700` |
+
+The nightly service also had no commands to install it, and now has. The rest needed no change:
+
+| Case | Outcome |
+|---|---|
+| `enable --now`, with `ProtectSystem` and `PrivateTmp` | The node is ready |
+| `SIGKILL` to the node | Restarted and ready |
+| `systemctl stop` of the node | It stays stopped |
+| The clock set to just before 02:00 | The timer starts the batch, which deletes the job before it, and is armed for the next day |
+| A reboot during the batch | The result verifies, and the node comes back with the job |
+| A night with the node down | The unit fails with 2. The earlier result still verifies, and the next night deletes its job |
+| One malformed circuit | The unit fails with 1 and names it. The other result verifies |
+
+We expected the reboot to need `After=regraft-node.service`. The node did stop first, but the client wrote its
+checked best three seconds later, so the units have no such order.
+
+The machine had only loopback. Several machines, a slow network at boot and the stop of a large batch are untried.
