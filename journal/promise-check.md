@@ -154,3 +154,27 @@ A pass in which every job "removed 0" shows nothing.
 
 `opener-lost` now uses Trotter steps, since only a circuit that repeats has an opener. Its limits are the same, and
 three seeds gave 99.0% to 100.7%.
+
+## Checked again at c89e2ff
+
+Since the last check, `fetch` counts an input as sent only once it is announced, a new extractor reads its replica in
+short turns, and a worker may rest while its steward says that the store is behind. One run of `full` with seed 21
+took 736 s on 32 cores, and **all 29 scenarios held**. So did the three crowds and `workers-cut-off` with seed 22.
+No limit was changed, and nothing was run twice.
+
+| Measure | Limit | Seen |
+|---|---|---|
+| A new best after the extractor is lost | 5 s | 0.98 to 2.31 s, in eight failovers |
+| Share removed with two nodes dead, or the opener lost | 95% | 99.3% to 100.8% |
+| Longest time without a try, in a crowd | 10 s | 5.7 s |
+| Time left at the deadline, the thinnest margin | 0 s | 0.15 s of 30, in `storm` |
+
+`orphan-midway` hit its mark this time: six of its seven jobs gained.
+
+**The check does not cover the rest.** `workers-cut-off` parts its workers from every steward, and a crowd's faults
+end after 15 s, probably before a tile has had its ration. The case between is a worker that still reaches a steward
+which cannot save. I tried it three times outside the suite, parting the extractor and one replica from the other
+three for a minute: with all of 16 workers on their side, with half of 16, and with all of 112. All three held, and no
+node went more than 3.2 s without a try. That shows little. No reading tells whether a steward says that it is behind,
+and the judge counts tries by node, so one busy thread hides thirteen that rest. 845d8a3 has since changed just this
+case, so that workers do not rest when their steward gets no diffs; these runs were all before it.
