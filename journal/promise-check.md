@@ -178,3 +178,6 @@ three for a minute: with all of 16 workers on their side, with half of 16, and w
 node went more than 3.2 s without a try. That shows little. No reading tells whether a steward says that it is behind,
 and the judge counts tries by node, so one busy thread hides thirteen that rest. 845d8a3 has since changed just this
 case, so that workers do not rest when their steward gets no diffs; these runs were all before it.
+
+On 845d8a3, one run of `full` with seed 31 held in all 29 scenarios. A new best came within 2.19 s, the lowest share was
+99.1%, and the thinnest margin at a deadline was 0.18 s of 15. It shows no regression, but not that the change works.
