@@ -2,12 +2,13 @@
 
 use regraft_circuit::Kind;
 use regraft_rules::{AngleExpr, Library, Pattern, RuleIx};
+use strum::VariantArray;
 
 /// A quarter turn.
 pub(super) const QUARTER: u64 = 1 << 62;
 
 /// A rule that the proof needs. [`Cast::shape`] spells each out.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, VariantArray)]
 pub(super) enum Lemma {
     CancelMirrors,
     CancelFlips,
@@ -31,33 +32,6 @@ pub(super) enum Lemma {
     HopFirst,
     HopSecond,
 }
-
-const LEMMAS: [Lemma; 21] = {
-    use Lemma::*;
-    [
-        CancelMirrors,
-        CancelFlips,
-        MergeRotations,
-        DropZero,
-        FlipPastRotation,
-        FlipPastMirror,
-        HalfPastMirror,
-        QuarterBetweenMirrors,
-        ThreeQuartersBetweenMirrors,
-        FlipPastLink,
-        Reverse,
-        TwistFirst,
-        TwistSecond,
-        InsertAlike,
-        InsertSkew,
-        InsertOpposed,
-        CancelLinks,
-        MergeLinks,
-        HopRotation,
-        HopFirst,
-        HopSecond,
-    ]
-};
 
 /// The kind of gate that plays each part in the lemmas.
 #[derive(Clone, Copy)]
@@ -103,7 +77,7 @@ impl Lemmas {
                     .position(|rule| rule.left == left && rule.right == right)?;
                 Some(RuleIx(at as u32))
             };
-            let rules = LEMMAS.iter().map(listed).collect::<Option<_>>()?;
+            let rules = Lemma::VARIANTS.iter().map(listed).collect::<Option<_>>()?;
             Some(Self { cast, rules })
         })
     }
