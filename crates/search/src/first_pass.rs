@@ -5,7 +5,7 @@
 //! on equal parities are merged, the near ones before those with long proofs; and gates are carried
 //! again, since a rotation that has left often stood between two gates that cancel. Sparse layers of
 //! commuting phases are braided, and dense ones are rebuilt as webs. Last, fans of xors are joined,
-//! and xors are shared between wires.
+//! long columns of xors are rerouted, and xors are shared between wires.
 
 mod align;
 mod braid;
@@ -16,6 +16,7 @@ mod lanes;
 mod parity;
 mod pieces;
 mod place;
+mod reroute;
 mod rules;
 mod runs;
 mod sets;
@@ -24,6 +25,7 @@ mod spell;
 mod stack;
 mod web;
 mod words;
+mod xors;
 
 use regraft_diff::graph::{Node, Port};
 
@@ -31,6 +33,7 @@ use self::braid::Braids;
 use self::fan::Fans;
 use self::lanes::LaneRules;
 use self::parity::Parities;
+use self::reroute::Reroutes;
 pub(crate) use self::rules::PassRules;
 use self::runs::Runs;
 use self::share::Shares;
@@ -60,6 +63,7 @@ enum Stage {
     Braids(Braids),
     Webs(Webs),
     Fans(Fans),
+    Reroutes(Reroutes),
     Shares(Shares),
     Done,
 }
@@ -152,6 +156,9 @@ impl FirstPass {
             Stage::Shorten => _ = place::shorten(rules, node, placer),
             Stage::AlignGadgets => place::align_gadget(rules, node, placer),
             Stage::Fans(fans) => self.waiting.extend(fans.join(rules, placer, node)),
+            Stage::Reroutes(routes) => self
+                .waiting
+                .extend(routes.reroute(rules, placer, node).unwrap_or_default()),
             Stage::Shares(shares) => shares.read(rules, placer, node),
             Stage::Stacks(stacks) => stacks.read(rules, &placer.draft.tile, node),
             Stage::Runs(runs) => {
@@ -209,7 +216,10 @@ impl FirstPass {
             Stage::CarryAgain | Stage::Webs(_) if rules.join.is_some() => {
                 Stage::Fans(Fans::default())
             }
-            Stage::Fans(_) if rules.shuttle.is_some() && is_free => {
+            Stage::Fans(_) if rules.reroute.is_some() && is_free => {
+                Stage::Reroutes(Reroutes::new(tile))
+            }
+            Stage::Fans(_) | Stage::Reroutes(_) if rules.shuttle.is_some() && is_free => {
                 Stage::Shares(Shares::default())
             }
             _ => Stage::Done,

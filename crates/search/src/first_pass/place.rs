@@ -135,7 +135,7 @@ fn place(
     made.flatten().collect()
 }
 
-/// Places what `prove`'s steps make of `gates`, if that gains. Unlike [`place`] it caches
+/// Places each part of what `prove`'s steps make of `gates` that gains. Unlike [`place`] it caches
 /// nothing, for wins whose like is not expected to come again.
 pub(super) fn place_new(
     gates: &[Node],
@@ -145,16 +145,11 @@ pub(super) fn place_new(
     let circuit = cut_out(&placer.draft.tile, gates).circuit;
     let steps = prove(&circuit)?;
     placer.meter.tries += (steps.len() + gates.len()) as u64;
-    let win = Instance::from(
-        fold_steps(&placer.draft.library, &circuit, &steps)
-            .ok()?
-            .pop()?,
-    );
-    (win.rewrite.gain(placer.draft.library.gate_set()) > Cost::ZERO).then_some(())?;
-    (placer.draft).place(
-        &win.rewrite,
-        &win.consumed(gates)?,
-        Finder::Pass,
-        placer.meter,
-    )
+    let wins = fold_steps(&placer.draft.library, &circuit, &steps).ok()?;
+    let made = wins.into_iter().map(Instance::from).filter_map(|win| {
+        (win.rewrite.gain(placer.draft.library.gate_set()) > Cost::ZERO).then_some(())?;
+        let consumed = win.consumed(gates)?;
+        (placer.draft).place(&win.rewrite, &consumed, Finder::Pass, placer.meter)
+    });
+    made.reduce(|all, more| [all, more].concat())
 }

@@ -8,6 +8,7 @@ use super::braid::BraidRules;
 use super::fan::TuckRules;
 use super::lanes::LaneRules;
 use super::pieces::Reader;
+use super::reroute::RerouteRules;
 use super::spell::SpellRules;
 use super::stack::StackRules;
 use super::words::WordRules;
@@ -29,6 +30,7 @@ pub(crate) struct PassRules {
     /// `xor 0 2; xor 1 2 -> xor 0 1; xor 1 2; xor 0 1`
     pub(super) join: Option<RuleIx>,
     pub(super) shuttle: Option<ShuttleRules>,
+    pub(super) reroute: Option<RerouteRules>,
     pub(super) stack: Option<StackRules>,
     pub(super) lanes: Option<LaneRules>,
     pub(super) braid: Option<BraidRules>,
@@ -94,6 +96,7 @@ impl PassRules {
                         copy: [branch, copy],
                     })
                 }),
+            reroute: gadgets.and_then(|kinds| RerouteRules::find(&forms, kinds)),
             stack: gadgets.and_then(|kinds| StackRules::find(&forms, kinds)),
             lanes: gadgets.and_then(|kinds| LaneRules::find(&forms, kinds)),
             braid: gadgets.and_then(|kinds| BraidRules::find(&forms, kinds)),

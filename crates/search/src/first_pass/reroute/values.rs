@@ -1,0 +1,196 @@
+//! The values that stand on the wires around a column, and the xors that relate them.
+
+use regraft_circuit::Kind;
+use regraft_diff::graph::{Node, Port};
+use rustc_hash::FxHashMap;
+
+use super::{Column, Settled};
+use crate::first_pass::PassRules;
+use crate::shape::Tokened;
+
+/// No more xors are followed once there are this many values.
+const MAX_VALUES: usize = 1 << 13;
+/// The most gates looked at each way along a wire that keeps its value.
+const REACH: usize = 256;
+
+/// A place in [`Values::all`].
+pub(super) type ValueIx = usize;
+
+/// What a wire holds from one change to the next.
+pub(super) struct Value {
+    /// The time of the next change.
+    pub end: u64,
+    /// Its place in [`Values::changes`], if that is an xor which has been followed.
+    pub change: Option<usize>,
+    /// Whether it stands in a settled column.
+    pub is_partial_sum: bool,
+}
+
+/// An xor, whose three values add up to zero.
+#[derive(Clone, Copy)]
+pub(super) struct Change {
+    pub node: Node,
+    pub before: ValueIx,
+    pub after: ValueIx,
+    pub added: ValueIx,
+}
+
+impl Change {
+    pub fn values(self) -> [ValueIx; 3] {
+        [self.before, self.after, self.added]
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Values {
+    pub all: Vec<Value>,
+    /// In time order.
+    pub changes: Vec<Change>,
+    /// The column's xors, each with the value that it adds.
+    pub terms: Vec<(Node, ValueIx)>,
+}
+
+/// The search for values, which spreads from xor to xor.
+struct Flood<'a> {
+    rules: &'a PassRules,
+    xor: Kind,
+    tile: &'a Tokened,
+    column: &'a Column,
+    settled: &'a [Option<Settled>],
+    values: Values,
+    /// The value that comes in at each port of an xor.
+    known: FxHashMap<Port, ValueIx>,
+    /// Xors that change a known value, or add one to a settled column.
+    unfollowed: Vec<Node>,
+}
+
+impl Values {
+    /// The values that the column adds, all that those become within its span, and those of the
+    /// settled columns that add any of them. `None` if no xor relates any.
+    pub fn around(
+        rules: &PassRules,
+        xor: Kind,
+        tile: &Tokened,
+        column: &Column,
+        settled: &[Option<Settled>],
+    ) -> Option<Self> {
+        let mut flood = Flood {
+            rules,
+            xor,
+            tile,
+            column,
+            settled,
+            values: Values::default(),
+            known: FxHashMap::default(),
+            unfollowed: Vec::new(),
+        };
+        for &node in &column.xors {
+            let value = flood.value_into(Port::new(node, 0));
+            flood.values.terms.push((node, value));
+        }
+        let mut followed = 0;
+        while followed < flood.unfollowed.len() && flood.values.all.len() < MAX_VALUES {
+            flood.follow(flood.unfollowed[followed]);
+            followed += 1;
+        }
+        let mut values = flood.values;
+        (values.changes).sort_unstable_by_key(|change| tile.graph.label(change.node));
+        for (at, change) in values.changes.iter().enumerate() {
+            values.all[change.before].change = Some(at);
+        }
+        (!values.changes.is_empty()).then_some(values)
+    }
+}
+
+impl Flood<'_> {
+    fn is_in_span(&self, port: &Port) -> bool {
+        (self.column.span).contains(&self.tile.graph.label(port.node()))
+    }
+
+    fn is_xor(&self, port: Port) -> bool {
+        self.tile.token(port.node()).kind() == self.xor
+    }
+
+    /// Whether the gate leaves the value at `port` as it is.
+    fn keeps(&self, port: &Port) -> bool {
+        let face = (self.tile.token(port.node()).kind(), port.side());
+        self.rules.commutes(face, (self.xor, 0)) && self.is_in_span(port)
+    }
+
+    /// Whether the xor is in a settled column, or in the next part of one, which must stay unread.
+    /// `None` if it is in neither.
+    fn is_settled(&self, xor: Node) -> Option<bool> {
+        let settled = self.settled[self.tile.graph.wires(xor)[1] as usize].as_ref()?;
+        let time = self.tile.graph.label(xor);
+        let is_settled = settled.span.contains(&time);
+        (is_settled || settled.goes_on && time > *settled.span.end()).then_some(is_settled)
+    }
+
+    fn follow(&mut self, node: Node) {
+        let target = Port::new(node, 1);
+        let before = self.value_into(target);
+        if self.values.all[before].change.is_some() {
+            return;
+        }
+        self.values.all[before].change = Some(self.values.changes.len());
+        let added = self.value_into(Port::new(node, 0));
+        let after = self.value_out_of(target);
+        if self.is_settled(node) == Some(true) {
+            self.values.all[after].is_partial_sum = true;
+        }
+        self.values.changes.push(Change {
+            node,
+            before,
+            after,
+            added,
+        });
+    }
+
+    /// The value that comes into an xor at `port`.
+    fn value_into(&mut self, port: Port) -> ValueIx {
+        self.known.get(&port).copied().unwrap_or_else(|| {
+            let earlier = self.tile.along(port, false).take(REACH);
+            let is_new = |at: &Port| self.keeps(at) && !self.known.contains_key(at);
+            let first = earlier.take_while(is_new).last().unwrap_or(port);
+            self.new_value(Some(first))
+        })
+    }
+
+    /// The value that leaves an xor at `port`.
+    fn value_out_of(&mut self, port: Port) -> ValueIx {
+        let mut later = self.tile.along(port, true).take(REACH);
+        let next = later.find(|at| self.is_xor(*at) || !self.keeps(at));
+        let known = next.and_then(|at| self.known.get(&at).copied());
+        known.unwrap_or_else(|| self.new_value(self.tile.beside(port, true)))
+    }
+
+    /// Lists the value that comes in at `first`, and notes the xors that it leads to.
+    fn new_value(&mut self, first: Option<Port>) -> ValueIx {
+        let (tile, value) = (self.tile, self.values.all.len());
+        let mut end = self.column.span.end().saturating_add(1);
+        let ports = std::iter::successors(first, |&port| tile.beside(port, true));
+        for port in ports.take(2 * REACH + 1) {
+            if !self.is_in_span(&port) || self.known.contains_key(&port) {
+                break;
+            }
+            let (node, keeps) = (port.node(), self.keeps(&port));
+            if self.is_xor(port) {
+                self.known.insert(port, value);
+                let is_other = tile.graph.wires(node)[1] != self.column.wire;
+                if is_other && self.is_settled(node).unwrap_or(!keeps) {
+                    self.unfollowed.push(node);
+                }
+            }
+            if !keeps {
+                end = tile.graph.label(node);
+                break;
+            }
+        }
+        self.values.all.push(Value {
+            end,
+            change: None,
+            is_partial_sum: false,
+        });
+        value
+    }
+}
