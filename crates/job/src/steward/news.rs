@@ -69,31 +69,24 @@ pub(super) struct Start {
 /// What one short look at a replica finds.
 enum Look {
     Update(Option<News>),
-    /// A start, of which much is still on disk.
-    Restart {
-        origin: Origin,
-        best: Option<(Rank, Sketch)>,
-        unchosen: Vec<u32>,
-        saved: u32,
-    },
+    Restart(Restart),
 }
 
-impl Reading {
-    /// What is new in the replica, if anything is.
-    pub fn news<L: Lender>(self, lender: &mut L) -> Result<Option<News>, L::Error> {
-        let (origin, mut best, unchosen, saved) =
-            match lender.lend(|replica| self.look(replica).map(Some))? {
-                Look::Update(news) => return Ok(news),
-                Look::Restart {
-                    origin,
-                    best,
-                    unchosen,
-                    saved,
-                } => (origin, best, unchosen, saved),
-            };
-        let (mut parts, mut diffs) = (unchosen.chunks(MAX_OLD_DIFFS), Vec::new());
+/// A start, of which much is still on disk.
+struct Restart {
+    origin: Origin,
+    best: Option<(Rank, Sketch)>,
+    unchosen: Vec<u32>,
+    saved: u32,
+}
+
+impl Restart {
+    /// Reads the rest.
+    fn finish<L: Lender>(mut self, lender: &mut L) -> Result<News, L::Error> {
+        let (mut parts, mut diffs) = (self.unchosen.chunks(MAX_OLD_DIFFS), Vec::new());
         lender.lend(|replica| {
-            if let Some((_, sketch)) = best.as_mut().filter(|(_, sketch)| !sketch.is_named()) {
+            let unnamed = self.best.as_mut().filter(|(_, sketch)| !sketch.is_named());
+            if let Some((_, sketch)) = unnamed {
                 replica.name_gates(sketch, MAX_OLD_DIFFS)?;
             } else if let Some(numbers) = parts.next() {
                 diffs.extend(replica.diffs(numbers.iter().copied())?);
@@ -102,13 +95,25 @@ impl Reading {
             }
             Ok(None)
         })?;
-        let best = best.map(|(rank, sketch)| (rank, sketch.finish()));
-        Ok(Some(News {
-            start: Some(Start { origin, best }),
+        Ok(News {
+            start: Some(Start {
+                origin: self.origin,
+                best: self.best.map(|(rank, sketch)| (rank, sketch.finish())),
+            }),
             diffs,
-            read: saved,
+            read: self.saved,
             more: false,
-        }))
+        })
+    }
+}
+
+impl Reading {
+    /// What is new in the replica, if anything is.
+    pub fn news<L: Lender>(self, lender: &mut L) -> Result<Option<News>, L::Error> {
+        match lender.lend(|replica| self.look(replica).map(Some))? {
+            Look::Update(news) => Ok(news),
+            Look::Restart(restart) => restart.finish(lender).map(Some),
+        }
     }
 
     fn look(self, replica: &mut Replica) -> Result<Look, Stop> {
@@ -122,7 +127,7 @@ impl Reading {
         if overtaken || (self.record.is_none() && (self.wanted || saved > self.diffs)) {
             // After a rest with nothing new, every unchosen diff has been weighed already.
             let is_weighed = !overtaken && saved == self.diffs;
-            return Ok(Look::Restart {
+            return Ok(Look::Restart(Restart {
                 origin: origin.clone(),
                 best: best.zip(best.map(|_| replica.sketch()).transpose()?.flatten()),
                 unchosen: match is_weighed {
@@ -130,7 +135,7 @@ impl Reading {
                     false => replica.unchosen(MAX_UNCHOSEN_DIFFS)?,
                 },
                 saved,
-            });
+            }));
         }
         let diffs = replica.diffs((self.diffs..saved).take(MAX_NEWS_DIFFS))?;
         let read = self.diffs + diffs.len() as u32;
