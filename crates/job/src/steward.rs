@@ -33,6 +33,8 @@ use crate::report::GainCounts;
 
 /// An extractor that nobody has needed for this long gives its memory back.
 const IDLE_MS: u64 = 60_000;
+/// How many times [`MS_PER_WORKER`] room is kept for each worker that is expected.
+const GATHERING_TURNS: u64 = 2;
 
 /// See the module. Feed it [`News`], save what it proposes, and pass it workers' requests.
 pub struct Steward {
@@ -44,6 +46,7 @@ pub struct Steward {
     leases: Leases,
     turnstile: Turnstile,
     granted: u64,
+    first_asked_ms: Option<u64>,
     /// How many workers the latest lease was cut for.
     crowd: usize,
     feed: Feed,
@@ -68,6 +71,7 @@ impl Steward {
             leases: Leases::default(),
             turnstile: Turnstile::default(),
             granted: 0,
+            first_asked_ms: None,
             crowd: 0,
             feed: Feed::default(),
             effort: Effort::default(),
@@ -179,12 +183,17 @@ impl Steward {
     /// Grants a lease, unless there is no extractor, or no room yet.
     pub fn lease(&mut self, ask: &LeaseAsk, now_ms: u64) -> Option<Grant> {
         let spent_s = self.payoff.as_ref()?.spent_s();
-        let expected = if spent_s == 0.0 {
+        // A crowd takes a while to arrive.
+        let gathered_ms = *self.first_asked_ms.get_or_insert(now_ms)
+            + GATHERING_TURNS * MS_PER_WORKER * u64::from(ask.expected_workers);
+        let expected = if spent_s == 0.0 || now_ms < gathered_ms {
             ask.expected_workers as usize
         } else {
             0
         };
-        self.crowd = self.leases.demand(ask, now_ms).max(expected);
+        let is_flooded = self.turnstile.has_queue(now_ms);
+        let demand = self.leases.demand(ask, expected, is_flooded, now_ms);
+        self.crowd = demand.workers;
         let Extraction {
             extractor,
             wants_opening,
@@ -193,14 +202,19 @@ impl Steward {
         let opening_ms = if *wants_opening { ask.left_ms } else { 0 };
         let terms = Terms::new(extractor.gate_count(), self.crowd, spent_s, opening_ms);
         self.leases.settle(&self.arrivals, now_ms, extractor);
-        if self.leases.turn_away(ask, terms, extractor, now_ms) {
+        if self
+            .leases
+            .turn_away(ask, (terms, demand), extractor, now_ms)
+        {
             return None;
         }
         let fresh = LeaseName {
             steward: self.name,
             number: self.granted,
         };
-        let (name, lease, tile) = self.leases.grant(fresh, ask, terms, extractor, now_ms);
+        let (name, lease, tile) = self
+            .leases
+            .grant(fresh, ask, (terms, demand), extractor, now_ms);
         let (whole, lease_ms) = (lease.whole, lease.owed_ms);
         self.granted += 1;
         self.last_needed_ms = now_ms;

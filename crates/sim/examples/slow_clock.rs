@@ -40,7 +40,11 @@ macro_rules! original {
 
 /// `time`, with its distance from `from` multiplied by `factor`.
 fn stretch(time: &timespec, from: i64, factor: f64) -> timespec {
-    let since = time.tv_sec.saturating_mul(NANOS).saturating_add(time.tv_nsec) - from;
+    let since = time
+        .tv_sec
+        .saturating_mul(NANOS)
+        .saturating_add(time.tv_nsec)
+        - from;
     let nanos = from.saturating_add((since as f64 * factor) as i64);
     timespec {
         tv_sec: nanos / NANOS,

@@ -39,6 +39,18 @@ pub(super) struct Lease {
     awaited: Option<(DiffId, u64)>,
 }
 
+/// Who wants tiles.
+#[derive(Clone, Copy)]
+pub(super) struct Demand {
+    /// How many workers do, or are expected to, with the one that is asking.
+    pub workers: usize,
+    /// How many of the others have none.
+    unserved: usize,
+    /// Whether diffs are waiting for the store. Tiles that overlapped now would be searched long
+    /// before either holder heard of the other's wins.
+    is_flooded: bool,
+}
+
 #[derive(Default)]
 pub(super) struct Leases {
     open: BTreeMap<LeaseName, Lease>,
@@ -60,11 +72,23 @@ impl Leases {
         held.filter(|&(&name, _)| Some(name) != but).count()
     }
 
-    /// How many workers want a tile, with the one that is asking.
-    pub fn demand(&mut self, ask: &LeaseAsk, now_ms: u64) -> usize {
+    /// The demand, if there are at least `expected` workers.
+    pub fn demand(
+        &mut self,
+        ask: &LeaseAsk,
+        expected: usize,
+        is_flooded: bool,
+        now_ms: u64,
+    ) -> Demand {
         self.turned_away
             .retain(|&worker, until_ms| worker != ask.worker && *until_ms > now_ms);
-        self.workers(ask.held.map(|(name, _)| name)) + self.turned_away.len() + 1
+        let served = self.workers(ask.held.map(|(name, _)| name)) + 1;
+        let workers = expected.max(served + self.turned_away.len());
+        Demand {
+            workers,
+            unserved: workers - served,
+            is_flooded,
+        }
     }
 
     /// Whether a worker that holds nothing must wait, because the others' tiles were cut for an
@@ -72,14 +96,14 @@ impl Leases {
     pub fn turn_away(
         &mut self,
         ask: &LeaseAsk,
-        terms: Terms,
+        (terms, demand): (Terms, Demand),
         extractor: &Extractor,
         now_ms: u64,
     ) -> bool {
         let holds = ask
             .held
             .is_some_and(|(name, _)| self.open.contains_key(&name));
-        let is_exclusive = terms.is_opening || self.all_fit(terms, extractor);
+        let is_exclusive = terms.is_opening || self.keeps_apart(terms, demand, extractor);
         let refused =
             !holds && is_exclusive && !self.is_empty() && !extractor.has_room(terms.tile_gates);
         if refused {
@@ -89,9 +113,12 @@ impl Leases {
         refused
     }
 
-    /// Whether there are gates enough for one more worker to have a tile of its own.
-    fn all_fit(&self, terms: Terms, extractor: &Extractor) -> bool {
-        (self.workers(None) + 1) * terms.tile_gates * 5 <= extractor.gate_count() * 4
+    /// Whether tiles must not overlap. They may once the store keeps up, if there are too few gates
+    /// for one more worker to have a tile of its own.
+    fn keeps_apart(&self, terms: Terms, demand: Demand, extractor: &Extractor) -> bool {
+        let gates = extractor.gate_count();
+        (demand.is_flooded && terms.tile_gates < gates)
+            || (self.workers(None) + 1) * terms.tile_gates * 5 <= gates * 4
     }
 
     /// How many tiles are waiting for their last diffs.
@@ -145,11 +172,11 @@ impl Leases {
         &mut self,
         fresh: LeaseName,
         ask: &LeaseAsk,
-        terms: Terms,
+        (terms, demand): (Terms, Demand),
         extractor: &mut Extractor,
         now_ms: u64,
     ) -> (LeaseName, &Lease, Option<Tile>) {
-        let (name, mut lease, tile) = match self.renew(ask, terms, extractor, now_ms) {
+        let (name, mut lease, tile) = match self.renew(ask, (terms, demand), extractor, now_ms) {
             Some((name, lease)) => (name, lease, None),
             None => {
                 let whole = terms.tile_gates >= extractor.gate_count();
@@ -183,7 +210,7 @@ impl Leases {
     fn renew(
         &mut self,
         ask: &LeaseAsk,
-        terms: Terms,
+        (terms, demand): (Terms, Demand),
         extractor: &mut Extractor,
         now_ms: u64,
     ) -> Option<(LeaseName, Lease)> {
@@ -197,8 +224,13 @@ impl Leases {
         let is_ahead = lease.whole && lease.awaited.is_some() && cost < extractor.cost();
         // While the store is slow, tiles come back late. A new one would overlap them.
         let is_cramped = !lease.whole && !extractor.has_room(terms.tile_gates);
-        let must_wait = is_cramped
-            && (terms.is_opening || (self.handovers() > 0 && self.all_fit(terms, extractor)));
+        // And nobody gets a second tile out of the room that others need for their first.
+        let is_spoken_for =
+            !lease.whole && !extractor.has_room((demand.unserved + 1) * terms.tile_gates);
+        let must_wait = (is_cramped && terms.is_opening)
+            || (is_spoken_for
+                && (demand.is_flooded || self.handovers() > 0)
+                && self.keeps_apart(terms, demand, extractor));
         if is_level || is_ahead || must_wait {
             lease.owed_ms = if is_level {
                 terms.lease_ms
@@ -215,5 +247,90 @@ impl Leases {
             self.open.insert(name, lease);
         }
         None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use regraft_diff::root_id;
+    use regraft_generate::{Family, Recipe, Shape};
+    use regraft_rules::Library;
+
+    use super::*;
+
+    /// A steward whose store takes in nothing, so that no tile ever comes back.
+    struct Desk {
+        leases: Leases,
+        extractor: Extractor,
+        expected: usize,
+        is_flooded: bool,
+        held: BTreeMap<u64, LeaseName>,
+        granted: u64,
+        leased_gates: usize,
+    }
+
+    impl Desk {
+        fn new(gates: usize, expected: usize, is_flooded: bool) -> Self {
+            let recipe = Recipe {
+                family: Family::Mixed,
+                shape: Shape::Balanced,
+                gates,
+                qubits: None,
+                seed: 1,
+            };
+            let (library, circuit) = (Library::builtin(), recipe.build().unwrap());
+            let id = root_id(&circuit, library.id());
+            Self {
+                leases: Leases::default(),
+                extractor: Extractor::of_root(library, &circuit, id, 1),
+                expected,
+                is_flooded,
+                held: BTreeMap::new(),
+                granted: 0,
+                leased_gates: 0,
+            }
+        }
+
+        /// Whether the worker gets a new tile.
+        fn ask(&mut self, worker: u64) -> bool {
+            let cost = self.extractor.cost();
+            let ask = LeaseAsk {
+                worker,
+                held: self.held.get(&worker).map(|&name| (name, cost)),
+                ..LeaseAsk::default()
+            };
+            let demand = self.leases.demand(&ask, self.expected, self.is_flooded, 0);
+            let terms = Terms::new(self.extractor.gate_count(), demand.workers, 0.0, 0);
+            if (self.leases).turn_away(&ask, (terms, demand), &self.extractor, 0) {
+                return false;
+            }
+            self.granted += 1;
+            let fresh = LeaseName {
+                steward: 0,
+                number: self.granted,
+            };
+            let (name, _, tile) =
+                (self.leases).grant(fresh, &ask, (terms, demand), &mut self.extractor, 0);
+            self.held.insert(worker, name);
+            self.leased_gates += tile.as_ref().map_or(0, |tile| tile.gates.ids.len());
+            tile.is_some()
+        }
+    }
+
+    #[test]
+    fn early_workers_leave_room_for_those_that_are_expected() {
+        let mut desk = Desk::new(100_000, 40, false);
+        let early = (0..100).filter(|turn| desk.ask(turn % 10)).count();
+        assert!(early > 10, "spare room is used");
+        assert!((10..40).all(|worker| desk.ask(worker)));
+    }
+
+    #[test]
+    fn too_large_a_crowd_shares_gates_only_while_the_store_keeps_up() {
+        for is_flooded in [false, true] {
+            let mut desk = Desk::new(20_000, 40, is_flooded);
+            (0..120).for_each(|turn| _ = desk.ask(turn % 40));
+            assert_eq!(desk.leased_gates <= 20_000, is_flooded);
+        }
     }
 }

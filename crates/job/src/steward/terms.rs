@@ -10,9 +10,12 @@ const SLACK: f64 = 1.4;
 const SPARE_TILES: f64 = 1.2;
 const MIN_LEASE_MS: f64 = 150.0;
 const MAX_LEASE_MS: f64 = 10_000.0;
-/// A worker waits this long between two requests for each worker on its circuit, so a steward's load
-/// does not grow with the cluster.
+/// A worker that must wait asks again after this long for each worker on its circuit, so a busy
+/// steward's load does not grow with the cluster.
 pub(crate) const MS_PER_WORKER: u64 = 10;
+/// A lease lasts this long for each worker. A store that is too slow for that pace gives tiles back
+/// late, and then workers wait for room.
+const LEASE_MS_PER_WORKER: f64 = 3.0;
 /// A lease that is extended because the store is behind gets this part of the usual time.
 const EXTENSION_SHARE: f64 = 1.0 / 3.0;
 /// With this much for each gate, cutting and opening a tile are a small part of its lease.
@@ -96,7 +99,7 @@ impl Terms {
         let lease_ms = if is_fresh {
             MIN_LEASE_MS.max(FIRST_PASS_MS_PER_GATE * tile)
         } else {
-            (MIN_LEASE_MS + turn_ms)
+            (MIN_LEASE_MS + LEASE_MS_PER_WORKER * crowd)
                 .max(LEASE_MS_PER_GATE * tile)
                 .max(LEASE_MS_PER_LEASED_GATE * crowd * tile)
                 .max(LEASE_SHARE_OF_SPENT * 1e3 * spent_s / crowd)
@@ -118,11 +121,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn an_extractor_grants_at_most_a_hundred_leases_a_second() {
+    fn a_stewards_load_does_not_grow_with_the_crowd() {
         for workers in [1, 25, 400, 1000] {
             let terms = Terms::new(2_000_000, workers, 100.0, 90_000);
+            let per_second = |time_ms| workers as u64 * 1000 / time_ms;
+            assert!(per_second(terms.lease_ms) <= 333, "{workers}: {terms:?}");
             assert!(
-                workers as u64 * 1000 / terms.lease_ms.min(terms.extension_ms) <= 100,
+                per_second(terms.extension_ms) <= 100,
                 "{workers}: {terms:?}"
             );
             assert!(

@@ -13,6 +13,8 @@ pub(crate) const LEAST_WINDOW: u32 = 12_000;
 const WINDOW_MS: f64 = 1_000.0;
 /// A batch that has not arrived by then is taken to be lost with its worker.
 const PASSAGE_MS: u64 = 6_000;
+/// So long after the last refusal, nobody is taken to be waiting.
+const QUEUE_MS: u64 = 2_000;
 
 #[derive(Default)]
 pub(super) struct Turnstile {
@@ -20,6 +22,7 @@ pub(super) struct Turnstile {
     under_way: Vec<(Passage, u64)>,
     /// The load that has arrived, fading with [`WINDOW_MS`], and when it was counted.
     arrived: (f64, u64),
+    queue_ends_ms: u64,
 }
 
 impl Turnstile {
@@ -29,8 +32,15 @@ impl Turnstile {
         let has_room = load.sum::<f64>() < self.arrived.0.max(LEAST_WINDOW.into());
         if has_room {
             self.under_way.push((passage, now_ms + PASSAGE_MS));
+        } else {
+            self.queue_ends_ms = now_ms + QUEUE_MS;
         }
         has_room
+    }
+
+    /// Whether batches have lately had to wait.
+    pub fn has_queue(&self, now_ms: u64) -> bool {
+        now_ms < self.queue_ends_ms
     }
 
     /// Makes room for the batches that have arrived or are lost.
@@ -105,5 +115,7 @@ mod tests {
         assert!(!turnstile.admit(passage(100), PASSAGE_MS - 1));
         turnstile.settle(&arrivals, PASSAGE_MS);
         assert!(turnstile.admit(passage(100), PASSAGE_MS));
+        assert!(turnstile.has_queue(PASSAGE_MS));
+        assert!(!turnstile.has_queue(PASSAGE_MS + QUEUE_MS));
     }
 }
