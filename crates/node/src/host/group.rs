@@ -1,18 +1,20 @@
 //! One replica on its own thread, and the handle by which others reach it.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::{Mutex, MutexGuard};
 use regraft_store::{
-    Batch, GroupId, Message, Output, Receipt, Replica, Request, Response, Seat, Stop, Token, Wire,
+    Batch, GroupId, Message, Output, Proofs, Prover, Receipt, Replica, Request, Response, Seat,
+    Stop, Token, Wire,
 };
 use tokio::sync::{oneshot, watch};
 
 use super::Host;
+use super::assistants;
 use super::inbox::{Inbox, Input};
 use crate::protocol::{Answer, Call, PeerMessage};
 use crate::transport::Link;
@@ -43,6 +45,8 @@ struct Shared {
     inbox: Inbox,
     /// `None` until the log has been read, and again once the group is closed.
     replica: Mutex<Option<Replica>>,
+    /// The replica's, within reach while that is busy.
+    prover: OnceLock<Prover>,
     status: watch::Receiver<GroupStatus>,
     /// When a replica in an earlier seat last acknowledged something.
     senior_heard: Mutex<Option<Instant>>,
@@ -65,6 +69,7 @@ impl GroupHandle {
             seat,
             inbox,
             replica,
+            prover: OnceLock::new(),
             status,
             senior_heard: Mutex::new(None),
         }));
@@ -162,12 +167,24 @@ impl GroupHandle {
         {
             *self.0.senior_heard.lock() = Some(Instant::now());
         }
-        let _ = self.inbox().push(Input::Message(message));
+        let proofs = Proofs::of_message(&message);
+        let _ = self.queue(Input::Message(message), proofs);
+    }
+
+    /// Queues `input`. If it must wait, other cores start on its proofs.
+    fn queue(&self, input: Input, proofs: Option<Proofs>) -> Result<(), Error> {
+        let must_wait = self.0.replica.is_locked();
+        self.inbox().push(input)?;
+        if let Some((prover, proofs)) = self.0.prover.get().zip(proofs).filter(|_| must_wait) {
+            assistants::prove(prover, proofs);
+        }
+        Ok(())
     }
 
     pub(super) async fn request(&self, request: Request) -> Result<Response, Error> {
         let (sender, response) = oneshot::channel();
-        self.inbox().push(Input::Request(request, sender))?;
+        let proofs = Proofs::of_request(&request);
+        self.queue(Input::Request(request, sender), proofs)?;
         match response.await.map_err(|_| Error::Deleted)? {
             Response::Refused(refusal) => Err(refusal.into()),
             response => Ok(response),
@@ -213,6 +230,7 @@ impl Driver {
     }
 
     pub fn install(&self, replica: Replica) {
+        self.group.0.prover.get_or_init(|| replica.prover().clone());
         *self.group.0.replica.lock() = Some(replica);
     }
 
@@ -237,6 +255,9 @@ impl Driver {
             self.send_outputs(replica);
             let pause = Duration::from_millis(replica.next_tick_ms().saturating_sub(now_ms));
             deadline = epoch + Duration::from_millis(now_ms) + pause.min(MAX_SLEEP);
+            if shared.inbox.is_empty() {
+                replica.prover().forget();
+            }
             let is_dormant = replica.is_dormant();
             MutexGuard::unlock_fair(guard);
             if is_wanted && !std::mem::replace(&mut self.introduced, true) {

@@ -167,9 +167,14 @@ impl Inbox {
         Some(round)
     }
 
+    /// Whether it is open and nothing waits.
+    pub fn is_empty(&self) -> bool {
+        is_idle(&self.lanes.lock())
+    }
+
     /// Waits until there is an input, or the inbox is closed.
     pub async fn stirred(&self) {
-        while is_idle(&self.lanes.lock()) {
+        while self.is_empty() {
             self.stirred.notified().await;
         }
     }

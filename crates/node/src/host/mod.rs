@@ -1,5 +1,6 @@
 //! A node's replicas: opening them, routing requests to them, and dropping them.
 
+mod assistants;
 mod data;
 mod group;
 mod inbox;

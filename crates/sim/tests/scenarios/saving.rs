@@ -1,11 +1,13 @@
 //! Saving, waiting, push-back and reading.
 
 use fastrand::Rng;
-use regraft_diff::{Placed, Selection, Snapshot};
+use regraft_circuit::Circuit;
+use regraft_diff::{Placed, Rewrite, Selection, Snapshot, Step};
+use regraft_rules::RuleIx;
 use regraft_sim::simulation::Workload;
 use regraft_store::{
-    Batch, BestAnswer, Follow, Limits, MAX_BLOB_BYTES, Record, RecordId, Refusal, Replica, Request,
-    Response, Seat,
+    Batch, BestAnswer, Follow, Limits, MAX_BLOB_BYTES, Proofs, Record, RecordId, Refusal, Replica,
+    Request, Response, Seat,
 };
 
 use crate::{Group, five, load};
@@ -303,4 +305,38 @@ fn a_group_that_has_rested_goes_on_from_its_best() {
         )
         .unwrap();
     assert_eq!(group.agreed().selections, 2);
+}
+
+#[test]
+fn a_proof_that_was_checked_ahead_vouches_for_no_other() {
+    let load = load();
+    let mut group = five(&load);
+    // Two gates change places, back and forth. An even number of steps ends where it began.
+    let mut before = load.circuit.gates[..2].to_vec();
+    before.reverse();
+    let swaps = |count: u32| {
+        let row = |gates| Circuit { wires: 3, gates };
+        let after = before.iter().rev().cloned().collect();
+        let step = |done| Step {
+            rule: RuleIx(0),
+            anchor: 2 * done,
+        };
+        let steps = (0..count).map(step).collect();
+        let rewrite = Rewrite::new(row(before.clone()), row(after), steps).unwrap();
+        Batch::from(Record::Rewrite(rewrite.into()))
+    };
+    let prover = group.replica(0).prover().clone();
+    let prove = |count| prover.prove(Proofs::of_request(&Request::Save(swaps(count))).unwrap());
+    let saved = group.replica(4).stats().rewrites;
+
+    for ahead in [200, 201] {
+        prove(ahead);
+        assert!(matches!(
+            group.save(0, swaps(200)),
+            Err(Refusal::Invalid(_))
+        ));
+    }
+    prove(201);
+    group.save(0, swaps(201)).unwrap();
+    assert_eq!(group.replica(4).stats().rewrites, saved + 1);
 }

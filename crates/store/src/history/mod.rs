@@ -20,7 +20,7 @@ pub(crate) use merges::MergeScan;
 pub(crate) use selections::Selections;
 
 use crate::shelf::{DiskShelf, Scratch, Stack};
-use crate::{BlobId, Config, Digest, Disk, MAX_BLOB_BYTES, Record, RecordId, Root, better};
+use crate::{BlobId, Config, Digest, Disk, MAX_BLOB_BYTES, Prover, Record, RecordId, Root, better};
 
 /// The most blobs that one root names.
 const MAX_ROOT_BLOBS: usize = 2048;
@@ -122,14 +122,15 @@ pub(crate) struct History {
     /// While it sleeps, the size of the index that it has left on disk.
     asleep: Option<u64>,
     pub mark: Mark,
+    pub prover: Prover,
 }
 
 impl History {
     pub fn new(config: Config, disk: Box<dyn Disk>) -> Self {
-        Self::empty(config, Scratch::new(disk))
+        Self::empty(config, Scratch::new(disk), Prover::default())
     }
 
-    fn empty(config: Config, scratch: Scratch) -> Self {
+    fn empty(config: Config, scratch: Scratch, prover: Prover) -> Self {
         let stack = || Stack::new(&scratch, config.limits.cache_bytes / 16);
         Self {
             blobs: stack(),
@@ -139,6 +140,7 @@ impl History {
             rooted: None,
             asleep: None,
             mark: Mark::default(),
+            prover,
             scratch,
             config,
         }
@@ -150,7 +152,11 @@ impl History {
 
     /// Forgets everything.
     pub fn clear(&mut self) {
-        *self = Self::empty(self.config.clone(), self.scratch.clone());
+        *self = Self::empty(
+            self.config.clone(),
+            self.scratch.clone(),
+            self.prover.clone(),
+        );
     }
 
     /// Forgets all but the mark, if the root has come. Nothing may be added or read until it has
@@ -261,6 +267,7 @@ impl History {
         let cache_bytes = self.config.limits.cache_bytes;
         let diffs = self.diffs.take().expect("only one root is taken");
         let shelf = DiskShelf::new(diffs, Stack::new(&self.scratch, cache_bytes));
+        self.prover.begin(&checker);
         let ledger = Ledger::new(checker, circuit.clone(), coupling.clone(), shelf);
         self.rooted = Some(Rooted {
             selections: Selections::new(&ledger, Stack::new(&self.scratch, cache_bytes / 8)),
@@ -292,11 +299,12 @@ impl History {
     }
 
     fn add_rewrite(&mut self, rewrite: &Arc<Rewrite>, passed: bool) -> Result<Outcome, Fault> {
+        let proved = self.prover.take(rewrite);
         let ledger = &mut self.rooted()?.ledger;
-        let added = if passed {
-            ledger.add_checked(&ledger.checker().recall(rewrite.clone()))?
-        } else {
-            ledger.add_rewrite(rewrite)?
+        let added = match proved {
+            Some(checked) => ledger.add_checked(&checked)?,
+            None if passed => ledger.add_checked(&ledger.checker().recall(rewrite.clone()))?,
+            None => ledger.add_rewrite(rewrite)?,
         };
         if !added.new {
             return Ok(Outcome::Duplicate);

@@ -26,8 +26,8 @@ use crate::planted::Bug;
 use crate::roster::Roster;
 use crate::vector::{Stream, Vector};
 use crate::{
-    Batch, Config, Disk, GroupId, Libraries, Limits, MAX_REPLICAS, MemoryDisk, Message, RecordId,
-    Refusal, Request, Response, Seat, StartId, Token,
+    Batch, Config, Disk, GroupId, Libraries, Limits, MAX_REPLICAS, MemoryDisk, Message, Prover,
+    RecordId, Refusal, Request, Response, Seat, StartId, Token,
 };
 
 /// Something for the caller to send.
@@ -279,6 +279,11 @@ impl Replica {
     pub fn sync(&mut self) -> Result<(), Stop> {
         self.attempt(Self::commit);
         self.stopped.clone().map_or(Ok(()), Err)
+    }
+
+    /// The way for other threads to take the replay of proofs off this one.
+    pub fn prover(&self) -> &Prover {
+        &self.history.prover
     }
 
     /// Whether the replica has caught up and answers clients.
