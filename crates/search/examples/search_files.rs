@@ -99,7 +99,7 @@ fn search(file: &Path, library: &Arc<Library>, args: &Args) -> Result<String> {
     for share in [1.0 / 16.0, 0.25, 1.0] {
         let left = || began + args.seconds * share - thread_seconds();
         while !search.is_exhausted() && left() > 0.01 {
-            let until = Some(Instant::now() + Duration::from_secs_f64(left().max(0.0)));
+            let until = Some((Instant::now() + Duration::from_secs_f64(left().max(0.0))).into());
             let budget = Budget {
                 until,
                 tries: None,

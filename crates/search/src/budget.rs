@@ -6,11 +6,26 @@ use std::time::Instant;
 /// The share of the time left that a walk may take. Spelling out its proof takes the rest.
 const WALKING_SHARE: f64 = 0.75;
 
+/// The end of a lease.
+#[derive(Clone, Copy, Debug)]
+pub struct Deadline {
+    /// No walk begins after this.
+    pub due: Instant,
+    /// One that has begun may go on until this. Cut short, it would mostly be lost.
+    pub latest: Instant,
+}
+
+impl From<Instant> for Deadline {
+    fn from(due: Instant) -> Self {
+        Self { due, latest: due }
+    }
+}
+
 /// When a run ends: at the first of these limits.
 #[derive(Clone, Copy, Debug)]
 pub struct Budget<'a> {
     /// The end of the lease.
-    pub until: Option<Instant>,
+    pub until: Option<Deadline>,
     /// The most tries. Work outside the walks is counted in tries of about the same duration, so
     /// a run with this limit alone gives the same result on any machine.
     pub tries: Option<u64>,
@@ -40,10 +55,10 @@ impl<'a> Meter<'a> {
         }
     }
 
-    /// Whether the lease is over or the caller wants the run to stop.
+    /// Whether even work that has begun must stop.
     pub fn is_late(&self) -> bool {
         let Budget { until, stop, .. } = self.budget;
-        stop.load(Ordering::Relaxed) || until.is_some_and(|until| Instant::now() >= until)
+        stop.load(Ordering::Relaxed) || until.is_some_and(|until| Instant::now() >= until.latest)
     }
 
     pub fn has_credit(&self) -> bool {
@@ -62,14 +77,16 @@ impl<'a> Meter<'a> {
             let now = Instant::now();
             let tries_a_second =
                 (self.tries as f64 + 1e4) / ((now - self.began).as_secs_f64() + 1e-2);
-            (until.saturating_duration_since(now).as_secs_f64() * tries_a_second * WALKING_SHARE)
-                as u64
+            (until.latest.saturating_duration_since(now).as_secs_f64()
+                * tries_a_second
+                * WALKING_SHARE) as u64
         });
         in_time.min(self.tries_left())
     }
 
     /// Whether any limit is reached.
     pub fn is_spent(&self) -> bool {
-        !self.has_credit() || self.tries_left() == 0 || self.is_late()
+        let is_due = (self.budget.until).is_some_and(|until| Instant::now() >= until.due);
+        !self.has_credit() || self.tries_left() == 0 || is_due || self.is_late()
     }
 }

@@ -24,7 +24,7 @@ mod sites;
 mod unswap;
 mod window;
 
-pub use budget::Budget;
+pub use budget::{Budget, Deadline};
 pub use effort::Effort;
 pub use memory::Memory;
 pub use repetition::repeats;

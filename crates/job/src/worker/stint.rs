@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use regraft_circuit::Cost;
 use regraft_diff::{Placed, Tile};
-use regraft_search::{Budget, Searcher, TileSearch};
+use regraft_search::{Budget, Deadline, Searcher, TileSearch};
 use rustix::time::{ClockId, clock_gettime};
 
 use super::ration::{REST, Ration};
@@ -18,6 +18,10 @@ use crate::protocol::{Grant, LeaseName, Progress, Work};
 const MAX_RUN_WINS: u32 = 16_384;
 /// An opening goes on while each stretch of it removes more than one part in this many of the cost.
 const PAYING_PART: i64 = 100;
+/// For how many times its lease a worker may stay on to finish a walk,
+const GRACE_LEASES: u32 = 2;
+/// but not so long that the lease lapses.
+const MAX_GRACE: Duration = Duration::from_secs(3);
 
 pub(super) struct Stint {
     pub venue: Arc<Venue>,
@@ -119,8 +123,13 @@ impl Stint {
             };
             time = allowed;
         }
+        let (now, left) = (Instant::now(), self.venue.time_left());
+        let grace = MAX_GRACE.min(GRACE_LEASES * Duration::from_millis(self.lease_ms));
         let budget = Budget {
-            until: Some(Instant::now() + time.min(self.venue.time_left())),
+            until: Some(Deadline {
+                due: now + left.min(time),
+                latest: now + left.min(time + grace),
+            }),
             tries: None,
             credits: MAX_RUN_WINS,
             stop,
