@@ -17,9 +17,11 @@ use crate::window::{MAX_WINDOW_GATES, Slot, TAKEN, Window};
 /// How many tries share one temperature and one look at the stop signal.
 const TRIES_A_ROUND: u64 = 256;
 
-/// A walk cools early enough to end within this many moves. That bounds its memory, the time that
-/// its proof takes, and the proof's length. Several walks gain as much as one longer one.
-const MAX_MOVES: usize = 1 << 18;
+/// Each try earns this share of a unit of work for the pruning of proofs. A unit takes about as long
+/// as a try.
+const PRUNING_SHARE: u64 = 4;
+/// The most work that is saved up.
+const MAX_PRUNING: u64 = 1 << 19;
 
 /// The least and the greatest part of a walk that its quench takes. In the first half of the quench
 /// the temperature falls to zero, and in the second the window settles.
@@ -35,14 +37,17 @@ const SHORTENING: (u64, u64) = (12, 12);
 /// The most paths that one look shortens.
 const MAX_SHORTENED: usize = 32;
 
-/// The nominal temperatures of a walk, in units of the dearest gate. The defaults suit any library:
-/// the annealer scales them if far too many tries go uphill, or far too few.
+/// The shape of a walk. Its temperatures are nominal, in units of the dearest gate. The defaults suit
+/// any library: the annealer scales them if far too many tries go uphill, or far too few.
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {
     /// The temperature at the start.
     pub hot: f64,
     /// The temperature before the final quench.
     pub cold: f64,
+    /// A walk cools early enough to end within this many moves. That bounds its memory, the time that
+    /// its proof takes, and the proof's length.
+    pub moves: usize,
 }
 
 impl Default for Tuning {
@@ -50,6 +55,8 @@ impl Default for Tuning {
         Self {
             hot: 0.29,
             cold: 0.19,
+            // Several walks gain as much as a longer one.
+            moves: 1 << 18,
         }
     }
 }
@@ -91,6 +98,8 @@ pub struct Annealer {
     /// For each gain that was the greatest in its time, how many moves of the log lead to it.
     marks: Vec<usize>,
     tries: u64,
+    /// The work that may go into pruning the next proof.
+    pruning: u64,
 }
 
 impl Annealer {
@@ -110,6 +119,7 @@ impl Annealer {
             best: Cost::ZERO,
             marks: Vec::new(),
             tries: 0,
+            pruning: MAX_PRUNING,
         }
     }
 
@@ -172,7 +182,7 @@ impl Annealer {
         let mut due = start + SHORTENING.0 * gates as u64;
         loop {
             let done = ((self.tries - start) as f64 / task.tries as f64)
-                .max(self.log.len() as f64 / MAX_MOVES as f64);
+                .max(self.log.len() as f64 / self.tuning.moves as f64);
             if done >= 1.0 {
                 break;
             } else if (task.stop)() {
@@ -187,13 +197,15 @@ impl Annealer {
             }
             self.round(task, self.tuning.at(done, quench));
         }
+        self.pruning = MAX_PRUNING.min(self.pruning + (self.tries - start) / PRUNING_SHARE);
         self.wins(task)
     }
 
     /// The way to the best circuit or, if that cannot be proved, to one met much earlier.
     fn wins(&mut self, task: Task) -> Vec<Win> {
         while let Some(&moves) = self.marks.last().filter(|&&moves| moves > 0) {
-            if let Some(wins) = prove(&self.matcher, task.window, &self.log, moves, task.drift) {
+            let (matcher, log, budget) = (&self.matcher, &self.log, &mut self.pruning);
+            if let Some(wins) = prove(matcher, task.window, log, moves, task.drift, budget) {
                 return wins;
             }
             self.marks.retain(|&earlier| earlier <= moves / 2);

@@ -140,9 +140,12 @@ impl Eraser<'_> {
             track
                 .past
                 .push_back((record, copy(&mut self.spare, &track.lane)));
-            let applied =
-                self.mover
-                    .apply(&self.history, record, (wire, &mut track.lane), |_, _| {});
+            let applied = self.mover.apply(
+                &self.history,
+                &self.history.usage(record),
+                (wire, &mut track.lane),
+                |_, _| {},
+            );
             applied.expect("the window made this move");
         }
         record
@@ -288,8 +291,12 @@ impl Eraser<'_> {
             replayed
                 .past
                 .push((record, copy(&mut self.spare, &replayed.lane)));
-            self.mover
-                .apply(&self.history, record, (wire, &mut replayed.lane), |_, _| {})?;
+            self.mover.apply(
+                &self.history,
+                &self.history.usage(record),
+                (wire, &mut replayed.lane),
+                |_, _| {},
+            )?;
         }
         Some(replayed)
     }

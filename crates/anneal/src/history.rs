@@ -5,7 +5,7 @@ use std::ops::Range;
 use arrayvec::ArrayVec;
 use regraft_circuit::{Circuit, Gate, Kind};
 use regraft_diff::Step;
-use regraft_rules::{Library, MAX_WIRES, RuleIx};
+use regraft_rules::{Library, MAX_WIRES, Rule, RuleIx};
 
 use crate::moves::bind;
 
@@ -16,8 +16,8 @@ pub(crate) const NONE: u32 = u32::MAX;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Shadow {
     pub kind: Kind,
-    wires: [u16; 2],
-    angle: u64,
+    pub wires: [u16; 2],
+    pub angle: u64,
 }
 
 impl Shadow {
@@ -36,6 +36,12 @@ impl Shadow {
         &self.wires[..1 + usize::from(self.wires[1] != Self::NO_WIRE)]
     }
 
+    /// Whether the gates differ at most in their angles.
+    #[inline]
+    pub fn is_like(&self, other: &Shadow) -> bool {
+        (self.kind == other.kind) & (self.wires == other.wires)
+    }
+
     #[inline]
     pub fn port_on(&self, wire: u16) -> Option<usize> {
         self.wires.iter().position(|&own| own == wire)
@@ -52,6 +58,24 @@ pub(crate) struct Record {
     pub erased: bool,
     consumed: Range<u32>,
     placed: Range<u32>,
+}
+
+/// The gates of a record.
+pub(crate) struct Usage<'a> {
+    pub consumed: &'a [u32],
+    pub made: Range<u32>,
+    pub placed: &'a [Placing],
+}
+
+impl Usage<'_> {
+    /// Whether `gate`, or else one like it, is placed after the move.
+    #[inline]
+    pub fn side_of(&self, history: &History, gate: u32) -> Option<bool> {
+        let is_like = |other: u32| history.gate(other).is_like(history.gate(gate));
+        let own = self.placed.iter().find(|(other, _)| *other == gate);
+        own.or_else(|| self.placed.iter().find(|(other, _)| is_like(*other)))
+            .map(|&(_, is_after)| is_after)
+    }
 }
 
 /// The circuit's gates are numbered from zero, and each record appends its rule's right side.
@@ -134,8 +158,23 @@ impl<'a> History<'a> {
     }
 
     #[inline]
-    pub fn placed(&self, record: u32) -> &[Placing] {
-        part(&self.placed, &self.records[record as usize].placed)
+    pub fn usage(&self, record: u32) -> Usage<'_> {
+        Usage {
+            consumed: self.consumed(record),
+            made: self.made(record),
+            placed: part(&self.placed, &self.records[record as usize].placed),
+        }
+    }
+
+    #[inline]
+    pub fn rule(&self, record: u32) -> &'a Rule {
+        &self.library.rules()[self.records[record as usize].rule.0 as usize]
+    }
+
+    /// Lets a record stand on other gates, which are like its own.
+    pub fn recast(&mut self, record: u32, gates: &[u32]) {
+        let start = self.records[record as usize].consumed.start as usize;
+        self.consumed[start..start + gates.len()].copy_from_slice(gates);
     }
 
     /// The wires that a record touches.

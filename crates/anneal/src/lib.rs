@@ -11,7 +11,7 @@
 //! | compiling a library | `colour`, `kinds`, `trace`, `plan`, `trie`, `moves`, `matcher` |
 //! | walking | `window`, `find`, `splice`, `order`, `tidy`, `thermostat`, `log`, `annealer` |
 //! | shorter paths between two wires | `pair` |
-//! | proving | `history`, `lane`, `erase`, `spell`, `trim`, `untangle`, `prove` |
+//! | proving | `history`, `lane`, `erase`, `prune`, `spell`, `trim`, `untangle`, `prove` |
 
 mod annealer;
 mod colour;
@@ -27,6 +27,7 @@ mod order;
 mod pair;
 mod plan;
 mod prove;
+mod prune;
 mod spell;
 mod splice;
 mod thermostat;

@@ -6,22 +6,28 @@ use regraft_diff::{Win, fold_steps};
 use crate::erase::erase_loops;
 use crate::log::Log;
 use crate::matcher::Matcher;
+use crate::prune::prune;
 use crate::spell::spell;
 use crate::trim::gainful;
 use crate::untangle::untangle;
 
 /// The wins that the first `moves` entries of `log` make in `window`. There are none if their proof
-/// is too long, or holds only for the shadows of its angles.
+/// is too long, or holds only for the shadows of its angles. The work of pruning is taken from `budget`.
 pub(crate) fn prove(
     matcher: &Matcher,
     window: &Circuit,
     log: &Log,
     moves: usize,
     drift: bool,
+    budget: &mut u64,
 ) -> Option<Vec<Win>> {
     let (library, colours) = (&matcher.library, &matcher.colours);
     let entries = log.entries(library).take(moves);
-    let mut history = spell(&erase_loops(matcher, window, entries), colours, window)?;
+    let mut moves = erase_loops(matcher, window, entries);
+    if !drift {
+        *budget = budget.saturating_sub(prune(&mut moves, colours, *budget));
+    }
+    let mut history = spell(&moves, colours, window)?;
     let all = history.standing();
     let needed = gainful(&history, &all, drift);
     // A step that gains nothing may still be what keeps the result free of cycles.

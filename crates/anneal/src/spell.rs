@@ -28,7 +28,7 @@ pub(crate) fn spell<'a>(
             };
             let applied = mover.apply(
                 moves,
-                record,
+                &moves.usage(record),
                 (wire, &mut lanes[usize::from(wire)]),
                 swapped,
             );

@@ -15,7 +15,7 @@ pub(crate) fn gainful(history: &History, steps: &[u32], drift: bool) -> Vec<u32>
     let mut gains = vec![Cost::ZERO; history.records.len()];
     let pays = |gain: Cost| gain > Cost::ZERO || (drift && gain == Cost::ZERO);
     for &step in steps.iter().rev() {
-        let rule = &history.library.rules()[history.records[step as usize].rule.0 as usize];
+        let rule = history.rule(step);
         let mut gain = rule.gain(history.library.gate_set());
         while let Some((_, child)) = needs.pop_if(|(parent, _)| *parent == step) {
             let group = leader(&mut leaders, child);
@@ -44,7 +44,7 @@ pub(crate) fn gates_after(history: &History, steps: &[u32]) -> Vec<Vec<u32>> {
     .collect()
 }
 
-fn leader(leaders: &mut [u32], mut step: u32) -> u32 {
+pub(crate) fn leader(leaders: &mut [u32], mut step: u32) -> u32 {
     while leaders[step as usize] != step {
         leaders[step as usize] = leaders[leaders[step as usize] as usize];
         step = leaders[step as usize];
@@ -74,7 +74,7 @@ impl Links {
     fn replay(history: &History, steps: &[u32], mut need: impl FnMut(u32, u32)) -> Self {
         let mut links = Self::new(history);
         for &step in steps {
-            let rule = &history.library.rules()[history.records[step as usize].rule.0 as usize];
+            let rule = history.rule(step);
             let (consumed, made) = (history.consumed(step), history.made(step).start);
             let mut need = |parent: u32| {
                 if parent != NONE {

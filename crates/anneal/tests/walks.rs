@@ -267,6 +267,7 @@ fn a_cold_walk_finds_a_pair_among_thousands_of_commuting_gates() {
     annealer.tuning = Tuning {
         hot: 0.0,
         cold: 0.0,
+        ..Tuning::default()
     };
     let wins = annealer.walk(&window, None, 30_000, &|| false);
     let checker = Checker::new(Arc::clone(&library));
@@ -305,6 +306,7 @@ fn cold_gain(library: &Arc<Library>, window: &Circuit, pairs: Option<&Coupling>)
     annealer.tuning = Tuning {
         hot: 0.0,
         cold: 0.0,
+        ..Tuning::default()
     };
     let wins = annealer.walk(window, pairs, 100 * window.gates.len() as u64, &|| false);
     let result = apply(window, &wins);

@@ -23,6 +23,10 @@ const MAX_LEADS: usize = 64;
 const TIE_BREAK_AGE: f32 = 500.0;
 /// The longest proof that is worth the removal of one gate without a cost.
 const STEPS_A_FREE_GATE: i64 = 50;
+/// In a tile of this many gates, which may be one of a thousand, a walk makes only so many moves.
+/// Longer ones have most of the steps and little of the gain.
+const BRIEF_TILE_GATES: i64 = 500;
+const BRIEF_MOVES: usize = 1 << 13;
 
 /// A win, and the gates of the tile that it consumes.
 pub(super) struct Found {
@@ -108,6 +112,9 @@ impl Run<'_, '_> {
         let (usual, before) = (annealer.tuning, annealer.tries());
         annealer.tuning.hot *= plan.heat();
         annealer.tuning.cold *= plan.heat();
+        if self.tile.draft.cost.gates >= BRIEF_TILE_GATES {
+            annealer.tuning.moves = BRIEF_MOVES;
+        }
         let tries = tries.min(self.meter.longest_walk());
         let wins = annealer.walk(circuit, pairs, tries, &|| self.meter.is_late());
         annealer.tuning = usual;
