@@ -1,18 +1,21 @@
 //! The linear first pass, written out as steps of the library in use.
 //!
 //! Swaps are aligned and taken out first, while they are whole. Then gates are respelt, and carried
-//! back until they merge or cancel; rows of Toffolis are stacked, while those are whole; rotations
-//! on equal parities are merged, the near ones before those with long proofs; and gates are carried
-//! again, since a rotation that has left often stood between two gates that cancel. Sparse layers of
-//! commuting phases are braided, and dense ones are rebuilt as webs. Last, fans of xors are joined,
-//! long columns of xors are rerouted, and xors are shared between wires.
+//! back until they merge or cancel; rows of Toffolis are stacked, while those are whole, and the
+//! others are spelt to cancel in pairs; rotations on equal parities are merged, the near ones before
+//! those with long proofs; and gates are carried again, since a rotation that has left often stood
+//! between two gates that cancel. Sparse layers of commuting phases are braided, and dense ones are
+//! rebuilt as webs. Last, fans of xors are joined, hinges are merged, long columns of xors are
+//! rerouted, and xors are shared between wires.
 
 mod align;
 mod braid;
 mod carry;
 mod fan;
 mod gadget;
+mod hinge;
 mod lanes;
+mod pair;
 mod parity;
 mod pieces;
 mod place;
@@ -23,6 +26,7 @@ mod sets;
 mod share;
 mod spell;
 mod stack;
+mod toffoli;
 mod web;
 mod words;
 mod xors;
@@ -32,6 +36,7 @@ use regraft_diff::graph::{Node, Port};
 use self::braid::Braids;
 use self::fan::Fans;
 use self::lanes::LaneRules;
+use self::pair::Pairs;
 use self::parity::Parities;
 use self::reroute::Reroutes;
 pub(crate) use self::rules::PassRules;
@@ -57,12 +62,14 @@ enum Stage {
     AlignGadgets,
     Carry,
     Stacks(Box<Stacks>),
+    Pairs(Box<Pairs>),
     Parities(Parities),
     CarryAgain,
     Runs(Runs),
     Braids(Braids),
     Webs(Webs),
     Fans(Fans),
+    Hinges,
     Reroutes(Reroutes),
     Shares(Shares),
     Done,
@@ -161,6 +168,8 @@ impl FirstPass {
                 .extend(routes.reroute(rules, placer, node).unwrap_or_default()),
             Stage::Shares(shares) => shares.read(rules, placer, node),
             Stage::Stacks(stacks) => stacks.read(rules, &placer.draft.tile, node),
+            Stage::Pairs(pairs) => pairs.read(rules, &placer.draft.tile, node),
+            Stage::Hinges => self.waiting.extend(hinge::merge(rules, placer, node)),
             Stage::Runs(runs) => {
                 if let Some(reader) = rules.reader(&placer.draft.tile) {
                     runs.read(reader, node);
@@ -181,13 +190,18 @@ impl FirstPass {
     /// Goes on with what a stage does after it has taken every gate.
     fn is_stage_over(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>) -> bool {
         match &mut self.stage {
-            Stage::Shares(_) | Stage::Stacks(_) | Stage::Braids(_) | Stage::Webs(_)
+            Stage::Shares(_)
+            | Stage::Stacks(_)
+            | Stage::Pairs(_)
+            | Stage::Braids(_)
+            | Stage::Webs(_)
                 if !placer.meter.has_credit() =>
             {
                 false
             }
             Stage::Shares(shares) => shares.share(rules, placer).is_none(),
             Stage::Stacks(stacks) => stacks.stack(rules, placer).is_none(),
+            Stage::Pairs(pairs) => pairs.respell(rules, placer).is_none(),
             Stage::Braids(braids) => braids.advance(rules, placer).is_none(),
             Stage::Webs(webs) => webs.rebuild(rules, placer).is_none(),
             _ => true,
@@ -203,7 +217,12 @@ impl FirstPass {
             Stage::Shorten => Stage::AlignGadgets,
             Stage::AlignGadgets => Stage::Carry,
             Stage::Carry if rules.stack.is_some() && is_free => Stage::Stacks(Box::default()),
-            Stage::Carry | Stage::Stacks(_) if rules.gadgets.is_some() => parities(parity::NEAR),
+            Stage::Carry | Stage::Stacks(_) if rules.pair.is_some() => {
+                Stage::Pairs(Box::new(Pairs::new(tile)))
+            }
+            Stage::Carry | Stage::Stacks(_) | Stage::Pairs(_) if rules.gadgets.is_some() => {
+                parities(parity::NEAR)
+            }
             Stage::Parities(near) if near.should_go_farther() => parities(parity::FAR),
             Stage::Parities(_) => Stage::CarryAgain,
             Stage::CarryAgain if rules.lanes.is_some_and(LaneRules::is_complete) && is_free => {
@@ -216,10 +235,13 @@ impl FirstPass {
             Stage::CarryAgain | Stage::Webs(_) if rules.join.is_some() => {
                 Stage::Fans(Fans::default())
             }
-            Stage::Fans(_) if rules.reroute.is_some() && is_free => {
+            Stage::Fans(_) if rules.hinge.is_some() => Stage::Hinges,
+            Stage::Fans(_) | Stage::Hinges if rules.reroute.is_some() && is_free => {
                 Stage::Reroutes(Reroutes::new(tile))
             }
-            Stage::Fans(_) | Stage::Reroutes(_) if rules.shuttle.is_some() && is_free => {
+            Stage::Fans(_) | Stage::Hinges | Stage::Reroutes(_)
+                if rules.shuttle.is_some() && is_free =>
+            {
                 Stage::Shares(Shares::default())
             }
             _ => Stage::Done,

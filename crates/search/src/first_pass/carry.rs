@@ -1,14 +1,52 @@
 //! Carrying a gate back along its wires, past gates that it commutes with, to one that it merges
-//! with or cancels.
+//! with or cancels. An xor also passes a half turn that it does not commute with, which leaves a copy
+//! on its other wire.
 
 use regraft_diff::Step;
 use regraft_diff::graph::{Node, Port};
 
+use regraft_circuit::{Angle, Kind, Op};
+use regraft_rules::{AngleExpr, RuleIx};
+
 use super::PassRules;
+use super::rules::{GadgetRules, QUARTER};
+use crate::forms::{Forms, one, two};
 use crate::shape::Tokened;
 
 /// The most gates that a gate is carried past on one wire. They all become part of its diff.
 const MAX_PASSED: usize = 32;
+
+/// The rules that move an xor back past a half turn.
+pub(crate) struct PauliRules {
+    xor: Kind,
+    /// By the xor's side: a flip on its control, and a rotation on its target.
+    passes: [(Op, RuleIx); 2],
+}
+
+impl PauliRules {
+    pub(super) fn find(forms: &Forms, kinds: GadgetRules) -> Option<Self> {
+        let xor = two(kinds.xor, 0, 1);
+        let pass = |kind, turns, side| {
+            let half = |wire| one(kind, AngleExpr::from_turns(turns), wire);
+            let rule = forms.get(&[half(side), xor], &[xor, half(0), half(1)])?;
+            Some((Op::new(kind, Angle::from_turns(turns)), rule))
+        };
+        Some(Self {
+            xor: kinds.xor,
+            passes: [
+                pass(kinds.flip?.0, 0, 0)?,
+                pass(kinds.turn, 2 * QUARTER, 1)?,
+            ],
+        })
+    }
+
+    /// The rule that moves the gate at `port` back past the `earlier` one.
+    fn pass(&self, tile: &Tokened, earlier: Node, port: Port) -> Option<RuleIx> {
+        let (half, rule) = &self.passes[port.side()];
+        (tile.token(port.node()).kind() == self.xor && tile.graph.op(earlier) == half)
+            .then_some(*rule)
+    }
+}
 
 /// A gate's way back.
 pub(super) struct Route {
@@ -36,13 +74,16 @@ pub(super) fn route(
         return None;
     }
     let face = |port: Port| (tile.token(port.node()).kind(), port.side());
+    let pass = |at: Port, port| {
+        (rules.swap(face(at), face(port)))
+            .or_else(|| rules.paulis.as_ref()?.pass(tile, at.node(), port))
+    };
     let is_on_same_wires = |other: Node| {
         let (own, others) = (graph.wires(node), graph.wires(other));
         own.len() == others.len() && own.iter().all(|wire| others.contains(wire))
     };
     let mut stops = tile.ports(node).map(|port| {
-        let stops =
-            |&at: &Port| is_on_same_wires(at.node()) || rules.swap(face(at), face(port)).is_none();
+        let stops = |&at: &Port| is_on_same_wires(at.node()) || pass(at, port).is_none();
         tile.along(port, false).take(MAX_PASSED + 1).find(stops)
     });
     let partner = stops.next()??;
@@ -63,7 +104,7 @@ pub(super) fn route(
         route.gates.extend(passed.iter().rev().map(|at| at.node()));
         for (&at, anchor) in passed.iter().zip((0..route.gates.len() as u32).rev()) {
             route.steps.push(Step {
-                rule: rules.swap(face(at), face(port))?,
+                rule: pass(at, port)?,
                 anchor,
             });
         }

@@ -141,8 +141,13 @@ impl<'a> Lanes<'a> {
         if self.pivot(gadget) != wire {
             self.pivots.insert(gadget[0], wire);
             let names = gadget.map(|node| self.name(node));
-            self.apply(self.rules.mirror, names[0], &names);
+            self.mirror(names);
         }
+    }
+
+    /// Makes a gadget change its other wire.
+    pub fn mirror(&mut self, gadget: [Name; 3]) {
+        self.apply(self.rules.mirror, gadget[0], &gadget);
     }
 
     /// The lane of `pieces`, which follow each other on `wire`.

@@ -5,8 +5,11 @@ use regraft_rules::{AngleExpr, Library, Pattern, Rule, RuleIx};
 
 use super::align::AlignRules;
 use super::braid::BraidRules;
+use super::carry::PauliRules;
 use super::fan::TuckRules;
+use super::hinge::HingeRules;
 use super::lanes::LaneRules;
+use super::pair::PairRules;
 use super::pieces::Reader;
 use super::reroute::RerouteRules;
 use super::spell::SpellRules;
@@ -31,6 +34,9 @@ pub(crate) struct PassRules {
     pub(super) join: Option<RuleIx>,
     pub(super) shuttle: Option<ShuttleRules>,
     pub(super) reroute: Option<RerouteRules>,
+    pub(super) hinge: Option<HingeRules>,
+    pub(super) pair: Option<PairRules>,
+    pub(super) paulis: Option<PauliRules>,
     pub(super) stack: Option<StackRules>,
     pub(super) lanes: Option<LaneRules>,
     pub(super) braid: Option<BraidRules>,
@@ -97,6 +103,9 @@ impl PassRules {
                     })
                 }),
             reroute: gadgets.and_then(|kinds| RerouteRules::find(&forms, kinds)),
+            hinge: gadgets.and_then(|kinds| HingeRules::find(&forms, kinds)),
+            pair: gadgets.and_then(|kinds| PairRules::find(&forms, kinds)),
+            paulis: gadgets.and_then(|kinds| PauliRules::find(&forms, kinds)),
             stack: gadgets.and_then(|kinds| StackRules::find(&forms, kinds)),
             lanes: gadgets.and_then(|kinds| LaneRules::find(&forms, kinds)),
             braid: gadgets.and_then(|kinds| BraidRules::find(&forms, kinds)),

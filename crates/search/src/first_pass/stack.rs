@@ -11,15 +11,14 @@
 mod differences;
 mod proof;
 mod rules;
-mod toffoli;
 
 use regraft_diff::graph::{Node, Port};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::differences::Differences;
 pub(super) use self::rules::StackRules;
-use self::toffoli::Toffoli;
 use super::PassRules;
+use super::toffoli::{self, Toffoli};
 use crate::derivation::Outcome;
 use crate::instances::Instances;
 use crate::reuse::Placer;

@@ -1,6 +1,7 @@
 //! Circuits for the tests, in the built-in gate set.
 
 use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use regraft_circuit::{Angle, Circuit, Gate, Op};
 use regraft_rules::Library;
@@ -104,4 +105,24 @@ pub fn disguised(plain: &Circuit, seed: u64) -> Circuit {
         ]
         .concat()
     }))
+}
+
+/// A doubly controlled sign, with its wires in any order, either sign, its pair either way round,
+/// and forwards or backwards.
+pub fn spelt_anyhow(mut wires: [u32; 3], rng: &mut SmallRng) -> Vec<Gate> {
+    wires.shuffle(rng);
+    let [a, b, c] = wires;
+    let (from, onto) = if rng.random() { (a, b) } else { (b, a) };
+    let mut gates = toffoli(a, b, c)[1..9].to_vec();
+    gates.extend([rz(EIGHTH, onto), cx(from, onto), rz(EIGHTH, from)]);
+    gates.extend([rz(EIGHTH.wrapping_neg(), onto), cx(from, onto)]);
+    if rng.random() {
+        gates.reverse();
+    }
+    let sign = if rng.random() { 1 } else { -1 };
+    let signed = |gate: Gate| Gate {
+        op: Op::new(gate.op.kind, gate.op.angle.times(sign)),
+        ..gate
+    };
+    gates.into_iter().map(signed).collect()
 }

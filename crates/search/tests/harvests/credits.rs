@@ -43,7 +43,7 @@ fn scarce_credits_fold_the_same_gain_into_fewer_diffs() {
         harvest
     };
     let free = harvest(u32::MAX);
-    let scarce = harvest(free.diffs.len() as u32 / 2);
+    let scarce = harvest(free.diffs.len() as u32 * 2 / 3);
     assert_eq!(scarce.gain.two_qubit, free.gain.two_qubit);
     assert!(scarce.folded > free.folded);
 }

@@ -80,12 +80,21 @@ impl Judge {
 
     /// The first pass over the whole graph, a few diffs at a time.
     pub fn first_pass(&mut self) {
+        self.first_pass_by(5000);
+    }
+
+    /// The same in such short runs that no walk comes after it.
+    pub fn first_pass_alone(&mut self) {
+        self.first_pass_by(1);
+    }
+
+    fn first_pass_by(&mut self, tries_a_run: u64) {
         let mut searcher = Searcher::new(memory(), 1);
         let mut search = self.open(&mut searcher);
         while !search.has_had_first_pass() {
             let budget = Budget {
                 credits: 5,
-                ..tries(5000)
+                ..tries(tries_a_run)
             };
             self.take(&search.run(&mut searcher, budget));
         }

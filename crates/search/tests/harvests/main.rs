@@ -6,6 +6,7 @@ mod fans;
 mod judge;
 mod layers;
 mod openings;
+mod pairs;
 mod reroutes;
 mod shares;
 mod stacks;

@@ -22,7 +22,7 @@ fn random_table(rows: usize, columns: u32, rng: &mut SmallRng) -> Vec<Gate> {
 }
 
 fn xors_after_first_pass(judge: &mut Judge) -> i64 {
-    judge.first_pass();
+    judge.first_pass_alone();
     judge.cost().two_qubit
 }
 

@@ -1,38 +1,17 @@
 //! Rows of Toffolis are stacked, however they are spelt.
 
 use rand::rngs::SmallRng;
-use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
-use regraft_circuit::{Coupling, Gate, Op};
+use regraft_circuit::Coupling;
 use regraft_rules::Library;
 use regraft_search::Searcher;
 
-use crate::circuits::{EIGHTH, circuit, cx, h, rz, toffoli, x};
+use crate::circuits::{circuit, cx, h, rz, spelt_anyhow, toffoli, x};
 use crate::judge::{Judge, memory, tries};
 
 /// The wires of each Toffoli in the first `rows` rows of a product of polynomials modulo xⁿ + 1.
 fn product(rows: u32, n: u32) -> impl Iterator<Item = [u32; 3]> {
     (0..rows).flat_map(move |i| (0..n).map(move |j| [2 * n + i, j, n + (i + j) % n]))
-}
-
-/// A doubly controlled sign, with its wires in any order, either sign, its pair either way round,
-/// and forwards or backwards.
-fn spelt_anyhow(mut wires: [u32; 3], rng: &mut SmallRng) -> Vec<Gate> {
-    wires.shuffle(rng);
-    let [a, b, c] = wires;
-    let (from, onto) = if rng.random() { (a, b) } else { (b, a) };
-    let mut gates = toffoli(a, b, c)[1..9].to_vec();
-    gates.extend([rz(EIGHTH, onto), cx(from, onto), rz(EIGHTH, from)]);
-    gates.extend([rz(EIGHTH.wrapping_neg(), onto), cx(from, onto)]);
-    if rng.random() {
-        gates.reverse();
-    }
-    let sign = if rng.random() { 1 } else { -1 };
-    let signed = |gate: Gate| Gate {
-        op: Op::new(gate.op.kind, gate.op.angle.times(sign)),
-        ..gate
-    };
-    gates.into_iter().map(signed).collect()
 }
 
 #[test]

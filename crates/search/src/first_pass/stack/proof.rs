@@ -5,11 +5,11 @@ use regraft_rules::RuleIx;
 use rustc_hash::FxHashMap;
 
 use super::rules::{ADDER, CORE_XOR, Move, OPEN, ORDERS, SHUTTLE};
-use super::toffoli::Toffoli;
 use super::{MAX_ROW, Member, StackRules};
 use crate::derivation::{Derivation, Handle};
 use crate::first_pass::PassRules;
 use crate::first_pass::rules::GadgetRules;
+use crate::first_pass::toffoli::Toffoli;
 use crate::forms::Face;
 use crate::shape::Tokened;
 

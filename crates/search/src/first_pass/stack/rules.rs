@@ -5,10 +5,8 @@
 use regraft_rules::{AngleExpr, Pattern, RuleIx};
 
 use crate::first_pass::rules::GadgetRules;
+use crate::first_pass::toffoli::EIGHTH;
 use crate::forms::{Forms, one, two};
-
-/// An eighth of a turn.
-pub(super) const EIGHTH: u64 = 1 << 61;
 
 /// The orders of a Toffoli's wires, but for the one that it has.
 pub(super) const ORDERS: [[usize; 3]; 5] = [[0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]];

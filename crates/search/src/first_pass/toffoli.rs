@@ -5,10 +5,11 @@
 
 use regraft_diff::graph::{Node, Port};
 
-use super::rules::EIGHTH;
-use crate::first_pass::rules::GadgetRules;
+use super::rules::GadgetRules;
 use crate::shape::Tokened;
 
+/// An eighth of a turn.
+pub(super) const EIGHTH: u64 = 1 << 61;
 /// The most rotations in a row that are looked past.
 const MAX_TURNS: usize = 16;
 

@@ -1,0 +1,309 @@
+//! Spelling each Toffoli so that its phases cancel those of others.
+//!
+//! A Toffoli has two signs, and its square can take either control first. The later stages then find
+//! three kinds of gain, each of which needs the right choice:
+//!
+//! - The pairs of two Toffolis on the same control values cancel if their signs are opposite.
+//! - Two squares that follow each other on one wire lose two xors if one ends with the control that
+//!   the other starts with.
+//! - A square's first or last xor is a [hinge](super::hinge) if no rotation parts it from the change
+//!   of frame.
+//!
+//! So a Toffoli and the one that undoes it come down to three xors each, and less in a chain.
+
+mod proof;
+
+use std::cmp::Reverse;
+use std::hash::BuildHasher;
+
+use regraft_diff::graph::{Node, Port};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
+
+pub(super) use self::proof::PairRules;
+use self::proof::Spelling;
+use super::PassRules;
+use super::rules::GadgetRules;
+use super::toffoli::{Toffoli, past_turns};
+use crate::reuse::Placer;
+use crate::shape::Tokened;
+
+/// A sum of random words, one for each value that is no sum of others. A flip inverts it.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct Value(u64);
+
+/// Two values, in either order and inverted or not.
+type Key = [u64; 2];
+
+impl Value {
+    fn random(seed: impl std::hash::Hash) -> Self {
+        let word = FxBuildHasher.hash_one(seed);
+        Self(
+            (word ^ word >> 29)
+                .wrapping_mul(0x9e37_79b9_7f4a_7c15)
+                .rotate_left(31)
+                .wrapping_mul(word | 1),
+        )
+    }
+
+    /// What leaves a gate that is no xor or flip.
+    fn after(port: Port) -> Self {
+        Self::random((port, 1))
+    }
+
+    fn plus(self, other: Self) -> Self {
+        Self(self.0 ^ other.0)
+    }
+
+    fn is_inverted(self) -> bool {
+        self.0 > !self.0
+    }
+
+    fn upright(self) -> u64 {
+        self.0.min(!self.0)
+    }
+
+    fn with(self, other: Self) -> Key {
+        let [one, other] = [self, other].map(Self::upright);
+        [one.min(other), one.max(other)]
+    }
+}
+
+/// A Toffoli among the values around it.
+struct Site {
+    toffoli: Toffoli,
+    /// In the order in which its square takes them now.
+    controls: [Value; 2],
+    /// Its place among the Toffolis that each of those wires controls.
+    ranks: [u32; 2],
+    /// What its third wire holds outside the change of frame before it and after it, if there is one.
+    outside: [Option<Value>; 2],
+    /// The squares before and after it on that wire, with only rotations between.
+    beside: [Option<usize>; 2],
+    spelling: Spelling,
+}
+
+impl Site {
+    /// Which of its controls has this value, inverted or not.
+    fn role_of(&self, control: Value) -> Option<usize> {
+        (self.controls.iter()).position(|own| own.upright() == control.upright())
+    }
+}
+
+/// One order for the controls of a square. The better compares greater.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Order {
+    /// In half xors, some of which are only hoped for.
+    gain: u32,
+    /// The Toffolis that its hinge would pass on the way to a later one.
+    distance: Reverse<u32>,
+    is_kept: bool,
+    is_shared_back: bool,
+    starts_with_hinge: bool,
+    /// The hinge that it ends with.
+    hinge: Option<Key>,
+}
+
+/// How far the pairing has come in one tile: first every Toffoli is found, and then each is respelt.
+pub(super) struct Pairs {
+    /// For each wire, what it holds, and what it held before its latest change of frame.
+    values: Vec<[Value; 2]>,
+    /// For each wire, the Toffolis so far that it controls.
+    uses: Vec<u32>,
+    sites: Vec<Site>,
+    /// The site of each xor that belongs to one.
+    owners: FxHashMap<Node, usize>,
+    /// The values on the wires of each other xor, before it and after.
+    joined: FxHashSet<Key>,
+    /// The sites that could start with a hinge between two values.
+    starts: FxHashMap<Key, usize>,
+    /// The hinges that squares have been given at their ends.
+    hinges: FxHashSet<Key>,
+    /// For each sum of controls with a pair that none has cancelled, whether that is positive.
+    pairs: FxHashMap<u64, bool>,
+    respelt: usize,
+}
+
+impl Pairs {
+    pub fn new(tile: &Tokened) -> Self {
+        let wires = 0..tile.graph.wire_count();
+        Self {
+            values: wires.map(|wire| [Value::random((wire, 2)); 2]).collect(),
+            uses: vec![0; tile.graph.wire_count() as usize],
+            sites: Vec::new(),
+            owners: FxHashMap::default(),
+            joined: FxHashSet::default(),
+            starts: FxHashMap::default(),
+            hinges: FxHashSet::default(),
+            pairs: FxHashMap::default(),
+            respelt: 0,
+        }
+    }
+
+    /// Takes the next gate in time order.
+    pub fn read(&mut self, rules: &PassRules, tile: &Tokened, node: Node) {
+        let (Some(kinds), kind) = (rules.gadgets, tile.token(node).kind()) else {
+            return;
+        };
+        let wires = tile.graph.wires(node);
+        if kind == kinds.xor {
+            let [control, target] = [0, 1].map(|side| self.values[wires[side] as usize][0]);
+            self.read_xor(kinds, tile, node, [control, target]);
+            self.values[wires[1] as usize][0] = target.plus(control);
+        } else if kinds.flip.is_some_and(|(flip, _)| kind == flip) {
+            self.values[wires[0] as usize][0].0 ^= u64::MAX;
+        } else if kind != kinds.turn && !tile.graph.is_placeholder(node) {
+            for (port, &wire) in tile.ports(node).zip(wires) {
+                let values = &mut self.values[wire as usize];
+                *values = [Value::after(port), values[0]];
+            }
+        }
+    }
+
+    fn read_xor(
+        &mut self,
+        kinds: GadgetRules,
+        tile: &Tokened,
+        node: Node,
+        [control, target]: [Value; 2],
+    ) {
+        if let Some(&at) = self.owners.get(&node) {
+            if self.sites[at].toffoli.gates[2] == node {
+                self.sites[at].controls[1] = control;
+                let Site {
+                    controls, outside, ..
+                } = self.sites[at];
+                let keys = outside[0]
+                    .into_iter()
+                    .flat_map(|before| controls.map(|control| before.with(control)));
+                self.starts.extend(keys.map(|key| (key, at)));
+            }
+            return;
+        }
+        let is_free = |gate: &Node| !self.owners.contains_key(gate);
+        let Some(toffoli) = Toffoli::at(kinds, tile, node, is_free) else {
+            self.joined
+                .extend([target, target.plus(control)].map(|target| target.with(control)));
+            return;
+        };
+        let at = self.sites.len();
+        self.owners
+            .extend([0, 2, 4, 6, 7, 9].map(|xor| (toffoli.gates[xor], at)));
+        let [before, after] =
+            [0, 1].map(|end| past_turns(kinds, tile, toffoli.ends[2][end], end == 1));
+        let is_frame = |port: &Port| Some(tile.token(port.node()).kind()) == kinds.frame;
+        let earlier = before.and_then(|port| {
+            let earlier = *self.owners.get(&port.node())?;
+            (self.sites[earlier].toffoli.ends[2][1] == port).then_some(earlier)
+        });
+        if let Some(earlier) = earlier {
+            self.sites[earlier].beside[1] = Some(at);
+        }
+        let wires = [1, 0].map(|role| toffoli.qubits[role] as usize);
+        wires.iter().for_each(|&wire| self.uses[wire] += 1);
+        self.sites.push(Site {
+            controls: [control; 2],
+            ranks: wires.map(|wire| self.uses[wire]),
+            outside: [
+                before
+                    .filter(is_frame)
+                    .map(|_| self.values[toffoli.qubits[2] as usize][1]),
+                after.filter(is_frame).map(Value::after),
+            ],
+            beside: [earlier, None],
+            spelling: Spelling::default(),
+            toffoli,
+        });
+    }
+
+    /// Respells one more Toffoli, if that pays. `None` once all is done.
+    pub fn respell(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>) -> Option<()> {
+        let at = self.respelt;
+        self.sites.get(at)?;
+        self.respelt += 1;
+        self.choose(at);
+        let Placer {
+            draft,
+            cache,
+            meter,
+        } = placer;
+        let Site {
+            toffoli, spelling, ..
+        } = &self.sites[at];
+        let steps = proof::derive(rules, &draft.tile, toffoli, *spelling);
+        if let Some(mut outcome) = steps.and_then(|steps| steps.fold(&draft.library, cache, meter))
+        {
+            outcome.place_all(draft, meter);
+        }
+        Some(())
+    }
+
+    /// Whether the square after the site's takes `control` too.
+    fn is_shared_on(&self, at: usize, control: Value) -> bool {
+        self.sites[at].beside[1].is_some_and(|next| self.sites[next].role_of(control).is_some())
+    }
+
+    fn order(&self, at: usize, is_kept: bool) -> Order {
+        let site = &self.sites[at];
+        let [first, last] = [!is_kept, is_kept].map(|role| site.controls[usize::from(role)]);
+        let is_shared_back = site.beside[0].is_some_and(|earlier| {
+            let earlier = &self.sites[earlier];
+            earlier.role_of(first) == Some(usize::from(!earlier.spelling.is_reversed))
+        });
+        let [start, end] =
+            [(0, first), (1, last)].map(|(end, control)| Some(site.outside[end]?.with(control)));
+        let is_joined = |key: Option<Key>| key.is_some_and(|key| self.joined.contains(&key));
+        let later = end.and_then(|key| self.starts.get(&key).copied());
+        let at_start = match start.is_some_and(|key| self.hinges.contains(&key)) {
+            true => 4,
+            false => 2 * u32::from(is_joined(start)),
+        };
+        let at_end = match later {
+            Some(later) => 4 + 2 * u32::from(self.is_shared_on(later, first)),
+            None => 2 * u32::from(is_joined(end)),
+        };
+        let later_rank = later.and_then(|later| {
+            let later = &self.sites[later];
+            Some(later.ranks[later.role_of(last)?])
+        });
+        let shared = 4 * u32::from(is_shared_back) + 3 * u32::from(self.is_shared_on(at, last));
+        Order {
+            gain: shared + at_start.max(at_end),
+            distance: Reverse(
+                later_rank.map_or(0, |rank| rank.abs_diff(site.ranks[usize::from(is_kept)])),
+            ),
+            is_kept,
+            is_shared_back,
+            starts_with_hinge: at_start > 0 && at_start >= at_end,
+            hinge: end.filter(|_| at_end > at_start),
+        }
+    }
+
+    /// Chooses the site's spelling, once those before it have theirs.
+    fn choose(&mut self, at: usize) {
+        let order = self.order(at, true).max(self.order(at, false));
+        self.hinges.extend(order.hinge);
+        let site = &self.sites[at];
+        let sum = site.controls[0].plus(site.controls[1]);
+        let is_positive = site.toffoli.is_negated != sum.is_inverted();
+        let partner = self.pairs.remove(&sum.upright());
+        // Without a partner, the rotation on the third wire is to cancel that of the square before.
+        let is_negated = match (partner, site.beside[0].filter(|_| order.is_shared_back)) {
+            (Some(partner), _) => partner == is_positive,
+            (None, Some(earlier)) => {
+                let Site {
+                    toffoli, spelling, ..
+                } = &self.sites[earlier];
+                (toffoli.is_negated != spelling.is_negated) == site.toffoli.is_negated
+            }
+            (None, None) => false,
+        };
+        if partner.is_none() {
+            self.pairs.insert(sum.upright(), is_positive != is_negated);
+        }
+        self.sites[at].spelling = Spelling {
+            is_negated,
+            is_reversed: !order.is_kept,
+            turns_last: (order.gain > 0).then_some(order.starts_with_hinge),
+        };
+    }
+}

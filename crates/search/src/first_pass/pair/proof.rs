@@ -1,0 +1,259 @@
+//! The steps that respell one Toffoli.
+
+use regraft_diff::graph::{Node, Port};
+use regraft_rules::{AngleExpr, Pattern, RuleIx};
+
+use crate::derivation::Derivation;
+use crate::first_pass::PassRules;
+use crate::first_pass::lanes::{Atom, Lanes, Name};
+use crate::first_pass::rules::{GadgetRules, QUARTER};
+use crate::first_pass::toffoli::Toffoli;
+use crate::forms::{Forms, one, two};
+use crate::shape::Tokened;
+
+/// How a Toffoli is to differ from its present spelling.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Spelling {
+    pub is_negated: bool,
+    /// Whether its square takes the other control first.
+    pub is_reversed: bool,
+    /// Whether the rotations beside its square go after it or before it, if that matters.
+    pub turns_last: Option<bool>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct PairRules {
+    reverse: RuleIx,
+    /// A rotation passes a square, backwards and forwards.
+    pass: [RuleIx; 2],
+    /// Each of the seven parities gets a quarter turn: against the usual signs, and with them.
+    negate: [RuleIx; 2],
+    /// An xor gets a quarter turn before its control, and the opposite one after.
+    twist: RuleIx,
+}
+
+impl PairRules {
+    pub(in crate::first_pass) fn find(forms: &Forms, kinds: GadgetRules) -> Option<Self> {
+        let x = |from, to| two(kinds.xor, from, to);
+        let turn = |angle, quarters: i64, wire| {
+            let constant = QUARTER.wrapping_mul(quarters.cast_unsigned());
+            one(kinds.turn, AngleExpr { constant, ..angle }, wire)
+        };
+        let t = |variable| turn(AngleExpr::variable(variable), 0, 2);
+        let square = |[q, p]: [u8; 2], [a, b, c]: [usize; 3]| {
+            [x(q, 2), t(a), x(p, 2), t(b), x(q, 2), t(c), x(p, 2)]
+        };
+        let [early, late] = [square([0, 1], [0, 1, 2]), square([0, 1], [1, 2, 3])];
+        let seven = |sign: i64| -> [Pattern; 11] {
+            let t = |variable, quarters: i64, wire| {
+                turn(AngleExpr::variable(variable), sign * quarters, wire)
+            };
+            let (singles, d, e, f, g) = (
+                [0, 1, 2].map(|wire| t(usize::from(wire), -1, wire)),
+                t(3, 1, 2),
+                t(4, 1, 1),
+                t(5, -1, 2),
+                t(6, 1, 2),
+            );
+            let [a, b, c] = singles;
+            [a, b, c, x(0, 2), d, x(1, 2), x(0, 1), e, f, x(0, 2), g]
+        };
+        let [plus, minus] = [1, -1].map(|quarters| turn(AngleExpr::ZERO, quarters, 0));
+        Some(Self {
+            reverse: forms.get(&early, &square([1, 0], [2, 1, 0]))?,
+            pass: [
+                forms.get(
+                    &[&early[..], &[t(3)]].concat(),
+                    &[&[t(3)], &early[..]].concat(),
+                )?,
+                forms.get(
+                    &[&[t(0)], &late[..]].concat(),
+                    &[&late[..], &[t(0)]].concat(),
+                )?,
+            ],
+            negate: [
+                forms.get(&seven(0), &seven(1))?,
+                forms.get(&seven(0), &seven(-1))?,
+            ],
+            twist: forms.get(&[x(0, 1)], &[plus, x(0, 1), minus])?,
+        })
+    }
+}
+
+struct Proof<'a> {
+    moves: PairRules,
+    lanes: Lanes<'a>,
+    square: [Name; 7],
+    pair: [Name; 3],
+    /// What stands on the control that the square takes first, and on the other.
+    controls: [Vec<Atom>; 2],
+    /// Which of those the pair's rotation is on.
+    pivot: usize,
+}
+
+/// `None` if the Toffoli is spelt so already, or cannot be.
+pub(super) fn derive<'a>(
+    rules: &PassRules,
+    tile: &'a Tokened,
+    toffoli: &Toffoli,
+    spelling: Spelling,
+) -> Option<Derivation<'a>> {
+    let (kinds, moves) = (rules.gadgets?, rules.pair?);
+    let is_turn = |port: &Port| tile.token(port.node()).kind() == kinds.turn;
+    let turns = |end: usize| {
+        tile.along(toffoli.ends[2][end], end == 1)
+            .take_while(is_turn)
+            .map(Port::node)
+    };
+    let is_misplaced =
+        (spelling.turns_last).is_some_and(|last| turns(usize::from(!last)).next().is_some());
+    (spelling.is_negated || spelling.is_reversed || is_misplaced).then_some(())?;
+    toffoli
+        .gates
+        .iter()
+        .all(|&gate| tile.graph.is_live(gate))
+        .then_some(())?;
+
+    let mut proof = Proof::new(
+        moves,
+        Lanes::new(rules.lanes?, Derivation::new(tile)),
+        toffoli,
+    );
+    proof.tidy()?;
+    if spelling.is_reversed {
+        proof.reverse();
+    }
+    let [mut before, mut after] = [0, 1].map(|end| proof.merged(turns(end), end == 1));
+    let turns_last = spelling.turns_last == Some(true);
+    if spelling.is_negated || !turns_last {
+        before = proof.pass(after.take(), before, false);
+    }
+    if spelling.is_negated {
+        proof.negate(before?, toffoli.is_negated)?;
+    }
+    if turns_last {
+        proof.pass(before, after, true);
+    }
+    Some(proof.lanes.steps)
+}
+
+impl<'a> Proof<'a> {
+    fn new(moves: PairRules, mut lanes: Lanes<'a>, toffoli: &Toffoli) -> Self {
+        let tile = lanes.steps.tile;
+        let names = toffoli.gates.map(|gate| lanes.name(gate));
+        let [square @ .., open, turn, close] = names;
+        let pivot = usize::from(toffoli.is_mirrored);
+        let controls = [1, 0].map(|wire| {
+            let [first, last] = toffoli.ends[wire];
+            let inner = tile.along(first, true).take_while(|&port| port != last);
+            let ports = std::iter::once(first).chain(inner).chain([last]);
+            let atom = |port: Port| match (lanes.name(port.node()), port.side()) {
+                (name, 1) => (name == open).then_some(Atom::Gadget([open, turn, close])),
+                (name, _) if names.contains(&name) => (name != turn).then_some(Atom::Control(name)),
+                (name, _) => Some(Atom::Turn(name)),
+            };
+            ports.filter_map(atom).collect()
+        });
+        Self {
+            moves,
+            lanes,
+            square,
+            pair: [open, turn, close],
+            controls,
+            pivot,
+        }
+    }
+
+    /// Leaves each control with at most one rotation, then the square's xors, and then the pair's.
+    fn tidy(&mut self) -> Option<()> {
+        for wire in [1 - self.pivot, self.pivot] {
+            self.lanes.sweep(&mut self.controls[wire], false)?;
+            let is_of_pair = |_, atom: Atom| self.pair.contains(&atom.names()[0]);
+            self.lanes.sort(&mut self.controls[wire], is_of_pair)?;
+        }
+        Some(())
+    }
+
+    fn reverse(&mut self) {
+        let [q1, a, p1, b, q2, c, p2] = self.square;
+        self.square = [p1, c, q1, b, p2, a, q2];
+        self.lanes.apply(self.moves.reverse, q1, &self.square);
+        self.controls.reverse();
+        self.pivot = 1 - self.pivot;
+    }
+
+    /// Merges neighbouring rotations, which are listed `forwards` in time or backwards.
+    fn merged(&mut self, turns: impl Iterator<Item = Node>, forwards: bool) -> Option<Name> {
+        let mut turns: Vec<Atom> = turns
+            .map(|turn| Atom::Turn(self.lanes.name(turn)))
+            .collect();
+        if !forwards {
+            turns.reverse();
+        }
+        self.sum(turns)
+    }
+
+    fn sum(&mut self, mut turns: Vec<Atom>) -> Option<Name> {
+        self.lanes.sweep(&mut turns, true)?;
+        Some(turns.first()?.names()[0])
+    }
+
+    /// Moves a rotation past the square and merges it with the one `beyond`, as far as there are any.
+    fn pass(&mut self, turn: Option<Name>, beyond: Option<Name>, forwards: bool) -> Option<Name> {
+        if let Some(turn) = turn {
+            let mut made = self.square.to_vec();
+            made.insert(if forwards { made.len() } else { 0 }, turn);
+            let anchor = if forwards { turn } else { self.square[0] };
+            self.lanes
+                .apply(self.moves.pass[usize::from(forwards)], anchor, &made);
+        }
+        let turns = if forwards {
+            [turn, beyond]
+        } else {
+            [beyond, turn]
+        };
+        self.sum(turns.into_iter().flatten().map(Atom::Turn).collect())
+    }
+
+    /// The rotation that a control starts with. If it has none, it gets one by no angle.
+    fn turn_on(&mut self, wire: usize) -> Option<Name> {
+        if let Atom::Control(xor) = self.controls[wire][0] {
+            let [before, after] = [self.lanes.fresh(), self.lanes.fresh()];
+            self.lanes
+                .apply(self.moves.twist, xor, &[before, xor, after]);
+            self.controls[wire].splice(
+                ..1,
+                [Atom::Turn(before), Atom::Control(xor), Atom::Turn(after)],
+            );
+            self.lanes.sweep(&mut self.controls[wire], false)?;
+        }
+        Some(self.controls[wire][0].names()[0])
+    }
+
+    /// The rule takes the pair's first two gates in the middle of the square, and a rotation before
+    /// it on each wire.
+    fn negate(&mut self, on_third: Name, is_negated: bool) -> Option<()> {
+        let singles = [self.turn_on(0)?, self.turn_on(1)?, on_third];
+        let ([q1, d, p1, f, q2, g, p2], [open, e, _]) = (self.square, self.pair);
+        if self.pivot == 0 {
+            self.lanes.mirror(self.pair);
+        }
+        let crossings = [
+            [Atom::Control(p2), Atom::Gadget(self.pair)],
+            [q2, open].map(Atom::Control),
+        ];
+        for [early, late] in crossings {
+            self.lanes.exchange(early, late)?;
+        }
+        let made = [&singles[..], &[q1, d, p1, open, e, f, q2, g]].concat();
+        (self.lanes).apply(
+            self.moves.negate[usize::from(is_negated)],
+            singles[0],
+            &made,
+        );
+        for [early, late] in crossings.into_iter().rev() {
+            self.lanes.exchange(late, early)?;
+        }
+        Some(())
+    }
+}

@@ -1,0 +1,161 @@
+//! Toffolis that undo each other lose their relative phases, and hinges merge.
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use regraft_circuit::{Coupling, Gate, Kind, Op};
+use regraft_rules::Library;
+
+use crate::circuits::{EIGHTH, circuit, cx, disturb, gadget, h, rz, spelt_anyhow, toffoli, x};
+use crate::judge::Judge;
+
+/// The judge after the first pass, and the xors that this leaves.
+fn passed(gates: impl IntoIterator<Item = Gate>) -> (Judge, i64) {
+    let mut judge = Judge::new(circuit(gates));
+    judge.first_pass_alone();
+    let xors = judge.cost().two_qubit;
+    (judge, xors)
+}
+
+/// Adds the product of `controls` wires to the last of twice as many, through the spare ones between.
+fn ladder(controls: u32, rng: &mut SmallRng) -> Vec<Gate> {
+    let mut rung = |at: u32| {
+        let (mut wires, spare) = ([2 * at, 2 * at + 1], 2 * at + 2);
+        wires.rotate_left(rng.random_range(0..2));
+        toffoli(wires[0], wires[1], spare)
+    };
+    let up: Vec<Gate> = (0..controls - 1).flat_map(&mut rung).collect();
+    let down = (0..controls - 1).rev().flat_map(&mut rung);
+    let middle = cx(2 * controls - 2, 2 * controls - 1);
+    up.into_iter().chain([middle]).chain(down).collect()
+}
+
+#[test]
+fn a_toffoli_that_is_undone_costs_three_gates() {
+    for seed in 0..8 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        assert_eq!(passed(ladder(200, &mut rng)).1, 2 * 3 * 199 + 1);
+        passed(ladder(5, &mut rng)).0.assert_equal_to_input();
+    }
+}
+
+#[test]
+fn a_ripple_carry_adder_costs_ten_gates_for_each_bit() {
+    let bits = || (0..100).map(|bit| [2 * bit, 2 * bit + 1, 2 * bit + 2]);
+    let up = bits().flat_map(|[c, b, a]| [vec![cx(a, b), cx(a, c)], toffoli(c, b, a)].concat());
+    let down =
+        (bits().rev()).flat_map(|[c, b, a]| [toffoli(c, b, a), vec![cx(a, c), cx(c, b)]].concat());
+    let xors = passed(up.chain(down)).1;
+    assert!(xors <= 10 * 100, "{xors}");
+}
+
+/// Visits each address under the wire `active`, and adds whether it is that one to a wire of its own.
+fn visit(active: u32, levels: u32, leaves: &mut std::ops::RangeFrom<u32>) -> Vec<Gate> {
+    if levels == 0 {
+        return Vec::from_iter(leaves.next().map(|leaf| cx(active, leaf)));
+    }
+    let (bit, spare) = (active + 1, active + 2);
+    let and = toffoli(active, bit, spare);
+    let [left, right] = [(); 2].map(|()| visit(spare, levels - 1, leaves));
+    let between = vec![cx(active, spare)];
+    [
+        vec![x(bit)],
+        and.clone(),
+        vec![x(bit)],
+        left,
+        between,
+        right,
+        and,
+    ]
+    .concat()
+}
+
+#[test]
+fn visiting_every_address_costs_five_gates_for_each() {
+    let xors = passed(visit(0, 6, &mut (13..))).1;
+    assert!(xors <= 64 + 5 * 63 + 2 * 6, "{xors}");
+    passed(visit(0, 2, &mut (5..))).0.assert_equal_to_input();
+}
+
+#[test]
+fn networks_of_toffolis_come_back_equal_however_they_are_spelt() {
+    for seed in 0..150 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let wires = rng.random_range(3..7);
+        let mut pieces = Vec::new();
+        for _ in 0..8 {
+            let three = rand::seq::index::sample(&mut rng, wires as usize, 3);
+            let wires = [0, 1, 2].map(|at| three.index(at) as u32);
+            pieces.push((wires, rng.random_range(0..5)));
+        }
+        let mut gates = Vec::new();
+        for &([a, b, c], kind) in pieces.iter().chain(pieces.iter().rev()) {
+            gates.extend(match kind {
+                0 => vec![cx(a, b), x(c)],
+                1 => [vec![h(c)], spelt_anyhow([a, b, c], &mut rng), vec![h(c)]].concat(),
+                2 => toffoli(a, b, c).into_iter().rev().collect(),
+                _ => toffoli(a, b, c),
+            });
+        }
+        disturb(&mut gates, wires, 2 + seed % 6, &mut rng);
+        passed(gates).0.assert_equal_to_input();
+    }
+}
+
+/// Gates that keep the values of wires 0 and 1, or flip them.
+fn passable(rng: &mut SmallRng) -> Vec<Gate> {
+    let piece = |at: u32| {
+        let (wire, other) = (rng.random_range(0..2), 2 + at);
+        match rng.random_range(0..4) {
+            0 => vec![x(wire)],
+            1 => vec![rz(rng.random(), wire)],
+            2 => vec![cx(wire, other)],
+            _ => gadget(rng.random(), other, wire).to_vec(),
+        }
+    };
+    (0..7).flat_map(piece).chain([cx(1, 2)]).collect()
+}
+
+#[test]
+fn a_hinge_meets_its_partner_in_either_direction() {
+    for seed in 0..120 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let between = passable(&mut rng);
+        let others = between.iter().filter(|gate| gate.arity() == 2).count() as i64;
+        let (from, onto) = if rng.random() { (0, 1) } else { (1, 0) };
+        let is_hinge: bool = rng.random();
+        let partner = is_hinge
+            .then(|| h(onto))
+            .into_iter()
+            .chain([cx(from, onto)]);
+        let hinge = [cx(0, 1), h(1)].into_iter();
+        let mut gates: Vec<Gate> = hinge.chain(between).chain(partner).collect();
+        if rng.random() {
+            gates.reverse();
+        }
+        let (judge, xors) = passed(gates);
+        assert!(xors <= others + i64::from(!is_hinge), "seed {seed}");
+        judge.assert_equal_to_input();
+    }
+}
+
+#[test]
+fn an_xor_is_carried_past_half_turns() {
+    let gates = [cx(0, 1), x(0), rz(4 * EIGHTH, 1), x(1), rz(1, 0), cx(0, 1)];
+    let (judge, xors) = passed(gates);
+    assert_eq!(xors, 0);
+    judge.assert_equal_to_input();
+}
+
+#[test]
+fn pairs_keep_a_coupling_and_stop_at_a_fence() {
+    let input = circuit(ladder(5, &mut SmallRng::seed_from_u64(1)));
+    let pairs = input.gates.iter().filter(|gate| gate.arity() == 2);
+    let coupling: Coupling = pairs.map(|gate| (gate.wires[0], gate.wires[1])).collect();
+    let mut judge = Judge::with(Library::builtin(), input, Some(coupling));
+    judge.first_pass_alone();
+    assert_eq!(judge.cost().two_qubit, 2 * 3 * 4 + 1);
+
+    let fences = (0..3).map(|wire| Gate::one(Op::plain(Kind::FENCE), wire));
+    let fenced = [toffoli(0, 1, 2), fences.collect(), toffoli(0, 1, 2)].concat();
+    assert_eq!(passed(fenced).1, 12);
+}
