@@ -7,6 +7,7 @@
 //! between two gates that cancel. Sparse layers of commuting phases are braided, and dense ones are
 //! rebuilt as webs. Last, fans of xors are joined, hinges are merged, long columns of xors are
 //! rerouted, and xors are shared between wires.
+//! Once walks have had a turn, narrow regions are also rebuilt as networks.
 
 mod align;
 mod braid;
@@ -15,6 +16,7 @@ mod fan;
 mod gadget;
 mod hinge;
 mod lanes;
+mod network;
 mod pair;
 mod parity;
 mod pieces;
@@ -36,6 +38,7 @@ use regraft_diff::graph::{Node, Port};
 use self::braid::Braids;
 use self::fan::Fans;
 use self::lanes::LaneRules;
+use self::network::Networks;
 use self::pair::Pairs;
 use self::parity::Parities;
 use self::reroute::Reroutes;
@@ -72,6 +75,7 @@ enum Stage {
     Hinges,
     Reroutes(Reroutes),
     Shares(Shares),
+    Networks(Box<Networks>),
     Done,
 }
 
@@ -135,7 +139,8 @@ impl FirstPass {
     fn enter(&mut self, stage: Stage, placer: &Placer<'_, '_>) {
         match stage {
             Stage::Braids(_) => self.has_braided = true,
-            Stage::Start | Stage::Unswap(_) | Stage::Webs(_) | Stage::Done => {}
+            Stage::Start | Stage::Unswap(_) | Stage::Webs(_) | Stage::Networks(_) | Stage::Done => {
+            }
             _ => self.waiting = last_first(&placer.draft.tile.graph),
         }
         self.has_aligned |= matches!(stage, Stage::AlignSwaps);
@@ -195,6 +200,7 @@ impl FirstPass {
             | Stage::Pairs(_)
             | Stage::Braids(_)
             | Stage::Webs(_)
+            | Stage::Networks(_)
                 if !placer.meter.has_credit() =>
             {
                 false
@@ -204,6 +210,7 @@ impl FirstPass {
             Stage::Pairs(pairs) => pairs.respell(rules, placer).is_none(),
             Stage::Braids(braids) => braids.advance(rules, placer).is_none(),
             Stage::Webs(webs) => webs.rebuild(rules, placer).is_none(),
+            Stage::Networks(networks) => networks.advance(rules, placer).is_none(),
             _ => true,
         }
     }
@@ -243,6 +250,11 @@ impl FirstPass {
                 if rules.shuttle.is_some() && is_free =>
             {
                 Stage::Shares(Shares::default())
+            }
+            Stage::Shares(_)
+                if rules.network.is_some() && is_free && Networks::are_due(placer.draft) =>
+            {
+                Stage::Networks(Box::new(Networks::new(tile)))
             }
             _ => Stage::Done,
         };

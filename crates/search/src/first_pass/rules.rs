@@ -9,6 +9,7 @@ use super::carry::PauliRules;
 use super::fan::TuckRules;
 use super::hinge::HingeRules;
 use super::lanes::LaneRules;
+use super::network::NetworkRules;
 use super::pair::PairRules;
 use super::pieces::Reader;
 use super::reroute::RerouteRules;
@@ -40,6 +41,7 @@ pub(crate) struct PassRules {
     pub(super) stack: Option<StackRules>,
     pub(super) lanes: Option<LaneRules>,
     pub(super) braid: Option<BraidRules>,
+    pub(super) network: Option<NetworkRules>,
     pub(super) tuck: Option<TuckRules>,
     pub(super) spell: Option<SpellRules>,
     pub(super) words: Option<WordRules>,
@@ -109,6 +111,7 @@ impl PassRules {
             stack: gadgets.and_then(|kinds| StackRules::find(&forms, kinds)),
             lanes: gadgets.and_then(|kinds| LaneRules::find(&forms, kinds)),
             braid: gadgets.and_then(|kinds| BraidRules::find(&forms, kinds)),
+            network: gadgets.and_then(|kinds| NetworkRules::find(&forms, kinds)),
             tuck: gadgets.and_then(|kinds| TuckRules::find(&forms, kinds)),
             spell: gadgets.and_then(|kinds| SpellRules::find(&forms, kinds)),
             words: WordRules::find(library, &forms),

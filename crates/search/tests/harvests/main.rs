@@ -5,6 +5,7 @@ mod credits;
 mod fans;
 mod judge;
 mod layers;
+mod networks;
 mod openings;
 mod pairs;
 mod reroutes;

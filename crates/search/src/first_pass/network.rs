@@ -1,0 +1,245 @@
+//! Rebuilding a narrow region as a *network*, which is how sums of Pauli products are best evolved.
+//!
+//! A region is a list of rotations about products of Paulis, and then a Clifford operation. A network
+//! is a sequence of *links* that brings each product onto one wire in its turn, and never undoes
+//! one for its own sake. A region without rotations is only the Clifford operation.
+//!
+//! A greedy probe, and then a narrow beam in each style, tell whether a wide beam is worth its time.
+//! The [proof](proof) takes some hundreds of steps for each gate, or thousands on twenty wires.
+
+mod ahead;
+mod beam;
+mod building;
+mod closing;
+mod difference;
+mod fabric;
+mod lemmas;
+mod letters;
+mod moves;
+mod pair;
+mod pauli;
+mod plan;
+mod program;
+mod proof;
+mod region;
+mod shuffle;
+mod spokes;
+mod star;
+#[cfg(test)]
+mod tests;
+
+use regraft_diff::graph::Node;
+
+use self::building::Building;
+pub(super) use self::lemmas::NetworkRules;
+use self::plan::{Plan, Planner, Style};
+use self::region::Region;
+use super::PassRules;
+use crate::budget::Meter;
+use crate::draft::Draft;
+use crate::effort::SMALL_TILE_GATES;
+use crate::order::last_first;
+use crate::reuse::Placer;
+use crate::shape::Tokened;
+
+/// The most gates in a region, and in the start of one that a probe looks at.
+const MAX_GATES: usize = 1 << 16;
+const PROBE_GATES: usize = 2048;
+/// The fewest xors in a region. Walks do as well on smaller ones.
+const MIN_XORS: usize = 32;
+
+/// A small tile is thorough from the start, so its gates must have been in this many windows.
+const LEAST_WEAR: i64 = 4;
+
+/// The most links for each old xor with which a probe, a trial and the plan itself pass. Walks will
+/// take more off the old gates than off a network, so a plan must be well ahead.
+const PROBE_WORTH: f32 = 1.05;
+const TRIAL_WORTH: f32 = 0.93;
+const PLAN_WORTH: f32 = 0.87;
+
+const TRIAL_WIDTH: usize = 4;
+/// The beam of the plan itself is as wide as this many positions allow. Four times the width saves
+/// about 3% of the links.
+const PLAN_POSITIONS: usize = 400_000;
+const PLAN_WIDTHS: [usize; 2] = [32, 256];
+
+/// After this many failures in a row, so many gates are passed over for each try of a failed plan.
+/// After each one fewer, half as many are.
+const MOST_FAILURES: u32 = 6;
+const SKIP_A_TRY: u64 = 4;
+
+/// The links that a beam looks at in the time of one try.
+const LOOKS_A_TRY: usize = 24;
+/// The work between two looks at the clock.
+const SLICE_TRIES: u64 = 10_000;
+
+/// The search of a tile for regions that gain as networks.
+pub(super) struct Networks {
+    /// The gates that no region has had, last first.
+    waiting: Vec<Node>,
+    task: Option<Task>,
+    /// How many plans in a row have failed.
+    failures: u32,
+    /// The tries that have gone into the present one.
+    tries: u64,
+}
+
+enum Task {
+    Trials(Trials),
+    Planning(Planner),
+    Building(Box<Building>),
+}
+
+/// Narrow searches of a region, one in each style.
+struct Trials {
+    region: Region,
+    untried: Vec<Style>,
+    planner: Planner,
+    best: Option<Plan>,
+}
+
+impl Networks {
+    pub fn new(tile: &Tokened) -> Self {
+        let mut waiting = last_first(&tile.graph);
+        waiting.retain(|&node| !tile.graph.is_placeholder(node));
+        Self {
+            waiting,
+            task: None,
+            failures: 0,
+            tries: 0,
+        }
+    }
+
+    /// Whether walks have had a turn at the tile. They take most of what is easy far more cheaply, and
+    /// a plan is only as good as what it beats.
+    pub fn are_due(draft: &Draft) -> bool {
+        let wear = || {
+            draft
+                .wear
+                .iter()
+                .map(|&windows| i64::from(windows))
+                .sum::<i64>()
+        };
+        let gates = draft.cost.gates;
+        draft.is_thorough && (gates >= SMALL_TILE_GATES || wear() >= LEAST_WEAR * gates)
+    }
+
+    /// Does a little more, for which there must be credit. `None` once all is done.
+    pub fn advance(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>) -> Option<()> {
+        let rules = rules.network.as_ref()?;
+        self.task = match self.task.take() {
+            None if self.waiting.is_empty() => return None,
+            None => self.probe(rules, placer),
+            Some(Task::Trials(trials)) => self.try_styles(trials, placer.meter),
+            Some(Task::Planning(mut planner)) => match self.work(&mut planner, placer.meter) {
+                true => Some(Task::Planning(planner)),
+                false => self.judge(planner.finish(), rules),
+            },
+            Some(Task::Building(building)) => {
+                let rest = building.advance(rules, placer);
+                rest.map(|building| Task::Building(Box::new(building)))
+            }
+        };
+        Some(())
+    }
+
+    /// Plans the start of the next region greedily, and goes on with all of it if that keeps up.
+    fn probe(&mut self, rules: &NetworkRules, placer: &mut Placer<'_, '_>) -> Option<Task> {
+        let (tile, meter) = (&placer.draft.tile, &mut *placer.meter);
+        let region = |waiting: &[Node], gates| {
+            Region::of_first(tile, rules.cast, waiting.iter().rev().take(gates).copied())
+        };
+        let start = region(&self.waiting, PROBE_GATES);
+        let gates = start.gates.len();
+        meter.tries += 1 + gates as u64 / 16;
+        if start.xors() < MIN_XORS {
+            self.skip(gates);
+            return None;
+        }
+        let mut planner = Planner::new(start, Style::FREE, 1, PROBE_WORTH);
+        while self.work(&mut planner, meter) {}
+        let plan = planner.finish();
+        // The closing is not held in full against a region that goes on.
+        let worth = if gates == PROBE_GATES {
+            PROBE_WORTH
+        } else {
+            TRIAL_WORTH
+        };
+        if !is_promising(&plan, worth) {
+            return self.pass_over(&plan);
+        }
+        let region = region(&self.waiting, MAX_GATES);
+        let styles = Style::all(&region);
+        Trials::next(region, styles, None).map(Task::Trials)
+    }
+
+    /// Goes on with the trials. After the last, it plans the best one's region with a wide beam.
+    fn try_styles(&mut self, mut trials: Trials, meter: &mut Meter<'_>) -> Option<Task> {
+        if self.work(&mut trials.planner, meter) {
+            return Some(Task::Trials(trials));
+        }
+        let plans = trials.best.into_iter().chain([trials.planner.finish()]);
+        let best = plans.max_by(|a, b| a.lead(TRIAL_WORTH).total_cmp(&b.lead(TRIAL_WORTH)))?;
+        if !trials.untried.is_empty() {
+            return Trials::next(trials.region, trials.untried, Some(best)).map(Task::Trials);
+        } else if !is_promising(&best, TRIAL_WORTH) {
+            return self.pass_over(&best);
+        }
+        let width = (PLAN_POSITIONS / best.links().max(1)).clamp(PLAN_WIDTHS[0], PLAN_WIDTHS[1]);
+        Some(Task::Planning(best.again(width)))
+    }
+
+    /// Begins the proof of a plan if it gains enough.
+    fn judge(&mut self, plan: Plan, rules: &NetworkRules) -> Option<Task> {
+        if !is_promising(&plan, PLAN_WORTH) {
+            return self.pass_over(&plan);
+        }
+        self.skip(plan.region.gates.len());
+        (self.failures, self.tries) = (0, 0);
+        Some(Task::Building(Box::new(Building::new(plan, rules))))
+    }
+
+    /// Goes on with a plan for a slice of time. Returns whether there may be more to do.
+    fn work(&mut self, planner: &mut Planner, meter: &mut Meter<'_>) -> bool {
+        let mut tries = 0;
+        while tries < SLICE_TRIES
+            && let Some(looks) = planner.advance()
+        {
+            tries += (2 + looks / LOOKS_A_TRY) as u64;
+        }
+        meter.tries += tries;
+        self.tries += tries;
+        tries >= SLICE_TRIES
+    }
+
+    /// Passes over the region of a plan that has failed, and over more after each failure in a row.
+    fn pass_over(&mut self, plan: &Plan) -> Option<Task> {
+        self.failures = MOST_FAILURES.min(self.failures + 1);
+        let more =
+            (std::mem::take(&mut self.tries) * SKIP_A_TRY) >> (MOST_FAILURES - self.failures);
+        self.skip(plan.region.gates.len() + more as usize);
+        None
+    }
+
+    /// Passes over so many gates, and at least one.
+    fn skip(&mut self, gates: usize) {
+        let rest = self.waiting.len().saturating_sub(gates.max(1));
+        self.waiting.truncate(rest);
+    }
+}
+
+impl Trials {
+    /// Starts on one of the styles that are `untried`.
+    fn next(region: Region, mut untried: Vec<Style>, best: Option<Plan>) -> Option<Self> {
+        Some(Self {
+            planner: Planner::new(region.clone(), untried.pop()?, TRIAL_WIDTH, PROBE_WORTH),
+            region,
+            untried,
+            best,
+        })
+    }
+}
+
+fn is_promising(plan: &Plan, worth: f32) -> bool {
+    plan.region.xors() >= MIN_XORS && plan.lead(worth) > 0.0
+}

@@ -1,0 +1,248 @@
+//! The Clifford operation that leads from the new circuit so far to the old one, in a normal form.
+//!
+//! The wires have an order, and each has two fans to the wires *below* it. One stands on the early
+//! side and one on the late side, both outside those of the wires below, and their axes on the hub
+//! differ. Swaps come last. This is the LU factorisation of the operation, so it has no link if the
+//! operation needs none.
+//!
+//! A link comes in from either side, and passes fans until it meets that of one of its own wires.
+//! If it cannot join that, both its wires sink. So the wires in use stay at the bottom, where fans
+//! are short.
+
+use super::fabric::{End, Fabric};
+use super::moves::Swap;
+use super::shuffle::Shuffle;
+use super::spokes::Spokes;
+use super::star::Star;
+
+/// A side, as the direction that leads inwards from it.
+type Side = bool;
+pub(super) const EARLY: Side = true;
+pub(super) const LATE: Side = false;
+
+pub(super) struct Difference {
+    /// The wires, the top one first.
+    order: Vec<usize>,
+    /// By side and hub.
+    fans: [Vec<Spokes>; 2],
+    pub shuffle: Shuffle,
+}
+
+impl Difference {
+    pub fn new(wires: usize) -> Self {
+        Self {
+            order: (0..wires).collect(),
+            fans: [(); 2].map(|()| vec![Spokes::default(); wires]),
+            shuffle: Shuffle::default(),
+        }
+    }
+
+    fn fan(&mut self, side: Side, hub: usize) -> &mut Spokes {
+        &mut self.fans[usize::from(side)][hub]
+    }
+
+    /// Takes a star that is just after the fans back past them.
+    pub fn let_pass(&mut self, fabric: &mut Fabric<'_>, star: &mut Star) {
+        let late = self.order.iter().map(|&hub| (LATE, hub));
+        for (side, hub) in late.chain(self.order.iter().rev().map(|&hub| (EARLY, hub))) {
+            let fan = &mut self.fans[usize::from(side)][hub];
+            if (fan.wires | 1 << hub) & star.wires(fabric) == 0 {
+                continue;
+            }
+            for spoke in fan.in_order(fabric, false) {
+                let wire = fabric.wire(spoke.far());
+                let link = star.let_pass(fabric, spoke);
+                fan.set(wire, fabric.end_on(link, hub));
+            }
+        }
+    }
+
+    /// Takes in a link that is just outside the fans.
+    pub fn absorb(&mut self, fabric: &mut Fabric<'_>, link: End, side: Side) {
+        let bottom = self.order.len() - 2;
+        for level in 0..bottom {
+            let mut is_first_try = true;
+            while let Some(end) = fabric.end_on(link, self.order[level]) {
+                let [hub, below] = [self.order[level], self.order[level + 1]];
+                let fits = match [side, !side].map(|side| self.fan(side, hub).any()) {
+                    [Some(own), _] => fabric.agrees(end, own, side),
+                    [_, other] => other.is_none_or(|other| !fabric.agrees(end, other, side)),
+                };
+                if fits {
+                    return self.fan(side, hub).add(fabric, end, side);
+                }
+                // If its other wire is next and offers no place either, that one makes way first.
+                let next = self.fan(side, below).any().filter(|_| is_first_try);
+                if fabric.wire(end.far()) == below
+                    && !next.is_some_and(|own| fabric.agrees(end.far(), own, side))
+                {
+                    self.sink(fabric, level + 1, side);
+                }
+                self.sink(fabric, level, side);
+                is_first_try = false;
+            }
+            self.fan(side, self.order[level])
+                .let_pass(fabric, link, side);
+        }
+        self.absorb_at_bottom(fabric, link, side);
+    }
+
+    /// Fuses a link with those of the lowest two wires.
+    fn absorb_at_bottom(&mut self, fabric: &mut Fabric<'_>, link: End, side: Side) {
+        let [upper, lower] = *self.order.last_chunk().expect("a link has two wires");
+        let [near, far] = [side, !side].map(|side| self.fan(side, upper).set(lower, None));
+        let mut links = [Some(link), near, far];
+        if side == LATE {
+            links.reverse();
+        }
+        let fuse = |early: Option<End>, late: End| match early {
+            Some(early) => self.fuse(fabric, [early, late], upper).0,
+            None => Some(late),
+        };
+        let fused = links.into_iter().flatten().fold(None, fuse);
+        let end = fused.and_then(|link| fabric.end_on(link, upper));
+        self.fan(EARLY, upper).set(lower, end);
+    }
+
+    /// Fuses two links in the middle that touch `wire`. Also tells whether a swap has come of it.
+    fn fuse(
+        &mut self,
+        fabric: &mut Fabric<'_>,
+        links: [End; 2],
+        wire: usize,
+    ) -> (Option<End>, bool) {
+        let ends = links.map(|link| fabric.end_on(link, wire).expect("it touches the wire"));
+        let fused = fabric.fuse(ends);
+        fused
+            .swap
+            .into_iter()
+            .for_each(|swap| self.expel(fabric, swap));
+        (fused.link, fused.swap.is_some())
+    }
+
+    /// Takes a swap from the middle out through the late side.
+    fn expel(&mut self, fabric: &mut Fabric<'_>, swap: Swap) {
+        let [a, b] = [swap[0], swap[0].far()].map(|end| fabric.wire(end));
+        let fans = &mut self.fans[usize::from(LATE)];
+        fans.swap(a, b);
+        fans.iter_mut().for_each(|fan| fan.exchange(a, b));
+        self.shuffle.add(fabric, swap);
+    }
+
+    /// Exchanges the wire at `level`, as it is known outside `side`, with the one below it.
+    fn sink(&mut self, fabric: &mut Fabric<'_>, level: usize, side: Side) {
+        let [upper, lower] = [self.order[level], self.order[level + 1]];
+        let strays = self.strays(fabric, [upper, lower]);
+        for (side, stray) in [EARLY, LATE].into_iter().zip(strays) {
+            if let Some(end) = stray {
+                self.sweep(fabric, end, side, side);
+                while let next = fabric.beside(end, side)
+                    && self.fan(side, upper).holds(fabric, next)
+                {
+                    fabric.commute(end, side);
+                }
+            }
+        }
+        // The sides whose fans must change places, and the link in the middle with its new side.
+        let (sides, middle): (&[Side], _) = match strays {
+            [Some(early), Some(late)] => {
+                let link = self.fuse(fabric, [early, late], upper).0;
+                // The swap has put the late side in the new order, but its wires have changed names.
+                match side {
+                    EARLY => (&[EARLY], link.map(|link| (link, EARLY))),
+                    LATE => (&[LATE], link.map(|link| (link, LATE))),
+                }
+            }
+            [early, late] => {
+                let middle = early
+                    .map(|end| (end, LATE))
+                    .or(late.map(|end| (end, EARLY)));
+                (&[EARLY, LATE], middle)
+            }
+        };
+        if sides != [LATE] {
+            self.order.swap(level, level + 1);
+        }
+        let [upper, lower] = [self.order[level], self.order[level + 1]];
+        (sides.iter()).for_each(|&side| self.raise(fabric, [upper, lower], side));
+        if let Some((link, side)) = middle {
+            let end = fabric.end_on(link, upper).expect("it joins the two wires");
+            self.sweep(fabric, end, side, !side);
+            self.fan(side, upper).add(fabric, end, !side);
+        }
+    }
+
+    /// Takes out of the upper wire's two fans what cannot stay on its side once the lower wire is
+    /// above it: the links to that wire that do not agree with its fan. They are given by their ends
+    /// on the upper wire, the early one first.
+    fn strays(&mut self, fabric: &mut Fabric<'_>, [upper, lower]: [usize; 2]) -> [Option<End>; 2] {
+        // An end that shows each side's axis on the lower wire, if anything does.
+        let mut shown = [LATE, EARLY].map(|side| self.fan(side, lower).any());
+        [EARLY, LATE].map(|side| {
+            let end = self.fan(side, upper).get(lower)?;
+            let [own, other] = [side, !side].map(|side| shown[usize::from(side)]);
+            let agrees = |shown: End| fabric.agrees(end.far(), shown, side);
+            let (agrees_own, agrees_other) = (own.map(agrees), other.map(agrees));
+            if agrees_own.unwrap_or(agrees_other != Some(true)) {
+                shown[usize::from(side)].get_or_insert(end.far());
+                return None;
+            }
+            shown[usize::from(!side)].get_or_insert(end.far());
+            let (stays, stray) = match (agrees_other, shown[usize::from(EARLY)]) {
+                (Some(false), Some(early)) => {
+                    let axis = fabric.carried(fabric.axis(early), [early, end.far()], !side);
+                    let [early, late] = fabric.fork(end.far(), axis).map(End::far);
+                    if side == EARLY {
+                        (Some(early), late)
+                    } else {
+                        (Some(late), early)
+                    }
+                }
+                _ => (None, end),
+            };
+            self.fan(side, upper).set(lower, stays);
+            Some(stray)
+        })
+    }
+
+    /// Takes the far end of a link through that wire's fan. What it spawns joins the fan of `end`.
+    fn sweep(&mut self, fabric: &mut Fabric<'_>, end: End, side: Side, forwards: bool) {
+        let [upper, lower] = [end, end.far()].map(|end| fabric.wire(end));
+        for spoke in self.fan(side, lower).in_order(fabric, forwards) {
+            let fan = self.fan(side, upper);
+            if let Some(twin) = fan.get(fabric.wire(spoke.far())) {
+                fabric.gather([end, twin], forwards);
+            }
+            if let Some(spawn) = fabric.cross(end.far(), forwards, !side) {
+                fan.add(fabric, spawn.far(), !forwards);
+            }
+        }
+    }
+
+    /// Takes the fan of the new upper wire outside that of the lower, whose link to it changes hubs.
+    fn raise(&mut self, fabric: &mut Fabric<'_>, [upper, lower]: [usize; 2], side: Side) {
+        let mut between = self.fan(side, lower).set(upper, None);
+        if self.fan(side, upper).wires & self.fan(side, lower).wires != 0 {
+            for spoke in self.fan(side, upper).in_order(fabric, side) {
+                let is_shared = self
+                    .fan(side, lower)
+                    .get(fabric.wire(spoke.far()))
+                    .is_some();
+                if let Some(spawn) = is_shared
+                    .then(|| fabric.cross(spoke.far(), !side, !side))
+                    .flatten()
+                {
+                    between = between.map_or(Some(spawn), |old| fabric.join([spawn, old], !side));
+                }
+            }
+        }
+        if let Some(end) = between {
+            while let next = fabric.beside(end, !side)
+                && self.fan(side, lower).holds(fabric, next)
+            {
+                fabric.commute(end, !side);
+            }
+            self.fan(side, upper).set(lower, Some(end.far()));
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! Products of Pauli operators, without their signs, and what links and letters do to them.
+
+/// The most wires in a network, so that a set of them fits in a word.
+pub(super) const MAX_WIRES: usize = 32;
+
+/// An axis of one wire. An xor keeps `Z` on its first wire and `X` on its second.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Axis {
+    X,
+    Y,
+    Z,
+}
+
+impl Axis {
+    pub const ALL: [Axis; 3] = [Axis::X, Axis::Y, Axis::Z];
+
+    /// The axis on the other side of a letter that keeps `kept` and exchanges the other two.
+    #[inline]
+    pub fn turned(self, kept: Axis) -> Axis {
+        match self == kept {
+            true => self,
+            false => Axis::ALL[3 - self as usize - kept as usize],
+        }
+    }
+}
+
+/// A two-qubit gate that keeps one axis of each of its wires: an xor, up to one-qubit gates.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Link {
+    pub wires: [u8; 2],
+    pub axes: [Axis; 2],
+}
+
+/// The factors that up to 64 products, the *rows*, have on one wire. A `Y` sets both bits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Column {
+    pub x: u64,
+    pub z: u64,
+}
+
+impl Column {
+    /// The rows with a factor.
+    #[inline]
+    pub fn support(self) -> u64 {
+        self.x | self.z
+    }
+
+    /// The rows whose factor does not commute with `axis`.
+    #[inline]
+    pub fn against(self, axis: Axis) -> u64 {
+        match axis {
+            Axis::X => self.z,
+            Axis::Y => self.x ^ self.z,
+            Axis::Z => self.x,
+        }
+    }
+
+    /// With the factors of `rows` multiplied by `axis`.
+    #[inline]
+    fn times(self, axis: Axis, rows: u64) -> Column {
+        Column {
+            x: self.x ^ if axis == Axis::Z { 0 } else { rows },
+            z: self.z ^ if axis == Axis::X { 0 } else { rows },
+        }
+    }
+
+    /// Two columns on the other side of a link that keeps `axes`.
+    #[inline]
+    pub fn linked([a, b]: [Column; 2], axes: [Axis; 2]) -> [Column; 2] {
+        [
+            a.times(axes[0], b.against(axes[1])),
+            b.times(axes[1], a.against(axes[0])),
+        ]
+    }
+}
+
+impl Link {
+    /// Takes the rows of `columns` to the other side of the link.
+    pub fn pass(self, columns: &mut [Column]) {
+        let [a, b] = self.wires.map(usize::from);
+        [columns[a], columns[b]] = Column::linked([columns[a], columns[b]], self.axes);
+    }
+}
+
+/// One product. Bit `w` is its `X` on wire `w`, and bit `32 + w` its `Z`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Product(pub u64);
+
+impl Product {
+    pub fn commutes(self, other: Product) -> bool {
+        (self.0 & other.0.rotate_left(32))
+            .count_ones()
+            .is_multiple_of(2)
+    }
+}
+
+/// The places of a word's set bits, lowest first.
+#[inline]
+pub(super) fn ones(mut bits: u64) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let place = (bits != 0).then(|| bits.trailing_zeros() as usize);
+        bits &= bits.wrapping_sub(1);
+        place
+    })
+}

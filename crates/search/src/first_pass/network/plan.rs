@@ -1,0 +1,199 @@
+//! Planning the network for as much of a region as gains by it.
+
+use super::ahead::{Agenda, Ahead, Taste};
+use super::beam::{Beam, Position};
+use super::closing::{Closing, Prices};
+use super::pauli::{Column, Link};
+use super::program::{Program, Sort, Sorted};
+use super::region::Region;
+
+/// One gate of a network.
+#[derive(Clone, Copy)]
+pub(super) enum Move {
+    Link(Link),
+    /// The rotation with this number.
+    Rotate(usize),
+    /// A link after the last rotation.
+    Close(Link),
+}
+
+pub(super) struct Plan {
+    pub region: Region,
+    pub moves: Vec<Move>,
+    pub style: Style,
+}
+
+/// A way to choose links. Which is best depends on the circuit.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Style {
+    taste: Taste,
+    /// See [`Program::new`].
+    pub unskews: bool,
+}
+
+impl Style {
+    pub const FREE: Style = Style {
+        taste: Taste::FREE,
+        unskews: false,
+    };
+
+    /// Those that differ on `region`.
+    pub fn all(region: &Region) -> Vec<Style> {
+        let near = |unskews| Style {
+            taste: Taste::NEAR,
+            unskews,
+        };
+        let has = |test: fn(&Sorted) -> bool| region.gates.iter().any(test);
+        let styles = [
+            Some(Style::FREE),
+            has(|gate| gate.sort == Sort::Rotation).then(|| near(false)),
+            has(|gate| gate.is_skewed).then(|| near(true)),
+        ];
+        styles.into_iter().flatten().collect()
+    }
+
+    fn begin(self, region: &Region, made: impl FnMut(usize)) -> (Agenda, Ahead) {
+        let program = Program::new(region.wires, &region.gates, self.unskews);
+        let agenda = Agenda::new(program.rotations, self.taste);
+        let start = Ahead::new(program.ends, &agenda, made);
+        (agenda, start)
+    }
+}
+
+/// The search for one plan.
+pub(super) struct Planner {
+    /// Its moves are those of the phases that are over.
+    plan: Plan,
+    phase: Phase,
+}
+
+enum Phase {
+    Course(Box<Course>),
+    Closing(Beam<Closing>, Box<Prices>),
+}
+
+/// The search for the links that make a region's rotations.
+struct Course {
+    agenda: Agenda,
+    beam: Beam<Ahead>,
+    /// See [`Region::marks`].
+    marks: Vec<[usize; 2]>,
+    /// The links that an old xor is worth.
+    worth: f32,
+    /// How far it may fall behind its best lead before it stops.
+    patience: f32,
+    /// Its best lead over the old xors, and the rotations that it had made then.
+    lead: f32,
+    made: usize,
+}
+
+impl Course {
+    fn new(region: &Region, style: Style, width: usize, worth: f32) -> Self {
+        let (agenda, start) = style.begin(region, |_| {});
+        Self {
+            agenda,
+            beam: Beam::new(start, width),
+            marks: region.marks(),
+            worth,
+            patience: (8 + region.wires) as f32,
+            lead: 0.0,
+            made: 0,
+        }
+    }
+
+    /// Goes one link deeper and returns the links that it looked at. `None` once it is at the end,
+    /// or behind.
+    fn advance(&mut self) -> Option<usize> {
+        let made = self.beam.best().made();
+        let lead = self.worth * self.marks[made][1] as f32 - self.beam.depth as f32;
+        if lead > self.lead {
+            (self.lead, self.made) = (lead, made);
+        }
+        let patience = self.patience + self.lead / 4.0;
+        (lead + patience > self.lead).then(|| self.beam.deepen(&self.agenda))?
+    }
+
+    /// Writes its moves into `plan`, whose region ends at the best lead unless the course has come
+    /// to its end. Returns what is left for the closing.
+    fn finish(&self, plan: &mut Plan) -> Vec<Column> {
+        if !self.beam.best().is_final(&self.agenda) {
+            plan.region.truncate(self.marks[self.made][0]);
+        }
+        let moves = &mut plan.moves;
+        let (agenda, mut ahead) = plan
+            .style
+            .begin(&plan.region, |at| moves.push(Move::Rotate(at)));
+        let mut links = self.beam.links().into_iter();
+        while !ahead.is_final(&agenda) {
+            // A few rotations before the cut may have been overtaken by later ones.
+            let link = links.next().unwrap_or_else(|| {
+                let mut beam = Beam::new(ahead.clone(), 1);
+                beam.deepen(&agenda);
+                beam.links()[0]
+            });
+            moves.push(Move::Link(link));
+            ahead.follow(&agenda, link, |at| moves.push(Move::Rotate(at)));
+        }
+        ahead.ends
+    }
+}
+
+impl Planner {
+    /// It stops early where an old xor is no longer `worth` so many links.
+    pub fn new(region: Region, style: Style, width: usize, worth: f32) -> Self {
+        let phase = Phase::Course(Box::new(Course::new(&region, style, width, worth)));
+        let moves = Vec::new();
+        let plan = Plan {
+            region,
+            style,
+            moves,
+        };
+        Self { plan, phase }
+    }
+
+    /// Goes one link deeper and returns the links that it looked at. `None` once the plan is whole.
+    pub fn advance(&mut self) -> Option<usize> {
+        let course = match &mut self.phase {
+            Phase::Closing(beam, prices) => return beam.deepen(prices),
+            Phase::Course(course) => course,
+        };
+        if let Some(looks) = course.advance() {
+            return Some(looks);
+        }
+        let prices = Box::new(Prices::new());
+        let start = Closing::new(course.finish(&mut self.plan), &prices);
+        self.phase = Phase::Closing(Beam::new(start, course.beam.width), prices);
+        Some(self.plan.moves.len())
+    }
+
+    pub fn finish(mut self) -> Plan {
+        if let Phase::Closing(beam, _) = self.phase {
+            (self.plan.moves).extend(beam.links().into_iter().map(Move::Close));
+        }
+        self.plan
+    }
+}
+
+impl Plan {
+    pub fn links(&self) -> usize {
+        let links = self
+            .moves
+            .iter()
+            .filter(|step| !matches!(step, Move::Rotate(_)));
+        links.count()
+    }
+
+    /// A search of all its region in the same style.
+    pub fn again(self, width: usize) -> Planner {
+        let mut planner = Planner::new(self.region, self.style, width, 1.0);
+        if let Phase::Course(course) = &mut planner.phase {
+            course.patience = f32::INFINITY;
+        }
+        planner
+    }
+
+    /// By how many links it is ahead, if an old xor is `worth` so many.
+    pub fn lead(&self, worth: f32) -> f32 {
+        worth * self.region.xors() as f32 - self.links() as f32
+    }
+}

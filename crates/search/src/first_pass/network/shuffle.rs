@@ -1,0 +1,115 @@
+//! The swaps that stand between the rebuilt part of a region and the rest.
+//!
+//! Each is owned by its higher wire. They stand in falling order of their owners, so there are as
+//! few as their permutation allows.
+
+use super::fabric::{End, Fabric};
+use super::lemmas::Lemma;
+use super::moves::Swap;
+use super::pauli::Axis;
+use super::program::Sort;
+
+#[derive(Default)]
+pub(super) struct Shuffle(Vec<Swap>);
+
+impl Shuffle {
+    /// The first xor of each swap.
+    pub fn firsts(&self) -> Vec<End> {
+        self.0.iter().map(|swap| swap[0]).collect()
+    }
+
+    /// Takes a gate that is just after the swaps, or among them, back past them.
+    pub fn let_pass(&self, fabric: &mut Fabric<'_>, gate: End) {
+        let ends = [gate, gate.far()];
+        for &end in &ends[..1 + usize::from(fabric.sort(gate) == Sort::Xor)] {
+            while let last = fabric.beside(end, false)
+                && fabric.is_ahead(last)
+            {
+                let swap = self.0.iter().find(|swap| swap[2] == fabric.first(last));
+                pass(fabric, *swap.expect("nothing else is in between"), last);
+            }
+        }
+        fabric.set_ahead(gate, false);
+    }
+
+    /// Takes a swap on past everything before the others, and sorts it in among them.
+    pub fn add(&mut self, fabric: &mut Fabric<'_>, swap: Swap) {
+        for last in [swap[2], swap[2].far()] {
+            while !fabric.is_ahead(fabric.beside(last, true)) {
+                pass(fabric, swap, last);
+            }
+        }
+        swap.iter().for_each(|&xor| fabric.set_ahead(xor, true));
+        self.0.insert(0, swap);
+        for at in 1..self.0.len() {
+            let [early, late] = [self.0[at - 1], self.0[at]];
+            let [early_wires, late_wires] = [early, late].map(|swap| wires(fabric, swap));
+            if early_wires == late_wires {
+                self.0.drain(at - 1..=at);
+                return cancel(fabric, early, late);
+            } else if early_wires[0] > late_wires[0] {
+                return;
+            }
+            exchange(fabric, early, late);
+            if early_wires[0] == late_wires[0] {
+                // The later one has lost its owner, and goes on past the other.
+                exchange(fabric, late, early);
+            } else {
+                self.0.swap(at - 1, at);
+            }
+        }
+    }
+}
+
+/// A swap's wires, its owner first.
+fn wires(fabric: &Fabric<'_>, swap: Swap) -> [usize; 2] {
+    let [a, b] = [swap[0], swap[0].far()].map(|end| fabric.wire(end));
+    [a.max(b), a.min(b)]
+}
+
+/// Takes a swap past the next one in time, with which it shares at most one wire.
+fn exchange(fabric: &mut Fabric<'_>, early: Swap, late: Swap) {
+    let late_wires = wires(fabric, late);
+    if let Some(last) = late_wires
+        .iter()
+        .find_map(|&wire| fabric.end_on(early[2], wire))
+    {
+        late.iter().for_each(|_| pass(fabric, early, last));
+    }
+}
+
+fn cancel(fabric: &mut Fabric<'_>, early: Swap, mut late: Swap) {
+    for last in [early[2], early[2].far()] {
+        pass_word(fabric, early, last);
+    }
+    if fabric.wire(early[0]) != fabric.wire(late[0]) {
+        let [a, b, c, ..] = fabric.apply(Lemma::ReverseSwap, &late);
+        late = [a, b, c];
+    }
+    fabric.apply(Lemma::CancelSwaps, [early, late].as_flattened());
+}
+
+/// Takes a swap past the letters and then the port that follow the end `last` of its last xor.
+fn pass(fabric: &mut Fabric<'_>, swap: Swap, last: End) {
+    pass_word(fabric, swap, last);
+    pass_one(fabric, swap, last);
+}
+
+fn pass_word(fabric: &mut Fabric<'_>, swap: Swap, last: End) {
+    fabric.shorten(last);
+    while fabric.sort(fabric.next(last, true)).is_letter() {
+        pass_one(fabric, swap, last);
+    }
+}
+
+fn pass_one(fabric: &mut Fabric<'_>, [a, b, c]: Swap, last: End) {
+    let next = fabric.next(last, true);
+    let lemmas = match (fabric.sort(next), fabric.axis(next)) {
+        (Sort::Mirror, _) => [Lemma::SwapControlPastMirror, Lemma::SwapTargetPastMirror],
+        (Sort::Flip, _) => [Lemma::SwapControlPastFlip, Lemma::SwapTargetPastFlip],
+        (Sort::Xor, Axis::Z) => [Lemma::SwapControlPastControl, Lemma::SwapTargetPastControl],
+        (Sort::Xor, _) => [Lemma::SwapControlPastTarget, Lemma::SwapTargetPastTarget],
+        _ => [Lemma::SwapControlPastTurn, Lemma::SwapTargetPastTurn],
+    };
+    fabric.apply(lemmas[usize::from(last != c)], &[a, b, c, next]);
+}

@@ -1,0 +1,107 @@
+//! A rotation about a product, on its way back through links.
+
+use super::fabric::{End, Fabric};
+use super::pauli::ones;
+use super::spokes::Spokes;
+
+/// A rotation on the hub of two equal fans, one before it and one after.
+pub(super) struct Star {
+    pub rotation: End,
+    fans: [Spokes; 2],
+}
+
+impl Star {
+    pub fn new(rotation: End) -> Self {
+        Self {
+            rotation,
+            fans: Default::default(),
+        }
+    }
+
+    /// The set of its wires.
+    pub fn wires(&self, fabric: &Fabric<'_>) -> u64 {
+        self.fans[0].wires | 1 << fabric.wire(self.rotation)
+    }
+
+    /// Takes a link that is just before the star past it, and returns the link.
+    pub fn let_pass(&mut self, fabric: &mut Fabric<'_>, link: End) -> End {
+        let Some(end) = fabric.end_on(link, fabric.wire(self.rotation)) else {
+            (self.fans.iter_mut()).for_each(|fan| fan.let_pass(fabric, link, true));
+            return link;
+        };
+        let far = fabric.wire(end.far());
+        if let Some(wire) = ones(self.fans[0].wires & !(1 << far)).next() {
+            self.move_hub(fabric, wire);
+            return self.let_pass(fabric, link);
+        }
+        let [Some(mut opening), Some(mut closing)] = [0, 1].map(|at| self.fans[at].get(far)) else {
+            self.let_pass_bare(fabric, end);
+            return link;
+        };
+        // The link is to fuse with the first spoke, for which they must agree on one wire.
+        if !fabric.agrees(end, opening, true) && !fabric.agrees(end.far(), opening.far(), true) {
+            if fabric.agrees(end, self.rotation, true) {
+                self.move_hub(fabric, far);
+                return self.let_pass(fabric, link);
+            }
+            let axis = fabric.carried(fabric.axis(end), [end, opening], true);
+            let [outer, inner] = fabric.fork(opening, axis);
+            fabric.commute(inner, true);
+            let joined = fabric.join([inner.far(), closing.far()], true);
+            (opening, closing) = (outer, joined.expect("the axes differ").far());
+        }
+        let hub = fabric.wire(end);
+        self.fans = Default::default();
+        let Some(fused) = fabric.fuse([end, opening]).link else {
+            return closing;
+        };
+        let fused = fabric.end_on(fused, hub).expect("it keeps its wires");
+        self.let_pass_bare(fabric, fused);
+        fabric
+            .fuse([fused, closing])
+            .link
+            .expect("it is the link again")
+    }
+
+    /// Takes a rotation that is just after the star, and commutes with it, back past it.
+    pub fn let_overtake(&mut self, fabric: &mut Fabric<'_>, rotation: End) {
+        let wire = fabric.wire(rotation);
+        if wire == fabric.wire(self.rotation) {
+            match ones(self.fans[0].wires).next() {
+                Some(spoke) => self.move_hub(fabric, spoke),
+                None => fabric.commute(rotation, false),
+            }
+        }
+        if self.fans[0].get(wire).is_some() {
+            (0..2).for_each(|_| fabric.commute(rotation, false));
+        }
+    }
+
+    /// Takes the end that is just before the rotation past it. The star must have no spokes.
+    fn let_pass_bare(&mut self, fabric: &mut Fabric<'_>, end: End) {
+        if fabric.agrees(end, self.rotation, true) {
+            return fabric.commute(end, true);
+        }
+        let (wire, spokes) = (fabric.wire(end), fabric.sprout(end));
+        for (fan, spoke) in self.fans.iter_mut().zip(spokes) {
+            fan.set(wire, Some(spoke));
+        }
+    }
+
+    /// Makes the wire of a spoke the hub. Each old spoke passes the new star and meets its twin.
+    fn move_hub(&mut self, fabric: &mut Fabric<'_>, wire: usize) {
+        let [mut opening, closing] = std::mem::take(&mut self.fans);
+        let first = opening.set(wire, None).expect("it has that spoke");
+        fabric.gather([first, self.rotation], true);
+        self.let_pass_bare(fabric, first);
+        let cancel = |fabric: &mut Fabric<'_>, spoke: End| {
+            let twin = closing.get(fabric.wire(spoke.far()));
+            fabric.join([spoke, twin.expect("the fans are equal")], true);
+        };
+        cancel(fabric, first);
+        for spoke in opening.in_order(fabric, false) {
+            self.let_pass(fabric, spoke);
+            cancel(fabric, spoke);
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! Plans are proved whether they gain or not, and replayed and simulated.
+
+use std::sync::atomic::AtomicBool;
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use regraft_circuit::simulate::equal_up_to_phase;
+use regraft_circuit::{Angle, Circuit, Gate, Op};
+use regraft_diff::{Snapshot, root_id};
+use regraft_rules::Library;
+
+use super::plan::{Planner, Style};
+use super::proof::Proof;
+use super::region::Region;
+use crate::budget::{Budget, Meter};
+use crate::draft::Draft;
+use crate::first_pass::PassRules;
+use crate::first_pass::rules::QUARTER;
+use crate::instances::Instances;
+use crate::order::layout;
+use crate::reuse::Placer;
+
+fn random_circuit(library: &Library, rng: &mut SmallRng) -> Circuit {
+    let kind = |name| library.gate_set().kind(name).unwrap();
+    let (wires, rotations) = (rng.random_range(2..9), rng.random_range(0.0..0.4));
+    let (letters, swaps) = (rng.random_range(0.0..0.8), rng.random_range(0.0..0.3));
+    let mut gates = Vec::new();
+    for _ in 0..rng.random_range(1..120) {
+        let a = rng.random_range(0..wires);
+        let b = (a + rng.random_range(1..wires)) % wires;
+        let turn = |turns| Op {
+            kind: kind("rz"),
+            angle: Angle::from_turns(turns),
+        };
+        let count = if rng.random_bool(swaps) { 3 } else { 1 };
+        let xors = [(a, b), (b, a), (a, b)].map(|(a, b)| Gate::two(Op::plain(kind("cx")), a, b));
+        gates.extend_from_slice(&xors[..count]);
+        while rng.random_bool(letters) {
+            let letter = match rng.random_range(0..8) {
+                quarters @ 0..4 => turn(quarters * QUARTER),
+                4 => Op::plain(kind("x")),
+                _ => Op::plain(kind("h")),
+            };
+            gates.push(Gate::one(letter, rng.random_range(0..wires)));
+        }
+        gates.extend(
+            rng.random_bool(rotations)
+                .then(|| Gate::one(turn(rng.random()), b)),
+        );
+    }
+    gates.into_iter().collect()
+}
+
+#[test]
+fn any_region_becomes_its_plan_in_instalments_of_any_size() {
+    let library = Library::builtin();
+    let rules = PassRules::new(&library).network.unwrap();
+    let mut refused = 0;
+    for seed in 0..600 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let circuit = random_circuit(&library, &mut rng);
+        let gates = Snapshot::of_root(circuit.clone(), root_id(&circuit, library.id()));
+        let mut draft = Draft::new(library.clone(), gates, &layout(&circuit), None);
+        let region = Region::of_first(
+            &draft.tile,
+            rules.cast,
+            draft.tile.graph.order().into_iter(),
+        );
+        let styles = Style::all(&region);
+        let style = styles[rng.random_range(0..styles.len())];
+        let mut planner = Planner::new(
+            region,
+            style,
+            rng.random_range(1..5),
+            rng.random_range(0.3..3.0),
+        );
+        while planner.advance().is_some() {}
+        let plan = planner.finish();
+        let expected = draft.cost.two_qubit - plan.lead(1.0) as i64;
+        let budget = Budget {
+            until: None,
+            tries: None,
+            credits: u32::MAX,
+            stop: &AtomicBool::new(false),
+        };
+        let mut placer = Placer {
+            draft: &mut draft,
+            cache: &mut Instances::default(),
+            meter: &mut Meter::new(budget),
+        };
+        let (mut proof, instalment) = (Proof::new(plan, &rules), rng.random_range(500..5000));
+        let mut is_placed = true;
+        while is_placed && proof.left() > 0 {
+            assert!(proof.advance(&rules).is_some(), "seed {seed}");
+            if proof.left() == 0 || proof.unwritten().steps > instalment {
+                is_placed = proof.place(&rules, &mut placer).is_some();
+            }
+        }
+        // An instalment is refused if it changes nothing, or if one part alone would close a cycle.
+        refused += usize::from(!is_placed);
+        assert!(
+            !is_placed || draft.cost.two_qubit == expected,
+            "seed {seed}"
+        );
+        let result = draft.tile.graph.to_circuit();
+        assert!(
+            equal_up_to_phase(library.gate_set(), &circuit, &result),
+            "seed {seed}"
+        );
+    }
+    assert!(refused < 20, "{refused}");
+}
