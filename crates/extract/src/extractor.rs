@@ -246,6 +246,11 @@ impl Extractor {
         self.sweep.has_room(gates, self.gate_count())
     }
 
+    /// Whether some gates have never been leased. The next tile is then cut from those, room or not.
+    pub fn is_on_first_lap(&self) -> bool {
+        !self.sweep.has_lapped
+    }
+
     /// Ends a lease. An unknown or ended one is ignored.
     pub fn release(&mut self, lease: LeaseId) {
         self.sweep.release(lease);

@@ -78,6 +78,8 @@ pub(crate) struct Sweep {
     passes_left: isize,
     last_lease: LeaseId,
     last_of_last_lap: LeaseId,
+    /// Whether every gate has been leased once.
+    pub has_lapped: bool,
     rng: SmallRng,
 }
 
@@ -90,6 +92,7 @@ impl Sweep {
             passes_left: 0,
             last_lease: LeaseId::NEVER,
             last_of_last_lap: LeaseId::NEVER,
+            has_lapped: false,
             rng: SmallRng::seed_from_u64(seed),
         }
     }
@@ -112,7 +115,8 @@ impl Sweep {
     /// Leases up to `wanted` of the graph's `total` gates. Fences and placeholders do not count.
     pub fn lease(&mut self, graph: &Graph, wanted: usize, total: usize) -> Cut {
         let wanted = wanted.max(1).min(total);
-        let crowded = !self.has_room(wanted, total);
+        // In the first lap, all that lies ahead is free.
+        let crowded = !self.has_room(wanted, total) && (self.has_lapped || wanted == total);
         self.passes_left =
             (self.passes_left + (PASSES_FOR_EACH_GATE * wanted) as isize).min(total as isize);
         let cut = if wanted == total {
@@ -126,6 +130,7 @@ impl Sweep {
         } else {
             self.cut(graph, wanted, total, crowded)
         };
+        self.has_lapped |= wanted == total || self.front.gates_ahead() == 0;
         self.leased_gates += cut.gates;
         self.open.insert(cut.lease, cut.gates);
         cut
@@ -145,6 +150,7 @@ impl Sweep {
     fn cut(&mut self, graph: &Graph, wanted: usize, total: usize, crowded: bool) -> Cut {
         loop {
             if self.front.gates_ahead() == 0 {
+                self.has_lapped |= self.last_lease != LeaseId::NEVER;
                 self.front.start_lap(total, &mut self.rng);
                 self.last_of_last_lap = self.last_lease;
             }

@@ -189,6 +189,13 @@ pub struct Grant {
     pub quote: Quote,
 }
 
+impl Grant {
+    /// Whether the worker should give its tile back now, and then ask as one that has none.
+    pub fn is_recall(&self) -> bool {
+        self.tile.is_none() && self.lease_ms == 0
+    }
+}
+
 /// How a circuit is doing.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Quote {

@@ -194,13 +194,15 @@ impl Steward {
         let is_flooded = self.turnstile.has_queue(now_ms);
         let demand = self.leases.demand(ask, expected, is_flooded, now_ms);
         self.crowd = demand.workers;
-        let Extraction {
-            extractor,
-            wants_opening,
-            ..
-        } = self.extraction.as_mut()?;
-        let opening_ms = if *wants_opening { ask.left_ms } else { 0 };
-        let terms = Terms::new(extractor.gate_count(), self.crowd, spent_s, opening_ms);
+        let extraction = self.extraction.as_mut()?;
+        let (wants, extractor) = (extraction.wants(), &mut extraction.extractor);
+        let terms = Terms::new(
+            extractor.gate_count(),
+            self.crowd,
+            spent_s,
+            ask.left_ms,
+            wants,
+        );
         self.leases.settle(&self.arrivals, now_ms, extractor);
         if self
             .leases

@@ -170,6 +170,7 @@ impl Worker {
             }
             wait = if can_search { Duration::ZERO } else { PATIENCE };
         };
+        let leased = leased.filter(|next| !next.grant.is_recall());
         let stays = leased
             .as_ref()
             .filter(|next| Arc::ptr_eq(&next.venue, &stint.venue));

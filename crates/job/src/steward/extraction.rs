@@ -7,6 +7,7 @@ use regraft_search::repeats;
 use regraft_store::{Origin, better};
 
 use super::news::Start;
+use super::terms::Wants;
 use crate::report::GainCounts;
 
 const MIN_SELECTION_GAP_MS: u64 = 20;
@@ -17,8 +18,10 @@ const GATES_PER_SELECTION_GAP_MS: usize = 8_000;
 /// An extractor and the chain of selections that it has proposed.
 pub(super) struct Extraction {
     pub extractor: Extractor,
-    /// Whether it began on a circuit that repeats. One that takes over from another is past the opening.
-    pub wants_opening: bool,
+    /// Whether it began on the bare root. One that takes over from another is past the opening.
+    is_first: bool,
+    /// Whether that root repeats.
+    repeats: bool,
     /// The last selection.
     pub head: Option<Rank>,
     /// The best. A large change comes in parts, and the first may be a step back.
@@ -49,11 +52,19 @@ impl Extraction {
         Self {
             proposed: extractor.cost(),
             extractor,
-            wants_opening: best.is_none() && repeats(&circuit),
+            is_first: best.is_none(),
+            repeats: best.is_none() && repeats(&circuit),
             head: best,
             record: best,
             saving: false,
             next_selection_ms: 0,
+        }
+    }
+
+    pub fn wants(&self) -> Wants {
+        Wants {
+            opening: self.repeats,
+            first_pass: self.is_first && self.extractor.is_on_first_lap(),
         }
     }
 

@@ -20,7 +20,7 @@ const HANDOVER_MS: u64 = 20_000;
 #[derive(Clone, Copy, PartialEq)]
 enum Stage {
     Held,
-    /// Its worker has gone on to another tile here.
+    /// Its worker has gone on to another tile here, or has been told to give it back.
     Superseded,
     /// Its worker has given it back.
     Returned,
@@ -37,6 +37,17 @@ pub(super) struct Lease {
     stage: Stage,
     /// The last diff that was reported, until the extractor has it or the time given has passed.
     awaited: Option<(DiffId, u64)>,
+}
+
+impl Lease {
+    /// Whether the tile was cut for a first pass, an opening or a far smaller crowd.
+    fn is_outsize(&self, terms: Terms, extractor: &Extractor) -> bool {
+        self.gates > 2 * terms.tile_gates && terms.tile_gates < extractor.gate_count()
+    }
+
+    fn supersede(&mut self, now_ms: u64) {
+        (self.stage, self.lapses_ms) = (Stage::Superseded, now_ms + HANDOVER_MS);
+    }
 }
 
 /// Who wants tiles.
@@ -104,8 +115,8 @@ impl Leases {
             .held
             .is_some_and(|(name, _)| self.open.contains_key(&name));
         let is_exclusive = terms.is_opening || self.keeps_apart(terms, demand, extractor);
-        let refused =
-            !holds && is_exclusive && !self.is_empty() && !extractor.has_room(terms.tile_gates);
+        let has_room = terms.is_first_pass || extractor.has_room(terms.tile_gates);
+        let refused = !holds && is_exclusive && !self.is_empty() && !has_room;
         if refused {
             self.turned_away
                 .insert(ask.worker, now_ms + 2 * terms.extension_ms + GRACE_MS);
@@ -118,6 +129,10 @@ impl Leases {
     fn keeps_apart(&self, terms: Terms, demand: Demand, extractor: &Extractor) -> bool {
         let gates = extractor.gate_count();
         (demand.is_flooded && terms.tile_gates < gates)
+            || self
+                .open
+                .values()
+                .any(|lease| lease.is_outsize(terms, extractor))
             || (self.workers(None) + 1) * terms.tile_gates * 5 <= gates * 4
     }
 
@@ -198,7 +213,9 @@ impl Leases {
                 )
             }
         };
-        lease.lapses_ms = now_ms + lease.owed_ms + lease.owed_ms / 2 + GRACE_MS;
+        if lease.stage == Stage::Held {
+            lease.lapses_ms = now_ms + lease.owed_ms + lease.owed_ms / 2 + GRACE_MS;
+        }
         (
             name,
             self.open.entry(name).insert_entry(lease).into_mut(),
@@ -206,7 +223,8 @@ impl Leases {
         )
     }
 
-    /// Takes out the lease that the worker holds, if it should go on with that tile.
+    /// Takes out the lease that the worker holds, if it gets no new tile. One with no time owed is
+    /// recalled.
     fn renew(
         &mut self,
         ask: &LeaseAsk,
@@ -223,10 +241,16 @@ impl Leases {
             && cost.two_qubit == extractor.cost().two_qubit;
         let is_ahead = lease.whole && lease.awaited.is_some() && cost < extractor.cost();
         // While the store is slow, tiles come back late. A new one would overlap them.
-        let is_cramped = !lease.whole && !extractor.has_room(terms.tile_gates);
+        let needs_room = !lease.whole && !terms.is_first_pass;
+        let is_cramped = needs_room && !extractor.has_room(terms.tile_gates);
         // And nobody gets a second tile out of the room that others need for their first.
         let is_spoken_for =
-            !lease.whole && !extractor.has_room((demand.unserved + 1) * terms.tile_gates);
+            needs_room && !extractor.has_room((demand.unserved + 1) * terms.tile_gates);
+        if (is_ahead || is_spoken_for) && lease.is_outsize(terms, extractor) {
+            lease.supersede(now_ms);
+            lease.owed_ms = 0;
+            return Some((name, lease));
+        }
         let must_wait = (is_cramped && terms.is_opening)
             || (is_spoken_for
                 && (demand.is_flooded || self.handovers() > 0)
@@ -243,7 +267,7 @@ impl Leases {
         if lease.whole || is_cramped {
             extractor.release(lease.tile);
         } else {
-            (lease.stage, lease.lapses_ms) = (Stage::Superseded, now_ms + HANDOVER_MS);
+            lease.supersede(now_ms);
             self.open.insert(name, lease);
         }
         None
@@ -256,6 +280,7 @@ mod tests {
     use regraft_generate::{Family, Recipe, Shape};
     use regraft_rules::Library;
 
+    use super::super::terms::Wants;
     use super::*;
 
     /// A steward whose store takes in nothing, so that no tile ever comes back.
@@ -264,6 +289,7 @@ mod tests {
         extractor: Extractor,
         expected: usize,
         is_flooded: bool,
+        left_ms: u64,
         held: BTreeMap<u64, LeaseName>,
         granted: u64,
         leased_gates: usize,
@@ -285,6 +311,7 @@ mod tests {
                 extractor: Extractor::of_root(library, &circuit, id, 1),
                 expected,
                 is_flooded,
+                left_ms: 0,
                 held: BTreeMap::new(),
                 granted: 0,
                 leased_gates: 0,
@@ -300,7 +327,17 @@ mod tests {
                 ..LeaseAsk::default()
             };
             let demand = self.leases.demand(&ask, self.expected, self.is_flooded, 0);
-            let terms = Terms::new(self.extractor.gate_count(), demand.workers, 0.0, 0);
+            let wants = Wants {
+                opening: false,
+                first_pass: self.extractor.is_on_first_lap(),
+            };
+            let terms = Terms::new(
+                self.extractor.gate_count(),
+                demand.workers,
+                0.0,
+                self.left_ms,
+                wants,
+            );
             if (self.leases).turn_away(&ask, (terms, demand), &self.extractor, 0) {
                 return false;
             }
@@ -323,6 +360,26 @@ mod tests {
         let early = (0..100).filter(|turn| desk.ask(turn % 10)).count();
         assert!(early > 10, "spare room is used");
         assert!((10..40).all(|worker| desk.ask(worker)));
+    }
+
+    #[test]
+    fn a_first_pass_is_on_few_tiles_and_nobody_shares_them_until_they_are_back() {
+        let mut desk = Desk::new(100_000, 200, false);
+        desk.left_ms = 2_000;
+        let served = (0..200).filter(|&worker| desk.ask(worker)).count();
+        assert!((3..=4).contains(&served), "{served}");
+        assert!(!(0..200).any(|worker| desk.ask(worker)));
+        assert_eq!(desk.leased_gates, 100_000);
+        assert_eq!(desk.leases.handovers(), served, "all are recalled");
+
+        let returned = Progress {
+            lease: desk.held[&0],
+            released: true,
+            ..Progress::default()
+        };
+        desk.leases.report(&returned, 0);
+        (desk.leases).settle(&Arrivals::default(), 0, &mut desk.extractor);
+        assert!(desk.ask(100));
     }
 
     #[test]

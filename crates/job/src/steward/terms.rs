@@ -31,6 +31,11 @@ const FIRST_PASS_MS_PER_GATE: f64 = 0.005;
 const OPENING_MS_PER_GATE: f64 = 0.015;
 /// The most of the time left that an opening is granted. Its worker stays longer while it pays.
 const OPENING_SHARE: f64 = 0.5;
+/// The first pass rebuilds ladders and layers of thousands of gates, and one that a seam has cut is
+/// spoilt for good. So it gets tiles as large as this part of the time left allows,
+const FIRST_PASS_SHARE: f64 = 0.02;
+/// or this long, unless that is a part greater than this.
+const BRIEF_FIRST_PASS: (f64, f64) = (500.0, 0.1);
 /// Leases grow with the time that each worker has spent here, as walks do.
 const LEASE_SHARE_OF_SPENT: f64 = 0.05;
 /// A lease may publish one diff for each gate of its tile, and this many more.
@@ -48,6 +53,14 @@ pub(crate) fn race_tries(all_tries: u64) -> u64 {
     all_tries / RACE_PART
 }
 
+/// What a circuit may need larger tiles for than a crowd usually gets.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Wants {
+    pub opening: bool,
+    /// Only while some gates have had none.
+    pub first_pass: bool,
+}
+
 /// The terms of one lease.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Terms {
@@ -59,27 +72,53 @@ pub(crate) struct Terms {
     pub feed_bytes: usize,
     /// Whether the tile must overlap no other, even if that leaves most workers without one.
     pub is_opening: bool,
+    /// Whether the tile is an outsize one of gates that nobody has held, and so needs no room.
+    pub is_first_pass: bool,
 }
 
 impl Terms {
-    /// The terms for a circuit of `gates` that `workers` share and have given `spent_s` in all.
-    /// An opening gets its share of `left_ms`, which is zero if the circuit should have none.
-    pub fn new(gates: usize, workers: usize, spent_s: f64, left_ms: u64) -> Self {
-        let usual = Self::usual(gates, workers, spent_s);
+    /// The terms for a circuit of `gates` that `workers` share, have given `spent_s` in all, and
+    /// may search for `left_ms` more.
+    pub fn new(gates: usize, workers: usize, spent_s: f64, left_ms: u64, wants: Wants) -> Self {
+        let (usual, left_ms) = (Self::usual(gates, workers, spent_s), left_ms as f64);
+        let is_young = spent_s * 1e3 < OPENING_MS_PER_GATE / 2.0 * gates as f64;
+        let opening = usual.opening(gates, left_ms);
+        let first_pass = usual.first_pass(gates, left_ms);
+        (opening.filter(|_| wants.opening && is_young))
+            .or(first_pass.filter(|_| wants.first_pass))
+            .unwrap_or(usual)
+    }
+
+    fn opening(self, gates: usize, left_ms: f64) -> Option<Self> {
         let tile_gates = gates.min(MAX_TILE_GATES);
         let wanted_ms = OPENING_MS_PER_GATE * tile_gates as f64;
-        let lease_ms = wanted_ms.min(OPENING_SHARE * left_ms as f64);
-        let is_young = spent_s * 1e3 < OPENING_MS_PER_GATE / 2.0 * gates as f64;
-        if !is_young || usual.tile_gates >= tile_gates || lease_ms < wanted_ms / 2.0 {
-            return usual;
-        }
-        Self {
+        let lease_ms = wanted_ms.min(OPENING_SHARE * left_ms);
+        let terms = self.enlarged(tile_gates, lease_ms)?;
+        (lease_ms >= wanted_ms / 2.0).then_some(Self {
+            is_opening: true,
+            ..terms
+        })
+    }
+
+    fn first_pass(self, gates: usize, left_ms: f64) -> Option<Self> {
+        let (brief_ms, most_share) = BRIEF_FIRST_PASS;
+        let time_ms = (FIRST_PASS_SHARE * left_ms).max(brief_ms.min(most_share * left_ms));
+        let tile_gates =
+            ((time_ms / FIRST_PASS_MS_PER_GATE) as usize).min(gates.min(MAX_TILE_GATES));
+        Some(Self {
+            is_first_pass: true,
+            ..self.enlarged(tile_gates, FIRST_PASS_MS_PER_GATE * tile_gates as f64)?
+        })
+    }
+
+    /// The same for a tile of `tile_gates`, if that is larger.
+    fn enlarged(self, tile_gates: usize, lease_ms: f64) -> Option<Self> {
+        (tile_gates > self.tile_gates).then_some(Self {
             tile_gates,
             lease_ms: lease_ms as u64,
             credits: (SPARE_CREDITS + tile_gates) as u32,
-            is_opening: true,
-            ..usual
-        }
+            ..self
+        })
     }
 
     fn usual(gates: usize, workers: usize, spent_s: f64) -> Self {
@@ -112,6 +151,7 @@ impl Terms {
             credits: (SPARE_CREDITS + tile_gates) as u32,
             feed_bytes: (FEED_BYTES_PER_S * lease_ms / 1e3 / crowd).min(MAX_FEED_BYTES) as usize,
             is_opening: false,
+            is_first_pass: false,
         }
     }
 }
@@ -123,7 +163,7 @@ mod tests {
     #[test]
     fn a_stewards_load_does_not_grow_with_the_crowd() {
         for workers in [1, 25, 400, 1000] {
-            let terms = Terms::new(2_000_000, workers, 100.0, 90_000);
+            let terms = Terms::new(2_000_000, workers, 100.0, 90_000, Wants::default());
             let per_second = |time_ms| workers as u64 * 1000 / time_ms;
             assert!(per_second(terms.lease_ms) <= 333, "{workers}: {terms:?}");
             assert!(
@@ -139,7 +179,11 @@ mod tests {
 
     #[test]
     fn a_fresh_circuit_opens_whole_if_there_is_time() {
-        let tile = |spent_s, left_ms| Terms::new(200_000, 32, spent_s, left_ms).tile_gates;
+        let wants = Wants {
+            opening: true,
+            first_pass: false,
+        };
+        let tile = |spent_s, left_ms| Terms::new(200_000, 32, spent_s, left_ms, wants).tile_gates;
         assert_eq!(tile(0.0, 60_000), 200_000);
         assert_eq!(tile(0.0, 3_000), 200_000);
         assert!(tile(0.0, 2_000) < 200_000 / 32);
@@ -147,7 +191,24 @@ mod tests {
     }
 
     #[test]
+    fn a_first_pass_gets_the_largest_tiles_that_there_is_time_for() {
+        let wants = Wants {
+            opening: false,
+            first_pass: true,
+        };
+        let tile = |left_ms| Terms::new(200_000, 32, 0.0, left_ms, wants).tile_gates;
+        assert_eq!(
+            [60_000, 10_000, 1_000].map(tile),
+            [200_000, 100_000, 20_000]
+        );
+        assert!(tile(100) < 200_000 / 32);
+    }
+
+    #[test]
     fn a_small_circuit_is_never_cut() {
-        assert_eq!(Terms::new(900, 64, 100.0, 90_000).tile_gates, 900);
+        assert_eq!(
+            Terms::new(900, 64, 100.0, 90_000, Wants::default()).tile_gates,
+            900
+        );
     }
 }
