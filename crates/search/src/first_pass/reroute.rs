@@ -19,7 +19,7 @@ use regraft_circuit::Kind;
 use regraft_diff::graph::{Node, Port};
 use regraft_rules::RuleIx;
 
-use self::values::Values;
+use self::values::{Known, Values};
 use super::PassRules;
 use super::place::place_new;
 use super::rules::GadgetRules;
@@ -31,6 +31,8 @@ use crate::shape::Tokened;
 const MIN_XORS: usize = 5;
 /// The most gates in a column. A longer one is taken in parts.
 const MAX_GATES: usize = 128;
+/// The fewest xors before a seam. Small tables do better in one column.
+const MIN_PART: usize = 16;
 /// How far a column's span reaches beyond its gates, in the mean gap between them.
 const MARGIN_GAPS: u64 = 4;
 
@@ -59,6 +61,8 @@ struct Column {
     xors: Vec<Node>,
     /// When it may read other wires.
     span: Span,
+    /// Whether it has been cut short of another part.
+    goes_on: bool,
 }
 
 /// A column that has been rerouted, or found good as it is.
@@ -66,7 +70,6 @@ struct Column {
 struct Settled {
     /// Of all its parts so far.
     span: Span,
-    /// Whether another part may follow.
     goes_on: bool,
 }
 
@@ -74,16 +77,22 @@ struct Settled {
 pub(super) struct Reroutes {
     /// For each wire, its latest column.
     settled: Vec<Option<Settled>>,
+    /// For each wire, whether its next column has let another go first.
+    has_yielded: Vec<bool>,
+    known: Known,
 }
 
 impl Reroutes {
     pub fn new(tile: &Tokened) -> Self {
+        let wires = tile.graph.wire_count() as usize;
         Self {
-            settled: vec![None; tile.graph.wire_count() as usize],
+            settled: vec![None; wires],
+            has_yielded: vec![false; wires],
+            known: Known::default(),
         }
     }
 
-    /// Reroutes the column that the gate is in, if any. Returns the gates that this has made.
+    /// Reroutes the column that the gate is in, if any. Returns gates to take next, last first.
     pub fn reroute(
         &mut self,
         rules: &PassRules,
@@ -92,20 +101,41 @@ impl Reroutes {
     ) -> Option<Vec<Node>> {
         let (tile, xor) = (&placer.draft.tile, rules.reroute?.xor);
         let column = self.column(rules, tile, node)?;
+        self.has_yielded[column.wire as usize] = true;
+        if let Some(other) = self.column_before(rules, tile, &column) {
+            return Some(vec![node, other]);
+        }
+        self.has_yielded[column.wire as usize] = false;
         let settled = &mut self.settled[column.wire as usize];
         let first_part = settled.take().filter(|earlier| earlier.goes_on);
         let start = first_part.map_or(*column.span.start(), |earlier| *earlier.span.start());
         *settled = Some(Settled {
             span: start..=*column.span.end(),
-            goes_on: column.gates.len() == MAX_GATES,
+            goes_on: column.goes_on,
         });
-        let values = Values::around(rules, xor, tile, &column, &self.settled)?;
+        let values = Values::around(rules, xor, tile, &column, &self.settled, &mut self.known)?;
         placer.meter.tries += values.all.len() as u64 / 2;
         let chosen = decode::shorter_sum(&values, &mut placer.meter.tries)?;
         let flow = proof::Flow::new(&values, &chosen);
         let gates = flow.gates(tile, &column);
         let prove = |circuit: &_| flow.prove(rules, circuit, &gates);
         place_new(&gates, prove, placer)
+    }
+
+    /// An xor of another column that reads some wire just before this one does. Columns go in that
+    /// order, so that a proof has only the xors of settled ones to pass.
+    fn column_before(&self, rules: &PassRules, tile: &Tokened, column: &Column) -> Option<Node> {
+        let before = |&xor: &Node| tile.beside(Port::new(xor, 0), false);
+        let others = column
+            .xors
+            .iter()
+            .filter_map(before)
+            .filter(|port| port.side() == 0);
+        others.map(Port::node).find(|&other| {
+            let wire = tile.graph.wires(other).get(1);
+            wire.is_some_and(|&wire| !self.has_yielded[wire as usize])
+                && self.column(rules, tile, other).is_some()
+        })
     }
 
     /// The column of the xor at `node`, unless it is short or the wire has been settled that far.
@@ -128,7 +158,25 @@ impl Reroutes {
             std::iter::once(first).chain(later).take(MAX_GATES)
         };
         ports().map(Port::node).filter(is_xor).nth(MIN_XORS - 1)?;
-        let (last, gates): (_, Vec<Node>) = (ports().last()?, ports().map(Port::node).collect());
+        let mut gates: Vec<Node> = ports().map(Port::node).collect();
+        let mut xors: Vec<Node> = gates.iter().copied().filter(is_xor).collect();
+        // Where one table ends and the next begins, so do the columns beside this one.
+        let source = |run: &[Node]| {
+            let first = graph.wires(run[0])[0];
+            (run.iter().all(|&xor| graph.wires(xor)[0] == first)).then_some(first)
+        };
+        let is_seam = |both: &[Node]| {
+            let (early, late) = both.split_at(MIN_XORS);
+            source(early)
+                .zip(source(late))
+                .is_some_and(|(early, late)| early != late)
+        };
+        let mut seams = MIN_PART..=xors.len() - MIN_XORS;
+        if let Some(at) = seams.find(|&at| is_seam(&xors[at - MIN_XORS..at + MIN_XORS])) {
+            gates.truncate(gates.iter().position(|&gate| gate == xors[at])?);
+            xors.truncate(at);
+        }
+        let last = ports().nth(gates.len() - 1)?;
         let margin = (time(last) - time(first)) / gates.len() as u64 * MARGIN_GAPS;
         let from = tile.beside(first, false).map_or(0, |port| time(port) + 1);
         let to = tile
@@ -136,7 +184,8 @@ impl Reroutes {
             .map_or(u64::MAX, |port| time(port) - 1);
         Some(Column {
             wire,
-            xors: gates.iter().copied().filter(is_xor).collect(),
+            goes_on: tile.beside(last, true).is_some_and(|next| belongs(&next)),
+            xors,
             gates,
             span: from.max(earliest).max(time(first).saturating_sub(margin))
                 ..=to.min(time(last).saturating_add(margin)),

@@ -14,7 +14,7 @@ const MOST_FOR_A_SOURCE: f32 = 0.22;
 const LEAD_COST: f32 = 0.29;
 const DECAY: f32 = 0.91;
 /// What a total costs while many sources are left, and when none is.
-const TOTAL_COSTS: [f32; 2] = [0.24, 0.77];
+const TOTAL_COSTS: [f32; 2] = [0.3, 0.77];
 /// With this many sources left it costs the mean of the two.
 const FEW_SOURCES: f32 = 10.0;
 

@@ -2,7 +2,6 @@
 
 use regraft_circuit::Kind;
 use regraft_diff::graph::{Node, Port};
-use rustc_hash::FxHashMap;
 
 use super::{Column, Settled};
 use crate::first_pass::PassRules;
@@ -50,6 +49,26 @@ pub(super) struct Values {
     pub terms: Vec<(Node, ValueIx)>,
 }
 
+/// The value that comes in at each port of an xor. One table serves search after search.
+#[derive(Default)]
+pub(super) struct Known {
+    /// Counted through the values of all searches, from one.
+    numbers: Vec<[u32; 2]>,
+    /// The values of earlier searches.
+    stale: u32,
+}
+
+impl Known {
+    fn get(&self, port: Port) -> Option<ValueIx> {
+        let number = self.numbers[port.node().index()][port.side()];
+        Some(number.checked_sub(self.stale + 1)? as usize)
+    }
+
+    fn set(&mut self, port: Port, value: ValueIx) {
+        self.numbers[port.node().index()][port.side()] = self.stale + 1 + value as u32;
+    }
+}
+
 /// The search for values, which spreads from xor to xor.
 struct Flood<'a> {
     rules: &'a PassRules,
@@ -58,8 +77,7 @@ struct Flood<'a> {
     column: &'a Column,
     settled: &'a [Option<Settled>],
     values: Values,
-    /// The value that comes in at each port of an xor.
-    known: FxHashMap<Port, ValueIx>,
+    known: &'a mut Known,
     /// Xors that change a known value, or add one to a settled column.
     unfollowed: Vec<Node>,
 }
@@ -73,7 +91,9 @@ impl Values {
         tile: &Tokened,
         column: &Column,
         settled: &[Option<Settled>],
+        known: &mut Known,
     ) -> Option<Self> {
+        known.numbers.resize(tile.graph.capacity(), [0; 2]);
         let mut flood = Flood {
             rules,
             xor,
@@ -81,7 +101,7 @@ impl Values {
             column,
             settled,
             values: Values::default(),
-            known: FxHashMap::default(),
+            known,
             unfollowed: Vec::new(),
         };
         for &node in &column.xors {
@@ -94,6 +114,7 @@ impl Values {
             followed += 1;
         }
         let mut values = flood.values;
+        known.stale += values.all.len() as u32;
         (values.changes).sort_unstable_by_key(|change| tile.graph.label(change.node));
         for (at, change) in values.changes.iter().enumerate() {
             values.all[change.before].change = Some(at);
@@ -148,9 +169,9 @@ impl Flood<'_> {
 
     /// The value that comes into an xor at `port`.
     fn value_into(&mut self, port: Port) -> ValueIx {
-        self.known.get(&port).copied().unwrap_or_else(|| {
+        self.known.get(port).unwrap_or_else(|| {
             let earlier = self.tile.along(port, false).take(REACH);
-            let is_new = |at: &Port| self.keeps(at) && !self.known.contains_key(at);
+            let is_new = |at: &Port| self.keeps(at) && self.known.get(*at).is_none();
             let first = earlier.take_while(is_new).last().unwrap_or(port);
             self.new_value(Some(first))
         })
@@ -160,7 +181,7 @@ impl Flood<'_> {
     fn value_out_of(&mut self, port: Port) -> ValueIx {
         let mut later = self.tile.along(port, true).take(REACH);
         let next = later.find(|at| self.is_xor(*at) || !self.keeps(at));
-        let known = next.and_then(|at| self.known.get(&at).copied());
+        let known = next.and_then(|at| self.known.get(at));
         known.unwrap_or_else(|| self.new_value(self.tile.beside(port, true)))
     }
 
@@ -170,12 +191,12 @@ impl Flood<'_> {
         let mut end = self.column.span.end().saturating_add(1);
         let ports = std::iter::successors(first, |&port| tile.beside(port, true));
         for port in ports.take(2 * REACH + 1) {
-            if !self.is_in_span(&port) || self.known.contains_key(&port) {
+            if !self.is_in_span(&port) || self.known.get(port).is_some() {
                 break;
             }
             let (node, keeps) = (port.node(), self.keeps(&port));
             if self.is_xor(port) {
-                self.known.insert(port, value);
+                self.known.set(port, value);
                 let is_other = tile.graph.wires(node)[1] != self.column.wire;
                 if is_other && self.is_settled(node).unwrap_or(!keeps) {
                     self.unfollowed.push(node);
