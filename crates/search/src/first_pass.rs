@@ -25,6 +25,7 @@ mod reroute;
 mod rules;
 mod runs;
 mod sets;
+mod shallow;
 mod share;
 mod spell;
 mod stack;
@@ -184,8 +185,14 @@ impl FirstPass {
             stage => {
                 let is_first = matches!(stage, Stage::Carry);
                 let is_respelt = place::shorten(rules, node, placer)
-                    || is_first && place::straighten(rules, node, placer);
-                if !is_respelt {
+                    || is_first
+                        && (place::straighten(rules, node, placer)
+                            || place::deepen(rules, node, placer));
+                // Xors wait for the parities, or they would cancel the ends of Toffolis.
+                let waits = is_first
+                    && rules.pair.is_some()
+                    && placer.draft.tile.graph.wires(node).len() == 2;
+                if !is_respelt && !waits {
                     place::carry(rules, node, placer);
                 }
             }

@@ -98,6 +98,7 @@ struct Order {
     distance: Reverse<u32>,
     is_kept: bool,
     is_shared_back: bool,
+    is_shared_on: bool,
     starts_with_hinge: bool,
     /// The hinge that it ends with.
     hinge: Option<Key>,
@@ -265,7 +266,8 @@ impl Pairs {
             let later = &self.sites[later];
             Some(later.ranks[later.role_of(last)?])
         });
-        let shared = 4 * u32::from(is_shared_back) + 3 * u32::from(self.is_shared_on(at, last));
+        let is_shared_on = self.is_shared_on(at, last);
+        let shared = 4 * u32::from(is_shared_back) + 3 * u32::from(is_shared_on);
         Order {
             gain: shared + at_start.max(at_end),
             distance: Reverse(
@@ -273,6 +275,7 @@ impl Pairs {
             ),
             is_kept,
             is_shared_back,
+            is_shared_on,
             starts_with_hinge: at_start > 0 && at_start >= at_end,
             hinge: end.filter(|_| at_end > at_start),
         }
@@ -303,6 +306,7 @@ impl Pairs {
         self.sites[at].spelling = Spelling {
             is_negated,
             is_reversed: !order.is_kept,
+            is_shared_on: order.is_shared_on,
             turns_last: (order.gain > 0).then_some(order.starts_with_hinge),
         };
     }

@@ -94,6 +94,15 @@ pub(super) fn straighten(rules: &PassRules, node: Node, placer: &mut Placer<'_, 
         .is_some_and(|gates| !place(rules, &gates, prove, placer).is_empty())
 }
 
+/// Respells the shallow Toffoli that the gate opens, and returns whether there was one.
+pub(super) fn deepen(rules: &PassRules, node: Node, placer: &mut Placer<'_, '_>) -> bool {
+    rules.shallow.iter().any(|shallow| {
+        let prove = |_: &Circuit| Some(shallow.steps.clone());
+        (shallow.at(&placer.draft.tile, node))
+            .is_some_and(|gates| !place(rules, &gates, prove, placer).is_empty())
+    })
+}
+
 /// Carries the gate back, and returns whether it met one to merge with.
 pub(super) fn carry(rules: &PassRules, node: Node, placer: &mut Placer<'_, '_>) -> bool {
     let route = carry::route(rules, &placer.draft.tile, node, placer.draft.is_thorough);

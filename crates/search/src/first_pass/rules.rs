@@ -13,6 +13,7 @@ use super::network::NetworkRules;
 use super::pair::PairRules;
 use super::pieces::Reader;
 use super::reroute::RerouteRules;
+use super::shallow::Shallow;
 use super::spell::SpellRules;
 use super::stack::StackRules;
 use super::words::WordRules;
@@ -44,6 +45,7 @@ pub(crate) struct PassRules {
     pub(super) network: Option<NetworkRules>,
     pub(super) tuck: Option<TuckRules>,
     pub(super) spell: Option<SpellRules>,
+    pub(super) shallow: Vec<Shallow>,
     pub(super) words: Option<WordRules>,
     pub(super) align: Option<AlignRules>,
     pub(super) unswap: Option<SwapRules>,
@@ -114,6 +116,7 @@ impl PassRules {
             network: gadgets.and_then(|kinds| NetworkRules::find(&forms, kinds)),
             tuck: gadgets.and_then(|kinds| TuckRules::find(&forms, kinds)),
             spell: gadgets.and_then(|kinds| SpellRules::find(&forms, kinds)),
+            shallow: gadgets.map_or_else(Vec::new, |kinds| Shallow::find(&forms, kinds)),
             words: WordRules::find(library, &forms),
             align: gadgets.and_then(|kinds| AlignRules::find(library, &forms, kinds)),
             unswap: SwapRules::find(library, &forms),

@@ -159,3 +159,30 @@ fn pairs_keep_a_coupling_and_stop_at_a_fence() {
     let fenced = [toffoli(0, 1, 2), fences.collect(), toffoli(0, 1, 2)].concat();
     assert_eq!(passed(fenced).1, 12);
 }
+
+/// A Toffoli with seven xors, whose rotations are only three deep.
+fn shallow_toffoli([a, b, c]: [u32; 3]) -> Vec<Gate> {
+    let (plus, minus) = (EIGHTH, EIGHTH.wrapping_neg());
+    let mut gates = vec![h(c), rz(plus, a), rz(plus, b), rz(plus, c)];
+    gates.extend([cx(b, a), cx(c, b), cx(a, c), rz(minus, b), cx(a, b)]);
+    gates.extend([rz(minus, a), rz(minus, b), rz(plus, c)]);
+    gates.extend([cx(c, b), cx(a, c), cx(b, a), h(c)]);
+    gates
+}
+
+#[test]
+fn shallow_toffolis_are_paired_forwards_and_backwards() {
+    for seed in 0..16 {
+        let spelt = |at: u32| {
+            let mut gates = shallow_toffoli([0, 1, 2].map(|wire| wire + 2 * (at % 2)));
+            if seed >> at & 1 == 1 {
+                gates.reverse();
+            }
+            gates
+        };
+        let (judge, xors) =
+            passed([spelt(0), spelt(1), vec![cx(4, 5)], spelt(3), spelt(2)].concat());
+        assert_eq!(xors, 4 * 3 + 1, "seed {seed}");
+        judge.assert_equal_to_input();
+    }
+}

@@ -7,7 +7,7 @@ use crate::derivation::Derivation;
 use crate::first_pass::PassRules;
 use crate::first_pass::lanes::{Atom, Lanes, Name};
 use crate::first_pass::rules::{GadgetRules, QUARTER};
-use crate::first_pass::toffoli::Toffoli;
+use crate::first_pass::toffoli::{Toffoli, past_turns};
 use crate::forms::{Forms, one, two};
 use crate::shape::Tokened;
 
@@ -19,6 +19,8 @@ pub(super) struct Spelling {
     pub is_reversed: bool,
     /// Whether the rotations beside its square go after it or before it, if that matters.
     pub turns_last: Option<bool>,
+    /// Whether its last xor is to cancel with a later one, so the pair must not change that control.
+    pub is_shared_on: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -107,7 +109,8 @@ pub(super) fn derive<'a>(
     };
     let is_misplaced =
         (spelling.turns_last).is_some_and(|last| turns(usize::from(!last)).next().is_some());
-    (spelling.is_negated || spelling.is_reversed || is_misplaced).then_some(())?;
+    let is_blocked = spelling.is_shared_on && toffoli.is_mirrored;
+    (spelling.is_negated || spelling.is_reversed || is_misplaced || is_blocked).then_some(())?;
     toffoli
         .gates
         .iter()
@@ -125,7 +128,10 @@ pub(super) fn derive<'a>(
     }
     let [mut before, mut after] = [0, 1].map(|end| proof.merged(turns(end), end == 1));
     let turns_last = spelling.turns_last == Some(true);
-    if spelling.is_negated || !turns_last {
+    // With a rotation on each side, the later may be that of the next square, which needs it.
+    let next = past_turns(kinds, tile, toffoli.ends[2][1], true);
+    let is_followed = next.is_some_and(|port| tile.token(port.node()).kind() == kinds.xor);
+    if (spelling.is_negated || !turns_last) && !(is_followed && before.is_some()) {
         before = proof.pass(after.take(), before, false);
     }
     if spelling.is_negated {
@@ -133,6 +139,9 @@ pub(super) fn derive<'a>(
     }
     if turns_last {
         proof.pass(before, after, true);
+    }
+    if spelling.is_shared_on {
+        proof.pivot_on(0);
     }
     Some(proof.lanes.steps)
 }
@@ -180,6 +189,12 @@ impl<'a> Proof<'a> {
         self.lanes.apply(self.moves.reverse, q1, &self.square);
         self.controls.reverse();
         self.pivot = 1 - self.pivot;
+    }
+
+    fn pivot_on(&mut self, wire: usize) {
+        if std::mem::replace(&mut self.pivot, wire) != wire {
+            self.lanes.mirror(self.pair);
+        }
     }
 
     /// Merges neighbouring rotations, which are listed `forwards` in time or backwards.
@@ -235,9 +250,7 @@ impl<'a> Proof<'a> {
     fn negate(&mut self, on_third: Name, is_negated: bool) -> Option<()> {
         let singles = [self.turn_on(0)?, self.turn_on(1)?, on_third];
         let ([q1, d, p1, f, q2, g, p2], [open, e, _]) = (self.square, self.pair);
-        if self.pivot == 0 {
-            self.lanes.mirror(self.pair);
-        }
+        self.pivot_on(1);
         let crossings = [
             [Atom::Control(p2), Atom::Gadget(self.pair)],
             [q2, open].map(Atom::Control),
