@@ -82,7 +82,8 @@ impl Toffoli {
             [node, third].map(control),
             [node, fourth].map(target),
         ];
-        [true, false].into_iter().find_map(|forwards| {
+        // A free pair before the square is its own, but one after it may be the next Toffoli's.
+        [false, true].into_iter().find_map(|forwards| {
             let way = usize::from(forwards);
             let on_p = past_turns(kinds, tile, square[0][way], forwards)?;
             let near = Some(on_p.node()).filter(|near| is_xor(*near) && is_free(near))?;

@@ -127,7 +127,7 @@ fn the_first_pass_carries_gates_until_they_cancel() {
         cx(0, 1),
     ];
     let mut judge = Judge::new(circuit(nest.into_iter().chain([cx(0, 2), h(0)])));
-    judge.lease(&mut Searcher::new(memory(), 6), tries(1));
+    judge.first_pass_alone();
     assert_eq!(judge.cost(), Cost::new(1, 1));
     judge.assert_equal_to_input();
 }
