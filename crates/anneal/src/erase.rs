@@ -338,7 +338,7 @@ fn copy(spare: &mut Vec<Lane>, lane: &Lane) -> Lane {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use regraft_circuit::read_qasm;
     use regraft_rules::{RuleIx, sample};
 
@@ -356,9 +356,14 @@ mod tests {
         x 0; x 0 -> nothing
         h 0; h 0 -> nothing";
 
-    /// The moves that stand, given each as a rule and the gates that it matches.
-    fn standing(body: &str, moves: &[(u32, &[u32])]) -> Vec<u32> {
-        let matcher = Matcher::new(sample::library(LIBRARY));
+    /// The moves that stand after `then`, given each as a rule and the gates that it matches.
+    pub(crate) fn standing_after(
+        library: &str,
+        body: &str,
+        moves: &[(u32, &[u32])],
+        then: impl FnOnce(&mut History, &Matcher),
+    ) -> Vec<u32> {
+        let matcher = Matcher::new(sample::library(library));
         let text = format!("OPENQASM 2.0; include \"qelib1.inc\"; qreg q[3]; {body}");
         let circuit = read_qasm(text.as_bytes(), matcher.library.gate_set())
             .unwrap()
@@ -367,7 +372,13 @@ mod tests {
         for &(rule, matched) in moves {
             log.begin(RuleIx(rule), matched.iter().copied());
         }
-        erase_loops(&matcher, &circuit, log.entries(&matcher.library)).standing()
+        let mut history = erase_loops(&matcher, &circuit, log.entries(&matcher.library));
+        then(&mut history, &matcher);
+        history.standing()
+    }
+
+    fn standing(body: &str, moves: &[(u32, &[u32])]) -> Vec<u32> {
+        standing_after(LIBRARY, body, moves, |_, _| {})
     }
 
     #[test]

@@ -47,3 +47,51 @@ pub(crate) fn prune(history: &mut History, colours: &Colours, budget: u64) -> u6
     drop_losers(&mut film);
     film.work
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::erase::tests::standing_after;
+
+    const LIBRARY: &str = "\
+        rz(a) 0 -> rz(a-pi/2) 0; rz(pi/2) 0
+        x 0; x 0 -> nothing
+        cx 0 1; cx 0 1 -> nothing
+        cx 0 1; rz(a) 1; cx 0 1 -> cx 1 0; rz(a) 0; cx 1 0
+        rz(a) 0; rz(b) 0 -> rz(a+b) 0";
+
+    fn standing(body: &str, moves: &[(u32, &[u32])], budget: u64) -> Vec<u32> {
+        standing_after(LIBRARY, body, moves, |history, matcher| {
+            prune(history, &matcher.colours, budget);
+        })
+    }
+
+    #[test]
+    fn drift_beside_the_gain_goes_if_there_is_time() {
+        let body = "cx q[0],q[1]; t q[1]; cx q[0],q[1]; cx q[1],q[2]; cx q[1],q[2];";
+        let moves: [(u32, &[u32]); 2] = [(3, &[0, 1, 2]), (2, &[3, 4])];
+        assert_eq!(standing(body, &moves, 1000), [1]);
+        assert_eq!(standing(body, &moves, 0), [0, 1]);
+    }
+
+    #[test]
+    fn a_move_takes_the_old_gate_where_drift_had_made_one_like_it() {
+        // The first rotation is split, and its parts are merged into the second one by one.
+        let moves: [(u32, &[u32]); 3] = [(0, &[0]), (4, &[3, 1]), (4, &[2, 4])];
+        assert_eq!(standing("t q[0]; t q[0];", &moves, 1000), [1]);
+    }
+
+    #[test]
+    fn a_move_that_only_clears_the_way_stays() {
+        let blocked = "cx q[0],q[1]; x q[0]; x q[0]; cx q[0],q[1];";
+        let dear = |history: &mut History, matcher: &crate::Matcher| {
+            let mut film =
+                Film::new(history, &matcher.colours, |gain| 9 * gain.two_qubit, 1000).unwrap();
+            assert!(film.worth(0) < 0 && !film.try_without(&[0], 2));
+        };
+        assert_eq!(
+            standing_after(LIBRARY, blocked, &[(1, &[1, 2]), (2, &[0, 3])], dear),
+            [0, 1]
+        );
+    }
+}
