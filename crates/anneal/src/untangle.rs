@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 
 use crate::colour::Colours;
 use crate::history::History;
-use crate::lane::{Lane, Stop};
+use crate::lane::{Lane, Stop, time_order};
 use crate::spell::swap;
 use crate::trim::gates_after;
 
@@ -15,7 +15,8 @@ use crate::trim::gates_after;
 struct Sweep<'a, 'h> {
     history: &'a mut History<'h>,
     colours: &'a Colours,
-    /// Here gates are numbered densely, and keep their number when swapped.
+    /// Here gates are numbered by rank, in an order of time that only commuting gates depart from.
+    /// They keep their number when swapped.
     lanes: Vec<Lane>,
     /// For each gate, its number in the history.
     numbers: Vec<u32>,
@@ -29,21 +30,16 @@ pub(crate) fn untangle(
     colours: &Colours,
     mut steps: Vec<u32>,
 ) -> Option<Vec<u32>> {
-    let (mut numbers, mut dense) = (Vec::new(), FxHashMap::default());
-    let mut lanes = Vec::new();
-    for (wire, gates) in (0..).zip(gates_after(history, &steps)) {
-        let stops = gates
-            .into_iter()
-            .filter_map(|gate| Stop::of(history, colours, gate, wire));
-        let renumber = |stop: Stop| {
-            let gate = *dense.entry(stop.gate).or_insert_with(|| {
-                numbers.push(stop.gate);
-                numbers.len() as u32 - 1
-            });
-            Stop { gate, ..stop }
-        };
-        lanes.push(stops.map(renumber).collect());
-    }
+    let lane = |(wire, gates): (u16, Vec<u32>)| -> Lane {
+        let stop = |gate| Stop::of(history, colours, gate, wire);
+        gates.into_iter().filter_map(stop).collect()
+    };
+    let mut lanes: Vec<Lane> = (0..).zip(gates_after(history, &steps)).map(lane).collect();
+    let (mut numbers, mut seen) = (Vec::new(), vec![0; history.gates.len()]);
+    let stops = lanes.iter().map(Vec::as_slice);
+    time_order(history, stops, &mut seen, |gate| numbers.push(gate)).then_some(())?;
+    let ranks: FxHashMap<u32, u32> = numbers.iter().copied().zip(0..).collect();
+    (lanes.iter_mut().flatten()).for_each(|stop| stop.gate = ranks[&stop.gate]);
     let first_swap = history.records.len() as u32;
     let mut sweep = Sweep {
         taken: vec![0; lanes.len()],
@@ -52,9 +48,8 @@ pub(crate) fn untangle(
         lanes,
         numbers,
     };
-    let ranks = sweep.ranks()?;
     for wire in 0..sweep.lanes.len() {
-        sweep.empty(wire, &ranks);
+        sweep.empty(wire);
     }
     steps.extend(first_swap..history.records.len() as u32);
     Some(steps)
@@ -69,41 +64,8 @@ impl Sweep<'_, '_> {
             .map(|&wire| usize::from(wire))
     }
 
-    /// A place in time for each gate, such that only commuting gates are out of order.
-    fn ranks(&self) -> Option<Vec<usize>> {
-        let mut runs: Vec<_> = self
-            .lanes
-            .iter()
-            .map(|lane| lane.chunk_by(|a, b| a.colour.mixes_with(b.colour)))
-            .collect();
-        let mut missing: Vec<usize> = (0..self.numbers.len() as u32)
-            .map(|gate| self.wires(gate).count())
-            .collect();
-        let mut left_in_run = vec![0; runs.len()];
-        let mut ranks = vec![0; missing.len()];
-        let (mut ready, mut cleared): (Vec<u32>, Vec<usize>) =
-            (Vec::new(), (0..runs.len()).collect());
-        for rank in 0..ranks.len() {
-            for wire in cleared.drain(..) {
-                let run = runs[wire].next().unwrap_or_default();
-                left_in_run[wire] = run.len();
-                for stop in run.iter().rev() {
-                    missing[stop.gate as usize] -= 1;
-                    ready.extend(Some(stop.gate).filter(|&gate| missing[gate as usize] == 0));
-                }
-            }
-            let gate = ready.pop()?;
-            ranks[gate as usize] = rank;
-            for wire in self.wires(gate) {
-                left_in_run[wire] -= 1;
-                cleared.extend(Some(wire).filter(|&wire| left_in_run[wire] == 0));
-            }
-        }
-        Some(ranks)
-    }
-
     /// Takes every gate off one lane. The first gate of each lane on the path waits on the next.
-    fn empty(&mut self, start: usize, ranks: &[usize]) {
+    fn empty(&mut self, start: usize) {
         let mut path = Vec::new();
         while self.taken[start] < self.lanes[start].len() {
             let wire = path.pop().unwrap_or(start);
@@ -117,7 +79,7 @@ impl Sweep<'_, '_> {
             path.push(wire);
             match path.iter().position(|&wire| wire == other) {
                 Some(first) => {
-                    self.loosen(&path[first..], ranks);
+                    self.loosen(&path[first..]);
                     path.truncate(first + 1);
                 }
                 None => path.push(other),
@@ -131,12 +93,12 @@ impl Sweep<'_, '_> {
 
     /// Ranks cannot rise all the way round a cycle: swaps two neighbours on it where they fall.
     /// Of those it takes the latest made, so that the swap joins the steps that closed the cycle.
-    fn loosen(&mut self, cycle: &[usize], ranks: &[usize]) {
+    fn loosen(&mut self, cycle: &[usize]) {
         let mut falls = Vec::new();
         for (&waiting, &wire) in cycle.iter().zip(cycle.iter().cycle().skip(1)) {
             let (lane, gate) = (&self.lanes[wire], self.front(waiting));
             let ahead = (self.taken[wire]..).take_while(|&at| lane[at].gate != gate);
-            let rank = |at: usize| ranks[lane[at].gate as usize];
+            let rank = |at: usize| lane[at].gate;
             falls.extend(
                 ahead
                     .filter(|&at| rank(at) > rank(at + 1))
