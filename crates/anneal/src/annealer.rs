@@ -48,6 +48,8 @@ pub struct Tuning {
     /// A walk cools early enough to end within this many moves. That bounds its memory, the time that
     /// its proof takes, and the proof's length.
     pub moves: usize,
+    /// The most moves that are proved for a gain of nothing but gates without a cost.
+    pub idle_moves: usize,
 }
 
 impl Default for Tuning {
@@ -57,6 +59,7 @@ impl Default for Tuning {
             cold: 0.19,
             // Several walks gain as much as a longer one.
             moves: 1 << 18,
+            idle_moves: usize::MAX,
         }
     }
 }
@@ -203,6 +206,9 @@ impl Annealer {
 
     /// The way to the best circuit or, if that cannot be proved, to one met much earlier.
     fn wins(&mut self, task: Task) -> Vec<Win> {
+        if self.best.two_qubit == 0 {
+            self.marks.retain(|&moves| moves <= self.tuning.idle_moves);
+        }
         while let Some(&moves) = self.marks.last().filter(|&&moves| moves > 0) {
             let (matcher, log, budget) = (&self.matcher, &self.log, &mut self.pruning);
             if let Some(wins) = prove(matcher, task.window, log, moves, task.drift, budget) {

@@ -27,6 +27,8 @@ const STEPS_A_FREE_GATE: i64 = 50;
 /// Longer ones have most of the steps and little of the gain.
 const BRIEF_TILE_GATES: i64 = 500;
 const BRIEF_MOVES: usize = 1 << 13;
+/// There, the moves beyond which a win of gates without a cost is not worth the time to prove it.
+const BRIEF_IDLE_MOVES: usize = 800;
 
 /// A win, and the gates of the tile that it consumes.
 pub(super) struct Found {
@@ -108,12 +110,17 @@ impl Run<'_, '_> {
         tries: u64,
         plan: Plan,
     ) -> Vec<Win> {
+        let breaks_ties = self.breaks_ties();
         let annealer = &mut self.searcher.annealer;
         let (usual, before) = (annealer.tuning, annealer.tries());
         annealer.tuning.hot *= plan.heat();
         annealer.tuning.cold *= plan.heat();
         if self.tile.draft.cost.gates >= BRIEF_TILE_GATES {
             annealer.tuning.moves = BRIEF_MOVES;
+            annealer.tuning.idle_moves = BRIEF_IDLE_MOVES;
+        }
+        if !breaks_ties {
+            annealer.tuning.idle_moves = 0;
         }
         let tries = tries.min(self.meter.longest_walk());
         let wins = annealer.walk(circuit, pairs, tries, &|| self.meter.is_late());
@@ -195,11 +202,16 @@ impl Run<'_, '_> {
         made.unwrap_or_default()
     }
 
-    /// Places a win that removes only gates without a cost. Early on that would scramble a
-    /// repetitive circuit, and it is never worth a long proof.
+    /// Whether it is time for wins that remove only gates without a cost. Early on they would
+    /// scramble a repetitive circuit.
+    fn breaks_ties(&self) -> bool {
+        self.tile.effort.age() > TIE_BREAK_AGE || self.tile.draft.cost.two_qubit == 0
+    }
+
+    /// Places such a win, unless its proof is long.
     fn break_tie(&mut self, found: &Found) {
+        let is_timely = self.breaks_ties();
         let draft = &mut self.tile.draft;
-        let is_timely = self.tile.effort.age() > TIE_BREAK_AGE || draft.cost.two_qubit == 0;
         let steps = found.rewrite.steps().len();
         if is_timely && steps as i64 <= STEPS_A_FREE_GATE * found.gain.gates {
             self.tile.effort.account(0, steps, draft.cost.gates);
