@@ -58,10 +58,10 @@ const TRIAL_WORTH: f32 = 0.93;
 const PLAN_WORTH: f32 = 0.87;
 
 const TRIAL_WIDTH: usize = 4;
-/// The beam of the plan itself is as wide as this many positions allow. Four times the width saves
+/// The beam of the plan itself is about as wide as so many tries allow. Four times the width saves
 /// about 3% of the links.
-const PLAN_POSITIONS: usize = 400_000;
-const PLAN_WIDTHS: [usize; 2] = [32, 256];
+const PLAN_TRIES: usize = 1_200_000;
+const PLAN_WIDTHS: [usize; 2] = [16, 256];
 
 /// After this many failures in a row, so many gates are passed over for each try of a failed plan.
 /// After each one fewer, half as many are.
@@ -185,7 +185,8 @@ impl Networks {
         } else if !is_promising(&best, TRIAL_WORTH) {
             return self.pass_over(&best);
         }
-        let width = (PLAN_POSITIONS / best.links().max(1)).clamp(PLAN_WIDTHS[0], PLAN_WIDTHS[1]);
+        let width = TRIAL_WIDTH * PLAN_TRIES * LOOKS_A_TRY / best.looks.max(1);
+        let width = width.clamp(PLAN_WIDTHS[0], PLAN_WIDTHS[1]);
         Some(Task::Planning(best.again(width)))
     }
 

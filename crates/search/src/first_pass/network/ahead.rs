@@ -4,7 +4,7 @@
 //! commute with has been made. Each link shortens one of the shortest that could be made next.
 
 use super::beam::{Position, links_between};
-use super::pauli::{Column, Link, MAX_WIRES, Product, ones};
+use super::pauli::{Column, Ends, Link, MAX_WIRES, Product, ones};
 
 /// How many rotations are in view, from the first that has not been made.
 const VIEW: usize = 64;
@@ -68,8 +68,7 @@ impl Agenda {
 pub(super) struct Ahead {
     /// The axes of the rotations in view.
     axes: Vec<Column>,
-    /// See [`Program::ends`](super::program::Program::ends).
-    pub ends: Vec<Column>,
+    pub ends: Ends,
     /// The number of the rotation in the first row, and of the first that is not in view.
     first: usize,
     unseen: usize,
@@ -83,9 +82,9 @@ pub(super) struct Ahead {
 
 impl Ahead {
     /// Reports the rotations that need no link.
-    pub fn new(ends: Vec<Column>, agenda: &Agenda, made: impl FnMut(usize)) -> Self {
+    pub fn new(ends: Ends, agenda: &Agenda, made: impl FnMut(usize)) -> Self {
         let mut start = Self {
-            axes: vec![Column::default(); ends.len()],
+            axes: vec![Column::default(); ends.wires()],
             ends,
             first: 0,
             unseen: 0,
@@ -109,7 +108,7 @@ impl Ahead {
         ones(longer).for_each(|row| self.lengths[row] += 1);
         ones(shorter).for_each(|row| self.lengths[row] -= 1);
         link.pass(&mut self.axes);
-        link.pass(&mut self.ends);
+        self.ends.pass(link);
         self.settle(agenda, made);
     }
 
@@ -132,7 +131,13 @@ impl Ahead {
         let worth = self
             .weights(agenda)
             .map(|(row, weight)| weight * agenda.by_length[usize::from(self.lengths[row])]);
-        let factors: u32 = self.ends.iter().map(|end| end.support().count_ones()).sum();
+        let factors: u32 = self
+            .ends
+            .0
+            .iter()
+            .flatten()
+            .map(|end| end.support().count_ones())
+            .sum();
         self.score = self.made() as f32 + (worth.sum::<f32>() - agenda.spread * factors as f32);
     }
 
@@ -150,10 +155,28 @@ impl Ahead {
         self.unseen = agenda.rotations.len().min(self.first + VIEW);
         for number in seen..self.unseen {
             let row = number - self.first;
-            self.lengths[row] = write(&mut self.axes, row, agenda.rotations[number], &self.ends);
+            self.lengths[row] = 0;
+            for (wire, column) in self.axes.iter_mut().enumerate() {
+                let factor = self.ends.factor(agenda.rotations[number], wire);
+                (column.x, column.z) = (column.x | factor.x << row, column.z | factor.z << row);
+                self.lengths[row] += factor.support() as u8;
+            }
             self.open |= 1 << row;
         }
         self.unseen > seen
+    }
+
+    /// What a link costs by the factors that it adds to the ends.
+    #[inline]
+    fn price(&self, agenda: &Agenda, link: Link) -> f32 {
+        let added = |columns: &Vec<Column>| {
+            let [more, fewer] = changes(columns, link).map(u64::count_ones);
+            more as f32 - fewer as f32
+        };
+        match agenda.spread {
+            0.0 => 0.0,
+            spread => spread * self.ends.0.iter().map(added).sum::<f32>(),
+        }
     }
 
     /// How much each open row counts.
@@ -170,19 +193,6 @@ impl Ahead {
             )
         })
     }
-}
-
-/// Writes a product into a row, as it is where the ends are `ends`. Returns its length.
-fn write(columns: &mut [Column], row: usize, Product(parts): Product, ends: &[Column]) -> u8 {
-    let with = |bits: u64, rows: u64| {
-        bits & !(1 << row) | u64::from((rows & parts).count_ones() & 1) << row
-    };
-    let mut length = 0;
-    for (column, end) in columns.iter_mut().zip(ends) {
-        (column.x, column.z) = (with(column.x, end.x), with(column.z, end.z));
-        length += (column.support() >> row & 1) as u8;
-    }
-    length
 }
 
 /// The rows that a link makes longer, and those that it makes shorter.
@@ -220,17 +230,14 @@ impl Position for Ahead {
         let mut looks = 0;
         for (b, column) in self.axes.iter().enumerate() {
             let rows = shortest & column.support();
-            let partners = (0..b).filter(|&a| rows & self.axes[a].support() != 0);
+            let partners =
+                (0..if rows == 0 { 0 } else { b }).filter(|&a| rows & self.axes[a].support() != 0);
             for link in partners.flat_map(|a| links_between(a, b)) {
                 let [longer, shorter] = changes(&self.axes, link);
                 if shorter & shortest != 0 {
                     let gain: f32 = ones(shorter).map(|row| gains[row]).sum();
                     let loss: f32 = ones(longer).map(|row| losses[row]).sum();
-                    let [more, fewer] = changes(&self.ends, link).map(u64::count_ones);
-                    offer(
-                        link,
-                        gain - loss - agenda.spread * (more as f32 - fewer as f32),
-                    );
+                    offer(link, gain - loss - self.price(agenda, link));
                     looks += 1;
                 }
             }

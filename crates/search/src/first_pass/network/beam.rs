@@ -2,6 +2,9 @@
 
 use super::pauli::{Axis, Link};
 
+/// Taking a link costs as much as looking at this many.
+const LOOKS_A_POSITION: usize = 12;
+
 /// Where a sequence of links has led.
 pub(super) trait Position: Clone {
     type Goal;
@@ -66,6 +69,7 @@ impl<P: Position> Beam<P> {
             offers.select_nth_unstable_by(2 * self.width, best_first);
             offers.truncate(2 * self.width);
         }
+        looks += LOOKS_A_POSITION * offers.len();
         let mut next = Vec::with_capacity(offers.len());
         for &(_, at, link) in &*offers {
             let (mut position, last) = self.positions[at as usize].clone();

@@ -4,7 +4,7 @@
 //! it. They hold an odd number. One link frees a touched wire, or turns two held ones into touched.
 
 use super::beam::{Position, links_between};
-use super::pauli::{Column, Link, MAX_WIRES, ones};
+use super::pauli::{Column, Ends, Link, MAX_WIRES, ones};
 
 /// What it costs to be so many half links from home. The first few cost most, so that the search
 /// finishes what is nearly done.
@@ -14,37 +14,66 @@ impl Prices {
     pub fn new() -> Self {
         Self(std::array::from_fn(|halves| (4.0 + halves as f32).ln()))
     }
+
+    #[inline]
+    fn of(&self, halves: u8) -> f32 {
+        self.0[usize::from(halves)]
+    }
+}
+
+/// The *owners* whose rows touch or hold one wire, and those that hold it.
+#[derive(Clone, Copy)]
+struct Grips {
+    wire: usize,
+    touched: u64,
+    held: u64,
+}
+
+impl Grips {
+    #[inline]
+    fn new(wire: usize, [xs, zs]: [Column; 2]) -> Self {
+        Self {
+            wire,
+            touched: xs.support() | zs.support(),
+            held: xs.x & zs.z ^ xs.z & zs.x,
+        }
+    }
+
+    /// The owners whose distance depends on the wire.
+    fn owners(self) -> u64 {
+        self.touched | 1 << self.wire
+    }
+
+    /// What the wire adds to the distance of an owner.
+    #[inline]
+    fn share(self, owner: usize) -> u8 {
+        let grip = (self.touched >> owner & 1) + (self.held >> owner & 1);
+        let shares = if self.wire == owner {
+            [3, 1, 0]
+        } else {
+            [0, 2, 3]
+        };
+        shares[grip as usize]
+    }
+
+    /// The sum of its shares.
+    #[inline]
+    fn load(self) -> u8 {
+        let others = |owners: u64| (owners & !(1 << self.wire)).count_ones() as u8;
+        2 * others(self.touched) + others(self.held) + self.share(self.wire)
+    }
 }
 
 #[derive(Clone)]
 pub(super) struct Closing {
-    ends: Vec<Column>,
-    /// For each wire's rows, twice the links that would bring them home.
+    ends: Ends,
+    /// For each owner, twice the links that would bring its rows home.
     distances: [u8; MAX_WIRES],
     score: f32,
 }
 
-/// The wires whose rows have a factor in a column, and those of them that hold it.
-#[inline]
-fn grips(column: Column) -> [u32; 2] {
-    let (support, skew) = (column.support(), column.x & column.z.rotate_left(32));
-    [(support | support >> 32) as u32, (skew ^ skew >> 32) as u32]
-}
-
-/// What the column of `wire` adds to the distance of the rows of `owner`.
-#[inline]
-fn share([touched, held]: [u32; 2], wire: usize, owner: usize) -> u8 {
-    let grip = (touched >> owner & 1) + (held >> owner & 1);
-    (if wire == owner { [3, 1, 0] } else { [0, 2, 3] })[grip as usize]
-}
-
-fn load(grips: [u32; 2], wire: usize) -> usize {
-    let others = grips.map(|owners| (owners & !(1 << wire)).count_ones() as usize);
-    2 * others[0] + others[1] + usize::from(share(grips, wire, wire))
-}
-
 impl Closing {
-    pub fn new(ends: Vec<Column>, prices: &Prices) -> Self {
+    pub fn new(ends: Ends, prices: &Prices) -> Self {
         let mut closing = Self {
             ends,
             distances: [0; MAX_WIRES],
@@ -54,21 +83,43 @@ impl Closing {
         closing
     }
 
+    fn grips(&self, wire: usize) -> Grips {
+        Grips::new(wire, self.ends.on(wire))
+    }
+
     fn measure(&mut self, prices: &Prices) {
-        let (wires, mut price) = (self.ends.len(), 0.0);
-        self.distances.fill(0);
-        for (wire, &column) in self.ends.iter().enumerate() {
-            let grips = grips(column);
-            price += prices.0[load(grips, wire)];
-            for owner in ones(u64::from(grips[0]) | 1 << wire) {
-                self.distances[owner] += share(grips, wire, owner);
-            }
+        (self.distances, self.score) = ([0; MAX_WIRES], 0.0);
+        for wire in 0..self.ends.wires() {
+            let grips = self.grips(wire);
+            self.score -= prices.of(grips.load());
+            ones(grips.owners()).for_each(|owner| self.distances[owner] += grips.share(owner));
         }
-        let rows = self.distances[..wires].iter();
-        self.score = -price
-            - rows
-                .map(|&halves| prices.0[usize::from(halves)])
-                .sum::<f32>();
+        for &distance in &self.distances[..self.ends.wires()] {
+            self.score -= prices.of(distance);
+        }
+    }
+
+    /// What a link adds to the score, if it brings one of the `nearest` owners nearer.
+    #[inline]
+    fn gain(&self, prices: &Prices, link: Link, nearest: u64) -> Option<f32> {
+        let wires = link.wires.map(usize::from);
+        let linked = |rows: &Vec<Column>| Column::linked(wires.map(|wire| rows[wire]), link.axes);
+        let [xs, zs] = self.ends.0.each_ref().map(linked);
+        let [a, b] = wires.map(|wire| self.grips(wire));
+        let [c, d] = [0, 1].map(|at| Grips::new(wires[at], [xs[at], zs[at]]));
+        let changed = (a.touched ^ c.touched) | (b.touched ^ d.touched) | (a.held ^ c.held);
+        let distance = |owner: usize| {
+            self.distances[owner] - a.share(owner) - b.share(owner)
+                + c.share(owner)
+                + d.share(owner)
+        };
+        let is_nearer =
+            ones(changed & nearest).any(|owner| distance(owner) < self.distances[owner]);
+        is_nearer.then(|| {
+            let gain = |owner: usize| prices.of(self.distances[owner]) - prices.of(distance(owner));
+            let [a, b, c, d] = [a, b, c, d].map(|grips| prices.of(grips.load()));
+            ones(changed).map(gain).sum::<f32>() + (a + b) - (c + d)
+        })
     }
 }
 
@@ -84,47 +135,27 @@ impl Position for Closing {
     }
 
     fn offer(&self, prices: &Prices, mut offer: impl FnMut(Link, f32)) -> usize {
-        let away = || (0..self.ends.len()).filter(|&owner| self.distances[owner] > 0);
-        let least = away().map(|owner| self.distances[owner]).min().unwrap();
-        let nearest = away().filter(|&owner| self.distances[owner] <= least);
-        let nearest = nearest.fold(0u32, |owners, owner| owners | 1 << owner);
-        let concerned = |wire: usize| nearest & (grips(self.ends[wire])[0] | 1 << wire);
-        let (price, mut looks) = (|halves: u8| prices.0[usize::from(halves)], 0);
-        let pairs = (0..self.ends.len()).flat_map(|b| (0..b).map(move |a| (a, b)));
-        for (a, b) in pairs.filter(|&(a, b)| concerned(a) & concerned(b) != 0) {
-            let columns = [self.ends[a], self.ends[b]];
-            let before = columns.map(grips);
-            for link in links_between(a, b) {
-                let after = Column::linked(columns, link.axes).map(grips);
-                let distance = |owner: usize| {
-                    let part =
-                        |[one, other]: [[u32; 2]; 2]| share(one, a, owner) + share(other, b, owner);
-                    self.distances[owner] - part(before) + part(after)
-                };
-                let changed = (0..4).fold(0, |all, at| {
-                    all | before[at / 2][at % 2] ^ after[at / 2][at % 2]
-                });
-                if ones((changed & nearest).into())
-                    .any(|owner| distance(owner) < self.distances[owner])
-                {
-                    let gain = |owner: usize| price(self.distances[owner]) - price(distance(owner));
-                    let loads = |[one, other]: [[u32; 2]; 2]| {
-                        prices.0[load(one, a)] + prices.0[load(other, b)]
-                    };
-                    offer(
-                        link,
-                        ones(changed.into()).map(gain).sum::<f32>()
-                            + (loads(before) - loads(after)),
-                    );
-                    looks += 2;
+        let wires = self.ends.wires();
+        let away = || (0..wires).filter(|&owner| self.distances[owner] > 0);
+        let least = away().map(|owner| self.distances[owner]).min();
+        let nearest = away().filter(|&owner| Some(self.distances[owner]) == least);
+        let nearest = nearest.fold(0, |owners, owner| owners | 1 << owner);
+        let mut looks = 0;
+        for b in 0..wires {
+            let owners = nearest & self.grips(b).owners();
+            let partners = (0..b).filter(|&a| owners != 0 && owners & self.grips(a).owners() != 0);
+            for link in partners.flat_map(|a| links_between(a, b)) {
+                if let Some(gain) = self.gain(prices, link, nearest) {
+                    offer(link, gain);
                 }
+                looks += 1;
             }
         }
-        looks
+        looks + wires * wires / 16
     }
 
     fn take(&mut self, prices: &Prices, link: Link) {
-        link.pass(&mut self.ends);
+        self.ends.pass(link);
         self.measure(prices);
     }
 }

@@ -1,7 +1,7 @@
 //! Products of Pauli operators, without their signs, and what links and letters do to them.
 
 /// The most wires in a network, so that a set of them fits in a word.
-pub(super) const MAX_WIRES: usize = 32;
+pub(super) const MAX_WIRES: usize = 64;
 
 /// An axis of one wire. An xor keeps `Z` on its first wire and `X` on its second.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -82,16 +82,69 @@ impl Link {
     }
 }
 
-/// One product. Bit `w` is its `X` on wire `w`, and bit `32 + w` its `Z`.
+/// One product, by the sets of wires on which it has an `X` and a `Z`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Product(pub u64);
+pub(super) struct Product(pub [u64; 2]);
 
 impl Product {
-    pub fn commutes(self, other: Product) -> bool {
-        (self.0 & other.0.rotate_left(32))
-            .count_ones()
-            .is_multiple_of(2)
+    pub fn commutes(self, Product([x, z]): Product) -> bool {
+        !is_odd(self.0[0] & z ^ self.0[1] & x)
     }
+}
+
+/// The `X` of each wire at the end of a region, and its `Z`, carried back to some earlier place.
+/// Each has a column for each wire, and the row of its own wire.
+#[derive(Clone)]
+pub(super) struct Ends(pub [Vec<Column>; 2]);
+
+impl Ends {
+    /// At the end itself.
+    pub fn new(wires: usize) -> Self {
+        let own = |axis| (0..wires).map(move |wire| Column::default().times(axis, 1 << wire));
+        Self([Axis::X, Axis::Z].map(|axis| own(axis).collect()))
+    }
+
+    pub fn wires(&self) -> usize {
+        self.0[0].len()
+    }
+
+    #[inline]
+    pub fn on(&self, wire: usize) -> [Column; 2] {
+        [self.0[0][wire], self.0[1][wire]]
+    }
+
+    pub fn pass(&mut self, link: Link) {
+        self.0.iter_mut().for_each(|columns| link.pass(columns));
+    }
+
+    /// Passes a letter that keeps `kept` and exchanges the other two axes.
+    pub fn turn(&mut self, wire: usize, kept: Axis) {
+        for column in self.0.iter_mut().map(|columns| &mut columns[wire]) {
+            *column = column.times(kept, column.against(kept));
+        }
+    }
+
+    /// What the `Z` of a wire here is at the end: a product has the one axis of a wire where it does
+    /// not commute with the other.
+    pub fn z_of(&self, wire: usize) -> Product {
+        let [xs, zs] = self.on(wire);
+        Product([zs.x, xs.x])
+    }
+
+    /// The factor that a product at the end has on a wire here, as the lowest row of a column.
+    #[inline]
+    pub fn factor(&self, Product([x, z]): Product, wire: usize) -> Column {
+        let [xs, zs] = self.on(wire);
+        Column {
+            x: is_odd(xs.x & x ^ zs.x & z).into(),
+            z: is_odd(xs.z & x ^ zs.z & z).into(),
+        }
+    }
+}
+
+#[inline]
+fn is_odd(bits: u64) -> bool {
+    bits.count_ones() % 2 == 1
 }
 
 /// The places of a word's set bits, lowest first.

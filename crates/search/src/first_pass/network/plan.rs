@@ -3,7 +3,7 @@
 use super::ahead::{Agenda, Ahead, Taste};
 use super::beam::{Beam, Position};
 use super::closing::{Closing, Prices};
-use super::pauli::{Column, Link};
+use super::pauli::{Ends, Link};
 use super::program::{Program, Sort, Sorted};
 use super::region::Region;
 
@@ -21,6 +21,8 @@ pub(super) struct Plan {
     pub region: Region,
     pub moves: Vec<Move>,
     pub style: Style,
+    /// The links that its search looked at.
+    pub looks: usize,
 }
 
 /// A way to choose links. Which is best depends on the circuit.
@@ -115,7 +117,7 @@ impl Course {
 
     /// Writes its moves into `plan`, whose region ends at the best lead unless the course has come
     /// to its end. Returns what is left for the closing.
-    fn finish(&self, plan: &mut Plan) -> Vec<Column> {
+    fn finish(&self, plan: &mut Plan) -> Ends {
         if !self.beam.best().is_final(&self.agenda) {
             plan.region.truncate(self.marks[self.made][0]);
         }
@@ -147,12 +149,17 @@ impl Planner {
             region,
             style,
             moves,
+            looks: 0,
         };
         Self { plan, phase }
     }
 
     /// Goes one link deeper and returns the links that it looked at. `None` once the plan is whole.
     pub fn advance(&mut self) -> Option<usize> {
+        self.deepen().inspect(|looks| self.plan.looks += looks)
+    }
+
+    fn deepen(&mut self) -> Option<usize> {
         let course = match &mut self.phase {
             Phase::Closing(beam, prices) => return beam.deepen(prices),
             Phase::Course(course) => course,

@@ -1,6 +1,6 @@
 //! What a region computes: rotations about products, and then a Clifford operation.
 
-use super::pauli::{Axis, Column, Product};
+use super::pauli::{Axis, Ends, Link, Product};
 
 /// What a gate means to a network.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,14 +24,20 @@ impl Sort {
         matches!(self, Sort::Mirror | Sort::Flip | Sort::Quarters(_))
     }
 
+    /// For a letter that exchanges two axes, the third.
+    #[inline]
+    fn kept(self) -> Option<Axis> {
+        match self {
+            Sort::Mirror => Some(Axis::Y),
+            Sort::Quarters(1 | 3) => Some(Axis::Z),
+            _ => None,
+        }
+    }
+
     /// The axis on the other side of a letter. Any other gate leaves it as it is.
     #[inline]
     pub fn turn(self, axis: Axis) -> Axis {
-        match self {
-            Sort::Mirror => axis.turned(Axis::Y),
-            Sort::Quarters(1 | 3) => axis.turned(Axis::Z),
-            _ => axis,
-        }
+        self.kept().map_or(axis, |kept| axis.turned(kept))
     }
 }
 
@@ -49,32 +55,30 @@ pub(super) struct Sorted {
 pub(super) struct Program {
     /// The axis of each rotation, carried to the end of the region.
     pub rotations: Vec<Product>,
-    /// The `X` and `Z` of each wire at the end, carried to the start, as rows in a product's order.
-    pub ends: Vec<Column>,
+    /// At the start of the region.
+    pub ends: Ends,
 }
 
 impl Program {
     /// `gates` are in time order. With `unskews`, a quarter turn is split off each skewed rotation.
     pub fn new(wires: usize, gates: &[Sorted], unskews: bool) -> Self {
-        let own = |wire: usize| Column {
-            x: 1 << wire,
-            z: 1 << (32 + wire),
-        };
-        let (mut ends, mut rotations) = (Vec::from_iter((0..wires).map(own)), Vec::new());
-        for gate in gates.iter().rev() {
-            let [a, b] = gate.wires.map(usize::from);
-            let Column { x, z } = ends[a];
-            match gate.sort {
-                Sort::Mirror => ends[a] = Column { x: z, z: x },
-                Sort::Quarters(1 | 3) => ends[a].z ^= x,
-                // A product has a factor where it does not commute with the other row of that wire.
-                Sort::Rotation => {
-                    rotations.push(Product(x.rotate_left(32)));
-                    ends[a].z ^= if unskews && gate.is_skewed { x } else { 0 };
-                }
-                Sort::Xor => {
-                    [ends[a], ends[b]] = Column::linked([ends[a], ends[b]], [Axis::Z, Axis::X]);
-                }
+        let (mut ends, mut rotations) = (Ends::new(wires), Vec::new());
+        for &Sorted {
+            sort,
+            wires,
+            is_skewed,
+        } in gates.iter().rev()
+        {
+            let wire = usize::from(wires[0]);
+            if let Some(kept) = sort.kept().or((unskews && is_skewed).then_some(Axis::Z)) {
+                ends.turn(wire, kept);
+            }
+            match sort {
+                Sort::Rotation => rotations.push(ends.z_of(wire)),
+                Sort::Xor => ends.pass(Link {
+                    wires,
+                    axes: [Axis::Z, Axis::X],
+                }),
                 _ => {}
             }
         }

@@ -38,17 +38,13 @@ struct Progress {
 
 impl Proof {
     pub fn new(plan: Plan, rules: &NetworkRules) -> Self {
-        let Plan {
-            region,
-            moves,
-            style,
-        } = plan;
+        let (region, style) = (plan.region, plan.style);
         let (mut cloth, firsts) = Cloth::new(region.wires, &region.gates, &region.nodes);
         let fabric = Fabric::new(rules, &mut cloth);
         let gates = firsts.into_iter().zip(&region.gates);
         let ahead = gates.filter(|(_, gate)| !gate.sort.is_letter());
         let progress = Progress {
-            moves: moves.into(),
+            moves: plan.moves.into(),
             ahead: ahead
                 .map(|(first, gate)| (first, style.unskews && gate.is_skewed))
                 .collect(),

@@ -5,12 +5,21 @@ use super::pauli::{MAX_WIRES, ones};
 use super::program::Sort;
 
 /// At most one link to each other wire. They are neighbours on the hub, in any order.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(super) struct Spokes {
     /// The set of those wires.
     pub wires: u64,
     /// For each of them, its link's end on the hub.
     ends: [End; MAX_WIRES],
+}
+
+impl Default for Spokes {
+    fn default() -> Self {
+        Self {
+            wires: 0,
+            ends: [End::default(); MAX_WIRES],
+        }
+    }
 }
 
 impl Spokes {
