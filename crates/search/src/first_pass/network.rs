@@ -51,16 +51,19 @@ const MIN_XORS: usize = 32;
 /// A small tile is thorough from the start, so its gates must have been in this many windows.
 const LEAST_WEAR: i64 = 4;
 
-/// The most links for each old xor with which a probe, a trial and the plan itself pass. Walks will
-/// take more off the old gates than off a network, so a plan must be well ahead.
-const PROBE_WORTH: f32 = 1.05;
-const TRIAL_WORTH: f32 = 0.93;
-const PLAN_WORTH: f32 = 0.87;
+/// The most links for each old xor with which a plan is taken. While walks still gain they will take
+/// more off the old gates than off a network, so it must be well ahead. That eases as the gates
+/// outlast windows, and is over at this many.
+const WORTHS: [f32; 2] = [0.85, 1.0];
+const STALE_WEAR: f32 = 24.0;
+/// How many times as many links as the plan a probe and a trial may need.
+const PROBE_SLACK: f32 = 1.22;
+const TRIAL_SLACK: f32 = 1.08;
 
 const TRIAL_WIDTH: usize = 4;
 /// The beam of the plan itself is about as wide as so many tries allow. Four times the width saves
 /// about 3% of the links.
-const PLAN_TRIES: usize = 1_200_000;
+const PLAN_TRIES: usize = 800_000;
 const PLAN_WIDTHS: [usize; 2] = [16, 256];
 
 /// After this many failures in a row, so many gates are passed over for each try of a failed plan.
@@ -69,7 +72,7 @@ const MOST_FAILURES: u32 = 6;
 const SKIP_A_TRY: u64 = 4;
 
 /// The links that a beam looks at in the time of one try.
-const LOOKS_A_TRY: usize = 24;
+const LOOKS_A_TRY: usize = 16;
 /// The work between two looks at the clock.
 const SLICE_TRIES: u64 = 10_000;
 
@@ -82,6 +85,8 @@ pub(super) struct Networks {
     failures: u32,
     /// The tries that have gone into the present one.
     tries: u64,
+    /// The links that an old xor is worth in its region.
+    worth: f32,
 }
 
 enum Task {
@@ -107,21 +112,15 @@ impl Networks {
             task: None,
             failures: 0,
             tries: 0,
+            worth: WORTHS[0],
         }
     }
 
     /// Whether walks have had a turn at the tile. They take most of what is easy far more cheaply, and
     /// a plan is only as good as what it beats.
     pub fn are_due(draft: &Draft) -> bool {
-        let wear = || {
-            draft
-                .wear
-                .iter()
-                .map(|&windows| i64::from(windows))
-                .sum::<i64>()
-        };
         let gates = draft.cost.gates;
-        draft.is_thorough && (gates >= SMALL_TILE_GATES || wear() >= LEAST_WEAR * gates)
+        draft.is_thorough && (gates >= SMALL_TILE_GATES || wear(draft) as i64 >= LEAST_WEAR * gates)
     }
 
     /// Does a little more, for which there must be credit. `None` once all is done.
@@ -156,21 +155,37 @@ impl Networks {
             self.skip(gates);
             return None;
         }
-        let mut planner = Planner::new(start, Style::FREE, 1, PROBE_WORTH);
+        let windows = start
+            .nodes
+            .iter()
+            .map(|node| placer.draft.wear[node.index()] as f32);
+        let staleness = (windows.sum::<f32>() / gates as f32 / STALE_WEAR).min(1.0);
+        self.worth = WORTHS[0] + (WORTHS[1] - WORTHS[0]) * staleness;
+        let mut planner = Planner::new(start, Style::FREE, 1, PROBE_SLACK * self.worth);
         while self.work(&mut planner, meter) {}
         let plan = planner.finish();
-        // The closing is not held in full against a region that goes on.
-        let worth = if gates == PROBE_GATES {
-            PROBE_WORTH
-        } else {
-            TRIAL_WORTH
-        };
-        if !is_promising(&plan, worth) {
+        if !is_promising(&plan, PROBE_SLACK * self.worth) {
             return self.pass_over(&plan);
         }
         let region = region(&self.waiting, MAX_GATES);
         let styles = Style::all(&region);
-        Trials::next(region, styles, None).map(Task::Trials)
+        self.next_trial(region, styles, None)
+    }
+
+    /// Starts on one of the styles that are `untried`.
+    fn next_trial(
+        &self,
+        region: Region,
+        mut untried: Vec<Style>,
+        best: Option<Plan>,
+    ) -> Option<Task> {
+        let worth = PROBE_SLACK * self.worth;
+        Some(Task::Trials(Trials {
+            planner: Planner::new(region.clone(), untried.pop()?, TRIAL_WIDTH, worth),
+            region,
+            untried,
+            best,
+        }))
     }
 
     /// Goes on with the trials. After the last, it plans the best one's region with a wide beam.
@@ -178,11 +193,12 @@ impl Networks {
         if self.work(&mut trials.planner, meter) {
             return Some(Task::Trials(trials));
         }
+        let worth = TRIAL_SLACK * self.worth;
         let plans = trials.best.into_iter().chain([trials.planner.finish()]);
-        let best = plans.max_by(|a, b| a.lead(TRIAL_WORTH).total_cmp(&b.lead(TRIAL_WORTH)))?;
+        let best = plans.max_by(|a, b| a.lead(worth).total_cmp(&b.lead(worth)))?;
         if !trials.untried.is_empty() {
-            return Trials::next(trials.region, trials.untried, Some(best)).map(Task::Trials);
-        } else if !is_promising(&best, TRIAL_WORTH) {
+            return self.next_trial(trials.region, trials.untried, Some(best));
+        } else if !is_promising(&best, worth) {
             return self.pass_over(&best);
         }
         let width = TRIAL_WIDTH * PLAN_TRIES * LOOKS_A_TRY / best.looks.max(1);
@@ -192,7 +208,7 @@ impl Networks {
 
     /// Begins the proof of a plan if it gains enough.
     fn judge(&mut self, plan: Plan, rules: &NetworkRules) -> Option<Task> {
-        if !is_promising(&plan, PLAN_WORTH) {
+        if !is_promising(&plan, self.worth) {
             return self.pass_over(&plan);
         }
         self.skip(plan.region.gates.len());
@@ -229,16 +245,9 @@ impl Networks {
     }
 }
 
-impl Trials {
-    /// Starts on one of the styles that are `untried`.
-    fn next(region: Region, mut untried: Vec<Style>, best: Option<Plan>) -> Option<Self> {
-        Some(Self {
-            planner: Planner::new(region.clone(), untried.pop()?, TRIAL_WIDTH, PROBE_WORTH),
-            region,
-            untried,
-            best,
-        })
-    }
+/// How many windows the tile's gates have been in, in all.
+fn wear(draft: &Draft) -> usize {
+    draft.wear.iter().map(|&windows| windows as usize).sum()
 }
 
 fn is_promising(plan: &Plan, worth: f32) -> bool {

@@ -2,29 +2,32 @@
 
 use regraft_diff::{MAX_REWRITE_GATES, MAX_REWRITE_STEPS};
 
-use super::SLICE_TRIES;
 use super::lemmas::NetworkRules;
 use super::plan::Plan;
 use super::proof::Proof;
+use super::{SLICE_TRIES, wear};
 use crate::reuse::Placer;
 
 /// The steps that are written in the time of one try.
 const STEPS_A_TRY: usize = 8;
 /// The most steps of proof that removing one xor is worth.
-const STEPS_A_GAIN: usize = 8000;
+const STEPS_A_GAIN: usize = 16_000;
+/// Steps that lose are placed only by a worker that is likely to stay until they have paid: so many
+/// for each window that a gate of the tile has been in.
+const STEPS_A_WEAR: usize = 400;
 /// Steps are placed once they gain and are this many, so a lease that ends early loses little.
 const INSTALMENT_STEPS: usize = 100_000;
 
 pub(super) struct Building {
     proof: Proof,
-    /// The most steps that it may be expected to take. Once some are placed, it goes on regardless.
-    most_steps: Option<usize>,
+    /// What the whole plan gains, until some of it is placed. After that it goes on regardless.
+    promise: Option<usize>,
 }
 
 impl Building {
     pub fn new(plan: Plan, rules: &NetworkRules) -> Self {
         Self {
-            most_steps: Some(STEPS_A_GAIN * plan.lead(1.0) as usize),
+            promise: Some(plan.lead(1.0) as usize),
             proof: Proof::new(plan, rules),
         }
     }
@@ -38,13 +41,17 @@ impl Building {
         }
         let (unwritten, rest) = (self.proof.unwritten(), self.proof.left());
         placer.meter.tries += ((unwritten.steps - steps) / STEPS_A_TRY) as u64;
-        let expected = unwritten.steps + (unwritten.steps - steps) * rest / (left - rest);
-        let gains = unwritten.gain > 0;
-        if (self.most_steps).is_some_and(|most| expected > most || self.is_full() && !gains) {
-            return None;
+        if let Some(promise) = self.promise {
+            let expected = unwritten.steps + (unwritten.steps - steps) * rest / (left - rest);
+            let loss = (-unwritten.gain).max(0) as usize;
+            let until_paid = expected * loss / (promise + loss);
+            let is_rash = self.is_full() && until_paid > STEPS_A_WEAR * wear(placer.draft);
+            if is_rash || expected > STEPS_A_GAIN * promise {
+                return None;
+            }
         }
-        if rest == 0 || self.is_full() || gains && unwritten.steps > INSTALMENT_STEPS {
-            self.most_steps = None;
+        if rest == 0 || self.is_full() || unwritten.gain > 0 && unwritten.steps > INSTALMENT_STEPS {
+            self.promise = None;
             // For walks each xor would have been a win of its own, so it pays for as many tries.
             placer.meter.wins += unwritten.gain.max(0) as u32;
             self.proof.place(rules, placer)?;
