@@ -22,6 +22,7 @@ mod plan;
 mod program;
 mod proof;
 mod region;
+mod shortcuts;
 mod shuffle;
 mod spokes;
 mod star;
@@ -54,7 +55,7 @@ const LEAST_WEAR: i64 = 4;
 /// The most links for each old xor with which a plan is taken. While walks still gain they will take
 /// more off the old gates than off a network, so it must be well ahead. That eases as the gates
 /// outlast windows, and is over at this many.
-const WORTHS: [f32; 2] = [0.85, 1.0];
+const WORTHS: [f32; 2] = [0.78, 1.0];
 const STALE_WEAR: f32 = 24.0;
 /// How many times as many links as the plan a probe and a trial may need.
 const PROBE_SLACK: f32 = 1.22;
@@ -68,8 +69,8 @@ const PLAN_WIDTHS: [usize; 2] = [16, 256];
 
 /// After this many failures in a row, so many gates are passed over for each try of a failed plan.
 /// After each one fewer, half as many are.
-const MOST_FAILURES: u32 = 6;
-const SKIP_A_TRY: u64 = 4;
+const MOST_FAILURES: u32 = 5;
+const SKIP_A_TRY: u64 = 8;
 
 /// The links that a beam looks at in the time of one try.
 const LOOKS_A_TRY: usize = 16;

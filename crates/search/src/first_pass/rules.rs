@@ -113,7 +113,7 @@ impl PassRules {
             stack: gadgets.and_then(|kinds| StackRules::find(&forms, kinds)),
             lanes: gadgets.and_then(|kinds| LaneRules::find(&forms, kinds)),
             braid: gadgets.and_then(|kinds| BraidRules::find(&forms, kinds)),
-            network: gadgets.and_then(|kinds| NetworkRules::find(&forms, kinds)),
+            network: gadgets.and_then(|kinds| NetworkRules::find(library, &forms, kinds)),
             tuck: gadgets.and_then(|kinds| TuckRules::find(&forms, kinds)),
             spell: gadgets.and_then(|kinds| SpellRules::find(&forms, kinds)),
             shallow: gadgets.map_or_else(Vec::new, |kinds| Shallow::find(&forms, kinds)),

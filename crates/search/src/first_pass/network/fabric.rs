@@ -6,7 +6,7 @@
 use regraft_diff::graph::{Node, Port};
 use regraft_rules::RuleIx;
 
-use super::lemmas::{Lemma, NetworkRules, Origin};
+use super::lemmas::{Lemma, NetworkRules, Origin, Script};
 use super::pauli::Axis;
 use super::program::{Sort, Sorted};
 use crate::derivation::{Derivation, Handle, Outcome};
@@ -58,8 +58,8 @@ struct Edge {
 }
 
 pub(super) struct Fabric<'a> {
-    rules: &'a NetworkRules,
-    pub cloth: &'a mut Cloth,
+    pub rules: &'a NetworkRules,
+    cloth: &'a mut Cloth,
 }
 
 /// What a fabric keeps between two uses.
@@ -309,7 +309,12 @@ impl<'a> Fabric<'a> {
     /// Applies a lemma whose left side is the gates of the ends `left`. Returns the first port of
     /// each gate of its right side.
     pub fn apply(&mut self, lemma: Lemma, left: &[End]) -> [End; LEMMA_GATES] {
-        let (script, cloth) = (self.rules.script(lemma), &mut *self.cloth);
+        self.run(self.rules.script(lemma), left)
+    }
+
+    /// The same for any rule.
+    pub fn run(&mut self, script: &Script, left: &[End]) -> [End; LEMMA_GATES] {
+        let cloth = &mut *self.cloth;
         let anchor = cloth.gates[left[0].gate()].handle;
         (cloth.steps).push((script.rule, anchor, script.right.len() as u8));
         cloth.gain += script.gain;
@@ -321,7 +326,7 @@ impl<'a> Fabric<'a> {
                 match bounds[wire] {
                     [u32::MAX, _] => bounds[wire][0] = before,
                     [_, inner] => {
-                        debug_assert_eq!(inner, before, "{lemma:?} needs neighbours");
+                        debug_assert_eq!(inner, before, "a rule needs neighbours");
                         cloth.spare_edges.push(inner);
                     }
                 }

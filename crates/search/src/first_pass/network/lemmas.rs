@@ -2,10 +2,11 @@
 
 use regraft_circuit::Kind;
 use regraft_diff::graph::Node;
-use regraft_rules::{AngleExpr, Pattern, RuleIx};
+use regraft_rules::{AngleExpr, Library, Pattern, RuleIx};
 use strum::VariantArray;
 
 use super::program::Sort;
+use super::shortcuts::Shortcuts;
 use crate::first_pass::rules::{GadgetRules, QUARTER};
 use crate::forms::{Forms, one, two};
 use crate::shape::Tokened;
@@ -60,10 +61,10 @@ pub(super) enum Lemma {
 /// The kind of gate that plays each part.
 #[derive(Clone, Copy)]
 pub(super) struct Cast {
-    mirror: Kind,
+    pub mirror: Kind,
     flip: Kind,
     turn: Kind,
-    xor: Kind,
+    pub xor: Kind,
 }
 
 /// Where a gate of a lemma's right side comes from.
@@ -99,10 +100,15 @@ pub(super) struct Script {
 pub(crate) struct NetworkRules {
     pub(super) cast: Cast,
     scripts: Vec<Script>,
+    pub(super) shortcuts: Shortcuts,
 }
 
 impl NetworkRules {
-    pub(in crate::first_pass) fn find(forms: &Forms, kinds: GadgetRules) -> Option<Self> {
+    pub(in crate::first_pass) fn find(
+        library: &Library,
+        forms: &Forms,
+        kinds: GadgetRules,
+    ) -> Option<Self> {
         let cast = Cast {
             mirror: kinds.frame?,
             flip: kinds.flip?.0,
@@ -114,7 +120,12 @@ impl NetworkRules {
             Some(cast.script(forms.get(&left, &right)?, &left, &right))
         };
         let scripts = Lemma::VARIANTS.iter().map(script).collect::<Option<_>>()?;
-        Some(Self { cast, scripts })
+        let shortcuts = Shortcuts::find(library, forms, cast);
+        Some(Self {
+            cast,
+            scripts,
+            shortcuts,
+        })
     }
 
     #[inline]
@@ -134,7 +145,7 @@ impl Cast {
     }
 
     #[inline]
-    fn sort_of(self, kind: Kind, turns: Option<u64>) -> Option<Sort> {
+    pub fn sort_of(self, kind: Kind, turns: Option<u64>) -> Option<Sort> {
         let quarters = turns.map(|turns| (turns / QUARTER) as u8);
         match kind {
             _ if kind == self.xor => Some(Sort::Xor),
@@ -144,7 +155,7 @@ impl Cast {
         }
     }
 
-    fn script(self, rule: RuleIx, left: &[Pattern], right: &[Pattern]) -> Script {
+    pub fn script(self, rule: RuleIx, left: &[Pattern], right: &[Pattern]) -> Script {
         let wires = |gate: &Pattern| Vec::from_iter(gate.wires().iter().map(|&w| usize::from(w)));
         let mut origins: Vec<Origin> = right.iter().map(|gate| self.origin(left, gate)).collect();
         // The last xors on a pair of wires continue each other. Then any that has changed wires does.

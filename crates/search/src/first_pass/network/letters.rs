@@ -4,22 +4,23 @@ use super::fabric::{End, Fabric};
 use super::lemmas::Lemma;
 use super::pauli::Axis;
 use super::program::Sort::{self, Flip, Mirror, Quarters};
+use super::shortcuts::LONGEST;
 
-/// The lemma that makes the start of a word simpler, and how many letters it takes.
+/// The lemma that makes the start of a word simpler.
 #[inline]
-fn simpler(word: [Sort; 4]) -> Option<(Lemma, usize)> {
+fn simpler(word: [Sort; LONGEST]) -> Option<Lemma> {
     Some(match word {
-        [Quarters(0), ..] => (Lemma::DropZero, 1),
-        [Mirror, Mirror, ..] => (Lemma::CancelMirrors, 2),
-        [Flip, Flip, ..] => (Lemma::CancelFlips, 2),
-        [Quarters(_), Quarters(_), ..] => (Lemma::MergeTurns, 2),
-        [Flip, Quarters(_), ..] => (Lemma::FlipPastTurn, 2),
+        [Quarters(0), ..] => Lemma::DropZero,
+        [Mirror, Mirror, ..] => Lemma::CancelMirrors,
+        [Flip, Flip, ..] => Lemma::CancelFlips,
+        [Quarters(_), Quarters(_), ..] => Lemma::MergeTurns,
+        [Flip, Quarters(_), ..] => Lemma::FlipPastTurn,
         // Mirrors that cancel go first, which spares the others a detour.
         [_, Mirror, Mirror, _] | [_, _, Mirror, Mirror] => return None,
-        [Flip, Mirror, ..] => (Lemma::FlipPastMirror, 2),
-        [Quarters(2), Mirror, ..] => (Lemma::HalfPastMirror, 2),
-        [Mirror, Quarters(1), Mirror, _] => (Lemma::QuarterBetweenMirrors, 3),
-        [Mirror, Quarters(3), Mirror, _] => (Lemma::ThreeQuartersBetweenMirrors, 3),
+        [Flip, Mirror, ..] => Lemma::FlipPastMirror,
+        [Quarters(2), Mirror, ..] => Lemma::HalfPastMirror,
+        [Mirror, Quarters(1), Mirror, _] => Lemma::QuarterBetweenMirrors,
+        [Mirror, Quarters(3), Mirror, _] => Lemma::ThreeQuartersBetweenMirrors,
         _ => return None,
     })
 }
@@ -30,7 +31,7 @@ impl Fabric<'_> {
     pub fn shorten(&mut self, end: End) {
         let mut at = self.next(end, true);
         while self.sort(at).is_letter() {
-            let mut ends = [at; 4];
+            let mut ends = [at; LONGEST];
             for place in 1..ends.len() {
                 let last = ends[place - 1];
                 ends[place] = if self.sort(last).is_letter() {
@@ -39,9 +40,11 @@ impl Fabric<'_> {
                     last
                 };
             }
-            at = match simpler(ends.map(|end| self.sort(end))) {
-                Some((lemma, len)) => {
-                    self.apply(lemma, &ends[..len]);
+            let word = ends.map(|end| self.sort(end));
+            let lemma = || simpler(word).map(|lemma| self.rules.script(lemma));
+            at = match self.rules.shortcuts.shortening(&word).or_else(lemma) {
+                Some(script) => {
+                    self.run(script, &ends[..script.left.len()]);
                     self.next(end, true)
                 }
                 None => ends[1],
@@ -52,9 +55,21 @@ impl Fabric<'_> {
     /// Makes `end` the first port of its xor, or the second.
     #[inline]
     pub fn face(&mut self, end: End, axis: Axis) {
-        if self.axis(end) != axis {
-            self.apply(Lemma::Reverse, &[end]);
+        if self.axis(end) == axis {
+            return;
         }
+        let (control, mut left, mut len, mut places) = (self.first(end), [end; 5], 0, 0);
+        for place in 0..4 {
+            let next = self.next([control, control.far()][place % 2], place >= 2);
+            len += usize::from(place == 2);
+            if self.sort(next) == Mirror && places != 0b111 {
+                (left[len], len, places) = (next, len + 1, places | 1 << place);
+            }
+        }
+        match self.rules.shortcuts.reversal(places) {
+            Some(script) => self.run(script, &left[..len]),
+            None => self.apply(Lemma::Reverse, &[end]),
+        };
     }
 
     /// Leaves at most a mirror between two neighbours on a wire. Other letters go past either.

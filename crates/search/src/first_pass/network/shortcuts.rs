@@ -1,0 +1,98 @@
+//! Rules that do the work of several lemmas in one step. A proof uses those that the library lists.
+
+use regraft_rules::{AngleExpr, Library, MAX_VARIABLES, Pattern, Rule, RuleIx};
+
+use super::lemmas::{Cast, Script};
+use super::program::Sort;
+use crate::first_pass::rules::QUARTER;
+use crate::forms::{Forms, one, two};
+
+/// The most letters that a shortcut takes.
+pub(super) const LONGEST: usize = 4;
+
+pub(super) struct Shortcuts {
+    /// For a word, the rule that leaves the fewest letters of it, if that is fewer.
+    words: Vec<Option<Box<Script>>>,
+    /// The reversal of an xor that takes in the mirrors at some of its four places, one bit for each:
+    /// before its control, before its target, after its control and after its target.
+    reversals: [Option<Script>; 16],
+}
+
+/// A word's place in the table.
+#[inline]
+fn key(word: &[Sort]) -> usize {
+    word.iter().fold(0, |key, letter| {
+        7 * key
+            + match *letter {
+                Sort::Quarters(count) => 1 + usize::from(count),
+                Sort::Mirror => 5,
+                _ => 6,
+            }
+    })
+}
+
+impl Shortcuts {
+    pub fn find(library: &Library, forms: &Forms, cast: Cast) -> Self {
+        let reversal = |taken: usize| {
+            let side = |places: usize, xor: Pattern| {
+                let mirrors = |first: usize| {
+                    let wires = (0..2).filter(move |wire| places >> (first + wire) & 1 == 1);
+                    wires.map(|wire| one(cast.mirror, AngleExpr::ZERO, wire as u8))
+                };
+                Vec::from_iter(mirrors(0).chain([xor]).chain(mirrors(2)))
+            };
+            let left = side(taken, two(cast.xor, 0, 1));
+            let right = side(!taken, two(cast.xor, 1, 0));
+            Some(cast.script(forms.get(&left, &right)?, &left, &right))
+        };
+        let mut shortcuts = Self {
+            words: Vec::from_iter((0..7usize.pow(LONGEST as u32)).map(|_| None)),
+            reversals: std::array::from_fn(reversal),
+        };
+        for (ix, rule) in (0..).map(RuleIx).zip(library.rules()) {
+            if rule.wires == 1 && (rule.right.len() + 1..=LONGEST).contains(&rule.left.len()) {
+                (0..1 << (2 * rule.variables()))
+                    .for_each(|counts| _ = shortcuts.list(cast, ix, rule, counts));
+            }
+        }
+        shortcuts
+    }
+
+    /// Lists a rule for the quarter turns that each two bits of `counts` give a variable.
+    fn list(&mut self, cast: Cast, ix: RuleIx, rule: &Rule, counts: u64) -> Option<()> {
+        let values: [u64; MAX_VARIABLES] =
+            std::array::from_fn(|at| (counts >> (2 * at) & 3) * QUARTER);
+        let spelt = |side: &[Pattern]| -> Option<(Vec<Pattern>, Vec<Sort>)> {
+            let letter = |gate: &Pattern| {
+                let turns =
+                    Some(gate.angle.eval_turns(&values)).filter(|turns| turns % QUARTER == 0)?;
+                let pattern = one(gate.kind, AngleExpr::from_turns(turns), 0);
+                Some((pattern, cast.sort_of(gate.kind, Some(turns))?))
+            };
+            side.iter().map(letter).collect()
+        };
+        let ((left, word), (right, _)) = (spelt(&rule.left)?, spelt(&rule.right)?);
+        let entry = &mut self.words[key(&word)];
+        if entry
+            .as_ref()
+            .is_none_or(|known| right.len() < known.right.len())
+        {
+            *entry = Some(Box::new(cast.script(ix, &left, &right)));
+        }
+        Some(())
+    }
+
+    /// The shortcut for the longest start of `word` that has one.
+    #[inline]
+    pub fn shortening(&self, word: &[Sort; LONGEST]) -> Option<&Script> {
+        let letters = word.iter().take_while(|sort| sort.is_letter()).count();
+        (3..=letters)
+            .rev()
+            .find_map(|len| self.words[key(&word[..len])].as_deref())
+    }
+
+    #[inline]
+    pub fn reversal(&self, places: usize) -> Option<&Script> {
+        self.reversals[places].as_ref()
+    }
+}
