@@ -34,6 +34,7 @@ mod web;
 mod words;
 mod xors;
 
+use regraft_circuit::Cost;
 use regraft_diff::graph::{Node, Port};
 
 use self::braid::Braids;
@@ -105,6 +106,8 @@ pub(crate) struct FirstPass {
     has_aligned: bool,
     /// After braids the runs are read again, for webs alone.
     has_braided: bool,
+    /// The tile's cost when the pass began.
+    began: Option<Cost>,
 }
 
 impl FirstPass {
@@ -114,6 +117,7 @@ impl FirstPass {
 
     /// Takes a few more gates.
     pub fn advance(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>) {
+        self.began.get_or_insert(placer.draft.cost);
         match self.stage {
             Stage::Start if !self.has_aligned && has_swaps_to_align(rules, placer) => {
                 self.enter(Stage::AlignSwaps, placer)
@@ -250,6 +254,7 @@ impl FirstPass {
                 Stage::Fans(Fans::default())
             }
             Stage::Fans(_) if rules.hinge.is_some() => Stage::Hinges,
+            Stage::Hinges if Reroutes::can_wait(self.began, placer.draft.cost) => Stage::Done,
             Stage::Fans(_) | Stage::Hinges if rules.reroute.is_some() && is_free => {
                 Stage::Reroutes(Reroutes::new(tile))
             }

@@ -15,7 +15,7 @@ mod values;
 
 use std::ops::RangeInclusive;
 
-use regraft_circuit::Kind;
+use regraft_circuit::{Cost, Kind};
 use regraft_diff::graph::{Node, Port};
 use regraft_rules::RuleIx;
 
@@ -35,6 +35,11 @@ const MAX_GATES: usize = 128;
 const MIN_PART: usize = 16;
 /// How far a column's span reaches beyond its gates, in the mean gap between them.
 const MARGIN_GAPS: u64 = 4;
+
+/// A tile this large may be one of several that a worker has yet to give their first pass.
+const HUGE_TILE_GATES: i64 = 300_000;
+/// A pass that removes one part in this many is taken for a tile's first.
+const FRESH_PART: i64 = 20;
 
 /// Some labels of the tile, which stand for times.
 type Span = RangeInclusive<u64>;
@@ -90,6 +95,15 @@ impl Reroutes {
             has_yielded: vec![false; wires],
             known: Known::default(),
         }
+    }
+
+    /// Whether to leave the columns of a tile, whose pass `began` at one cost and has come to
+    /// another, to a later pass. They gain less for their time than the earlier stages do on another
+    /// tile, though walks spoil some of them meanwhile.
+    pub fn can_wait(began: Option<Cost>, now: Cost) -> bool {
+        began.is_some_and(|began| {
+            began.gates >= HUGE_TILE_GATES && (began - now).two_qubit * FRESH_PART > began.two_qubit
+        })
     }
 
     /// Reroutes the column that the gate is in, if any. Returns gates to take next, last first.

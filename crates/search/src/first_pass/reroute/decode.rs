@@ -86,19 +86,27 @@ impl Decoder {
         rests: &[Rest],
         tries: &mut u64,
     ) -> impl Iterator<Item = [usize; 2]> + use<> {
-        let mut options: Vec<u64> = Vec::new();
+        let (mut options, mut cutoff) = (Vec::with_capacity(2 * BEAM + MAX_OPTIONS), f32::MAX);
+        let mut tried = 0;
         for (at, rest) in (0..).zip(rests) {
-            let values = self.by_lead[rest.lead].iter().enumerate();
-            options.extend(values.map(|(option, (_, value))| {
-                let cost = self.estimator.cost(rest.lead, &rest.summary.plus(value));
-                u64::from(cost.to_bits()) << 32 | at << 16 | option as u64
-            }));
+            for (option, (_, value)) in (0..).zip(&self.by_lead[rest.lead]) {
+                if let Some(cost) =
+                    self.estimator
+                        .cost_below(cutoff, rest.lead, &rest.summary.plus(value))
+                {
+                    options.push(u64::from(cost.to_bits()) << 32 | at << 16 | option);
+                }
+                tried += 1;
+            }
+            if options.len() > 2 * BEAM {
+                cutoff = f32::from_bits((*options.select_nth_unstable(BEAM).1 >> 32) as u32);
+                options.truncate(BEAM);
+            }
         }
-        *tries += options.len() as u64 / 32;
-        if options.len() > BEAM {
-            options.select_nth_unstable(BEAM);
-            options.truncate(BEAM);
-        }
+        *tries += tried / 64;
+        // With the best first, the next round soon has a low cutoff.
+        options.sort_unstable();
+        options.truncate(BEAM);
         (options.into_iter())
             .map(|option| [option >> 16, option].map(|part| usize::from(part as u16)))
     }
@@ -106,7 +114,7 @@ impl Decoder {
     /// At most `most` values with the column's sum.
     fn search(&self, most: usize, tries: &mut u64) -> Option<Vec<ValueIx>> {
         let column = self.summaries.len() - 1;
-        let mut sums = self.sums.empty();
+        let mut sums = self.sums.with_room(1);
         let whole = sums.push(self.sums.row(column).iter().copied());
         let Some(first) = lead(whole) else {
             return Some(Vec::new());
@@ -114,9 +122,9 @@ impl Decoder {
         let mut rests = vec![Rest::new(whole, first, self.summaries[column], None)];
         // Each value taken, and the place of the choice before it.
         let mut choices: Vec<(ValueIx, Option<usize>)> = Vec::new();
-        let mut seen = FxHashSet::default();
+        let mut seen = FxHashSet::with_capacity_and_hasher(BEAM * most, FxBuildHasher);
         for _ in 0..most {
-            let (mut next_rests, mut next_sums) = (Vec::new(), sums.empty());
+            let (mut next_rests, mut next_sums) = (Vec::with_capacity(BEAM), sums.with_room(BEAM));
             for [at, option] in self.best_options(&rests, tries) {
                 let (value, summary) = &self.by_lead[rests[at].lead][option];
                 let summary = rests[at].summary.plus(summary);

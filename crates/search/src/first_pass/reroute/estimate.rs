@@ -87,12 +87,14 @@ impl Estimator {
         }
     }
 
-    /// For a rest whose window starts at the variable `first`.
-    pub fn cost(&self, first: usize, rest: &Summary) -> f32 {
+    /// For a rest whose window starts at the variable `first`. `None` unless it is below `cutoff`.
+    pub fn cost_below(&self, cutoff: f32, first: usize, rest: &Summary) -> Option<f32> {
         let skipped = rest.near.trailing_zeros();
         let outlook = &self.outlooks[first + skipped as usize];
         let near = (rest.near.wrapping_shr(skipped) & outlook.sources).to_le_bytes();
         let near = (self.near_costs.iter().zip(near)).map(|(costs, byte)| costs[usize::from(byte)]);
-        outlook.base + near.sum::<f32>() + outlook.each_total * rest.totals.count_ones() as f32
+        let is_low = |cost: &f32| *cost < cutoff;
+        let sources = Some(outlook.base + near.sum::<f32>()).filter(is_low)?;
+        Some(sources + outlook.each_total * rest.totals.count_ones() as f32).filter(is_low)
     }
 }

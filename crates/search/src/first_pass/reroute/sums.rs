@@ -16,10 +16,10 @@ impl Sums {
     }
 
     /// No rows yet, over the same variables.
-    pub fn empty(&self) -> Self {
+    pub fn with_room(&self, rows: usize) -> Self {
         Self {
             width: self.width,
-            words: Vec::new(),
+            words: Vec::with_capacity(rows * self.width),
         }
     }
 
