@@ -238,6 +238,9 @@ impl FirstPass {
             Stage::Carry | Stage::Stacks(_) if rules.pair.is_some() => {
                 Stage::Pairs(Box::new(Pairs::new(tile)))
             }
+            Stage::Pairs(pairs) if let Some(again) = pairs.again(tile) => {
+                Stage::Pairs(Box::new(again))
+            }
             Stage::Carry | Stage::Stacks(_) | Stage::Pairs(_) if rules.gadgets.is_some() => {
                 parities(parity::NEAR)
             }

@@ -11,6 +11,7 @@
 //!
 //! So a Toffoli and the one that undoes it come down to three xors each, and less in a chain.
 
+mod pivots;
 mod proof;
 
 use std::cmp::Reverse;
@@ -21,9 +22,10 @@ use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 pub(super) use self::proof::PairRules;
 use self::proof::Spelling;
-use super::PassRules;
 use super::rules::GadgetRules;
 use super::toffoli::{Toffoli, past_turns};
+use super::{PassRules, stack};
+use crate::derivation::Derivation;
 use crate::reuse::Placer;
 use crate::shape::Tokened;
 
@@ -73,6 +75,8 @@ struct Site {
     toffoli: Toffoli,
     /// In the order in which its square takes them now.
     controls: [Value; 2],
+    /// What its third wire holds.
+    third: Value,
     /// Its place among the Toffolis that each of those wires controls.
     ranks: [u32; 2],
     /// What its third wire holds outside the change of frame before it and after it, if there is one.
@@ -104,7 +108,8 @@ struct Order {
     hinge: Option<Key>,
 }
 
-/// How far the pairing has come in one tile: first every Toffoli is found, and then each is respelt.
+/// How far the pairing has come in one tile: first every Toffoli is found, then squares move to
+/// other wires, and then each Toffoli is respelt. If any has moved, all are found again before that.
 pub(super) struct Pairs {
     /// For each wire, what it holds, and what it held before its latest change of frame.
     values: Vec<[Value; 2]>,
@@ -121,6 +126,11 @@ pub(super) struct Pairs {
     hinges: FxHashSet<Key>,
     /// For each sum of controls with a pair that none has cancelled, whether that is positive.
     pairs: FxHashMap<u64, bool>,
+    /// The Toffolis whose squares are yet to move, each with the wire to move to. `None` until they
+    /// have been chosen.
+    moves: Option<Vec<(usize, usize)>>,
+    /// Whether a square has moved, so that the sites are out of date.
+    has_moved: bool,
     respelt: usize,
 }
 
@@ -136,6 +146,8 @@ impl Pairs {
             starts: FxHashMap::default(),
             hinges: FxHashSet::default(),
             pairs: FxHashMap::default(),
+            moves: None,
+            has_moved: false,
             respelt: 0,
         }
     }
@@ -203,6 +215,7 @@ impl Pairs {
         wires.iter().for_each(|&wire| self.uses[wire] += 1);
         self.sites.push(Site {
             controls: [control; 2],
+            third: target,
             ranks: wires.map(|wire| self.uses[wire]),
             outside: [
                 before
@@ -216,25 +229,43 @@ impl Pairs {
         });
     }
 
+    /// The stage that goes on from this one, if squares have moved.
+    pub fn again(&self, tile: &Tokened) -> Option<Self> {
+        self.has_moved.then(|| Self {
+            moves: Some(Vec::new()),
+            ..Self::new(tile)
+        })
+    }
+
     /// Respells one more Toffoli, if that pays. `None` once all is done.
     pub fn respell(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>) -> Option<()> {
+        let moves = self.moves.get_or_insert_with(|| {
+            let sums = self.sites.iter().map(|site| {
+                let ([q, p], r) = (site.controls, site.third);
+                [q.plus(r), p.plus(r), p.plus(q)].map(Value::upright)
+            });
+            let wires = pivots::choose(&Vec::from_iter(sums))
+                .into_iter()
+                .enumerate();
+            wires
+                .filter(|&(_, wire)| wire != pivots::USUAL)
+                .rev()
+                .collect()
+        });
+        if let Some((at, wire)) = moves.pop() {
+            let (toffoli, roles) = (&self.sites[at].toffoli, [1 - wire, pivots::USUAL, wire]);
+            self.has_moved |=
+                place(placer, |tile| stack::reorder(rules, tile, toffoli, roles)).is_some();
+            return Some(());
+        }
         let at = self.respelt;
-        self.sites.get(at)?;
+        (at < self.sites.len() && !self.has_moved).then_some(())?;
         self.respelt += 1;
         self.choose(at);
-        let Placer {
-            draft,
-            cache,
-            meter,
-        } = placer;
-        let Site {
-            toffoli, spelling, ..
-        } = &self.sites[at];
-        let steps = proof::derive(rules, &draft.tile, toffoli, *spelling);
-        if let Some(mut outcome) = steps.and_then(|steps| steps.fold(&draft.library, cache, meter))
-        {
-            outcome.place_all(draft, meter);
-        }
+        let site = &self.sites[at];
+        place(placer, |tile| {
+            proof::derive(rules, tile, &site.toffoli, site.spelling)
+        });
         Some(())
     }
 
@@ -310,4 +341,17 @@ impl Pairs {
             turns_last: (order.gain > 0).then_some(order.starts_with_hinge),
         };
     }
+}
+
+fn place(
+    placer: &mut Placer<'_, '_>,
+    derive: impl FnOnce(&Tokened) -> Option<Derivation<'_>>,
+) -> Option<()> {
+    let Placer {
+        draft,
+        cache,
+        meter,
+    } = placer;
+    let mut outcome = derive(&draft.tile)?.fold(&draft.library, cache, meter)?;
+    outcome.place_all(draft, meter)
 }

@@ -16,6 +16,7 @@ use regraft_diff::graph::{Node, Port};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::differences::Differences;
+pub(super) use self::proof::reorder;
 pub(super) use self::rules::StackRules;
 use super::PassRules;
 use super::toffoli::{self, Toffoli};

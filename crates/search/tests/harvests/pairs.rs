@@ -38,6 +38,20 @@ fn a_toffoli_that_is_undone_costs_three_gates() {
     }
 }
 
+/// Adds the product of `rungs + 1` wires to another, through spare ones that may hold anything.
+fn dirty_ladder(rungs: u32) -> Vec<Gate> {
+    let rung = |at: u32| toffoli(2 * at, 2 * at + 1, 2 * at + 2);
+    let down_and_up = |top: u32| (1..top).rev().chain(0..top).flat_map(rung);
+    down_and_up(rungs).chain(down_and_up(rungs - 1)).collect()
+}
+
+#[test]
+fn a_ladder_on_dirty_wires_costs_ten_gates_for_each_control() {
+    let xors = passed(dirty_ladder(100)).1;
+    assert!(xors <= 10 * 100, "{xors}");
+    passed(dirty_ladder(4)).0.assert_equal_to_input();
+}
+
 #[test]
 fn a_ripple_carry_adder_costs_ten_gates_for_each_bit() {
     let bits = || (0..100).map(|bit| [2 * bit, 2 * bit + 1, 2 * bit + 2]);

@@ -18,19 +18,14 @@ const MAX_SORTED: usize = 16 * MAX_ROW;
 
 /// The steps for a row, all of whose rows before have been placed.
 pub(super) fn derive<'a>(
-    rules: &'a PassRules,
+    rules: &PassRules,
     tile: &'a Tokened,
     toffolis: &[Toffoli],
     row: &[Member],
 ) -> Option<Derivation<'a>> {
     let mut gates = row.iter().flat_map(|member| toffolis[member.toffoli].gates);
     gates.all(|gate| tile.graph.is_live(gate)).then_some(())?;
-    let mut proof = Proof {
-        rules,
-        kinds: rules.gadgets?,
-        moves: rules.stack?,
-        steps: Derivation::new(tile),
-    };
+    let mut proof = Proof::new(rules, tile)?;
     if row[0].is_open == [false; 2] {
         for member in row {
             let spelt = proof.respell(&toffolis[member.toffoli], member.roles)?;
@@ -39,6 +34,18 @@ pub(super) fn derive<'a>(
     } else {
         proof.stack(toffolis, row)?;
     }
+    Some(proof.steps)
+}
+
+/// The steps that make these of a Toffoli's wires its `p`, `q` and `r`.
+pub(in crate::first_pass) fn reorder<'a>(
+    rules: &PassRules,
+    tile: &'a Tokened,
+    toffoli: &Toffoli,
+    roles: [usize; 3],
+) -> Option<Derivation<'a>> {
+    let mut proof = Proof::new(rules, tile)?;
+    proof.respell(toffoli, roles)?;
     Some(proof.steps)
 }
 
@@ -51,14 +58,23 @@ struct Spelt {
     after: Vec<Handle>,
 }
 
-struct Proof<'a> {
-    rules: &'a PassRules,
+struct Proof<'a, 'b> {
+    rules: &'b PassRules,
     kinds: GadgetRules,
     moves: StackRules,
     steps: Derivation<'a>,
 }
 
-impl Proof<'_> {
+impl<'a, 'b> Proof<'a, 'b> {
+    fn new(rules: &'b PassRules, tile: &'a Tokened) -> Option<Self> {
+        Some(Self {
+            rules,
+            kinds: rules.gadgets?,
+            moves: rules.stack?,
+            steps: Derivation::new(tile),
+        })
+    }
+
     /// Adds a step on the gates `left`, and returns those that it makes.
     fn apply(&mut self, (rule, count): Move, left: &[Handle]) -> Vec<Handle> {
         self.steps
