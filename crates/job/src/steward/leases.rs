@@ -239,7 +239,7 @@ impl Leases {
         let is_level = lease.whole
             && terms.tile_gates >= gates
             && cost.two_qubit == extractor.cost().two_qubit;
-        let is_ahead = lease.whole && lease.awaited.is_some() && cost < extractor.cost();
+        let is_ahead = lease.whole && cost < extractor.cost();
         // While the store is slow, tiles come back late. A new one would overlap them.
         let needs_room = !lease.whole && !terms.is_first_pass;
         let is_cramped = needs_room && !extractor.has_room(terms.tile_gates);
@@ -255,7 +255,7 @@ impl Leases {
             || (is_spoken_for
                 && (demand.is_flooded || self.handovers() > 0)
                 && self.keeps_apart(terms, demand, extractor));
-        if is_level || is_ahead || must_wait {
+        if is_level || (is_ahead && lease.awaited.is_some()) || must_wait {
             lease.owed_ms = if is_level {
                 terms.lease_ms
             } else {
