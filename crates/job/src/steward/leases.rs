@@ -365,7 +365,7 @@ mod tests {
     #[test]
     fn a_first_pass_is_on_few_tiles_and_nobody_shares_them_until_they_are_back() {
         let mut desk = Desk::new(100_000, 200, false);
-        desk.left_ms = 2_000;
+        desk.left_ms = 1_333;
         let served = (0..200).filter(|&worker| desk.ask(worker)).count();
         assert!((3..=4).contains(&served), "{served}");
         assert!(!(0..200).any(|worker| desk.ask(worker)));

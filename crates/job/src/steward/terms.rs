@@ -33,9 +33,9 @@ const OPENING_MS_PER_GATE: f64 = 0.015;
 const OPENING_SHARE: f64 = 0.5;
 /// The first pass rebuilds ladders and layers of thousands of gates, and one that a seam has cut is
 /// spoilt for good. So it gets tiles as large as this part of the time left allows,
-const FIRST_PASS_SHARE: f64 = 0.02;
-/// or this long, unless that is a part greater than this.
-const BRIEF_FIRST_PASS: (f64, f64) = (500.0, 0.1);
+const FIRST_PASS_SHARE: f64 = 0.15;
+/// up to the size at which the search would put some stages off.
+const MAX_FIRST_PASS_GATES: usize = 290_000;
 /// Leases grow with the time that each worker has spent here, as walks do.
 const LEASE_SHARE_OF_SPENT: f64 = 0.05;
 /// A lease may publish one diff for each gate of its tile, and this many more.
@@ -101,10 +101,8 @@ impl Terms {
     }
 
     fn first_pass(self, gates: usize, left_ms: f64) -> Option<Self> {
-        let (brief_ms, most_share) = BRIEF_FIRST_PASS;
-        let time_ms = (FIRST_PASS_SHARE * left_ms).max(brief_ms.min(most_share * left_ms));
-        let tile_gates =
-            ((time_ms / FIRST_PASS_MS_PER_GATE) as usize).min(gates.min(MAX_TILE_GATES));
+        let in_time = (FIRST_PASS_SHARE * left_ms / FIRST_PASS_MS_PER_GATE) as usize;
+        let tile_gates = in_time.min(gates).min(MAX_FIRST_PASS_GATES);
         Some(Self {
             is_first_pass: true,
             ..self.enlarged(tile_gates, FIRST_PASS_MS_PER_GATE * tile_gates as f64)?
@@ -198,8 +196,8 @@ mod tests {
         };
         let tile = |left_ms| Terms::new(200_000, 32, 0.0, left_ms, wants).tile_gates;
         assert_eq!(
-            [60_000, 10_000, 1_000].map(tile),
-            [200_000, 100_000, 20_000]
+            [10_000, 4_000, 1_000].map(tile),
+            [200_000, 120_000, 30_000]
         );
         assert!(tile(100) < 200_000 / 32);
     }
