@@ -42,6 +42,8 @@ pub enum Ask {
     Quote,
     /// Answered by [`Answer::Tally`], by any replica's steward.
     Tally,
+    /// Answered by [`Answer::Quote`]. The lease's holder is still searching its tile, or saving.
+    Keep(LeaseName),
 }
 
 /// Asks for a tile.

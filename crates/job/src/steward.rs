@@ -20,6 +20,7 @@ use regraft_store::{Batch, Record};
 use self::arrivals::Arrivals;
 use self::extraction::Extraction;
 use self::feed::Feed;
+pub(crate) use self::leases::GRACE_MS;
 use self::leases::Leases;
 pub use self::news::{Lender, News, Reading};
 use self::payoff::Payoff;
@@ -256,6 +257,11 @@ impl Steward {
         }
         let is_behind = self.arrivals.are_flowing(now_ms);
         Verdict::Wait { is_behind }
+    }
+
+    /// Notes that the holder of `lease` is still at work.
+    pub fn keep(&mut self, lease: LeaseName, now_ms: u64) {
+        self.leases.keep(lease, now_ms);
     }
 
     /// Takes a worker's report.

@@ -79,7 +79,7 @@ impl Stewards {
                 Ask::Tally => {
                     return Some(Answer::Tally(mailbox.notices.lock().tally.clone()).to_bytes());
                 }
-                Ask::Lease(_) | Ask::Pass(_) | Ask::Progress(_) => {}
+                Ask::Lease(_) | Ask::Pass(_) | Ask::Progress(_) | Ask::Keep(_) => {}
             }
             let (reply, answer) = oneshot::channel();
             mailbox.calls.send((ask, reply)).await.ok()?;

@@ -2,6 +2,7 @@
 
 mod crew;
 mod outbox;
+mod pulse;
 mod ration;
 mod scheduler;
 mod stint;
@@ -15,6 +16,7 @@ use regraft_search::{Memory, Searcher, repeats};
 
 pub(crate) use self::crew::Crew;
 use self::outbox::{Delivery, Outbox};
+use self::pulse::Pulse;
 use self::scheduler::{Held, Leased};
 use self::stint::Stint;
 use crate::protocol::Progress;
@@ -90,7 +92,8 @@ impl Worker {
             (memory.clone(), Searcher::new(memory.clone(), seed))
         });
         let race_tries = race_tries.filter(|_| repeats(&tile.gates.circuit));
-        let mut stint = Stint::open(searcher, venue, &setting, tile, &grant);
+        let pulse = Pulse::start(&self.crew, &venue, grant.lease, tile.gates.ids.len());
+        let mut stint = Stint::open(searcher, venue, &setting, tile, &grant, pulse);
         if let Some(tries) = race_tries {
             stint.begin_opening(tries);
         }
@@ -200,6 +203,6 @@ impl Worker {
             worker: self.name.clone(),
             ..progress
         };
-        self.outbox.send(&stint.venue, diffs, progress)
+        (self.outbox).send(&stint.venue, diffs, progress, stint.pulse.clone())
     }
 }

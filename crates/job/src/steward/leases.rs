@@ -13,7 +13,7 @@ use super::terms::{MS_PER_WORKER, Terms};
 use crate::protocol::{LeaseAsk, LeaseName, Progress};
 
 /// A lease lapses when it is overdue by half its length and this much.
-const GRACE_MS: u64 = 4_000;
+pub(crate) const GRACE_MS: u64 = 4_000;
 /// How long a worker's last diffs have to be saved, and then to reach the extractor.
 const HANDOVER_MS: u64 = 20_000;
 
@@ -153,13 +153,19 @@ impl Leases {
         }
     }
 
+    /// Keeps a lease whose worker has been heard from, and returns it if it is open.
+    pub fn keep(&mut self, name: LeaseName, now_ms: u64) -> Option<&mut Lease> {
+        let lease = self.open.get_mut(&name)?;
+        lease.lapses_ms = lease.lapses_ms.max(now_ms + GRACE_MS);
+        Some(lease)
+    }
+
     /// Takes a worker's report, and returns its lease if that is open.
     pub fn report(&mut self, progress: &Progress, now_ms: u64) -> Option<&Lease> {
-        let lease = self.open.get_mut(&progress.lease)?;
+        let lease = self.keep(progress.lease, now_ms)?;
         lease.owed_ms = lease
             .owed_ms
             .saturating_sub((progress.work.search_s * 1e3) as u64);
-        lease.lapses_ms = lease.lapses_ms.max(now_ms + GRACE_MS);
         if let Some(&last) = progress.work.samples.last() {
             lease.awaited = Some((last, now_ms + HANDOVER_MS));
         }
@@ -380,6 +386,20 @@ mod tests {
         desk.leases.report(&returned, 0);
         (desk.leases).settle(&Arrivals::default(), 0, &mut desk.extractor);
         assert!(desk.ask(100));
+    }
+
+    #[test]
+    fn a_slow_first_pass_keeps_its_tile_only_while_its_worker_is_heard() {
+        let mut desk = Desk::new(50_000, 10, false);
+        desk.left_ms = 60_000;
+        assert!(desk.ask(0));
+        for now_ms in (0..=30_000).step_by(1_000) {
+            desk.leases.keep(desk.held[&0], now_ms);
+            (desk.leases).settle(&Arrivals::default(), now_ms + 999, &mut desk.extractor);
+            assert!(!desk.ask(1));
+        }
+        (desk.leases).settle(&Arrivals::default(), 30_001 + GRACE_MS, &mut desk.extractor);
+        assert!(desk.ask(1));
     }
 
     #[test]

@@ -195,10 +195,7 @@ mod tests {
             first_pass: true,
         };
         let tile = |left_ms| Terms::new(200_000, 32, 0.0, left_ms, wants).tile_gates;
-        assert_eq!(
-            [10_000, 4_000, 1_000].map(tile),
-            [200_000, 120_000, 30_000]
-        );
+        assert_eq!([10_000, 4_000, 1_000].map(tile), [200_000, 120_000, 30_000]);
         assert!(tile(100) < 200_000 / 32);
     }
 

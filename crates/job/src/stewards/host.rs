@@ -233,6 +233,10 @@ impl StewardHost {
                 }
                 Answer::Quote(self.steward.quote())
             }
+            Ask::Keep(lease) => {
+                self.steward.keep(lease, self.now_ms());
+                Answer::Quote(self.steward.quote())
+            }
             Ask::Quote | Ask::Tally => Answer::Elsewhere,
         }
     }

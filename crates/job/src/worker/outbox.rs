@@ -15,6 +15,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
 
 use super::Crew;
+use super::pulse::Pulse;
 use super::venue::{Ticket, Venue};
 use crate::protocol::{Answer, Ask, Passage, Progress, Verdict};
 use crate::service::ask_steward;
@@ -52,6 +53,7 @@ type Notice = (Progress, (oneshot::Sender<()>, Charge));
 struct Parcel {
     diffs: Vec<Placed>,
     _charge: Charge,
+    _pulse: Option<Arc<Pulse>>,
     ticket: Ticket,
     notice: Notice,
 }
@@ -109,7 +111,13 @@ impl Outbox {
     }
 
     /// Saves `diffs` after this worker's earlier ones, then tells the steward.
-    pub fn send(&mut self, venue: &Arc<Venue>, diffs: Vec<Placed>, progress: Progress) -> Delivery {
+    pub fn send(
+        &mut self,
+        venue: &Arc<Venue>,
+        diffs: Vec<Placed>,
+        progress: Progress,
+        pulse: Option<Arc<Pulse>>,
+    ) -> Delivery {
         self.lanes.retain(|_, (venue, _)| !venue.is_over(GRACE));
         let (_, lane) = self.lanes.entry(venue.entry.spec.id).or_insert_with(|| {
             let ((parcels, to_save), (notices, to_report)) =
@@ -135,6 +143,7 @@ impl Outbox {
         let notice_charge = Charge::new(&self.crew, size_of::<Parcel>());
         let _stopping = lane.send(Parcel {
             _charge: Charge::new(&self.crew, weight(&diffs)),
+            _pulse: pulse,
             diffs,
             ticket,
             notice: (progress, (done, notice_charge)),

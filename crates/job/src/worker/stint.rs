@@ -9,6 +9,7 @@ use regraft_diff::{Placed, Tile};
 use regraft_search::{Budget, Deadline, Searcher, TileSearch};
 use rustix::time::{ClockId, clock_gettime};
 
+use super::pulse::Pulse;
 use super::ration::{REST, Ration};
 use super::venue::{Setting, Venue};
 use crate::announcement::unix_ms;
@@ -29,6 +30,8 @@ pub(super) struct Stint {
     pub lease: LeaseName,
     pub lease_ms: u64,
     pub whole: bool,
+    /// Harvests share it, so that it beats until the last has been saved.
+    pub pulse: Option<Arc<Pulse>>,
     /// What the tile costs with the diffs that have been harvested.
     pub cost: Cost,
     credits: u32,
@@ -56,6 +59,7 @@ impl Stint {
         setting: &Setting,
         tile: Tile,
         grant: &Grant,
+        pulse: Option<Arc<Pulse>>,
     ) -> Self {
         let gate_set = setting.checker.library().gate_set();
         Self {
@@ -66,6 +70,7 @@ impl Stint {
             lease: grant.lease,
             lease_ms: grant.lease_ms,
             whole: grant.whole,
+            pulse,
             credits: grant.credits,
             opening: None,
             unreported_s: None,
