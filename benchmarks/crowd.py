@@ -26,6 +26,7 @@ FIRST_PORT = 20_000
 # The kernel grants no less than this at a time.
 LEAST_QUOTA_US = 1_000
 LEAST_PERIOD_US = 10_000
+LEAST_WEIGHT = 2
 # Of the cores, the part that machines are promised.
 USABLE = 0.95
 # For the nodes to start, in slow motion.
@@ -59,6 +60,10 @@ class Machine:
         self.process = subprocess.Popen(
             [*enter, *pin, *slow, *command], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
         )
+
+    def give_way(self) -> None:
+        """Lets the other machines go first when our cores are too few for all."""
+        (self.group / "cpu.shares").write_text(str(LEAST_WEIGHT))
 
     def limit_new_threads(self) -> None:
         """Keeps each thread to the speed of one of the machine's cores."""
@@ -96,7 +101,7 @@ def run(args: argparse.Namespace, scratch: Path) -> None:
     loads = dict.fromkeys(sorted(os.sched_getaffinity(0)), 0.0)
     # Whole workers must fit on each core, beside its part of the store and the client.
     others = math.ceil((REPLICAS * args.store_cores + CLIENT_CORES) / len(loads)) * args.store_speed
-    slowness = (math.ceil(args.workers / len(loads)) + others) / USABLE
+    slowness = args.slowness or (math.ceil(args.workers / len(loads)) + others) / USABLE
     clock = {
         "LD_PRELOAD": str((args.build / "examples/libslow_clock.so").resolve()),
         "SLOW_CLOCK": f"{slowness} {time.monotonic_ns()} {time.time_ns()}",
@@ -113,7 +118,9 @@ def run(args: argparse.Namespace, scratch: Path) -> None:
     try:
         for number, name in enumerate(make_cluster(args, scratch)):
             size = (args.store_cores, args.store_speed) if number < REPLICAS else (1, 1.0)
-            start(*size, "node", "--name", name, "--data", scratch / name)
+            node = start(*size, "node", "--name", name, "--data", scratch / name)
+            if number >= REPLICAS:
+                node.give_way()
         time.sleep(SETTLE_S * slowness)
         job = ["optimize", args.file, "--out", args.out, "--time", f"{args.seconds:g}s"]
         client = start(CLIENT_CORES, args.store_speed, *job, "--threads", str(CLIENT_CORES))
@@ -151,6 +158,11 @@ def main() -> None:
         help="a core of a replica or of the client, against one of ours",
     )
     parser.add_argument("--store-cores", type=int, default=1, help="of each replica's machine")
+    parser.add_argument(
+        "--slowness",
+        type=float,
+        help="real seconds for each of the job's; below the default, busy workers get less",
+    )
     parser.add_argument("--port", type=int, default=FIRST_PORT, help="the first of the nodes'")
     parser.add_argument("--build", type=Path, default=Path("target/release"))
     args = parser.parse_args()

@@ -1,0 +1,64 @@
+# The first pass gets the largest tiles
+
+## The problem
+
+Ten threads for 85 s should be no worse than one thread for 600 s. On four generated circuits of 50,000 gates they were level on two,
+and far worse on the others:
+
+| cx left | seed 1 | seed 2 | seed 3 | seed 4 |
+|---|---:|---:|---:|---:|
+| One thread, 600 s | 13,000 | 11,771 | 10,082 | 10,659 |
+| Ten threads, 85 s | 13,023 | 12,732 | 10,061 | 11,638 |
+| Shorter leases, which a walk may outlast | 12,984 | 12,644 | 10,130 | 11,491 |
+| Late tiles of 4,000 gates that overlap | 13,047 | 12,840 | 10,094 | |
+
+I blamed the late search first, hence the last two rows. Then I looked at the first seconds. After 6 s, seed 2 stood at 12,212 cx with one
+thread, 12,374 with three and 13,162 with ten. The first pass had grown stages that rebuild thousands of gates at once: stacks, fans, webs.
+A ladder that a seam has cut is rebuilt in halves, or walked over, and no stage knows it afterwards. My earlier finding, that
+[small tiles cost nothing](crowds.md), was from before those stages.
+
+## Options
+
+| First tiles | For | Against |
+|---|---|---|
+| As small as all others | Every core works at once | The loss above |
+| Of middle size, 30,000 to 80,000 gates | Most cores work | A seam through a large multiplier stops its stacking altogether. One such block gained 6,200 to 9,600 cx, against 10,200 on small tiles and 11,000 on large ones. |
+| Large, and ended where few wires are busy | Fewer ladders cut | Built, with no gain that I could measure. Not kept. |
+| **As large as the time allows** | Few seams | Most workers wait, if the job has nothing else for them |
+
+Two million gates for 14 s on 13 threads left 524,758 cx with first tiles of 3,500 gates, 499,682 with 80,000 and 497,228 with 250,000.
+Seed 2 went from 13,162 to 11,961.
+
+I first gave the pass 2% of the time left (`92b98e1`), to keep the waiting short. Three alternating runs on 32 cores, against the commit before:
+
+| | Small first tiles | 2% of the time |
+|---|---|---|
+| Routed | 13,831 to 13,868 | 10,058 to 10,146 |
+| Look-ups | 34,395 to 34,535 | 32,820 to 32,934 |
+| Fourier | 22,920 to 22,966 | 22,481 to 22,670 |
+| 300,000 gates, 8 s | 74,589 to 74,853 | 73,950 to 75,954 |
+| 300,000 gates, 2 s | 76,291 to 76,672 | 75,073 to 79,591 |
+| hwb12 | 96,401 to 96,587 | 96,727 to 97,051 |
+| 2 million gates, 20 s | 504,796 to 508,242 | 507,734 to 510,145 |
+
+The last row is worse, because 2% of 20 s buys just the middle size. The pass now has up to 15% of the time, and tiles of up to 290,000
+gates, past which the search puts two stages off. With the stages that came meanwhile, the last row is 485,516 to 486,762.
+
+## Doing it twice
+
+A crowd that waits for one large tile is dangerous. If its lease ends before its diffs are in, every waiting worker repeats the pass on a
+small tile, and the store must check both. [The model](slow-motion.md) showed this twice.
+
+1. A worker that held the whole circuit got a new tile while its diffs were in its outbox, where the steward could not see them. 14,048 cx
+   were redone. Now a worker that is ahead of the steward is *recalled*: it gives the tile back, and the tile is free once the last diff is in.
+2. A lease lapsed after half as long again and 4 s, but a worker may stay four times as long to finish a first pass, and then wait for its
+   diffs. 40,853 cx were redone, 42% of the saved gain.
+
+For the second, a longer lapse was the obvious cure. Any fixed one is too short for some machine, and makes everyone wait that much longer for
+a worker that has died. So the holder of 20,000 gates or more sends a *pulse* until its last harvest is saved, for half a minute at most.
+That left 14 cx redone.
+
+## The price
+
+When a job is one circuit, most workers hold no tile until the first pass is in the store. A partition at that moment finds them with nothing
+to search, as one at the very start always did. In a batch they go to other circuits.

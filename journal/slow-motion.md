@@ -1,0 +1,62 @@
+# A crowd in slow motion
+
+## The problem
+
+The runs on [hundreds of machines](scale-runs.md) left two aims missed, and had spent the budget for machines. The model that I had used
+beside them, forty threads on a tenth of the circuit, had misled me once already: its store is never the limit. I needed one in which
+it is.
+
+## Options
+
+| Option | For | Against |
+|---|---|---|
+| Replay a recorded run into one replica and extractor | Quick, and [it exists](extractor-speed.md) | Workers do not react, and the collapses were all feedback |
+| Give the fault simulation a model of costs | Seeds replay exactly | It has no real search and no network, so it would show only the costs that I already knew of |
+| Many processes at full speed on one server | Nothing to build | Every timeout and lease is then wrong by the factor of the overload |
+| **Real processes, each with a fixed part of a core, and clocks that run that much slower** | The program that ships, with its TLS, disks, leases and timeouts | It costs as many core-seconds as the real run. Disks and the network are too quick. |
+
+`benchmarks/crowd.py` puts each node into a control group with a quota, and preloads a library that slows its clocks and stretches its
+waits. The program knows nothing of it. A replica's core is 0.6 of a worker's, which is what the tunnel left of a virtual machine.
+
+400 workers for 90 s take twenty minutes of the whole server, so I worked at two smaller sizes.
+
+- **An eighth.** 50 workers on 250,000 gates, with a store at an eighth of the speed and the seven constants that depend on the crowd scaled
+  to match. Batches are not scaled, so each takes eight times as long, and it is harsher than the real thing.
+- **Full size, with slow workers** (`--slowness`). The store and the client keep their speed, and the workers share what is left. The
+  first pass is true to life, since few workers are busy then; later there is less search than there would be.
+
+## What the eighth showed
+
+115,283 cx at first, 90 s, one run each. The yardstick is three threads for 1,000 s, which stands for 25 workers for 16 minutes.
+
+| Change, each on top of the last | cx left | Core-seconds searched | Yardstick |
+|---|---:|---:|---:|
+| The release (`b76ad79`) | 62,838, stale | 1,679 | 61,567 |
+| Room is kept for workers that are yet to come; no overlapping tiles in a flood; shorter leases (`6291f2d`) | 62,730 | 2,159 | |
+| (the same with a store four times as fast) | 62,046 | 4,215 | |
+| [Pruned proofs](pruned-proofs.md), new stages, and [a first pass on large tiles](first-pass-tiles.md) (`92b98e1`) | 60,325, with 14,048 of the gain redone | | 59,987 |
+| More stages; a first pass that is ahead is recalled (`0dfc10e`) | 60,951, with 40,853 redone | 3,049 | |
+| A large tile's lease has a pulse | **59,521**, with 14 redone | 3,234 | YARD |
+
+The release behaves as it did on the machines: the crowd misses the yardstick by 2% of the gain, and searches for under half of its time.
+
+The first row also showed a fault that the reports from the machines had held all along. Early workers took a second and a third tile
+before late ones had any, since a tile is free only once its diffs are in. Half of the crowd got its first tile after 22 to 55 s. With
+room kept, all had one by 6 s. I expected that to close the gap, and it was worth 100 cx: more search made more proofs for a store that was
+full already.
+
+The third row said that even a far faster store would not do. So I looked at what the store was being asked to check. Of the yardstick's 17
+million steps, 88% were in 607 rewrites of over 4,096 steps each. They gave 4.4% of the gain, and none was ever placed twice. Shorter
+proofs were the cure, and not more cores.
+
+## Designs that I did not build
+
+The first replica's machine gave 58% of its core to the replica, 23% to the network and 19% to the steward. The other four were 80 to 90%
+as busy.
+
+| Option | Why not |
+|---|---|
+| The steward on a machine of its own | The other replicas are the limit 15% later. |
+| A group of replicas for each region of a circuit | The best of a circuit would no longer be one record, and seams would stay unless someone coordinates new cuts. Pruning took a factor of five off the load with no new role. |
+| A replica skips the proofs of what three others have saved | It would acknowledge what it has not checked. |
+| Unrolled replay for the common sizes of rule | Built: about 7%, for a checker that is harder to audit. Not kept. |
