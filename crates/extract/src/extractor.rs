@@ -246,9 +246,16 @@ impl Extractor {
         self.sweep.has_room(gates, self.gate_count())
     }
 
-    /// Whether some gates have never been leased. The next tile is then cut from those, room or not.
+    /// Whether some gates have never been leased, or have been taken back. The next tile is then cut
+    /// from those, room or not.
     pub fn is_on_first_lap(&self) -> bool {
-        !self.sweep.has_lapped
+        !self.sweep.has_lapped || !self.sweep.unserved.is_empty()
+    }
+
+    /// Ends a lease whose work was not done. Its gates are the next tile, unless far fewer are asked for.
+    pub fn take_back(&mut self, lease: LeaseId) {
+        self.release(lease);
+        self.sweep.unserved.push(lease);
     }
 
     /// Ends a lease. An unknown or ended one is ignored.

@@ -18,7 +18,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use regraft_circuit::Circuit;
 use regraft_diff::graph::{Graph, Node};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use crate::best::Turnover;
@@ -80,6 +80,8 @@ pub(crate) struct Sweep {
     last_of_last_lap: LeaseId,
     /// Whether every gate has been leased once.
     pub has_lapped: bool,
+    /// Ended leases whose tiles are to be leased again before the front moves on.
+    pub unserved: Vec<LeaseId>,
     rng: SmallRng,
 }
 
@@ -93,6 +95,7 @@ impl Sweep {
             last_lease: LeaseId::NEVER,
             last_of_last_lap: LeaseId::NEVER,
             has_lapped: false,
+            unserved: Vec::new(),
             rng: SmallRng::seed_from_u64(seed),
         }
     }
@@ -119,7 +122,9 @@ impl Sweep {
         let crowded = !self.has_room(wanted, total) && (self.has_lapped || wanted == total);
         self.passes_left =
             (self.passes_left + (PASSES_FOR_EACH_GATE * wanted) as isize).min(total as isize);
+        let unserved = self.unserved.pop();
         let cut = if wanted == total {
+            self.unserved.clear();
             let items = graph.order().into_iter().map(Item::Gate).collect();
             Cut {
                 lease: self.next_lease(),
@@ -128,7 +133,8 @@ impl Sweep {
                 shared: crowded,
             }
         } else {
-            self.cut(graph, wanted, total, crowded)
+            (unserved.and_then(|lease| self.cut_again(graph, lease, 2 * wanted)))
+                .unwrap_or_else(|| self.cut(graph, wanted, total, crowded))
         };
         self.has_lapped |= wanted == total || self.front.gates_ahead() == 0;
         self.leased_gates += cut.gates;
@@ -167,6 +173,27 @@ impl Sweep {
             }
             self.passes_left -= grown.gates as isize;
         }
+    }
+
+    /// The gates that `lease` was the last to hold, if there are some and no more than `most`.
+    fn cut_again(&self, graph: &Graph, lease: LeaseId, most: usize) -> Option<Cut> {
+        let is_inside = |node| self.front.lease(node) == lease;
+        let (mut nodes, mut descendants) = (Vec::new(), FxHashSet::default());
+        for node in graph.order() {
+            let follows = |prev| is_inside(prev) || descendants.contains(&prev);
+            if is_inside(node) {
+                nodes.push(node);
+            } else if graph.predecessors(node).any(follows) {
+                descendants.insert(node);
+            }
+        }
+        let gates = nodes.iter().filter(|&&it| self.front.is_gate(it)).count();
+        (1..=most).contains(&gates).then(|| Cut {
+            lease,
+            items: outline(graph, &nodes, is_inside, |it| descendants.contains(&it)),
+            gates,
+            shared: false,
+        })
     }
 
     fn describe(&self, graph: &Graph, lease: LeaseId, mut grown: Grown, shared: bool) -> Cut {

@@ -196,6 +196,7 @@ impl Steward {
         let demand = self.leases.demand(ask, expected, is_flooded, now_ms);
         self.crowd = demand.workers;
         let extraction = self.extraction.as_mut()?;
+        (self.leases).settle(&self.arrivals, now_ms, &mut extraction.extractor);
         let (wants, extractor) = (extraction.wants(), &mut extraction.extractor);
         let terms = Terms::new(
             extractor.gate_count(),
@@ -204,7 +205,6 @@ impl Steward {
             ask.left_ms,
             wants,
         );
-        self.leases.settle(&self.arrivals, now_ms, extractor);
         if self
             .leases
             .turn_away(ask, (terms, demand), extractor, now_ms)

@@ -140,6 +140,37 @@ fn tiles_stay_faithful_when_diffs_lie_across_their_cuts() {
 }
 
 #[test]
+fn a_tile_that_is_taken_back_is_leased_next_with_what_was_done_in_it() {
+    for seed in 0..30 {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let mut world = World::new(random_circuit(rng, 12, 11, 500));
+        let mut leases = Vec::new();
+        while world.extractor.is_on_first_lap() {
+            leases.push(world.extractor.lease(100));
+        }
+        let (lease, lost) = leases.swap_remove(rng.random_range(0..leases.len()));
+        for tile in leases.iter().map(|(_, tile)| tile).chain([&lost]) {
+            let mut view = View::new(&tile.gates);
+            (0..4)
+                .filter_map(|_| view.step(rng))
+                .for_each(|placed| world.offer(&placed));
+        }
+        world.extractor.take_back(lease);
+        assert!(world.extractor.is_on_first_lap());
+        let (_, again) = world.extractor.lease(100);
+        assert!(!world.extractor.is_on_first_lap());
+
+        let whole = world.extractor.snapshot();
+        assert_faithful(&whole, &again);
+        let held: HashSet<&GateId> = real_ids(&again).collect();
+        let mut untouched = real_ids(&lost).filter(|id| whole.ids.contains(id));
+        assert!(untouched.all(|id| held.contains(id)), "seed {seed}");
+        let mut others = leases.iter().flat_map(|(_, tile)| real_ids(tile));
+        assert!(others.all(|id| !held.contains(id)), "seed {seed}");
+    }
+}
+
+#[test]
 fn every_gate_is_leased_once_before_any_twice_and_cuts_move() {
     let rng = &mut SmallRng::seed_from_u64(1);
     for (wires, reach) in [(4, 3), (200, 1)] {

@@ -16,6 +16,8 @@ use crate::protocol::{LeaseAsk, LeaseName, Progress};
 pub(crate) const GRACE_MS: u64 = 4_000;
 /// How long a worker's last diffs have to be saved, and then to reach the extractor.
 const HANDOVER_MS: u64 = 20_000;
+/// A crowd waits for a first pass, so only this many that are lost are handed out again.
+const MAX_TAKEN_BACK: usize = 16;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Stage {
@@ -31,6 +33,7 @@ pub(super) struct Lease {
     tile: LeaseId,
     pub gates: usize,
     pub whole: bool,
+    is_first_pass: bool,
     /// The time that has been granted and not yet reported.
     pub owed_ms: u64,
     lapses_ms: u64,
@@ -67,6 +70,7 @@ pub(super) struct Leases {
     open: BTreeMap<LeaseName, Lease>,
     /// The workers that found no room, and until when they are counted on to come back.
     turned_away: BTreeMap<u64, u64>,
+    taken_back: usize,
 }
 
 impl Leases {
@@ -184,7 +188,14 @@ impl Leases {
             lease.awaited.is_none() && (lease.stage == Stage::Returned || lease.lapses_ms < now_ms)
         };
         for (_, lease) in self.open.extract_if(.., is_over) {
-            extractor.release(lease.tile);
+            // Its worker has died, or never got the tile. Small tiles would spoil that first pass.
+            let is_lost = lease.is_first_pass && lease.stage == Stage::Held;
+            if is_lost && self.taken_back < MAX_TAKEN_BACK {
+                self.taken_back += 1;
+                extractor.take_back(lease.tile);
+            } else {
+                extractor.release(lease.tile);
+            }
         }
     }
 
@@ -210,6 +221,7 @@ impl Leases {
                         tile: id,
                         gates,
                         whole,
+                        is_first_pass: terms.is_first_pass,
                         owed_ms,
                         lapses_ms: 0,
                         stage: Stage::Held,
@@ -400,6 +412,7 @@ mod tests {
         }
         (desk.leases).settle(&Arrivals::default(), 30_001 + GRACE_MS, &mut desk.extractor);
         assert!(desk.ask(1));
+        assert_eq!(desk.leased_gates, 2 * 50_000, "it is leased whole again");
     }
 
     #[test]
