@@ -23,6 +23,10 @@ pub(crate) struct Draft {
     pub cost: Cost,
     /// Whether to look for the many small wins that remove only a rotation and free nothing else.
     pub is_thorough: bool,
+    /// The tries for which the worker could stay on the tile, however short its lease.
+    pub stay: u64,
+    /// Whether work is due or under way that needs the tile as it is, and may outlast a lease.
+    pub is_engaged: bool,
     pub backlog: Backlog,
     /// How many windows each gate has been in.
     pub wear: Vec<u32>,
@@ -50,6 +54,8 @@ impl Draft {
             cost,
             coupling,
             is_thorough: false,
+            stay: 0,
+            is_engaged: false,
             wear: node_table(0, nodes.len()),
             backlog: Backlog::new(library.clone(), Public::new(public, placed)),
             tile,

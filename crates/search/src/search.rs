@@ -156,6 +156,17 @@ impl TileSearch {
         self.race = Race::within(tries, self.draft.cost.gates as usize);
     }
 
+    /// Promises that the search may go on for so many more `tries`, for as long as it
+    /// [is engaged](Self::is_engaged). It then takes on work that no one lease has time for.
+    pub fn allow_stay(&mut self, tries: u64) {
+        self.draft.stay = tries;
+    }
+
+    /// Whether the worker should stay: the tile is being rebuilt as a whole, or is about to be.
+    pub fn is_engaged(&self) -> bool {
+        self.draft.is_engaged && self.draft.stay > 0
+    }
+
     /// Whether any of the search since the last call has gone to a race.
     pub fn take_has_raced(&mut self) -> bool {
         std::mem::take(&mut self.has_raced)
@@ -171,8 +182,9 @@ impl TileSearch {
             meter: Meter::new(budget),
         };
         while !run.tile.tally.exhausted && !run.meter.is_spent() {
-            let cost = run.tile.draft.cost;
+            let (cost, tries) = (run.tile.draft.cost, run.meter.tries);
             run.advance();
+            run.tile.draft.stay = (run.tile.draft.stay).saturating_sub(run.meter.tries - tries);
             let gain = (cost - run.tile.draft.cost).two_qubit;
             run.tile.effort.account(gain, 0, cost.gates);
         }

@@ -6,6 +6,8 @@
 //!
 //! A greedy probe, and then a narrow beam in each style, tell whether a wide beam is worth its time.
 //! The [proof](proof) takes some hundreds of steps for each gate, or thousands on twenty wires.
+//! That outlasts a lease, and each seam costs a closing. So the tile is *engaged* until it is done,
+//! and a large one that looks like a network is engaged from its first pass on.
 
 mod ahead;
 mod beam;
@@ -31,8 +33,9 @@ mod tests;
 
 use regraft_diff::graph::Node;
 
-use self::building::Building;
+use self::building::{Building, MAX_CLOSING};
 pub(super) use self::lemmas::NetworkRules;
+use self::pauli::MAX_WIRES;
 use self::plan::{Plan, Planner, Style};
 use self::region::Region;
 use super::PassRules;
@@ -61,11 +64,17 @@ const STALE_WEAR: f32 = 24.0;
 const PROBE_SLACK: f32 = 1.22;
 const TRIAL_SLACK: f32 = 1.08;
 
+/// A tile is engaged before walks have had their turn if a probe needs at most so many links for
+/// each old xor, and the worker can stay for so many tries for each gate.
+const SCOUT_WORTH: f32 = 0.6;
+const SCOUT_STAY_A_GATE: u64 = 300;
+
 const TRIAL_WIDTH: usize = 4;
-/// The beam of the plan itself is about as wide as so many tries allow. Four times the width saves
-/// about 3% of the links.
-const PLAN_TRIES: usize = 800_000;
-const PLAN_WIDTHS: [usize; 2] = [16, 256];
+/// The beam of the plan itself is about as wide as so many tries allow, or this part of the stay.
+/// Four times the width saves about 3% of the links.
+const PLAN_TRIES: u64 = 800_000;
+const PLAN_PART: u64 = 16;
+const PLAN_WIDTHS: [usize; 2] = [16, 512];
 
 /// After this many failures in a row, so many gates are passed over for each try of a failed plan.
 /// After each one fewer, half as many are.
@@ -117,20 +126,26 @@ impl Networks {
         }
     }
 
-    /// Whether walks have had a turn at the tile. They take most of what is easy far more cheaply, and
-    /// a plan is only as good as what it beats.
     pub fn are_due(draft: &Draft) -> bool {
-        let gates = draft.cost.gates;
-        draft.is_thorough && (gates >= SMALL_TILE_GATES || wear(draft) as i64 >= LEAST_WEAR * gates)
+        is_ripe(draft) || is_worth_a_scout(draft)
     }
 
     /// Does a little more, for which there must be credit. `None` once all is done.
     pub fn advance(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>) -> Option<()> {
         let rules = rules.network.as_ref()?;
         self.task = match self.task.take() {
-            None if self.waiting.is_empty() => return None,
-            None => self.probe(rules, placer),
-            Some(Task::Trials(trials)) => self.try_styles(trials, placer.meter),
+            None if self.waiting.is_empty() => {
+                placer.draft.is_engaged = false;
+                return None;
+            }
+            None if !placer.draft.is_thorough => {
+                self.skip(self.waiting.len() / 2);
+                let start = self.region(rules, placer, PROBE_GATES);
+                placer.draft.is_engaged = self.probe(start, SCOUT_WORTH, placer.meter).is_ok();
+                return None;
+            }
+            None => self.begin(rules, placer),
+            Some(Task::Trials(trials)) => self.try_styles(trials, placer),
             Some(Task::Planning(mut planner)) => match self.work(&mut planner, placer.meter) {
                 true => Some(Task::Planning(planner)),
                 false => self.judge(planner.finish(), rules),
@@ -143,15 +158,18 @@ impl Networks {
         Some(())
     }
 
-    /// Plans the start of the next region greedily, and goes on with all of it if that keeps up.
-    fn probe(&mut self, rules: &NetworkRules, placer: &mut Placer<'_, '_>) -> Option<Task> {
-        let (tile, meter) = (&placer.draft.tile, &mut *placer.meter);
-        let region = |waiting: &[Node], gates| {
-            Region::of_first(tile, rules.cast, waiting.iter().rev().take(gates).copied())
-        };
-        let start = region(&self.waiting, PROBE_GATES);
+    /// The next region, up to so many `gates`.
+    fn region(&self, rules: &NetworkRules, placer: &mut Placer<'_, '_>, gates: usize) -> Region {
+        let nodes = self.waiting.iter().rev().take(gates).copied();
+        let region = Region::of_first(&placer.draft.tile, rules.cast, nodes);
+        placer.meter.tries += 1 + region.gates.len() as u64 / 16;
+        region
+    }
+
+    /// Probes the next region, and goes on with all of it if that keeps up.
+    fn begin(&mut self, rules: &NetworkRules, placer: &mut Placer<'_, '_>) -> Option<Task> {
+        let start = self.region(rules, placer, PROBE_GATES);
         let gates = start.gates.len();
-        meter.tries += 1 + gates as u64 / 16;
         if start.xors() < MIN_XORS {
             self.skip(gates);
             return None;
@@ -162,15 +180,24 @@ impl Networks {
             .map(|node| placer.draft.wear[node.index()] as f32);
         let staleness = (windows.sum::<f32>() / gates as f32 / STALE_WEAR).min(1.0);
         self.worth = WORTHS[0] + (WORTHS[1] - WORTHS[0]) * staleness;
-        let mut planner = Planner::new(start, Style::FREE, 1, PROBE_SLACK * self.worth);
-        while self.work(&mut planner, meter) {}
-        let plan = planner.finish();
-        if !is_promising(&plan, PROBE_SLACK * self.worth) {
+        if let Err(plan) = self.probe(start, PROBE_SLACK * self.worth, placer.meter) {
             return self.pass_over(&plan);
         }
-        let region = region(&self.waiting, MAX_GATES);
+        let region = self.region(rules, placer, MAX_GATES);
         let styles = Style::all(&region);
         self.next_trial(region, styles, None)
+    }
+
+    /// Plans the `start` of a region greedily. Gives the plan back if it does not keep up.
+    fn probe(&mut self, start: Region, worth: f32, meter: &mut Meter<'_>) -> Result<(), Plan> {
+        let mut planner = Planner::new(start, Style::FREE, 1, worth);
+        while self.work(&mut planner, meter) {}
+        let mut plan = planner.finish();
+        if plan.region.gates.len() == PROBE_GATES && plan.closing() <= MAX_CLOSING {
+            // The rest of the region will share the cost of the closing.
+            plan.spread_closing(PROBE_GATES as f32 / self.waiting.len().min(MAX_GATES) as f32);
+        }
+        is_promising(&plan, worth).then_some(()).ok_or(plan)
     }
 
     /// Starts on one of the styles that are `untried`.
@@ -190,19 +217,21 @@ impl Networks {
     }
 
     /// Goes on with the trials. After the last, it plans the best one's region with a wide beam.
-    fn try_styles(&mut self, mut trials: Trials, meter: &mut Meter<'_>) -> Option<Task> {
-        if self.work(&mut trials.planner, meter) {
+    fn try_styles(&mut self, mut trials: Trials, placer: &mut Placer<'_, '_>) -> Option<Task> {
+        if self.work(&mut trials.planner, placer.meter) {
             return Some(Task::Trials(trials));
         }
         let worth = TRIAL_SLACK * self.worth;
         let plans = trials.best.into_iter().chain([trials.planner.finish()]);
-        let best = plans.max_by(|a, b| a.lead(worth).total_cmp(&b.lead(worth)))?;
+        let best = plans.max_by(|a, b| a.merit(worth).total_cmp(&b.merit(worth)))?;
         if !trials.untried.is_empty() {
             return self.next_trial(trials.region, trials.untried, Some(best));
         } else if !is_promising(&best, worth) {
             return self.pass_over(&best);
         }
-        let width = TRIAL_WIDTH * PLAN_TRIES * LOOKS_A_TRY / best.looks.max(1);
+        placer.draft.is_engaged = true;
+        let tries = PLAN_TRIES.max(placer.draft.stay / PLAN_PART) as usize;
+        let width = TRIAL_WIDTH * tries * LOOKS_A_TRY / best.looks.max(1);
         let width = width.clamp(PLAN_WIDTHS[0], PLAN_WIDTHS[1]);
         Some(Task::Planning(best.again(width)))
     }
@@ -246,11 +275,26 @@ impl Networks {
     }
 }
 
+/// Whether walks have had a turn at the tile. They take most of what is easy far more cheaply, and
+/// a plan is only as good as what it beats.
+fn is_ripe(draft: &Draft) -> bool {
+    let gates = draft.cost.gates;
+    draft.is_thorough && (gates >= SMALL_TILE_GATES || wear(draft) as i64 >= LEAST_WEAR * gates)
+}
+
+/// Whether the tile could become one network, and would be cut into many before it is ripe.
+fn is_worth_a_scout(draft: &Draft) -> bool {
+    let gates = draft.cost.gates as u64;
+    !(draft.is_thorough || draft.is_engaged)
+        && draft.tile.graph.wire_count() as usize <= MAX_WIRES
+        && (2 * PROBE_GATES as u64..draft.stay / SCOUT_STAY_A_GATE).contains(&gates)
+}
+
 /// How many windows the tile's gates have been in, in all.
 fn wear(draft: &Draft) -> usize {
     draft.wear.iter().map(|&windows| windows as usize).sum()
 }
 
 fn is_promising(plan: &Plan, worth: f32) -> bool {
-    plan.region.xors() >= MIN_XORS && plan.lead(worth) > 0.0
+    plan.region.xors() >= MIN_XORS && plan.closing() <= MAX_CLOSING && plan.lead(worth) > 0.0
 }

@@ -84,6 +84,59 @@ fn a_long_region_is_proved_in_instalments_once_walks_have_had_a_turn() {
     assert!(judge.cost().two_qubit < 250 * 7 / 2, "{:?}", judge.cost());
 }
 
+/// Searches for a first pass, and then for as long as the tile is engaged.
+fn while_engaged(judge: &mut Judge, stay: u64) -> u64 {
+    let mut searcher = Searcher::new(memory(), 1);
+    let mut search = judge.open(&mut searcher);
+    search.allow_stay(stay);
+    let mut spent = 0;
+    while !search.has_had_first_pass() || search.is_engaged() {
+        let harvest = search.run(&mut searcher, tries(20_000));
+        spent += harvest.tries;
+        judge.take(&harvest);
+    }
+    spent
+}
+
+#[test]
+fn a_tile_that_looks_like_a_network_is_engaged_until_it_is_one() {
+    let gates = ladders(10, 400, &mut SmallRng::seed_from_u64(4));
+    let [mut patient, mut hurried] = [(); 2].map(|()| Judge::new(circuit(gates.clone())));
+    while_engaged(&mut patient, 10_000_000);
+    patient.assert_equal_to_input();
+    assert!(
+        patient.cost().two_qubit < 400 * 7 / 2,
+        "{:?}",
+        patient.cost()
+    );
+    assert!(while_engaged(&mut hurried, 1_000_000) < 200_000);
+}
+
+#[test]
+fn a_tile_that_no_network_shortens_is_not_engaged() {
+    let mut rng = SmallRng::seed_from_u64(5);
+    let step = |_| {
+        let [a, b] = two_wires(10, &mut rng);
+        [cx(a, b), rz(rng.random(), b), h(b), rz(rng.random(), b)]
+    };
+    let mut judge = Judge::new(circuit((0..2000).flat_map(step)));
+    assert!(while_engaged(&mut judge, 10_000_000) < 100_000);
+}
+
+#[test]
+fn xors_are_added_only_by_a_worker_that_will_stay_until_they_pay() {
+    let gates = clifford(34, 2200, &mut SmallRng::seed_from_u64(6));
+    let worst_harvest = |stay| {
+        let mut searcher = Searcher::new(memory(), 1);
+        let mut search = Judge::new(circuit(gates.clone())).open(&mut searcher);
+        search.allow_stay(stay);
+        let gains = (0..20).map(|_| search.run(&mut searcher, tries(100_000)).gain);
+        gains.map(|gain| gain.two_qubit).min().unwrap()
+    };
+    assert!(worst_harvest(0) >= 0);
+    assert!(worst_harvest(12_000_000) < 0);
+}
+
 #[test]
 fn a_fence_ends_a_region() {
     let mut rng = SmallRng::seed_from_u64(2);

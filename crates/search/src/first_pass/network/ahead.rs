@@ -15,7 +15,7 @@ const REACH: usize = 32;
 const WAITING_WEIGHT: f32 = 0.55;
 
 /// How positions are judged.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct Taste {
     /// How much less each rotation counts than the one before it.
     discount: f32,

@@ -2,39 +2,62 @@
 
 use regraft_diff::{MAX_REWRITE_GATES, MAX_REWRITE_STEPS};
 
+use super::SLICE_TRIES;
 use super::lemmas::NetworkRules;
 use super::plan::Plan;
 use super::proof::Proof;
-use super::{SLICE_TRIES, wear};
 use crate::reuse::Placer;
 
 /// The steps that are written in the time of one try.
 const STEPS_A_TRY: usize = 8;
-/// The most steps of proof that removing one xor is worth.
-const STEPS_A_GAIN: usize = 16_000;
-/// Steps that lose are placed only by a worker that is likely to stay until they have paid: so many
-/// for each window that a gate of the tile has been in.
-const STEPS_A_WEAR: usize = 400;
-/// Steps are placed once they gain and are this many, so a lease that ends early loses little.
+/// What to allow for each step that is foreseen: it is also replayed and checked, and later moves
+/// take more than the first.
+const TRIES_A_STEP: u64 = 2;
+/// The most steps of proof that an xor is worth to a plan that removes them all. One that removes a
+/// tenth gets a tenth of this, since walks may yet do as much.
+const STEPS_A_GAIN: usize = 32_000;
+/// The most xors that instalments may add before they pay. An extractor must hold them all until then,
+/// and deeper debts outgrow its pool.
+const MAX_DEBT: i64 = 1500;
+/// A plan that closes with more links has a difference too dense for that.
+pub(super) const MAX_CLOSING: usize = MAX_DEBT as usize * 3 / 5;
+/// Steps are placed once they gain and are this many, so a lease that ends early loses little,
 const INSTALMENT_STEPS: usize = 100_000;
+/// and this many for each gate that they consume: every instalment makes the whole difference anew.
+const STEPS_A_CONSUMED: usize = 200;
+/// So many moves and old gates add little to a rewrite, even if the difference alone is large.
+const FEW_TAKEN: usize = 256;
 
 pub(super) struct Building {
     proof: Proof,
     /// What the whole plan gains, until some of it is placed. After that it goes on regardless.
     promise: Option<usize>,
+    /// The old xors, and the moves and old gates that there were to take.
+    xors: usize,
+    length: usize,
+    /// How many of those were left after the last instalment.
+    unplaced: usize,
+    /// The xors that instalments have added and not yet paid for.
+    debt: i64,
 }
 
 impl Building {
     pub fn new(plan: Plan, rules: &NetworkRules) -> Self {
+        let (promise, xors) = (Some(plan.lead(1.0) as usize), plan.region.xors());
+        let proof = Proof::new(plan, rules);
         Self {
-            promise: Some(plan.lead(1.0) as usize),
-            proof: Proof::new(plan, rules),
+            length: proof.left(),
+            unplaced: proof.left(),
+            debt: 0,
+            proof,
+            promise,
+            xors,
         }
     }
 
     /// Writes some more steps, and places them if they are due. `None` once it is done or given up.
     pub fn advance(mut self, rules: &NetworkRules, placer: &mut Placer<'_, '_>) -> Option<Self> {
-        let (steps, left) = (self.proof.unwritten().steps, self.proof.left());
+        let steps = self.proof.unwritten().steps;
         let end = steps + SLICE_TRIES as usize * STEPS_A_TRY;
         while self.proof.left() > 0 && !self.is_full() && self.proof.unwritten().steps < end {
             self.proof.advance(rules)?;
@@ -42,25 +65,30 @@ impl Building {
         let (unwritten, rest) = (self.proof.unwritten(), self.proof.left());
         placer.meter.tries += ((unwritten.steps - steps) / STEPS_A_TRY) as u64;
         if let Some(promise) = self.promise {
-            let expected = unwritten.steps + (unwritten.steps - steps) * rest / (left - rest);
+            let expected = unwritten.steps * self.length / (self.length - rest);
             let loss = (-unwritten.gain).max(0) as usize;
             let until_paid = expected * loss / (promise + loss);
-            let is_rash = self.is_full() && until_paid > STEPS_A_WEAR * wear(placer.draft);
-            if is_rash || expected > STEPS_A_GAIN * promise {
+            // Steps that lose are placed only by a worker that will stay until they have paid.
+            let is_rash = self.is_full() && TRIES_A_STEP * until_paid as u64 > placer.draft.stay;
+            if is_rash || expected > STEPS_A_GAIN * promise * promise / self.xors {
                 return None;
             }
         }
-        if rest == 0 || self.is_full() || unwritten.gain > 0 && unwritten.steps > INSTALMENT_STEPS {
+        let is_long = unwritten.steps > INSTALMENT_STEPS.max(STEPS_A_CONSUMED * unwritten.consumed);
+        if rest == 0 || self.is_full() || unwritten.gain > self.debt && is_long {
             self.promise = None;
+            (self.unplaced, self.debt) = (rest, (self.debt - unwritten.gain).max(0));
             // For walks each xor would have been a win of its own, so it pays for as many tries.
             placer.meter.wins += unwritten.gain.max(0) as u32;
             self.proof.place(rules, placer)?;
         }
-        (rest > 0).then_some(self)
+        (rest > 0 && self.debt <= MAX_DEBT).then_some(self)
     }
 
     fn is_full(&self) -> bool {
         let unwritten = self.proof.unwritten();
-        unwritten.steps > MAX_REWRITE_STEPS * 3 / 4 || unwritten.consumed > MAX_REWRITE_GATES / 3
+        let is_wide = unwritten.consumed > MAX_REWRITE_GATES / 3;
+        unwritten.steps > MAX_REWRITE_STEPS * 3 / 4
+            || is_wide && self.unplaced - self.proof.left() > FEW_TAKEN
     }
 }

@@ -7,6 +7,10 @@ use super::pauli::{Ends, Link};
 use super::program::{Program, Sort, Sorted};
 use super::region::Region;
 
+/// A network that strays from the old frame takes several times the steps to prove, so it must have
+/// this share of links fewer.
+const STRAYING_PRICE: f32 = 0.03;
+
 /// One gate of a network.
 #[derive(Clone, Copy)]
 pub(super) enum Move {
@@ -190,6 +194,18 @@ impl Plan {
         links.count()
     }
 
+    /// The links after the last rotation.
+    pub fn closing(&self) -> usize {
+        let moves = self.moves.iter().rev();
+        moves.take_while(|it| matches!(it, Move::Close(_))).count()
+    }
+
+    /// Keeps only a `share` of the closing, after which it can be weighed but not proved.
+    pub fn spread_closing(&mut self, share: f32) {
+        let dropped = (1.0 - share) * self.closing() as f32;
+        self.moves.truncate(self.moves.len() - dropped as usize);
+    }
+
     /// A search of all its region in the same style.
     pub fn again(self, width: usize) -> Planner {
         let mut planner = Planner::new(self.region, self.style, width, 1.0);
@@ -197,6 +213,12 @@ impl Plan {
             course.patience = f32::INFINITY;
         }
         planner
+    }
+
+    /// Its lead, less a price for a long proof.
+    pub fn merit(&self, worth: f32) -> f32 {
+        let strays = self.style.taste == Taste::FREE;
+        self.lead(worth) - f32::from(strays) * STRAYING_PRICE * self.links() as f32
     }
 
     /// By how many links it is ahead, if an old xor is `worth` so many.
