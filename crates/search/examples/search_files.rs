@@ -45,7 +45,7 @@ fn main() -> Result<()> {
             .map(search)
             .collect();
         println!(
-            "file                     cost in  at 1/16   at 1/4      out    gates    diffs consumed   reused   folded rewrites steps/gain"
+            "file                     cost in  at 1/16   at 1/4      out    gates    diffs consumed   reused   folded rewrites steps/gain late steps"
         );
         for thread in threads {
             println!("{}", thread.join().expect("a search does not panic")?);
@@ -96,7 +96,9 @@ fn search(file: &Path, library: &Arc<Library>, args: &Args) -> Result<String> {
     let name = file.file_stem().unwrap_or_default().to_string_lossy();
     let mut line = format!("{name:23} {:8}", cost.two_qubit);
     let mut totals = Totals::default();
+    let mut early_steps = 0;
     for share in [1.0 / 16.0, 0.25, 1.0] {
+        early_steps = totals.steps;
         let left = || began + args.seconds * share - thread_seconds();
         while !search.is_exhausted() && left() > 0.01 {
             let until = Some((Instant::now() + Duration::from_secs_f64(left().max(0.0))).into());
@@ -120,9 +122,10 @@ fn search(file: &Path, library: &Arc<Library>, args: &Args) -> Result<String> {
         rewrites,
         steps,
     } = totals;
+    let late_steps = steps - early_steps;
     let (gates, steps) = ((cost - gain).gates, steps as i64 / gain.two_qubit.max(1));
     Ok(format!(
-        "{line} {gates:8} {diffs:8} {consumed:8} {reused:8} {folded:8} {:8} {steps:10}",
+        "{line} {gates:8} {diffs:8} {consumed:8} {reused:8} {folded:8} {:8} {steps:10} {late_steps:10}",
         rewrites.len()
     ))
 }
