@@ -6,7 +6,7 @@ use fastrand::Rng;
 use regraft_circuit::{Circuit, Cost, Coupling, Kind};
 use regraft_diff::Win;
 
-use crate::find::Finder;
+use crate::find::{Finder, MAX_BATCH, Sighting, Try};
 use crate::log::Log;
 use crate::matcher::Matcher;
 use crate::pair::Shortener;
@@ -36,6 +36,13 @@ const SHORTENING: (u64, u64) = (12, 12);
 
 /// The most paths that one look shortens.
 const MAX_SHORTENED: usize = 32;
+
+/// A batch has one try for so many gates of the window. In a larger one, more of the moves found
+/// would be spoilt by those made before them.
+const GATES_A_TRY: usize = 12;
+
+/// The most moves of one try that are attempted.
+const MAX_ATTEMPTS: usize = 4;
 
 /// The shape of a walk. Its temperatures are nominal, in units of the dearest gate. The defaults suit
 /// any library: the annealer scales them if far too many tries go uphill, or far too few.
@@ -90,7 +97,9 @@ pub struct Annealer {
     matcher: Arc<Matcher>,
     rng: Rng,
     thermostat: Thermostat,
-    finder: Finder,
+    finder: Box<Finder>,
+    /// The moves that the latest batch found.
+    found: Vec<Sighting>,
     window: Window,
     shortener: Shortener,
     log: Log,
@@ -108,13 +117,13 @@ pub struct Annealer {
 impl Annealer {
     /// An annealer whose walks all share its working memory, so that they start quickly.
     pub fn new(matcher: Arc<Matcher>, seed: u64) -> Self {
-        let mut rng = Rng::with_seed(seed);
         Self {
             tuning: Tuning::default(),
             matcher,
             thermostat: Thermostat::new(),
-            finder: Finder::new(rng.fork()),
-            rng,
+            finder: Finder::new(),
+            found: Vec::new(),
+            rng: Rng::with_seed(seed),
             window: Window::new(),
             shortener: Shortener::default(),
             log: Log::default(),
@@ -221,8 +230,34 @@ impl Annealer {
 
     fn round(&mut self, task: Task, temperature: f64) {
         self.thermostat.set(temperature);
-        let (mut live, mut uphill) = (0, 0);
-        for _ in 0..TRIES_A_ROUND {
+        let (mut live, mut uphill, mut left) = (0, 0, TRIES_A_ROUND as usize);
+        let (mut tries, mut found) = ([Try::default(); MAX_BATCH], std::mem::take(&mut self.found));
+        while left > 0 {
+            let slots = (self.window.slots.in_use() / GATES_A_TRY).clamp(1, MAX_BATCH.min(left));
+            left -= slots;
+            let count = self.draw_tries(&mut tries[..slots]);
+            let numbered = self.window.numbered;
+            self.finder.search(
+                &self.matcher.trie,
+                &mut self.window,
+                &tries[..count],
+                &mut found,
+            );
+            live += count as u64;
+
+            for moves in found.chunk_by_mut(|a, b| a.by == b.by) {
+                uphill += u64::from(self.take_a_move(task, moves, numbered));
+            }
+        }
+        self.found = found;
+        self.tries += TRIES_A_ROUND;
+        self.thermostat.observe(live, uphill);
+    }
+
+    /// Goes on through as many slots as there are `tries`, and returns how many have a gate to try.
+    fn draw_tries(&mut self, tries: &mut [Try]) -> usize {
+        let mut count = 0;
+        for _ in 0..tries.len() {
             let bits = self.rng.u64(..);
             // In turn, no gate is tried twice before its surroundings have had a chance to change.
             let is_last = self.slot >= self.window.slots.highest;
@@ -230,17 +265,14 @@ impl Annealer {
             self.slot = slot;
             // A gate that can be turned round has equal codes, and is matched from either port.
             let codes = [0, 1].map(|port| self.window.ports[2 * slot + port].code);
-            if (codes[0] != TAKEN) & Kind(self.window.gates[slot].kind).is_gate() {
-                let anchor = 2 * slot + (u16::from(codes[0] == codes[1]) & bits as u16);
-                let allowance = self.thermostat.allowance(bits >> 1);
-                self.finder
-                    .search(&self.matcher.trie, &mut self.window, anchor, allowance);
-                live += 1;
-                uphill += u64::from(!self.finder.drawn.is_empty() && self.take_a_move(task));
-            }
+            tries[count] = Try {
+                anchor: 2 * slot + (u16::from(codes[0] == codes[1]) & bits as u16),
+                allowance: self.thermostat.allowance(bits >> 1),
+            };
+            count +=
+                usize::from((codes[0] != TAKEN) & Kind(self.window.gates[slot].kind).is_gate());
         }
-        self.tries += TRIES_A_ROUND;
-        self.thermostat.observe(live, uphill);
+        count
     }
 
     /// Shortens paths between pairs of wires. Each takes a pass over the window, so a long series
@@ -268,23 +300,24 @@ impl Annealer {
         }
     }
 
-    /// Applies one of the moves drawn, if any can be applied, and tells whether it went uphill.
-    fn take_a_move(&mut self, task: Task) -> bool {
-        let (drawn, window) = (&mut self.finder.drawn, &mut self.window);
-        while !drawn.is_empty() {
+    /// Applies one of the moves that a try found when so many gates had been `numbered`, if any can
+    /// be applied, and tells whether it went uphill.
+    fn take_a_move(&mut self, task: Task, found: &mut [Sighting], numbered: u32) -> bool {
+        let (matcher, window) = (&*self.matcher, &mut self.window);
+        let move_of = |sighting: &Sighting| &matcher.moves[sighting.leaf.index as usize];
+
+        for left in (1..=found.len()).rev().take(MAX_ATTEMPTS) {
             // Long rules match seldom, and lead farther.
-            let gates = |at: usize| self.matcher.moves[drawn[at].index as usize].left.len();
-            let [a, b] = [(); 2].map(|()| self.rng.usize(..drawn.len()));
-            let found = drawn.swap_remove(if gates(a) < gates(b) { b } else { a });
-            if window.apply(
-                &self.matcher,
-                &found,
-                task.pairs,
-                &mut self.rng,
-                &mut self.log,
-            ) {
+            let gates = |at: usize| move_of(&found[at]).left.len();
+            let [a, b] = [(); 2].map(|()| self.rng.usize(..left));
+            let drawn = if gates(a) < gates(b) { b } else { a };
+            found.swap(drawn, left - 1);
+            let (sighting, drawn) = (&found[left - 1], move_of(&found[left - 1]));
+            let ports = self.finder.ports(sighting, drawn.left.len());
+            let (rng, log) = (&mut self.rng, &mut self.log);
+            if window.apply(matcher, (drawn, ports), numbered, task.pairs, rng, log) {
                 self.note_gain(task);
-                return found.uphill;
+                return sighting.leaf.rise > 0;
             }
         }
         false

@@ -14,6 +14,7 @@
 //! | proving | `history`, `lane`, `erase`, `prune`, `spell`, `trim`, `untangle`, `prove` |
 
 mod annealer;
+mod census;
 mod colour;
 mod erase;
 mod find;
@@ -28,6 +29,7 @@ mod pair;
 mod plan;
 mod prove;
 mod prune;
+mod registers;
 mod spell;
 mod splice;
 mod thermostat;

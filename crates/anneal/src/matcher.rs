@@ -37,8 +37,9 @@ impl Matcher {
             .zip(library.rules())
             .map(|(index, rule)| (rise(rule), index))
             .collect();
-        // Every try looks for the moves that are not uphill, so they get the first choice of nodes.
-        rules.sort_by_key(|&(rise, _)| rise > 0);
+        // The moves that most tries look for get the first choice of nodes. Long ones can then
+        // follow the short.
+        rules.sort_by_key(|&(rise, index)| (rise, library.rules()[index.0 as usize].left.len()));
         let mut matcher = Self {
             lemmas: Lemmas::find(&library),
             library,
@@ -85,7 +86,7 @@ impl Matcher {
             return None;
         }
         let (plan, growths) = Planner::plan(&left, |gate| self.kinds.traits(gate), draft)?;
-        let compiled = Move::new(&self.library, &self.kinds, index, &plan.order);
+        let compiled = Move::new(&self.library, &self.kinds, index, &left, &plan.order);
         let mut variables: Vec<usize> = (0..rule.variables()).collect();
         variables.sort_by_key(|&variable| compiled.binders[variable]);
         let rename = |gate: &Pattern| self.kinds.upright(renamed(gate, &plan.wires, &variables));

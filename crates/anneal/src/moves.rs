@@ -5,6 +5,7 @@ use regraft_circuit::{Cost, Kind};
 use regraft_rules::{AngleExpr, Library, MAX_VARIABLES, MAX_WIRES, Pattern, Rule, RuleIx};
 
 use crate::kinds::Kinds;
+use crate::trace::Trace;
 
 /// The most gates that a move matches. Rules with a longer left side are not tried.
 pub(crate) const MAX_LEFT: usize = 16;
@@ -22,6 +23,14 @@ pub(crate) struct Stretch {
     pub keeps_run: bool,
 }
 
+/// Two ports that follow each other on a wire of a left side.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Joint {
+    pub ports: [MatchedPort; 2],
+    /// The most gates that the run of the first may hold.
+    pub most: u16,
+}
+
 /// A rule whose left gates are numbered in the order in which the trie matches them.
 pub(crate) struct Move {
     pub rule: RuleIx,
@@ -29,6 +38,7 @@ pub(crate) struct Move {
     /// For each gate of the rule's left side, its port 0.
     pub left: ArrayVec<MatchedPort, MAX_LEFT>,
     pub stretches: ArrayVec<Stretch, MAX_WIRES>,
+    pub joints: Vec<Joint>,
     /// For each variable, the place of the gate that binds it.
     pub binders: [u8; MAX_VARIABLES],
     /// The angles that the trie has not tested, by place.
@@ -38,7 +48,13 @@ pub(crate) struct Move {
 
 impl Move {
     /// `order` lists the left gates as they are matched, each with the port by which it is found.
-    pub fn new(library: &Library, kinds: &Kinds, index: RuleIx, order: &[(u8, u8)]) -> Self {
+    pub fn new(
+        library: &Library,
+        kinds: &Kinds,
+        index: RuleIx,
+        trace: &Trace,
+        order: &[(u8, u8)],
+    ) -> Self {
         let (rule, gates) = (&library.rules()[index.0 as usize], library.gate_set());
         let mut left: ArrayVec<MatchedPort, MAX_LEFT> = order.iter().map(|_| 0).collect();
         let mut binders = [None; MAX_VARIABLES];
@@ -58,6 +74,9 @@ impl Move {
             stretches: (0..rule.wires)
                 .map(|wire| stretch(rule, wire, &left, kinds))
                 .collect(),
+            joints: (0..rule.wires)
+                .flat_map(|wire| joints(trace, wire, &left))
+                .collect(),
             left,
             binders: binders.map(Option::unwrap_or_default),
             tests,
@@ -73,6 +92,21 @@ fn stretch(rule: &Rule, wire: u8, matched: &[MatchedPort], kinds: &Kinds) -> Str
     let mut both = left.iter().copied().chain(ports_on(&rule.right, wire));
     let keeps_run = both.all(|port| colour(&port).mixes_with(colour(&left[0])));
     Stretch { ends, keeps_run }
+}
+
+fn joints(left: &Trace, wire: u8, matched: &[MatchedPort]) -> Vec<Joint> {
+    let port =
+        |(gate, port, _): (usize, usize, Kind)| (matched[gate] ^ port as u8, left.runs[gate][port]);
+    let ports: ArrayVec<_, MAX_LEFT> = ports_on(left.gates, wire).map(port).collect();
+    let ends = [ports[0].1, ports[ports.len() - 1].1];
+    let joint = |&[(first, run), (second, _)]: &[(MatchedPort, u8); 2]| Joint {
+        ports: [first, second],
+        most: match ends.contains(&run) {
+            true => u16::MAX,
+            false => left.run(wire, run).count() as u16,
+        },
+    };
+    ports.array_windows().map(joint).collect()
 }
 
 /// The gate, port and kind of everything on one wire of a side.

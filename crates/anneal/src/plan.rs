@@ -7,16 +7,18 @@
 use arrayvec::ArrayVec;
 use regraft_rules::{MAX_WIRES, Pattern};
 
+use crate::census::{Census, Sort};
 use crate::moves::MAX_LEFT;
+use crate::registers::{End, Register, detail_of};
 use crate::trace::{GateMask, Trace, bits};
-use crate::trie::{DETAILS, Draft, Filled, Growth, Key, Load, Register};
+use crate::trie::{Draft, Filled, Growth, Key, Reach};
 
 /// The work of looking through one run, where entering a node is 1.
 const PROBE_WORK: f32 = 0.45;
 /// The chance that a gate between two wires of a match, not one and any other, is there.
 const CLOSING_ODDS: f32 = 0.12;
 /// The chance that a run holds nothing but the gates of a match.
-const FILLED_ODDS: f32 = 0.55;
+const FILLED_ODDS: f32 = 0.8;
 
 /// What a planner needs to know about one gate of a side.
 #[derive(Clone, Copy)]
@@ -29,13 +31,11 @@ pub(crate) struct Traits {
 
 /// The runs of one wire that a partial match has touched.
 #[derive(Clone, Copy)]
-struct Reach {
+struct Span {
     /// The first and last run, by their number in the trace.
     runs: [u8; 2],
-    /// Their registers.
-    inner: [Register; 2],
-    /// The registers of the runs beyond them.
-    outer: [Register; 2],
+    /// The wire's place among those of the match.
+    place: u8,
 }
 
 /// Part of a left side, in an order in which it can be matched.
@@ -46,8 +46,7 @@ pub(crate) struct Plan {
     /// The rule's wires, as they were met.
     pub wires: ArrayVec<u8, MAX_WIRES>,
     taken: GateMask,
-    reaches: [Option<Reach>; MAX_WIRES],
-    registers: Register,
+    spans: [Option<Span>; MAX_WIRES],
 }
 
 /// Plans one left side.
@@ -61,7 +60,7 @@ pub(crate) struct Planner<'a> {
 }
 
 impl<'a> Planner<'a> {
-    /// How to add `left` to `draft`, unless it needs more registers than keys can tell apart.
+    /// How to add `left` to `draft`, unless its gates cannot be matched one by one.
     pub fn plan(
         left: &'a Trace<'a>,
         traits: impl Fn(&Pattern) -> Traits,
@@ -84,7 +83,7 @@ impl<'a> Planner<'a> {
             }
             growths.push(planner.grow(&mut plan, order[growths.len()]));
         }
-        (Key::from(plan.registers) + 1 < DETAILS).then_some((plan, growths))
+        Some((plan, growths))
     }
 
     /// Explores the nodes below `node` that the side can use, and the ways of leaving them.
@@ -123,7 +122,7 @@ impl<'a> Planner<'a> {
             let known = move |port: usize| {
                 wires
                     .get(port)
-                    .is_some_and(|&wire| plan.reaches[usize::from(wire)].is_some())
+                    .is_some_and(|&wire| plan.spans[usize::from(wire)].is_some())
             };
             // A gate between two known wires is looked for where runs are shorter.
             let usable = move |&port: &usize| match plan.taken {
@@ -179,76 +178,69 @@ impl<'a> Planner<'a> {
     /// Adds a gate, to be found through one port.
     fn grow(&self, plan: &mut Plan, (gate, port): (u8, u8)) -> Growth {
         plan.order.push((gate, port));
-        plan.taken |= 1 << gate;
         let (gate, port) = (usize::from(gate), usize::from(port));
-        let mut loads = ArrayVec::new();
-        let (probe, first) = self.touch(plan, gate, port, &mut loads);
-        let (mut second, mut opens, mut key) = (Filled::default(), 0, self.traits[gate].keys[port]);
-        if let Some(&wire) = self.left.gates[gate].wires().get(1 - port) {
-            let known = plan.reaches[usize::from(wire)].is_some();
-            let register;
-            (register, second) = self.touch(plan, gate, 1 - port, &mut loads);
-            match known {
-                true => key += Key::from(register) + 1,
-                false => opens = register,
-            }
-        }
+        let (wire, run) = (
+            self.left.gates[gate].wires[port],
+            self.left.runs[gate][port],
+        );
+        let matched = (self.left.run(wire, run))
+            .filter(|(other, _)| plan.taken >> other & 1 == 1)
+            .map(|(other, port)| Sort::of(self.traits[other].keys[port]))
+            .fold(Census::default(), Census::with);
+        plan.taken |= 1 << gate;
+        let (probe, filled, [own, _]) = self.touch(plan, gate, port);
+        let is_pair = self.left.gates[gate].arity() == 2;
+        let (register, _, other) = match is_pair {
+            true => self.touch(plan, gate, 1 - port),
+            false => (None, Filled::ANY, [own; 2]),
+        };
         Growth {
-            probe,
-            key,
-            filled: [first, second],
-            opens,
-            loads,
+            probe: probe.unwrap_or_default(),
+            matched,
+            filled,
+            key: self.traits[gate].keys[port] + register.map_or(0, detail_of),
+            reach: Reach {
+                own,
+                is_pair,
+                other,
+            },
         }
     }
 
-    /// Extends the match to the run of one port, and returns that run's register.
+    /// Extends the match to the run of one port. Returns the register that the run was in, unless
+    /// its wire is new, what must hold to get there, and the ends that it is now.
     fn touch(
         &self,
         plan: &mut Plan,
         gate: usize,
         port: usize,
-        loads: &mut ArrayVec<Load, 4>,
-    ) -> (Register, Filled) {
+    ) -> (Option<Register>, Filled, [End; 2]) {
         let (wire, run) = (
             self.left.gates[gate].wires[port],
             self.left.runs[gate][port],
         );
-        let mut load = |registers: &mut Register, from, side: usize| {
-            *registers += 1;
-            loads.push(Load {
-                into: *registers,
-                from,
-                side: side as u8,
-            });
-            *registers
-        };
-        let Some(reach) = &mut plan.reaches[usize::from(wire)] else {
-            plan.registers += 1;
-            let own = plan.registers;
-            let outer = [0, 1].map(|side| load(&mut plan.registers, own, side));
-            plan.reaches[usize::from(wire)] = Some(Reach {
+        let Some(Span { runs, place }) = &mut plan.spans[usize::from(wire)] else {
+            let place = plan.wires.len() as u8;
+            plan.spans[usize::from(wire)] = Some(Span {
                 runs: [run; 2],
-                inner: [own; 2],
-                outer,
+                place,
             });
             plan.wires.push(wire);
-            return (own, Filled::default());
+            return (None, Filled::ANY, [0, 1].map(|side| End::new(place, side)));
         };
-        if let Some(side) = reach.runs.iter().position(|&end| end == run) {
-            return (reach.inner[side], Filled::default());
+        if let Some(side) = runs.iter().position(|&end| end == run) {
+            let end = End::new(*place, side);
+            return (Some(end.inner()), Filled::ANY, [end; 2]);
         }
-        let side = usize::from(run > reach.runs[1]);
-        let mut filled = Filled::default();
-        if reach.runs[0] != reach.runs[1] {
-            let len = self.left.run_len(wire, reach.runs[side]) as u8;
+        let side = usize::from(run > runs[1]);
+        let (end, mut filled) = (End::new(*place, side), Filled::ANY);
+        if runs[0] != runs[1] {
             filled = Filled {
-                register: reach.inner[side],
-                len,
+                register: end.inner(),
+                len: self.left.run(wire, runs[side]).count() as u16,
             };
         }
-        (reach.runs[side], reach.inner[side]) = (run, reach.outer[side]);
-        reach.outer[side] = load(&mut plan.registers, reach.inner[side], side);
-        (reach.inner[side], filled)
+        runs[side] = run;
+        (Some(end.outer()), filled, [end; 2])
     }
 }

@@ -5,7 +5,6 @@ use fastrand::Rng;
 use regraft_circuit::{Coupling, Kind};
 use regraft_rules::{AngleExpr, MAX_GATES, MAX_VARIABLES, MAX_WIRES, Pattern};
 
-use crate::find::Match;
 use crate::log::Log;
 use crate::matcher::Matcher;
 use crate::moves::{MAX_LEFT, MatchedPort, Move};
@@ -36,17 +35,18 @@ impl Site {
 }
 
 impl Window {
-    /// Applies a move that the trie has found, unless its angles do not fit, it needs a
-    /// pair of wires that `pairs` lacks, or its gates cannot be brought together.
+    /// Applies a move that the trie found when so many gates had been `numbered`, unless it
+    /// matches no longer, its angles do not fit, it needs a pair of wires that `pairs` lacks, or its
+    /// gates cannot be brought together.
     pub fn apply(
         &mut self,
         matcher: &Matcher,
-        found: &Match,
+        (found, ports): (&Move, [PortIx; MAX_LEFT]),
+        numbered: u32,
         pairs: Option<&Coupling>,
         rng: &mut Rng,
         log: &mut Log,
     ) -> bool {
-        let (ports, found) = (found.ports, &matcher.moves[found.index as usize]);
         let angle = |place: u8| self.gates[ports[usize::from(place)] / 2].angle;
         let variables = found.binders.map(angle);
         let fits = |(place, expr): &(u8, AngleExpr)| expr.eval_turns(&variables) == angle(*place);
@@ -60,6 +60,9 @@ impl Window {
             cuts: ArrayVec::new(),
         };
         let matched = &ports[..found.left.len()];
+        if !self.still_matches(&site, found, numbered) {
+            return false;
+        }
         self.mark(matched, |_| [TAKEN; 2]);
         self.cut(&mut site, found, rng);
         let possible =
@@ -70,6 +73,25 @@ impl Window {
             self.mark(matched, |kind| matcher.kinds[kind].codes);
         }
         possible
+    }
+
+    /// Whether the gates of a site are distinct, are those that were found when so many had been
+    /// `numbered`, and still stand together.
+    #[inline]
+    fn still_matches(&mut self, site: &Site, found: &Move, numbered: u32) -> bool {
+        self.search += 2;
+        let mut holds = true;
+        for &port in &site.ports[..found.left.len()] {
+            let gate = &mut self.gates[port / 2];
+            let is_twice = std::mem::replace(&mut gate.seen, self.search) == self.search;
+            holds &= !is_twice & (gate.number < numbered) & (self.ports[port].code != TAKEN);
+        }
+        for joint in &found.joints {
+            let [first, second] = joint.ports.map(|port| self.ports[site.port(port)].run);
+            let run = &self.runs[first];
+            holds &= (run.len <= joint.most) & ((second == first) | (second == run.beside[1]));
+        }
+        holds
     }
 
     /// Sets the codes of the gates of some ports.

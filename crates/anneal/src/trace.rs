@@ -71,11 +71,11 @@ impl<'a> Trace<'a> {
         (0..self.gates.len()).filter(|&gate| self.later[gate] == 0)
     }
 
-    /// How many gates one run holds.
-    pub fn run_len(&self, wire: u8, run: u8) -> usize {
+    /// The gates of one run, with their ports.
+    pub fn run(&self, wire: u8, run: u8) -> impl Iterator<Item = (usize, usize)> {
         ports_on(self.gates, wire)
-            .filter(|&(gate, port, _)| self.runs[gate][port] == run)
-            .count()
+            .filter(move |&(gate, port, _)| self.runs[gate][port] == run)
+            .map(|(gate, port, _)| (gate, port))
     }
 
     /// The gates that share a wire with `set` and can join it with no other gate coming between.

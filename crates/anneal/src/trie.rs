@@ -4,22 +4,22 @@
 //! in *registers*. A trie node *probes* some registers: each gate in such a run gives a *key* (its
 //! kind, its port, and the register of its other run), and a key selects a child.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 
-use arrayvec::ArrayVec;
+use bytemuck::Zeroable;
 use regraft_circuit::Kind;
 
+use crate::census::{Census, Sort};
 use crate::kinds::Energy;
-
-/// A slot for a run. Register 0 holds a run that is always empty.
-pub(crate) type Register = u8;
+use crate::registers::{End, Register};
 
 /// What tells the children of a probe apart: a port's code, plus a detail below [`DETAILS`].
 pub(crate) type Key = u16;
 
-/// For a two-qubit gate the detail is 0 if its other wire is new to the match, and otherwise one
-/// more than the register of its other run. For a rotation it is the number of its angle among the
-/// library's constants, or 0 for any angle. Odd, so that keys differ in their low bits.
+/// For a two-qubit gate the detail is 0 if its other wire is new to the match, and otherwise tells
+/// the register of its other run. For a rotation it is the number of its angle among the library's
+/// constants, or 0 for any angle.
 pub(crate) const DETAILS: Key = 37;
 
 /// The part of a key that names a port.
@@ -28,20 +28,32 @@ pub(crate) fn port_code(kind: Kind, port: usize) -> Key {
     (2 * Key::from(kind.0) + port as Key + 1) * DETAILS
 }
 
+/// Above every key.
+const KEYS: usize = 513 * DETAILS as usize;
+
 /// A run that lies inside a match must hold nothing else.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Filled {
     pub register: Register,
-    pub len: u8,
+    pub len: u16,
 }
 
-/// Fills a register with a neighbour of another register's run.
+impl Filled {
+    /// Holds for any run.
+    pub const ANY: Self = Self {
+        register: 0,
+        len: u16::MAX,
+    };
+}
+
+/// The ends of a match that a new gate's runs become, or are already.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(crate) struct Load {
-    pub into: Register,
-    pub from: Register,
-    /// 0 for the earlier neighbour, 1 for the later.
-    pub side: u8,
+pub(crate) struct Reach {
+    /// For the port by which the gate is found.
+    pub own: End,
+    pub is_pair: bool,
+    /// For the other port of a pair, or else for the same again. They differ only on a new wire.
+    pub other: [End; 2],
 }
 
 /// How a match grows by one gate.
@@ -49,12 +61,19 @@ pub(crate) struct Load {
 pub(crate) struct Growth {
     /// Where the gate is found.
     pub probe: Register,
+    /// The gates of that run that are matched already.
+    pub matched: Census,
+    /// What must hold to go on along that wire.
+    pub filled: Filled,
     pub key: Key,
-    /// What must hold to go on along the probed wire, and along the other.
-    pub filled: [Filled; 2],
-    /// The register that takes the run at the gate's other port, if its wire is new.
-    pub opens: Register,
-    pub loads: ArrayVec<Load, 4>,
+    pub reach: Reach,
+}
+
+impl Growth {
+    /// Whether both lead from one node to the same child.
+    fn is_like(&self, other: &Growth) -> bool {
+        (self.probe, self.key) == (other.probe, other.key)
+    }
 }
 
 /// A move that ends at a node.
@@ -71,16 +90,13 @@ pub(crate) struct Draft {
     leaves: Vec<Leaf>,
     /// The least rise of any move here or below.
     floor: Energy,
-    /// The registers that are read below, one bit each.
-    reads: u64,
 }
 
 impl Draft {
     pub fn child(&self, growth: &Growth) -> Option<&Draft> {
-        let same = |other: &Growth| (other.probe, other.key) == (growth.probe, growth.key);
         self.children
             .iter()
-            .find(|(other, _)| same(other))
+            .find(|(other, _)| other.is_like(growth))
             .map(|(_, child)| child)
     }
 
@@ -100,140 +116,167 @@ impl Draft {
         let Some((growth, rest)) = growths.split_first() else {
             return self.leaves.push(leaf);
         };
-        let known = self.children.iter().position(|(other, _)| other == growth);
+        let known = self
+            .children
+            .iter()
+            .position(|(other, _)| other.is_like(growth));
         let at = known.unwrap_or_else(|| {
             self.children.push((growth.clone(), Draft::default()));
             self.children.len() - 1
         });
-        let child = &mut self.children[at].1;
-        child.insert(rest, leaf);
-        let other = if growth.opens == 0 {
-            (growth.key % DETAILS).saturating_sub(1)
-        } else {
-            0
-        };
-        self.reads |= child.reads | 1 << growth.probe | 1 << other;
+        self.children[at].1.insert(rest, leaf);
     }
 }
 
 /// A partial match, with what makes it and what may follow.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Node {
-    /// The least rise of any move here or below.
-    pub floor: Energy,
+    /// The least rise of any move that ends here.
+    pub least_rise: Energy,
     /// The least rise of any move below.
     pub floor_below: Energy,
-    pub filled: Filled,
-    pub opens: Register,
-    pub loads: ArrayVec<Load, 4>,
-    /// In order of rise.
-    pub leaves: Range<u32>,
-    /// In order of floor.
-    pub probes: Range<u32>,
+    /// Its probes are in order of their floors.
+    pub first_probe: u32,
+    pub reach: Reach,
+}
+
+/// Where the children of a probe are: each at this place among the nodes, plus its key. Rows overlap,
+/// but no two start at one place.
+#[derive(Clone, Copy, Debug, Zeroable)]
+pub(crate) struct Row(u32);
+
+impl Row {
+    pub const ROOT: Row = Row(0);
 }
 
 /// The children of a node whose gate lies in one run.
 #[derive(Clone, Debug)]
 pub(crate) struct Probe {
-    /// One bit for each child's key, modulo 64.
-    pub filter: u64,
-    pub floor: Energy,
-    pub register: Register,
+    pub row: Row,
+    /// The least rise of any move that the node's later probes lead to.
+    pub next_floor: Energy,
     pub filled: Filled,
-    pub children: Range<u32>,
+    pub register: Register,
+    /// As in [`Growth`].
+    pub matched: Census,
+    /// The sorts of its children.
+    pub wanted: Census,
 }
 
-/// The finished trie, in flat arrays. Node 0 is the root.
+/// The finished trie, in flat arrays.
 #[derive(Default)]
 pub(crate) struct Trie {
     pub nodes: Vec<Node>,
-    /// The key that selects each node.
-    pub keys: Vec<Key>,
+    /// The key that selects each node, or [`FREE`].
+    keys: Vec<Key>,
     pub probes: Vec<Probe>,
-    pub leaves: Vec<Leaf>,
+    leaves: Vec<Leaf>,
+    /// For each node, its part of `leaves`.
+    endings: Vec<Range<usize>>,
+}
+
+/// Stands where there is no node.
+const FREE: Key = Key::MAX;
+
+/// How far behind the last row a new one is tried.
+const ROW_SLACK: usize = 256;
+
+type Child<'a> = &'a (Growth, Draft);
+
+/// The least rise of any move that some children lead to.
+fn floor<'a>(children: impl IntoIterator<Item = Child<'a>>) -> Energy {
+    let floors = children.into_iter().map(|(_, child)| child.floor);
+    floors.fold(Energy::MAX, Energy::min)
+}
+
+/// A trie that is being laid out.
+#[derive(Default)]
+struct Layout<'a> {
+    trie: Trie,
+    /// Whether a row starts at each place, up to the last that does.
+    starts: Vec<bool>,
+    /// The nodes that have no probes yet.
+    waiting: VecDeque<(usize, &'a Draft)>,
+}
+
+impl<'a> Layout<'a> {
+    fn add_probes(&mut self, draft: &'a Draft) {
+        let mut children: Vec<Child> = draft.children.iter().collect();
+        children.sort_by_key(|(growth, child)| (growth.probe, child.floor));
+        let mut groups: Vec<_> = children.chunk_by(|a, b| a.0.probe == b.0.probe).collect();
+        groups.sort_by_key(|group| group[0].1.floor);
+        for (at, group) in groups.iter().enumerate() {
+            let (row, growth) = (self.add_row(group), &group[0].0);
+            let sorts = group.iter().map(|(growth, _)| Sort::of(growth.key));
+            self.trie.probes.push(Probe {
+                row,
+                next_floor: floor(groups.get(at + 1).map(|next| next[0])),
+                filled: growth.filled,
+                register: growth.probe,
+                matched: growth.matched,
+                wanted: sorts.fold(Census::default(), Census::with_all),
+            });
+        }
+    }
+
+    fn add_row(&mut self, children: &[Child<'a>]) -> Row {
+        let (trie, end) = (&mut self.trie, self.starts.len());
+        let place = |row: usize, child: Child| row + usize::from(child.0.key);
+        let is_free = |at: usize| trie.keys.get(at).is_none_or(|&key| key == FREE);
+        let fits = |&row: &usize| {
+            self.starts.get(row) != Some(&true)
+                && children.iter().all(|child| is_free(place(row, child)))
+        };
+        let row = (end.saturating_sub(ROW_SLACK)..)
+            .find(fits)
+            .expect("there is room at the end");
+        self.starts.resize(end.max(row + 1), false);
+        self.starts[row] = true;
+        trie.keys.resize(self.starts.len() + KEYS, FREE);
+        for &child in children {
+            trie.put(place(row, child), child);
+            self.waiting.push_back((place(row, child), &child.1));
+        }
+        Row(row as u32)
+    }
 }
 
 impl Trie {
     /// Lays the draft out breadth first, so that the hot nodes lie together.
     pub fn new(root: &Draft) -> Self {
-        let mut trie = Self::default();
-        let mut drafts = vec![root];
-        trie.push_node(None, root);
-        let mut index = 0;
-        while let Some(&draft) = drafts.get(index) {
-            let (leaves, probes) = (trie.leaves.len(), trie.probes.len());
-            trie.leaves.extend(&draft.leaves);
-            trie.leaves[leaves..].sort_by_key(|leaf| leaf.rise);
-            let mut children: Vec<_> = draft
-                .children
-                .iter()
-                .map(|(growth, child)| (growth, child))
-                .collect();
-            children.sort_by_key(|(growth, _)| growth.probe);
-            for group in children.chunk_by(|a, b| a.0.probe == b.0.probe) {
-                trie.push_probe(group);
-                drafts.extend(group.iter().map(|&(_, child)| child));
-            }
-            trie.probes[probes..].sort_by_key(|probe| probe.floor);
-            trie.nodes[index].leaves = leaves as u32..trie.leaves.len() as u32;
-            trie.nodes[index].probes = probes as u32..trie.probes.len() as u32;
-            index += 1;
+        let mut layout = Layout::default();
+        layout.add_row(&root.children.iter().collect::<Vec<_>>());
+        while let Some((node, draft)) = layout.waiting.pop_front() {
+            layout.trie.nodes[node].first_probe = layout.trie.probes.len() as u32;
+            layout.add_probes(draft);
         }
-        trie
+        layout.trie
     }
 
-    fn push_probe(&mut self, group: &[(&Growth, &Draft)]) {
-        let first = self.nodes.len() as u32;
-        self.probes.push(Probe {
-            filter: group
-                .iter()
-                .fold(0, |all, (growth, _)| all | 1 << (growth.key % 64)),
-            floor: group
-                .iter()
-                .map(|(_, child)| child.floor)
-                .min()
-                .unwrap_or(0),
-            register: group[0].0.probe,
-            filled: group[0].0.filled[0],
-            children: first..first + group.len() as u32,
-        });
-        for &(growth, child) in group {
-            self.push_node(Some(growth), child);
-        }
+    fn put(&mut self, at: usize, (growth, draft): Child) {
+        let (first, len) = (self.leaves.len(), self.nodes.len().max(at + 1));
+        self.leaves.extend(&draft.leaves);
+        self.leaves[first..].sort_by_key(|leaf| leaf.rise);
+        self.nodes.resize(len, Node::default());
+        self.endings.resize(len, 0..0);
+        (self.keys[at], self.endings[at]) = (growth.key, first..self.leaves.len());
+        self.nodes[at] = Node {
+            least_rise: self.leaves.get(first).map_or(Energy::MAX, |leaf| leaf.rise),
+            floor_below: floor(&draft.children),
+            first_probe: 0,
+            reach: growth.reach,
+        };
     }
 
-    fn push_node(&mut self, growth: Option<&Growth>, draft: &Draft) {
-        let loads = growth
-            .iter()
-            .flat_map(|growth| growth.loads.iter().copied());
-        self.keys.push(growth.map_or(0, |growth| growth.key));
-        self.nodes.push(Node {
-            floor: draft.floor,
-            floor_below: draft
-                .children
-                .iter()
-                .map(|(_, child)| child.floor)
-                .fold(Energy::MAX, Energy::min),
-            filled: growth.map_or_else(Filled::default, |growth| growth.filled[1]),
-            opens: growth.map_or(0, |growth| growth.opens),
-            loads: loads
-                .filter(|load| draft.reads >> load.into & 1 == 1)
-                .collect(),
-            leaves: 0..0,
-            probes: 0..0,
-        });
+    /// Where the child of a row with this key would be, and whether there is one.
+    #[inline(always)]
+    pub fn child(&self, row: Row, key: Key) -> (u32, bool) {
+        let node = row.0 + u32::from(key);
+        (node, self.keys[node as usize] == key)
     }
 
-    /// The child of `probe` with this key.
-    #[inline]
-    pub fn child(&self, probe: &Probe, key: Key) -> Option<&Node> {
-        if probe.filter >> (key % 64) & 1 == 0 {
-            return None;
-        }
-        let children = probe.children.start as usize..probe.children.end as usize;
-        let found = self.keys[children.clone()]
-            .iter()
-            .position(|&other| other == key)?;
-        Some(&self.nodes[children.start + found])
+    /// The moves that end at a node, in order of rise.
+    pub fn leaves(&self, node: u32) -> &[Leaf] {
+        &self.leaves[self.endings[node as usize].clone()]
     }
 }

@@ -11,10 +11,11 @@ use std::ops::{Index, IndexMut};
 use bytemuck::{Zeroable, zeroed_box};
 use regraft_circuit::{Circuit, Cost, Kind};
 
+use crate::census::{Census, Sort};
 use crate::colour::Colour;
 use crate::log::Log;
 use crate::matcher::Matcher;
-use crate::trie::{Key, Register};
+use crate::trie::Key;
 
 /// The most gates in a window, and the most wires.
 pub const MAX_WINDOW_GATES: usize = 10_000;
@@ -70,6 +71,7 @@ pub(crate) struct Gate {
 }
 
 #[derive(Clone, Copy, Default, Zeroable)]
+#[repr(align(16))]
 pub(crate) struct Port {
     pub code: Key,
     /// For a rotation by one of the library's constants, the key that says so; otherwise 0.
@@ -80,6 +82,7 @@ pub(crate) struct Port {
     /// The other members of the run.
     pub next: PortIx,
     pub prev: PortIx,
+    sort: Sort,
 }
 
 #[derive(Clone, Copy, Default, Zeroable)]
@@ -88,9 +91,8 @@ pub(crate) struct Run {
     pub beside: [RunIx; 2],
     pub head: PortIx,
     pub len: u16,
+    pub census: Census,
     pub colour: Colour,
-    /// The register that holds the run during a match, or 0.
-    pub register: Register,
 }
 
 /// A gate outside a window.
@@ -146,8 +148,6 @@ pub(crate) struct Window {
     pub gates: Box<Table<Gate>>,
     pub ports: Box<Table<Port>>,
     pub runs: Box<Table<Run>>,
-    /// 1 for each wire of a partial match.
-    pub in_match: Box<Table<u8>>,
     pub wires: u16,
     pub slots: Pool,
     run_pool: Pool,
@@ -169,7 +169,6 @@ impl Window {
             gates: zeroed_box(),
             ports: zeroed_box(),
             runs: zeroed_box(),
-            in_match: zeroed_box(),
             wires: 0,
             slots: Pool::default(),
             run_pool: Pool::default(),
@@ -261,6 +260,7 @@ impl Window {
             let code = matcher.kinds[kind].codes[port];
             self.ports[2 * slot + port as u16] = Port {
                 code,
+                sort: Sort::of(code),
                 ..Port::default()
             };
         }
@@ -342,6 +342,7 @@ impl Window {
     pub fn join(&mut self, port: PortIx, run: RunIx) {
         let head = std::mem::replace(&mut self.runs[run].head, port);
         self.runs[run].len += 1;
+        self.runs[run].census = self.runs[run].census.with(self.ports[port].sort);
         self.ports[head].prev = port;
         let entry = &mut self.ports[port];
         (entry.run, entry.next, entry.prev) = (run, head, 0);
@@ -350,10 +351,14 @@ impl Window {
     #[inline]
     pub fn leave(&mut self, port: PortIx) {
         let Port {
-            run, next, prev, ..
+            run,
+            next,
+            prev,
+            sort,
+            ..
         } = self.ports[port];
         let run = &mut self.runs[run];
-        run.len -= 1;
+        (run.len, run.census) = (run.len - 1, run.census.without(sort));
         run.head = if prev == 0 { next } else { run.head };
         self.ports[prev].next = next;
         self.ports[next].prev = prev;
