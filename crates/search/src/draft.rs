@@ -23,6 +23,8 @@ pub(crate) struct Draft {
     pub cost: Cost,
     /// Whether to look for the many small wins that remove only a rotation and free nothing else.
     pub is_thorough: bool,
+    /// Whether the tile's last round of tidying and walks gained too slowly to go on with alone.
+    pub has_slowed: bool,
     /// The tries for which the worker could stay on the tile, however short its lease.
     pub stay: u64,
     /// Whether work is due or under way that needs the tile as it is, and may outlast a lease.
@@ -54,6 +56,7 @@ impl Draft {
             cost,
             coupling,
             is_thorough: false,
+            has_slowed: false,
             stay: 0,
             is_engaged: false,
             wear: node_table(0, nodes.len()),

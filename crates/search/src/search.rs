@@ -42,6 +42,12 @@ const TRIES_WORTH_A_DIFF: u64 = 1000;
 /// The tries that walks get for each try of tidying that has not paid.
 const WALKS_A_TIDYING: u64 = 10;
 
+/// A tile has slowed once a gain takes more tries than this, which is about what a network needs.
+const BRISK_TRIES_A_GAIN: u64 = 300;
+/// A tile below this size is taken to have slowed until a round says otherwise. In a crowd it may
+/// never have a second.
+const SLOW_TILE_GATES: i64 = 30_000;
+
 /// One thread's means of search.
 pub struct Searcher {
     memory: Arc<Memory>,
@@ -81,6 +87,8 @@ pub struct TileSearch {
     has_raced: bool,
     /// The tries that may still go to walks before tidying goes on.
     until_tidying: u64,
+    /// The tries and the gain since the latest tidying began.
+    round: (u64, i64),
     /// How many of the memory's announcements the tile has taken.
     heard: u64,
     /// Gates that the latest wins have made, where the next windows go.
@@ -134,7 +142,8 @@ impl Searcher {
 }
 
 impl TileSearch {
-    fn new(draft: Draft, effort: Effort) -> Self {
+    fn new(mut draft: Draft, effort: Effort) -> Self {
+        draft.has_slowed = draft.cost.gates < SLOW_TILE_GATES;
         Self {
             tidying: Some(Tidying::default()),
             alternatives: Vec::new(),
@@ -144,6 +153,7 @@ impl TileSearch {
             race: None,
             has_raced: false,
             until_tidying: 0,
+            round: (0, 0),
             heard: 0,
             leads: Vec::new(),
             tally: Harvest::default(),
@@ -158,6 +168,7 @@ impl TileSearch {
 
     /// Promises that the search may go on for so many more `tries`, for as long as it
     /// [is engaged](Self::is_engaged). It then takes on work that no one lease has time for.
+    /// The caller lowers it as time passes.
     pub fn allow_stay(&mut self, tries: u64) {
         self.draft.stay = tries;
     }
@@ -184,9 +195,10 @@ impl TileSearch {
         while !run.tile.tally.exhausted && !run.meter.is_spent() {
             let (cost, tries) = (run.tile.draft.cost, run.meter.tries);
             run.advance();
-            run.tile.draft.stay = (run.tile.draft.stay).saturating_sub(run.meter.tries - tries);
             let gain = (cost - run.tile.draft.cost).two_qubit;
             run.tile.effort.account(gain, 0, cost.gates);
+            run.tile.round.0 += run.meter.tries - tries;
+            run.tile.round.1 += gain;
         }
         let tries = run.meter.tries;
         self.tally.tries += tries;
@@ -272,7 +284,11 @@ impl<'b> Run<'_, 'b> {
             self.tile.race = self.race(race);
         } else if self.tile.until_tidying == 0 {
             let tidying = self.tile.tidying.take();
-            let tidying = tidying.unwrap_or_default();
+            let tidying = tidying.unwrap_or_else(|| {
+                let (tries, gain) = std::mem::take(&mut self.tile.round);
+                self.tile.draft.has_slowed = tries > BRISK_TRIES_A_GAIN * gain.max(0) as u64;
+                Tidying::default()
+            });
             self.tile.tidying = self.tidy(tidying);
         } else if self.tile.effort.is_exhausted(self.tile.draft.cost) {
             self.tile.tally.exhausted = true;

@@ -67,11 +67,11 @@ const TRIAL_SLACK: f32 = 1.08;
 /// A tile is engaged before walks have had their turn if a probe needs at most so many links for
 /// each old xor, and the worker can stay for so many tries for each gate.
 const SCOUT_WORTH: f32 = 0.6;
-const SCOUT_STAY_A_GATE: u64 = 300;
+const SCOUT_STAY_A_GATE: u64 = 200;
 
 const TRIAL_WIDTH: usize = 4;
-/// The beam of the plan itself is about as wide as so many tries allow, or this part of the stay.
-/// Four times the width saves about 3% of the links.
+/// The beam of the plan itself is about as wide as so many tries allow, or this part of the stay if a
+/// trial has gained already. Four times the width saves about 3% of the links.
 const PLAN_TRIES: u64 = 800_000;
 const PLAN_PART: u64 = 16;
 const PLAN_WIDTHS: [usize; 2] = [16, 512];
@@ -100,6 +100,8 @@ pub(super) struct Networks {
 }
 
 enum Task {
+    /// Goes on if the tile is ripe, and else only scouts its middle.
+    Start,
     Trials(Trials),
     Planning(Planner),
     Building(Box<Building>),
@@ -119,7 +121,7 @@ impl Networks {
         waiting.retain(|&node| !tile.graph.is_placeholder(node));
         Self {
             waiting,
-            task: None,
+            task: Some(Task::Start),
             failures: 0,
             tries: 0,
             worth: WORTHS[0],
@@ -138,7 +140,8 @@ impl Networks {
                 placer.draft.is_engaged = false;
                 return None;
             }
-            None if !placer.draft.is_thorough => {
+            Some(Task::Start) if is_ripe(placer.draft) => None,
+            Some(Task::Start) => {
                 self.skip(self.waiting.len() / 2);
                 let start = self.region(rules, placer, PROBE_GATES);
                 placer.draft.is_engaged = self.probe(start, SCOUT_WORTH, placer.meter).is_ok();
@@ -230,7 +233,8 @@ impl Networks {
             return self.pass_over(&best);
         }
         placer.draft.is_engaged = true;
-        let tries = PLAN_TRIES.max(placer.draft.stay / PLAN_PART) as usize;
+        let spare = u64::from(is_promising(&best, self.worth)) * placer.draft.stay / PLAN_PART;
+        let tries = PLAN_TRIES.max(spare) as usize;
         let width = TRIAL_WIDTH * tries * LOOKS_A_TRY / best.looks.max(1);
         let width = width.clamp(PLAN_WIDTHS[0], PLAN_WIDTHS[1]);
         Some(Task::Planning(best.again(width)))
@@ -279,13 +283,15 @@ impl Networks {
 /// a plan is only as good as what it beats.
 fn is_ripe(draft: &Draft) -> bool {
     let gates = draft.cost.gates;
-    draft.is_thorough && (gates >= SMALL_TILE_GATES || wear(draft) as i64 >= LEAST_WEAR * gates)
+    draft.is_thorough
+        && draft.has_slowed
+        && (gates >= SMALL_TILE_GATES || wear(draft) as i64 >= LEAST_WEAR * gates)
 }
 
 /// Whether the tile could become one network, and would be cut into many before it is ripe.
 fn is_worth_a_scout(draft: &Draft) -> bool {
     let gates = draft.cost.gates as u64;
-    !(draft.is_thorough || draft.is_engaged)
+    !draft.is_engaged
         && draft.tile.graph.wire_count() as usize <= MAX_WIRES
         && (2 * PROBE_GATES as u64..draft.stay / SCOUT_STAY_A_GATE).contains(&gates)
 }
