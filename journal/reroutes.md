@@ -1,0 +1,41 @@
+# Rerouting the columns of a table
+
+The figures of the first trials of this stage were not kept, nor those behind its constants. What follows was measured
+afterwards, on the finished code, with the stage on and off.
+
+## The problem
+
+A table look-up adds each row's flag to the data qubits that have a one there. [Sharing](shuttles.md) lets a column take a
+stretch from one other column. But every column that is finished holds a partial sum at every row, and any of those can be read
+with one cx. The fewest of them that add up to a new column is a problem of decoding.
+
+## The stage
+
+Columns are settled one by one, and each reads only settled ones, so none has to keep a value for a later one. The values around
+a column are written as sums of variables, numbered by when they end. What the column still lacks can lose its first variable only
+by taking a value with the same first variable, so a beam of 128 tries those, ranked by an estimate of what is left. A column is
+cut after 128 gates, or where its sources change to those of another table.
+
+## Measured
+
+The whole program on one core of a loaded machine, seed 0, `0dfc10e`, every result verified. The generated circuits have 100,000 gates.
+
+| Circuit | cx in | Time | Release (`b76ad79`) | Without | With |
+|---|---:|---|---:|---:|---:|
+| generated look-ups | 57,301 | 3 s | 36,674 | 35,954 | 33,568 |
+| | | 12 s | 36,133 | 35,298 | 33,057 |
+| | | 60 s | 35,482 | 34,922 | 32,672 |
+| the same, non-repeating | 51,795 | 3 s | 40,168 | 39,899 | 39,429 |
+| | | 12 s | 38,416 | 38,589 | 38,193 |
+| generated, mixed | 42,384 | 3 s | 23,493 | 23,007 | 22,379 |
+| | | 12 s | 22,547 | 22,081 | 21,810 |
+| hwb11 | 98,023 | 3 s | 59,870 | 57,313 | 56,091 |
+| | | 12 s | 54,968 | 53,797 | 53,523 |
+| hwb12 | 191,803 | 12 s | 108,175 | 104,477 | 104,317 |
+
+On look-ups the gain is 6%, and time does not close it: 3 s with the stage beat 60 s without. Stray gates cut the columns short, and
+leave 1%. On hwb it is within the noise at 12 s.
+
+It is the dearest stage where it applies: 1.1 to 1.5 s of the look-ups' first pass, whose other stages take 0.2 s together. That is
+about 100 µs for each cx. So on a tile of over 300,000 gates it waits for the second pass. Not waiting made no clear difference to
+hwb12 (104,352 against 104,585 at 12 s) or bwt_n21 (81,279 against 81,050).
