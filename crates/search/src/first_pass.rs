@@ -1,12 +1,12 @@
 //! The linear first pass, written out as steps of the library in use.
 //!
 //! Swaps are aligned and taken out first, while they are whole. Then gates are respelt, and carried
-//! back until they merge or cancel; rows of Toffolis are stacked, while those are whole, and the
-//! others are spelt to cancel in pairs; rotations on equal parities are merged, the near ones before
-//! those with long proofs; and gates are carried again, since a rotation that has left often stood
-//! between two gates that cancel. Sparse layers of commuting phases are braided, and dense ones are
-//! rebuilt as webs. Last, fans of xors are joined, hinges are merged, long columns of xors are
-//! rerouted, and xors are shared between wires.
+//! back until they merge or cancel, as are Toffolis with twins; rows of Toffolis are stacked, while
+//! those are whole, and the others are spelt to cancel in pairs; rotations on equal parities are
+//! merged, the near ones before those with long proofs; and gates are carried again, since a rotation
+//! that has left often stood between two gates that cancel. Sparse layers of commuting phases are
+//! braided, and dense ones are rebuilt as webs. Last, fans of xors are joined, hinges are merged,
+//! tangles of xors are rebuilt, long columns of them are rerouted, and xors are shared between wires.
 //! Once walks have had a turn, narrow regions are also rebuilt as networks.
 
 mod align;
@@ -29,6 +29,7 @@ mod shallow;
 mod share;
 mod spell;
 mod stack;
+mod tangle;
 mod toffoli;
 mod web;
 mod words;
@@ -48,6 +49,7 @@ pub(crate) use self::rules::PassRules;
 use self::runs::Runs;
 use self::share::Shares;
 use self::stack::Stacks;
+use self::tangle::Tangles;
 use self::web::Webs;
 use crate::order::last_first;
 use crate::reuse::Placer;
@@ -55,6 +57,8 @@ use crate::unswap::Unswap;
 
 /// The gates taken between two looks at the clock.
 const BATCH_GATES: usize = 256;
+/// The gates after a gap that are taken again: enough to reach the second xor of a Toffoli.
+const UNCOVERED_GATES: usize = 4;
 
 #[derive(Default)]
 enum Stage {
@@ -75,6 +79,7 @@ enum Stage {
     Webs(Webs),
     Fans(Fans),
     Hinges,
+    Tangles(Tangles),
     Reroutes(Reroutes),
     Shares(Shares),
     Networks(Box<Networks>),
@@ -102,6 +107,8 @@ pub(crate) struct FirstPass {
     /// The gates that the stage has yet to take, last first. Where a stage depends on their order,
     /// its wins consume only gates before the one taken, so these stay in place.
     waiting: Vec<Node>,
+    /// The gates that the first carrying has taken, by their first ports.
+    taken: PortSet,
     /// After swaps are aligned the pass starts again, and later aligns gadgets too.
     has_aligned: bool,
     /// After braids the runs are read again, for webs alone.
@@ -179,6 +186,7 @@ impl FirstPass {
             Stage::Shares(shares) => shares.read(rules, placer, node),
             Stage::Stacks(stacks) => stacks.read(rules, &placer.draft.tile, node),
             Stage::Pairs(pairs) => pairs.read(rules, &placer.draft.tile, node),
+            Stage::Tangles(tangles) => tangles.read(rules, &placer.draft.tile, node),
             Stage::Hinges => self.waiting.extend(hinge::merge(rules, placer, node)),
             Stage::Runs(runs) => {
                 if let Some(reader) = rules.reader(&placer.draft.tile) {
@@ -186,21 +194,36 @@ impl FirstPass {
                 }
             }
             Stage::Parities(parities) => place::merge(rules, parities, node, placer),
-            stage => {
-                let is_first = matches!(stage, Stage::Carry);
-                let is_respelt = place::shorten(rules, node, placer)
-                    || is_first
-                        && (place::straighten(rules, node, placer)
-                            || place::deepen(rules, node, placer));
-                // Xors wait for the parities, or they would cancel the ends of Toffolis.
-                let waits = is_first
-                    && rules.pair.is_some()
-                    && placer.draft.tile.graph.wires(node).len() == 2;
-                if !is_respelt && !waits {
-                    place::carry(rules, node, placer);
-                }
+            Stage::Carry => self.carry_first(rules, node, placer),
+            _ => {
+                _ = place::shorten(rules, node, placer).is_some()
+                    || place::carry(rules, node, placer)
             }
         }
+    }
+
+    /// Respells the gate, or cancels it or its Toffoli. What that changes or uncovers is taken again.
+    fn carry_first(&mut self, rules: &PassRules, node: Node, placer: &mut Placer<'_, '_>) {
+        *self.taken.at(Port::new(node, 0)) = true;
+        if place::straighten(rules, node, placer) {
+            return;
+        }
+        let made = place::shorten(rules, node, placer)
+            .or_else(|| place::deepen(rules, node, placer))
+            .or_else(|| pair::twins::cancel(rules, placer, node))
+            .or_else(|| place::carry_outside_toffolis(rules, node, placer));
+        let (tile, first) = (&placer.draft.tile, self.waiting.len());
+        for gate in made.into_iter().flatten() {
+            self.waiting.push(gate);
+            if tile.graph.is_placeholder(gate) {
+                let uncovered = tile.along(Port::new(gate, 0), true).take(UNCOVERED_GATES);
+                let taken = uncovered
+                    .map(Port::node)
+                    .take_while(|&at| *self.taken.at(Port::new(at, 0)));
+                self.waiting.extend(taken);
+            }
+        }
+        self.waiting[first..].reverse();
     }
 
     /// Goes on with what a stage does after it has taken every gate.
@@ -209,6 +232,7 @@ impl FirstPass {
             Stage::Shares(_)
             | Stage::Stacks(_)
             | Stage::Pairs(_)
+            | Stage::Tangles(_)
             | Stage::Braids(_)
             | Stage::Webs(_)
             | Stage::Networks(_)
@@ -219,6 +243,7 @@ impl FirstPass {
             Stage::Shares(shares) => shares.share(rules, placer).is_none(),
             Stage::Stacks(stacks) => stacks.stack(rules, placer).is_none(),
             Stage::Pairs(pairs) => pairs.respell(rules, placer).is_none(),
+            Stage::Tangles(tangles) => tangles.rebuild(rules, placer).is_none(),
             Stage::Braids(braids) => braids.advance(rules, placer).is_none(),
             Stage::Webs(webs) => webs.rebuild(rules, placer).is_none(),
             Stage::Networks(networks) => networks.advance(rules, placer).is_none(),
@@ -257,11 +282,18 @@ impl FirstPass {
                 Stage::Fans(Fans::default())
             }
             Stage::Fans(_) if rules.hinge.is_some() => Stage::Hinges,
-            Stage::Hinges if Reroutes::can_wait(self.began, placer.draft.cost) => Stage::Done,
-            Stage::Fans(_) | Stage::Hinges if rules.reroute.is_some() && is_free => {
+            Stage::Fans(_) | Stage::Hinges
+                if rules.flips.is_some() && rules.shuttle.is_some() && is_free =>
+            {
+                Stage::Tangles(Tangles::new(tile))
+            }
+            Stage::Tangles(_) if Reroutes::can_wait(self.began, placer.draft.cost) => Stage::Done,
+            Stage::Fans(_) | Stage::Hinges | Stage::Tangles(_)
+                if rules.reroute.is_some() && is_free =>
+            {
                 Stage::Reroutes(Reroutes::new(tile))
             }
-            Stage::Fans(_) | Stage::Hinges | Stage::Reroutes(_)
+            Stage::Fans(_) | Stage::Hinges | Stage::Tangles(_) | Stage::Reroutes(_)
                 if rules.shuttle.is_some() && is_free =>
             {
                 Stage::Shares(Shares::default())

@@ -48,6 +48,26 @@ impl PauliRules {
     }
 }
 
+/// The rules that move an xor past a flip of its control, which leaves one after its target.
+#[derive(Clone, Copy)]
+pub(crate) struct FlipRules {
+    pub flip: Kind,
+    /// Backwards and forwards.
+    pub pass: [RuleIx; 2],
+}
+
+impl FlipRules {
+    pub(super) fn find(forms: &Forms, kinds: GadgetRules) -> Option<Self> {
+        let (xor, flip) = (two(kinds.xor, 0, 1), kinds.flip?.0);
+        let [x0, x1] = [0, 1].map(|wire| one(flip, AngleExpr::ZERO, wire));
+        let pass = [
+            forms.get(&[x0, xor], &[xor, x0, x1])?,
+            forms.get(&[xor, x0], &[x0, xor, x1])?,
+        ];
+        Some(Self { flip, pass })
+    }
+}
+
 /// A gate's way back.
 pub(super) struct Route {
     /// In time order: the partner, the gates passed on each wire, and the carried gate.

@@ -12,7 +12,7 @@ use regraft_diff::graph::{Node, Port};
 pub(super) use self::proof::HingeRules;
 use super::PassRules;
 use super::pieces::{Piece, Reader};
-use super::place::carry;
+use super::place::{carry, place_derived};
 use crate::reuse::Placer;
 
 /// The most pieces that a hinge passes on one wire. They all become part of its diff.
@@ -42,18 +42,8 @@ struct Way {
 /// Merges the gate if it is a hinge with a partner, and returns the gates made.
 pub(super) fn merge(rules: &PassRules, placer: &mut Placer<'_, '_>, node: Node) -> Vec<Node> {
     let made = [true, false].into_iter().find_map(|forwards| {
-        let Placer {
-            draft,
-            cache,
-            meter,
-        } = placer;
-        let way = Way::from(rules.reader(&draft.tile)?, node, forwards)?;
-        let steps = proof::derive(rules, &draft.tile, &way)?;
-        let mut outcome = steps.fold(&draft.library, cache, meter)?;
-        outcome.place_all(draft, meter)?;
-        let mut made: Vec<Node> = outcome.made().collect();
-        draft.tile.graph.sort(&mut made);
-        Some(made)
+        let way = Way::from(rules.reader(&placer.draft.tile)?, node, forwards)?;
+        place_derived(placer, |tile| proof::derive(rules, tile, &way))
     });
     for &node in made.iter().flatten() {
         if placer.draft.tile.graph.is_live(node) && placer.draft.tile.graph.wires(node).len() == 1 {

@@ -13,6 +13,7 @@
 
 mod pivots;
 mod proof;
+pub(super) mod twins;
 
 use std::cmp::Reverse;
 use std::hash::BuildHasher;
@@ -22,10 +23,10 @@ use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 pub(super) use self::proof::PairRules;
 use self::proof::Spelling;
+use super::place::place_derived;
 use super::rules::GadgetRules;
 use super::toffoli::{Toffoli, past_turns};
 use super::{PassRules, stack};
-use crate::derivation::Derivation;
 use crate::reuse::Placer;
 use crate::shape::Tokened;
 
@@ -255,7 +256,7 @@ impl Pairs {
         if let Some((at, wire)) = moves.pop() {
             let (toffoli, roles) = (&self.sites[at].toffoli, [1 - wire, pivots::USUAL, wire]);
             self.has_moved |=
-                place(placer, |tile| stack::reorder(rules, tile, toffoli, roles)).is_some();
+                place_derived(placer, |tile| stack::reorder(rules, tile, toffoli, roles)).is_some();
             return Some(());
         }
         let at = self.respelt;
@@ -263,7 +264,7 @@ impl Pairs {
         self.respelt += 1;
         self.choose(at);
         let site = &self.sites[at];
-        place(placer, |tile| {
+        place_derived(placer, |tile| {
             proof::derive(rules, tile, &site.toffoli, site.spelling)
         });
         Some(())
@@ -341,17 +342,4 @@ impl Pairs {
             turns_last: (order.gain > 0).then_some(order.starts_with_hinge),
         };
     }
-}
-
-fn place(
-    placer: &mut Placer<'_, '_>,
-    derive: impl FnOnce(&Tokened) -> Option<Derivation<'_>>,
-) -> Option<()> {
-    let Placer {
-        draft,
-        cache,
-        meter,
-    } = placer;
-    let mut outcome = derive(&draft.tile)?.fold(&draft.library, cache, meter)?;
-    outcome.place_all(draft, meter)
 }

@@ -6,10 +6,12 @@ use regraft_diff::{Step, fold_steps};
 
 use super::parity::Parities;
 use super::words::MAX_WORD;
-use super::{PassRules, align, carry, gadget};
+use super::{PassRules, align, carry, gadget, toffoli};
 use crate::backlog::Finder;
+use crate::derivation::Derivation;
 use crate::instances::Instance;
 use crate::reuse::Placer;
+use crate::shape::Tokened;
 use crate::window::cut_out;
 
 /// Aligns the swap that the gate opens, if there is one.
@@ -67,20 +69,22 @@ pub(super) fn merge(
 }
 
 /// Shortens the word that starts with the gate, again and again if it is too long to take at once.
-/// Returns whether it was shortened.
-pub(super) fn shorten(rules: &PassRules, node: Node, placer: &mut Placer<'_, '_>) -> bool {
-    let Some(words) = &rules.words else {
-        return false;
-    };
-    let (mut next, mut is_shortened) = (words.word(&placer.draft.tile, node), false);
+/// Returns the gates that were made last, if it was shortened.
+pub(super) fn shorten(
+    rules: &PassRules,
+    node: Node,
+    placer: &mut Placer<'_, '_>,
+) -> Option<Vec<Node>> {
+    let words = rules.words.as_ref()?;
+    let (mut next, mut latest) = (words.word(&placer.draft.tile, node), None);
     while let Some(word) = next.take() {
         let made = place(rules, &word, |circuit| words.shorten(circuit), placer);
-        is_shortened |= !made.is_empty();
         if word.len() == MAX_WORD && placer.meter.has_credit() {
             next = (made.iter()).find_map(|&at| words.word(&placer.draft.tile, at));
         }
+        latest = Some(made).filter(|made| !made.is_empty()).or(latest);
     }
-    is_shortened
+    latest
 }
 
 /// Straightens the gadget that the gate opens, and returns whether there was one to straighten.
@@ -94,13 +98,34 @@ pub(super) fn straighten(rules: &PassRules, node: Node, placer: &mut Placer<'_, 
         .is_some_and(|gates| !place(rules, &gates, prove, placer).is_empty())
 }
 
-/// Respells the shallow Toffoli that the gate opens, and returns whether there was one.
-pub(super) fn deepen(rules: &PassRules, node: Node, placer: &mut Placer<'_, '_>) -> bool {
-    rules.shallow.iter().any(|shallow| {
+/// Respells the shallow Toffoli that the gate opens, if there is one, and returns the gates made.
+pub(super) fn deepen(
+    rules: &PassRules,
+    node: Node,
+    placer: &mut Placer<'_, '_>,
+) -> Option<Vec<Node>> {
+    rules.shallow.iter().find_map(|shallow| {
         let prove = |_: &Circuit| Some(shallow.steps.clone());
-        (shallow.at(&placer.draft.tile, node))
-            .is_some_and(|gates| !place(rules, &gates, prove, placer).is_empty())
+        let gates = shallow.at(&placer.draft.tile, node)?;
+        Some(place(rules, &gates, prove, placer)).filter(|made| !made.is_empty())
     })
+}
+
+/// Carries the gate back, unless that would cancel an end of a Toffoli. Returns the gates made.
+pub(super) fn carry_outside_toffolis(
+    rules: &PassRules,
+    node: Node,
+    placer: &mut Placer<'_, '_>,
+) -> Option<Vec<Node>> {
+    let tile = &placer.draft.tile;
+    let is_end = |gate, forwards| {
+        let kinds = rules.gadgets.filter(|_| rules.pair.is_some());
+        let kinds = kinds.filter(|kinds| tile.token(gate).kind() == kinds.xor);
+        kinds.is_some_and(|kinds| toffoli::is_end(kinds, tile, gate, forwards))
+    };
+    let route = carry::route(rules, tile, node, placer.draft.is_thorough)?;
+    (!is_end(node, true) && !is_end(route.gates[0], false))
+        .then(|| place(rules, &route.gates, |_| Some(route.steps), placer))
 }
 
 /// Carries the gate back, and returns whether it met one to merge with.
@@ -119,10 +144,20 @@ fn place(
     prove: impl FnOnce(&Circuit) -> Option<Vec<Step>>,
     placer: &mut Placer<'_, '_>,
 ) -> Vec<Node> {
+    place_costly(rules, gates, |circuit, _| prove(circuit), placer)
+}
+
+/// The same where the steps take a search, whose tries `prove` counts.
+pub(super) fn place_costly(
+    rules: &PassRules,
+    gates: &[Node],
+    prove: impl FnOnce(&Circuit, &mut u64) -> Option<Vec<Step>>,
+    placer: &mut Placer<'_, '_>,
+) -> Vec<Node> {
     let circuit = cut_out(&placer.draft.tile, gates).circuit;
     let library = &placer.draft.library;
     let instances = placer.cache.of_circuit(circuit, |circuit| {
-        let mut steps = prove(circuit)?;
+        let mut steps = prove(circuit, &mut placer.meter.tries)?;
         placer.meter.tries += (steps.len() + gates.len()) as u64 / 2;
         let wins = fold_steps(library, circuit, &steps).ok()?;
         let mut after =
@@ -161,4 +196,21 @@ pub(super) fn place_new(
         (placer.draft).place(&win.rewrite, &consumed, Finder::Pass, placer.meter)
     });
     made.reduce(|all, more| [all, more].concat())
+}
+
+/// Places all that a derivation makes of the tile, and returns the gates made, in time order.
+pub(super) fn place_derived(
+    placer: &mut Placer<'_, '_>,
+    derive: impl FnOnce(&Tokened) -> Option<Derivation<'_>>,
+) -> Option<Vec<Node>> {
+    let Placer {
+        draft,
+        cache,
+        meter,
+    } = placer;
+    let mut outcome = derive(&draft.tile)?.fold(&draft.library, cache, meter)?;
+    outcome.place_all(draft, meter)?;
+    let mut made: Vec<Node> = outcome.made().collect();
+    draft.tile.graph.sort(&mut made);
+    Some(made)
 }

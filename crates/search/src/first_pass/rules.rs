@@ -5,7 +5,7 @@ use regraft_rules::{AngleExpr, Library, Pattern, Rule, RuleIx};
 
 use super::align::AlignRules;
 use super::braid::BraidRules;
-use super::carry::PauliRules;
+use super::carry::{FlipRules, PauliRules};
 use super::fan::TuckRules;
 use super::hinge::HingeRules;
 use super::lanes::LaneRules;
@@ -39,6 +39,7 @@ pub(crate) struct PassRules {
     pub(super) hinge: Option<HingeRules>,
     pub(super) pair: Option<PairRules>,
     pub(super) paulis: Option<PauliRules>,
+    pub(super) flips: Option<FlipRules>,
     pub(super) stack: Option<StackRules>,
     pub(super) lanes: Option<LaneRules>,
     pub(super) braid: Option<BraidRules>,
@@ -110,6 +111,7 @@ impl PassRules {
             hinge: gadgets.and_then(|kinds| HingeRules::find(&forms, kinds)),
             pair: gadgets.and_then(|kinds| PairRules::find(&forms, kinds)),
             paulis: gadgets.and_then(|kinds| PauliRules::find(&forms, kinds)),
+            flips: gadgets.and_then(|kinds| FlipRules::find(&forms, kinds)),
             stack: gadgets.and_then(|kinds| StackRules::find(&forms, kinds)),
             lanes: gadgets.and_then(|kinds| LaneRules::find(&forms, kinds)),
             braid: gadgets.and_then(|kinds| BraidRules::find(&forms, kinds)),

@@ -12,6 +12,8 @@ use crate::shape::Tokened;
 pub(super) const EIGHTH: u64 = 1 << 61;
 /// The most rotations in a row that are looked past.
 const MAX_TURNS: usize = 16;
+/// The most xors that are followed along a target. It is even.
+const MAX_CHAIN: usize = 16;
 
 pub(super) struct Toffoli {
     /// The square's seven gates, and then the pair's three.
@@ -38,6 +40,65 @@ pub(super) fn past_turns(
     near.find(|at| tile.token(at.node()).kind() != kinds.turn)
 }
 
+/// The rotations that stand next to `port` on its wire, in time order.
+pub(super) fn turns_beside(
+    kinds: GadgetRules,
+    tile: &Tokened,
+    port: Port,
+    forwards: bool,
+) -> Vec<Node> {
+    let near = tile.along(port, forwards).take(MAX_TURNS).map(Port::node);
+    let mut turns: Vec<Node> = near
+        .take_while(|&at| tile.token(at).kind() == kinds.turn)
+        .collect();
+    if !forwards {
+        turns.reverse();
+    }
+    turns
+}
+
+/// Whether the xor starts what may be a square or a pair, or with `forwards` false, ends it.
+pub(super) fn is_end(kinds: GadgetRules, tile: &Tokened, xor: Node, forwards: bool) -> bool {
+    let next = |&xor: &Node| {
+        let angle = eighth_beside(kinds, tile, xor, forwards)?;
+        Some(hop(kinds, tile, xor, angle, forwards)?[1])
+    };
+    // Squares and pairs have even numbers of xors, so of an odd chain one is a stranger.
+    let chain = std::iter::successors(Some(xor), next).take(MAX_CHAIN);
+    chain.count() % 2 == 0
+}
+
+fn control(xor: Node) -> Port {
+    Port::new(xor, 0)
+}
+
+fn target(xor: Node) -> Port {
+    Port::new(xor, 1)
+}
+
+/// The angle of the rotation next to an xor's target, if it is an eighth either way.
+fn eighth_beside(kinds: GadgetRules, tile: &Tokened, xor: Node, forwards: bool) -> Option<u64> {
+    let op = tile.graph.op(tile.beside(target(xor), forwards)?.node());
+    let angle = op.angle.as_turns().filter(|_| op.kind == kinds.turn)?;
+    (angle == EIGHTH || angle == EIGHTH.wrapping_neg()).then_some(angle)
+}
+
+/// The rotation by the eighth `angle` that is next on an xor's target, and the xor onto that wire
+/// after it. Or the same, backwards.
+fn hop(
+    kinds: GadgetRules,
+    tile: &Tokened,
+    xor: Node,
+    angle: u64,
+    forwards: bool,
+) -> Option<[Node; 2]> {
+    (eighth_beside(kinds, tile, xor, forwards)? == angle).then_some(())?;
+    let turn = tile.beside(target(xor), forwards)?;
+    let next = tile.beside(turn, forwards)?;
+    (next.side() == 1 && tile.token(next.node()).kind() == kinds.xor)
+        .then_some([turn.node(), next.node()])
+}
+
 impl Toffoli {
     /// The Toffoli whose square starts with `node`, if its pair `is_free`.
     pub fn at(
@@ -47,29 +108,10 @@ impl Toffoli {
         is_free: impl Fn(&Node) -> bool,
     ) -> Option<Self> {
         let is_xor = |node| tile.token(node).kind() == kinds.xor;
-        let turns = |node| {
-            let op = tile.graph.op(node);
-            op.angle.as_turns().filter(|_| op.kind == kinds.turn)
-        };
-        let (control, target) = (|xor| Port::new(xor, 0), |xor| Port::new(xor, 1));
-        // The rotation by `angle` that is next on an xor's target, and the xor onto that wire after
-        // it. Or the same, backwards.
-        let hop = |xor, angle, forwards| {
-            let mut wire = tile.along(target(xor), forwards);
-            let turn = wire.next().filter(|at| turns(at.node()) == Some(angle))?;
-            let next = wire
-                .next()
-                .filter(|at| at.side() == 1 && is_xor(at.node()))?;
-            Some([turn.node(), next.node()])
-        };
+        let hop = |xor, angle, forwards| hop(kinds, tile, xor, angle, forwards);
         let leads_to = |from, to, forwards| past_turns(kinds, tile, from, forwards) == Some(to);
 
-        let angle = turns(
-            is_xor(node)
-                .then(|| tile.beside(target(node), true))??
-                .node(),
-        )?;
-        (angle == EIGHTH || angle == EIGHTH.wrapping_neg()).then_some(())?;
+        let angle = is_xor(node).then(|| eighth_beside(kinds, tile, node, true))??;
         let [one, second] = hop(node, angle, true)?;
         let [two, third] = hop(second, angle.wrapping_neg(), true)?;
         let [three, fourth] = hop(third, angle, true)?;

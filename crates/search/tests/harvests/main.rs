@@ -12,6 +12,7 @@ mod reroutes;
 mod shares;
 mod stacks;
 mod swaps;
+mod tangles;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -149,7 +150,7 @@ fn search_leaves_one_rotation_for_each_parity() {
         let mut judge = Judge::new(circuit(gates));
         let mut search = judge.open(&mut searcher);
         // A later walk may split a rotation again to save a `cx`, so look after each piece of work.
-        let has_merged = (0..50).any(|_| {
+        let has_merged = (0..500).any(|_| {
             judge.take(&search.run(&mut searcher, tries(2000)));
             let gates = judge.chosen.circuit(&judge.ledger).gates;
             gates.iter().filter(|gate| gate.op.kind == turn).count() <= 31

@@ -200,3 +200,51 @@ fn shallow_toffolis_are_paired_forwards_and_backwards() {
         judge.assert_equal_to_input();
     }
 }
+
+/// With the rotations on its controls before its pair, as in OpenQASM's `ccx`.
+fn standard_toffoli(a: u32, b: u32, target: u32) -> Vec<Gate> {
+    let mut gates = toffoli(a, b, target);
+    gates[9..14].rotate_right(2);
+    gates
+}
+
+#[test]
+fn a_network_of_toffolis_and_its_inverse_vanish() {
+    for seed in 0..24 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let wires = rng.random_range(3..12);
+        let piece = |_| {
+            let three = rand::seq::index::sample(&mut rng, wires, 3);
+            let wires = [0, 1, 2].map(|at| three.index(at) as u32);
+            (wires, rng.random_range(0..6))
+        };
+        let pieces: Vec<([u32; 3], u8)> = (0..300).map(piece).collect();
+        let mut spelt = |&([a, b, c], kind): &([u32; 3], u8)| match (kind, rng.random()) {
+            (0, _) => vec![cx(a, b)],
+            (1, _) => vec![x(a)],
+            (_, true) => standard_toffoli(a, b, c),
+            (_, false) => standard_toffoli(b, a, c),
+        };
+        let mut gates: Vec<Gate> = pieces.iter().flat_map(&mut spelt).collect();
+        let mirrored: Vec<Gate> = pieces.iter().flat_map(&mut spelt).collect();
+        match seed % 2 {
+            0 => gates.extend(pieces.iter().rev().flat_map(&mut spelt)),
+            _ => gates.extend(mirrored.into_iter().rev()),
+        }
+        assert_eq!(passed(gates).1, 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn twins_cancel_across_what_their_controls_do() {
+    for seed in 0..40 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let between = [cx(0, 4), rz(rng.random(), 1), cx(1, 4)].into_iter();
+        let between = between.chain(gadget(rng.random(), 4, rng.random_range(0..2)));
+        let ladder = || [toffoli(2, 3, 5), toffoli(0, 1, 2)];
+        let (down, up) = (ladder().concat(), ladder().into_iter().rev().flatten());
+        let (judge, xors) = passed(down.into_iter().chain(between).chain(up));
+        assert!(xors <= 4, "{xors} with seed {seed}");
+        judge.assert_equal_to_input();
+    }
+}

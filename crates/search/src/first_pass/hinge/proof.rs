@@ -8,6 +8,7 @@ use regraft_rules::{AngleExpr, RuleIx};
 use super::{Passed, Way};
 use crate::derivation::Derivation;
 use crate::first_pass::PassRules;
+use crate::first_pass::carry::FlipRules;
 use crate::first_pass::lanes::{Atom, Lanes, Name};
 use crate::first_pass::pieces::Piece;
 use crate::first_pass::rules::{GadgetRules, QUARTER};
@@ -33,17 +34,14 @@ impl HingeRules {
     pub(in crate::first_pass) fn find(forms: &Forms, kinds: GadgetRules) -> Option<Self> {
         let (xor, back) = (two(kinds.xor, 0, 1), two(kinds.xor, 1, 0));
         let on_both = |kind| [0, 1].map(|wire| one(kind, AngleExpr::ZERO, wire));
-        let ([h0, h1], [x0, x1]) = (on_both(kinds.frame?), on_both(kinds.flip?.0));
+        let ([h0, h1], [x0, _]) = (on_both(kinds.frame?), on_both(kinds.flip?.0));
         let q = |count: u64, wire| one(kinds.turn, AngleExpr::from_turns(count * QUARTER), wire);
         Some(Self {
             frame: [
                 forms.get(&[h1, xor], &[h0, back, h0, h1])?,
                 forms.get(&[xor, h1], &[h0, h1, back, h0])?,
             ],
-            pass_flip: [
-                forms.get(&[x0, xor], &[xor, x0, x1])?,
-                forms.get(&[xor, x0], &[x0, xor, x1])?,
-            ],
+            pass_flip: FlipRules::find(forms, kinds)?.pass,
             unframe_flip: [
                 forms.get(&[x0, h0], &[h0, q(2, 0)])?,
                 forms.get(&[h0, x0], &[q(2, 0), h0])?,
@@ -57,15 +55,15 @@ impl HingeRules {
     }
 }
 
-struct Proof<'a> {
-    rules: &'a PassRules,
+struct Proof<'r, 'a> {
+    rules: &'r PassRules,
     kinds: GadgetRules,
     moves: HingeRules,
     lanes: Lanes<'a>,
 }
 
 pub(super) fn derive<'a>(
-    rules: &'a PassRules,
+    rules: &PassRules,
     tile: &'a Tokened,
     way: &Way,
 ) -> Option<Derivation<'a>> {
@@ -104,7 +102,7 @@ pub(super) fn derive<'a>(
     Some(proof.lanes.steps)
 }
 
-impl Proof<'_> {
+impl Proof<'_, '_> {
     /// Cancels a gate with the next.
     fn cancel(&mut self, gate: Name, kind: regraft_circuit::Kind) -> Option<()> {
         self.lanes

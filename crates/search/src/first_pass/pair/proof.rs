@@ -7,7 +7,7 @@ use crate::derivation::Derivation;
 use crate::first_pass::PassRules;
 use crate::first_pass::lanes::{Atom, Lanes, Name};
 use crate::first_pass::rules::{GadgetRules, QUARTER};
-use crate::first_pass::toffoli::{Toffoli, past_turns};
+use crate::first_pass::toffoli::{Toffoli, past_turns, turns_beside};
 use crate::forms::{Forms, one, two};
 use crate::shape::Tokened;
 
@@ -82,9 +82,9 @@ impl PairRules {
     }
 }
 
-struct Proof<'a> {
+pub(super) struct Proof<'a> {
     moves: PairRules,
-    lanes: Lanes<'a>,
+    pub lanes: Lanes<'a>,
     square: [Name; 7],
     pair: [Name; 3],
     /// What stands on the control that the square takes first, and on the other.
@@ -101,14 +101,9 @@ pub(super) fn derive<'a>(
     spelling: Spelling,
 ) -> Option<Derivation<'a>> {
     let (kinds, moves) = (rules.gadgets?, rules.pair?);
-    let is_turn = |port: &Port| tile.token(port.node()).kind() == kinds.turn;
-    let turns = |end: usize| {
-        tile.along(toffoli.ends[2][end], end == 1)
-            .take_while(is_turn)
-            .map(Port::node)
-    };
+    let turns = |end: usize| turns_beside(kinds, tile, toffoli.ends[2][end], end == 1);
     let is_misplaced =
-        (spelling.turns_last).is_some_and(|last| turns(usize::from(!last)).next().is_some());
+        (spelling.turns_last).is_some_and(|last| !turns(usize::from(!last)).is_empty());
     let is_blocked = spelling.is_shared_on && toffoli.is_mirrored;
     (spelling.is_negated || spelling.is_reversed || is_misplaced || is_blocked).then_some(())?;
     toffoli
@@ -126,7 +121,7 @@ pub(super) fn derive<'a>(
     if spelling.is_reversed {
         proof.reverse();
     }
-    let [mut before, mut after] = [0, 1].map(|end| proof.merged(turns(end), end == 1));
+    let [mut before, mut after] = [0, 1].map(|end| proof.merged(turns(end)));
     let turns_last = spelling.turns_last == Some(true);
     // With a rotation on each side, the later may be that of the next square, which needs it.
     let next = past_turns(kinds, tile, toffoli.ends[2][1], true);
@@ -147,7 +142,7 @@ pub(super) fn derive<'a>(
 }
 
 impl<'a> Proof<'a> {
-    fn new(moves: PairRules, mut lanes: Lanes<'a>, toffoli: &Toffoli) -> Self {
+    pub fn new(moves: PairRules, mut lanes: Lanes<'a>, toffoli: &Toffoli) -> Self {
         let tile = lanes.steps.tile;
         let names = toffoli.gates.map(|gate| lanes.name(gate));
         let [square @ .., open, turn, close] = names;
@@ -174,7 +169,7 @@ impl<'a> Proof<'a> {
     }
 
     /// Leaves each control with at most one rotation, then the square's xors, and then the pair's.
-    fn tidy(&mut self) -> Option<()> {
+    pub fn tidy(&mut self) -> Option<()> {
         for wire in [1 - self.pivot, self.pivot] {
             self.lanes.sweep(&mut self.controls[wire], false)?;
             let is_of_pair = |_, atom: Atom| self.pair.contains(&atom.names()[0]);
@@ -183,7 +178,7 @@ impl<'a> Proof<'a> {
         Some(())
     }
 
-    fn reverse(&mut self) {
+    pub fn reverse(&mut self) {
         let [q1, a, p1, b, q2, c, p2] = self.square;
         self.square = [p1, c, q1, b, p2, a, q2];
         self.lanes.apply(self.moves.reverse, q1, &self.square);
@@ -191,20 +186,35 @@ impl<'a> Proof<'a> {
         self.pivot = 1 - self.pivot;
     }
 
-    fn pivot_on(&mut self, wire: usize) {
+    pub fn pivot_on(&mut self, wire: usize) {
         if std::mem::replace(&mut self.pivot, wire) != wire {
             self.lanes.mirror(self.pair);
         }
     }
 
-    /// Merges neighbouring rotations, which are listed `forwards` in time or backwards.
-    fn merged(&mut self, turns: impl Iterator<Item = Node>, forwards: bool) -> Option<Name> {
-        let mut turns: Vec<Atom> = turns
-            .map(|turn| Atom::Turn(self.lanes.name(turn)))
-            .collect();
-        if !forwards {
-            turns.reverse();
+    /// The square's gates, and then the pair's.
+    pub fn gates(&self) -> Vec<Name> {
+        [&self.square[..], &self.pair].concat()
+    }
+
+    /// What stands on a control, once it is tidy.
+    pub fn lane(&self, wire: usize) -> Vec<Atom> {
+        let turn = Some(self.controls[wire][0]).filter(|atom| matches!(atom, Atom::Turn(_)));
+        let mut lane = Vec::from_iter(turn);
+        lane.extend([0, 4].map(|at| Atom::Control(self.square[2 * wire + at])));
+        match self.pivot == wire {
+            true => lane.push(Atom::Gadget(self.pair)),
+            false => lane.extend([0, 2].map(|at| Atom::Control(self.pair[at]))),
         }
+        lane
+    }
+
+    /// Merges rotations that follow each other.
+    pub fn merged(&mut self, turns: Vec<Node>) -> Option<Name> {
+        let turns = turns
+            .into_iter()
+            .map(|turn| Atom::Turn(self.lanes.name(turn)));
+        let turns = turns.collect();
         self.sum(turns)
     }
 
@@ -214,7 +224,12 @@ impl<'a> Proof<'a> {
     }
 
     /// Moves a rotation past the square and merges it with the one `beyond`, as far as there are any.
-    fn pass(&mut self, turn: Option<Name>, beyond: Option<Name>, forwards: bool) -> Option<Name> {
+    pub fn pass(
+        &mut self,
+        turn: Option<Name>,
+        beyond: Option<Name>,
+        forwards: bool,
+    ) -> Option<Name> {
         if let Some(turn) = turn {
             let mut made = self.square.to_vec();
             made.insert(if forwards { made.len() } else { 0 }, turn);
@@ -247,7 +262,7 @@ impl<'a> Proof<'a> {
 
     /// The rule takes the pair's first two gates in the middle of the square, and a rotation before
     /// it on each wire.
-    fn negate(&mut self, on_third: Name, is_negated: bool) -> Option<()> {
+    pub fn negate(&mut self, on_third: Name, is_negated: bool) -> Option<()> {
         let singles = [self.turn_on(0)?, self.turn_on(1)?, on_third];
         let ([q1, d, p1, f, q2, g, p2], [open, e, _]) = (self.square, self.pair);
         self.pivot_on(1);

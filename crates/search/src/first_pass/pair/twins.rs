@@ -1,0 +1,142 @@
+//! Cancelling *twins*: two Toffolis on the same wires, with nothing between that changes a value.
+//!
+//! Pairs would cancel their phases too, but would misjudge all that they hide. Taken out at once, they
+//! let the gates around them meet, so a circuit and its inverse unzip in one sweep however deep they are.
+
+use regraft_circuit::{Angle, Op};
+use regraft_diff::graph::{Node, Port};
+
+use super::proof::Proof;
+use crate::derivation::Derivation;
+use crate::first_pass::PassRules;
+use crate::first_pass::lanes::{Atom, Lanes, Name};
+use crate::first_pass::pieces::{Piece, Reader};
+use crate::first_pass::place::place_derived;
+use crate::first_pass::toffoli::{Toffoli, past_turns, turns_beside};
+use crate::reuse::Placer;
+use crate::shape::Tokened;
+
+/// The most pieces between twins on one control. They all become part of the diff.
+const MAX_BETWEEN: usize = 64;
+
+struct Twins {
+    early: Toffoli,
+    late: Toffoli,
+    /// On the control that the early square takes first, and on the other: the rotations before the
+    /// twins, the pieces between them, and the rotations after them.
+    around: [[Vec<Piece>; 3]; 2],
+}
+
+/// Cancels the Toffoli whose square has `node` for its second xor, if it has a twin before it.
+/// Returns the gates made, in time order.
+pub(in crate::first_pass) fn cancel(
+    rules: &PassRules,
+    placer: &mut Placer<'_, '_>,
+    node: Node,
+) -> Option<Vec<Node>> {
+    let twins = Twins::at(rules.reader(&placer.draft.tile)?, node)?;
+    place_derived(placer, |tile| twins.derive(rules, tile))
+}
+
+impl Twins {
+    fn at(reader: Reader<'_>, second: Node) -> Option<Self> {
+        let Reader { tile, rules: kinds } = reader;
+        let is_target = |port: &Port| port.side() == 1 && reader.is_xor(port);
+        let back = |port, gates: usize| tile.along(port, false).nth(gates - 1).filter(is_target);
+        let first = back(Some(Port::new(second, 1)).filter(is_target)?, 2)?;
+        let last = past_turns(kinds, tile, first, false).filter(is_target)?;
+        let early = Toffoli::at(kinds, tile, back(last, 6)?.node(), |_| true)?;
+        let is_free = |gate: &Node| !early.gates.contains(gate);
+        let late = Toffoli::at(kinds, tile, first.node(), is_free)?;
+        let [on_q, on_p] = [1, 0].map(|role| {
+            let wire = early.qubits[role];
+            let [start, end] = early.ends[role];
+            let [late_start, late_end] =
+                late.ends[late.qubits.iter().position(|&at| at == wire)?];
+            let turns = |port, forwards| {
+                let turns = turns_beside(kinds, tile, port, forwards);
+                turns.into_iter().map(Piece::Turn).collect()
+            };
+            let between = between(reader, end, late_start)?;
+            Some([turns(start, false), between, turns(late_end, true)])
+        });
+        Some(Self {
+            around: [on_q?, on_p?],
+            early,
+            late,
+        })
+    }
+
+    fn derive<'a>(&self, rules: &PassRules, tile: &'a Tokened) -> Option<Derivation<'a>> {
+        let (kinds, moves) = (rules.gadgets?, rules.pair?);
+        let on_third =
+            |of: &Toffoli, end: usize| turns_beside(kinds, tile, of.ends[2][end], end == 1);
+        let lanes = Lanes::new(rules.lanes?, Derivation::new(tile));
+        let mut proof = Proof::new(moves, lanes, &self.early);
+        proof.tidy()?;
+        proof.pivot_on(1);
+        let [before, between] = [0, 1].map(|end| proof.merged(on_third(&self.early, end)));
+        let between = proof.pass(before, between, true);
+        let (early, early_lanes) = (proof.gates(), [0, 1].map(|wire| proof.lane(wire)));
+
+        // The late twin becomes the mirror image of the early one.
+        let mut proof = Proof::new(moves, proof.lanes, &self.late);
+        proof.tidy()?;
+        if self.late.qubits == self.early.qubits {
+            proof.reverse();
+        }
+        let after = proof.merged(on_third(&self.late, 1));
+        let turn = proof.pass(after, between, false);
+        if self.late.is_negated == self.early.is_negated {
+            proof.negate(turn?, self.late.is_negated)?;
+        }
+        proof.pass(turn, None, true);
+        proof.pivot_on(0);
+        let (late, late_lanes) = (proof.gates(), [1, 0].map(|wire| proof.lane(wire)));
+
+        let mut lanes = proof.lanes;
+        let parts = [&early[..7], &late[..7], &early[7..], &late[7..]];
+        for (at, (early, late)) in early_lanes.into_iter().zip(late_lanes).enumerate() {
+            let wire = self.early.qubits[1 - at];
+            let [before, between, after] =
+                (self.around[at].each_ref()).map(|pieces| lanes.lane(wire, pieces));
+            let mut lane = [before, early, between, late, after].concat();
+            lanes.sweep(&mut lane, true)?;
+            let part = |_, atom: Atom| {
+                let has = |part: &&[Name]| part.contains(&atom.names()[0]);
+                parts.iter().position(has).unwrap_or(parts.len())
+            };
+            lanes.sort(&mut lane, part)?;
+        }
+        unzip(rules, &mut lanes, parts[0], parts[1])?;
+        unzip(rules, &mut lanes, parts[2], parts[3])?;
+        Some(lanes.steps)
+    }
+}
+
+/// What stands between two ports of a wire, if all of it keeps the wire's value.
+fn between(reader: Reader<'_>, from: Port, to: Port) -> Option<Vec<Piece>> {
+    let (mut pieces, mut port) = (Vec::new(), reader.tile.beside(from, true)?);
+    while port != to {
+        let piece = (reader.piece(port, 0)).filter(|_| pieces.len() < MAX_BETWEEN)?;
+        pieces.push(piece);
+        port = reader.after(piece, reader.wire(from))?;
+    }
+    Some(pieces)
+}
+
+/// Cancels xors and rotations in turn with their mirror image, which follows them directly.
+fn unzip(rules: &PassRules, lanes: &mut Lanes<'_>, early: &[Name], late: &[Name]) -> Option<()> {
+    let kinds = rules.gadgets?;
+    let cancel = rules.merge((kinds.xor, 0), (kinds.xor, 0))?;
+    let drop = rules.drop(&Op::new(kinds.turn, Angle::ZERO))?;
+    for (at, (&early, &late)) in early.iter().rev().zip(late).enumerate() {
+        if at % 2 == 0 {
+            lanes.apply(cancel, early, &[]);
+        } else {
+            lanes.sweep(&mut vec![Atom::Turn(early), Atom::Turn(late)], true)?;
+            lanes.apply(drop, early, &[]);
+        }
+    }
+    Some(())
+}

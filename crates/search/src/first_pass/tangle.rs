@@ -1,0 +1,158 @@
+//! Rebuilding tangles.
+//!
+//! A *tangle* is a convex region of xors and flips, with many xors for its few wires. All that matters
+//! is the sum that each wire ends with, so it is planned afresh from those.
+//!
+//! A gate's *level* counts the other gates on the longest way to it. Neighbouring xors and flips of one
+//! level are convex, since a way out of them and back would lead to a higher one.
+
+mod plan;
+mod proof;
+
+use regraft_circuit::Circuit;
+use regraft_diff::graph::{Node, Port};
+
+use super::PassRules;
+use super::place::place_costly;
+use super::rules::GadgetRules;
+use crate::reuse::Placer;
+use crate::shape::Tokened;
+
+/// The xors in the shortest chain that a tangle is looked for at.
+const MIN_DEPTH: u32 = 6;
+/// The fewest xors in a tangle, in all and for each two wires. Walks do as well on smaller ones.
+const MIN_XORS: usize = 12;
+const MIN_XORS_FOR_TWO_WIRES: usize = 3;
+/// The most gates in a tangle. A longer one is taken in parts.
+const MAX_GATES: usize = 4096;
+
+/// The level of a gate that is in no tangle, or has been taken.
+const NO_LEVEL: u32 = u32::MAX;
+/// The level of the gates of the tangle in hand.
+const IN_HAND: u32 = u32::MAX - 1;
+
+/// How far a wire has come. The later compares greater.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Front {
+    level: u32,
+    /// The xors in the longest chain of that level.
+    depth: u32,
+}
+
+/// How far the stage has come in one tile: first every gate gets its level, and then the tangles are
+/// rebuilt in time order.
+pub(super) struct Tangles {
+    fronts: Vec<Front>,
+    /// By node.
+    levels: Vec<u32>,
+    /// Xors that end a chain of [`MIN_DEPTH`].
+    seeds: Vec<Node>,
+    tried: usize,
+    /// The parts of the tangle in hand that are yet to be rebuilt, last first.
+    parts: Vec<Vec<Node>>,
+}
+
+fn is_linear(kinds: GadgetRules, tile: &Tokened, node: Node) -> bool {
+    let kind = tile.token(node).kind();
+    kind == kinds.xor || kinds.flip.is_some_and(|(flip, _)| kind == flip)
+}
+
+impl Tangles {
+    pub fn new(tile: &Tokened) -> Self {
+        Self {
+            fronts: vec![Front::default(); tile.graph.wire_count() as usize],
+            levels: vec![NO_LEVEL; tile.graph.capacity()],
+            seeds: Vec::new(),
+            tried: 0,
+            parts: Vec::new(),
+        }
+    }
+
+    /// Takes the next gate in time order.
+    pub fn read(&mut self, rules: &PassRules, tile: &Tokened, node: Node) {
+        let Some(kinds) = rules.gadgets.filter(|_| !tile.graph.is_placeholder(node)) else {
+            return;
+        };
+        let wires = tile.graph.wires(node);
+        let fronts = wires.iter().map(|&wire| self.fronts[wire as usize]);
+        let mut front = fronts.max().unwrap_or_default();
+        if is_linear(kinds, tile, node) {
+            self.levels[node.index()] = front.level;
+            front.depth += u32::from(wires.len() == 2);
+            self.seeds
+                .extend((front.depth == MIN_DEPTH).then_some(node));
+        } else {
+            (front.level, front.depth) = (front.level + 1, 0);
+        }
+        for &wire in wires {
+            self.fronts[wire as usize] = front;
+        }
+    }
+
+    /// Rebuilds one more tangle, if that gains. `None` once all is done.
+    pub fn rebuild(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>) -> Option<()> {
+        while self.parts.is_empty() {
+            let seed = *self.seeds.get(self.tried)?;
+            self.tried += 1;
+            let gates = self.around(rules.gadgets?, &placer.draft.tile, seed);
+            placer.meter.tries += gates.len() as u64 / 8;
+            self.parts = gates.chunks(MAX_GATES).rev().map(Vec::from).collect();
+        }
+        let gates = self.parts.pop()?;
+        if is_worth_a_plan(&placer.draft.tile, &gates) {
+            let prove = |circuit: &Circuit, tries: &mut u64| {
+                proof::prove(rules, circuit, &plan::shorter(circuit, tries)?)
+            };
+            place_costly(rules, &gates, prove, placer);
+        }
+        Some(())
+    }
+
+    fn level(&self, node: Node) -> u32 {
+        self.levels.get(node.index()).copied().unwrap_or(NO_LEVEL)
+    }
+
+    /// The gates of the seed's tangle in time order, or none if it has been taken. Those of lower levels
+    /// belong to it if they lead nowhere else.
+    fn around(&mut self, kinds: GadgetRules, tile: &Tokened, seed: Node) -> Vec<Node> {
+        let level = self.level(seed);
+        if level == NO_LEVEL {
+            return Vec::new();
+        }
+        self.levels.resize(tile.graph.capacity(), NO_LEVEL);
+        self.levels[seed.index()] = IN_HAND;
+        let (mut gates, mut followed) = (vec![seed], 0);
+        while let Some(&gate) = gates.get(followed) {
+            followed += 1;
+            for next in tile.neighbours(gate) {
+                let leads_in = |port: Port| {
+                    (tile.beside(port, true)).is_some_and(|at| self.level(at.node()) == IN_HAND)
+                };
+                let belongs = self.level(next) == level
+                    || self.level(next) != IN_HAND
+                        && is_linear(kinds, tile, next)
+                        && tile.ports(next).all(leads_in);
+                if belongs {
+                    self.levels[next.index()] = IN_HAND;
+                    gates.push(next);
+                }
+            }
+        }
+        for gate in &gates {
+            self.levels[gate.index()] = NO_LEVEL;
+        }
+        tile.graph.sort(&mut gates);
+        gates
+    }
+}
+
+fn is_worth_a_plan(tile: &Tokened, gates: &[Node]) -> bool {
+    let xors = (gates.iter().map(|&gate| tile.graph.wires(gate))).filter(|wires| wires.len() == 2);
+    let mut wires: Vec<u32> = xors.flatten().copied().collect();
+    let xors = wires.len() / 2;
+    wires.sort_unstable();
+    wires.dedup();
+    wires.len() <= plan::MAX_WIRES
+        && xors >= MIN_XORS
+        && 2 * xors >= MIN_XORS_FOR_TWO_WIRES * wires.len()
+}

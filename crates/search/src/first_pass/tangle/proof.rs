@@ -1,0 +1,211 @@
+//! The steps that turn a tangle into its plan, by way of its *matrix*.
+//!
+//! In the matrix each wire has all its controls first and all its targets after them, so an xor adds
+//! one wire's first value to another's last. No two xors are alike, which leaves one for each entry in
+//! which the sums differ from the identity. The matrix is no circuit: it has cycles, and the xor for an
+//! entry on the diagonal has both its ends on one wire. Steps may pass through such graphs.
+//!
+//! The old gates are absorbed one by one, and then the new ones are peeled off. Either way a control
+//! passes the targets on its wire, and each of those leaves a copy on the control's other wire.
+
+use regraft_circuit::Circuit;
+use regraft_diff::Step;
+use regraft_rules::RuleIx;
+
+use super::plan::Xor;
+use crate::first_pass::PassRules;
+use crate::first_pass::carry::FlipRules;
+use crate::first_pass::rules::ShuttleRules;
+use crate::forms::Face;
+
+/// A gate's place in [`Matrix::gates`], which it keeps while steps move it about.
+type Name = usize;
+
+/// The sides of an xor. A flip has only the second.
+const CONTROL: usize = 0;
+const TARGET: usize = 1;
+
+#[derive(Clone, Copy)]
+struct Entry {
+    /// `None` for a flip.
+    from: Option<usize>,
+    onto: usize,
+    /// What the next step must call it.
+    number: u32,
+}
+
+struct Matrix<'a> {
+    rules: &'a PassRules,
+    moves: ShuttleRules,
+    flips: FlipRules,
+    gates: Vec<Entry>,
+    /// By side and wire, the gates in their order.
+    lines: [Vec<Vec<Name>>; 2],
+    steps: Vec<Step>,
+    numbered: u32,
+}
+
+/// `plan` lists its xors last first. Any flips come before them.
+pub(super) fn prove(rules: &PassRules, circuit: &Circuit, plan: &[Xor]) -> Option<Vec<Step>> {
+    let mut matrix = Matrix {
+        rules,
+        moves: rules.shuttle?,
+        flips: rules.flips?,
+        gates: Vec::new(),
+        lines: [(); 2].map(|()| vec![Vec::new(); circuit.wires as usize]),
+        steps: Vec::new(),
+        numbered: circuit.gates.len() as u32,
+    };
+    for (number, gate) in (0..).zip(&circuit.gates) {
+        let (&onto, from) = gate.wires().split_last()?;
+        let name = matrix.name(from.first().map(|&from| from as usize), onto as usize);
+        matrix.gates[name].number = number;
+        matrix.absorb(name)?;
+    }
+    plan.iter().try_for_each(|&xor| matrix.peel(xor))?;
+    Some(matrix.steps)
+}
+
+impl Matrix<'_> {
+    fn name(&mut self, from: Option<usize>, onto: usize) -> Name {
+        let number = u32::MAX;
+        self.gates.push(Entry { from, onto, number });
+        self.gates.len() - 1
+    }
+
+    fn apply(&mut self, rule: RuleIx, anchor: Name, made: &[Name]) {
+        let anchor = self.gates[anchor].number;
+        self.steps.push(Step { rule, anchor });
+        for &gate in made {
+            self.gates[gate].number = self.numbered;
+            self.numbered += 1;
+        }
+    }
+
+    fn face(&self, gate: Name, side: usize) -> Face {
+        match self.gates[gate].from {
+            Some(_) => (self.moves.xor, side),
+            None => (self.flips.flip, 0),
+        }
+    }
+
+    /// The line that has that side of the gate, and its place there.
+    fn place(&mut self, gate: Name, side: usize) -> Option<(&mut Vec<Name>, usize)> {
+        let Entry { from, onto, .. } = self.gates[gate];
+        let line = &mut self.lines[side][[from, Some(onto)][side]?];
+        let place = line.iter().position(|&other| other == gate)?;
+        Some((line, place))
+    }
+
+    /// The gates on `onto` that add `from`.
+    fn entries(&self, from: Option<usize>, onto: usize) -> impl Iterator<Item = Name> {
+        let line = self.lines[TARGET][onto].iter().copied();
+        line.filter(move |&gate| self.gates[gate].from == from)
+    }
+
+    /// Moves one side of the gate along its line to the place `goal`, or to the end.
+    fn slide(&mut self, gate: Name, side: usize, goal: usize) -> Option<()> {
+        let (line, place) = self.place(gate, side)?;
+        let goal = goal.min(line.len() - 1);
+        for at in (goal..place).rev().chain(place..goal) {
+            let line = self.place(gate, side)?.0;
+            let (early, late) = (line[at], line[at + 1]);
+            line.swap(at, at + 1);
+            let rule = (self.rules).swap(self.face(early, side), self.face(late, side))?;
+            self.apply(rule, early, &[late, early]);
+        }
+        Some(())
+    }
+
+    /// Moves one side of `late` to just after that of `early`.
+    fn line_up(&mut self, early: Name, late: Name, side: usize) -> Option<()> {
+        let [goal, place] = [early, late].map(|gate| Some(self.place(gate, side)?.1));
+        self.slide(late, side, goal? + usize::from(place > goal))
+    }
+
+    /// Cancels the gate with its like, if there is one other than `spared`.
+    fn settle(&mut self, gate: Name, spared: Option<Name>) -> Option<()> {
+        let Entry { from, onto, .. } = self.gates[gate];
+        let mut alike = self.entries(from, onto).filter(|&at| Some(at) != spared);
+        let Some((early, late)) = alike.next().zip(alike.next()) else {
+            return Some(());
+        };
+        drop(alike);
+        for side in usize::from(from.is_none())..2 {
+            self.line_up(early, late, side)?;
+            let (line, place) = self.place(early, side)?;
+            line.drain(place..place + 2);
+        }
+        let face = self.face(gate, CONTROL);
+        self.apply(self.rules.merge(face, face)?, early, &[]);
+        Some(())
+    }
+
+    /// Takes the control of `xor`, which is in no line, past the targets `passed`.
+    fn pass(&mut self, xor: Name, passed: Vec<Name>, forwards: bool) -> Option<()> {
+        let (way, mut copies) = (usize::from(forwards), Vec::new());
+        for gate in passed {
+            let from = self.gates[gate].from;
+            let copy = self.name(from, self.gates[xor].onto);
+            let (rule, made) = match from {
+                Some(_) => (self.moves.copy, [[copy, xor, gate], [gate, copy, xor]]),
+                None => (self.flips.pass, [[xor, gate, copy], [gate, xor, copy]]),
+            };
+            self.apply(rule[way], [gate, xor][way], &made[way]);
+            if let Some((line, place)) = self.place(gate, CONTROL) {
+                line.insert(place + way, copy);
+            }
+            let (line, place) = self.place(xor, TARGET)?;
+            line.insert(place + usize::from(from.is_none()), copy);
+            copies.push(copy);
+        }
+        (copies.into_iter()).try_for_each(|copy| self.settle(copy, Some(xor)))
+    }
+
+    /// Takes in the gate that follows the matrix.
+    fn absorb(&mut self, gate: Name) -> Option<()> {
+        let Entry { from, onto, .. } = self.gates[gate];
+        self.lines[TARGET][onto].push(gate);
+        if let Some(from) = from {
+            let passed = self.lines[TARGET][from].iter().rev().copied().collect();
+            self.pass(gate, passed, false)?;
+            self.lines[CONTROL][from].push(gate);
+        }
+        self.settle(gate, None)
+    }
+
+    /// Takes that xor out, so that it follows the matrix.
+    fn peel(&mut self, [from, onto]: Xor) -> Option<()> {
+        let standing = self.entries(Some(from), onto).next();
+        let xor = match standing {
+            Some(xor) => {
+                self.slide(xor, CONTROL, usize::MAX)?;
+                self.lines[CONTROL][from].pop()?
+            }
+            None => self.launch([from, onto])?,
+        };
+        let passed = self.lines[TARGET][from][usize::from(standing.is_none())..].to_vec();
+        self.pass(xor, passed, true)?;
+        self.slide(xor, TARGET, usize::MAX)?;
+        self.lines[TARGET][onto].pop().map(drop)
+    }
+
+    /// Makes two such xors of a value that both wires take. One stays in the matrix. The other, which
+    /// is returned, has passed the first target on its control's wire.
+    fn launch(&mut self, [from, onto]: Xor) -> Option<Name> {
+        let (kept, spent) = self.lines[TARGET][from].iter().find_map(|&kept| {
+            let source = self.gates[kept].from?;
+            Some((kept, self.entries(Some(source), onto).next()?))
+        })?;
+        self.slide(kept, TARGET, 0)?;
+        self.line_up(kept, spent, CONTROL)?;
+        let [staying, xor] = [(); 2].map(|()| self.name(Some(from), onto));
+        self.apply(self.moves.launch[1], kept, &[staying, kept, xor]);
+        for (side, new) in [(CONTROL, &[][..]), (TARGET, &[staying, xor])] {
+            let (line, place) = self.place(spent, side)?;
+            line.splice(place..=place, new.iter().copied());
+        }
+        self.lines[CONTROL][from].push(staying);
+        Some(xor)
+    }
+}
