@@ -214,7 +214,7 @@ impl Courier {
         while !self.venue.is_over(GRACE)
             && let Some(Answer::Pass(Verdict::Wait { is_behind })) = self.ask(&ask).await
         {
-            let pause = self.venue.turn();
+            let pause = self.venue.turn_at_turnstile();
             if is_behind {
                 self.venue.note_backlog(pause + RETRY);
             }

@@ -85,6 +85,12 @@ pub(super) struct VenueState {
     pub saved_rewrites: HashSet<RewriteId>,
 }
 
+/// A random pause before asking again, which keeps the steward's load the same for any number of `askers`.
+fn turn(askers: u32) -> Duration {
+    let mean = Duration::from_millis(MS_PER_WORKER * u64::from(askers));
+    mean.mul_f64(rand::random_range(0.0..2.0))
+}
+
 impl Venue {
     pub fn new(job: Arc<OpenJob>, entry: Entry, until_ms: u64) -> Self {
         Self {
@@ -114,10 +120,11 @@ impl Venue {
         self.state.lock().quote = Some((quote, Instant::now()));
     }
 
-    /// A random pause before asking again, which keeps the steward's load the same for any crowd.
-    pub fn turn(&self) -> Duration {
-        let mean = Duration::from_millis(MS_PER_WORKER * u64::from(self.crowd()));
-        mean.mul_f64(rand::random_range(0.0..2.0))
+    /// A pause before a batch that must wait asks again. Only workers with a lease have batches, and
+    /// during a first pass those are a few of a crowd.
+    pub fn turn_at_turnstile(&self) -> Duration {
+        let leases = self.quote().map_or(0, |it| it.workers + it.handovers);
+        turn(leases.clamp(1, self.crowd()))
     }
 
     /// Notes that the store is behind, and that the steward will be heard again within `time`.
@@ -134,14 +141,17 @@ impl Venue {
 
     /// Keeps this process's workers away for a moment.
     pub fn shun(&self) {
-        let until = Instant::now() + SHUN.max(self.turn() / 2);
+        let until = Instant::now() + SHUN.max(turn(self.crowd()) / 2);
         self.state.lock().shunned_until = Some(until);
     }
 
     /// How many workers were here when the steward was last heard, and at least one.
     pub fn crowd(&self) -> u32 {
-        let quote = self.state.lock().quote.and_then(|(quote, _)| quote);
-        quote.map_or(1, |quote| quote.crowd.max(1))
+        self.quote().map_or(1, |quote| quote.crowd.max(1))
+    }
+
+    fn quote(&self) -> Option<Quote> {
+        self.state.lock().quote.and_then(|(quote, _)| quote)
     }
 
     /// Leaves those of `rewrites` that the circuit's group is known to hold.
