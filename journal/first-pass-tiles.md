@@ -55,7 +55,7 @@ small tile, and the store must check both. [The model](slow-motion.md) showed th
    diffs. 40,853 cx were redone, 42% of the saved gain.
 
 For the second, a longer lapse was the obvious cure. Any fixed one is too short for some machine, and makes everyone wait that much longer for
-a worker that has died. So the holder of 20,000 gates or more sends a *pulse* until its last harvest is saved, for half a minute at most.
+a worker that has died. So the holder of 20,000 gates or more sends a *heartbeat* until its last harvest is saved, for half a minute at most.
 That left 14 cx redone.
 
 ## The price

@@ -36,7 +36,7 @@ waits. The program knows nothing of it. A replica's core is 0.6 of a worker's, w
 | (the same with a store four times as fast) | 62,046 | 4,215 | |
 | [Pruned proofs](pruned-proofs.md), new stages, and [a first pass on large tiles](first-pass-tiles.md) (`92b98e1`) | 60,325, with 14,048 of the gain redone | | 59,987 |
 | More stages; a first pass that is ahead is recalled (`0dfc10e`) | 60,951, with 40,853 redone | 3,049 | |
-| A large tile's lease has a pulse | **59,521**, with 14 redone | 3,234 | YARD |
+| A large tile's lease has a heartbeat | **59,521**, with 14 redone | 3,234 | YARD |
 
 The release behaves as it did on the machines: the crowd misses the yardstick by 2% of the gain, and searches for under half of its time.
 

@@ -1,8 +1,8 @@
 //! A worker: one thread that leases tiles, searches them and publishes what it finds.
 
 mod crew;
+mod heartbeat;
 mod outbox;
-mod pulse;
 mod ration;
 mod scheduler;
 mod stint;
@@ -15,8 +15,8 @@ use std::time::{Duration, Instant};
 use regraft_search::{Memory, Searcher, repeats};
 
 pub(crate) use self::crew::Crew;
+use self::heartbeat::Heartbeat;
 use self::outbox::{Delivery, Outbox};
-use self::pulse::Pulse;
 use self::scheduler::{Held, Leased};
 use self::stint::Stint;
 use crate::protocol::Progress;
@@ -92,8 +92,8 @@ impl Worker {
             (memory.clone(), Searcher::new(memory.clone(), seed))
         });
         let race_tries = race_tries.filter(|_| repeats(&tile.gates.circuit));
-        let pulse = Pulse::start(&self.crew, &venue, grant.lease, tile.gates.ids.len());
-        let mut stint = Stint::open(searcher, venue, &setting, tile, &grant, pulse);
+        let heartbeat = Heartbeat::start(&self.crew, &venue, grant.lease, tile.gates.ids.len());
+        let mut stint = Stint::open(searcher, venue, &setting, tile, &grant, heartbeat);
         if let Some(tries) = race_tries {
             stint.begin_opening(tries);
         }
@@ -203,6 +203,6 @@ impl Worker {
             worker: self.name.clone(),
             ..progress
         };
-        (self.outbox).send(&stint.venue, diffs, progress, stint.pulse.clone())
+        (self.outbox).send(&stint.venue, diffs, progress, stint.heartbeat.clone())
     }
 }

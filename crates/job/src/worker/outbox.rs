@@ -15,7 +15,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
 
 use super::Crew;
-use super::pulse::Pulse;
+use super::heartbeat::Heartbeat;
 use super::venue::{Ticket, Venue};
 use crate::protocol::{Answer, Ask, Passage, Progress, Verdict};
 use crate::service::ask_steward;
@@ -53,7 +53,7 @@ type Notice = (Progress, (oneshot::Sender<()>, Charge));
 struct Parcel {
     diffs: Vec<Placed>,
     _charge: Charge,
-    _pulse: Option<Arc<Pulse>>,
+    _heartbeat: Option<Arc<Heartbeat>>,
     ticket: Ticket,
     notice: Notice,
 }
@@ -116,7 +116,7 @@ impl Outbox {
         venue: &Arc<Venue>,
         diffs: Vec<Placed>,
         progress: Progress,
-        pulse: Option<Arc<Pulse>>,
+        heartbeat: Option<Arc<Heartbeat>>,
     ) -> Delivery {
         self.lanes.retain(|_, (venue, _)| !venue.is_over(GRACE));
         let (_, lane) = self.lanes.entry(venue.entry.spec.id).or_insert_with(|| {
@@ -143,7 +143,7 @@ impl Outbox {
         let notice_charge = Charge::new(&self.crew, size_of::<Parcel>());
         let _stopping = lane.send(Parcel {
             _charge: Charge::new(&self.crew, weight(&diffs)),
-            _pulse: pulse,
+            _heartbeat: heartbeat,
             diffs,
             ticket,
             notice: (progress, (done, notice_charge)),

@@ -9,7 +9,7 @@ use regraft_diff::{Placed, Tile};
 use regraft_search::{Budget, Deadline, Searcher, TileSearch};
 use rustix::time::{ClockId, clock_gettime};
 
-use super::pulse::Pulse;
+use super::heartbeat::Heartbeat;
 use super::ration::{REST, Ration};
 use super::venue::{Setting, Venue};
 use crate::announcement::unix_ms;
@@ -31,7 +31,7 @@ pub(super) struct Stint {
     pub lease_ms: u64,
     pub whole: bool,
     /// Harvests share it, so that it beats until the last has been saved.
-    pub pulse: Option<Arc<Pulse>>,
+    pub heartbeat: Option<Arc<Heartbeat>>,
     /// What the tile costs with the diffs that have been harvested.
     pub cost: Cost,
     credits: u32,
@@ -59,7 +59,7 @@ impl Stint {
         setting: &Setting,
         tile: Tile,
         grant: &Grant,
-        pulse: Option<Arc<Pulse>>,
+        heartbeat: Option<Arc<Heartbeat>>,
     ) -> Self {
         let gate_set = setting.checker.library().gate_set();
         Self {
@@ -70,7 +70,7 @@ impl Stint {
             lease: grant.lease,
             lease_ms: grant.lease_ms,
             whole: grant.whole,
-            pulse,
+            heartbeat,
             credits: grant.credits,
             opening: None,
             unreported_s: None,

@@ -15,7 +15,7 @@ use crate::protocol::{Ask, LeaseName};
 use crate::service::ask_steward;
 use crate::steward::GRACE_MS;
 
-/// A circuit has few tiles of this size, so their pulses are no load on its steward.
+/// A circuit has few tiles of this size, so their heartbeats are no load on its steward.
 const LEAST_GATES: usize = 20_000;
 /// Two beats in a row may be lost.
 const BEAT: Duration = Duration::from_millis(GRACE_MS / 3);
@@ -23,9 +23,9 @@ const BEAT: Duration = Duration::from_millis(GRACE_MS / 3);
 const MAX_BEATS: usize = 24;
 
 /// Beats until it is dropped.
-pub(super) struct Pulse(AbortHandle);
+pub(super) struct Heartbeat(AbortHandle);
 
-impl Pulse {
+impl Heartbeat {
     /// Starts to keep `lease` open, if a tile of `gates` is worth that.
     pub fn start(
         crew: &Crew,
@@ -46,7 +46,7 @@ impl Pulse {
     }
 }
 
-impl Drop for Pulse {
+impl Drop for Heartbeat {
     fn drop(&mut self) {
         self.0.abort();
     }
