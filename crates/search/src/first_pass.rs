@@ -113,6 +113,12 @@ pub(crate) struct FirstPass {
     has_aligned: bool,
     /// After braids the runs are read again, for webs alone.
     has_braided: bool,
+    /// After tangles, the swaps that they have left are taken out.
+    has_untangled: bool,
+    /// The tile's gates, last first, until a win changes them.
+    order: Option<Vec<Node>>,
+    /// The meter's wins when that was last known to hold.
+    wins: u32,
     /// The tile's cost when the pass began.
     began: Option<Cost>,
 }
@@ -125,23 +131,46 @@ impl FirstPass {
     /// Takes a few more gates.
     pub fn advance(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>) {
         self.began.get_or_insert(placer.draft.cost);
+        self.wins = placer.meter.wins;
         match self.stage {
-            Stage::Start if !self.has_aligned && has_swaps_to_align(rules, placer) => {
+            Stage::Start
+                if !self.has_aligned
+                    && !self.has_untangled
+                    && has_swaps_to_align(rules, placer) =>
+            {
                 self.enter(Stage::AlignSwaps, placer)
             }
             Stage::Start | Stage::Unswap(_) => self.take_swaps(rules, placer),
             _ => self.take_gates(rules, placer),
         }
+        self.note_wins(placer);
     }
 
-    fn take_swaps(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>) {
-        let rules = rules.unswap.as_ref().filter(|_| !placer.draft.is_coupled());
+    fn note_wins(&mut self, placer: &Placer<'_, '_>) {
+        if std::mem::replace(&mut self.wins, placer.meter.wins) != placer.meter.wins {
+            self.order = None;
+        }
+    }
+
+    fn take_swaps(&mut self, all_rules: &PassRules, placer: &mut Placer<'_, '_>) {
+        let rules = all_rules
+            .unswap
+            .as_ref()
+            .filter(|_| !placer.draft.is_coupled());
         let pass = rules.and_then(|rules| match std::mem::take(&mut self.stage) {
             Stage::Unswap(pass) => pass.advance(rules, placer.draft, placer.meter),
-            _ => Unswap::plan(rules, placer.draft, placer.meter),
+            _ => {
+                // Tangles are known to have left swaps, however rare those are.
+                let is_thorough = placer.draft.is_thorough;
+                placer.draft.is_thorough |= self.has_untangled;
+                let pass = Unswap::plan(rules, placer.draft, placer.meter);
+                placer.draft.is_thorough = is_thorough;
+                pass
+            }
         });
         let next = match pass {
             Some(pass) => Stage::Unswap(Box::new(pass)),
+            None if self.has_untangled => self.after_tangles(all_rules, placer),
             None if self.has_aligned => Stage::Shorten,
             None => Stage::Carry,
         };
@@ -153,8 +182,14 @@ impl FirstPass {
             Stage::Braids(_) => self.has_braided = true,
             Stage::Start | Stage::Unswap(_) | Stage::Webs(_) | Stage::Networks(_) | Stage::Done => {
             }
-            _ => self.waiting = last_first(&placer.draft.tile.graph),
+            _ => {
+                self.note_wins(placer);
+                let order = || last_first(&placer.draft.tile.graph);
+                self.waiting
+                    .clone_from(self.order.get_or_insert_with(order));
+            }
         }
+        self.has_untangled |= matches!(stage, Stage::Tangles(_));
         self.has_aligned |= matches!(stage, Stage::AlignSwaps);
         self.stage = stage;
     }
@@ -180,6 +215,7 @@ impl FirstPass {
             Stage::Shorten => _ = place::shorten(rules, node, placer),
             Stage::AlignGadgets => place::align_gadget(rules, node, placer),
             Stage::Fans(fans) => self.waiting.extend(fans.join(rules, placer, node)),
+            Stage::Reroutes(routes) if routes.must_wait() => self.waiting.clear(),
             Stage::Reroutes(routes) => self
                 .waiting
                 .extend(routes.reroute(rules, placer, node).unwrap_or_default()),
@@ -287,17 +323,9 @@ impl FirstPass {
             {
                 Stage::Tangles(Tangles::new(tile))
             }
-            Stage::Tangles(_) if Reroutes::can_wait(self.began, placer.draft.cost) => Stage::Done,
-            Stage::Fans(_) | Stage::Hinges | Stage::Tangles(_)
-                if rules.reroute.is_some() && is_free =>
-            {
-                Stage::Reroutes(Reroutes::new(tile))
-            }
-            Stage::Fans(_) | Stage::Hinges | Stage::Tangles(_) | Stage::Reroutes(_)
-                if rules.shuttle.is_some() && is_free =>
-            {
-                Stage::Shares(Shares::default())
-            }
+            Stage::Tangles(tangles) if tangles.leaves_swaps(rules) => Stage::Start,
+            Stage::Fans(_) | Stage::Hinges | Stage::Tangles(_) => self.after_tangles(rules, placer),
+            Stage::Reroutes(routes) if !routes.must_wait() => shares(rules, placer),
             Stage::Shares(_)
                 if rules.network.is_some() && is_free && Networks::are_due(placer.draft) =>
             {
@@ -313,6 +341,20 @@ impl FirstPass {
                 .filter(|&&at| Fans::is_lead(rules, tile, at));
             self.waiting.extend(Vec::from_iter(leads.copied()));
         }
+    }
+
+    fn after_tangles(&self, rules: &PassRules, placer: &Placer<'_, '_>) -> Stage {
+        match rules.reroute.is_some() && !placer.draft.is_coupled() {
+            true => Stage::Reroutes(Reroutes::new(placer.draft, self.began)),
+            false => shares(rules, placer),
+        }
+    }
+}
+
+fn shares(rules: &PassRules, placer: &Placer<'_, '_>) -> Stage {
+    match rules.shuttle.is_some() && !placer.draft.is_coupled() {
+        true => Stage::Shares(Shares::default()),
+        false => Stage::Done,
     }
 }
 

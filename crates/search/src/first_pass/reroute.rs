@@ -23,6 +23,7 @@ use self::values::{Known, Values};
 use super::PassRules;
 use super::place::place_new;
 use super::rules::GadgetRules;
+use crate::draft::Draft;
 use crate::forms::{Forms, two};
 use crate::reuse::Placer;
 use crate::shape::Tokened;
@@ -40,6 +41,8 @@ const MARGIN_GAPS: u64 = 4;
 const HUGE_TILE_GATES: i64 = 300_000;
 /// A pass that removes one part in this many is taken for a tile's first.
 const FRESH_PART: i64 = 20;
+/// The first pass of such a tile gives its columns one try for so many gates.
+const GATES_A_TRY: u64 = 16;
 
 /// Some labels of the tile, which stand for times.
 type Span = RangeInclusive<u64>;
@@ -85,25 +88,30 @@ pub(super) struct Reroutes {
     /// For each wire, whether its next column has let another go first.
     has_yielded: Vec<bool>,
     known: Known,
+    /// The tries after which the other columns wait for a later pass.
+    allowance: u64,
 }
 
 impl Reroutes {
-    pub fn new(tile: &Tokened) -> Self {
-        let wires = tile.graph.wire_count() as usize;
+    /// For a tile whose pass `began` at that cost.
+    pub fn new(draft: &Draft, began: Option<Cost>) -> Self {
+        let wires = draft.tile.graph.wire_count() as usize;
+        let huge_and_fresh = began.filter(|&began| {
+            let gain = (began - draft.cost).two_qubit;
+            began.gates >= HUGE_TILE_GATES && gain * FRESH_PART > began.two_qubit
+        });
         Self {
             settled: vec![None; wires],
             has_yielded: vec![false; wires],
             known: Known::default(),
+            allowance: huge_and_fresh.map_or(u64::MAX, |began| began.gates as u64 / GATES_A_TRY),
         }
     }
 
-    /// Whether to leave the columns of a tile, whose pass `began` at one cost and has come to
-    /// another, to a later pass. They gain less for their time than the earlier stages do on another
-    /// tile, though walks spoil some of them meanwhile.
-    pub fn can_wait(began: Option<Cost>, now: Cost) -> bool {
-        began.is_some_and(|began| {
-            began.gates >= HUGE_TILE_GATES && (began - now).two_qubit * FRESH_PART > began.two_qubit
-        })
+    /// Whether to leave the other columns to a later pass, and with them the sharing that would spoil
+    /// them. They gain less for their time than the earlier stages do on another tile.
+    pub fn must_wait(&self) -> bool {
+        self.allowance == 0
     }
 
     /// Reroutes the column that the gate is in, if any. Returns gates to take next, last first.
@@ -128,8 +136,11 @@ impl Reroutes {
             goes_on: column.goes_on,
         });
         let values = Values::around(rules, xor, tile, &column, &self.settled, &mut self.known)?;
-        placer.meter.tries += values.all.len() as u64 / 2;
-        let chosen = decode::shorter_sum(&values, &mut placer.meter.tries)?;
+        let mut tries = values.all.len() as u64 / 2;
+        let chosen = decode::shorter_sum(&values, &mut tries);
+        placer.meter.tries += tries;
+        self.allowance = self.allowance.saturating_sub(tries);
+        let chosen = chosen?;
         let flow = proof::Flow::new(&values, &chosen);
         let gates = flow.gates(tile, &column);
         let prove = |circuit: &_| flow.prove(rules, circuit, &gates);

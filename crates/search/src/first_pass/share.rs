@@ -31,6 +31,9 @@ const MIN_XORS: usize = 8;
 const REACH: usize = 192;
 /// The most gates between an xor and its twin, on the wire that they share.
 const TWIN_REACH: usize = 48;
+/// After this many tries without a trip, only one row in so many is looked at.
+const PATIENCE_TRIES: u64 = 20_000;
+const SAMPLE_ROWS: u64 = 8;
 
 /// What a shuttle meets on a wire.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -248,6 +251,8 @@ pub(super) struct Shares {
     /// An xor of each row that has been ranked.
     handles: Vec<Port>,
     rows: FxHashMap<Port, usize>,
+    /// The tries since the last row with a trip, and the long rows that have come once they were many.
+    barren: (u64, u64),
 }
 
 fn reader<'a>(rules: &'a PassRules, tile: &'a Tokened, side: usize) -> Option<Reader<'a>> {
@@ -276,7 +281,19 @@ impl Shares {
             for &xor in row.iter().filter(|at| at.side() == port.side()) {
                 *self.read.at(xor) = true;
             }
-            if let Some(trip) = reader.best(&row, &mut self.ties, &mut placer.meter.tries) {
+            let (barren_tries, barren_rows) = &mut self.barren;
+            if *barren_tries > PATIENCE_TRIES && row.len() >= MIN_XORS {
+                *barren_rows += 1;
+                if *barren_rows % SAMPLE_ROWS != 0 {
+                    continue;
+                }
+            }
+            let mut tries = 0;
+            let trip = reader.best(&row, &mut self.ties, &mut tries);
+            placer.meter.tries += tries;
+            *barren_tries += tries;
+            if let Some(trip) = trip {
+                self.barren = (0, 0);
                 self.ranking.push((trip.gain, self.handles.len()));
                 self.rows.insert(port, self.handles.len());
                 self.handles.push(port);

@@ -9,8 +9,9 @@
 mod plan;
 mod proof;
 
-use regraft_circuit::Circuit;
+use regraft_circuit::{Circuit, Kind};
 use regraft_diff::graph::{Node, Port};
+use rustc_hash::FxHashSet;
 
 use super::PassRules;
 use super::place::place_costly;
@@ -18,25 +19,31 @@ use super::rules::GadgetRules;
 use crate::reuse::Placer;
 use crate::shape::Tokened;
 
-/// The xors in the shortest chain that a tangle is looked for at.
-const MIN_DEPTH: u32 = 6;
+/// A tangle is looked for where this many xors in a chain each fail to commute with the one before.
+const MIN_DEPTH: u32 = 4;
+/// Where the chain is this long, a tangle is counted on.
+const DEEP: u32 = 10;
 /// The fewest xors in a tangle, in all and for each two wires. Walks do as well on smaller ones.
 const MIN_XORS: usize = 12;
 const MIN_XORS_FOR_TWO_WIRES: usize = 3;
 /// The most gates in a tangle. A longer one is taken in parts.
 const MAX_GATES: usize = 4096;
+/// Plans may leave swaps if there are this many tangles for each wire and fence, where one may remain.
+const TANGLES_FOR_SWAPS: usize = 2;
 
 /// The level of a gate that is in no tangle, or has been taken.
 const NO_LEVEL: u32 = u32::MAX;
 /// The level of the gates of the tangle in hand.
 const IN_HAND: u32 = u32::MAX - 1;
 
-/// How far a wire has come. The later compares greater.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+/// How far a wire has come.
+#[derive(Clone, Copy, Default)]
 struct Front {
     level: u32,
-    /// The xors in the longest chain of that level.
+    /// The longest chain of that level in which no xor commutes with the one before.
     depth: u32,
+    /// The side of the latest xor.
+    side: usize,
 }
 
 /// How far the stage has come in one tile: first every gate gets its level, and then the tangles are
@@ -48,6 +55,9 @@ pub(super) struct Tangles {
     /// Xors that end a chain of [`MIN_DEPTH`].
     seeds: Vec<Node>,
     tried: usize,
+    /// The levels that have a chain that is [`DEEP`].
+    deep_levels: FxHashSet<u32>,
+    fences: usize,
     /// The parts of the tangle in hand that are yet to be rebuilt, last first.
     parts: Vec<Vec<Node>>,
 }
@@ -64,6 +74,8 @@ impl Tangles {
             levels: vec![NO_LEVEL; tile.graph.capacity()],
             seeds: Vec::new(),
             tried: 0,
+            deep_levels: FxHashSet::default(),
+            fences: 0,
             parts: Vec::new(),
         }
     }
@@ -74,19 +86,37 @@ impl Tangles {
             return;
         };
         let wires = tile.graph.wires(node);
-        let fronts = wires.iter().map(|&wire| self.fronts[wire as usize]);
-        let mut front = fronts.max().unwrap_or_default();
-        if is_linear(kinds, tile, node) {
-            self.levels[node.index()] = front.level;
-            front.depth += u32::from(wires.len() == 2);
-            self.seeds
-                .extend((front.depth == MIN_DEPTH).then_some(node));
+        if !is_linear(kinds, tile, node) {
+            let levels = wires.iter().map(|&wire| self.fronts[wire as usize].level);
+            let level = 1 + levels.max().unwrap_or_default();
+            for &wire in wires {
+                self.fronts[wire as usize] = Front {
+                    level,
+                    ..Front::default()
+                };
+            }
+            self.fences += usize::from(tile.token(node).kind() == Kind::FENCE);
+        } else if let [control, target] = *wires {
+            let [one, other] = [(control, 0), (target, 1)].map(|(wire, side)| {
+                let front = self.fronts[wire as usize];
+                (front.level, front.depth + u32::from(front.side != side))
+            });
+            let (level, depth) = one.max(other);
+            for (side, &wire) in wires.iter().enumerate() {
+                self.fronts[wire as usize] = Front { level, depth, side };
+            }
+            self.levels[node.index()] = level;
+            self.seeds.extend((depth == MIN_DEPTH).then_some(node));
+            self.deep_levels.extend((depth == DEEP).then_some(level));
         } else {
-            (front.level, front.depth) = (front.level + 1, 0);
+            self.levels[node.index()] = self.fronts[wires[0] as usize].level;
         }
-        for &wire in wires {
-            self.fronts[wire as usize] = front;
-        }
+    }
+
+    /// Whether plans may end with the sums on other wires, and leave swaps that are then carried away.
+    pub fn leaves_swaps(&self, rules: &PassRules) -> bool {
+        rules.unswap.is_some()
+            && self.deep_levels.len() >= TANGLES_FOR_SWAPS * (self.fronts.len() + self.fences)
     }
 
     /// Rebuilds one more tangle, if that gains. `None` once all is done.
@@ -101,7 +131,11 @@ impl Tangles {
         let gates = self.parts.pop()?;
         if is_worth_a_plan(&placer.draft.tile, &gates) {
             let prove = |circuit: &Circuit, tries: &mut u64| {
-                proof::prove(rules, circuit, &plan::shorter(circuit, tries)?)
+                proof::prove(
+                    rules,
+                    circuit,
+                    &plan::shorter(circuit, self.leaves_swaps(rules), tries)?,
+                )
             };
             place_costly(rules, &gates, prove, placer);
         }

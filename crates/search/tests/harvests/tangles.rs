@@ -5,7 +5,7 @@ use rand::{RngExt, SeedableRng};
 use regraft_circuit::{Coupling, Gate, Kind, Op};
 use regraft_rules::Library;
 
-use crate::circuits::{circuit, cx, disturb, toffoli, x};
+use crate::circuits::{circuit, cx, disturb, h, rz, toffoli, x};
 use crate::judge::Judge;
 
 /// Random xors, with a flip after some.
@@ -72,4 +72,19 @@ fn a_tangle_keeps_its_coupling_and_its_fences() {
     let mut fenced = Judge::new(circuit(half.iter().cloned().chain(fences).chain(undone)));
     let left = xors_after_first_pass(&mut fenced);
     assert!((12..=32).contains(&left), "{left}");
+}
+
+#[test]
+fn many_tangles_leave_their_sums_on_any_wires() {
+    let mut rng = SmallRng::seed_from_u64(3);
+    let turns = |wire| [h(wire), rz(1, wire), h(wire), rz(1, wire)];
+    let mut xors_for = |tangles: i64| {
+        let block = |_| [tangle(8, 80, &mut rng), (0..8).flat_map(turns).collect()].concat();
+        let mut judge = Judge::new(circuit(Vec::from_iter((0..tangles).flat_map(block))));
+        let left = xors_after_first_pass(&mut judge);
+        judge.assert_equal_to_input();
+        left * 10 / tangles
+    };
+    let (few, many) = (xors_for(10), xors_for(60));
+    assert!(many < few * 85 / 100, "{few} and {many} for ten");
 }

@@ -11,7 +11,9 @@ use rustc_hash::{FxBuildHasher, FxHashSet};
 pub(super) const MAX_WIRES: usize = Row::BITS as usize;
 
 /// The beam of a probe, and that of a plan.
-const WIDTHS: [usize; 2] = [2, 48];
+const WIDTHS: [usize; 2] = [2, 32];
+/// Where swaps may be left, a wider beam than this gains little.
+const LOOSE_WIDTH: usize = 12;
 /// A probe may take one xor more than the tangle for each so many.
 const PROBE_SLACK_PART: usize = 6;
 /// The unit of costs, as the cost of a row with e ones.
@@ -48,24 +50,48 @@ struct Planner {
     wires: usize,
     /// The cost of a row or column with so many ones.
     costs: [i32; MAX_WIRES + 2],
+    /// Whether the search may end at any permutation.
+    is_loose: bool,
 }
 
-/// Fewer xors than the circuit has that leave the same sums, last first.
-pub(super) fn shorter(circuit: &Circuit, tries: &mut u64) -> Option<Vec<Xor>> {
-    let planner = Planner {
-        wires: Some(circuit.wires as usize).filter(|&wires| wires <= MAX_WIRES)?,
+/// Fewer xors than the circuit has that leave the same sums, last first. If it `may_swap`, the three
+/// xors of each swap are taken for free, as long as the whole is still shorter.
+pub(super) fn shorter(circuit: &Circuit, may_swap: bool, tries: &mut u64) -> Option<Vec<Xor>> {
+    let planner = |is_loose| Planner {
+        wires: circuit.wires as usize,
         costs: std::array::from_fn(|ones| (UNIT * (ones.max(1) as f32).ln()) as i32),
+        is_loose,
     };
+    (circuit.wires as usize <= MAX_WIRES).then_some(())?;
     let (mut whole, mut xors) = (Rest::nothing(), 0);
     for gate in circuit.gates.iter().filter(|gate| gate.arity() == 2) {
         whole.add(gate.wires.map(|wire| wire as usize));
         xors += 1;
     }
-    let most = (xors + xors / PROBE_SLACK_PART).min(planner.wires.pow(2));
-    let probe = planner.search(&whole, WIDTHS[0], most, tries)?;
-    let better = (probe.len().min(xors).checked_sub(1))
-        .and_then(|most| planner.search(&whole, WIDTHS[1], most, tries));
-    better.or(Some(probe)).filter(|plan| plan.len() < xors)
+    let most = (xors + xors / PROBE_SLACK_PART).min(circuit.wires.pow(2) as usize);
+    let is_shorter = |plan: &Vec<Xor>| plan.len() < xors;
+    let loose = may_swap.then(|| planner(true).search(&whole, LOOSE_WIDTH, most, tries));
+    let loose = loose.flatten().map(|plan| with_swaps(plan, whole.clone()));
+    loose.filter(is_shorter).or_else(|| {
+        let planner = planner(false);
+        let probe = planner.search(&whole, WIDTHS[0], most, tries)?;
+        let better = (probe.len().min(xors).checked_sub(1))
+            .and_then(|most| planner.search(&whole, WIDTHS[1], most, tries));
+        better.or(Some(probe)).filter(is_shorter)
+    })
+}
+
+/// Ends a plan that peels `whole` down to a permutation.
+fn with_swaps(mut plan: Vec<Xor>, mut whole: Rest) -> Vec<Xor> {
+    plan.iter().for_each(|&xor| whole.add(xor));
+    let rows = &mut whole.rows[0];
+    for wire in 0..MAX_WIRES {
+        if let Some(other) = (wire + 1..MAX_WIRES).find(|&other| rows[other] == 1 << wire) {
+            plan.extend([[other, wire], [wire, other], [other, wire]]);
+            rows.swap(wire, other);
+        }
+    }
+    plan
 }
 
 fn ones(row: Row) -> impl Iterator<Item = usize> {
@@ -95,14 +121,23 @@ impl Rest {
 }
 
 impl Planner {
+    fn is_done(&self, rest: &Rest) -> bool {
+        let mut rows = rest.rows[0].iter().enumerate();
+        rows.all(|(at, &row)| row.is_power_of_two() && self.stray_cost(row, at) == 0)
+    }
+
+    fn stray_cost(&self, row: Row, at: usize) -> i32 {
+        STRAY_COST * i32::from(!self.is_loose && row >> at & 1 == 0)
+    }
+
     /// At most `most` xors that peel all of `whole`.
     fn search(&self, whole: &Rest, width: usize, most: usize, tries: &mut u64) -> Option<Vec<Xor>> {
-        let (mut rests, nothing) = (vec![whole.clone()], Rest::nothing());
+        let mut rests = vec![whole.clone()];
         // Each xor peeled, and the place of the choice before it.
         let mut choices: Vec<(Xor, Option<usize>)> = Vec::new();
         let mut seen = FxHashSet::default();
         for _ in 0..=most {
-            if let Some(done) = rests.iter().find(|rest| rest.rows[0] == nothing.rows[0]) {
+            if let Some(done) = rests.iter().find(|rest| self.is_done(rest)) {
                 let path = std::iter::successors(done.choice, |&at| choices[at].1);
                 let mut plan: Vec<Xor> = path.map(|at| choices[at].0).collect();
                 plan.reverse();
@@ -178,7 +213,7 @@ impl<'a> Weights<'a> {
         let mut whole = 0;
         for (at, (&row, count)) in rows.iter().zip(counts).enumerate().take(wires) {
             let rise = |column: usize| costs[counts[column] + 1] - costs[counts[column]];
-            own[at] = costs[row.count_ones() as usize] + stray_cost(row, at);
+            own[at] = costs[row.count_ones() as usize] + planner.stray_cost(row, at);
             spread[at] = ones(row).map(rise).sum();
             saved[at] = costs[count + 1] - costs[count - 1];
             whole += own[at] + costs[count];
@@ -202,10 +237,9 @@ impl<'a> Weights<'a> {
 
     /// The other part.
     fn more(&self, from: usize, onto: usize) -> i32 {
-        self.spread[from] - self.own[onto] + stray_cost(self.rows[from] ^ self.rows[onto], onto)
+        self.spread[from] - self.own[onto]
+            + self
+                .planner
+                .stray_cost(self.rows[from] ^ self.rows[onto], onto)
     }
-}
-
-fn stray_cost(row: Row, at: usize) -> i32 {
-    STRAY_COST * i32::from(row >> at & 1 == 0)
 }
