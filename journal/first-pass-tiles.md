@@ -47,16 +47,35 @@ gates, past which the search puts two stages off. With the stages that came mean
 ## Doing it twice
 
 A crowd that waits for one large tile is dangerous. If its lease ends before its diffs are in, every waiting worker repeats the pass on a
-small tile, and the store must check both. [The model](slow-motion.md) showed this twice.
+small tile, and the store must check both. [The model](slow-motion.md) had 14,048 cx redone.
 
-1. A worker that held the whole circuit got a new tile while its diffs were in its outbox, where the steward could not see them. 14,048 cx
-   were redone. Now a worker that is ahead of the steward is *recalled*: it gives the tile back, and the tile is free once the last diff is in.
-2. A lease lapsed after half as long again and 4 s, but a worker may stay four times as long to finish a first pass, and then wait for its
-   diffs. 40,853 cx were redone, 42% of the saved gain.
+I blamed a case that I found by reading: a worker that held the whole circuit could get a new tile while its diffs were in its outbox, where
+the steward could not see them. Now such a worker is *recalled*. It gives the tile back, and the tile is free once the last diff is in. The next
+run had 40,853 cx redone, 42% of the saved gain. The real cause was that a lease lapsed after half as long again and 4 s, while a worker may stay
+four times as long to finish a first pass, and then waits for its diffs.
 
-For the second, a longer lapse was the obvious cure. Any fixed one is too short for some machine, and makes everyone wait that much longer for
+A longer lapse was the obvious cure. Any fixed one is too short for some machine, and makes everyone wait that much longer for
 a worker that has died. So the holder of 20,000 gates or more sends a *heartbeat* until its last harvest is saved, for half a minute at most.
 That left 14 cx redone.
+
+## Not doing it at all
+
+The first run at full size, with 400 workers, had a first pass from only four of its eight large tiles. The other half of the circuit got small
+ones, and it ended at 487,227 cx after 60 s. A second run, in which all eight came through, ended at 478,854 after 45 s. I took it that the grants were lost
+while 400 workers connected at once. I could not show that: with a log of failed calls, the fault did not come back. Workers that were starved
+past their lease fit as well. Either way a dead worker would do the same, so a first pass whose lease lapses is now *taken back*, and the next worker
+gets those very gates. In the run with 1,000 workers two large tiles began 5 s after the others, as they then should.
+
+| To hand it out again | |
+|---|---|
+| Keep a copy of each tile | 15 MB each, on the path that everyone waits for, and out of date once a diff is in |
+| **Collect the gates that still bear the lease's mark** | One pass over the graph, and only when a lease is lost |
+
+## Waiting for nobody
+
+A batch that the turnstile refuses asks again after a pause of 10 ms for each worker, so that the steward's load is the same for any crowd. But
+during a first pass a crowd of 1,000 has eight members with batches. In the model, the store stood idle for 16 s in the middle of the pass,
+and the crowd got its tiles after 46 to 55 s of 60. The pause now follows the open leases.
 
 ## The price
 

@@ -57,6 +57,6 @@ as busy.
 | Option | Why not |
 |---|---|
 | The steward on a machine of its own | The other replicas are the limit 15% later. |
-| A group of replicas for each region of a circuit | The best of a circuit would no longer be one record, and seams would stay unless someone coordinates new cuts. Pruning took a factor of five off the load with no new role. |
+| A group of replicas for each region of a circuit | The best of a circuit would no longer be one record, and seams would stay unless someone coordinates new cuts. Proofs became five times shorter with no new role. |
 | A replica skips the proofs of what three others have saved | It would acknowledge what it has not checked. |
 | Unrolled replay for the common sizes of rule | Built: about 7%, for a checker that is harder to audit. Not kept. |
