@@ -33,7 +33,7 @@ mod tests;
 
 use regraft_diff::graph::Node;
 
-use self::building::{Building, MAX_CLOSING};
+use self::building::Building;
 pub(super) use self::lemmas::NetworkRules;
 use self::pauli::MAX_WIRES;
 use self::plan::{Plan, Planner, Style};
@@ -53,7 +53,7 @@ const PROBE_GATES: usize = 2048;
 const MIN_XORS: usize = 32;
 
 /// A small tile is thorough from the start, so its gates must have been in this many windows.
-const LEAST_WEAR: i64 = 4;
+const LEAST_WEAR: i64 = 16;
 
 /// The most links for each old xor with which a plan is taken. While walks still gain they will take
 /// more off the old gates than off a network, so it must be well ahead. That eases as the gates
@@ -193,10 +193,11 @@ impl Networks {
 
     /// Plans the `start` of a region greedily. Gives the plan back if it does not keep up.
     fn probe(&mut self, start: Region, worth: f32, meter: &mut Meter<'_>) -> Result<(), Plan> {
-        let mut planner = Planner::new(start, Style::FREE, 1, worth);
+        let style = Style::all(&start)[0];
+        let mut planner = Planner::new(start, style, 1, worth);
         while self.work(&mut planner, meter) {}
         let mut plan = planner.finish();
-        if plan.region.gates.len() == PROBE_GATES && plan.closing() <= MAX_CLOSING {
+        if plan.region.gates.len() == PROBE_GATES && Building::can_pay(&plan) {
             // The rest of the region will share the cost of the closing.
             plan.spread_closing(PROBE_GATES as f32 / self.waiting.len().min(MAX_GATES) as f32);
         }
@@ -235,7 +236,7 @@ impl Networks {
         placer.draft.is_engaged = true;
         let spare = u64::from(is_promising(&best, self.worth)) * placer.draft.stay / PLAN_PART;
         let tries = PLAN_TRIES.max(spare) as usize;
-        let width = TRIAL_WIDTH * tries * LOOKS_A_TRY / best.looks.max(1);
+        let width = tries * LOOKS_A_TRY / best.looks.max(1);
         let width = width.clamp(PLAN_WIDTHS[0], PLAN_WIDTHS[1]);
         Some(Task::Planning(best.again(width)))
     }
@@ -302,5 +303,5 @@ fn wear(draft: &Draft) -> usize {
 }
 
 fn is_promising(plan: &Plan, worth: f32) -> bool {
-    plan.region.xors() >= MIN_XORS && plan.closing() <= MAX_CLOSING && plan.lead(worth) > 0.0
+    plan.region.xors() >= MIN_XORS && Building::can_pay(plan) && plan.lead(worth) > 0.0
 }

@@ -1,6 +1,7 @@
 //! Rotations about products of Paulis, and long Clifford stretches, are rebuilt as networks.
 
 use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
 use rand::seq::index::sample;
 use rand::{RngExt, SeedableRng};
 use regraft_circuit::{Coupling, Gate, Kind, Op};
@@ -110,6 +111,20 @@ fn a_tile_that_looks_like_a_network_is_engaged_until_it_is_one() {
         patient.cost()
     );
     assert!(while_engaged(&mut hurried, 1_000_000) < 200_000);
+}
+
+#[test]
+fn a_layer_of_phases_on_three_wires_is_made_in_the_order_that_suits_it() {
+    let mut rng = SmallRng::seed_from_u64(7);
+    let triples = (0..14).flat_map(|a| (0..a).flat_map(move |b| (0..b).map(move |c| [a, b, c])));
+    let mut triples = Vec::from_iter(triples);
+    triples.shuffle(&mut rng);
+    let phase =
+        |&[a, b, c]: &[u32; 3]| [cx(a, b), cx(b, c), rz(rng.random(), c), cx(b, c), cx(a, b)];
+    let mut judge = Judge::new(circuit(triples.iter().flat_map(phase)));
+    judge.lease(&mut Searcher::new(memory(), 1), tries(2_000_000));
+    judge.assert_equal_to_input();
+    assert!(judge.cost().two_qubit < 364 * 2, "{:?}", judge.cost());
 }
 
 #[test]

@@ -6,17 +6,27 @@
 use super::beam::{Position, links_between};
 use super::pauli::{Column, Ends, Link, MAX_WIRES, Product, ones};
 
-/// How many rotations are in view, from the first that has not been made.
-const VIEW: usize = 64;
-
-/// The most earlier rotations that one may overtake. The proof takes each link through as many stars.
-const REACH: usize = 32;
+/// The rotations *in view* are the first that have not been made, in blocks of so many rows.
+const BLOCK: usize = 64;
+const MAX_BLOCKS: usize = 8;
+/// No more come into view while it has this many factors, or their stars would outgrow a rewrite.
+const MAX_FACTORS: usize = 2400;
 /// How much a rotation counts while it waits for another.
 const WAITING_WEIGHT: f32 = 0.55;
+
+/// The rows that are weighed in the time of one look at a link.
+const ROWS_A_LOOK: usize = 4;
+
+/// A set of rows.
+type Rows = [u64; MAX_BLOCKS];
 
 /// How positions are judged.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct Taste {
+    /// The rotations in view. The proof takes each link through a star for each.
+    view: usize,
+    /// How much it counts that one is short, against its being made.
+    hope: f32,
     /// How much less each rotation counts than the one before it.
     discount: f32,
     /// The price of each factor in the rows of the ends.
@@ -26,57 +36,72 @@ pub(super) struct Taste {
 impl Taste {
     /// Minds only the next few rotations, which suits unrelated ones.
     pub const FREE: Taste = Taste {
-        discount: 0.92,
+        view: 24,
+        hope: 1.3,
+        discount: 0.87,
         spread: 0.0,
     };
     /// Stays near the frame that the region ends in, where a Hamiltonian's terms have their pattern.
     pub const NEAR: Taste = Taste {
-        discount: 0.96,
+        view: 48,
+        hope: 1.3,
+        discount: 0.97,
         spread: 0.012,
     };
+    /// Picks from hundreds, which suits a layer of phases on three or more wires each.
+    pub const WIDE: Taste = Taste {
+        view: MAX_BLOCKS * BLOCK,
+        hope: 0.15,
+        discount: 0.985,
+        spread: 0.025,
+    };
+
+    /// How many times as dear as with a short view each position is.
+    pub fn blocks(self) -> usize {
+        self.view.div_ceil(BLOCK)
+    }
 }
 
 pub(super) struct Agenda {
     rotations: Vec<Product>,
-    /// For each rotation, those before it that it must wait for. The top bit is the one just before.
-    awaited: Vec<u64>,
     /// What a rotation is worth before it is made, by the wires of its axis,
     by_length: [f32; MAX_WIRES + 2],
     /// and by how many come before it.
-    by_rank: [f32; VIEW],
-    spread: f32,
+    by_rank: Vec<f32>,
+    taste: Taste,
 }
 
 impl Agenda {
     pub fn new(rotations: Vec<Product>, taste: Taste) -> Self {
-        let awaited = |at: usize| {
-            let waits = |&back: &usize| !rotations[at].commutes(rotations[at - back]);
-            let backs = (1..=at.min(REACH)).filter(waits);
-            backs.fold(u64::MAX >> REACH, |bits, back| bits | 1 << (VIEW - back))
-        };
+        let ranks = 0..taste.view as i32;
         Self {
-            awaited: (0..rotations.len()).map(awaited).collect(),
             rotations,
-            by_length: std::array::from_fn(|length| 1.3 * (length as f32 + 1.0).powf(-0.7)),
-            by_rank: std::array::from_fn(|rank| taste.discount.powi(rank as i32)),
-            spread: taste.spread,
+            by_length: std::array::from_fn(|length| taste.hope * (length as f32 + 1.0).powf(-0.7)),
+            by_rank: ranks.map(|rank| taste.discount.powi(rank)).collect(),
+            taste,
         }
     }
 }
 
+/// A rotation in view.
+#[derive(Clone, Copy, Default)]
+struct Row {
+    number: u32,
+    /// How many others it waits for.
+    waits: u16,
+    /// On how many wires it has a factor. Zero while the row is free.
+    length: u8,
+}
+
 #[derive(Clone)]
 pub(super) struct Ahead {
-    /// The axes of the rotations in view.
+    /// The axes of the rows: a column for each wire, block after block.
     axes: Vec<Column>,
+    rows: Vec<Row>,
     pub ends: Ends,
-    /// The number of the rotation in the first row, and of the first that is not in view.
-    first: usize,
+    /// How many rotations have been made, and the number of the first that is not in view.
+    made: usize,
     unseen: usize,
-    /// The rows that have not been made, and those of them that wait for no other.
-    open: u64,
-    ready: u64,
-    /// On how many wires each row has a factor.
-    lengths: [u8; VIEW],
     score: f32,
 }
 
@@ -84,13 +109,11 @@ impl Ahead {
     /// Reports the rotations that need no link.
     pub fn new(ends: Ends, agenda: &Agenda, made: impl FnMut(usize)) -> Self {
         let mut start = Self {
-            axes: vec![Column::default(); ends.wires()],
+            axes: vec![Column::default(); agenda.taste.blocks() * ends.wires()],
+            rows: vec![Row::default(); agenda.taste.view],
             ends,
-            first: 0,
+            made: 0,
             unseen: 0,
-            open: 0,
-            ready: 0,
-            lengths: [0; VIEW],
             score: 0.0,
         };
         start.settle(agenda, made);
@@ -99,71 +122,92 @@ impl Ahead {
 
     /// How many rotations have been made.
     pub fn made(&self) -> usize {
-        self.unseen - self.open.count_ones() as usize
+        self.made
+    }
+
+    fn blocks(&self) -> impl Iterator<Item = &[Column]> {
+        self.axes.chunks_exact(self.ends.wires())
     }
 
     /// Takes a link, and reports the rotations that can then be made.
     pub fn follow(&mut self, agenda: &Agenda, link: Link, made: impl FnMut(usize)) {
-        let [longer, shorter] = changes(&self.axes, link);
-        ones(longer).for_each(|row| self.lengths[row] += 1);
-        ones(shorter).for_each(|row| self.lengths[row] -= 1);
-        link.pass(&mut self.axes);
+        let blocks = self.axes.chunks_exact_mut(self.ends.wires());
+        for (axes, rows) in blocks.zip(self.rows.chunks_mut(BLOCK)) {
+            let [longer, shorter] = changes(axes, link);
+            ones(longer).for_each(|row| rows[row].length += 1);
+            ones(shorter).for_each(|row| rows[row].length -= 1);
+            link.pass(axes);
+        }
         self.ends.pass(link);
         self.settle(agenda, made);
     }
 
     fn settle(&mut self, agenda: &Agenda, mut made: impl FnMut(usize)) {
-        loop {
-            self.ready = 0;
-            for row in ones(self.open) {
-                let awaited = agenda.awaited[self.first + row] >> 1 >> (VIEW - 1 - row);
-                if awaited & self.open == 0 && self.lengths[row] == 1 {
-                    self.open &= !(1 << row);
-                    made(self.first + row);
-                } else if awaited & self.open == 0 {
-                    self.ready |= 1 << row;
+        let mut factors: usize = self.rows.iter().map(|row| usize::from(row.length)).sum();
+        let mut is_settled = false;
+        while !std::mem::replace(&mut is_settled, true) {
+            for at in 0..self.rows.len() {
+                let Row {
+                    number,
+                    waits,
+                    length,
+                } = self.rows[at];
+                if length == 1 && waits == 0 {
+                    self.drop_row(at);
+                    made(number as usize);
+                    factors -= 1;
+                    is_settled = false;
+                } else if length == 0
+                    && factors < MAX_FACTORS
+                    && let Some(&rotation) = agenda.rotations.get(self.unseen)
+                {
+                    self.fill_row(at, rotation);
+                    factors += usize::from(self.rows[at].length);
+                    is_settled = false;
                 }
             }
-            if !self.look_on(agenda) {
-                break;
-            }
         }
-        let worth = self
-            .weights(agenda)
-            .map(|(row, weight)| weight * agenda.by_length[usize::from(self.lengths[row])]);
-        let factors: u32 = self
-            .ends
-            .0
-            .iter()
-            .flatten()
-            .map(|end| end.support().count_ones())
-            .sum();
-        self.score = self.made() as f32 + (worth.sum::<f32>() - agenda.spread * factors as f32);
+        let worth = (self.weights(agenda))
+            .map(|(_, row, weight)| weight * agenda.by_length[usize::from(row.length)]);
+        let ends = self.ends.0.iter().flatten();
+        let factors: u32 = ends.map(|end| end.support().count_ones()).sum();
+        self.score = self.made as f32 + (worth.sum::<f32>() - agenda.taste.spread * factors as f32);
     }
 
-    /// Drops the rows that have been made. Returns whether more have come into view.
-    fn look_on(&mut self, agenda: &Agenda) -> bool {
-        let done = (self.open.trailing_zeros() as usize).min(self.unseen - self.first);
-        let (open, seen) = (self.open, self.unseen);
-        let moved = |bits: u64| (bits & open).unbounded_shr(done as u32);
-        for column in &mut self.axes {
-            (column.x, column.z) = (moved(column.x), moved(column.z));
+    /// Frees a row that has one factor, and those that wait for it.
+    fn drop_row(&mut self, at: usize) {
+        let wires = self.ends.wires();
+        let axes = &mut self.axes[at / BLOCK * wires..][..wires];
+        let factor = |(wire, column): (usize, &Column)| Some((wire, column.axis(at % BLOCK)?));
+        let (wire, axis) = (axes.iter().enumerate().find_map(factor)).expect("it has a factor");
+        axes[wire] = axes[wire].times(axis, 1 << (at % BLOCK));
+        for (axes, rows) in (self.axes.chunks_exact(wires)).zip(self.rows.chunks_mut(BLOCK)) {
+            ones(axes[wire].against(axis)).for_each(|row| rows[row].waits -= 1);
         }
-        (self.open, self.ready) = (moved(open), moved(self.ready));
-        self.lengths.copy_within(done.., 0);
-        self.first += done;
-        self.unseen = agenda.rotations.len().min(self.first + VIEW);
-        for number in seen..self.unseen {
-            let row = number - self.first;
-            self.lengths[row] = 0;
-            for (wire, column) in self.axes.iter_mut().enumerate() {
-                let factor = self.ends.factor(agenda.rotations[number], wire);
-                (column.x, column.z) = (column.x | factor.x << row, column.z | factor.z << row);
-                self.lengths[row] += factor.support() as u8;
+        self.rows[at].length = 0;
+        self.made += 1;
+    }
+
+    /// Brings the next rotation into view, in a free row.
+    fn fill_row(&mut self, at: usize, rotation: Product) {
+        let wires = self.ends.wires();
+        let (mut awaited, mut length) = (Rows::default(), 0);
+        for wire in 0..wires {
+            if let Some(axis) = self.ends.factor(rotation, wire).axis(0) {
+                for (rows, axes) in awaited.iter_mut().zip(self.blocks()) {
+                    *rows ^= axes[wire].against(axis);
+                }
+                let column = &mut self.axes[at / BLOCK * wires + wire];
+                *column = column.times(axis, 1 << (at % BLOCK));
+                length += 1;
             }
-            self.open |= 1 << row;
         }
-        self.unseen > seen
+        self.rows[at] = Row {
+            number: self.unseen as u32,
+            waits: awaited.iter().map(|rows| rows.count_ones() as u16).sum(),
+            length,
+        };
+        self.unseen += 1;
     }
 
     /// What a link costs by the factors that it adds to the ends.
@@ -173,24 +217,19 @@ impl Ahead {
             let [more, fewer] = changes(columns, link).map(u64::count_ones);
             more as f32 - fewer as f32
         };
-        match agenda.spread {
+        match agenda.taste.spread {
             0.0 => 0.0,
             spread => spread * self.ends.0.iter().map(added).sum::<f32>(),
         }
     }
 
-    /// How much each open row counts.
-    fn weights<'a>(&'a self, agenda: &'a Agenda) -> impl Iterator<Item = (usize, f32)> + 'a {
-        ones(self.open).zip(agenda.by_rank).map(|(row, weight)| {
-            let is_ready = self.ready >> row & 1 == 1;
-            (
-                row,
-                if is_ready {
-                    weight
-                } else {
-                    weight * WAITING_WEIGHT
-                },
-            )
+    /// Each row that is not free, with its place and how much it counts.
+    fn weights(&self, agenda: &Agenda) -> impl Iterator<Item = (usize, Row, f32)> {
+        let rows = self.rows.iter().enumerate();
+        rows.filter(|(_, row)| row.length > 0).map(|(at, &row)| {
+            let weight = agenda.by_rank[(row.number as usize).saturating_sub(self.made)];
+            let share = if row.waits == 0 { 1.0 } else { WAITING_WEIGHT };
+            (at, row, weight * share)
         })
     }
 }
@@ -212,34 +251,52 @@ impl Position for Ahead {
     }
 
     fn is_final(&self, _: &Agenda) -> bool {
-        self.open == 0
+        self.made == self.unseen
     }
 
     fn offer(&self, agenda: &Agenda, mut offer: impl FnMut(Link, f32)) -> usize {
-        let least = ones(self.ready).map(|row| self.lengths[row]).min().unwrap();
-        let shortest = ones(self.ready).filter(|&row| self.lengths[row] <= least);
-        let shortest = shortest.fold(0, |rows, row| rows | 1 << row);
-        let (mut losses, mut gains) = ([0.0; VIEW], [0.0; VIEW]);
-        for (row, weight) in self.weights(agenda) {
-            let length = usize::from(self.lengths[row]);
+        let is_ready = |row: &Row| row.length > 0 && row.waits == 0;
+        let lengths = self
+            .rows
+            .iter()
+            .filter(|row| is_ready(row))
+            .map(|row| row.length);
+        let least = lengths.min().expect("the first row waits for none");
+        // For each row, what it loses by growing and what it gains by shrinking.
+        let mut stakes = vec![[0.0; 2]; self.rows.len()];
+        let mut shortest = Rows::default();
+        for (at, row, weight) in self.weights(agenda) {
+            let length = usize::from(row.length);
             let [less, now, more] =
                 [length - 1, length, length + 1].map(|at| weight * agenda.by_length[at]);
-            let is_made = length == 2 && self.ready >> row & 1 == 1;
-            (losses[row], gains[row]) = (now - more, if is_made { 1.0 } else { less } - now);
+            let is_made = length == 2 && row.waits == 0;
+            stakes[at] = [now - more, if is_made { 1.0 } else { less } - now];
+            shortest[at / BLOCK] |=
+                u64::from(is_ready(&row) && row.length == least) << (at % BLOCK);
         }
-        let mut looks = 0;
-        for (b, column) in self.axes.iter().enumerate() {
-            let rows = shortest & column.support();
-            let partners =
-                (0..if rows == 0 { 0 } else { b }).filter(|&a| rows & self.axes[a].support() != 0);
-            for link in partners.flat_map(|a| links_between(a, b)) {
-                let [longer, shorter] = changes(&self.axes, link);
-                if shorter & shortest != 0 {
-                    let gain: f32 = ones(shorter).map(|row| gains[row]).sum();
-                    let loss: f32 = ones(longer).map(|row| losses[row]).sum();
-                    offer(link, gain - loss - self.price(agenda, link));
-                    looks += 1;
+        // For each wire, the earlier ones that one of the shortest also has a factor on.
+        let mut partners = [0u64; MAX_WIRES];
+        for (axes, shortest) in self.blocks().zip(shortest) {
+            for (b, column) in axes.iter().enumerate() {
+                let rows = shortest & column.support();
+                for (a, other) in axes[..if rows == 0 { 0 } else { b }].iter().enumerate() {
+                    partners[b] |= u64::from(rows & other.support() != 0) << a;
                 }
+            }
+        }
+        let pairs = (0..self.ends.wires()).flat_map(|b| ones(partners[b]).map(move |a| (a, b)));
+        let mut looks = self.rows.len() / ROWS_A_LOOK;
+        for link in pairs.flat_map(|(a, b)| links_between(a, b)) {
+            let mut blocks = self.blocks().zip(shortest);
+            if blocks.any(|(axes, shortest)| changes(axes, link)[1] & shortest != 0) {
+                let mut gain = -self.price(agenda, link);
+                for (axes, stakes) in self.blocks().zip(stakes.chunks(BLOCK)) {
+                    let [longer, shorter] = changes(axes, link);
+                    gain += ones(shorter).map(|row| stakes[row][1]).sum::<f32>();
+                    gain -= ones(longer).map(|row| stakes[row][0]).sum::<f32>();
+                }
+                offer(link, gain);
+                looks += agenda.taste.blocks();
             }
         }
         looks

@@ -22,7 +22,7 @@ pub(super) trait Position: Clone {
 struct Trail(Link, Option<u32>);
 
 pub(super) struct Beam<P> {
-    pub width: usize,
+    width: usize,
     /// The best first, each with the place of its last link.
     positions: Vec<(P, Option<u32>)>,
     trails: Vec<Trail>,

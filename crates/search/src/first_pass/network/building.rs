@@ -13,14 +13,16 @@ const STEPS_A_TRY: usize = 8;
 /// What to allow for each step that is foreseen: it is also replayed and checked, and later moves
 /// take more than the first.
 const TRIES_A_STEP: u64 = 2;
-/// The most steps of proof that an xor is worth to a plan that removes them all. One that removes a
-/// tenth gets a tenth of this, since walks may yet do as much.
+/// The most steps of proof that an xor is worth to a plan that removes half of them. One that removes
+/// a twentieth gets a tenth of this, since walks may yet do as much.
 const STEPS_A_GAIN: usize = 32_000;
-/// The most xors that instalments may add before they pay. An extractor must hold them all until then,
-/// and deeper debts outgrow its pool.
-const MAX_DEBT: i64 = 1500;
-/// A plan that closes with more links has a difference too dense for that.
-pub(super) const MAX_CLOSING: usize = MAX_DEBT as usize * 3 / 5;
+/// The most gates that instalments may consume before they pay. An extractor must hold them all until
+/// then, and more outgrow its pool.
+const MAX_UNPAID_GATES: usize = 100_000;
+/// A plan that closes with more links has a difference too dense for that, unless they are below this
+/// share of the square of its wires. Xors alone need a quarter, and their proof is ten times shorter.
+const MAX_CLOSING: usize = 900;
+const LINEAR_CLOSING: f32 = 0.3;
 /// Steps are placed once they gain and are this many, so a lease that ends early loses little,
 const INSTALMENT_STEPS: usize = 100_000;
 /// and this many for each gate that they consume: every instalment makes the whole difference anew.
@@ -37,11 +39,18 @@ pub(super) struct Building {
     length: usize,
     /// How many of those were left after the last instalment.
     unplaced: usize,
-    /// The xors that instalments have added and not yet paid for.
+    /// The xors that instalments have added and not yet paid for, and the gates that those consumed.
     debt: i64,
+    unpaid_gates: usize,
 }
 
 impl Building {
+    /// Whether the instalments of such a plan can be expected to pay while an extractor holds them.
+    pub fn can_pay(plan: &Plan) -> bool {
+        let linear = LINEAR_CLOSING * plan.region.wires.pow(2) as f32;
+        plan.closing() <= MAX_CLOSING.max(linear as usize)
+    }
+
     pub fn new(plan: Plan, rules: &NetworkRules) -> Self {
         let (promise, xors) = (Some(plan.lead(1.0) as usize), plan.region.xors());
         let proof = Proof::new(plan, rules);
@@ -49,6 +58,7 @@ impl Building {
             length: proof.left(),
             unplaced: proof.left(),
             debt: 0,
+            unpaid_gates: 0,
             proof,
             promise,
             xors,
@@ -70,7 +80,8 @@ impl Building {
             let until_paid = expected * loss / (promise + loss);
             // Steps that lose are placed only by a worker that will stay until they have paid.
             let is_rash = self.is_full() && TRIES_A_STEP * until_paid as u64 > placer.draft.stay;
-            if is_rash || expected > STEPS_A_GAIN * promise * promise / self.xors {
+            if is_rash || expected > STEPS_A_GAIN * promise * self.xors.min(2 * promise) / self.xors
+            {
                 return None;
             }
         }
@@ -78,11 +89,13 @@ impl Building {
         if rest == 0 || self.is_full() || unwritten.gain > self.debt && is_long {
             self.promise = None;
             (self.unplaced, self.debt) = (rest, (self.debt - unwritten.gain).max(0));
+            self.unpaid_gates =
+                usize::from(self.debt > 0) * (self.unpaid_gates + unwritten.consumed);
             // For walks each xor would have been a win of its own, so it pays for as many tries.
             placer.meter.wins += unwritten.gain.max(0) as u32;
             self.proof.place(rules, placer)?;
         }
-        (rest > 0 && self.debt <= MAX_DEBT).then_some(self)
+        (rest > 0 && self.unpaid_gates <= MAX_UNPAID_GATES).then_some(self)
     }
 
     fn is_full(&self) -> bool {

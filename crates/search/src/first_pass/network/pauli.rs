@@ -45,6 +45,13 @@ impl Column {
         self.x | self.z
     }
 
+    /// The factor of one row.
+    #[inline]
+    pub fn axis(self, row: usize) -> Option<Axis> {
+        let bits = (self.x >> row & 1) | (self.z >> row & 1) << 1;
+        [None, Some(Axis::X), Some(Axis::Z), Some(Axis::Y)][bits as usize]
+    }
+
     /// The rows whose factor does not commute with `axis`.
     #[inline]
     pub fn against(self, axis: Axis) -> u64 {
@@ -57,7 +64,7 @@ impl Column {
 
     /// With the factors of `rows` multiplied by `axis`.
     #[inline]
-    fn times(self, axis: Axis, rows: u64) -> Column {
+    pub fn times(self, axis: Axis, rows: u64) -> Column {
         Column {
             x: self.x ^ if axis == Axis::Z { 0 } else { rows },
             z: self.z ^ if axis == Axis::X { 0 } else { rows },

@@ -11,6 +11,9 @@ use super::region::Region;
 /// this share of links fewer.
 const STRAYING_PRICE: f32 = 0.03;
 
+/// A wide view is dear, and seldom leaves fewer links than this for each rotation.
+const LAYER_LINKS: f32 = 1.6;
+
 /// One gate of a network.
 #[derive(Clone, Copy)]
 pub(super) enum Move {
@@ -25,7 +28,7 @@ pub(super) struct Plan {
     pub region: Region,
     pub moves: Vec<Move>,
     pub style: Style,
-    /// The links that its search looked at.
+    /// The links that its search looked at, for each unit of the width that was asked for.
     pub looks: usize,
 }
 
@@ -38,13 +41,26 @@ pub(super) struct Style {
 }
 
 impl Style {
-    pub const FREE: Style = Style {
+    const FREE: Style = Style {
         taste: Taste::FREE,
         unskews: false,
     };
+    pub const WIDE: Style = Style {
+        taste: Taste::WIDE,
+        unskews: false,
+    };
 
-    /// Those that differ on `region`.
+    /// Those that may suit `region`, first the one to probe it with.
     pub fn all(region: &Region) -> Vec<Style> {
+        let rotations = region
+            .gates
+            .iter()
+            .filter(|gate| gate.sort == Sort::Rotation);
+        if region.xors() as f32 > LAYER_LINKS * rotations.count() as f32
+            && Program::new(region.wires, &region.gates, false).is_layered()
+        {
+            return vec![Style::WIDE];
+        }
         let near = |unskews| Style {
             taste: Taste::NEAR,
             unskews,
@@ -71,6 +87,7 @@ pub(super) struct Planner {
     /// Its moves are those of the phases that are over.
     plan: Plan,
     phase: Phase,
+    width: usize,
 }
 
 enum Phase {
@@ -98,7 +115,7 @@ impl Course {
         let (agenda, start) = style.begin(region, |_| {});
         Self {
             agenda,
-            beam: Beam::new(start, width),
+            beam: Beam::new(start, width.div_ceil(style.taste.blocks())),
             marks: region.marks(),
             worth,
             patience: (8 + region.wires) as f32,
@@ -145,7 +162,7 @@ impl Course {
 }
 
 impl Planner {
-    /// It stops early where an old xor is no longer `worth` so many links.
+    /// A wide view narrows the beam. It stops early where an old xor is no longer `worth` so many links.
     pub fn new(region: Region, style: Style, width: usize, worth: f32) -> Self {
         let phase = Phase::Course(Box::new(Course::new(&region, style, width, worth)));
         let moves = Vec::new();
@@ -155,7 +172,8 @@ impl Planner {
             moves,
             looks: 0,
         };
-        Self { plan, phase }
+        let width = width.next_multiple_of(style.taste.blocks());
+        Self { plan, phase, width }
     }
 
     /// Goes one link deeper and returns the links that it looked at. `None` once the plan is whole.
@@ -173,7 +191,7 @@ impl Planner {
         }
         let prices = Box::new(Prices::new());
         let start = Closing::new(course.finish(&mut self.plan), &prices);
-        self.phase = Phase::Closing(Beam::new(start, course.beam.width), prices);
+        self.phase = Phase::Closing(Beam::new(start, self.width), prices);
         Some(self.plan.moves.len())
     }
 
@@ -181,6 +199,7 @@ impl Planner {
         if let Phase::Closing(beam, _) = self.phase {
             (self.plan.moves).extend(beam.links().into_iter().map(Move::Close));
         }
+        self.plan.looks /= self.width;
         self.plan
     }
 }

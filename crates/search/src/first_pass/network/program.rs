@@ -2,6 +2,10 @@
 
 use super::pauli::{Axis, Ends, Link, Product};
 
+/// In layers, fewer than one rotation in `CLASH_PART` clashes with the one that is a stride later.
+const STRIDES: [usize; 4] = [1, 2, 7, 61];
+const CLASH_PART: usize = 25;
+
 /// What a gate means to a network.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Sort {
@@ -84,5 +88,15 @@ impl Program {
         }
         rotations.reverse();
         Self { rotations, ends }
+    }
+
+    /// Whether its rotations come in long layers that commute, by a sample of pairs.
+    pub fn is_layered(&self) -> bool {
+        let rotations = &self.rotations;
+        STRIDES.into_iter().all(|stride| {
+            let pairs = rotations.iter().zip(rotations.iter().skip(stride));
+            let count = pairs.len();
+            count >= stride && CLASH_PART * pairs.filter(|(a, b)| !a.commutes(**b)).count() < count
+        })
     }
 }

@@ -66,7 +66,7 @@ fn any_region_becomes_its_plan_in_instalments_of_any_size() {
             rules.cast,
             draft.tile.graph.order().into_iter(),
         );
-        let styles = Style::all(&region);
+        let styles = [Style::all(&region), vec![Style::WIDE]].concat();
         let style = styles[rng.random_range(0..styles.len())];
         let mut planner = Planner::new(
             region,
