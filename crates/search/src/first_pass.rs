@@ -19,6 +19,7 @@ mod lanes;
 mod network;
 mod pair;
 mod parity;
+mod patience;
 mod pieces;
 mod place;
 mod reroute;
@@ -91,6 +92,10 @@ enum Stage {
 struct PortSet(Vec<[bool; 2]>);
 
 impl PortSet {
+    fn has(&self, port: Port) -> bool {
+        (self.0.get(port.node().index())).is_some_and(|sides| sides[port.side()])
+    }
+
     fn at(&mut self, port: Port) -> &mut bool {
         let index = port.node().index();
         if self.0.len() <= index {
@@ -255,7 +260,7 @@ impl FirstPass {
                 let uncovered = tile.along(Port::new(gate, 0), true).take(UNCOVERED_GATES);
                 let taken = uncovered
                     .map(Port::node)
-                    .take_while(|&at| *self.taken.at(Port::new(at, 0)));
+                    .take_while(|&at| self.taken.has(Port::new(at, 0)));
                 self.waiting.extend(taken);
             }
         }

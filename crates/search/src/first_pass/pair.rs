@@ -30,6 +30,8 @@ use super::{PassRules, stack};
 use crate::reuse::Placer;
 use crate::shape::Tokened;
 
+const NO_SITE: u32 = u32::MAX;
+
 /// A sum of random words, one for each value that is no sum of others. A flip inverts it.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 struct Value(u64);
@@ -117,8 +119,8 @@ pub(super) struct Pairs {
     /// For each wire, the Toffolis so far that it controls.
     uses: Vec<u32>,
     sites: Vec<Site>,
-    /// The site of each xor that belongs to one.
-    owners: FxHashMap<Node, usize>,
+    /// By node, the site of each xor that belongs to one.
+    owners: Vec<u32>,
     /// The values on the wires of each other xor, before it and after.
     joined: FxHashSet<Key>,
     /// The sites that could start with a hinge between two values.
@@ -142,7 +144,7 @@ impl Pairs {
             values: wires.map(|wire| [Value::random((wire, 2)); 2]).collect(),
             uses: vec![0; tile.graph.wire_count() as usize],
             sites: Vec::new(),
-            owners: FxHashMap::default(),
+            owners: vec![NO_SITE; tile.graph.capacity()],
             joined: FxHashSet::default(),
             starts: FxHashMap::default(),
             hinges: FxHashSet::default(),
@@ -173,6 +175,12 @@ impl Pairs {
         }
     }
 
+    fn owner(&self, xor: Node) -> Option<usize> {
+        Some(self.owners[xor.index()])
+            .filter(|&at| at != NO_SITE)
+            .map(|at| at as usize)
+    }
+
     fn read_xor(
         &mut self,
         kinds: GadgetRules,
@@ -180,7 +188,7 @@ impl Pairs {
         node: Node,
         [control, target]: [Value; 2],
     ) {
-        if let Some(&at) = self.owners.get(&node) {
+        if let Some(at) = self.owner(node) {
             if self.sites[at].toffoli.gates[2] == node {
                 self.sites[at].controls[1] = control;
                 let Site {
@@ -193,20 +201,21 @@ impl Pairs {
             }
             return;
         }
-        let is_free = |gate: &Node| !self.owners.contains_key(gate);
+        let is_free = |gate: &Node| self.owner(*gate).is_none();
         let Some(toffoli) = Toffoli::at(kinds, tile, node, is_free) else {
             self.joined
                 .extend([target, target.plus(control)].map(|target| target.with(control)));
             return;
         };
         let at = self.sites.len();
-        self.owners
-            .extend([0, 2, 4, 6, 7, 9].map(|xor| (toffoli.gates[xor], at)));
+        for xor in [0, 2, 4, 6, 7, 9] {
+            self.owners[toffoli.gates[xor].index()] = at as u32;
+        }
         let [before, after] =
             [0, 1].map(|end| past_turns(kinds, tile, toffoli.ends[2][end], end == 1));
         let is_frame = |port: &Port| Some(tile.token(port.node()).kind()) == kinds.frame;
         let earlier = before.and_then(|port| {
-            let earlier = *self.owners.get(&port.node())?;
+            let earlier = self.owner(port.node())?;
             (self.sites[earlier].toffoli.ends[2][1] == port).then_some(earlier)
         });
         if let Some(earlier) = earlier {

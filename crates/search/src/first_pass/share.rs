@@ -20,6 +20,7 @@ use regraft_diff::graph::{Node, Port};
 use rustc_hash::FxHashMap;
 
 use self::tally::{Tally, Tie, Ties, bound};
+use super::patience::Patience;
 use super::place::place_new;
 use super::{PassRules, PortSet};
 use crate::reuse::Placer;
@@ -31,9 +32,6 @@ const MIN_XORS: usize = 8;
 const REACH: usize = 192;
 /// The most gates between an xor and its twin, on the wire that they share.
 const TWIN_REACH: usize = 48;
-/// After this many tries without a trip, only one row in so many is looked at.
-const PATIENCE_TRIES: u64 = 20_000;
-const SAMPLE_ROWS: u64 = 8;
 
 /// What a shuttle meets on a wire.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -251,8 +249,7 @@ pub(super) struct Shares {
     /// An xor of each row that has been ranked.
     handles: Vec<Port>,
     rows: FxHashMap<Port, usize>,
-    /// The tries since the last row with a trip, and the long rows that have come once they were many.
-    barren: (u64, u64),
+    patience: Patience,
 }
 
 fn reader<'a>(rules: &'a PassRules, tile: &'a Tokened, side: usize) -> Option<Reader<'a>> {
@@ -281,19 +278,15 @@ impl Shares {
             for &xor in row.iter().filter(|at| at.side() == port.side()) {
                 *self.read.at(xor) = true;
             }
-            let (barren_tries, barren_rows) = &mut self.barren;
-            if *barren_tries > PATIENCE_TRIES && row.len() >= MIN_XORS {
-                *barren_rows += 1;
-                if *barren_rows % SAMPLE_ROWS != 0 {
-                    continue;
-                }
+            if row.len() < MIN_XORS || !self.patience.allows() {
+                continue;
             }
             let mut tries = 0;
             let trip = reader.best(&row, &mut self.ties, &mut tries);
             placer.meter.tries += tries;
-            *barren_tries += tries;
+            self.patience
+                .note(tries, trip.as_ref().map_or(0, |trip| trip.gain));
             if let Some(trip) = trip {
-                self.barren = (0, 0);
                 self.ranking.push((trip.gain, self.handles.len()));
                 self.rows.insert(port, self.handles.len());
                 self.handles.push(port);

@@ -18,8 +18,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use self::differences::Differences;
 pub(super) use self::proof::reorder;
 pub(super) use self::rules::StackRules;
-use super::PassRules;
 use super::toffoli::{self, Toffoli};
+use super::{PassRules, PortSet};
 use crate::derivation::Outcome;
 use crate::instances::Instances;
 use crate::reuse::Placer;
@@ -53,8 +53,8 @@ type Row = Vec<Member>;
 #[derive(Default)]
 pub(super) struct Stacks {
     toffolis: Vec<Toffoli>,
-    /// The gates that belong to one.
-    claimed: FxHashSet<Node>,
+    /// The gates that belong to one, by their first ports.
+    claimed: PortSet,
     /// For each wire of each Toffoli, the Toffolis before and after it with only rotations between.
     beside: Vec<[[Option<Slot>; 2]; 3]>,
     /// The Toffolis that have been rewritten, or are in the plan that is being made.
@@ -76,12 +76,14 @@ pub(super) struct Stacks {
 impl Stacks {
     /// Notes the Toffoli that the gate starts, if any.
     pub fn read(&mut self, rules: &PassRules, tile: &Tokened, node: Node) {
-        let is_free = |gate: &Node| !self.claimed.contains(gate);
+        let is_free = |gate: &Node| !self.claimed.has(Port::new(*gate, 0));
         let found = rules
             .gadgets
             .and_then(|kinds| Toffoli::at(kinds, tile, node, is_free));
         if let Some(toffoli) = found {
-            self.claimed.extend(toffoli.gates);
+            for gate in toffoli.gates {
+                *self.claimed.at(Port::new(gate, 0)) = true;
+            }
             self.toffolis.push(toffoli);
         }
     }

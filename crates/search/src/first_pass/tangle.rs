@@ -14,6 +14,7 @@ use regraft_diff::graph::{Node, Port};
 use rustc_hash::FxHashSet;
 
 use super::PassRules;
+use super::patience::Patience;
 use super::place::place_costly;
 use super::rules::GadgetRules;
 use crate::reuse::Placer;
@@ -26,6 +27,8 @@ const DEEP: u32 = 10;
 /// The fewest xors in a tangle, in all and for each two wires. Walks do as well on smaller ones.
 const MIN_XORS: usize = 12;
 const MIN_XORS_FOR_TWO_WIRES: usize = 3;
+/// A tangle whose xors are this part of the square of its wires is tried even if others have not paid.
+const DENSE_PART: usize = 8;
 /// The most gates in a tangle. A longer one is taken in parts.
 const MAX_GATES: usize = 4096;
 /// Plans may leave swaps if there are this many tangles for each wire and fence, where one may remain.
@@ -58,6 +61,7 @@ pub(super) struct Tangles {
     /// The levels that have a chain that is [`DEEP`].
     deep_levels: FxHashSet<u32>,
     fences: usize,
+    patience: Patience,
     /// The parts of the tangle in hand that are yet to be rebuilt, last first.
     parts: Vec<Vec<Node>>,
 }
@@ -76,6 +80,7 @@ impl Tangles {
             tried: 0,
             deep_levels: FxHashSet::default(),
             fences: 0,
+            patience: Patience::default(),
             parts: Vec::new(),
         }
     }
@@ -129,15 +134,19 @@ impl Tangles {
             self.parts = gates.chunks(MAX_GATES).rev().map(Vec::from).collect();
         }
         let gates = self.parts.pop()?;
-        if is_worth_a_plan(&placer.draft.tile, &gates) {
+        let [xors, wires] = size(&placer.draft.tile, &gates);
+        let is_tangle = wires <= plan::MAX_WIRES
+            && xors >= MIN_XORS
+            && 2 * xors >= MIN_XORS_FOR_TWO_WIRES * wires;
+        if is_tangle && (DENSE_PART * xors >= wires * wires || self.patience.allows()) {
+            let (tries, cost) = (placer.meter.tries, placer.draft.cost);
             let prove = |circuit: &Circuit, tries: &mut u64| {
-                proof::prove(
-                    rules,
-                    circuit,
-                    &plan::shorter(circuit, self.leaves_swaps(rules), tries)?,
-                )
+                let plan = plan::shorter(circuit, self.leaves_swaps(rules), tries)?;
+                proof::prove(rules, circuit, &plan)
             };
             place_costly(rules, &gates, prove, placer);
+            let gain = (cost - placer.draft.cost).two_qubit;
+            self.patience.note(placer.meter.tries - tries, gain);
         }
         Some(())
     }
@@ -180,13 +189,12 @@ impl Tangles {
     }
 }
 
-fn is_worth_a_plan(tile: &Tokened, gates: &[Node]) -> bool {
+/// The xors among the gates, and the wires that they touch.
+fn size(tile: &Tokened, gates: &[Node]) -> [usize; 2] {
     let xors = (gates.iter().map(|&gate| tile.graph.wires(gate))).filter(|wires| wires.len() == 2);
     let mut wires: Vec<u32> = xors.flatten().copied().collect();
     let xors = wires.len() / 2;
     wires.sort_unstable();
     wires.dedup();
-    wires.len() <= plan::MAX_WIRES
-        && xors >= MIN_XORS
-        && 2 * xors >= MIN_XORS_FOR_TWO_WIRES * wires.len()
+    [xors, wires.len()]
 }
