@@ -1,6 +1,7 @@
 //! Toffolis that undo each other lose their relative phases, and hinges merge.
 
 use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use regraft_circuit::{Coupling, Gate, Kind, Op};
 use regraft_rules::Library;
@@ -245,6 +246,28 @@ fn twins_cancel_across_what_their_controls_do() {
         let (down, up) = (ladder().concat(), ladder().into_iter().rev().flatten());
         let (judge, xors) = passed(down.into_iter().chain(between).chain(up));
         assert!(xors <= 4, "{xors} with seed {seed}");
+        judge.assert_equal_to_input();
+    }
+}
+
+#[test]
+fn twins_cancel_across_xors_and_flips_on_their_target() {
+    for seed in 0..24 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let mut between = vec![x(2), cx(3, 2), cx(4, 2)];
+        between.retain(|_| rng.random());
+        between.shuffle(&mut rng);
+        let others = between.iter().filter(|gate| gate.arity() == 2).count() as i64;
+        let mut twin = || {
+            let mut gates = toffoli(0, 1, 2);
+            if rng.random() {
+                gates.reverse();
+            }
+            gates
+        };
+        let outer = toffoli(5, 6, 0);
+        let (judge, xors) = passed([outer.clone(), twin(), between, twin(), outer].concat());
+        assert_eq!(xors, others, "seed {seed}");
         judge.assert_equal_to_input();
     }
 }

@@ -53,6 +53,33 @@ impl HingeRules {
             ],
         })
     }
+
+    /// Moves the xor past its change of frame, and returns it between its two new ones.
+    pub(in crate::first_pass) fn frame(
+        self,
+        lanes: &mut Lanes<'_>,
+        xor: Name,
+        frame: Name,
+        forwards: bool,
+    ) -> [Name; 3] {
+        let [open, close] = [lanes.fresh(), lanes.fresh()];
+        let (anchor, made) = match forwards {
+            true => (xor, [open, frame, xor, close]),
+            false => (frame, [open, xor, close, frame]),
+        };
+        lanes.apply(self.frame[usize::from(forwards)], anchor, &made);
+        [open, xor, close]
+    }
+
+    /// Turns a framed xor round, with its changes of frame going to its other wire.
+    pub(in crate::first_pass) fn turn(self, lanes: &mut Lanes<'_>, framed: [Name; 3]) {
+        lanes.apply(self.turn, framed[0], &framed);
+    }
+
+    /// Takes a change of frame past the flip after it, which becomes a half turn.
+    pub(in crate::first_pass) fn unframe(self, lanes: &mut Lanes<'_>, frame: Name, flip: Name) {
+        lanes.apply(self.unframe_flip[1], frame, &[flip, frame]);
+    }
 }
 
 struct Proof<'r, 'a> {
@@ -78,18 +105,22 @@ pub(super) fn derive<'a>(
     for &passed in &way.passed[0] {
         proof.pass(xor, None, passed, way.forwards)?;
     }
-    let framed = proof.frame(xor, frame, way.forwards);
+    let framed = proof
+        .moves
+        .frame(&mut proof.lanes, xor, frame, way.forwards);
     for &passed in &way.passed[1] {
         proof.pass(xor, Some(framed), passed, way.forwards)?;
     }
     // Now it points as an opposed xor does, and as a hinge that is not opposed will once it is framed.
     if way.is_opposed == way.far_frame.is_some() {
-        proof.lanes.apply(proof.moves.turn, framed[0], &framed);
+        proof.moves.turn(&mut proof.lanes, framed);
     }
     match way.far_frame {
         Some(frame) => {
             let frame = proof.lanes.name(frame);
-            let other = proof.frame(partner, frame, !way.forwards);
+            let other = proof
+                .moves
+                .frame(&mut proof.lanes, partner, frame, !way.forwards);
             let early = if way.forwards { framed } else { other };
             early
                 .into_iter()
@@ -108,18 +139,6 @@ impl Proof<'_, '_> {
         self.lanes
             .apply(self.rules.merge((kind, 0), (kind, 0))?, gate, &[]);
         Some(())
-    }
-
-    /// Moves the xor past its change of frame, and returns it between its two new ones.
-    fn frame(&mut self, xor: Name, frame: Name, forwards: bool) -> [Name; 3] {
-        let [open, close] = [self.lanes.fresh(), self.lanes.fresh()];
-        let (anchor, made) = match forwards {
-            true => (xor, [open, frame, xor, close]),
-            false => (frame, [open, xor, close, frame]),
-        };
-        self.lanes
-            .apply(self.moves.frame[usize::from(forwards)], anchor, &made);
-        [open, xor, close]
     }
 
     /// Moves the xor past what is next on its control.

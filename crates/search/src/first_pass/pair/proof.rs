@@ -245,6 +245,33 @@ impl<'a> Proof<'a> {
         self.sum(turns.into_iter().flatten().map(Atom::Turn).collect())
     }
 
+    /// Takes an xor from the third wire forwards past the square, once that is tidy. Each xor of the
+    /// square leaves a copy, and those cancel.
+    pub fn let_pass(&mut self, rules: &PassRules, xor: Name) -> Option<()> {
+        let (shuttle, mut copies) = (rules.shuttle?, Vec::new());
+        for (at, gate) in self.square.into_iter().enumerate() {
+            if at % 2 == 0 {
+                let copy = self.lanes.fresh();
+                self.lanes.apply(shuttle.copy[1], xor, &[gate, copy, xor]);
+                copies.push(copy);
+            } else {
+                self.lanes.exchange(Atom::Control(xor), Atom::Turn(gate))?;
+            }
+        }
+        let [control, target] = [0, 1].map(|side| (shuttle.xor, side));
+        self.lanes.apply(
+            rules.swap(target, target)?,
+            copies[1],
+            &[copies[2], copies[1]],
+        );
+        for (&copy, gate) in copies.iter().zip([4, 6].map(|at| self.square[at])) {
+            self.lanes
+                .exchange(Atom::Control(copy), Atom::Control(gate))?;
+            self.lanes.apply(rules.merge(control, control)?, copy, &[]);
+        }
+        Some(())
+    }
+
     /// The rotation that a control starts with. If it has none, it gets one by no angle.
     fn turn_on(&mut self, wire: usize) -> Option<Name> {
         if let Atom::Control(xor) = self.controls[wire][0] {

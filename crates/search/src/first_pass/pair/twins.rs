@@ -25,6 +25,9 @@ struct Twins {
     /// On the control that the early square takes first, and on the other: the rotations before the
     /// twins, the pieces between them, and the rotations after them.
     around: [[Vec<Piece>; 3]; 2],
+    /// What both twins commute with on their target: a change of frame, xors onto it and flips, and
+    /// the change back. Or nothing.
+    aside: Vec<Node>,
 }
 
 /// Cancels the Toffoli whose square has `node` for its second xor, if it has a twin before it.
@@ -44,10 +47,16 @@ impl Twins {
         let is_target = |port: &Port| port.side() == 1 && reader.is_xor(port);
         let back = |port, gates: usize| tile.along(port, false).nth(gates - 1).filter(is_target);
         let first = back(Some(Port::new(second, 1)).filter(is_target)?, 2)?;
-        let last = past_turns(kinds, tile, first, false).filter(is_target)?;
+        let (aside, last) = aside(reader, past_turns(kinds, tile, first, false)?)?;
+        is_target(&last).then_some(())?;
         let early = Toffoli::at(kinds, tile, back(last, 6)?.node(), |_| true)?;
         let is_free = |gate: &Node| !early.gates.contains(gate);
         let late = Toffoli::at(kinds, tile, first.node(), is_free)?;
+        let mut xors = aside
+            .iter()
+            .filter(|&&gate| tile.graph.wires(gate).len() == 2);
+        xors.all(|&xor| !early.qubits.contains(&tile.graph.wires(xor)[0]))
+            .then_some(())?;
         let [on_q, on_p] = [1, 0].map(|role| {
             let wire = early.qubits[role];
             let [start, end] = early.ends[role];
@@ -64,6 +73,7 @@ impl Twins {
             around: [on_q?, on_p?],
             early,
             late,
+            aside,
         })
     }
 
@@ -76,7 +86,15 @@ impl Twins {
         proof.tidy()?;
         proof.pivot_on(1);
         let [before, between] = [0, 1].map(|end| proof.merged(on_third(&self.early, end)));
-        let between = proof.pass(before, between, true);
+        let mut between = proof.pass(before, between, true);
+        let mut framed = Vec::new();
+        if !self.aside.is_empty() {
+            let mut lane = Vec::from_iter(between.map(Atom::Turn));
+            framed = self.bring_into_frame(rules, &mut proof.lanes, &mut lane)?;
+            lane.extend(proof.merged(on_third(&self.late, 0)).map(Atom::Turn));
+            proof.lanes.sweep(&mut lane, true)?;
+            between = lane.get(framed.len()).map(|turn| turn.names()[0]);
+        }
         let (early, early_lanes) = (proof.gates(), [0, 1].map(|wire| proof.lane(wire)));
 
         // The late twin becomes the mirror image of the early one.
@@ -91,6 +109,12 @@ impl Twins {
             proof.negate(turn?, self.late.is_negated)?;
         }
         proof.pass(turn, None, true);
+        for &gates in framed.iter().rev() {
+            proof.let_pass(rules, gates[1])?;
+        }
+        for gates in framed {
+            rules.hinge?.turn(&mut proof.lanes, gates);
+        }
         proof.pivot_on(0);
         let (late, late_lanes) = (proof.gates(), [1, 0].map(|wire| proof.lane(wire)));
 
@@ -112,6 +136,51 @@ impl Twins {
         unzip(rules, &mut lanes, parts[2], parts[3])?;
         Some(lanes.steps)
     }
+
+    /// Cancels the changes of frame around what is aside, and lists that in `lane` as half turns and
+    /// xors from the wire. Returns those xors, each between its own changes of frame.
+    fn bring_into_frame(
+        &self,
+        rules: &PassRules,
+        lanes: &mut Lanes<'_>,
+        lane: &mut Vec<Atom>,
+    ) -> Option<Vec<[Name; 3]>> {
+        let (moves, face, mut framed) = (rules.hinge?, (rules.gadgets?.frame?, 0), Vec::new());
+        let names: Vec<Name> = self.aside.iter().map(|&gate| lanes.name(gate)).collect();
+        for (&name, &gate) in names.iter().zip(&self.aside).take(names.len() - 1).skip(1) {
+            if lanes.steps.tile.graph.wires(gate).len() == 2 {
+                framed.push(moves.frame(lanes, name, names[0], false));
+                lane.push(Atom::Control(name));
+            } else {
+                moves.unframe(lanes, names[0], name);
+                lane.push(Atom::Turn(name));
+            }
+        }
+        lanes.apply(rules.merge(face, face)?, names[0], &[]);
+        Some(framed)
+    }
+}
+
+/// The gates aside that end at `port`, if any do, and the nearest before them that is no rotation.
+fn aside(reader: Reader<'_>, port: Port) -> Option<(Vec<Node>, Port)> {
+    let Reader { tile, rules: kinds } = reader;
+    let kind = |port: &Port| Some(tile.token(port.node()).kind());
+    if kind(&port) != kinds.frame {
+        return Some((Vec::new(), port));
+    }
+    let commutes = |at: &Port| {
+        reader.is_xor(at) && at.side() == 1 || kind(at) == kinds.flip.map(|(flip, _)| flip)
+    };
+    let earlier = || tile.along(port, false).take(MAX_BETWEEN);
+    let inner = earlier().take_while(commutes).count();
+    let open = earlier().nth(inner).filter(|at| kind(at) == kinds.frame)?;
+    let mut gates: Vec<Node> = std::iter::once(port)
+        .chain(earlier())
+        .take(inner + 2)
+        .map(Port::node)
+        .collect();
+    gates.reverse();
+    Some((gates, past_turns(kinds, tile, open, false)?))
 }
 
 /// What stands between two ports of a wire, if all of it keeps the wire's value.
