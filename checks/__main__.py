@@ -10,23 +10,41 @@ import tempfile
 import threading
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
+from functools import partial
 from multiprocessing.process import BaseProcess
 from pathlib import Path
 
 from checks import (
     client_scenarios,
     crowd_scenarios,
+    edition_scenarios,
+    first_pass_scenarios,
     job_scenarios,
+    minority_scenarios,
     rest_scenarios,
     sharing_scenarios,
     store_scenarios,
 )
 from checks.client import Client
+from checks.cluster import Cluster
 from checks.judge import judge
 from checks.program import Program
 from checks.record import GaveUpError, Record
 from checks.trial import Trial
 
+HARMS: dict[str, first_pass_scenarios.Harm] = {
+    "killed": Cluster.kill,
+    "paused": Cluster.pause,
+    "cut-off": first_pass_scenarios.cut_off,
+}
+FIRST_PASS: dict[str, Callable[[Trial], None]] = {
+    f"{victim}-{how}": partial(scenario, harm)
+    for victim, scenario in (
+        ("holder", first_pass_scenarios.holder_lost),
+        ("extractor", first_pass_scenarios.extractor_lost),
+    )
+    for how, harm in HARMS.items()
+}
 SCENARIOS: dict[str, Callable[[Trial], None]] = {
     "crashes": store_scenarios.crashes,
     "partitions": store_scenarios.partitions,
@@ -43,6 +61,9 @@ SCENARIOS: dict[str, Callable[[Trial], None]] = {
     "two-dead": job_scenarios.two_dead,
     "workers-cut-off": job_scenarios.workers_cut_off,
     "opener-lost": job_scenarios.opener_lost,
+    **FIRST_PASS,
+    "minority-behind": minority_scenarios.behind,
+    "minority-early": minority_scenarios.early,
     "batches": sharing_scenarios.batches,
     "churn": sharing_scenarios.churn,
     "strangers": sharing_scenarios.strangers,
@@ -50,6 +71,7 @@ SCENARIOS: dict[str, Callable[[Trial], None]] = {
     "crowd-paused": crowd_scenarios.paused,
     "crowd-cut-off": crowd_scenarios.cut_off,
     "upgrade": rest_scenarios.upgrade,
+    "old-files": edition_scenarios.old_files,
     "many-restarted": rest_scenarios.many_restarted,
     "asleep-two-dead": rest_scenarios.asleep_two_dead,
     "asleep-wiped": rest_scenarios.asleep_wiped,
@@ -58,6 +80,7 @@ SCENARIOS: dict[str, Callable[[Trial], None]] = {
     "client-stopped": client_scenarios.stopped,
     "client-disk-full": client_scenarios.disk_full,
 }
+NEED_OLD = {"upgrade", "old-files"}
 # The scenarios of one wave run side by side. This one mostly waits, so it runs beside the others.
 IDLE_WAVE = ["asleep-two-dead", "asleep-wiped", "asleep-damaged", "asleep-running"]
 WAVES = {
@@ -69,10 +92,12 @@ WAVES = {
         ["batches", "churn", "orphan-early", "disks-full"],
         ["two-dead"],
         ["opener-lost"],
+        list(FIRST_PASS),
+        ["minority-behind", "minority-early"],
         ["crowd-killed"],
         ["crowd-paused"],
         ["crowd-cut-off"],
-        ["upgrade", "many-restarted", "client-stopped", "client-disk-full"],
+        ["upgrade", "old-files", "many-restarted", "client-stopped", "client-disk-full"],
         IDLE_WAVE,
     ],
 }
@@ -82,7 +107,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python3 -m checks", description=__doc__)
     shared = argparse.ArgumentParser(add_help=False)
     shared.add_argument("--regraft", type=Path, default=Path("target/release/regraft"))
-    shared.add_argument("--old", type=Path, help="an earlier release, for the scenario upgrade")
+    shared.add_argument("--old", type=Path, help="an earlier release, for upgrade and old-files")
     shared.add_argument("--seed", type=int, default=1)
     shared.add_argument("--out", type=Path, help="a new folder in which to keep records and logs")
     modes = parser.add_subparsers(dest="mode", required=True)
@@ -145,9 +170,9 @@ def run_all(arguments: argparse.Namespace) -> list[bool]:
     waves = [["observe"]]
     if arguments.mode in WAVES:
         names = set(arguments.only)
-        if "upgrade" in names and arguments.old is None:
-            print("upgrade: skipped, since --old names no earlier release", flush=True)
-            names.remove("upgrade")
+        for name in sorted(names & NEED_OLD) if arguments.old is None else ():
+            print(f"{name}: skipped, since --old names no earlier release", flush=True)
+            names.remove(name)
         waves = [[n for n in wave if n in names] for wave in WAVES[arguments.mode]]
     out: Path = arguments.out or Path(tempfile.mkdtemp(prefix="regraft-check-"))
     out = out.resolve()

@@ -79,6 +79,9 @@ class Cluster:
         for node in nodes:
             self._running.pop(node).wait()
 
+    def stop(self) -> None:
+        self.kill(*self._running)
+
     def pause(self, *nodes: str) -> None:
         self._signal(nodes, signal.SIGSTOP)
 
@@ -160,7 +163,7 @@ class Cluster:
                 self._record.add("crash", node=node, what=f"it exited with {code}")
 
     def _close(self) -> None:
-        self.kill(*self._running)
+        self.stop()
         for log in self._folder.glob("*.log"):
             for line in log.read_text(errors="replace").splitlines():
                 if "panicked" in line:

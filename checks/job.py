@@ -32,10 +32,10 @@ class Job:
         self._folder = client.folder / name
         self.inputs, self.out = self._folder / "in", self._folder / "out"
         self.inputs.mkdir(parents=True)
-        self.names = [f"c{index}.qasm" for index in range(len(sizes))]
+        self.names: list[str] = []
         self._fetches = 0
-        for index, (file, gates) in enumerate(zip(self.names, sizes, strict=True)):
-            self._generate(file, "--gates", gates, "--seed", 100 * seed + index)
+        for index, gates in enumerate(sizes):
+            self.generate(f"c{index}.qasm", "--gates", gates, "--seed", 100 * seed + index)
         if small:
             self._add_small(seed)
 
@@ -44,13 +44,13 @@ class Job:
         self.names.append(file)
 
     def _add_small(self, seed: int) -> None:
-        self._generate(SMALL, "--gates", 1000, "--qubits", 8, "--seed", seed)
-        self.names.append(SMALL)
+        self.generate(SMALL, "--gates", 1000, "--qubits", 8, "--seed", seed)
         text = (self.inputs / SMALL).read_text()
         self._record.add("input", circuit=f"{self.name}/{SMALL}", text=text)
 
-    def _generate(self, file: str, *options: str | int) -> None:
+    def generate(self, file: str, *options: str | int) -> None:
         self._client.program.must("generate", "--out", self.inputs / file, *options)
+        self.names.append(file)
 
     def start(self) -> None:
         """Starts the client, and waits until `status` lists every circuit."""

@@ -74,6 +74,18 @@ def two_dead_cost_little(record: Evidence) -> Iterator[Finding]:
             yield Violation("two dead", what, event)
 
 
+def a_lost_first_pass_is_made_up(record: Evidence) -> Iterator[Finding]:
+    for event in record("first pass") if record.timed else ():
+        for circuit in _report(record, event["job"])["circuits"]:
+            left = circuit["after"]["two_qubit"]
+            what = f"left {left}, and one core's first pass {event['two_qubit']}"
+            yield f"{event['job']}: {what}"
+            if left > event["two_qubit"]:
+                yield Violation("first pass", what, event)
+            if circuit["stale"]:
+                yield Violation("first pass", "the result is stale", event)
+
+
 def only_lost_circuits_are_stale(record: Evidence) -> Iterator[Finding]:
     """For the results of a job that ended while some replicas were out of reach."""
     for window, result in itertools.product(record("window"), record("result")):
@@ -225,6 +237,7 @@ RULES = (
     jobs_end_on_time,
     extraction_fails_over,
     two_dead_cost_little,
+    a_lost_first_pass_is_made_up,
     only_lost_circuits_are_stale,
     cut_off_workers_keep_searching,
     a_crowd_keeps_searching,

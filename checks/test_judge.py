@@ -63,7 +63,7 @@ def store_events() -> list[Json]:
 
 
 def result(job: str, end: float) -> Json:
-    circuit = {"name": "x", "before": BEFORE, "after": AFTER}
+    circuit = {"name": "x", "before": BEFORE, "after": AFTER, "stale": False}
     report = {
         "circuits": [circuit],
         "failures": [{"name": "y"}] if job == "orphan" else [],
@@ -85,6 +85,7 @@ def job_events() -> list[Json]:
         event("comparison", 50, job="short", undisturbed="long", search_share=1),
         *(status(21, 1), status(28, 2), status(35, 3), status(42, 0)),
         event("cut off", 40, start=20, nodes=["w"], job="long"),
+        event("first pass", 50, job="long", two_qubit=0),
         event("failover", 20, "failover", how="killed"),
         event("join", 20, "join", node="w"),
         event("cut short", 1, job="orphan", id="7"),
@@ -187,6 +188,8 @@ DOCTORINGS = [
     Doctoring("long", "report.workers.diffs", 6, "5: w had found 7 diffs, and 6"),
     Doctoring("lost", "stale", False, "stale: it is not marked stale"),
     Doctoring("short", "report.circuits.after", {"two_qubit": 1}, "two dead: removed 1 of 2"),
+    Doctoring("long", "report.circuits.after", {"two_qubit": 1}, "first pass: left 1, and"),
+    Doctoring("long", "report.circuits.stale", True, "first pass: the result is stale"),
     Doctoring("long", "allowed_seconds", 49, "deadline: took 50.00 s of 49"),
     Doctoring("long", "code", 1, "results: optimize exited with 1"),
     Doctoring("long", "inputs", ["x", "y"], "results: optimize exited with 0 and ['x']"),

@@ -181,3 +181,28 @@ case, so that workers do not rest when their steward gets no diffs; these runs w
 
 On 845d8a3, one run of `full` with seed 31 held in all 29 scenarios. A new best came within 2.19 s, the lowest share was
 99.1%, and the thinnest margin at a deadline was 0.18 s of 15. It shows no regression, but not that the change works.
+
+## The first pass on large tiles, at 2dff277
+
+A circuit's first pass is now done by a few workers while the others wait, so the new scenarios put their faults there. Unlike the
+older ones, they were written after reading the scheduler's source.
+
+**How to tell that a result has had its first pass.** The 95% comparison is too blunt: a routed circuit loses 88% of its cx either way.
+A full Fourier transform has a known count, but its first pass took 15 s for 225,000 gates, and it repeats, so it takes the opener's path.
+The yardstick is the same routed circuit on one core with `--tries`, ten for each gate, which does not depend on the machine's speed. It shows that
+the pass was made up. It does not show that the tiles were large: by the deadline the walks have made up for a few seams.
+
+One run each with seed 41, on a shared machine:
+
+| Scenario | Verdict | Figures |
+|---|---|---|
+| `holder-killed` | held | 20,941 and 47,202 cx left, against yardsticks of 22,493 and 52,233 |
+| `extractor-paused` | held | 20,606 and 47,813 |
+| `minority-behind` | held | No worker went more than 2.3 s without a try |
+| `old-files` | held | Ten proofs of b76ad79 verified, and ten made from its rewrites files |
+| `minority-early` | **2 violations** | Two of three workers made no try in the partition's 30 s |
+
+**Promise 5 fails during a first pass.** One worker holds the whole circuit, and its 38 MB of diffs cannot be saved. The other two reach
+the steward throughout, but get their first tile only at the heal, 35.6 s into the job. The result was valid, fresh and on time.
+[The design](first-pass-tiles.md#the-price) names this price, and the guarantees do not. b76ad79 held, with 2.3 s at most. It gives every worker
+a tile at once, so none leads: its partition came when one had used 0.6 s, and some diffs were saved by then.
