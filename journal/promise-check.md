@@ -197,6 +197,7 @@ One run each with seed 41, on a shared machine:
 | Scenario | Verdict | Figures |
 |---|---|---|
 | `holder-killed` | held | 20,941 and 47,202 cx left, against yardsticks of 22,493 and 52,233 |
+| `holder-cut-off` | held | 20,563 and 45,436 |
 | `extractor-paused` | held | 20,606 and 47,813 |
 | `minority-behind` | held | No worker went more than 2.3 s without a try |
 | `old-files` | held | Ten proofs of b76ad79 verified, and ten made from its rewrites files |
@@ -206,3 +207,6 @@ One run each with seed 41, on a shared machine:
 the steward throughout, but get their first tile only at the heal, 35.6 s into the job. The result was valid, fresh and on time.
 [The design](first-pass-tiles.md#the-price) names this price, and the guarantees do not. b76ad79 held, with 2.3 s at most. It gives every worker
 a tile at once, so none leads: its partition came when one had used 0.6 s, and some diffs were saved by then.
+
+**`minority-behind` is weaker than meant.** It also held on the parent of 845d8a3, which lacks the rule that no worker rests while its steward
+gets no diffs. So it shows that a steward in the minority keeps its workers busy, and not that this rule works.
