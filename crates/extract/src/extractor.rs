@@ -241,6 +241,15 @@ impl Extractor {
         (cut.lease, tile)
     }
 
+    /// A tile of about `gates` gates from anywhere, under no lease and with no candidates.
+    pub fn sample(&mut self, gates: usize) -> Tile {
+        let items = self.sweep.sample(&self.best.graph, gates);
+        Tile {
+            gates: self.best.tile(&self.pool, &items),
+            candidates: Vec::new(),
+        }
+    }
+
     /// Whether open leases leave room for a tile of `gates` that overlaps none of them.
     pub fn has_room(&self, gates: usize) -> bool {
         self.sweep.has_room(gates, self.gate_count())

@@ -13,6 +13,7 @@ mod far_side;
 mod front;
 mod growth;
 mod outline;
+mod sample;
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -140,6 +141,11 @@ impl Sweep {
         self.leased_gates += cut.gates;
         self.open.insert(cut.lease, cut.gates);
         cut
+    }
+
+    /// About `gates` gates from anywhere, whoever holds them.
+    pub fn sample(&mut self, graph: &Graph, gates: usize) -> Vec<Item> {
+        sample::sample(graph, gates, &mut self.rng)
     }
 
     pub fn release(&mut self, lease: LeaseId) {

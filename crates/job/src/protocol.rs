@@ -53,6 +53,8 @@ pub struct LeaseAsk {
     pub worker: u64,
     /// The lease that the worker holds on this circuit, and the cost of its tile by now.
     pub held: Option<(LeaseName, Cost)>,
+    /// Whether it has nothing at all to search, and would take a [standby](Grant::is_standby).
+    pub wants_standby: bool,
     /// How many workers are likely to come, for a steward that has not met them yet.
     pub expected_workers: u32,
     /// The time until the circuit's search ends.
@@ -195,6 +197,13 @@ impl Grant {
     /// Whether the worker should give its tile back now, and then ask as one that has none.
     pub fn is_recall(&self) -> bool {
         self.tile.is_none() && self.lease_ms == 0
+    }
+
+    /// Whether there was no room, and the tile is only a piece of someone else's. A worker searches
+    /// that if its wait grows long, as in a partition. It publishes nothing, but remembers its wins
+    /// and places them in later tiles.
+    pub fn is_standby(&self) -> bool {
+        self.tile.is_some() && self.lease_ms == 0
     }
 }
 

@@ -25,7 +25,7 @@ use self::leases::Leases;
 pub use self::news::{Lender, News, Reading};
 use self::payoff::Payoff;
 pub use self::payoff::Rate;
-use self::terms::Terms;
+use self::terms::{MIN_TILE_GATES, Terms};
 pub(crate) use self::terms::{MS_PER_WORKER, TRIES_PER_MS, race_tries};
 pub(crate) use self::turnstile::LEAST_WINDOW;
 use self::turnstile::Turnstile;
@@ -181,7 +181,7 @@ impl Steward {
         self.feed.clear();
     }
 
-    /// Grants a lease, unless there is no extractor, or no room yet.
+    /// Grants a lease or a standby, unless there is no extractor, or no room yet.
     pub fn lease(&mut self, ask: &LeaseAsk, now_ms: u64) -> Option<Grant> {
         let spent_s = self.payoff.as_ref()?.spent_s();
         // A crowd takes a while to arrive.
@@ -205,20 +205,19 @@ impl Steward {
             ask.left_ms,
             wants,
         );
-        if self
-            .leases
-            .turn_away(ask, (terms, demand), extractor, now_ms)
-        {
-            return None;
-        }
         let fresh = LeaseName {
             steward: self.name,
             number: self.granted,
         };
-        let (name, lease, tile) = self
-            .leases
-            .grant(fresh, ask, (terms, demand), extractor, now_ms);
-        let (whole, lease_ms) = (lease.whole, lease.owed_ms);
+        let (leases, offer) = (&mut self.leases, (terms, demand));
+        let (name, tile, whole, lease_ms) = if !leases.turn_away(ask, offer, extractor, now_ms) {
+            let (name, lease, tile) = leases.grant(fresh, ask, offer, extractor, now_ms);
+            (name, tile, lease.whole, lease.owed_ms)
+        } else if ask.wants_standby {
+            (fresh, Some(extractor.sample(MIN_TILE_GATES)), false, 0)
+        } else {
+            return None;
+        };
         self.granted += 1;
         self.last_needed_ms = now_ms;
         let feed = ask.feed.map_or_else(Vec::new, |cursor| {

@@ -23,6 +23,9 @@ use crate::protocol::Progress;
 
 /// How long a worker that holds a whole circuit waits for the next lease before it searches on.
 const PATIENCE: Duration = Duration::from_millis(1_000);
+/// How long a worker waits for a lease before it searches a standby. Most waits are shorter, and
+/// the machine's cores are then better left to the first pass and the store.
+const STANDBY_PATIENCE: Duration = Duration::from_secs(4);
 /// How often a worker that cannot get a new tile publishes what it has found in the old one.
 const OVERTIME: Duration = Duration::from_secs(2);
 /// How many times its lease a worker may take to finish a tile's first pass.
@@ -56,11 +59,15 @@ impl Worker {
             let first = self
                 .crew
                 .runtime
-                .block_on(self.crew.next_lease(self.id, None));
+                .block_on(self.crew.next_lease(self.id, None, true));
             let mut current = first.and_then(|leased| self.begin(leased, None));
             while let Some(mut stint) = current {
-                self.serve(&mut stint);
-                let next = self.move_on(&mut stint);
+                let next = if stint.is_standby {
+                    self.await_lease(&mut stint, None, STANDBY_PATIENCE)
+                } else {
+                    self.serve(&mut stint);
+                    self.move_on(&mut stint)
+                };
                 current = next.and_then(|leased| self.begin(leased, Some(stint)));
             }
         }
@@ -135,8 +142,7 @@ impl Worker {
         }
     }
 
-    /// Gets the next lease, and gives the last one back. The search goes on meanwhile, so a slow
-    /// steward costs little, and a worker that is cut off stays useful.
+    /// Gets the next lease, and gives the last one back.
     fn move_on(&mut self, stint: &mut Stint) -> Option<Leased> {
         // The next tile of a whole circuit overlaps this one, so it must include what was found.
         let published = stint.whole.then(|| self.publish(stint, false));
@@ -146,34 +152,17 @@ impl Worker {
             cost: stint.cost,
             published,
         };
-        let (sender, next) = mpsc::channel();
-        let arrived = Arc::new(AtomicBool::new(false));
-        let (crew, id, signal) = (self.crew.clone(), self.id, arrived.clone());
-        self.crew.runtime.spawn(async move {
-            let _gone = sender.send(crew.next_lease(id, Some(held)).await);
-            signal.store(true, Relaxed);
-        });
-        let mut wait = if stint.whole {
+        let patience = if stint.whole {
             PATIENCE
         } else {
             Duration::ZERO
         };
-        let leased = loop {
-            match next.recv_timeout(wait) {
-                Err(mpsc::RecvTimeoutError::Timeout) => {}
-                outcome => break outcome.ok().flatten(),
-            }
-            let can_search =
-                !stint.is_exhausted() && stint.venue.is_open() && self.crew.has_outbox_room();
-            if can_search {
-                self.search(stint, OVERTIME, &arrived);
-            }
-            if !arrived.load(Relaxed) {
-                self.publish_if_clear(stint);
-            }
-            wait = if can_search { Duration::ZERO } else { PATIENCE };
-        };
-        let leased = leased.filter(|next| !next.grant.is_recall());
+        let leased = self.await_lease(stint, Some(held), patience);
+        if leased.as_ref().is_some_and(|next| next.grant.is_recall()) {
+            self.publish(stint, true);
+            stint.stand_by();
+            return self.await_lease(stint, None, STANDBY_PATIENCE);
+        }
         let stays = leased
             .as_ref()
             .filter(|next| Arc::ptr_eq(&next.venue, &stint.venue));
@@ -184,6 +173,38 @@ impl Worker {
             self.publish(stint, true);
         }
         leased
+    }
+
+    /// Asks for a lease, and after `wait` searches on until it comes. So a slow steward costs
+    /// little, and a worker that is cut off stays useful.
+    fn await_lease(
+        &mut self,
+        stint: &mut Stint,
+        held: Option<Held>,
+        mut wait: Duration,
+    ) -> Option<Leased> {
+        let (sender, next) = mpsc::channel();
+        let arrived = Arc::new(AtomicBool::new(false));
+        let (crew, id, signal) = (self.crew.clone(), self.id, arrived.clone());
+        self.crew.runtime.spawn(async move {
+            let _gone = sender.send(crew.next_lease(id, held, false).await);
+            signal.store(true, Relaxed);
+        });
+        loop {
+            match next.recv_timeout(wait) {
+                Err(mpsc::RecvTimeoutError::Timeout) => {}
+                outcome => return outcome.ok().flatten(),
+            }
+            let can_search =
+                !stint.is_exhausted() && stint.venue.is_open() && self.crew.has_outbox_room();
+            if can_search {
+                self.search(stint, OVERTIME, &arrived);
+            }
+            if !arrived.load(Relaxed) {
+                self.publish_if_clear(stint);
+            }
+            wait = if can_search { Duration::ZERO } else { PATIENCE };
+        }
     }
 
     /// Publishes, unless an earlier harvest is still waiting to be saved. Wins that wait in the

@@ -171,6 +171,25 @@ fn a_tile_that_is_taken_back_is_leased_next_with_what_was_done_in_it() {
 }
 
 #[test]
+fn a_sample_is_faithful_and_takes_no_room() {
+    for seed in 0..30 {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let mut world = World::new(random_circuit(rng, 12, 11, 500));
+        let (_, tile) = world.extractor.lease(200);
+        let mut view = View::new(&tile.gates);
+        (0..20)
+            .filter_map(|_| view.step(rng))
+            .for_each(|placed| world.offer(&placed));
+        for _ in 0..10 {
+            let sample = world.extractor.sample(100);
+            assert_faithful(&world.extractor.snapshot(), &sample);
+            assert!((100..104).contains(&real_ids(&sample).count()));
+        }
+        assert!(world.extractor.has_room(150) && world.extractor.is_on_first_lap());
+    }
+}
+
+#[test]
 fn every_gate_is_leased_once_before_any_twice_and_cuts_move() {
     let rng = &mut SmallRng::seed_from_u64(1);
     for (wires, reach) in [(4, 3), (200, 1)] {

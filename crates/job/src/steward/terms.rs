@@ -1,7 +1,7 @@
 //! How large a tile is, how long its lease lasts, and how much it may publish.
 
 /// Below this a circuit is searched whole, by however many workers there are.
-const MIN_TILE_GATES: usize = 1_000;
+pub(super) const MIN_TILE_GATES: usize = 1_000;
 /// Bounds a worker's memory, and the size of one message.
 const MAX_TILE_GATES: usize = 520_000;
 /// A worker asks for its next tile while it still holds the last, so some room must stay free.

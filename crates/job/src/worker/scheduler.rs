@@ -53,11 +53,12 @@ fn size(venue: &Arc<Venue>) -> f64 {
 }
 
 impl Crew {
-    /// Tries until it has a lease, or no circuit is open.
+    /// Tries until it has a lease, or no circuit is open. A worker that `is_idle` may get a standby.
     pub(super) async fn next_lease(
         self: &Arc<Self>,
         worker: u64,
         mut held: Option<Held>,
+        is_idle: bool,
     ) -> Option<Leased> {
         if let Some(published) = held.as_mut().and_then(|held| held.published.take()) {
             let _late = timeout(MAX_UNSAVED, published).await;
@@ -78,16 +79,19 @@ impl Crew {
             let held = held
                 .as_ref()
                 .filter(|held| Arc::ptr_eq(&held.venue, &venue));
-            let leased = timeout(LEASE_TIMEOUT, self.lease(worker, &venue, held))
+            let leased = timeout(LEASE_TIMEOUT, self.lease(worker, &venue, held, is_idle))
                 .await
                 .ok()
                 .flatten();
             venue.state.lock().arriving -= 1;
-            if leased.is_some() {
+            if leased.as_ref().is_some_and(|it| !it.grant.is_standby()) {
                 self.sample(&venues);
+            } else {
+                venue.shun();
+            }
+            if leased.is_some() {
                 return leased;
             }
-            venue.shun();
             // A worker whose own steward does not answer looks elsewhere, and otherwise waits for it.
             stranded |= held.is_some();
         }
@@ -183,7 +187,13 @@ impl Crew {
         }
     }
 
-    async fn lease(&self, worker: u64, venue: &Arc<Venue>, held: Option<&Held>) -> Option<Leased> {
+    async fn lease(
+        &self,
+        worker: u64,
+        venue: &Arc<Venue>,
+        held: Option<&Held>,
+        is_idle: bool,
+    ) -> Option<Leased> {
         let setting = self.setting(venue).await;
         let setting = setting
             .inspect_err(|cause| tracing::debug!("cannot join a circuit: {cause:#}"))
@@ -205,6 +215,8 @@ impl Crew {
         let ask = Ask::Lease(LeaseAsk {
             worker,
             held: held.map(|held| (held.lease, held.cost)),
+            // One process alone cannot be cut off.
+            wants_standby: is_idle && self.client.cluster().is_some(),
             expected_workers: workers.round() as u32,
             left_ms,
             feed: self.client.cluster().map(|_| venue.state.lock().feed),

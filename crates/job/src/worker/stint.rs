@@ -30,6 +30,8 @@ pub(super) struct Stint {
     pub lease: LeaseName,
     pub lease_ms: u64,
     pub whole: bool,
+    /// Whether the tile is under no lease: see [`Grant::is_standby`].
+    pub is_standby: bool,
     /// Harvests share it, so that it beats until the last has been saved.
     pub heartbeat: Option<Arc<Heartbeat>>,
     /// What the tile costs with the diffs that have been harvested.
@@ -70,6 +72,7 @@ impl Stint {
             lease: grant.lease,
             lease_ms: grant.lease_ms,
             whole: grant.whole,
+            is_standby: grant.is_standby(),
             heartbeat,
             credits: grant.credits,
             opening: None,
@@ -84,6 +87,11 @@ impl Stint {
             let time = Duration::from_millis(self.lease_ms);
             self.venue.note_backlog(time);
         }
+    }
+
+    /// Keeps a tile that has been given back, for want of another.
+    pub fn stand_by(&mut self) {
+        (self.is_standby, self.heartbeat) = (true, None);
     }
 
     pub fn is_exhausted(&self) -> bool {
@@ -109,9 +117,9 @@ impl Stint {
         self.opening.is_some()
     }
 
-    /// Whether there has been any search since the last harvest.
+    /// Whether there has been any search under the lease since the last harvest.
     pub fn has_news(&self) -> bool {
-        self.unreported_s.is_some()
+        self.unreported_s.is_some() && !self.is_standby
     }
 
     /// Searches for at most `time`, and returns its tries and the processor time that they took.
