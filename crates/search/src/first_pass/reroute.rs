@@ -41,8 +41,8 @@ const MARGIN_GAPS: u64 = 4;
 const HUGE_TILE_GATES: i64 = 300_000;
 /// A pass that removes one part in this many is taken for a tile's first.
 const FRESH_PART: i64 = 20;
-/// The first pass of such a tile gives its columns one try for so many gates.
-const GATES_A_TRY: u64 = 16;
+/// The first pass of such a tile ends at a column with this many xors, which is a table's.
+const LONG_XORS: usize = 32;
 
 /// Some labels of the tile, which stand for times.
 type Span = RangeInclusive<u64>;
@@ -88,15 +88,15 @@ pub(super) struct Reroutes {
     /// For each wire, whether its next column has let another go first.
     has_yielded: Vec<bool>,
     known: Known,
-    /// The tries after which the other columns wait for a later pass.
-    allowance: u64,
+    is_hurried: bool,
+    must_wait: bool,
 }
 
 impl Reroutes {
     /// For a tile whose pass `began` at that cost.
     pub fn new(draft: &Draft, began: Option<Cost>) -> Self {
         let wires = draft.tile.graph.wire_count() as usize;
-        let huge_and_fresh = began.filter(|&began| {
+        let is_hurried = began.is_some_and(|began| {
             let gain = (began - draft.cost).two_qubit;
             began.gates >= HUGE_TILE_GATES && gain * FRESH_PART > began.two_qubit
         });
@@ -104,14 +104,15 @@ impl Reroutes {
             settled: vec![None; wires],
             has_yielded: vec![false; wires],
             known: Known::default(),
-            allowance: huge_and_fresh.map_or(u64::MAX, |began| began.gates as u64 / GATES_A_TRY),
+            is_hurried,
+            must_wait: false,
         }
     }
 
     /// Whether to leave the other columns to a later pass, and with them the sharing that would spoil
     /// them. They gain less for their time than the earlier stages do on another tile.
     pub fn must_wait(&self) -> bool {
-        self.allowance == 0
+        self.must_wait
     }
 
     /// Reroutes the column that the gate is in, if any. Returns gates to take next, last first.
@@ -123,6 +124,8 @@ impl Reroutes {
     ) -> Option<Vec<Node>> {
         let (tile, xor) = (&placer.draft.tile, rules.reroute?.xor);
         let column = self.column(rules, tile, node)?;
+        self.must_wait = self.is_hurried && column.xors.len() >= LONG_XORS;
+        (!self.must_wait).then_some(())?;
         self.has_yielded[column.wire as usize] = true;
         if let Some(other) = self.column_before(rules, tile, &column) {
             return Some(vec![node, other]);
@@ -136,11 +139,8 @@ impl Reroutes {
             goes_on: column.goes_on,
         });
         let values = Values::around(rules, xor, tile, &column, &self.settled, &mut self.known)?;
-        let mut tries = values.all.len() as u64 / 2;
-        let chosen = decode::shorter_sum(&values, &mut tries);
-        placer.meter.tries += tries;
-        self.allowance = self.allowance.saturating_sub(tries);
-        let chosen = chosen?;
+        placer.meter.tries += values.all.len() as u64 / 2;
+        let chosen = decode::shorter_sum(&values, &mut placer.meter.tries)?;
         let flow = proof::Flow::new(&values, &chosen);
         let gates = flow.gates(tile, &column);
         let prove = |circuit: &_| flow.prove(rules, circuit, &gates);

@@ -21,7 +21,7 @@ use crate::reuse::Placer;
 use crate::shape::Tokened;
 
 /// A tangle is looked for where this many xors in a chain each fail to commute with the one before.
-const MIN_DEPTH: u32 = 4;
+const MIN_DEPTH: u32 = 6;
 /// Where the chain is this long, a tangle is counted on.
 const DEEP: u32 = 10;
 /// The fewest xors in a tangle, in all and for each two wires. Walks do as well on smaller ones.
