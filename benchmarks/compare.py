@@ -1,8 +1,8 @@
 # /// script
 # requires-python = ">=3.11"
-# dependencies = ["matplotlib", "qiskit", "tzap"]
+# dependencies = ["matplotlib", "pytket", "qiskit", "tzap"]
 # ///
-"""Compares regraft with Qiskit and tzap on a folder of OpenQASM 2 files, one core for each run.
+"""Compares regraft with Qiskit, tzap and pytket on a folder of OpenQASM 2 files, one core each.
 
 Prints a table of two-qubit counts, and draws count against time. A regraft result counts only if
 `regraft verify` accepts it. Every time is that of a whole process, reading and writing included.
@@ -34,6 +34,17 @@ result = transpile(circuit, basis_gates=["h", "x", "rz", "cx"], optimization_lev
                    seed_transpiler=0)
 qasm2.dump(result, sys.argv[2])
 """
+# No permutation may be left over, so the swaps that the pass leaves implicit are written out.
+PYTKET = """
+import sys
+from pytket import OpType, passes, qasm
+circuit = qasm.circuit_from_qasm(sys.argv[1])
+passes.GreedyPauliSimp(thread_timeout=600).apply(circuit)
+circuit.replace_implicit_wire_swaps()
+passes.AutoRebase({OpType.CX, OpType.U3}).apply(circuit)
+qasm.circuit_to_qasm(circuit, sys.argv[2])
+"""
+PEERS = ("Qiskit", "tzap", "pytket")
 
 
 @dataclass(frozen=True)
@@ -98,13 +109,15 @@ class Bench:
             return Run(circuit.stem, tool, None, seconds)
         return Run(circuit.stem, tool, two_qubit_count(result), seconds, proof.stat().st_size)
 
-    def all_tools(self, circuit: Path, budgets_s: Sequence[float]) -> list[Run]:
+    def script(self, circuit: Path, tool: str, source: str) -> Run:
+        return self.peer(circuit, tool, lambda to: [sys.executable, "-c", source, circuit, to])
+
+    def all_tools(self, circuit: Path, budgets_s: Sequence[float], pytket: bool) -> list[Run]:
         best_peer = self.peer(circuit, YARDSTICK, lambda to: [TZAP, circuit, "-Osuper", "-o", to])
         return [
             Run(circuit.stem, "input", two_qubit_count(circuit), 0.0),
-            self.peer(
-                circuit, "Qiskit level 3", lambda to: [sys.executable, "-c", QISKIT, circuit, to]
-            ),
+            self.script(circuit, "Qiskit level 3", QISKIT),
+            *([self.script(circuit, "pytket GreedyPauliSimp", PYTKET)] if pytket else []),
             self.peer(circuit, "tzap -O3", lambda to: [TZAP, circuit, "-O3", "-o", to]),
             best_peer,
             self.ours(circuit, "regraft, same time", best_peer.seconds),
@@ -129,7 +142,7 @@ def columns(rows: Sequence[Sequence[Run]]) -> list[tuple[str, int, float, float]
 def table(rows: Sequence[Sequence[Run]]) -> str:
     def cell(run: Run) -> str:
         count = "failed" if run.two_qubit is None else f"{run.two_qubit:,}"
-        is_peer = run.tool.startswith(("tzap", "Qiskit"))
+        is_peer = run.tool.startswith(PEERS)
         return f"{count} ({run.seconds:.1f} s)" if is_peer else count
 
     sums = columns(rows)
@@ -148,11 +161,12 @@ def plot(rows: Sequence[Sequence[Run]], path: Path) -> None:
     figure = Figure(figsize=(7, 4), layout="constrained")
     axes = figure.subplots()
     axes.axhline(before, color="grey", linestyle=":", label="input")
-    for name in ("Qiskit", "tzap", "regraft"):
+    for name in (*PEERS, "regraft"):
         points = sorted(
             (s / len(rows), total) for tool, total, _, s in sums if tool.startswith(name)
         )
-        axes.plot([s for s, _ in points], [total for _, total in points], marker="o", label=name)
+        if points:
+            axes.plot(*zip(*points, strict=True), marker="o", label=name)
     axes.set(
         xscale="log",
         xlabel="mean seconds for each circuit, one core",
@@ -169,13 +183,14 @@ def main() -> None:
     parser.add_argument("--regraft", default="regraft", help="the program")
     parser.add_argument("--seconds", type=float, nargs="*", default=[2, 60], help="other budgets")
     parser.add_argument("--jobs", type=int, default=1, help="circuits at once, a core each")
+    parser.add_argument("--pytket", action="store_true", help="also its Pauli resynthesis")
     args = parser.parse_args()
     circuits = sorted(args.folder.glob("*.qasm"))
     if not circuits:
         parser.error(f"{args.folder} holds no .qasm file")
     bench = Bench(args.regraft, args.out, args.jobs)
     with ThreadPoolExecutor(args.jobs) as pool:
-        rows = list(pool.map(lambda circuit: bench.all_tools(circuit, args.seconds), circuits))
+        rows = list(pool.map(lambda it: bench.all_tools(it, args.seconds, args.pytket), circuits))
     (args.out / "runs.json").write_text(json.dumps([asdict(run) for row in rows for run in row]))
     plot(rows, args.out / "count-against-time.svg")
     print(table(rows))
