@@ -13,8 +13,8 @@ const STEPS_A_TRY: usize = 8;
 /// What to allow for each step that is foreseen: it is also replayed and checked, and later moves
 /// take more than the first.
 const TRIES_A_STEP: u64 = 2;
-/// The most steps of proof that an xor is worth to a plan that removes half of them. One that removes
-/// a twentieth gets a tenth of this, since walks may yet do as much.
+/// The most steps of proof that an xor is worth to a plan that removes a quarter of them. One that
+/// removes a fortieth gets a tenth of this, since walks may yet do as much.
 const STEPS_A_GAIN: usize = 32_000;
 /// The most gates that instalments may consume before they pay. An extractor must hold them all until
 /// then, and more outgrow its pool.
@@ -80,7 +80,7 @@ impl Building {
             let until_paid = expected * loss / (promise + loss);
             // Steps that lose are placed only by a worker that will stay until they have paid.
             let is_rash = self.is_full() && TRIES_A_STEP * until_paid as u64 > placer.draft.stay;
-            if is_rash || expected > STEPS_A_GAIN * promise * self.xors.min(2 * promise) / self.xors
+            if is_rash || expected > STEPS_A_GAIN * promise * self.xors.min(4 * promise) / self.xors
             {
                 return None;
             }
