@@ -60,6 +60,9 @@ const LEAST_WEAR: i64 = 16;
 /// outlast windows, and is over at this many.
 const WORTHS: [f32; 2] = [0.78, 1.0];
 const STALE_WEAR: f32 = 24.0;
+/// A region that its width has cut short must do better still, or it would be one of many whose seams
+/// walks cannot undo.
+const CUT_WORTH: f32 = 0.7;
 /// How many times as many links as the plan a probe and a trial may need.
 const PROBE_SLACK: f32 = 1.22;
 const TRIAL_SLACK: f32 = 1.08;
@@ -183,6 +186,9 @@ impl Networks {
             .map(|node| placer.draft.wear[node.index()] as f32);
         let staleness = (windows.sum::<f32>() / gates as f32 / STALE_WEAR).min(1.0);
         self.worth = WORTHS[0] + (WORTHS[1] - WORTHS[0]) * staleness;
+        if start.wires == MAX_WIRES && gates < PROBE_GATES.min(self.waiting.len()) {
+            self.worth *= CUT_WORTH;
+        }
         if let Err(plan) = self.probe(start, PROBE_SLACK * self.worth, placer.meter) {
             return self.pass_over(&plan);
         }
