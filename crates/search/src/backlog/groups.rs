@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 
+use regraft_circuit::Cost;
 use regraft_diff::{MAX_REWRITE_GATES, MAX_REWRITE_STEPS};
 
 use super::{Finder, Link};
@@ -47,7 +48,7 @@ struct Group {
     links: Vec<usize>,
     gates: usize,
     steps: usize,
-    gain: i64,
+    gain: Cost,
     /// Whether a later link may join it. Not once another group builds on it: they could then build
     /// on each other.
     is_open: bool,
@@ -60,7 +61,7 @@ impl Group {
             links: vec![at],
             gates: (rewrite.before().gates.len()).max(rewrite.after().gates.len()),
             steps: rewrite.steps().len(),
-            gain: link.gain.two_qubit,
+            gain: link.gain,
             is_open: limits.folds_walks || link.finder == Finder::Pass,
         }
     }
@@ -126,12 +127,15 @@ impl<'a> Grouping<'a> {
 
     /// The groups that are worth a diff, most gain first, each after those that it builds on.
     fn wanted(&mut self, takes_idle: bool) -> Vec<usize> {
-        let is_wanted = |group: &Group| !group.links.is_empty() && (takes_idle || group.gain > 0);
+        // No extractor chooses a diff that gains nothing, and once it has forgotten that one it can
+        // take no descendant either.
+        let is_wanted =
+            |&Group { gain, .. }: &Group| gain.two_qubit > 0 || takes_idle && gain > Cost::ZERO;
         let mut stack: Vec<(usize, bool)> = (0..self.groups.len())
             .filter(|&at| is_wanted(&self.groups[at]))
             .map(|at| (at, false))
             .collect();
-        stack.sort_unstable_by_key(|&(at, _)| (self.groups[at].gain, Reverse(at)));
+        stack.sort_unstable_by_key(|&(at, _)| (self.groups[at].gain.two_qubit, Reverse(at)));
         let (mut is_seen, mut order) = (vec![false; self.groups.len()], Vec::new());
         while let Some((group, is_ready)) = stack.pop() {
             if is_ready {
@@ -163,7 +167,7 @@ pub(super) fn choose(links: &[Link], credits: usize, takes_idle: bool) -> Vec<Ve
     while let Some(limits) = levels.next() {
         let mut grouping = Grouping::new(links, &parents, limits);
         let mut wanted = grouping.wanted(takes_idle);
-        let is_paying = |&group: &usize| grouping.groups[group].gain > 0;
+        let is_paying = |&group: &usize| grouping.groups[group].gain.two_qubit > 0;
         let needed = wanted.iter().rposition(is_paying).map_or(0, |at| at + 1);
         if needed <= credits || levels.peek().is_none() {
             wanted.truncate(credits);
