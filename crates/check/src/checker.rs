@@ -1,6 +1,6 @@
 //! Checks a rewrite by replaying its steps.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use regraft_circuit::{Angle, Circuit, Kind, NO_WIRE, Op};
 use regraft_diff::{Rewrite, Step};
@@ -14,7 +14,8 @@ use crate::shape::{Shape, is_connected};
 /// A library, made ready for checking. Build one for each library and share it.
 pub struct Checker {
     library: Arc<Library>,
-    matchers: Vec<Matcher>,
+    /// Each is made when a step first names its rule. Most proofs use a few hundred.
+    matchers: Vec<OnceLock<Matcher>>,
 }
 
 /// The angle of one gate of a rule, in the form that is quickest to work out.
@@ -141,9 +142,9 @@ impl Matcher {
 }
 
 impl Checker {
-    /// Prepares every rule of `library`.
+    /// A checker of proofs by the rules of `library`.
     pub fn new(library: Arc<Library>) -> Self {
-        let matchers = library.rules().iter().map(Matcher::new).collect();
+        let matchers = library.rules().iter().map(|_| OnceLock::new()).collect();
         Self { library, matchers }
     }
 
@@ -192,13 +193,9 @@ impl Checker {
             let Some(matcher) = self.matchers.get(rule.0 as usize) else {
                 return Err(Invalid::UnlistedRule { step, rule: rule.0 });
             };
-            apply(
-                &mut replay,
-                &rules[rule.0 as usize],
-                matcher,
-                anchor,
-                &mut watch,
-            )
+            let rule = &rules[rule.0 as usize];
+            let matcher = matcher.get_or_init(|| Matcher::new(rule));
+            apply(&mut replay, rule, matcher, anchor, &mut watch)
             .map_err(|cause| Invalid::Step { step, cause })?;
         }
         replay.compare(after).map_err(Invalid::Result)
