@@ -51,3 +51,20 @@ five windows have most of the wins. There the new order of the rules loses for e
 which moves start from the same gate and so compete, but I did not find out whether that is the cause.
 
 Taking a batch's gates from all over the window, so that fewer collide, gained nothing: 1,021 against 1,019, and 1,437 against 1,543.
+
+Keeping each queue's later entries for a pass of their own, so that no loop reads what it has just written, was slower. Against the time
+of making moves, probes took 1.3 in place of 0.9, and scans 1.4 in place of 0.9.
+
+## Whole runs
+
+| cx left, one core | Recursive | Batches |
+|---|---:|---:|
+| The 26 small circuits, 10 s for all | 2,741 | 2,715 |
+| The same in `rz, sx, x, cz` | 3,508 | 3,422 |
+| 8,000 generated gates in `rz, sx, x, cz`, 10 s | 2,111 | 2,077 |
+| multiplier_n400, 10 s | 72,851 | 72,762 |
+| gf2^32_mult; QASMBench's ten; 10 s each | 2,628; 363 | 2,630; 365 |
+| Six sets of four generated circuits, 10 ms a gate | 2,968 | 2,961 |
+
+All but the last row are single runs. I had hoped for 0.7% in the last row and got 0.25%, because walks there were
+[held to 8,192 moves](pruned-proofs.md). The matcher is now half of a late search, and making moves a fifth.

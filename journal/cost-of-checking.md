@@ -72,3 +72,14 @@ The gain is within the noise. On one thread, the nine large circuits after 100 s
 3.6 s at `ffa7dfc`: at best 4.3 against 4.4 million steps a second, where the aim is 5. Steps are only a third of that time. The rest is placing,
 parsing, fresh pages and proving the library, so the rate depends on how long the proofs are. On nine cores, a proof of 270,000 diffs on
 2 million gates took 1.16 to 1.37 s before and 1.06 to 1.19 s after. The peak memory rose by up to a sixth.
+
+### Again, with shorter proofs
+
+Now that [proofs are pruned](pruned-proofs.md), the rate says even less about replay. The nine large circuits after 100 s on two threads have 4.3
+million steps, and `verify` takes 1.1 to 1.5 s for them, as the machine's load varies: 2.9 to 3.8 million a second. Replay is a sixth of that time, at
+about 19 million steps a second. Loading and proving the library, nine times, is about a quarter. Reading the circuits, placing diffs and
+fresh pages are about a tenth each. A proof of 5.4 million steps on 2 million gates verifies at 3.7 to 4.4 million a second, with the
+release as with this build.
+
+A rule's matcher is now made when a step first names it, which took a tiny proof from 48 to 44 ms and changed nothing that I could measure on the
+large one. So the aim of 5 million is still missed. Free replay would barely meet it, and I left the trusted core as it is.

@@ -196,7 +196,7 @@ impl Checker {
             let rule = &rules[rule.0 as usize];
             let matcher = matcher.get_or_init(|| Matcher::new(rule));
             apply(&mut replay, rule, matcher, anchor, &mut watch)
-            .map_err(|cause| Invalid::Step { step, cause })?;
+                .map_err(|cause| Invalid::Step { step, cause })?;
         }
         replay.compare(after).map_err(Invalid::Result)
     }

@@ -23,12 +23,26 @@ const MAX_LEADS: usize = 64;
 const TIE_BREAK_AGE: f32 = 500.0;
 /// The longest proof that is worth the removal of one gate without a cost.
 const STEPS_A_FREE_GATE: i64 = 50;
-/// In a tile of this many gates, which may be one of a thousand, a walk makes only so many moves.
-/// Longer ones have most of the steps and little of the gain.
+/// In a tile of this many gates, walks are held to so many moves at first. Longer ones take too
+/// long to prove.
 const BRIEF_TILE_GATES: i64 = 500;
 const BRIEF_MOVES: usize = 1 << 13;
 /// There, the moves beyond which a win of gates without a cost is not worth the time to prove it.
 const BRIEF_IDLE_MOVES: usize = 800;
+/// Later a walk may make this many moves for each try that a gate has had.
+const MOVES_AN_AGE: f32 = 4.0;
+/// But a smaller tile than this may be one of hundreds, whose steps all pass through one core of
+/// each replica. Its walks stay brief.
+const UNCROWDED_TILE_GATES: i64 = 8_000;
+
+/// The most moves of a walk in a tile of so many `gates`, each of which has had `age` tries.
+fn most_moves(gates: i64, age: f32) -> usize {
+    match gates {
+        ..BRIEF_TILE_GATES => usize::MAX,
+        BRIEF_TILE_GATES..UNCROWDED_TILE_GATES => BRIEF_MOVES,
+        UNCROWDED_TILE_GATES.. => BRIEF_MOVES.max((MOVES_AN_AGE * age) as usize),
+    }
+}
 
 /// A win, and the gates of the tile that it consumes.
 pub(super) struct Found {
@@ -115,8 +129,9 @@ impl Run<'_, '_> {
         let (usual, before) = (annealer.tuning, annealer.tries());
         annealer.tuning.hot *= plan.heat();
         annealer.tuning.cold *= plan.heat();
-        if self.tile.draft.cost.gates >= BRIEF_TILE_GATES {
-            annealer.tuning.moves = BRIEF_MOVES;
+        let gates = self.tile.draft.cost.gates;
+        annealer.tuning.moves = usual.moves.min(most_moves(gates, self.tile.effort.age()));
+        if gates >= BRIEF_TILE_GATES {
             annealer.tuning.idle_moves = BRIEF_IDLE_MOVES;
         }
         if !breaks_ties {
@@ -222,5 +237,19 @@ impl Run<'_, '_> {
                 &mut self.meter,
             );
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn walks_grow_with_age_unless_their_tile_may_be_one_of_a_crowds() {
+        let (young, old) = (100.0, 50_000.0);
+        assert_eq!(most_moves(50_000, young), BRIEF_MOVES);
+        assert!(most_moves(50_000, old) > 16 * BRIEF_MOVES);
+        assert_eq!(most_moves(3_000, old), BRIEF_MOVES);
+        assert!(most_moves(300, young) > 16 * BRIEF_MOVES);
     }
 }
