@@ -37,5 +37,11 @@ On look-ups the gain is 6%, and time does not close it: 3 s with the stage beat 
 leave 1%. On hwb it is within the noise at 12 s.
 
 It is the dearest stage where it applies: 1.1 to 1.5 s of the look-ups' first pass, whose other stages take 0.2 s together. That is
-about 100 µs for each cx. So on a tile of over 300,000 gates it waits for the second pass. Not waiting made no clear difference to
-hwb12 (104,352 against 104,585 at 12 s) or bwt_n21 (81,279 against 81,050).
+about 100 µs for each cx. So on a tile of over 300,000 gates it is left to the second pass, and sharing with it, which would spoil
+the columns.
+
+| On such a tile | |
+|---|---|
+| Always wait | Also holds up tiles that have no table. Not waiting made no clear difference to hwb12 (104,352 against 104,585 at 12 s) or bwt_n21. multiplier_n400 ended at 70,264 and 71,947 against 72,844 and 73,117, which may be luck. |
+| Reroute until an allowance of tries is spent | 0.29 s for 1,960 cx on four tiles of a mixed circuit, five times the price of the other stages |
+| **Stop at the first column of 32 cx** | 0.01 s on such a tile, and nothing waits where there is no table |

@@ -37,11 +37,11 @@ left after 3 s and after 12 s:
 | generated, mixed | 42,384 | 23,493; 22,547 | 22,379; 21,810 | 22,729; 21,953 | 23,284; 21,908 |
 
 At 3 s the three largest are still in their first pass, and the figure says only how far it got. The 69,610 looked like a
-case against hinges, but it is the luck of an opening: two more runs without them ended at 72,808 and 72,839, and with them at
-72,844 and 73,117.
+case against hinges, but it is the luck of an opening: two more runs without them ended at 72,808 and 72,839, and later runs
+with them anywhere from 69,874 to 73,139. square_root_n45 is such a lottery too, from 24,931 to 28,226 with the release alone.
 
-So pairs and hinges mostly buy time. Walks and reuse get to within 1 to 3% without either, except on adder_2048 without pairs
-and on square_root_n45. Respelling buys more:
+So pairs and hinges mostly buy time. With one of them off, walks and reuse get to within about 3%, luck apart. Respelling buys
+as much or more:
 
 | RevLib, seven cx for each Toffoli | cx in | Release | All | No respelling |
 |---|---:|---:|---:|---:|
@@ -52,7 +52,8 @@ and on square_root_n45. Respelling buys more:
 
 Over 59 circuits, from the large public ones to QASMBench, Feynman, RevLib and Qiskit's library, the mean cut went from the
 release's 38.6% to 40.6% at 3 s, and from 42.2% to 43.0% at 12 s. At 12 s two were over 1% worse than with the release: a barrel
-shifter (6,313 against 6,202) and a Grover search (6,357 against 6,231). On the 26 small arithmetic circuits it went from 40.8% to
+shifter (6,313 against 6,202) and a Grover search (6,357 against 6,231). Over three more seeds the shifter stayed 1% behind,
+and the search varied by 6% from seed to seed. On the 26 small arithmetic circuits it went from 40.8% to
 40.9% at 1 s, and from 41.7% to 42.0% at 5 s.
 
 Pairs take 0.1 to 0.2 s of the first pass of half a million gates, and hinges 0.05 to 0.15 s.
@@ -74,7 +75,11 @@ the innermost two Toffolis looked alike. All the others were paired within their
 | urf2_152 and its inverse | 60,360 | 37,729 | 0 |
 | urf6_160 and its inverse | 128,880 | 73,447 | 0 |
 | The first 2,500 gates of avg8_325 | 5,912 | 3,738 | 1,638 |
+| bwt_n21 | 174,800 | 123,812 | 109,010 |
 | generated arithmetic | 42,154 | 26,286 | 26,406 |
+
+Most of bwt_n21's twins have a `cx` on their target between them, which is turned round and passes the square. Walks find those too, so
+at 12 s it ends between 80,000 and 82,000 either way.
 
 Unzipping fails as a whole if one step is missed, so a seeded test of deep networks found what the files did not. A cx that a
 cancellation had uncovered was never looked at again. Taking the next few gates again made it far worse, since that also took
@@ -82,9 +87,31 @@ gates before their turn; only those that have been taken once are taken again.
 
 ## What is left
 
-- Twins do not cancel across a `cx` or another Toffoli on their target. On bwt_n21 a script that does took the first pass from 123,812
-  to 104,416, but the result at 12 s only from 80,729 to 80,451.
+- Twins do not cancel across another Toffoli on their target, nor across a seam between tiles.
 - If a Toffoli's single rotations come after its pair, a cx between its controls just after it can be mistaken for the pair.
 - A ladder on dirty wires ends at ten cx for each control, where Qiskit builds one with eight. The difference is a phase that cancels
   only because the whole ladder restores its wires. Every proof of that which I found doubles in length with each rung.
 - Ladders that Qiskit has built come back nearly as they were: 0 to 1% for single ones, and 5 to 18% for circuits made of them.
+- A gate with three controls, in the spelling with fourteen cx, is not paired. Where one is undone, I estimate that about twelve cx are left
+  for each, and that seven would do. Its sign can be changed only by an identity on four wires that the library has in no usable form.
+
+## What the first pass costs
+
+The first four tiles of `regraft generate --gates 2M`, 1.75 million gates, on one core of a loaded machine. The times include the harvests
+and the store's work that fell within a stage.
+
+| Stage | Seconds | cx removed |
+|---|---:|---:|
+| Carrying and twins, both sweeps | 0.53 | 24,606 |
+| Stacks | 0.36 | 32,399 |
+| Pairs | 0.66 | through the others |
+| Parities | 1.65 | 58,386 |
+| Braids and webs | 0.11 | 1,469 |
+| Fans | 1.42 | 51,539 |
+| Hinges | 0.53 | 25,094 |
+| Tangles | 0.31 | 68 |
+| Reroutes, [since dropped](reroutes.md) from such tiles | 0.29 | 1,960 |
+
+So the aim of a whole first pass, checked, in 10 s is still missed: a run of 10 s ends between 695,000 and 780,000 of 897,015 cx. Search has
+about half of the core, and the profile of the pass is flat. After 20 s four runs ended between 561,000 and 588,000, and four of the release between
+552,000 and 618,000. Remembering which columns of a Fourier transform are sorted saved nothing that I could measure.
