@@ -37,7 +37,7 @@ A move spoils some of what the other tries of its batch have found. The `walk` e
 
 | Windows | Matcher | cx removed | Seconds |
 |---|---|---:|---:|
-| 47 of 360 gates, searched for long; 200 tries a gate | Recursive | 978 | 93 |
+| 47 of 360 gates, already searched; 200 tries a gate | Recursive | 978 | 93 |
 | | Batches of one | 972 | 71 |
 | | One try for 16 gates; for 12; for 8; for 4 | 998; 1,019; 962; 940 | 56 to 60 |
 | 120 gates, from six circuits searched for 1.5 s; 30 tries a gate | Recursive | 21,283 | 74 |
@@ -66,5 +66,5 @@ of making moves, probes took 1.3 in place of 0.9, and scans 1.4 in place of 0.9.
 | gf2^32_mult; QASMBench's ten; 10 s each | 2,628; 363 | 2,630; 365 |
 | Six sets of four generated circuits, 10 ms a gate | 2,968 | 2,961 |
 
-All but the last row are single runs. I had hoped for 0.7% in the last row and got 0.25%, because walks there were
+All but the last row are single runs. I had hoped for 0.5 to 1% in the last row and got 0.25%, because walks there were
 [held to 8,192 moves](pruned-proofs.md). The matcher is now half of a late search, and making moves a fifth.

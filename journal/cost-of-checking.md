@@ -82,4 +82,4 @@ fresh pages are about a tenth each. A proof of 5.4 million steps on 2 million ga
 release as with this build.
 
 A rule's matcher is now made when a step first names it, which took a tiny proof from 48 to 44 ms and changed nothing that I could measure on the
-large one. So the aim of 5 million is still missed. Free replay would barely meet it, and I left the trusted core as it is.
+large one. So the aim of 5 million is still missed. On these proofs even free replay would not meet it, and I left the trusted core as it is.

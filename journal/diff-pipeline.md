@@ -78,3 +78,22 @@ empty list still means that every edge rises.
   gates leased and not the diffs, and a quicker pipeline leases more. Longer leases would cut it; so would keeping a worker on its tile.
 - One core takes about 22 s to remove 26%, not the 10 s hoped for the first pass: 13.3 s search, 2.7 client, 2.7 steward and 2.2 replica.
   The largest single item is the look-up of known rewrites, 2.6 s.
+
+## One core for ten seconds, again
+
+The aim is still missed: 21 to 25% in seven runs of 10 s, and 37.7% in one of 20 s. The run ends after 9 s, the first tile comes after 1 s, and
+search gets 5.3 s. One profile with call graphs, in shares of the whole command:
+
+| Work | Share |
+|---|---:|
+| The stages of the first pass, with their own folding and placing | 32% |
+| Walks, and looking up and placing known rewrites | 13% |
+| Folding a harvest and placing it on the public graph | 12% |
+| The replica; the client's own ledger and graph, and its replay | 12%; 8% |
+| The steward, of which the test for repetition is 2% | 12% |
+| Reading; writing the circuit | 1.5%; 3% |
+
+Across all rows, the kernel's clearing of fresh pages took 11 to 19%. That is mostly the virtual machine's doing: a test program paid 0.04 s for a
+GiB of huge pages that it had just given back, and 0.5 to 1 s for others. By function, the `diff` crate has 13% and the checker 10%, and none of
+theirs has over 3%. Halving both would give search a fifth more time where it needs twice as much, so I changed neither. Folding a chain from the gate numbers that
+each rewrite ends with, and not by replaying its steps, would save under 3%.
