@@ -48,11 +48,15 @@ struct Fan {
 }
 
 impl Reader<'_> {
-    /// The pieces along a hub from `start`.
+    /// The first pieces along a hub from `start`.
     fn row(self, start: Port) -> impl Iterator<Item = Piece> {
+        self.pieces(start).take(MAX_PIECES)
+    }
+
+    fn pieces(self, start: Port) -> impl Iterator<Item = Piece> {
         let hub = self.wire(start);
         let next = move |&piece: &Piece| self.piece(self.after(piece, hub)?, 0);
-        std::iter::successors(self.piece(start, 0), next).take(MAX_PIECES)
+        std::iter::successors(self.piece(start, 0), next)
     }
 
     /// The link that `closing`, on `hub`, begins.
@@ -169,8 +173,9 @@ impl Fans {
             (vec![tile.beside(Port::new(node, 0), true)?], true)
         };
         let least = if is_led { MIN_LED_LINKS } else { MIN_LINKS };
+        let mut is_gathered = false;
         loop {
-            if is_led {
+            if is_led && !is_gathered {
                 starts = vec![column::sort_all(rules, placer, starts[0])?];
             }
             let reader = Reader {
@@ -194,7 +199,12 @@ impl Fans {
                 fan
             });
             let fan = fans.max_by_key(|fan| fan.links.len())?;
-            let next = place(rules, placer, &fan)?;
+            if !is_gathered && column::are_long(reader, &fan) {
+                let start = reader.port(fan.rows[0][0].first(), fan.hubs[0]);
+                (starts, is_gathered) = (vec![column::gather_all(rules, placer, start)?], true);
+                continue;
+            }
+            let next = place(rules, placer, &fan, std::mem::take(&mut is_gathered))?;
             if placer.meter.is_spent() {
                 self.paused = Some((next, is_led));
                 return Some(next.node());
@@ -205,9 +215,14 @@ impl Fans {
 }
 
 /// Joins the fan, and returns what follows it on the second hub.
-fn place(rules: &PassRules, placer: &mut Placer<'_, '_>, fan: &Fan) -> Option<Port> {
+fn place(
+    rules: &PassRules,
+    placer: &mut Placer<'_, '_>,
+    fan: &Fan,
+    is_gathered: bool,
+) -> Option<Port> {
     let reader = rules.reader(&placer.draft.tile)?;
-    let (derivation, last) = proof::prove(rules, reader, fan)?;
+    let (derivation, last) = proof::prove(rules, reader, fan, is_gathered)?;
     let mut outcome = derivation.fold(&placer.draft.library, placer.cache, placer.meter)?;
     outcome.place_all(placer.draft, placer.meter)?;
     let last = outcome.standing(last)?;

@@ -1,4 +1,4 @@
-//! Sorting the columns of a ladder.
+//! Sorting the columns of a ladder, and gathering their rotations.
 //!
 //! A *column* is the gadgets on one wire before its change of frame. They commute, so a file may list
 //! them in any order, but fans need them in the order in which their hubs changed frame.
@@ -6,18 +6,74 @@
 use regraft_diff::graph::Port;
 use rustc_hash::FxHashMap;
 
-use super::MAX_PIECES;
+use super::{Fan, MAX_PIECES};
 use crate::derivation::Derivation;
 use crate::first_pass::PassRules;
 use crate::first_pass::lanes::Lanes;
 use crate::first_pass::pieces::{Piece, Reader};
 use crate::reuse::Placer;
 
+/// Columns of more pieces in all are gathered one by one. With the fan they might not fit in a rewrite.
+const MAX_GATHERED_WITH_FAN: usize = 2_048;
+/// A column's rotations are gathered from this many pieces, so that a row's worth of gadgets is left.
+const MAX_GATHERED: usize = 3 * MAX_PIECES;
+
 /// Sorts each column that the row from `start` has a gadget in. Returns where that row now starts.
 pub(super) fn sort_all(
     rules: &PassRules,
     placer: &mut Placer<'_, '_>,
     start: Port,
+) -> Option<Port> {
+    change_all(rules, placer, start, sort)
+}
+
+/// Gathers the rotations of each of those columns, and returns the same.
+pub(super) fn gather_all(
+    rules: &PassRules,
+    placer: &mut Placer<'_, '_>,
+    start: Port,
+) -> Option<Port> {
+    change_all(rules, placer, start, |rules, reader, port, _| {
+        let mut lanes = Lanes::new(rules.lanes?, Derivation::new(reader.tile));
+        gather(rules, reader, &mut lanes, port)?;
+        Some(lanes.steps)
+    })
+}
+
+/// Whether the fan is the first on columns so long that they must be gathered beforehand.
+pub(super) fn are_long(reader: Reader<'_>, fan: &Fan) -> bool {
+    let fresh = fan.links.iter().filter(|link| is_gadget(&link.closing));
+    let mut pieces =
+        fresh.flat_map(|link| reader.row(reader.port(link.closing.first(), link.wire)));
+    pieces.nth(MAX_GATHERED_WITH_FAN).is_some()
+}
+
+/// Gathers the rotations on a wire before the gadget that starts at `port`.
+///
+/// The wire may not hold its own value again until the end of the ladder, where a tuck needs it to
+/// have a quarter turn and no other.
+pub(super) fn gather(
+    rules: &PassRules,
+    reader: Reader<'_>,
+    lanes: &mut Lanes<'_>,
+    port: Port,
+) -> Option<()> {
+    let wire = reader.wire(port);
+    let row: Vec<Piece> = reader.pieces(port).take(MAX_GATHERED).collect();
+    let end = reader.after(*row.last()?, wire);
+    let mut lane = match rules.tuck.filter(|tuck| tuck.is_frame(reader, end)) {
+        Some(tuck) => tuck.leave_quarter(reader, lanes, wire, &row)?,
+        None => lanes.lane(wire, &row),
+    };
+    lanes.sweep(&mut lane, false)
+}
+
+/// Places what `derive` makes of each column that the row from `start` has a gadget in.
+fn change_all(
+    rules: &PassRules,
+    placer: &mut Placer<'_, '_>,
+    start: Port,
+    derive: impl for<'a> Fn(&PassRules, Reader<'a>, Port, &mut u64) -> Option<Derivation<'a>>,
 ) -> Option<Port> {
     let anchor = placer.draft.tile.beside(start, false)?;
     let mut done = 0;
@@ -45,7 +101,7 @@ pub(super) fn sort_all(
 }
 
 /// The steps that sort the column of the gadget that starts at `port`. `None` if it is in order.
-fn derive<'a>(
+fn sort<'a>(
     rules: &PassRules,
     reader: Reader<'a>,
     port: Port,

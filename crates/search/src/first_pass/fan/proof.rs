@@ -2,7 +2,7 @@
 
 use rustc_hash::FxHashMap;
 
-use super::{Fan, Link};
+use super::{Fan, Link, column};
 use crate::derivation::{Derivation, Handle};
 use crate::first_pass::PassRules;
 use crate::first_pass::lanes::{Lanes, Name};
@@ -13,9 +13,11 @@ pub(super) fn prove<'a>(
     rules: &PassRules,
     reader: Reader<'a>,
     fan: &Fan,
+    is_gathered: bool,
 ) -> Option<(Derivation<'a>, Handle)> {
     let mut lanes = Lanes::new(rules.lanes?, Derivation::new(reader.tile));
-    for link in &fan.links {
+    let needs_clearing = |link: &&Link| !(is_gathered && link.turns.is_empty());
+    for link in fan.links.iter().filter(needs_clearing) {
         clear(rules, reader, &mut lanes, link)?;
     }
     let xors = |link: &Link| [link.closing.last(), link.opening.first()].map(|xor| lanes.name(xor));
@@ -40,22 +42,13 @@ pub(super) fn prove<'a>(
     Some((lanes.steps, undo))
 }
 
-/// Moves the rotations between a link's xors out through one of its gadgets.
-///
-/// A wire that is linked for the first time has all the rotations of its row gathered before the
-/// link. It may not hold its own value again until the end of the ladder, where a tuck needs it to
-/// have a quarter turn and no other.
+/// Moves the rotations between a link's xors out through one of its gadgets. A wire that is linked
+/// for the first time has all the rotations of its column gathered before the link.
 fn clear(rules: &PassRules, reader: Reader<'_>, lanes: &mut Lanes<'_>, link: &Link) -> Option<()> {
-    let Piece::Gadget([open, ..]) = link.closing else {
-        let turns = link.turns.iter().map(|&turn| Piece::Turn(turn));
-        let mut lane = lanes.lane(link.wire, &Vec::from_iter(turns.chain([link.opening])));
-        return lanes.sweep(&mut lane, true);
-    };
-    let row: Vec<Piece> = reader.row(reader.port(open, link.wire)).collect();
-    let end = reader.after(*row.last()?, link.wire);
-    let mut lane = match rules.tuck.filter(|tuck| tuck.is_frame(reader, end)) {
-        Some(tuck) => tuck.leave_quarter(reader, lanes, link.wire, &row)?,
-        None => lanes.lane(link.wire, &row),
-    };
-    lanes.sweep(&mut lane, false)
+    if let Piece::Gadget([open, ..]) = link.closing {
+        return column::gather(rules, reader, lanes, reader.port(open, link.wire));
+    }
+    let turns = link.turns.iter().map(|&turn| Piece::Turn(turn));
+    let mut lane = lanes.lane(link.wire, &Vec::from_iter(turns.chain([link.opening])));
+    lanes.sweep(&mut lane, true)
 }
