@@ -79,10 +79,12 @@ impl Worker {
             setting,
             mut grant,
             race_tries,
+            stay,
         } = leased;
         let Some(tile) = grant.tile.take() else {
             let mut stint = last?;
             stint.renew(&grant);
+            stint.allow_stay(stay);
             if stint.is_exhausted() && !stint.whole {
                 std::thread::sleep(Duration::from_millis(stint.lease_ms));
             }
@@ -101,6 +103,7 @@ impl Worker {
         let race_tries = race_tries.filter(|_| repeats(&tile.gates.circuit));
         let heartbeat = Heartbeat::start(&self.crew, &venue, grant.lease, tile.gates.ids.len());
         let mut stint = Stint::open(searcher, venue, &setting, tile, &grant, heartbeat);
+        stint.allow_stay(stay);
         if let Some(tries) = race_tries {
             stint.begin_opening(tries);
         }
@@ -126,7 +129,7 @@ impl Worker {
                 } else {
                     began.elapsed() < lease * MAX_FIRST_PASS_LEASES
                 };
-                if !stays {
+                if !stays && !stint.is_engaged() {
                     return;
                 }
                 end = Instant::now() + OVERTIME.min(lease / 2);

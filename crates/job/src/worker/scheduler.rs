@@ -46,6 +46,8 @@ pub(super) struct Leased {
     pub grant: Box<Grant>,
     /// What a race between openings may take, if this is the first lease and on the whole circuit.
     pub race_tries: Option<u64>,
+    /// The tile's share of the time that the circuit's workers have left, up to all of one's.
+    pub stay: Duration,
 }
 
 fn size(venue: &Arc<Venue>) -> f64 {
@@ -244,8 +246,15 @@ impl Crew {
         let is_first = grant.lease.number == 0 && grant.quote.cost == venue.entry.cost;
         // In a large batch a circuit has a worker for only a part of the time.
         let tries = workers.min(1.0) * left_ms as f64 * TRIES_PER_MS as f64;
+        let gates = match &grant.tile {
+            Some(tile) => tile.gates.ids.len() as i64,
+            None => held.map_or(0, |held| held.cost.gates),
+        };
+        let part = gates as f64 / grant.quote.cost.gates.max(1) as f64;
+        let stay_ms = ((workers * part).min(1.0) * left_ms as f64) as u64;
         Some(Leased {
             race_tries: (is_first && grant.whole).then(|| race_tries(tries as u64)),
+            stay: Duration::from_millis(stay_ms),
             venue: venue.clone(),
             setting,
             grant,

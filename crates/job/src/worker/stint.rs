@@ -14,6 +14,7 @@ use super::ration::{REST, Ration};
 use super::venue::{Setting, Venue};
 use crate::announcement::unix_ms;
 use crate::protocol::{Grant, LeaseName, Progress, Work};
+use crate::steward::TRIES_PER_MS;
 
 /// A search pauses after this many wins, so that a flood of them can be published as it comes.
 const MAX_RUN_WINS: u32 = 16_384;
@@ -42,6 +43,7 @@ pub(super) struct Stint {
     /// The processor time since the last harvest, if there has been any search.
     unreported_s: Option<f64>,
     ration: Ration,
+    stay_end: Instant,
 }
 
 /// Does `work`, and returns the processor time that it took as well.
@@ -77,6 +79,7 @@ impl Stint {
             credits: grant.credits,
             opening: None,
             unreported_s: None,
+            stay_end: Instant::now(),
         }
     }
 
@@ -100,6 +103,15 @@ impl Stint {
 
     pub fn has_had_first_pass(&self) -> bool {
         self.search.has_had_first_pass()
+    }
+
+    /// Lets work that needs the tile as it is go on for so long, whatever the lease.
+    pub fn allow_stay(&mut self, time: Duration) {
+        self.stay_end = Instant::now() + time;
+    }
+
+    pub fn is_engaged(&self) -> bool {
+        self.search.is_engaged()
     }
 
     /// Makes this the opening of a circuit that repeats, with up to `race_tries` for a race.
@@ -137,6 +149,8 @@ impl Stint {
             time = allowed;
         }
         let (now, left) = (Instant::now(), self.venue.time_left());
+        let stay_ms = self.stay_end.saturating_duration_since(now).as_millis();
+        self.search.allow_stay(stay_ms as u64 * TRIES_PER_MS);
         let grace = MAX_GRACE.min(GRACE_LEASES * Duration::from_millis(self.lease_ms));
         let budget = Budget {
             until: Some(Deadline {
