@@ -18,13 +18,31 @@ const MAX_GATHERED_WITH_FAN: usize = 2_048;
 /// A column's rotations are gathered from this many pieces, so that a row's worth of gadgets is left.
 const MAX_GATHERED: usize = 3 * MAX_PIECES;
 
+/// By port, when its wire took the value that it has there. It holds until the tile changes.
+#[derive(Default)]
+struct Changes(FxHashMap<Port, u64>);
+
+impl Changes {
+    fn last_before(&mut self, reader: Reader<'_>, port: Port) -> u64 {
+        let mut way = reader.tile.along(port, false).take(MAX_GATHERED);
+        let time = way.find_map(|at| match reader.is_turn(&at) || reader.is_xor(&at) {
+            true => self.0.get(&at).copied(),
+            false => Some(reader.tile.graph.label(at.node())),
+        });
+        *self.0.entry(port).or_insert(time.unwrap_or(0))
+    }
+}
+
 /// Sorts each column that the row from `start` has a gadget in. Returns where that row now starts.
 pub(super) fn sort_all(
     rules: &PassRules,
     placer: &mut Placer<'_, '_>,
     start: Port,
 ) -> Option<Port> {
-    change_all(rules, placer, start, sort)
+    let mut changes = Changes::default();
+    change_all(rules, placer, start, |rules, reader, port, tries| {
+        sort(rules, reader, port, &mut changes, tries).inspect(|_| changes.0.clear())
+    })
 }
 
 /// Gathers the rotations of each of those columns, and returns the same.
@@ -73,7 +91,7 @@ fn change_all(
     rules: &PassRules,
     placer: &mut Placer<'_, '_>,
     start: Port,
-    derive: impl for<'a> Fn(&PassRules, Reader<'a>, Port, &mut u64) -> Option<Derivation<'a>>,
+    mut derive: impl for<'a> FnMut(&PassRules, Reader<'a>, Port, &mut u64) -> Option<Derivation<'a>>,
 ) -> Option<Port> {
     let anchor = placer.draft.tile.beside(start, false)?;
     let mut done = 0;
@@ -105,6 +123,7 @@ fn sort<'a>(
     rules: &PassRules,
     reader: Reader<'a>,
     port: Port,
+    changes: &mut Changes,
     tries: &mut u64,
 ) -> Option<Derivation<'a>> {
     let (tile, tuck, wire) = (reader.tile, rules.tuck?, reader.wire(port));
@@ -119,17 +138,13 @@ fn sort<'a>(
         [end, after.find(|at| !reader.is_turn(at))].map(|at| tuck.is_frame(reader, at));
     (is_framed && !is_framed_again).then_some(())?;
 
-    // When each gadget's hub took the value that it has there.
     let since = |piece: &Piece| {
         let hub = reader.across(piece.first(), wire);
-        let way = tile.along(reader.port(piece.first(), hub), false);
-        let mut way = way.take(3 * MAX_PIECES);
-        let change = way.find(|at| !reader.is_turn(at) && !reader.is_xor(at));
-        change.map_or(0, |at| tile.graph.label(at.node()))
+        changes.last_before(reader, reader.port(piece.first(), hub))
     };
     let gadgets = || column.iter().filter(|piece| is_gadget(piece));
     let times: Vec<u64> = gadgets().map(since).collect();
-    *tries += (times.len() * times.len() / 16) as u64;
+    *tries += times.len() as u64 / 4;
     (!times.is_sorted()).then_some(())?;
 
     let mut lanes = Lanes::new(rules.lanes?, Derivation::new(tile));
