@@ -81,7 +81,7 @@ empty list still means that every edge rises.
 
 ## One core for ten seconds, again
 
-The aim is still missed: 21 to 25% in seven runs of 10 s, and 37.7% in one of 20 s. The run ends after 9 s, the first tile comes after 1 s, and
+The aim is still missed: 21 to 25% in six runs of 10 s, and 37.7% in one of 20 s. The run ends after 9 s, the first tile comes after 1 s, and
 search gets 5.3 s. One profile with call graphs, in shares of the whole command:
 
 | Work | Share |
