@@ -54,7 +54,8 @@ dearest to prove.
 
 **Choice.** The cap grows with age in a tile of 8,000 gates or more. Two million gates make tiles that large for about 100 workers at
 most, and at up to 6,000 steps a second each, those are no load. Smaller tiles, down to 500 gates, may belong to a crowd, and keep the
-cap. I did not run a crowd with this.
+cap unless they are a whole circuit. Through `regraft optimize`, that exception took twelve circuits of 4,000 gates, at 40 s each,
+from 9,116 cx to 9,055, for four times the steps. I did not run a crowd with this.
 
 ## What did not pay
 

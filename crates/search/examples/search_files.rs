@@ -93,6 +93,7 @@ fn search(file: &Path, library: &Arc<Library>, args: &Args) -> Result<String> {
     let mut searcher = Searcher::new(Arc::new(Memory::new(library.clone())), args.seed);
     let began = thread_seconds();
     let mut search = searcher.open(tile, None, Effort::default());
+    search.set_whole(true);
     let name = file.file_stem().unwrap_or_default().to_string_lossy();
     let mut line = format!("{name:23} {:8}", cost.two_qubit);
     let mut totals = Totals::default();

@@ -82,6 +82,7 @@ pub struct TileSearch {
     /// The tidying under way, if any.
     tidying: Option<Tidying>,
     has_had_first_pass: bool,
+    is_whole: bool,
     race: Option<Race>,
     /// Whether a race has taken time since [`TileSearch::take_has_raced`].
     has_raced: bool,
@@ -150,6 +151,7 @@ impl TileSearch {
             draft,
             effort,
             has_had_first_pass: false,
+            is_whole: false,
             race: None,
             has_raced: false,
             until_tidying: 0,
@@ -158,6 +160,11 @@ impl TileSearch {
             leads: Vec::new(),
             tally: Harvest::default(),
         }
+    }
+
+    /// Says whether the tile is all of its circuit, and so may have long walks however small it is.
+    pub fn set_whole(&mut self, is_whole: bool) {
+        self.is_whole = is_whole;
     }
 
     /// Says that the tile is a whole circuit that repeats, and that nobody has searched. Up to about

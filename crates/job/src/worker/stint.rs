@@ -161,6 +161,7 @@ impl Stint {
             credits: MAX_RUN_WINS,
             stop,
         };
+        self.search.set_whole(self.whole);
         let (tries, search_s) = timed(|| self.search.improve(searcher, budget));
         *self.unreported_s.get_or_insert(0.0) += search_s;
         self.ration.spend(search_s);

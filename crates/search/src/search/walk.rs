@@ -31,16 +31,16 @@ const BRIEF_MOVES: usize = 1 << 13;
 const BRIEF_IDLE_MOVES: usize = 800;
 /// Later a walk may make this many moves for each try that a gate has had.
 const MOVES_AN_AGE: f32 = 4.0;
-/// But a smaller tile than this may be one of hundreds, whose steps all pass through one core of
-/// each replica. Its walks stay brief.
+/// But a smaller tile than this may be one of hundreds, unless it is whole, and their steps all
+/// pass through one core of each replica. Its walks stay brief.
 const UNCROWDED_TILE_GATES: i64 = 8_000;
 
 /// The most moves of a walk in a tile of so many `gates`, each of which has had `age` tries.
-fn most_moves(gates: i64, age: f32) -> usize {
+fn most_moves(gates: i64, age: f32, is_whole: bool) -> usize {
     match gates {
         ..BRIEF_TILE_GATES => usize::MAX,
-        BRIEF_TILE_GATES..UNCROWDED_TILE_GATES => BRIEF_MOVES,
-        UNCROWDED_TILE_GATES.. => BRIEF_MOVES.max((MOVES_AN_AGE * age) as usize),
+        BRIEF_TILE_GATES..UNCROWDED_TILE_GATES if !is_whole => BRIEF_MOVES,
+        _ => BRIEF_MOVES.max((MOVES_AN_AGE * age) as usize),
     }
 }
 
@@ -130,7 +130,8 @@ impl Run<'_, '_> {
         annealer.tuning.hot *= plan.heat();
         annealer.tuning.cold *= plan.heat();
         let gates = self.tile.draft.cost.gates;
-        annealer.tuning.moves = usual.moves.min(most_moves(gates, self.tile.effort.age()));
+        let most = most_moves(gates, self.tile.effort.age(), self.tile.is_whole);
+        annealer.tuning.moves = usual.moves.min(most);
         if gates >= BRIEF_TILE_GATES {
             annealer.tuning.idle_moves = BRIEF_IDLE_MOVES;
         }
@@ -247,9 +248,10 @@ mod tests {
     #[test]
     fn walks_grow_with_age_unless_their_tile_may_be_one_of_a_crowds() {
         let (young, old) = (100.0, 50_000.0);
-        assert_eq!(most_moves(50_000, young), BRIEF_MOVES);
-        assert!(most_moves(50_000, old) > 16 * BRIEF_MOVES);
-        assert_eq!(most_moves(3_000, old), BRIEF_MOVES);
-        assert!(most_moves(300, young) > 16 * BRIEF_MOVES);
+        assert_eq!(most_moves(50_000, young, false), BRIEF_MOVES);
+        assert!(most_moves(50_000, old, false) > 16 * BRIEF_MOVES);
+        assert_eq!(most_moves(3_000, old, false), BRIEF_MOVES);
+        assert!(most_moves(3_000, old, true) > 16 * BRIEF_MOVES);
+        assert!(most_moves(300, young, false) > 16 * BRIEF_MOVES);
     }
 }
