@@ -27,6 +27,8 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Matching modulo commutation](matching-modulo-commutation.md)
 - [Temperature, energies and the shape of a walk](temperature.md)
 - [Short proofs from long walks](short-proofs.md)
+- [Pruned proofs, and a cap on a walk's moves](pruned-proofs.md)
+- [Matching a batch of tries without branches](batched-matching.md)
 - [A scout that is ten to thirty times faster, and that no proof can follow](scout.md)
 - [Shorter paths between two wires](two-wires.md)
 
@@ -37,6 +39,10 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Joining fans](fans.md)
 - [Sharing xors between wires](shuttles.md)
 - [Stacking rows of Toffolis](stacks.md)
+- [Toffolis that cancel in pairs](toffoli-pairs.md)
+- [Rerouting the columns of a table](reroutes.md)
+- [Tangles of xors](tangles.md)
+- [Pauli networks](pauli-networks.md)
 - [Layers of commuting phases: webs and braids](layers.md)
 - [One circuit, many spellings](spellings.md)
 - [Swaps in cz and ecr](alignment.md)
@@ -71,6 +77,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 
 - [Replication: streams and version vectors, not gossip of batch hashes](replication.md)
 - [History on disk: our own index, verified and never synced](history-on-disk.md)
+- [Replaying proofs on a replica's other cores](prover.md)
 - [Slow saves and growing memory, on real machines](store-stalls.md)
 - [What a node spends when it is not searching](quiet-nodes.md)
 - [How a node knows what it holds](membership.md)
@@ -82,6 +89,8 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Leases: keeping workers busy without doing work twice](leases.md)
 - [One circuit, hundreds of workers](turnstile.md)
 - [Hundreds of machines on one circuit: what limits them](scale-runs.md)
+- [A crowd in slow motion](slow-motion.md)
+- [The first pass gets the largest tiles](first-pass-tiles.md)
 - [Ending on time](deadline.md)
 
 ## Testing

@@ -78,6 +78,25 @@ the shape for a tuck, and two links are then enough. The search alone, 2 or 3 s,
 | qftadd_512 | 21,767 | 21,258 | 20,245 | 20,245 |
 | fourier, 100,000 gates | 26,447 | 25,746 | 24,344 | 22,945 |
 
+## Full transforms were never tried
+
+Every transform above has a short reach. The promise check happened to use a full one on 300 qubits, and 20 s removed nothing. Two faults hid each other.
+
+- The first fan also gathered the rotations of all its columns: 156,000 gates, where a rewrite may have 16,384. It was proved, refused, and tried again
+  from the next row, until what was left was small. Columns that long are now gathered one at a time, beforehand.
+- To see whether a column was in order, each of its gadgets looked back along its hub. That is n⁴ in all, and took a second a row in an inverse
+  transform. The answers are now remembered until the tile changes.
+
+| One thread, 20 s | cx in | Before | After | Reached after |
+|---|---:|---:|---:|---:|
+| 100 qubits | 9,900 | 5,050 | 5,050 | 1 s |
+| 200 | 39,800 | 20,474 | 20,100 | 3 s |
+| 300 | 89,700 | 89,700 | 45,150 | 7 s |
+| 300, inverse | 89,700 | 89,700 | 45,152 | 11 s |
+| 450 | 202,050 | 202,050 | 202,050 | 101,478 after 30 s of a longer run |
+
+Joining a row of m links still takes m²/2 exchanges on its second hub, so the proof is cubic in the qubits. I saw no way round that with small rules.
+
 ## Left out, on paper only
 
 - **Batches of Toffolis**, as in GF(2) multipliers. Each needs four parities of its own, and every

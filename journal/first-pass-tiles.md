@@ -79,5 +79,15 @@ and the crowd got its tiles after 46 to 55 s of 60. The pause now follows the op
 
 ## The price
 
-When a job is one circuit, most workers hold no tile until the first pass is in the store. A partition at that moment finds them with nothing
-to search, as one at the very start always did. In a batch they go to other circuits.
+When a job is one circuit, most workers hold no lease until the first pass is in the store. I noted that a partition would then find them with
+nothing to search, and wrote that into the guarantees as a limit. The promise check called it what it was, a breach of promise 5: two workers made
+no try for 30 s.
+
+| Option | Against |
+|---|---|
+| Hand out ordinary tiles once the store seems stuck | A long first pass looks the same. It does nothing for a worker that cannot reach the steward. |
+| Let waiting workers search a piece at once | On one machine they would slow the pass that they wait for, and their wins would leak into an [opening](races.md) |
+| **A *standby* of 1,000 gates, searched after 4 s of waiting** | Its wins are not published. They are only remembered, and placed in later tiles. |
+
+A worker that is recalled keeps its own tile as a standby. With the same seed, no worker then went more than 3.4 s without a try. I did not measure
+what the remembered wins are worth.

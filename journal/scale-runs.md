@@ -103,3 +103,5 @@ of the last diff that reached it.
 My guess in [the turnstile](turnstile.md), that 100 million steps would fit through one core, was right for 400 workers with nothing
 to spare. By the size of the proofs, a worker makes some 4,000 steps a second whatever the crowd, so 1,000 need several cores of checking. The next step is
 to split a circuit's checking: by threads where replicas have cores, or by regions with a group each where they do not.
+
+That guess was wrong, too: [a crowd in slow motion](slow-motion.md) showed that it was the proofs that had to be shorter.
