@@ -52,8 +52,8 @@ fn a_ladder_takes_one_more_cx_a_row_than_it_has_phases() {
 #[test]
 fn a_ladder_whose_columns_do_not_fit_in_one_rewrite_is_joined_from_its_first_row() {
     let mut rng = SmallRng::seed_from_u64(2);
-    let mut judge = Judge::new(circuit(ladder(120, 119, false, &mut rng)));
-    let most = judge.cost().two_qubit / 2 + 120 + 10;
+    let mut judge = Judge::new(circuit(ladder(180, 179, false, &mut rng)));
+    let most = judge.cost().two_qubit / 2 + 180 + 10;
     judge.first_pass();
     assert!(judge.cost().two_qubit <= most, "{:?}", judge.cost());
 }
