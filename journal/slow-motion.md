@@ -36,7 +36,8 @@ waits. The program knows nothing of it. A replica's core is 0.6 of a worker's, w
 | (the same with a store four times as fast) | 62,046 | 4,215 | |
 | [Pruned proofs](pruned-proofs.md), new stages, and [a first pass on large tiles](first-pass-tiles.md) (`92b98e1`) | 60,325, with 14,048 of the gain redone | | 59,987 |
 | More stages; a first pass that is ahead is recalled (`0dfc10e`) | 60,951, with 40,853 redone | 3,049 | |
-| A large tile's lease has a heartbeat | **59,521**, with 14 redone | 3,234 | YARD |
+| A large tile's lease has a heartbeat (`466cf7a`) | 59,521, with 14 redone | 3,234 | |
+| Faster walks, and other small changes (`3049671`) | 59,574, with the first pass done twice | | 59,408 |
 
 The release behaves as it did on the machines: the crowd misses the yardstick by 2% of the gain, and searches for under half of its time.
 
@@ -48,6 +49,10 @@ full already.
 The third row said that even a far faster store would not do. So I looked at what the store was being asked to check. Of the yardstick's 17
 million steps, 88% were in 607 rewrites of over 4,096 steps each. They gave 4.4% of the gain, and none was ever placed twice. Shorter
 proofs were the cure, and not more cores.
+
+In the last row two workers had the whole circuit within a second of each other, and so they did in one run with 125 workers. I take it that the
+second replica thought the first dead, and handed out tiles too: at this speed a tenth of a second of work is a silence of 1.5 s. Two more starts with
+every lease logged did not show it, so that is a guess. It costs time, and nothing else.
 
 ## Designs that I did not build
 
