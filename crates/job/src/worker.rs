@@ -81,6 +81,7 @@ impl Worker {
             race_tries,
             stay,
         } = leased;
+        let is_standby = grant.is_standby();
         let Some(tile) = grant.tile.take() else {
             let mut stint = last?;
             stint.renew(&grant);
@@ -104,6 +105,9 @@ impl Worker {
         let heartbeat = Heartbeat::start(&self.crew, &venue, grant.lease, tile.gates.ids.len());
         let mut stint = Stint::open(searcher, venue, &setting, tile, &grant, heartbeat);
         stint.allow_stay(stay);
+        if is_standby {
+            stint.stand_by();
+        }
         if let Some(tries) = race_tries {
             stint.begin_opening(tries);
         }

@@ -74,7 +74,7 @@ impl Stint {
             lease: grant.lease,
             lease_ms: grant.lease_ms,
             whole: grant.whole,
-            is_standby: grant.is_standby(),
+            is_standby: false,
             heartbeat,
             credits: grant.credits,
             opening: None,
@@ -92,7 +92,7 @@ impl Stint {
         }
     }
 
-    /// Keeps a tile that has been given back, for want of another.
+    /// Keeps the tile without a lease, for want of another.
     pub fn stand_by(&mut self) {
         (self.is_standby, self.heartbeat) = (true, None);
     }
