@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use rayon::prelude::*;
+use rustix::fs::{Advice, CWD, RenameFlags, fadvise, renameat_with};
 use tempfile::TempPath;
 
 /// How much of a file one thread reads at a time.
@@ -84,6 +85,31 @@ impl Staged {
     }
 }
 
+/// Gives files that belong together their names, within microseconds of each other. Earlier files of
+/// those names are removed only afterwards, so a process that is killed in between has lost neither set.
+pub(crate) fn commit_together(files: [Staged; 2]) -> anyhow::Result<()> {
+    let replaces = files.each_ref().map(|file| {
+        let replaces = (file.path.symlink_metadata()).is_ok_and(|old| old.is_file());
+        if replaces && let Some(Ok(part)) = file.part.as_ref().map(File::open) {
+            // Starts it on its way to the disk, as a rename over the old file would, but an exchange not.
+            let _only_advice = fadvise(part, 0, None, Advice::DontNeed);
+        }
+        replaces
+    });
+    let mut earlier = Vec::new();
+    for (file, replaces) in files.into_iter().zip(replaces) {
+        let exchange = |part: &TempPath| {
+            renameat_with(CWD, &**part, CWD, &file.path, RenameFlags::EXCHANGE).is_ok()
+        };
+        // Some file systems cannot exchange.
+        match replaces && file.part.as_ref().is_some_and(exchange) {
+            true => earlier.push(file),
+            false => file.commit()?,
+        }
+    }
+    Ok(())
+}
+
 /// Replaces the file at `path` with `bytes`.
 pub(crate) fn replace(path: &Path, bytes: &[u8]) -> anyhow::Result<()> {
     let mut file = Staged::new(path);
@@ -94,6 +120,27 @@ pub(crate) fn replace(path: &Path, bytes: &[u8]) -> anyhow::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_pair_replaces_files_but_no_folder_and_leaves_nothing_else() {
+        let folder = tempfile::tempdir().unwrap();
+        let commit = |names: [&str; 2], text: &str| {
+            commit_together(names.map(|name| {
+                let mut file = Staged::new(&folder.path().join(name));
+                file.append(|out| Ok(write!(out, "{text} {name}")?))
+                    .unwrap();
+                file
+            }))
+        };
+        let text = |name| std::fs::read_to_string(folder.path().join(name)).unwrap();
+        commit(["a", "b"], "old").unwrap();
+        commit(["b", "c"], "new").unwrap();
+        assert_eq!(["a", "b", "c"].map(text), ["old a", "new b", "new c"]);
+        std::fs::create_dir(folder.path().join("d")).unwrap();
+        assert!(commit(["d", "a"], "newer").is_err());
+        assert!(folder.path().join("d").is_dir() && text("a") == "old a");
+        assert_eq!(std::fs::read_dir(folder.path()).unwrap().count(), 4);
+    }
 
     #[test]
     fn files_of_any_number_of_pieces_come_back_as_they_were_written() {

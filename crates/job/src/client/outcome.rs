@@ -151,8 +151,7 @@ impl Subject {
         let (circuit, proof) =
             rayon::join(|| self.stage_circuit(), || self.stage_proof(draft, file));
         let ((circuit_file, after, new_qubit_pairs), (proof_file, proof)) = (circuit?, proof?);
-        proof_file.commit()?;
-        circuit_file.commit()?;
+        files::commit_together([proof_file, circuit_file])?;
         tracing::debug!(name = self.name, took = ?began.elapsed(), "written");
         let report = CircuitReport {
             name: self.name.clone(),
