@@ -210,3 +210,40 @@ a tile at once, so none leads: its partition came when one had used 0.6 s, and s
 
 **`minority-behind` is weaker than meant.** It also held on the parent of 845d8a3, which lacks the rule that no worker rests while its steward
 gets no diffs. So it shows that a steward in the minority keeps its workers busy, and not that this rule works.
+
+## Two more failures at 66d35bd, and a wrong guess
+
+Every run here has seed 41, and no scenario, limit or workload was changed between them.
+
+72355c4 answered `minority-early` with a [standby tile](first-pass-tiles.md#the-price) for a worker that finds no room. On 66d35bd that scenario
+held, but in one run of `full` **36 scenarios held and two failed**.
+
+**`opener-lost` found a bug, and I blamed the scenario.** It waits until one worker has used far more time than the others, and none ever did. I guessed
+that the trigger was outdated. It was right: workers took a standby for a lease, searched it at once, and published it beside the opening that it
+overlaps. ce1bdb6 fixed that. Loosening the trigger would have hidden it, since no other scenario noticed. It also spoilt that run's pass of
+`minority-early`, whose fault came at 5.2 s, when the best was no longer the bare input.
+
+**`client-stopped` hit a race that b76ad79 has too.** A `SIGKILL` fell between the renames of a proof and of its circuit. The earlier proof was
+lost, and the new one lay beside the earlier circuit, which `verify` refused.
+
+On ce1bdb6, one run of `full` on 16 cores **held in all 38**. The opener led with 0.60 s against 0.05 s, and the jobs that lost it removed 99.4% and
+100.2%. `minority-early` had its fault at 3.8 s, on the bare input, and no worker went more than 5.7 s without a try. The slowest failover took 3.21 s of 5,
+and the thinnest margin at a deadline was 0.18 s of 15. `client-stopped` held too, **with the race still there**: the kill came after both renames.
+
+### The gap between two names
+
+Two files cannot get their names in one step. 1c25390 exchanges each with its earlier file, and removes those afterwards, so that no blocks are
+freed or flushed in between. I timed it with `strace` on ext4, five runs each on a busy machine, with a circuit of 4 MB and a proof of 0.4 MB:
+
+| Build | The first call | From its start to that of the second | After a kill in between |
+|---|---|---|---|
+| ce1bdb6, two renames | 310 to 393 µs | 503 to 612 µs | The earlier proof is gone |
+| 1c25390, two exchanges | 46 to 90 µs | 184 to 270 µs | All four files exist |
+
+The second column of times includes the tracer's own stops, so the true gaps are shorter. A pass of `client-stopped` says little about a gap that small, so I
+had `strace` deliver the `SIGKILL` on entry to the second exchange. `verify` refused the mixed pair. One `.part` file was the earlier proof, byte for byte,
+and the other the new circuit, and both pairs verified once put together.
+
+So nothing is lost, but the judge's rule, that each circuit in `--out` verifies, can still be broken. I left the rule as it is. From reading the code,
+and not tested: a file system that cannot exchange falls back to the two renames, with the old loss; and if the circuit cannot be given its name after the proof
+was exchanged, the earlier proof is removed all the same.
