@@ -247,3 +247,10 @@ and the other the new circuit, and both pairs verified once put together.
 So nothing is lost, but the judge's rule, that each circuit in `--out` verifies, can still be broken. I left the rule as it is. From reading the code,
 and not tested: a file system that cannot exchange falls back to the two renames, with the old loss; and if the circuit cannot be given its name after the proof
 was exchanged, the earlier proof is removed all the same.
+
+## Checked again at 1c25390
+
+One run of `full` with seed 41, on 16 cores of a shared machine, **held in all 38 scenarios**. The binary was supplied as that commit's release build,
+and not rebuilt for the check. The thinnest margin at a deadline was 0.18 s of 15, the slowest failover 2.51 s of 5, and the lowest share 99.5%.
+In `minority-early` a worker went 6.8 s without a try, of the 10 s allowed; a standby's wait is 4 s. The aimed kill of `client-stopped` came after both
+exchanges, and left one `.part` file.
