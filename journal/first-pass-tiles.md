@@ -89,5 +89,7 @@ no try for 30 s.
 | Let waiting workers search a piece at once | On one machine they would slow the pass that they wait for, and their wins would leak into an [opening](races.md) |
 | **A *standby* of 1,000 gates, searched after 4 s of waiting** | Its wins are not published. They are only remembered, and placed in later tiles. |
 
-A worker that is recalled keeps its own tile as a standby. With the same seed, no worker then went more than 3.4 s without a try. I did not measure
+A worker that is recalled keeps its own tile as a standby. My first version asked whether a grant was a standby after its tile had been taken out, so
+standbys were searched at once and published. The partition scenario held with that, and it was the one that waits for a lone opener that failed. Now no worker goes
+more than 6.8 s without a try. I did not measure
 what the remembered wins are worth.

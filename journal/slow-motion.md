@@ -38,6 +38,7 @@ waits. The program knows nothing of it. A replica's core is 0.6 of a worker's, w
 | More stages; a first pass that is ahead is recalled (`0dfc10e`) | 60,951, with 40,853 redone | 3,049 | |
 | A large tile's lease has a heartbeat (`466cf7a`) | 59,521, with 14 redone | 3,234 | |
 | Faster walks, and other small changes (`3049671`) | 59,574, with the first pass done twice | | 59,408 |
+| Standbys; longer walks on large tiles (`1c25390`) | 59,456, with none redone | 2,755 | 59,184 |
 
 The release behaves as it did on the machines: the crowd misses the yardstick by 2% of the gain, and searches for under half of its time.
 
@@ -50,9 +51,26 @@ The third row said that even a far faster store would not do. So I looked at wha
 million steps, 88% were in 607 rewrites of over 4,096 steps each. They gave 4.4% of the gain, and none was ever placed twice. Shorter
 proofs were the cure, and not more cores.
 
-In the last row two workers had the whole circuit within a second of each other, and so they did in one run with 125 workers. I take it that the
+In the row before last two workers had the whole circuit within a second of each other, and so they did in one run with 125 workers. I take it that the
 second replica thought the first dead, and handed out tiles too: at this speed a tenth of a second of work is a silence of 1.5 s. Two more starts with
 every lease logged did not show it, so that is a guess. It costs time, and nothing else.
+
+## Where it stands
+
+Both aims are still missed in the model. The crowd is 0.5% of the gain behind its yardstick, where the release was 2.4% behind. It gets its tiles only
+after 22 s, since the first pass must go through the store before anyone else can start; and the yardstick has gained from longer walks, which a crowd's
+small tiles are denied.
+
+125 workers, standing for 1,000, left 62,303 after 60 s, where 50 had reached 59,678. Their first pass was done twice again, and 30% of the saved gain
+was redone or undone. At full size with slow workers, 1,000 redid 4% and were close behind 400, so the eighth may be too harsh just here.
+
+I also ran the release against `66d35bd` three times each, for 54 s on another circuit (112,588 cx). That commit had a bug, which the
+[promise check](promise-check.md) found meanwhile: standbys were published. The runs show its price, and I had no time to repeat them.
+
+| cx left | `b76ad79` | `66d35bd` | Its gain redone or undone |
+|---|---|---|---|
+| 50 workers | 59,850 to 60,386, all stale | 56,821 to 59,366 | 22 to 23% |
+| 125 workers | 67,793 to 69,672 | 68,400 to 72,299 | 40 to 48% |
 
 ## Designs that I did not build
 
