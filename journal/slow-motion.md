@@ -51,9 +51,10 @@ The third row said that even a far faster store would not do. So I looked at wha
 million steps, 88% were in 607 rewrites of over 4,096 steps each. They gave 4.4% of the gain, and none was ever placed twice. Shorter
 proofs were the cure, and not more cores.
 
-In the row before last two workers had the whole circuit within a second of each other, and so they did in one run with 125 workers. I take it that the
-second replica thought the first dead, and handed out tiles too: at this speed a tenth of a second of work is a silence of 1.5 s. Two more starts with
-every lease logged did not show it, so that is a guess. It costs time, and nothing else.
+In the row before last two workers had the whole circuit within a second of each other, and so they did in two runs with 125 workers. A start with
+every lease logged showed two stewards, each granting the whole circuit. I take it that the second replica thought the first dead: at this speed a tenth of a
+second of work is a silence of 1.5 s. No answer is wrong for it, but the store must check the pass twice. It is the next thing to mend. A later replica
+could wait longer before it hands out a first pass.
 
 ## Where it stands
 
