@@ -10,6 +10,7 @@
 //! Once walks have had a turn, narrow regions are also rebuilt as networks.
 
 mod align;
+mod bits;
 mod braid;
 mod carry;
 mod fan;
@@ -25,6 +26,7 @@ mod place;
 mod reroute;
 mod rules;
 mod runs;
+mod script;
 mod sets;
 mod shallow;
 mod share;

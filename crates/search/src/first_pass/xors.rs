@@ -1,52 +1,47 @@
 //! Steps that move xors through a circuit and past each other.
 
 use regraft_circuit::{Circuit, Kind};
-use regraft_diff::Step;
 use regraft_rules::RuleIx;
 
 use super::PassRules;
 use super::rules::ShuttleRules;
-
-/// A gate's place in the circuit, or after those, among the xors that the steps add. A gate keeps
-/// its name while steps move it about.
-pub(super) type Name = usize;
+pub(super) use super::script::Name;
+use super::script::Script;
 
 #[derive(Clone, Copy)]
 struct Named {
     kind: Kind,
     wires: [u32; 2],
-    /// What the next step must call it.
-    number: u32,
 }
 
 pub(super) struct Proof<'a> {
     rules: &'a PassRules,
     moves: ShuttleRules,
+    /// By name: those of the circuit in its order, and then the xors that the steps add.
     gates: Vec<Named>,
     /// The gates on each wire.
     rows: Vec<Vec<Name>>,
-    pub steps: Vec<Step>,
-    numbered: u32,
+    pub script: Script,
 }
 
 impl<'a> Proof<'a> {
     pub fn new(rules: &'a PassRules, circuit: &Circuit) -> Option<Self> {
         let (mut rows, mut gates) = (vec![Vec::new(); circuit.wires as usize], Vec::new());
-        for (name, gate) in circuit.gates.iter().enumerate() {
+        let mut script = Script::new(circuit.gates.len());
+        for (place, gate) in (0..).zip(&circuit.gates) {
+            let name = script.name(Some(place));
             (gate.wires().iter()).for_each(|&wire| rows[wire as usize].push(name));
             gates.push(Named {
                 kind: gate.op.kind,
                 wires: gate.wires,
-                number: name as u32,
             });
         }
         Some(Self {
             rules,
             moves: rules.shuttle?,
-            numbered: gates.len() as u32,
             gates,
             rows,
-            steps: Vec::new(),
+            script,
         })
     }
 
@@ -64,22 +59,12 @@ impl<'a> Proof<'a> {
         self.gates.push(Named {
             kind: self.moves.xor,
             wires,
-            number: 0,
         });
-        self.gates.len() - 1
+        self.script.name(None)
     }
 
     pub fn place(&self, gate: Name, wire: u32) -> Option<usize> {
         self.rows[wire as usize].iter().position(|&at| at == gate)
-    }
-
-    fn record(&mut self, rule: RuleIx, anchor: Name, made: &[Name]) {
-        let anchor = self.gates[anchor].number;
-        self.steps.push(Step { rule, anchor });
-        for &gate in made {
-            self.gates[gate].number = self.numbered;
-            self.numbered += 1;
-        }
     }
 
     /// A step that consumes one xor or two, and makes `new`.
@@ -93,7 +78,7 @@ impl<'a> Proof<'a> {
             let is_here = |gate: &Name| self.gates[*gate].wires.contains(&wire);
             row.splice(from..=to, new.iter().copied().filter(is_here));
         }
-        self.record(rule, old[0], new);
+        self.script.apply(rule, old[0], new);
         Some(())
     }
 
@@ -104,7 +89,7 @@ impl<'a> Proof<'a> {
         pair.reverse();
         let face = |gate: Named| (gate.kind, usize::from(gate.wires[0] != wire));
         let rule = (self.rules).swap(face(self.gates[earlier]), face(self.gates[later]))?;
-        self.record(rule, earlier, &[later, earlier]);
+        self.script.apply(rule, earlier, &[later, earlier]);
         Some(())
     }
 

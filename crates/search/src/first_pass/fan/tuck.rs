@@ -14,6 +14,7 @@ use crate::derivation::Derivation;
 use crate::first_pass::PassRules;
 use crate::first_pass::lanes::{Atom, Lanes};
 use crate::first_pass::pieces::{Piece, Reader};
+use crate::first_pass::place::place_derived;
 use crate::first_pass::rules::{GadgetRules, QUARTER};
 use crate::forms::{Forms, one, two};
 use crate::reuse::Placer;
@@ -94,9 +95,7 @@ impl TuckRules {
 
 /// Tucks at the fan that ends with `undo`, if it has the shape for it.
 pub(super) fn place(rules: &PassRules, placer: &mut Placer<'_, '_>, undo: Node) -> Option<()> {
-    let proof = derive(rules, rules.reader(&placer.draft.tile)?, undo)?;
-    let mut outcome = proof.fold(&placer.draft.library, placer.cache, placer.meter)?;
-    outcome.place_all(placer.draft, placer.meter)
+    place_derived(placer, |tile| derive(rules, rules.reader(tile)?, undo)).map(drop)
 }
 
 fn derive<'a>(rules: &PassRules, reader: Reader<'a>, undo: Node) -> Option<Derivation<'a>> {

@@ -1,5 +1,7 @@
 //! Products of Pauli operators, without their signs, and what links and letters do to them.
 
+pub(super) use crate::first_pass::bits::ones;
+
 /// The most wires in a network, so that a set of them fits in a word.
 pub(super) const MAX_WIRES: usize = 64;
 
@@ -152,14 +154,4 @@ impl Ends {
 #[inline]
 fn is_odd(bits: u64) -> bool {
     bits.count_ones() % 2 == 1
-}
-
-/// The places of a word's set bits, lowest first.
-#[inline]
-pub(super) fn ones(mut bits: u64) -> impl Iterator<Item = usize> {
-    std::iter::from_fn(move || {
-        let place = (bits != 0).then(|| bits.trailing_zeros() as usize);
-        bits &= bits.wrapping_sub(1);
-        place
-    })
 }

@@ -124,7 +124,7 @@ impl<'a> Flow<'a> {
             }
         }
         prover.sort()?;
-        Some(prover.proof.steps)
+        Some(prover.proof.script.steps)
     }
 }
 

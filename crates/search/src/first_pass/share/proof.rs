@@ -68,5 +68,5 @@ pub(super) fn prove(
     for [copy, twin] in copies {
         proof.cancel(copy, twin)?;
     }
-    Some(proof.steps)
+    Some(proof.script.steps)
 }

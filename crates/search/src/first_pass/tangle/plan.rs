@@ -8,6 +8,8 @@ use std::hash::BuildHasher;
 use regraft_circuit::Circuit;
 use rustc_hash::{FxBuildHasher, FxHashSet};
 
+use crate::first_pass::bits::ones;
+
 pub(super) const MAX_WIRES: usize = Row::BITS as usize;
 
 /// The beam of a probe, and that of a plan.
@@ -92,11 +94,6 @@ fn with_swaps(mut plan: Vec<Xor>, mut whole: Rest) -> Vec<Xor> {
         }
     }
     plan
-}
-
-fn ones(row: Row) -> impl Iterator<Item = usize> {
-    let rests = std::iter::successors(Some(row), |row| Some(row & row.wrapping_sub(1)));
-    (rests.take_while(|&row| row != 0)).map(|row| row.trailing_zeros() as usize)
 }
 
 impl Rest {

@@ -10,16 +10,13 @@
 
 use regraft_circuit::Circuit;
 use regraft_diff::Step;
-use regraft_rules::RuleIx;
 
 use super::plan::Xor;
 use crate::first_pass::PassRules;
 use crate::first_pass::carry::FlipRules;
 use crate::first_pass::rules::ShuttleRules;
+use crate::first_pass::script::{Name, Script};
 use crate::forms::Face;
-
-/// A gate's place in [`Matrix::gates`], which it keeps while steps move it about.
-type Name = usize;
 
 /// The sides of an xor. A flip has only the second.
 const CONTROL: usize = 0;
@@ -30,19 +27,17 @@ struct Entry {
     /// `None` for a flip.
     from: Option<usize>,
     onto: usize,
-    /// What the next step must call it.
-    number: u32,
 }
 
 struct Matrix<'a> {
     rules: &'a PassRules,
     moves: ShuttleRules,
     flips: FlipRules,
+    /// By name.
     gates: Vec<Entry>,
     /// By side and wire, the gates in their order.
     lines: [Vec<Vec<Name>>; 2],
-    steps: Vec<Step>,
-    numbered: u32,
+    script: Script,
 }
 
 /// `plan` lists its xors last first. Any flips come before them.
@@ -53,33 +48,23 @@ pub(super) fn prove(rules: &PassRules, circuit: &Circuit, plan: &[Xor]) -> Optio
         flips: rules.flips?,
         gates: Vec::new(),
         lines: [(); 2].map(|()| vec![Vec::new(); circuit.wires as usize]),
-        steps: Vec::new(),
-        numbered: circuit.gates.len() as u32,
+        script: Script::new(circuit.gates.len()),
     };
     for (number, gate) in (0..).zip(&circuit.gates) {
         let (&onto, from) = gate.wires().split_last()?;
-        let name = matrix.name(from.first().map(|&from| from as usize), onto as usize);
-        matrix.gates[name].number = number;
+        let (from, onto) = (from.first().map(|&from| from as usize), onto as usize);
+        matrix.gates.push(Entry { from, onto });
+        let name = matrix.script.name(Some(number));
         matrix.absorb(name)?;
     }
     plan.iter().try_for_each(|&xor| matrix.peel(xor))?;
-    Some(matrix.steps)
+    Some(matrix.script.steps)
 }
 
 impl Matrix<'_> {
     fn name(&mut self, from: Option<usize>, onto: usize) -> Name {
-        let number = u32::MAX;
-        self.gates.push(Entry { from, onto, number });
-        self.gates.len() - 1
-    }
-
-    fn apply(&mut self, rule: RuleIx, anchor: Name, made: &[Name]) {
-        let anchor = self.gates[anchor].number;
-        self.steps.push(Step { rule, anchor });
-        for &gate in made {
-            self.gates[gate].number = self.numbered;
-            self.numbered += 1;
-        }
+        self.gates.push(Entry { from, onto });
+        self.script.name(None)
     }
 
     fn face(&self, gate: Name, side: usize) -> Face {
@@ -91,7 +76,7 @@ impl Matrix<'_> {
 
     /// The line that has that side of the gate, and its place there.
     fn place(&mut self, gate: Name, side: usize) -> Option<(&mut Vec<Name>, usize)> {
-        let Entry { from, onto, .. } = self.gates[gate];
+        let Entry { from, onto } = self.gates[gate];
         let line = &mut self.lines[side][[from, Some(onto)][side]?];
         let place = line.iter().position(|&other| other == gate)?;
         Some((line, place))
@@ -112,7 +97,7 @@ impl Matrix<'_> {
             let (early, late) = (line[at], line[at + 1]);
             line.swap(at, at + 1);
             let rule = (self.rules).swap(self.face(early, side), self.face(late, side))?;
-            self.apply(rule, early, &[late, early]);
+            self.script.apply(rule, early, &[late, early]);
         }
         Some(())
     }
@@ -125,7 +110,7 @@ impl Matrix<'_> {
 
     /// Cancels the gate with its like, if there is one other than `spared`.
     fn settle(&mut self, gate: Name, spared: Option<Name>) -> Option<()> {
-        let Entry { from, onto, .. } = self.gates[gate];
+        let Entry { from, onto } = self.gates[gate];
         let mut alike = self.entries(from, onto).filter(|&at| Some(at) != spared);
         let Some((early, late)) = alike.next().zip(alike.next()) else {
             return Some(());
@@ -137,7 +122,7 @@ impl Matrix<'_> {
             line.drain(place..place + 2);
         }
         let face = self.face(gate, CONTROL);
-        self.apply(self.rules.merge(face, face)?, early, &[]);
+        self.script.apply(self.rules.merge(face, face)?, early, &[]);
         Some(())
     }
 
@@ -151,7 +136,7 @@ impl Matrix<'_> {
                 Some(_) => (self.moves.copy, [[copy, xor, gate], [gate, copy, xor]]),
                 None => (self.flips.pass, [[xor, gate, copy], [gate, xor, copy]]),
             };
-            self.apply(rule[way], [gate, xor][way], &made[way]);
+            self.script.apply(rule[way], [gate, xor][way], &made[way]);
             if let Some((line, place)) = self.place(gate, CONTROL) {
                 line.insert(place + way, copy);
             }
@@ -164,7 +149,7 @@ impl Matrix<'_> {
 
     /// Takes in the gate that follows the matrix.
     fn absorb(&mut self, gate: Name) -> Option<()> {
-        let Entry { from, onto, .. } = self.gates[gate];
+        let Entry { from, onto } = self.gates[gate];
         self.lines[TARGET][onto].push(gate);
         if let Some(from) = from {
             let passed = self.lines[TARGET][from].iter().rev().copied().collect();
@@ -200,7 +185,8 @@ impl Matrix<'_> {
         self.slide(kept, TARGET, 0)?;
         self.line_up(kept, spent, CONTROL)?;
         let [staying, xor] = [(); 2].map(|()| self.name(Some(from), onto));
-        self.apply(self.moves.launch[1], kept, &[staying, kept, xor]);
+        self.script
+            .apply(self.moves.launch[1], kept, &[staying, kept, xor]);
         for (side, new) in [(CONTROL, &[][..]), (TARGET, &[staying, xor])] {
             let (line, place) = self.place(spent, side)?;
             line.splice(place..=place, new.iter().copied());
