@@ -92,6 +92,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [A crowd in slow motion](slow-motion.md)
 - [The first pass gets the largest tiles](first-pass-tiles.md)
 - [Ending on time](deadline.md)
+- [Replacing a circuit and its proof together](replacing-results.md)
 
 ## Testing
 
