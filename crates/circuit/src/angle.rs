@@ -107,6 +107,11 @@ impl Angle {
         self.turns as i64 as f64 * (TAU / 2f64.powi(64)) + rest
     }
 
+    /// Whether the angle depends on no symbol.
+    pub fn is_constant(&self) -> bool {
+        (self.rest.as_ref()).is_none_or(|rest| rest.radians.is_constant())
+    }
+
     /// Appends the angle's one encoding: a single byte for a multiple of π/32.
     #[inline]
     pub fn encode(&self, out: &mut Vec<u8>) {

@@ -326,3 +326,46 @@ fn a_circuit_that_does_not_fit_the_frame_is_not_written() {
         );
     }
 }
+
+#[test]
+fn a_gate_that_is_standard_only_at_some_angles_keeps_its_own_meaning() {
+    let vanishing = "a*(8*a-1)*(a-pi)*(169*a*a-47*47)*(169*a*a-141*141)";
+    for extra in [vanishing, "a*(a-pi)*1e-20", "(a-pi)*1e-20", "sin(a)*0.5^60"] {
+        let own = format!("gate rz(a) q {{ U(0,0,a + {extra}) q; }} rz(1) q[0];");
+        let renamed = own.replace("rz", "mine");
+        assert_eq!(lowered(&own), lowered(&renamed), "{extra}");
+        assert_ne!(lowered(&own), lowered("rz(1) q[0];"), "{extra}");
+    }
+}
+
+#[test]
+fn a_definition_that_equals_the_standard_gate_is_read_as_it() {
+    for (definition, call) in [
+        ("gate sx a { sdg a; h a; sdg a; }", "sx q[0];"),
+        ("gate h a { U(pi/2,0,pi) a; }", "h q[0];"),
+        ("gate rz(t) a { u1(t/2) a; u1(t/2) a; }", "rz(0.3) q[0];"),
+        (
+            "gate swap a,b { cx b,a; cx a,b; cx b,a; }",
+            "swap q[0],q[1];",
+        ),
+        (
+            "gate rxx(t) a,b { h a; h b; cx a,b; rz(t) b; cx a,b; h b; h a; }",
+            "rxx(0.3) q[0],q[1];",
+        ),
+        (
+            "gate cu3(t,p,l) c,a { u1((l+p)/2) c; u1((l-p)/2) a; cx c,a;
+               u3(-t/2,0,-(p+l)/2) a; cx c,a; u3(t/2,p,0) a; }",
+            "cu3(1,2,3) q[0],q[1];",
+        ),
+    ] {
+        assert_eq!(lowered(&format!("{definition} {call}")), lowered(call));
+    }
+}
+
+#[test]
+fn a_comment_that_readers_end_in_different_places_is_refused() {
+    assert_refused("// note\rrz(1.0) q[0];", "carriage return");
+    assert_eq!(lowered("// note\r\r\nx q[0]; // a\r// b\n"), "x q[0];");
+    let returns_only = format!("{HEADER_2}// note\nx q[0];\n").replace('\n', "\r");
+    assert_eq!(read(&returns_only).unwrap(), program("x q[0];"));
+}

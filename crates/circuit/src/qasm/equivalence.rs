@@ -1,21 +1,29 @@
 //! Recognises a short definition as a standard gate, and finds the global phase between the two.
+//!
+//! The decision is exact. Both gates are lowered with their parameters left as symbols, and each basis
+//! state goes through one and back through the other. An amplitude is a formal sum of terms n·e^{ia},
+//! with n whole and a an exact angle. Equal sums are equal numbers for all values of the parameters.
+//! Where that shows nothing, the answer is no, and the file's own definition stands.
 
-use std::f64::consts::PI;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::definition::Definition;
 use super::lower::Template;
 use crate::real::{Atom, Rational, Real};
-use crate::simulate::{Complex64, phase_between};
-use crate::{Angle, Circuit, GateSet};
+use crate::{Angle, Gate, GateSet};
 
+// These limits decide how a file is lowered, so proofs depend on them.
 const MAX_QUBITS: usize = 3;
 const MAX_CALLS: u64 = 300;
-/// The constants of a definition must be multiples of π over this. A simulation cannot see a tiny
-/// rotation, so none may be there.
-const GRID: u64 = 64;
+/// The constants of a definition must be multiples of π over this.
+const GRID: i64 = 64;
 /// Each parameter may add a multiple of itself over this to the phase.
-const SLOPE_GRID: u64 = 4;
+const SLOPE_GRID: i64 = 4;
+const MAX_TERMS: usize = 1 << 12;
+
+const HALF_TURN: Angle = Angle::from_turns(1 << 63);
+const EIGHTH_TURN: Angle = Angle::from_turns(1 << 61);
 
 /// The φ, in terms of the parameters, for which `candidate` is e^{iφ} times `standard`.
 pub(super) fn phase_over(candidate: &Arc<Definition>, standard: &Arc<Definition>) -> Option<Real> {
@@ -26,80 +34,120 @@ pub(super) fn phase_over(candidate: &Arc<Definition>, standard: &Arc<Definition>
     {
         return None;
     }
-    let pair = Pair {
-        candidate,
-        standard,
-        gate_set: GateSet::nam(),
+    let gate_set = GateSet::nam();
+    let lower = |gate: &Arc<Definition>, argument: &dyn Fn(u32) -> Real| {
+        let arguments: Vec<Real> = (0..gate.parameters as u32).map(argument).collect();
+        let mut template = Template::new(true);
+        template.fill(&gate_set, gate, &arguments).ok()?;
+        template.fences.is_empty().then_some(template)
     };
-    if !pair.is_on_grid() {
+    let odd_half_turns = |position: u32| Real::pi_times(i64::from(2 * position + 1).into());
+    let is_on_grid = |gate: &Gate| gate.op.angle.times(2 * GRID).is_zero();
+    if !(lower(candidate, &odd_half_turns)?.gates.iter()).all(is_on_grid) {
         return None;
     }
-    let phase = pair.fit_phase()?;
-    let holds_at = |trial: i64| {
-        let point =
-            pair.point(|position| fraction((31 * position + 47) * (2 * trial - 3), 13).into());
-        let error = pair.phase_at(&point)? - phase.substitute(&point).ok()?.approximate();
-        (wrap(error).abs() < 1e-9).then_some(())
+
+    let symbol = |position| Atom::Parameter(position).into();
+    let (ours, theirs) = (lower(candidate, &symbol)?, lower(standard, &symbol)?);
+    let between = phase_between(&gate_set, candidate.qubits, &ours.gates, &theirs.gates)?;
+    let phase = &(&between.to_real() + &ours.phase?) + &theirs.phase?.negated();
+    let is_simple = |(atom, factor): &(Atom, Rational)| match atom {
+        Atom::Pi => (factor * &Rational::from(2 * GRID)).is_whole(),
+        Atom::Parameter(_) => (factor * &Rational::from(SLOPE_GRID)).is_whole(),
+        Atom::Symbol(_) | Atom::Formula(_) => false,
     };
-    (0..4).try_for_each(holds_at)?;
-    Some(phase)
+    (phase.rational_part().is_zero() && phase.terms().iter().all(is_simple)).then_some(phase)
 }
 
-struct Pair<'a> {
-    candidate: &'a Arc<Definition>,
-    standard: &'a Arc<Definition>,
-    gate_set: GateSet,
-}
-
-impl Pair<'_> {
-    fn point(&self, argument: impl Fn(i64) -> Real) -> Vec<Real> {
-        (0..self.standard.parameters as i64).map(argument).collect()
-    }
-
-    fn lower(&self, gate: &Arc<Definition>, point: &[Real]) -> Option<(Circuit, f64)> {
-        let mut template = Template::new(true);
-        template.fill(&self.gate_set, gate, point).ok()?;
-        let phase = template.phase?.approximate();
-        let circuit = Circuit {
-            wires: gate.qubits as u32,
-            gates: template.gates,
-        };
-        template.fences.is_empty().then_some((circuit, phase))
-    }
-
-    fn is_on_grid(&self) -> bool {
-        let point = self.point(|position| Real::pi_times((2 * position + 1).into()));
-        let on_grid = |angle: &Angle| angle.times(2 * GRID as i64).is_zero();
-        self.lower(self.candidate, &point)
-            .is_some_and(|(circuit, _)| circuit.gates.iter().all(|gate| on_grid(&gate.op.angle)))
-    }
-
-    fn phase_at(&self, point: &[Real]) -> Option<f64> {
-        let (ours, theirs) = (
-            self.lower(self.candidate, point)?,
-            self.lower(self.standard, point)?,
-        );
-        Some(phase_between(&self.gate_set, &ours.0, &theirs.0)? + ours.1 - theirs.1)
-    }
-
-    /// The phase as a linear function, from its values at zero and a small step along each axis.
-    fn fit_phase(&self) -> Option<Real> {
-        let nearest = |value: f64, grid: u64| fraction((value * grid as f64).round() as i64, grid);
-        let origin = wrap(self.phase_at(&self.point(|_| Real::default()))?);
-        let mut terms = vec![(Atom::Pi, nearest(origin / PI, 2 * GRID))];
-        for axis in 0..self.standard.parameters as i64 {
-            let step = self.point(|position| fraction((position == axis).into(), 8).into());
-            let slope = wrap(self.phase_at(&step)? - origin) * 8.0;
-            terms.push((Atom::Parameter(axis as u32), nearest(slope, SLOPE_GRID)));
+/// The φ for which the gates `ours` are e^{iφ} times `theirs`, if there is one.
+fn phase_between(
+    gate_set: &GateSet,
+    qubits: usize,
+    ours: &[Gate],
+    theirs: &[Gate],
+) -> Option<Angle> {
+    let column_phase = |basis: u32| {
+        let mut state = State::basis(basis);
+        let forward = ours.iter().map(|gate| (gate, 1));
+        for (gate, sign) in forward.chain(theirs.iter().rev().map(|gate| (gate, -1))) {
+            state = state.after(gate_set.name(gate.op.kind), gate, sign)?;
         }
-        Some(Real::from_parts(Rational::ZERO, terms))
+        state.phase_on(basis)
+    };
+    let phase = column_phase(0)?;
+    (1..1 << qubits)
+        .all(|basis| column_phase(basis).as_ref() == Some(&phase))
+        .then_some(phase)
+}
+
+/// A state vector, up to a positive factor: the weight of each e^{ia} on each basis state.
+#[derive(Default)]
+struct State(BTreeMap<(u32, Angle), i64>);
+
+impl State {
+    fn basis(basis: u32) -> State {
+        let mut state = State::default();
+        state.add(basis, Angle::ZERO, 1);
+        state
     }
-}
 
-fn fraction(numerator: i64, denominator: u64) -> Rational {
-    &Rational::from(numerator) * &Rational::from(denominator as i64).inverse()
-}
+    /// Of two angles half a turn apart, only the lesser is kept, with the sign in its weight.
+    fn add(&mut self, basis: u32, angle: Angle, weight: i64) {
+        let opposite = &angle + &HALF_TURN;
+        let (angle, weight) = (angle, weight).min((opposite, -weight));
+        *self.0.entry((basis, angle)).or_default() += weight;
+    }
 
-fn wrap(radians: f64) -> f64 {
-    Complex64::cis(radians).arg()
+    /// The sum of what `image` makes of each term. `None` if that outgrows the limits.
+    fn map(&self, image: impl Fn(&mut State, u32, Angle, i64)) -> Option<State> {
+        let mut next = State::default();
+        for ((basis, angle), &weight) in &self.0 {
+            image(&mut next, *basis, angle.clone(), weight);
+        }
+        next.0.retain(|_, weight| *weight != 0);
+        let twos = next
+            .0
+            .values()
+            .map(|weight| weight.trailing_zeros())
+            .min()?;
+        next.0.values_mut().for_each(|weight| *weight >>= twos);
+        // A gate adds two weights together at the most.
+        let fits = next.0.values().all(|weight| weight.abs() < i64::MAX / 2);
+        (fits && next.0.len() <= MAX_TERMS).then_some(next)
+    }
+
+    /// The state after `gate`, which is called `name`, or after its inverse if `sign` is -1.
+    fn after(&self, name: &str, gate: &Gate, sign: i64) -> Option<State> {
+        let bit = 1 << gate.wires[0];
+        let turn = gate.op.angle.times(sign);
+        self.map(
+            |next, basis, angle, weight| match (name, basis & bit != 0) {
+                ("h", is_set) => {
+                    next.add(basis & !bit, angle.clone(), weight);
+                    next.add(basis | bit, angle, if is_set { -weight } else { weight });
+                }
+                ("x", _) => next.add(basis ^ bit, angle, weight),
+                ("rz", true) => next.add(basis, &angle + &turn, weight),
+                ("cx", true) => next.add(basis ^ 1 << gate.wires[1], angle, weight),
+                ("rz" | "cx", false) => next.add(basis, angle, weight),
+                _ => unreachable!("the gate set has only these four"),
+            },
+        )
+    }
+
+    /// The φ for which the state is e^{iφ} on `basis` alone, if there is one.
+    fn phase_on(&self, basis: u32) -> Option<Angle> {
+        let single = |state: &State| match Vec::from_iter(&state.0)[..] {
+            [((on, angle), &weight)] if *on == basis && weight > 0 => Some(angle.clone()),
+            [((on, angle), _)] if *on == basis => Some(angle + &HALF_TURN),
+            _ => None,
+        };
+        // The positive factor may be √2, which is two terms: e^{iπ/4} + e^{-iπ/4}.
+        single(self).or_else(|| {
+            single(&self.map(|next, basis, angle, weight| {
+                next.add(basis, &angle + &EIGHTH_TURN, weight);
+                next.add(basis, &angle - &EIGHTH_TURN, weight);
+            })?)
+        })
+    }
 }

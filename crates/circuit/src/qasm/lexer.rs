@@ -67,6 +67,28 @@ pub(crate) fn is_identifier(text: &str) -> bool {
     lexer.next() == Some(Ok(Token::Name)) && lexer.slice() == text
 }
 
+/// Refuses a line comment that ends at a lone carriage return, with more after it, in a file whose
+/// lines end in line feeds. Some readers take the rest of that line for statements, and others for
+/// the comment.
+pub(super) fn refuse_ambiguous_comments(text: &str) -> Result<()> {
+    if !(text.contains('\r') && text.contains('\n')) {
+        return Ok(());
+    }
+    for (line, number) in text.lines().zip(1..) {
+        let comment = line.split_once("//").map_or("", |(_, comment)| comment);
+        let mut after_return = comment.split('\r').skip(1).map(str::trim_start);
+        if after_return.any(|rest| !rest.is_empty() && !rest.starts_with("//")) {
+            return Err(QasmError {
+                line: number,
+                cause: "a comment is followed by a carriage return with no line feed, and readers \
+                        differ on whether it ends there: give the file one kind of line end"
+                    .into(),
+            });
+        }
+    }
+    Ok(())
+}
+
 /// The same as `a == b`, and faster on the few bytes of a name.
 #[inline]
 pub(super) fn same_text(a: &str, b: &str) -> bool {

@@ -10,7 +10,7 @@ use super::definition::{Body, Definition};
 use super::equivalence::phase_over;
 use super::fences::Fences;
 use super::frame::{Frame, Program, WrittenCounts};
-use super::lexer::{Cursor, Token, same_text};
+use super::lexer::{Cursor, Token, refuse_ambiguous_comments, same_text};
 use super::limits::{MAX_CALLS_IN_FILE, MAX_GATES};
 use super::lower::{LowerError, Template};
 use super::registers::{Holds, Operand, Registers, rounds};
@@ -38,6 +38,7 @@ fn read(source: &[u8], gate_set: &GateSet, tracks_phase: bool) -> Result<(Progra
     let text = str::from_utf8(source).map_err(|error| {
         QasmError::after(&source[..error.valid_up_to()], "the file is not UTF-8 text")
     })?;
+    refuse_ambiguous_comments(text)?;
     let mut cursor = Cursor::new(text.trim_start_matches('\u{feff}'));
     cursor.version = header(&mut cursor)?;
     let slots = (source.len() / BYTES_FOR_EACH_SLOT)

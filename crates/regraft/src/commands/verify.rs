@@ -117,6 +117,6 @@ fn as_json(verified: &Verified, phase: &Angle) -> serde_json::Value {
         "steps": verified.steps,
         "new_qubit_pairs": verified.new_pairs,
         "global_phase": phase.to_string(),
-        "global_phase_radians": phase.radians(),
+        "global_phase_radians": phase.is_constant().then(|| phase.radians()),
     })
 }

@@ -225,3 +225,15 @@ fn explain_prints_a_diff_or_says_how_many_there_are() {
     assert_ends(explain(1), 0, "rule 1: x 0; rz(a) 0 -> rz(-a) 0; x 0");
     assert_ends(explain(2), 2, "the proof has 2 diffs");
 }
+
+#[test]
+fn a_phase_that_depends_on_a_symbol_has_no_number() {
+    let desk = Desk::new();
+    let text = "OPENQASM 3.0; input float[64] a; qubit[1] q; rx(a) q[0]; p(a) q[0];";
+    desk.write("a.qasm", text);
+    desk.succeed("optimize a.qasm --out out --tries 1000");
+    let verdict = desk.run("verify a.qasm out/a.qasm out/a.proof --json");
+    let verdict: Value = serde_json::from_slice(&verdict.stdout).unwrap();
+    assert_eq!(verdict["global_phase"], "a/2");
+    assert_eq!(verdict["global_phase_radians"], Value::Null);
+}
