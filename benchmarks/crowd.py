@@ -87,7 +87,7 @@ def make_cluster(args: argparse.Namespace, scratch: Path) -> list[str]:
     hosts = scratch / "hosts"
     hosts.write_text(
         "".join(
-            f"127.0.0.1:{port} name={name} {role}\n"
+            f"127.0.0.1:{port} name={name} machine={name} {role}\n"
             for port, (name, role) in enumerate(roles.items(), args.port)
         )
     )

@@ -32,7 +32,8 @@ scontrol show nodes --oneliner "$SLURM_JOB_NODELIST" |
 if [ "$SLURM_JOB_NUM_NODES" -gt 1 ]; then
     sed -i "/ name=$SLURMD_NODENAME\$/s/\$/ search=no/" "$dir/hosts"
 fi
-regraft cluster init --hosts "$dir/hosts" --dir "$dir"
+# The store ends with the allocation, so one of one or two machines gives up nothing.
+regraft cluster init --hosts "$dir/hosts" --dir "$dir" --allow-few-hosts
 
 # Slurm runs `clean` on each machine when its node ends, even after `scancel` or at the time limit.
 export REGRAFT_DATA=${TMPDIR:-/tmp}/regraft-$SLURM_JOB_ID

@@ -128,7 +128,7 @@ pub fn config(seat: u8, seats: u8, start: StartId) -> Config {
     Config {
         group: GROUP.0,
         seat: Seat(seat),
-        size: seats.into(),
+        machines: regraft_store::Machines::apart(seats.into()),
         start,
         libraries: LIBRARIES.clone(),
         limits: Limits::default(),

@@ -17,7 +17,9 @@ mod transport;
 pub use bytes::Bytes;
 pub use catalogue::{Catalogue, GroupSpec, Job, Listing};
 pub use client::Client;
-pub use cluster::{Cluster, ClusterError, DEFAULT_PORT, MAX_NODES, Member, NodeName, parse_hosts};
+pub use cluster::{
+    Cluster, ClusterError, DEFAULT_PORT, MAX_NODES, Member, NodeName, parse_hosts, storing_machines,
+};
 pub use futures_util::future::BoxFuture;
 pub use host::{GroupHandle, Host, Service, StartError};
 pub use protocol::Error;

@@ -35,7 +35,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         let config = Config {
             group,
             seat: Seat(0),
-            size: 1,
+            machines: regraft_store::Machines::apart(1),
             start,
             libraries,
             limits,

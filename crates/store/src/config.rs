@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::{GroupId, Libraries, Seat, StartId};
+use crate::{GroupId, Libraries, Machines, Seat, StartId};
 
 /// Who a replica is.
 #[derive(Clone)]
@@ -11,8 +11,8 @@ pub struct Config {
     pub group: GroupId,
     /// Its place in the group.
     pub seat: Seat,
-    /// How many replicas the group has.
-    pub size: usize,
+    /// The machines of the group's replicas.
+    pub machines: Machines,
     /// This start.
     pub start: StartId,
     /// The process's libraries.

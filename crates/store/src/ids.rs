@@ -69,7 +69,7 @@ impl Seat {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct StartId(pub u64);
 
-/// How many of a group's `size` replicas must hold a record for it to be saved.
+/// A majority of a group's `size` replicas. Any majority includes a holder of each saved record.
 pub fn quorum(size: usize) -> usize {
     size / 2 + 1
 }

@@ -5,12 +5,13 @@
 use crate::message::Status;
 use crate::planted::Bug;
 use crate::vector::{EntryId, Stream, Vector};
-use crate::{Seat, quorum};
+use crate::{Machines, Seat, quorum};
 
 /// What one start of a replica holds, and what it has heard from its peers.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Roster {
     me: Stream,
+    machines: Machines,
     held: Vector,
     own: Status,
     /// By seat. This replica's own place stays empty.
@@ -30,8 +31,8 @@ pub struct Heard {
 }
 
 impl Roster {
-    /// Begins a start in a group of `size`, with `held` read from a disk that may be old.
-    pub fn new(me: Stream, size: usize, mut held: Vector) -> Self {
+    /// Begins a start in a group on `machines`, with `held` read from a disk that may be old.
+    pub fn new(me: Stream, machines: Machines, mut held: Vector) -> Self {
         held.raise(EntryId {
             stream: me,
             number: 0,
@@ -42,9 +43,10 @@ impl Roster {
         };
         Self {
             me,
+            machines,
             held,
             own,
-            peers: vec![None; size],
+            peers: vec![None; machines.size()],
         }
     }
 
@@ -143,8 +145,7 @@ impl Roster {
             .filter(|(_, status)| status.caught_up && status.synced.covers(entries))
             .map(|(seat, _)| seat)
             .collect();
-        let needed = quorum(self.peers.len()) - usize::from(Bug::SaveAtTwo.is_planted());
-        (self.own.caught_up && holders.len() >= needed).then_some(holders)
+        (self.own.caught_up && self.machines.are_enough_to_save(&holders)).then_some(holders)
     }
 
     /// The peers whose word still counts. A status that does not list some start of its own seat

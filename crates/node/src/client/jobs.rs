@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
-use regraft_store::{Cursor, GroupId, Refusal, Request, Response, StartId, Wire, quorum};
+use regraft_store::{Cursor, GroupId, Machines, Refusal, Request, Response, StartId, Wire, quorum};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -187,6 +187,11 @@ impl Client {
         }
         let live = majority(replicas.iter().map(|node| starts[node].clone()).collect())?;
         Ok((GroupSpec { id, replicas }, live))
+    }
+
+    /// The machines that these nodes are on.
+    pub(crate) fn machines_of(&self, nodes: &[NodeName]) -> Machines {
+        (self.cluster()).map_or(Machines::apart(nodes.len()), |all| all.machines_of(nodes))
     }
 
     async fn start_of(&self, node: &NodeName) -> Result<StartId, Error> {

@@ -4,7 +4,7 @@ use regraft_circuit::list_items;
 
 use super::{ClusterError, DEFAULT_PORT, Member};
 
-/// Reads lines of the form `HOST[:PORT] [name=NAME] [store=no] [search=no] [threads=N]`.
+/// Reads lines of the form `HOST[:PORT] [name=NAME] [machine=NAME] [store=no] [search=no] [threads=N]`.
 /// `#` starts a comment, and an IPv6 address goes in brackets.
 pub fn parse_hosts(text: &str) -> Result<Vec<Member>, ClusterError> {
     let member = |(line, number)| {
@@ -25,9 +25,11 @@ fn parse_member(line: &str) -> Result<Member, String> {
     }
     let mut name = port.map_or(host.to_owned(), |port| format!("{host}-{port}"));
     let (mut store, mut search, mut threads) = (true, true, None);
+    let mut machine = None;
     for option in options {
         match option.split_once('=') {
             Some(("name", value)) => name = value.to_owned(),
+            Some(("machine", value)) if !value.is_empty() => machine = Some(value.to_owned()),
             Some(("store", value @ ("yes" | "no"))) => store = value == "yes",
             Some(("search", value @ ("yes" | "no"))) => search = value == "yes",
             Some(("threads", value)) => {
@@ -35,7 +37,8 @@ fn parse_member(line: &str) -> Result<Member, String> {
             }
             _ => {
                 return Err(format!(
-                    "{option:?} is not name=NAME, store=yes|no, search=yes|no or threads=N"
+                    "{option:?} is not name=NAME, machine=NAME, store=yes|no, search=yes|no or \
+                     threads=N"
                 ));
             }
         }
@@ -45,6 +48,7 @@ fn parse_member(line: &str) -> Result<Member, String> {
         name: name.parse()?,
         host: host.to_owned(),
         port,
+        machine,
         store,
         search,
         threads,

@@ -2,6 +2,7 @@
 
 mod hosts;
 mod keys;
+mod placement;
 
 use std::collections::HashSet;
 use std::fmt;
@@ -11,11 +12,12 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::sync::Arc;
 
-use regraft_store::MAX_REPLICAS;
+use regraft_store::{MAX_REPLICAS, Machines};
 use serde::{Deserialize, Serialize};
 
 pub use hosts::parse_hosts;
 pub(crate) use keys::{Keys, PROTOCOL, Role};
+use placement::choose_replicas;
 
 /// The port of a node whose line in the hosts file names none.
 pub const DEFAULT_PORT: u16 = 7411;
@@ -23,7 +25,8 @@ pub const DEFAULT_PORT: u16 = 7411;
 pub const MAX_NODES: usize = 10_000;
 
 const FILE_NAME: &str = "cluster.toml";
-const FORMAT_VERSION: u32 = 1;
+/// Version 1 is the same without `machine`.
+const FORMAT_VERSION: u32 = 2;
 
 /// Why a cluster's files could not be read or made.
 #[derive(Debug, thiserror::Error)]
@@ -108,6 +111,8 @@ pub struct Member {
     pub host: String,
     /// Its port.
     pub port: u16,
+    /// The machine that it runs on, where `host` does not tell.
+    pub machine: Option<String>,
     /// Whether new groups are placed on it.
     #[serde(default = "yes")]
     pub store: bool,
@@ -123,6 +128,17 @@ fn yes() -> bool {
 }
 
 impl Member {
+    /// A name that two nodes share just when they share a machine.
+    pub fn machine(&self) -> String {
+        let name = self.machine.as_ref().unwrap_or(&self.host);
+        let name = name.trim_end_matches('.').to_ascii_lowercase();
+        match name.parse::<IpAddr>().map(|ip| ip.to_canonical()) {
+            Ok(ip) if ip == Ipv4Addr::LOCALHOST || ip == Ipv6Addr::LOCALHOST => "localhost".into(),
+            Ok(ip) => ip.to_string(),
+            Err(_) => name,
+        }
+    }
+
     /// Where the node listens: on loopback if that is how it is reached, else on all interfaces.
     pub fn listen_address(&self) -> SocketAddr {
         let ip = match self.host.parse::<IpAddr>() {
@@ -185,6 +201,7 @@ impl Cluster {
             }
         } else {
             Contents {
+                version: FORMAT_VERSION,
                 members,
                 ..Self::load(&path)?.contents
             }
@@ -231,6 +248,12 @@ impl Cluster {
         choose_replicas(self.members(), key, preferred)
     }
 
+    /// The machines of a group's `nodes`. A node that has left the file counts as one of its own.
+    pub fn machines_of(&self, nodes: &[NodeName]) -> Machines {
+        let machine = |node| self.member(node).map(Member::machine).ok_or(node);
+        Machines::named(&Vec::from_iter(nodes.iter().map(machine)))
+    }
+
     pub(crate) fn keys(&self, role: Role) -> Result<Keys, ClusterError> {
         Keys::load(&self.keys_dir(), role)
     }
@@ -240,29 +263,15 @@ impl Cluster {
     }
 }
 
-fn choose_replicas(
-    members: &[Member],
-    key: &[u8],
-    preferred: impl Fn(&NodeName) -> bool,
-) -> Vec<NodeName> {
-    let mut names: Vec<_> = members
-        .iter()
-        .filter(|m| m.store)
-        .map(|m| &m.name)
-        .collect();
-    names.sort_by_cached_key(|name| {
-        let weight = blake3::Hasher::new()
-            .update(key)
-            .update(name.0.as_bytes())
-            .finalize();
-        (!preferred(name), *weight.as_bytes())
-    });
-    names.into_iter().take(MAX_REPLICAS).cloned().collect()
+/// The number of machines with a storing node among `members`.
+pub fn storing_machines(members: &[Member]) -> usize {
+    let storing = members.iter().filter(|member| member.store);
+    storing.map(Member::machine).collect::<HashSet<_>>().len()
 }
 
 impl Contents {
     fn validate(&self) -> Result<(), String> {
-        if self.version != FORMAT_VERSION {
+        if !(1..=FORMAT_VERSION).contains(&self.version) {
             return Err(format!("version {} is not supported", self.version));
         }
         if self.members.len() > MAX_NODES {
@@ -357,22 +366,25 @@ mod tests {
     }
 
     #[test]
-    fn replicas_are_storing_nodes_and_live_ones_first() {
-        let mut members = members(8);
-        members[0].store = false;
-        for key in 0..100u8 {
-            let chosen = choose_replicas(&members, &[key], |name| name.as_str() != "m1");
-            assert_eq!(chosen.iter().collect::<HashSet<_>>().len(), MAX_REPLICAS);
-            assert!(
-                chosen
-                    .iter()
-                    .all(|name| !["m0", "m1"].contains(&name.as_str()))
-            );
-        }
-        assert_eq!(
-            choose_replicas(&members, b"k", |_| false).len(),
-            MAX_REPLICAS
-        );
+    fn spellings_of_one_address_are_one_machine() {
+        let text = "localhost:1\n127.0.0.1:2\n[::1]:3 name=c\nBox\nbox.:4\nother machine=box\nlast";
+        let dir = tempfile::tempdir().unwrap();
+        let cluster = Cluster::init(dir.path(), parse_hosts(text).unwrap()).unwrap();
+        assert_eq!(storing_machines(cluster.members()), 3);
+        assert_eq!(cluster.catalogue_replicas().len(), 3);
+    }
+
+    #[test]
+    fn a_file_of_version_1_opens_and_its_shared_hosts_count_once() {
+        let dir = tempfile::tempdir().unwrap();
+        let node =
+            |name, host, port| format!("[[node]]\nname='{name}'\nhost='{host}'\nport={port}\n");
+        let head = "version=1\nid='0'\ncatalogue=['a','b','c']\n".to_owned();
+        let text = head + &node("a", "x", 1) + &node("b", "x", 2) + &node("c", "y", 1);
+        std::fs::write(Cluster::file_in(dir.path()), text).unwrap();
+        let cluster = Cluster::load(&Cluster::file_in(dir.path())).unwrap();
+        let machines = cluster.machines_of(cluster.catalogue_replicas());
+        assert_eq!(machines, Machines::named(b"xxy"));
     }
 
     #[test]

@@ -67,7 +67,7 @@ impl Host {
         let config = Config {
             group: group.id(),
             seat: group.seat(),
-            size: group.spec().replicas.len(),
+            machines: self.client().machines_of(&group.spec().replicas),
             start: self.0.start,
             libraries,
             limits: Limits {

@@ -8,7 +8,8 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use regraft_node::{Client, Cluster, parse_hosts};
+use regraft_node::{Client, Cluster, parse_hosts, storing_machines};
+use regraft_store::{MAX_REPLICAS, SAVED_COPIES};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -38,12 +39,15 @@ enum Action {
     },
     /// Write the cluster file and keys for real machines, or add machines to them
     Init {
-        /// One machine a line: HOST[:PORT] [name=NAME] [store=no] [search=no] [threads=N]
+        /// One machine a line: HOST[:PORT] [name=NAME] [machine=NAME] [store=no] [search=no] [threads=N]
         #[arg(long, value_name = "FILE")]
         hosts: PathBuf,
         /// The folder for the cluster file and the keys
         #[arg(long)]
         dir: PathBuf,
+        /// Accept fewer than three storing machines, although losing those loses what was saved
+        #[arg(long)]
+        allow_few_hosts: bool,
     },
     /// Delete a job and all of its circuits from every node, for good
     Delete {
@@ -88,16 +92,28 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             threads,
         } => local::up(&dir, nodes.into(), threads.map(usize::from))?,
         Action::Down { dir } => local::down(&dir)?,
-        Action::Init { hosts, dir } => init(&hosts, &dir)?,
+        Action::Init {
+            hosts,
+            dir,
+            allow_few_hosts,
+        } => init(&hosts, &dir, allow_few_hosts)?,
         Action::Delete { job, target } => target.run(async |client| delete(&client, &job).await)?,
     }
     Ok(ExitCode::SUCCESS)
 }
 
-fn init(hosts: &Path, dir: &Path) -> anyhow::Result<()> {
+fn init(hosts: &Path, dir: &Path, allow_few_hosts: bool) -> anyhow::Result<()> {
     let name = || hosts.display().to_string();
     let members =
         parse_hosts(&std::fs::read_to_string(hosts).with_context(name)?).with_context(name)?;
+    let machines = storing_machines(&members);
+    ensure!(
+        allow_few_hosts || machines >= SAVED_COPIES,
+        "{}: the storing nodes are on {machines} machine(s), and a save needs {SAVED_COPIES} so that \
+         it survives the loss of any two. Add machines, or give --allow-few-hosts to accept that \
+         losing {machines} disk(s) loses saved work",
+        name()
+    );
     let cluster = Cluster::init(dir, members)?;
     let storing = cluster
         .members()
@@ -119,12 +135,17 @@ fn init(hosts: &Path, dir: &Path) -> anyhow::Result<()> {
 }
 
 fn warn_if_few_replicas(cluster: &Cluster) {
-    let replicas = cluster.catalogue_replicas().len();
-    if replicas < regraft_store::MAX_REPLICAS {
-        let spare = replicas - regraft_store::quorum(replicas);
-        eprintln!(
-            "note: this cluster began with {replicas} storing nodes and can lose {spare}; with 5 it could lose 2"
-        );
+    let machines = cluster.machines_of(cluster.catalogue_replicas()).count();
+    match machines.checked_sub(SAVED_COPIES) {
+        None => eprintln!(
+            "note: this cluster began with {machines} storing machine(s): it stops saving when one \
+             is down, and losing {machines} disk(s) loses saved work"
+        ),
+        Some(spare) if machines < MAX_REPLICAS => eprintln!(
+            "note: this cluster began with {machines} storing machines, and goes on saving with \
+             {spare} down; with {MAX_REPLICAS} it would with 2 down"
+        ),
+        Some(_) => {}
     }
 }
 

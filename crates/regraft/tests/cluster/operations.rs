@@ -171,11 +171,13 @@ fn init_writes_a_cluster_that_up_leaves_alone() {
         "a.invalid\nb.invalid:7000 store=no\n",
     )
     .unwrap();
-    assert!(
-        run(&["cluster", "init", "--hosts", "hosts", "--dir", "c"])
-            .status
-            .success()
-    );
+    let init = ["cluster", "init", "--hosts", "hosts", "--dir", "c"];
+    let refused = run(&init);
+    assert_eq!(refused.status.code(), Some(2));
+    assert!(String::from_utf8_lossy(&refused.stderr).contains("loses saved work"));
+    assert!(!dir.path().join("c").exists());
+    let allowed = run(&[&init[..], &["--allow-few-hosts"]].concat());
+    assert!(allowed.status.success());
     let written = std::fs::read_to_string(dir.path().join("c/cluster.toml")).unwrap();
     assert!(written.contains("catalogue = [\"a.invalid\"]"), "{written}");
 

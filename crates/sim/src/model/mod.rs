@@ -15,7 +15,7 @@ use std::cmp::Reverse;
 use regraft_circuit::Cost;
 use regraft_diff::{Rank, SelectionId};
 use regraft_store::protocol::{EntryId, Roster, Status, Stream, Vector};
-use regraft_store::{BestAnswer, BestRead, Seat, StartId, quorum};
+use regraft_store::{BestAnswer, BestRead, Machines, Seat, StartId, quorum};
 use stateright::{Model, Property};
 
 const REPLICAS: usize = 5;
@@ -114,7 +114,7 @@ fn founding() -> Vector {
 
 /// A replica that has synced `held` and remembers no peer's status.
 fn roster(me: Stream, held: Vector, caught_up: bool) -> Roster {
-    let mut roster = Roster::new(me, REPLICAS, held);
+    let mut roster = Roster::new(me, Machines::apart(REPLICAS), held);
     roster.synced();
     if caught_up {
         roster.found();

@@ -27,7 +27,7 @@ pub fn config(group: GroupId, seat: usize, size: usize, start: u64, limits: &Lim
     Config {
         group,
         seat,
-        size,
+        machines: regraft_store::Machines::apart(size),
         start,
         libraries: LIBRARIES.clone(),
         limits: limits.clone(),

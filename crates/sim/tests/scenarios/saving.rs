@@ -69,18 +69,18 @@ fn three_replicas_save_and_two_neither_save_nor_show() {
 }
 
 #[test]
-fn smaller_groups_save_at_a_majority() {
+fn smaller_groups_save_at_three_or_at_all_that_they_have() {
     let load = load();
-    for (size, majority) in [(1, 1), (2, 2), (3, 2), (4, 3)] {
+    for (size, needed) in [(1, 1), (2, 2), (3, 3), (4, 3)] {
         let mut group = Group::running(load.pack([0; 16]), size, Limits::default());
-        group.cut_off = (majority..size).collect();
+        group.cut_off = (needed..size).collect();
         assert_eq!(
             group
                 .save(0, load.writer(0).batch(3))
                 .unwrap()
                 .holders
                 .len(),
-            majority
+            needed
         );
         group.cut_off.push(0);
         assert_eq!(group.save(0, load.writer(1).batch(3)).is_ok(), size == 1);

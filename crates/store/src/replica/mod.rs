@@ -26,7 +26,7 @@ use crate::planted::Bug;
 use crate::roster::Roster;
 use crate::vector::{Stream, Vector};
 use crate::{
-    Batch, Config, Disk, GroupId, Libraries, Limits, MAX_REPLICAS, MemoryDisk, Message, Prover,
+    Batch, Config, Disk, GroupId, Libraries, Limits, Machines, MemoryDisk, Message, Prover,
     RecordId, Refusal, Request, Response, Seat, StartId, Token,
 };
 
@@ -167,7 +167,7 @@ impl Replica {
         let config = Config {
             group,
             seat: Seat(0),
-            size: 1,
+            machines: Machines::apart(1),
             start: StartId(0),
             libraries,
             limits,
@@ -179,7 +179,7 @@ impl Replica {
     }
 
     fn new(config: Config, history: History, log: Option<Log>) -> Self {
-        assert!(config.seat.index() < config.size && config.size <= MAX_REPLICAS);
+        assert!(config.seat.index() < config.machines.size());
         let me = Stream {
             seat: config.seat,
             start: config.start,
@@ -190,8 +190,8 @@ impl Replica {
         Self {
             intake: intake::Intake::new(),
             saving: saving::Saving::default(),
-            peers: peers::Peers::new(config.size, &config.limits),
-            roster: Roster::new(me, config.size, held),
+            peers: peers::Peers::new(config.machines.size(), &config.limits),
+            roster: Roster::new(me, config.machines, held),
             limits: config.limits,
             history,
             log,

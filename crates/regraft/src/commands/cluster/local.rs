@@ -185,10 +185,14 @@ fn plan_members(dir: &Path, nodes: usize, threads: Option<usize>) -> anyhow::Res
             name,
             host,
             port,
+            machine: None,
             store: true,
             search: true,
             threads: Some(share),
         });
+    }
+    for member in &mut members {
+        member.machine = Some(member.name.to_string());
     }
     if let Some(threads) = threads {
         for member in &mut members {
