@@ -2,7 +2,7 @@
 
 use bytemuck::Zeroable;
 
-use crate::trie::{DETAILS, Key};
+use crate::key::{DETAILS, Key};
 
 /// A byte for each sort of port. Sorts past the eighth share bytes, and a count of 256 reads as none,
 /// so this only tells where looking is likely to pay.

@@ -10,8 +10,8 @@ use std::ops::Range;
 use bytemuck::{Zeroable, zeroed_box};
 
 use crate::kinds::Energy;
-use crate::moves::MAX_LEFT;
 use crate::registers::Registers;
+use crate::side::MAX_LEFT;
 use crate::trie::{Leaf, Row, Trie};
 use crate::window::{PortIx, Table, Window};
 

@@ -7,7 +7,7 @@ use regraft_circuit::{Circuit, Gate, Kind};
 use regraft_diff::Step;
 use regraft_rules::{Library, MAX_WIRES, Rule, RuleIx};
 
-use crate::moves::bind;
+use crate::side::bind;
 
 /// Stands for no gate, no port or no record.
 pub(crate) const NONE: u32 = u32::MAX;

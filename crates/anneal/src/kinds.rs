@@ -4,8 +4,7 @@ use regraft_circuit::{Cost, GateSet, Kind};
 use regraft_rules::{AngleExpr, Library, Pattern, Rule, RuleIx};
 
 use crate::colour::{Colour, Colours};
-use crate::plan::Traits;
-use crate::trie::{DETAILS, Key, port_code};
+use crate::key::{DETAILS, Key, port_code};
 
 /// What annealing minimises, in thousandths of the dearest gate.
 pub(crate) type Energy = i32;
@@ -19,6 +18,15 @@ const LEAST_ENERGY: Energy = 300;
 /// The energy of a flip. Flips pass through nearly everything, so cheap ones would be made in
 /// pairs and roam the window, filling the proof with steps that gain nothing.
 const FLIP_ENERGY: Energy = 900;
+
+/// What a planner needs to know about one gate of a side.
+#[derive(Clone, Copy)]
+pub(crate) struct Traits {
+    /// The key of each port, before any detail about another wire.
+    pub keys: [Key; 2],
+    /// For each port, about how many gates like it a run holds.
+    pub odds: [f32; 2],
+}
 
 /// One kind of gate.
 #[derive(Clone, Copy, Debug, Default)]

@@ -8,9 +8,9 @@
 //!
 //! | stage | modules |
 //! |---|---|
-//! | compiling a library | `colour`, `kinds`, `trace`, `plan`, `trie`, `moves`, `matcher` |
+//! | compiling a library | `side`, `key`, `register`, `colour`, `kinds`, `trace`, `plan`, `trie`, `moves`, `matcher` |
 //! | walking | `window`, `find`, `splice`, `order`, `tidy`, `thermostat`, `log`, `annealer` |
-//! | shorter paths between two wires | `pair` |
+//! | shorter paths between two wires | `pair_lemmas`, `pair` |
 //! | proving | `history`, `lane`, `erase`, `prune`, `spell`, `trim`, `untangle`, `prove` |
 
 mod annealer;
@@ -19,6 +19,7 @@ mod colour;
 mod erase;
 mod find;
 mod history;
+mod key;
 mod kinds;
 mod lane;
 mod log;
@@ -26,10 +27,13 @@ mod matcher;
 mod moves;
 mod order;
 mod pair;
+mod pair_lemmas;
 mod plan;
 mod prove;
 mod prune;
+mod register;
 mod registers;
+mod side;
 mod spell;
 mod splice;
 mod thermostat;

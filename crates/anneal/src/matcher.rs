@@ -7,11 +7,12 @@ use rustc_hash::FxHashSet;
 
 use crate::colour::Colours;
 use crate::kinds::Kinds;
-use crate::moves::{MAX_LEFT, Move};
-use crate::pair::Lemmas;
+use crate::moves::Move;
+use crate::pair_lemmas::Lemmas;
 use crate::plan::Planner;
+use crate::side::MAX_LEFT;
 use crate::trace::Trace;
-use crate::trie::{Draft, Growth, Leaf, Trie};
+use crate::trie::{Growth, Leaf, Trie, TrieBuilder};
 
 /// The rules of a library as moves in one trie. Build it once and share it between threads.
 pub struct Matcher {
@@ -48,7 +49,7 @@ impl Matcher {
             moves: Vec::new(),
             trie: Trie::default(),
         };
-        let (mut draft, mut seen) = (Draft::default(), FxHashSet::default());
+        let (mut draft, mut seen) = (TrieBuilder::default(), FxHashSet::default());
         for (rise, index) in rules {
             if let Some((compiled, signature)) = matcher.compile(index, &draft)
                 && !seen.contains(&signature)
@@ -78,7 +79,7 @@ impl Matcher {
         self.moves.iter().map(|compiled| compiled.rule)
     }
 
-    fn compile(&self, index: RuleIx, draft: &Draft) -> Option<(Move, Signature)> {
+    fn compile(&self, index: RuleIx, draft: &TrieBuilder) -> Option<(Move, Signature)> {
         let rule = self.library.rule(index)?;
         let [left, right] = [&rule.left, &rule.right].map(|side| Trace::new(side, &self.colours));
         let untidy = self.is_untidy(&right) || (rule.left.len() > 2 && self.is_untidy(&left));

@@ -5,10 +5,8 @@ use regraft_circuit::{Cost, Kind};
 use regraft_rules::{AngleExpr, Library, MAX_VARIABLES, MAX_WIRES, Pattern, Rule, RuleIx};
 
 use crate::kinds::Kinds;
+use crate::side::{MAX_LEFT, ports_on};
 use crate::trace::Trace;
-
-/// The most gates that a move matches. Rules with a longer left side are not tried.
-pub(crate) const MAX_LEFT: usize = 16;
 
 /// A port of a matched gate: twice the gate's place in the order of matching, plus 1 if it is not
 /// the port by which the gate is found.
@@ -107,30 +105,4 @@ fn joints(left: &Trace, wire: u8, matched: &[MatchedPort]) -> Vec<Joint> {
         },
     };
     ports.array_windows().map(joint).collect()
-}
-
-/// The gate, port and kind of everything on one wire of a side.
-pub(crate) fn ports_on(side: &[Pattern], wire: u8) -> impl Iterator<Item = (usize, usize, Kind)> {
-    side.iter().enumerate().filter_map(move |(index, gate)| {
-        let port = gate.wires().iter().position(|&other| other == wire)?;
-        Some((index, port, gate.kind))
-    })
-}
-
-/// What a rule's wires and variables stand for, where `left` lies on gates with these wires and angles.
-#[inline]
-pub(crate) fn bind(
-    left: &[Pattern],
-    gates: impl Iterator<Item = ([u16; 2], u64)>,
-) -> ([u16; MAX_WIRES], [u64; MAX_VARIABLES]) {
-    let (mut wires, mut variables) = ([0; MAX_WIRES], [0; MAX_VARIABLES]);
-    for (pattern, (real, angle)) in left.iter().zip(gates) {
-        for (&wire, real) in pattern.wires().iter().zip(real) {
-            wires[usize::from(wire)] = real;
-        }
-        if let Some(variable) = pattern.angle.as_variable() {
-            variables[variable] = angle;
-        }
-    }
-    (wires, variables)
 }

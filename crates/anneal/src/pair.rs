@@ -1,12 +1,11 @@
-//! Removes the links between two wires that another path through their frames does without.
+//! Removes the entanglers between two wires that another path through their frames does without.
 //!
 //! Such a gain can take any number of gates, which change wires together, so no list of rules holds
 //! them all. A walk looks for one now and then, and writes it into its log as uses of a few lemmas.
-//! The words are those of the lemmas' shapes: see [`lemmas::Cast`].
+//! The words are those of the lemmas' shapes: see [`crate::pair_lemmas::Cast`].
 
 mod carry;
 mod frame;
-mod lemmas;
 mod route;
 mod sketch;
 mod words;
@@ -15,18 +14,18 @@ use regraft_circuit::{Coupling, Kind};
 
 use self::carry::Carrier;
 use self::frame::{ATLAS, Atlas, Frame, X, Y, Z};
-pub(crate) use self::lemmas::Lemmas;
 use self::route::{Event, Router};
-use self::sketch::{Letter, Sketch};
+use self::sketch::{Local, Sketch};
 use crate::log::Log;
 use crate::matcher::Matcher;
+use crate::pair_lemmas::Lemmas;
 use crate::window::{MAX_LIVE_GATES, Slot, Window};
 
 /// What one port means to the frames of its wire.
 #[derive(Clone, Copy)]
 enum Part {
-    Letter(Letter),
-    /// A rotation, or a port of a link, with the wire at its other end.
+    Local(Local),
+    /// A rotation, or a port of an entangler, with the wire at its other end.
     Guest {
         is_first: bool,
         partner: u16,
@@ -42,12 +41,12 @@ struct Stop {
     part: Part,
 }
 
-impl Letter {
+impl Local {
     #[inline]
     fn turn(self, frame: &mut Frame, side: usize) {
         match self {
-            Letter::Mirror => frame.turn(side, Y),
-            Letter::Quarters(count) if count % 2 == 1 => frame.turn(side, Z),
+            Local::Hadamard => frame.turn(side, Y),
+            Local::Quarters(count) if count % 2 == 1 => frame.turn(side, Z),
             _ => {}
         }
     }
@@ -59,8 +58,8 @@ pub(crate) struct Shortener {
     /// The window's gates, in time order.
     order: Vec<Slot>,
     lanes: Vec<Vec<Stop>>,
-    /// Each link: its wires, the lesser first, and its places on them.
-    links: Vec<([u16; 2], [u16; 2])>,
+    /// Each entangler: its wires, the lesser first, and its places on them.
+    entanglers: Vec<([u16; 2], [u16; 2])>,
     router: Router,
 }
 
@@ -86,14 +85,14 @@ impl Shortener {
             return false;
         };
         self.survey(lemmas, window);
-        let links = std::mem::take(&mut self.links);
-        let paths = links
+        let entanglers = std::mem::take(&mut self.entanglers);
+        let paths = entanglers
             .chunk_by(|a, b| a.0 == b.0)
             .filter(|path| path.len() > 1);
         let mut paths: Vec<_> = paths
             .map(|path| (path[0].0, [path[0].1, path[path.len() - 1].1]))
             .collect();
-        self.links = links;
+        self.entanglers = entanglers;
         let first = draw % paths.len().max(1);
         paths.rotate_left(first);
         paths.into_iter().any(|(wires, span)| {
@@ -114,24 +113,24 @@ impl Shortener {
         self.lanes
             .resize_with(usize::from(window.wires) + 1, Vec::new);
         self.lanes.iter_mut().for_each(Vec::clear);
-        self.links.clear();
+        self.entanglers.clear();
         for (rank, &slot) in (0..).zip(&self.order) {
             let (gate, cast) = (window.gates[slot], lemmas.cast);
             let (kind, [a, b]) = (
                 Kind(gate.kind),
                 [0, 1].map(|port| window.ports[2 * slot + port].wire),
             );
-            if kind == cast.link {
+            if kind == cast.entangler {
                 let wires = [a.min(b), a.max(b)];
-                self.links.push((
+                self.entanglers.push((
                     wires,
                     wires.map(|wire| self.lanes[usize::from(wire)].len() as u16),
                 ));
             }
             for (wire, partner) in [(a, b), (b, a)].into_iter().filter(|&(wire, _)| wire != 0) {
-                let part = match cast.letter(kind, gate.angle) {
-                    Some(letter) => Part::Letter(letter),
-                    None if kind == cast.link || kind == cast.rotation => Part::Guest {
+                let part = match cast.local(kind, gate.angle) {
+                    Some(local) => Part::Local(local),
+                    None if kind == cast.entangler || kind == cast.rotation => Part::Guest {
                         is_first: wire == a,
                         partner,
                     },
@@ -140,11 +139,11 @@ impl Shortener {
                 self.lanes[usize::from(wire)].push(Stop { rank, slot, part });
             }
         }
-        self.links.sort_unstable();
+        self.entanglers.sort_unstable();
     }
 
-    /// Follows two wires between the places of their first and last link, until a path has saved a
-    /// link. Then it returns the link from which the classes count.
+    /// Follows two wires between the places of their first and last entangler, until a path has saved an
+    /// entangler. Then it returns the entangler from which the classes count.
     fn scan(&mut self, scene: Scene, [from, to]: [[u16; 2]; 2]) -> Option<Slot> {
         let Scene {
             atlas,
@@ -165,7 +164,7 @@ impl Shortener {
                         (frame, origin) = (Frame::START, Some(slot));
                         self.router.start(atlas.class(&frame));
                     }
-                    frame.link(if is_first { [Z, X] } else { [X, Z] });
+                    frame.entangler(if is_first { [Z, X] } else { [X, Z] });
                     None
                 }
                 Part::Guest { is_first, partner } if origin.is_some() => {
@@ -177,8 +176,8 @@ impl Shortener {
                     hosts[1 - side] *= u32::from(pairs.is_none_or(allows));
                     Some(hosts[0] | hosts[1])
                 }
-                Part::Letter(letter) => {
-                    letter.turn(&mut frame, side);
+                Part::Local(local) => {
+                    local.turn(&mut frame, side);
                     continue;
                 }
                 _ => {

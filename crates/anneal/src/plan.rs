@@ -8,10 +8,11 @@ use arrayvec::ArrayVec;
 use regraft_rules::{MAX_WIRES, Pattern};
 
 use crate::census::{Census, Sort};
-use crate::moves::MAX_LEFT;
-use crate::registers::{End, Register, detail_of};
+use crate::kinds::Traits;
+use crate::register::{End, Register, detail_of};
+use crate::side::MAX_LEFT;
 use crate::trace::{GateMask, Trace, bits};
-use crate::trie::{Draft, Filled, Growth, Key, Reach};
+use crate::trie::{Filled, Growth, Reach, TrieBuilder};
 
 /// The work of looking through one run, where entering a node is 1.
 const PROBE_WORK: f32 = 0.45;
@@ -19,15 +20,6 @@ const PROBE_WORK: f32 = 0.45;
 const CLOSING_ODDS: f32 = 0.12;
 /// The chance that a run holds nothing but the gates of a match.
 const FILLED_ODDS: f32 = 0.8;
-
-/// What a planner needs to know about one gate of a side.
-#[derive(Clone, Copy)]
-pub(crate) struct Traits {
-    /// The key of each port, before any detail about another wire.
-    pub keys: [Key; 2],
-    /// For each port, about how many gates like it a run holds.
-    pub odds: [f32; 2],
-}
 
 /// The runs of one wire that a partial match has touched.
 #[derive(Clone, Copy)]
@@ -64,7 +56,7 @@ impl<'a> Planner<'a> {
     pub fn plan(
         left: &'a Trace<'a>,
         traits: impl Fn(&Pattern) -> Traits,
-        draft: &Draft,
+        draft: &TrieBuilder,
     ) -> Option<(Plan, Vec<Growth>)> {
         let mut planner = Self {
             left,
@@ -87,7 +79,7 @@ impl<'a> Planner<'a> {
     }
 
     /// Explores the nodes below `node` that the side can use, and the ways of leaving them.
-    fn follow(&mut self, plan: &Plan, node: &Draft) {
+    fn follow(&mut self, plan: &Plan, node: &TrieBuilder) {
         if plan.taken == self.left.all() {
             self.best = (0.0, plan.clone());
         }

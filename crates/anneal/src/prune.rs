@@ -5,16 +5,16 @@
 //! take the old gates instead. Each cut is tried out, since a move may have cleared another's way.
 
 mod branch;
-mod film;
 mod groups;
+mod lane_arena;
+mod move_trace;
 mod recast;
-mod reel;
 
 use regraft_circuit::Cost;
 
 use self::branch::Branch;
-use self::film::Film;
 use self::groups::drop_losers;
+use self::move_trace::MoveTrace;
 use crate::colour::Colours;
 use crate::history::History;
 
@@ -32,20 +32,21 @@ const MAX_UNFORESEEN: usize = 4;
 /// how many it has played.
 pub(crate) fn prune(history: &mut History, colours: &Colours, budget: u64) -> u64 {
     let price = |gain: Cost| STEPS_A_GAIN * gain.two_qubit + STEPS_A_GATE * gain.gates;
-    let Some(mut film) = Film::new(history, colours, price, budget) else {
+    let Some(mut move_trace) = MoveTrace::new(history, colours, price, budget) else {
         return 0;
     };
-    let mut branch = Branch::new(&film);
-    drop_losers(&mut film);
+    let mut branch = Branch::new(&move_trace);
+    drop_losers(&mut move_trace);
     // From the last, so that a trial plays only moves that have been found to be needed.
-    for take in (0..film.len()).rev() {
-        let is_suspect = film.stands(take) && film.worth(take) < 0 && !film.is_spent();
-        if is_suspect && let Some((roots, members)) = branch.grow(&film, take, MAX_BRANCH) {
-            film.try_without(roots, members + MAX_UNFORESEEN);
+    for take in (0..move_trace.len()).rev() {
+        let is_suspect =
+            move_trace.stands(take) && move_trace.worth(take) < 0 && !move_trace.is_spent();
+        if is_suspect && let Some((roots, members)) = branch.grow(&move_trace, take, MAX_BRANCH) {
+            move_trace.try_without(roots, members + MAX_UNFORESEEN);
         }
     }
-    drop_losers(&mut film);
-    film.work
+    drop_losers(&mut move_trace);
+    move_trace.work
 }
 
 #[cfg(test)]
@@ -85,9 +86,9 @@ mod tests {
     fn a_move_that_only_clears_the_way_stays() {
         let blocked = "cx q[0],q[1]; x q[0]; x q[0]; cx q[0],q[1];";
         let dear = |history: &mut History, matcher: &crate::Matcher| {
-            let mut film =
-                Film::new(history, &matcher.colours, |gain| 9 * gain.two_qubit, 1000).unwrap();
-            assert!(film.worth(0) < 0 && !film.try_without(&[0], 2));
+            let mut move_trace =
+                MoveTrace::new(history, &matcher.colours, |gain| 9 * gain.two_qubit, 1000).unwrap();
+            assert!(move_trace.worth(0) < 0 && !move_trace.try_without(&[0], 2));
         };
         assert_eq!(
             standing_after(LIBRARY, blocked, &[(1, &[1, 2]), (2, &[0, 3])], dear),

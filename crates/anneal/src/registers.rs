@@ -3,48 +3,11 @@
 use std::ops::Index;
 
 use bytemuck::{Zeroable, cast};
-use regraft_rules::MAX_WIRES;
 use wide::{i16x8, i16x16};
 
-use crate::trie::Key;
+use crate::key::Key;
+use crate::register::{ALLOWANCE, End, FIRST_WIRE, LANES, PLACE, Register};
 use crate::window::{Port, PortIx, RunIx, Window};
-
-/// A slot for a run. Each [`End`] has two in a row: for its own run, and for the run beyond.
-pub(crate) type Register = u8;
-
-const LANES: usize = 32;
-/// The lane that holds the number of the first wire. The registers come before it.
-const FIRST_WIRE: usize = 4 * MAX_WIRES;
-/// The lanes that hold a try's allowance, and its place in the batch.
-const ALLOWANCE: usize = FIRST_WIRE + MAX_WIRES;
-const PLACE: usize = ALLOWANCE + 1;
-const _: () = assert!(PLACE < LANES);
-
-/// The earlier (side 0) or the later (side 1) end of a match on one of its wires.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(crate) struct End(u8);
-
-impl End {
-    /// Wires count in the order in which the match meets them.
-    pub fn new(wire: u8, side: usize) -> Self {
-        Self(2 * wire + side as u8)
-    }
-
-    /// The register of its run.
-    pub fn inner(self) -> Register {
-        2 * self.0
-    }
-
-    /// The register of the run beyond it.
-    pub fn outer(self) -> Register {
-        self.inner() + 1
-    }
-}
-
-/// What a gate's key gains when its other port is in the run of `register`.
-pub(crate) fn detail_of(register: Register) -> Key {
-    ALLOWANCE as Key - Key::from(register)
-}
 
 /// The runs and wires of a partial match, and what it needs to know of its try.
 #[derive(Clone, Copy, Zeroable)]

@@ -5,11 +5,12 @@ use fastrand::Rng;
 use regraft_circuit::{Coupling, Kind};
 use regraft_rules::{AngleExpr, MAX_GATES, MAX_VARIABLES, MAX_WIRES, Pattern};
 
+use crate::key::Key;
 use crate::log::Log;
 use crate::matcher::Matcher;
-use crate::moves::{MAX_LEFT, MatchedPort, Move};
+use crate::moves::{MatchedPort, Move};
 use crate::order::Cut;
-use crate::trie::Key;
+use crate::side::MAX_LEFT;
 use crate::window::{Label, MAX_LIVE_GATES, PortIx, RunIx, Slot, TAKEN, Window};
 
 /// A match that is ready to be applied.

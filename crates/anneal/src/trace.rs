@@ -4,7 +4,7 @@ use arrayvec::ArrayVec;
 use regraft_rules::{MAX_GATES, MAX_WIRES, Pattern};
 
 use crate::colour::{Colour, Colours, contact};
-use crate::moves::ports_on;
+use crate::side::ports_on;
 
 /// A set of a side's gates, one bit each.
 pub(crate) type GateMask = u32;

@@ -7,26 +7,12 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use crate::key::{DETAILS, Key};
 use bytemuck::Zeroable;
-use regraft_circuit::Kind;
 
 use crate::census::{Census, Sort};
 use crate::kinds::Energy;
-use crate::registers::{End, Register};
-
-/// What tells the children of a probe apart: a port's code, plus a detail below [`DETAILS`].
-pub(crate) type Key = u16;
-
-/// For a two-qubit gate the detail is 0 if its other wire is new to the match, and otherwise tells
-/// the register of its other run. For a rotation it is the number of its angle among the library's
-/// constants, or 0 for any angle.
-pub(crate) const DETAILS: Key = 37;
-
-/// The part of a key that names a port.
-#[inline]
-pub(crate) fn port_code(kind: Kind, port: usize) -> Key {
-    (2 * Key::from(kind.0) + port as Key + 1) * DETAILS
-}
+use crate::register::{End, Register};
 
 /// Above every key.
 const KEYS: usize = 513 * DETAILS as usize;
@@ -85,15 +71,15 @@ pub(crate) struct Leaf {
 
 /// A trie under construction.
 #[derive(Default)]
-pub(crate) struct Draft {
-    children: Vec<(Growth, Draft)>,
+pub(crate) struct TrieBuilder {
+    children: Vec<(Growth, TrieBuilder)>,
     leaves: Vec<Leaf>,
     /// The least rise of any move here or below.
     floor: Energy,
 }
 
-impl Draft {
-    pub fn child(&self, growth: &Growth) -> Option<&Draft> {
+impl TrieBuilder {
+    pub fn child(&self, growth: &Growth) -> Option<&TrieBuilder> {
         self.children
             .iter()
             .find(|(other, _)| other.is_like(growth))
@@ -121,7 +107,7 @@ impl Draft {
             .iter()
             .position(|(other, _)| other.is_like(growth));
         let at = known.unwrap_or_else(|| {
-            self.children.push((growth.clone(), Draft::default()));
+            self.children.push((growth.clone(), TrieBuilder::default()));
             self.children.len() - 1
         });
         self.children[at].1.insert(rest, leaf);
@@ -181,7 +167,7 @@ const FREE: Key = Key::MAX;
 /// How far behind the last row a new one is tried.
 const ROW_SLACK: usize = 256;
 
-type Child<'a> = &'a (Growth, Draft);
+type Child<'a> = &'a (Growth, TrieBuilder);
 
 /// The least rise of any move that some children lead to.
 fn floor<'a>(children: impl IntoIterator<Item = Child<'a>>) -> Energy {
@@ -196,11 +182,11 @@ struct Layout<'a> {
     /// Whether a row starts at each place, up to the last that does.
     starts: Vec<bool>,
     /// The nodes that have no probes yet.
-    waiting: VecDeque<(usize, &'a Draft)>,
+    waiting: VecDeque<(usize, &'a TrieBuilder)>,
 }
 
 impl<'a> Layout<'a> {
-    fn add_probes(&mut self, draft: &'a Draft) {
+    fn add_probes(&mut self, draft: &'a TrieBuilder) {
         let mut children: Vec<Child> = draft.children.iter().collect();
         children.sort_by_key(|(growth, child)| (growth.probe, child.floor));
         let mut groups: Vec<_> = children.chunk_by(|a, b| a.0.probe == b.0.probe).collect();
@@ -243,7 +229,7 @@ impl<'a> Layout<'a> {
 
 impl Trie {
     /// Lays the draft out breadth first, so that the hot nodes lie together.
-    pub fn new(root: &Draft) -> Self {
+    pub fn new(root: &TrieBuilder) -> Self {
         let mut layout = Layout::default();
         layout.add_row(&root.children.iter().collect::<Vec<_>>());
         while let Some((node, draft)) = layout.waiting.pop_front() {

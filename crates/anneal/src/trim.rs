@@ -3,13 +3,13 @@
 use regraft_circuit::Cost;
 
 use crate::history::{History, NONE};
-use crate::moves::ports_on;
+use crate::side::ports_on;
 
 /// Goes through `steps` from the last, joining each to the groups that need it. Nothing outside a
 /// group needs it, so a group that loses is dropped; so is one that gains nothing, unless `drift`.
 pub(crate) fn gainful(history: &History, steps: &[u32], drift: bool) -> Vec<u32> {
     let mut needs = Vec::new();
-    Links::replay(history, steps, |step, parent| needs.push((parent, step)));
+    Rings::replay(history, steps, |step, parent| needs.push((parent, step)));
     needs.sort_unstable_by_key(|&(parent, _)| parent);
     let mut leaders: Vec<u32> = (0..history.records.len() as u32).collect();
     let mut gains = vec![Cost::ZERO; history.records.len()];
@@ -32,7 +32,7 @@ pub(crate) fn gainful(history: &History, steps: &[u32], drift: bool) -> Vec<u32>
 
 /// For each wire, the gates that stand on it after `steps`.
 pub(crate) fn gates_after(history: &History, steps: &[u32]) -> Vec<Vec<u32>> {
-    let links = Links::replay(history, steps, |_, _| {});
+    let links = Rings::replay(history, steps, |_, _| {});
     let follow =
         |&port: &u32| Some(links.ports[port as usize].next).filter(|&next| next < links.ends);
     let ends = (links.ends..).take(history.wires);
@@ -54,7 +54,7 @@ pub(crate) fn leader(leaders: &mut [u32], mut step: u32) -> u32 {
 
 /// A port's neighbours on its wire, as twice the gate's number plus the port.
 #[derive(Clone, Copy, Default)]
-struct Link {
+struct Neighbours {
     prev: u32,
     next: u32,
     /// The last step that emptied a stretch of the edge into this port.
@@ -62,13 +62,13 @@ struct Link {
 }
 
 /// The wires of a circuit while steps are replayed on it. Each is a ring through one extra port.
-struct Links {
-    ports: Vec<Link>,
+struct Rings {
+    ports: Vec<Neighbours>,
     /// The extra port of wire 0.
     ends: u32,
 }
 
-impl Links {
+impl Rings {
     /// Tells `need` of each step and every step that it builds on: those that made its gates, and
     /// those that cleared the wires between them.
     fn replay(history: &History, steps: &[u32], mut need: impl FnMut(u32, u32)) -> Self {
@@ -98,7 +98,7 @@ impl Links {
     fn new(history: &History) -> Self {
         let ends = 2 * history.gates.len() as u32;
         let mut links = Self {
-            ports: vec![Link::default(); ends as usize + history.wires],
+            ports: vec![Neighbours::default(); ends as usize + history.wires],
             ends,
         };
         let mut tails: Vec<u32> = (ends..).take(history.wires).collect();

@@ -13,9 +13,9 @@ use regraft_circuit::{Circuit, Cost, Kind};
 
 use crate::census::{Census, Sort};
 use crate::colour::Colour;
+use crate::key::Key;
 use crate::log::Log;
 use crate::matcher::Matcher;
-use crate::trie::Key;
 
 /// The most gates in a window, and the most wires.
 pub const MAX_WINDOW_GATES: usize = 10_000;

@@ -52,7 +52,7 @@ pub(crate) enum Finder {
 }
 
 /// A win that is not yet in a diff.
-struct Link {
+struct Pending {
     rewrite: Arc<Rewrite>,
     finder: Finder,
     gain: Cost,
@@ -90,7 +90,7 @@ pub(crate) struct Backlog {
     /// Where each gate stands in the public graph, once it does.
     homes: Vec<Node>,
     /// Oldest first.
-    links: Vec<Link>,
+    links: Vec<Pending>,
     /// The sum of the links' gains.
     pub gain: Cost,
 }
@@ -140,7 +140,7 @@ impl Backlog {
         parents.sort_unstable();
         parents.dedup();
         let (first, gain) = (self.next_serial(), rewrite.gain(self.library.gate_set()));
-        self.links.push(Link {
+        self.links.push(Pending {
             rewrite: rewrite.clone(),
             finder,
             gain,
@@ -272,7 +272,7 @@ struct Chain {
 
 impl Chain {
     /// `None` if a gate is neither public nor made by one of the links.
-    fn new<'a>(links: impl Iterator<Item = &'a Link>, homes: &[Node]) -> Option<Self> {
+    fn new<'a>(links: impl Iterator<Item = &'a Pending>, homes: &[Node]) -> Option<Self> {
         let (mut consumed, mut sources, mut made) = (Vec::new(), Vec::new(), Vec::new());
         for link in links {
             let source = |gate: &Serial| match known(homes[gate.0 as usize]) {

@@ -3,27 +3,30 @@
 //! Swaps are aligned and taken out first, while they are whole. Then gates are respelt, and carried
 //! back until they merge or cancel, as are Toffolis with twins; rows of Toffolis are stacked, while
 //! those are whole, and the others are spelt to cancel in pairs; rotations on equal parities are
-//! merged, the near ones before those with long proofs; and gates are carried again, since a rotation
-//! that has left often stood between two gates that cancel. Sparse layers of commuting phases are
-//! braided, and dense ones are rebuilt as webs. Last, fans of xors are joined, hinges are merged,
-//! tangles of xors are rebuilt, long columns of them are rerouted, and xors are shared between wires.
-//! Once walks have had a turn, narrow regions are also rebuilt as networks.
+//! merged, the near ones before those with long proofs; and gates are carried again, since a
+//! rotation that has left often stood between two gates that cancel. Sparse layers of commuting
+//! phases are braided, and dense ones are rebuilt as parity networks. Last, fans of CNOTs are
+//! joined, CZs are merged, linear regions of CNOTs are rebuilt, long columns of them are rerouted,
+//! and CNOTs are shared between wires. Once walks have had a turn, narrow regions are also rebuilt
+//! as networks.
 
 mod align;
 mod bits;
 mod braid;
 mod carry;
+mod cnots;
+mod cz;
 mod fan;
 mod gadget;
-mod hinge;
 mod lanes;
+mod linear;
 mod network;
 mod pair;
-mod parity;
+mod parity_network;
 mod patience;
+mod phase_folding;
 mod pieces;
 mod place;
-mod reroute;
 mod rules;
 mod runs;
 mod script;
@@ -32,11 +35,9 @@ mod shallow;
 mod share;
 mod spell;
 mod stack;
-mod tangle;
+mod syndrome;
 mod toffoli;
-mod web;
 mod words;
-mod xors;
 
 use regraft_circuit::Cost;
 use regraft_diff::graph::{Node, Port};
@@ -44,23 +45,23 @@ use regraft_diff::graph::{Node, Port};
 use self::braid::Braids;
 use self::fan::Fans;
 use self::lanes::LaneRules;
+use self::linear::LinearRegions;
 use self::network::Networks;
 use self::pair::Pairs;
-use self::parity::Parities;
-use self::reroute::Reroutes;
+use self::parity_network::ParityNetworks;
+use self::phase_folding::PhaseFolding;
 pub(crate) use self::rules::PassRules;
 use self::runs::Runs;
 use self::share::Shares;
 use self::stack::Stacks;
-use self::tangle::Tangles;
-use self::web::Webs;
+use self::syndrome::SyndromeDecoding;
 use crate::order::last_first;
 use crate::reuse::Placer;
 use crate::unswap::Unswap;
 
 /// The gates taken between two looks at the clock.
 const BATCH_GATES: usize = 256;
-/// The gates after a gap that are taken again: enough to reach the second xor of a Toffoli.
+/// The gates after a gap that are taken again: enough to reach the second CNOT of a Toffoli.
 const UNCOVERED_GATES: usize = 4;
 
 #[derive(Default)]
@@ -75,15 +76,15 @@ enum Stage {
     Carry,
     Stacks(Box<Stacks>),
     Pairs(Box<Pairs>),
-    Parities(Parities),
+    PhaseFolding(PhaseFolding),
     CarryAgain,
     Runs(Runs),
     Braids(Braids),
-    Webs(Webs),
+    ParityNetworks(ParityNetworks),
     Fans(Fans),
-    Hinges,
-    Tangles(Tangles),
-    Reroutes(Reroutes),
+    Czs,
+    LinearRegions(LinearRegions),
+    SyndromeDecoding(SyndromeDecoding),
     Shares(Shares),
     Networks(Box<Networks>),
     Done,
@@ -118,9 +119,9 @@ pub(crate) struct FirstPass {
     taken: PortSet,
     /// After swaps are aligned the pass starts again, and later aligns gadgets too.
     has_aligned: bool,
-    /// After braids the runs are read again, for webs alone.
+    /// After braids the runs are read again, for parity networks alone.
     has_braided: bool,
-    /// After tangles, the swaps that they have left are taken out.
+    /// After linear regions, the swaps that they have left are taken out.
     has_untangled: bool,
     /// The tile's gates, last first, until a win changes them.
     order: Option<Vec<Node>>,
@@ -167,7 +168,7 @@ impl FirstPass {
         let pass = rules.and_then(|rules| match std::mem::take(&mut self.stage) {
             Stage::Unswap(pass) => pass.advance(rules, placer.draft, placer.meter),
             _ => {
-                // Tangles are known to have left swaps, however rare those are.
+                // Linear regions are known to have left swaps, however rare those are.
                 let is_thorough = placer.draft.is_thorough;
                 placer.draft.is_thorough |= self.has_untangled;
                 let pass = Unswap::plan(rules, placer.draft, placer.meter);
@@ -177,7 +178,7 @@ impl FirstPass {
         });
         let next = match pass {
             Some(pass) => Stage::Unswap(Box::new(pass)),
-            None if self.has_untangled => self.after_tangles(all_rules, placer),
+            None if self.has_untangled => self.after_linear_regions(all_rules, placer),
             None if self.has_aligned => Stage::Shorten,
             None => Stage::Carry,
         };
@@ -187,8 +188,11 @@ impl FirstPass {
     fn enter(&mut self, stage: Stage, placer: &Placer<'_, '_>) {
         match stage {
             Stage::Braids(_) => self.has_braided = true,
-            Stage::Start | Stage::Unswap(_) | Stage::Webs(_) | Stage::Networks(_) | Stage::Done => {
-            }
+            Stage::Start
+            | Stage::Unswap(_)
+            | Stage::ParityNetworks(_)
+            | Stage::Networks(_)
+            | Stage::Done => {}
             _ => {
                 self.note_wins(placer);
                 let order = || last_first(&placer.draft.tile.graph);
@@ -196,7 +200,7 @@ impl FirstPass {
                     .clone_from(self.order.get_or_insert_with(order));
             }
         }
-        self.has_untangled |= matches!(stage, Stage::Tangles(_));
+        self.has_untangled |= matches!(stage, Stage::LinearRegions(_));
         self.has_aligned |= matches!(stage, Stage::AlignSwaps);
         self.stage = stage;
     }
@@ -222,21 +226,23 @@ impl FirstPass {
             Stage::Shorten => _ = place::shorten(rules, node, placer),
             Stage::AlignGadgets => place::align_gadget(rules, node, placer),
             Stage::Fans(fans) => self.waiting.extend(fans.join(rules, placer, node)),
-            Stage::Reroutes(routes) if routes.must_wait() => self.waiting.clear(),
-            Stage::Reroutes(routes) => self
+            Stage::SyndromeDecoding(routes) if routes.must_wait() => self.waiting.clear(),
+            Stage::SyndromeDecoding(routes) => self
                 .waiting
                 .extend(routes.reroute(rules, placer, node).unwrap_or_default()),
             Stage::Shares(shares) => shares.read(rules, placer, node),
             Stage::Stacks(stacks) => stacks.read(rules, &placer.draft.tile, node),
             Stage::Pairs(pairs) => pairs.read(rules, &placer.draft.tile, node),
-            Stage::Tangles(tangles) => tangles.read(rules, &placer.draft.tile, node),
-            Stage::Hinges => self.waiting.extend(hinge::merge(rules, placer, node)),
+            Stage::LinearRegions(linear_regions) => {
+                linear_regions.read(rules, &placer.draft.tile, node)
+            }
+            Stage::Czs => self.waiting.extend(cz::merge(rules, placer, node)),
             Stage::Runs(runs) => {
                 if let Some(reader) = rules.reader(&placer.draft.tile) {
                     runs.read(reader, node);
                 }
             }
-            Stage::Parities(parities) => place::merge(rules, parities, node, placer),
+            Stage::PhaseFolding(parities) => place::merge(rules, parities, node, placer),
             Stage::Carry => self.carry_first(rules, node, placer),
             _ => {
                 _ = place::shorten(rules, node, placer).is_some()
@@ -275,9 +281,9 @@ impl FirstPass {
             Stage::Shares(_)
             | Stage::Stacks(_)
             | Stage::Pairs(_)
-            | Stage::Tangles(_)
+            | Stage::LinearRegions(_)
             | Stage::Braids(_)
-            | Stage::Webs(_)
+            | Stage::ParityNetworks(_)
             | Stage::Networks(_)
                 if !placer.meter.has_credit() =>
             {
@@ -286,9 +292,11 @@ impl FirstPass {
             Stage::Shares(shares) => shares.share(rules, placer).is_none(),
             Stage::Stacks(stacks) => stacks.stack(rules, placer).is_none(),
             Stage::Pairs(pairs) => pairs.respell(rules, placer).is_none(),
-            Stage::Tangles(tangles) => tangles.rebuild(rules, placer).is_none(),
+            Stage::LinearRegions(linear_regions) => linear_regions.rebuild(rules, placer).is_none(),
             Stage::Braids(braids) => braids.advance(rules, placer).is_none(),
-            Stage::Webs(webs) => webs.rebuild(rules, placer).is_none(),
+            Stage::ParityNetworks(parity_networks) => {
+                parity_networks.rebuild(rules, placer).is_none()
+            }
             Stage::Networks(networks) => networks.advance(rules, placer).is_none(),
             _ => true,
         }
@@ -296,7 +304,7 @@ impl FirstPass {
 
     fn next_stage(&mut self, rules: &PassRules, placer: &Placer<'_, '_>) {
         let tile = &placer.draft.tile;
-        let parities = |reach| Stage::Parities(Parities::new(tile, reach));
+        let parities = |reach| Stage::PhaseFolding(PhaseFolding::new(tile, reach));
         let is_free = !placer.draft.is_coupled();
         let next = match &self.stage {
             Stage::AlignSwaps => Stage::Start,
@@ -310,29 +318,37 @@ impl FirstPass {
                 Stage::Pairs(Box::new(again))
             }
             Stage::Carry | Stage::Stacks(_) | Stage::Pairs(_) if rules.gadgets.is_some() => {
-                parities(parity::NEAR)
+                parities(phase_folding::NEAR)
             }
-            Stage::Parities(near) if near.should_go_farther() => parities(parity::FAR),
-            Stage::Parities(_) => Stage::CarryAgain,
+            Stage::PhaseFolding(near) if near.should_go_farther() => parities(phase_folding::FAR),
+            Stage::PhaseFolding(_) => Stage::CarryAgain,
             Stage::CarryAgain if rules.lanes.is_some_and(LaneRules::is_complete) && is_free => {
                 Stage::Runs(Runs::default())
             }
-            Stage::Runs(runs) if self.has_braided => Stage::Webs(Webs::new(runs)),
-            Stage::Runs(runs) => Braids::plan(rules, tile, runs)
-                .map_or_else(|| Stage::Webs(Webs::new(runs)), Stage::Braids),
+            Stage::Runs(runs) if self.has_braided => {
+                Stage::ParityNetworks(ParityNetworks::new(runs))
+            }
+            Stage::Runs(runs) => Braids::plan(rules, tile, runs).map_or_else(
+                || Stage::ParityNetworks(ParityNetworks::new(runs)),
+                Stage::Braids,
+            ),
             Stage::Braids(_) => Stage::Runs(Runs::default()),
-            Stage::CarryAgain | Stage::Webs(_) if rules.join.is_some() => {
+            Stage::CarryAgain | Stage::ParityNetworks(_) if rules.join.is_some() => {
                 Stage::Fans(Fans::default())
             }
-            Stage::Fans(_) if rules.hinge.is_some() => Stage::Hinges,
-            Stage::Fans(_) | Stage::Hinges
+            Stage::Fans(_) if rules.cz.is_some() => Stage::Czs,
+            Stage::Fans(_) | Stage::Czs
                 if rules.flips.is_some() && rules.shuttle.is_some() && is_free =>
             {
-                Stage::Tangles(Tangles::new(tile))
+                Stage::LinearRegions(LinearRegions::new(tile))
             }
-            Stage::Tangles(tangles) if tangles.leaves_swaps(rules) => Stage::Start,
-            Stage::Fans(_) | Stage::Hinges | Stage::Tangles(_) => self.after_tangles(rules, placer),
-            Stage::Reroutes(routes) if !routes.must_wait() => shares(rules, placer),
+            Stage::LinearRegions(linear_regions) if linear_regions.leaves_swaps(rules) => {
+                Stage::Start
+            }
+            Stage::Fans(_) | Stage::Czs | Stage::LinearRegions(_) => {
+                self.after_linear_regions(rules, placer)
+            }
+            Stage::SyndromeDecoding(routes) if !routes.must_wait() => shares(rules, placer),
             Stage::Shares(_)
                 if rules.network.is_some() && is_free && Networks::are_due(placer.draft) =>
             {
@@ -350,9 +366,9 @@ impl FirstPass {
         }
     }
 
-    fn after_tangles(&self, rules: &PassRules, placer: &Placer<'_, '_>) -> Stage {
+    fn after_linear_regions(&self, rules: &PassRules, placer: &Placer<'_, '_>) -> Stage {
         match rules.reroute.is_some() && !placer.draft.is_coupled() {
-            true => Stage::Reroutes(Reroutes::new(placer.draft, self.began)),
+            true => Stage::SyndromeDecoding(SyndromeDecoding::new(placer.draft, self.began)),
             false => shares(rules, placer),
         }
     }

@@ -8,7 +8,7 @@ use regraft_diff::Rewrite;
 use regraft_diff::graph::Node;
 use rustc_hash::FxHashMap;
 
-use crate::shape::{Link, Shape, Token, Tokened};
+use crate::shape::{Shape, ShapeEdge, Token, Tokened};
 
 /// A win, ready to be placed again.
 pub(crate) struct Known {
@@ -55,7 +55,7 @@ const NONE: u32 = u32::MAX;
 
 /// A link, and all that may follow it.
 struct Branch {
-    link: Link,
+    link: ShapeEdge,
     child: u32,
     sibling: u32,
     /// The last entry whose shape ends with this link.

@@ -161,7 +161,7 @@ impl Tokened {
 
 /// One edge of a shape. Gates are numbered in the order in which the links reach them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct Link {
+pub(crate) struct ShapeEdge {
     from: u16,
     to: u16,
     token: Token,
@@ -170,7 +170,7 @@ pub(crate) struct Link {
     forwards: bool,
 }
 
-impl Link {
+impl ShapeEdge {
     /// Follows the link in `circuit`, and adds its far end to `matched` if that is a new gate.
     #[inline]
     pub fn follow(self, circuit: &Tokened, matched: &mut Vec<Node>) -> bool {
@@ -195,7 +195,7 @@ impl Link {
 #[derive(Clone, Debug)]
 pub(crate) struct Shape {
     pub first: Token,
-    pub links: Vec<Link>,
+    pub links: Vec<ShapeEdge>,
     /// For each gate of the shape, its place in the circuit.
     places: Vec<u16>,
 }
@@ -224,7 +224,7 @@ impl Shape {
                 }
                 if *to > from {
                     let sides = (port.side() | end.side() << 1) as u8;
-                    links.push(Link {
+                    links.push(ShapeEdge {
                         from,
                         to: *to,
                         token: circuit.token(end.node()),

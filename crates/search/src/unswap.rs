@@ -26,7 +26,7 @@ use crate::shape::Tokened;
 const BATCH_GATES: usize = regraft_diff::MAX_REWRITE_GATES / 4;
 /// The most steps that removing one two-qubit gate is worth.
 const STEPS_A_GAIN: i64 = 200;
-/// The rehearsal is worth its time if one gate in this many stands before an opposed xor.
+/// The rehearsal is worth its time if one gate in this many stands before an opposed CNOT.
 const GATES_AN_OPPOSED: usize = 64;
 /// The same for a thorough pass.
 const THOROUGH_GATES_AN_OPPOSED: usize = 1024;
@@ -35,9 +35,9 @@ const THOROUGH_GATES_AN_OPPOSED: usize = 1024;
 #[derive(Clone, Copy)]
 enum Piece {
     Gate(Node),
-    /// Two opposed xors, which are one xor and a swap.
+    /// Two opposed CNOTs, which are one CNOT and a swap.
     Pair(Node),
-    /// Three alternating xors.
+    /// Three alternating CNOTs.
     Swap(Node),
 }
 
@@ -154,22 +154,24 @@ fn rehearse(rules: &SwapRules, tile: &Tokened, mut pieces: Vec<Piece>) -> (i64, 
     (best.0, pieces)
 }
 
-/// The xor that follows the xor `node` on both wires, the other way round.
+/// The CNOT that follows the CNOT `node` on both wires, the other way round.
 fn opposed(rules: &SwapRules, tile: &Tokened, node: Node) -> Option<Node> {
-    let is_xor = |node| tile.graph.op(node).kind == rules.xor;
-    let next = is_xor(node).then(|| tile.beside(Port::new(node, 0), true))??;
+    let is_cnot = |node| tile.graph.op(node).kind == rules.cnot;
+    let next = is_cnot(node).then(|| tile.beside(Port::new(node, 0), true))??;
     let crosses = next.side() == 1
         && tile.beside(Port::new(node, 1), true) == Some(Port::new(next.node(), 0));
-    (crosses && is_xor(next.node())).then(|| next.node())
+    (crosses && is_cnot(next.node())).then(|| next.node())
 }
 
-/// Groups the gates of `order`, in which opposed xors follow each other.
+/// Groups the gates of `order`, in which opposed CNOTs follow each other.
 fn pieces(rules: &SwapRules, tile: &Tokened, order: &[Node], takes_pairs: bool) -> Vec<Piece> {
     let mut pieces = Vec::new();
     let mut at = 0;
     while let Some(&node) = order.get(at) {
-        let run = std::iter::successors(Some(node), |&xor| opposed(rules, tile, xor));
-        let run = run.zip(&order[at..]).take_while(|(xor, next)| xor == *next);
+        let run = std::iter::successors(Some(node), |&cnot| opposed(rules, tile, cnot));
+        let run = run
+            .zip(&order[at..])
+            .take_while(|(cnot, next)| cnot == *next);
         let (piece, gates) = match run.take(3).count() {
             3 => (Piece::Swap(node), 3),
             2 if takes_pairs => (Piece::Pair(node), 2),

@@ -7,9 +7,9 @@ use crate::trace::bits;
 /// An axis of one wire. The xor of two axes is the third.
 pub(super) type Axis = u8;
 
-/// The axis of rotations and of a link's first port.
+/// The axis of rotations and of an entangler's first port.
 pub(super) const Z: Axis = 1;
-/// The axis of flips and of a link's second port.
+/// The axis of flips and of an entangler's second port.
 pub(super) const X: Axis = 2;
 pub(super) const Y: Axis = 3;
 
@@ -37,21 +37,21 @@ impl Frame {
         self.multiply(wire, axis, self.product(wire, axis));
     }
 
-    /// Passes a link that keeps these axes of the two wires.
+    /// Passes an entangler that keeps these axes of the two wires.
     #[inline]
-    pub fn link(&mut self, axes: [Axis; 2]) {
+    pub fn entangler(&mut self, axes: [Axis; 2]) {
         let kept = [0, 1].map(|wire| self.product(wire, axes[wire]));
         self.multiply(0, axes[0], kept[1]);
         self.multiply(1, axes[1], kept[0]);
     }
 
-    /// The axes of the link that leads to a neighbouring class.
+    /// The axes of the entangler that leads to a neighbouring class.
     pub fn axes_to(&self, atlas: &Atlas, class: Class) -> Option<[Axis; 2]> {
         all_axes().find(|&axes| atlas.class(&self.after(axes)) == class)
     }
 
     fn after(mut self, axes: [Axis; 2]) -> Self {
-        self.link(axes);
+        self.entangler(axes);
         self
     }
 
@@ -79,15 +79,15 @@ fn all_axes() -> impl Iterator<Item = [Axis; 2]> {
     (0..9).map(|pair| [1 + pair / 3, 1 + pair % 3])
 }
 
-/// The twenty classes. A link leads from each to nine others; nine more are two links away, and the
-/// last is the same with its wires exchanged.
+/// The twenty classes. An entangler leads from each to nine others; nine more are two entanglers
+/// away, and the last is the same with its wires exchanged.
 pub(super) struct Atlas {
     by_key: [u8; 256],
     /// For each product, the classes that have it on the first wire, and on the second.
     hosts: [[Classes; 2]; 16],
     /// For each half of a set of classes, their neighbours.
     neighbours: [[Classes; 1 << (CLASSES / 2)]; 2],
-    /// For each class, the one that is three links away.
+    /// For each class, the one that is three entanglers away.
     opposites: [Classes; CLASSES],
 }
 
@@ -143,7 +143,7 @@ impl Atlas {
         self.hosts[usize::from(frame.product(wire, axis) & 15)]
     }
 
-    /// The classes that are one link from any of `classes`.
+    /// The classes that are one entangler from any of `classes`.
     #[inline]
     pub fn neighbours(&self, classes: Classes) -> Classes {
         let half = |at: usize| (classes as usize >> (at * CLASSES / 2)) % (1 << (CLASSES / 2));
@@ -155,7 +155,7 @@ impl Atlas {
         self.opposites[class]
     }
 
-    /// The fewest links from one class to another.
+    /// The fewest entanglers from one class to another.
     pub fn distance(&self, from: Class, to: Class) -> usize {
         let rings = [1 << from, self.neighbours(1 << from), !self.opposite(from)];
         rings

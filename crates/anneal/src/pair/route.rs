@@ -1,6 +1,6 @@
-//! Finds a way with fewer links through the frames of two wires.
+//! Finds a way with fewer entanglers through the frames of two wires.
 //!
-//! The links between the two wires are a path through the twenty classes. Rotations, and links to
+//! The entanglers between the two wires are a path through the twenty classes. Rotations, and entanglers to
 //! other wires, are *guests*: each needs only that its product lie on one wire when its turn comes.
 //! So any path will do that has the same ends and hosts the guests in order.
 
@@ -8,14 +8,14 @@ use super::frame::{Atlas, Class, Classes};
 use crate::trace::bits;
 use crate::window::Slot;
 
-/// How many links a new path may have saved so far, at most. More would mean a gain already.
+/// How many entanglers a new path may have saved so far, at most. More would mean a gain already.
 const LEVEL: usize = 2;
 
-/// For each number of links, from [`LEVEL`] fewer than the present path's to as many more, the
+/// For each number of entanglers, from [`LEVEL`] fewer than the present path's to as many more, the
 /// classes that can be reached with no more than that.
 type Reach = [Classes; 2 * LEVEL + 1];
 
-/// A link between the two wires, or a guest.
+/// An entangler between the two wires, or a guest.
 #[derive(Clone, Copy)]
 pub(super) struct Event {
     pub slot: Slot,
@@ -52,11 +52,12 @@ impl Router {
         self.events.push((start, reach));
     }
 
-    /// Takes in the next event, and tells whether some path has now saved a link.
+    /// Takes in the next event, and tells whether some path has now saved an entangler.
     #[inline]
     pub fn push(&mut self, atlas: &Atlas, event: Event) -> bool {
         let (last, mut reach) = self.events[self.events.len() - 1];
-        // A new link is made out of an old one, so paths part only where the present one has a link.
+        // A new entangler is made out of an old one, so paths part only where the present one has
+        // an entangler.
         let free = match event.hosts {
             None => {
                 let below = reach[0];
@@ -75,20 +76,20 @@ impl Router {
         reach[LEVEL - 1] >> event.class & 1 == 1
     }
 
-    /// The path that has saved a link, from where it leaves the present one.
+    /// The path that has saved an entangler, from where it leaves the present one.
     pub fn legs(&self, atlas: &Atlas) -> Option<Vec<Leg>> {
         let (mut class, mut level) = (self.events.last()?.0.class, LEVEL - 1);
         let mut legs = Vec::new();
         for pair in self.events.windows(2).rev() {
             let [(earlier, reach), (event, _)] = [pair[0], pair[1]];
             legs.push(Leg { event, class });
-            let is_link = event.hosts.is_none();
+            let is_entangler = event.hosts.is_none();
             let level_at = |from: Class| {
-                let links = atlas.distance(from, class);
-                let level = (level + usize::from(is_link))
-                    .checked_sub(links)?
+                let entanglers = atlas.distance(from, class);
+                let level = (level + usize::from(is_entangler))
+                    .checked_sub(entanglers)?
                     .min(2 * LEVEL);
-                let may_part = is_link || links == 0 || from != earlier.class;
+                let may_part = is_entangler || entanglers == 0 || from != earlier.class;
                 (may_part && reach[level] >> from & 1 == 1).then_some(level)
             };
             if level_at(earlier.class).is_some() {

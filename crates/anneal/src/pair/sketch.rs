@@ -4,11 +4,11 @@ use arrayvec::ArrayVec;
 use regraft_circuit::{Cost, Kind};
 use regraft_rules::{MAX_GATES, Pattern};
 
-use super::lemmas::{Cast, Lemma, Lemmas, QUARTER};
 use crate::colour::Colour;
 use crate::log::Log;
 use crate::matcher::Matcher;
-use crate::moves::{bind, ports_on};
+use crate::pair_lemmas::{Cast, Lemma, Lemmas, QUARTER};
+use crate::side::{bind, ports_on};
 use crate::window::{Placed, Slot, Window};
 
 /// A gate of a sketch. Those of the window keep their slots.
@@ -16,22 +16,22 @@ pub(super) type Id = usize;
 
 /// A one-qubit gate that only permutes the axes of its wire.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Letter {
-    Mirror,
+pub(super) enum Local {
+    Hadamard,
     Flip,
     Quarters(u8),
 }
 
 impl Cast {
     #[inline]
-    pub fn letter(&self, kind: Kind, angle: u64) -> Option<Letter> {
-        if kind == self.mirror {
-            Some(Letter::Mirror)
+    pub(super) fn local(&self, kind: Kind, angle: u64) -> Option<Local> {
+        if kind == self.hadamard {
+            Some(Local::Hadamard)
         } else if kind == self.flip {
-            Some(Letter::Flip)
+            Some(Local::Flip)
         } else {
-            let is_letter = kind == self.rotation && angle.is_multiple_of(QUARTER);
-            is_letter.then_some(Letter::Quarters((angle / QUARTER) as u8))
+            let is_local = kind == self.rotation && angle.is_multiple_of(QUARTER);
+            is_local.then_some(Local::Quarters((angle / QUARTER) as u8))
         }
     }
 }
@@ -70,10 +70,10 @@ impl<'a> Sketch<'a> {
         }
     }
 
-    pub fn letter(&self, id: Id) -> Option<Letter> {
+    pub fn local(&self, id: Id) -> Option<Local> {
         self.lemmas
             .cast
-            .letter(self.gates[id].kind, self.gates[id].angle)
+            .local(self.gates[id].kind, self.gates[id].angle)
     }
 
     /// The wire of a gate's first port.
@@ -86,10 +86,10 @@ impl<'a> Sketch<'a> {
         place.expect("a live gate is on its wires")
     }
 
-    /// The letters that come right after a gate on one of its wires.
-    pub fn word(&self, wire: usize, id: Id) -> Vec<(Id, Letter)> {
+    /// The local Cliffords that come right after a gate on one of its wires.
+    pub fn word(&self, wire: usize, id: Id) -> Vec<(Id, Local)> {
         let rest = self.lanes[wire][self.place(wire, id) + 1..].iter();
-        rest.map_while(|&id| Some((id, self.letter(id)?))).collect()
+        rest.map_while(|&id| Some((id, self.local(id)?))).collect()
     }
 
     fn colour(&self, wire: usize, id: Id) -> Colour {

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use super::film::Film;
+use super::move_trace::MoveTrace;
 
 /// Some moves, with all the later ones that would be left without gates.
 pub(super) struct Branch {
@@ -21,13 +21,13 @@ pub(super) struct Branch {
 }
 
 impl Branch {
-    pub fn new(film: &Film) -> Self {
+    pub fn new(move_trace: &MoveTrace) -> Self {
         Self {
             members: 0,
             roots: Vec::new(),
             bereft: BinaryHeap::new(),
             spare: Vec::new(),
-            marks: vec![0; film.len()],
+            marks: vec![0; move_trace.len()],
             mark: 0,
             worth: 0,
         }
@@ -35,27 +35,35 @@ impl Branch {
 
     /// Grows from `first`, and then from the latest maker of a spare gate, until it is worth less
     /// than nothing. Returns its roots in order and the count of its members, unless that passes `limit`.
-    pub fn grow(&mut self, film: &Film, first: usize, limit: usize) -> Option<(&[usize], usize)> {
+    pub fn grow(
+        &mut self,
+        move_trace: &MoveTrace,
+        first: usize,
+        limit: usize,
+    ) -> Option<(&[usize], usize)> {
         self.roots.clear();
         self.bereft.clear();
         self.spare.clear();
         (self.mark, self.members, self.worth) = (self.mark + 1, 0, 0);
         let mut next = Some(first);
         while let Some(root) = next {
-            self.take_in(film, root);
+            self.take_in(move_trace, root);
             self.roots.push(root);
             let mut last = root;
             while let Some(Reverse(take)) = self.bereft.pop() {
                 let is_new = std::mem::replace(&mut last, take) != take && !self.has(take);
-                if is_new && !self.supply(film, take) {
-                    (self.members < limit).then(|| self.take_in(film, take))?;
+                if is_new && !self.supply(move_trace, take) {
+                    (self.members < limit).then(|| self.take_in(move_trace, take))?;
                 }
             }
             if self.worth < 0 {
                 self.roots.sort_unstable();
                 return Some((&self.roots, self.members));
             }
-            let makers = self.spare.iter().filter_map(|&(gate, _)| film.maker(gate));
+            let makers = self
+                .spare
+                .iter()
+                .filter_map(|&(gate, _)| move_trace.maker(gate));
             next = makers
                 .filter(|&maker| maker > first && !self.has(maker))
                 .max();
@@ -67,32 +75,32 @@ impl Branch {
         self.marks[take] == self.mark
     }
 
-    fn is_lost(&self, film: &Film, gate: u32) -> bool {
-        film.maker(gate).is_some_and(|maker| self.has(maker))
+    fn is_lost(&self, move_trace: &MoveTrace, gate: u32) -> bool {
+        move_trace.maker(gate).is_some_and(|maker| self.has(maker))
     }
 
-    fn take_in(&mut self, film: &Film, take: usize) {
+    fn take_in(&mut self, move_trace: &MoveTrace, take: usize) {
         self.members += 1;
         self.marks[take] = self.mark;
-        self.worth += film.worth(take);
-        for &gate in film.consumed(take) {
-            if !self.is_lost(film, gate) {
+        self.worth += move_trace.worth(take);
+        for &gate in move_trace.consumed(take) {
+            if !self.is_lost(move_trace, gate) {
                 self.spare.push((gate, take));
             }
         }
-        self.bereft.extend(film.children(take).map(Reverse));
+        self.bereft.extend(move_trace.children(take).map(Reverse));
     }
 
     /// Gives a move spare gates like those that it has lost, if there are enough.
-    fn supply(&mut self, film: &Film, take: usize) -> bool {
+    fn supply(&mut self, move_trace: &MoveTrace, take: usize) -> bool {
         let mut kept = self.spare.len();
-        for &lost in film.consumed(take) {
-            if self.is_lost(film, lost) {
-                let like = film.history.gate(lost);
+        for &lost in move_trace.consumed(take) {
+            if self.is_lost(move_trace, lost) {
+                let like = move_trace.history.gate(lost);
                 let fits = |&(gate, since): &(u32, usize)| {
-                    film.history.gate(gate).is_like(like)
+                    move_trace.history.gate(gate).is_like(like)
                         && since < take
-                        && !self.is_lost(film, gate)
+                        && !self.is_lost(move_trace, gate)
                 };
                 let Some(at) = self.spare[..kept].iter().rposition(fits) else {
                     return false;

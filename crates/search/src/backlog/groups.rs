@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use regraft_circuit::Cost;
 use regraft_diff::{MAX_REWRITE_GATES, MAX_REWRITE_STEPS};
 
-use super::{Finder, Link};
+use super::{Finder, Pending};
 
 /// How much may be folded into one diff.
 #[derive(Clone, Copy)]
@@ -55,7 +55,7 @@ struct Group {
 }
 
 impl Group {
-    fn of(at: usize, link: &Link, limits: Limits) -> Self {
+    fn of(at: usize, link: &Pending, limits: Limits) -> Self {
         let rewrite = &link.rewrite;
         Self {
             links: vec![at],
@@ -92,7 +92,7 @@ struct Grouping<'a> {
 }
 
 impl<'a> Grouping<'a> {
-    fn new(links: &[Link], parents: &'a [Vec<usize>], limits: Limits) -> Self {
+    fn new(links: &[Pending], parents: &'a [Vec<usize>], limits: Limits) -> Self {
         let mut this = Self {
             parents,
             groups: Vec::with_capacity(links.len()),
@@ -154,7 +154,7 @@ impl<'a> Grouping<'a> {
 }
 
 /// At most `credits` groups of `links`, parents first, each with its links oldest first.
-pub(super) fn choose(links: &[Link], credits: usize, takes_idle: bool) -> Vec<Vec<usize>> {
+pub(super) fn choose(links: &[Pending], credits: usize, takes_idle: bool) -> Vec<Vec<usize>> {
     if credits == 0 {
         return Vec::new();
     }

@@ -1,11 +1,11 @@
-//! Aligning swaps that were compiled for other gates, so that they are three bare xors again.
+//! Aligning swaps that were compiled for other gates, so that they are three bare CNOTs again.
 //!
-//! A swap in `cz`, in `ecr` or in xors of one direction has quarter turns and changes of frame
-//! between its xors. An xor can be turned round, and can pass a quarter turn about its axis on
-//! either wire. That moves everything between the xors out to the ends, a gap at a time.
+//! A swap in `cz`, in `ecr` or in CNOTs of one direction has quarter turns and Hadamards
+//! between its CNOTs. A CNOT can be turned round, and can pass a quarter turn about its axis on
+//! either wire. That moves everything between the CNOTs out to the ends, a gap at a time.
 //!
 //! A compiler that has disguised the swaps has disguised the gadgets too. They are aligned in the
-//! same way once the swaps have gone, since a swap often takes a gadget's second xor with it.
+//! same way once the swaps have gone, since a swap often takes a gadget's second CNOT with it.
 
 use std::ops::RangeFrom;
 
@@ -22,55 +22,55 @@ use crate::forms::{Forms, one, two};
 /// The stage runs if one gate in this many opens a swap that needs it.
 const GATES_A_SWAP: usize = 512;
 
-/// Each rule's right side is one xor amid one-qubit gates.
+/// Each rule's right side is one CNOT amid one-qubit gates.
 pub(crate) struct AlignRules {
-    turn: Kind,
+    rz: Kind,
     flip: Kind,
-    /// Turns an xor round.
+    /// Turns a CNOT round.
     reverse: (RuleIx, Rule),
-    /// By side: puts a quarter turn before an xor, and its inverse after.
+    /// By side: puts a quarter turn before a CNOT, and its inverse after.
     twists: [(RuleIx, Rule); 2],
-    /// By side: takes a half turn about the other axis from before an xor to after it.
+    /// By side: takes a half turn about the other axis from before a CNOT to after it.
     passes: [(RuleIx, Rule); 2],
-    /// Takes a flip of the target from before an xor to after it.
+    /// Takes a flip of the target from before a CNOT to after it.
     flip_pass: (RuleIx, Rule),
 }
 
 impl AlignRules {
     pub(super) fn find(library: &Library, forms: &Forms, kinds: GadgetRules) -> Option<Self> {
         let plain = |kind| [0, 1].map(|wire| one(kind, AngleExpr::ZERO, wire));
-        let ([h0, h1], [x0, x1]) = (plain(kinds.frame?), plain(kinds.flip?.0));
-        let q = |count, wire| one(kinds.turn, AngleExpr::from_turns(count * QUARTER), wire);
-        let xor = two(kinds.xor, 0, 1);
+        let ([h0, h1], [x0, x1]) = (plain(kinds.hadamard?), plain(kinds.flip?.0));
+        let q = |count, wire| one(kinds.rz, AngleExpr::from_turns(count * QUARTER), wire);
+        let cnot = two(kinds.cnot, 0, 1);
         let listed = |left: &[Pattern], right: &[Pattern]| {
             let ix = forms.get(left, right)?;
             Some((ix, library.rules()[ix.0 as usize].clone()))
         };
         Some(Self {
-            turn: kinds.turn,
+            rz: kinds.rz,
             flip: x0.kind,
-            flip_pass: listed(&[x1, xor], &[xor, x1])?,
-            reverse: listed(&[xor], &[h0, h1, two(kinds.xor, 1, 0), h0, h1])?,
+            flip_pass: listed(&[x1, cnot], &[cnot, x1])?,
+            reverse: listed(&[cnot], &[h0, h1, two(kinds.cnot, 1, 0), h0, h1])?,
             twists: [
-                listed(&[xor], &[q(1, 0), xor, q(3, 0)])?,
-                listed(&[xor], &[h1, q(1, 1), h1, xor, h1, q(3, 1), h1])?,
+                listed(&[cnot], &[q(1, 0), cnot, q(3, 0)])?,
+                listed(&[cnot], &[h1, q(1, 1), h1, cnot, h1, q(3, 1), h1])?,
             ],
             passes: [
-                listed(&[x0, xor], &[xor, x0, x1])?,
-                listed(&[q(2, 1), xor], &[xor, q(2, 0), q(2, 1)])?,
+                listed(&[x0, cnot], &[cnot, x0, x1])?,
+                listed(&[q(2, 1), cnot], &[cnot, q(2, 0), q(2, 1)])?,
             ],
         })
     }
 
-    /// The steps that leave the xors of [`opposed_gates`] with nothing between them.
+    /// The steps that leave the CNOTs of [`opposed_gates`] with nothing between them.
     pub(super) fn prove_opposed(
         &self,
         shortener: &WordRules,
         circuit: &Circuit,
     ) -> Option<Vec<Step>> {
         let mut chain = Chain::new(shortener, circuit);
-        for gap in 1..chain.xors.len() {
-            if chain.xors[gap].1 == chain.xors[gap - 1].1 {
+        for gap in 1..chain.cnots.len() {
+            if chain.cnots[gap].1 == chain.cnots[gap - 1].1 {
                 chain.apply(gap, &self.reverse)?;
             }
             for side in 0..2 {
@@ -80,26 +80,24 @@ impl AlignRules {
         Some(chain.steps)
     }
 
-    /// The steps that leave the xors of [`gadget_gates`] with at most a rotation of their target
+    /// The steps that leave the CNOTs of [`gadget_gates`] with at most a rotation of their target
     /// between them. Flips go on past the gadget, since one between two gadgets would end a layer.
     pub(super) fn prove_gadget(
         &self,
         shortener: &WordRules,
         circuit: &Circuit,
     ) -> Option<Vec<Step>> {
-        let is_turn =
-            |word: &Word| word.len() < 2 && word.iter().all(|(op, _)| op.kind == self.turn);
-        let bare =
-            |chain| self.twisted(&self.twisted(&chain, 1, 0, Word::is_empty)?, 1, 1, is_turn);
+        let is_rz = |word: &Word| word.len() < 2 && word.iter().all(|(op, _)| op.kind == self.rz);
+        let bare = |chain| self.twisted(&self.twisted(&chain, 1, 0, Word::is_empty)?, 1, 1, is_rz);
         let start = Chain::new(shortener, circuit);
-        let mut chain = start.xors[0].1.into_iter().find_map(|control| {
+        let mut chain = start.cnots[0].1.into_iter().find_map(|control| {
             let mut chain = start.clone();
-            for at in (0..2).filter(|&at| start.xors[at].1[0] != control) {
+            for at in (0..2).filter(|&at| start.cnots[at].1[0] != control) {
                 chain.apply(at, &self.reverse)?;
             }
             bare(chain)
         })?;
-        let [control, target] = chain.xors[0].1.map(|wire| wire as usize);
+        let [control, target] = chain.cnots[0].1.map(|wire| wire as usize);
         let ends_in_flip = |word: &Word| word.last().is_some_and(|(op, _)| op.kind == self.flip);
         if ends_in_flip(&chain.words[0][control]) {
             chain.apply(0, &self.passes[0])?;
@@ -110,7 +108,7 @@ impl AlignRules {
         Some(bare(chain)?.steps)
     }
 
-    /// The chain with twists that make the word before an xor, on one of its sides, as `is_done` asks.
+    /// The chain with twists that make the word before a CNOT, on one of its sides, as `is_done` asks.
     fn twisted<'a>(
         &self,
         chain: &Chain<'a>,
@@ -118,8 +116,8 @@ impl AlignRules {
         side: usize,
         is_done: impl Fn(&Word) -> bool,
     ) -> Option<Chain<'a>> {
-        let wire = chain.xors[at].1[side];
-        let first_side = usize::from(chain.xors[0].1[0] != wire);
+        let wire = chain.cnots[at].1[side];
+        let first_side = usize::from(chain.cnots[0].1[0] != wire);
         let is_done = |chain: &Chain<'_>| is_done(&chain.words[at][wire as usize]);
         // Twisting the second of three would fill the gap before it again.
         let choices = if at == 1 { 16 } else { 4 };
@@ -135,13 +133,13 @@ impl AlignRules {
     }
 }
 
-/// Xors on two wires, as steps have left them.
+/// CNOTs on two wires, as steps have left them.
 #[derive(Clone)]
 struct Chain<'a> {
     shortener: &'a WordRules,
     /// The number and the wires of each.
-    xors: Vec<(u32, [u32; 2])>,
-    /// What stands on each wire before each xor, and after the last.
+    cnots: Vec<(u32, [u32; 2])>,
+    /// What stands on each wire before each CNOT, and after the last.
     words: Vec<[Word; 2]>,
     steps: Vec<Step>,
     numbers: RangeFrom<u32>,
@@ -149,18 +147,18 @@ struct Chain<'a> {
 
 impl<'a> Chain<'a> {
     fn new(shortener: &'a WordRules, circuit: &Circuit) -> Self {
-        let (mut xors, mut words) = (Vec::new(), vec![<[Word; 2]>::default()]);
+        let (mut cnots, mut words) = (Vec::new(), vec![<[Word; 2]>::default()]);
         for (gate, number) in circuit.gates.iter().zip(0..) {
             if let &[wire] = gate.wires() {
-                words[xors.len()][wire as usize].push((gate.op.clone(), number));
+                words[cnots.len()][wire as usize].push((gate.op.clone(), number));
             } else {
-                xors.push((number, gate.wires));
+                cnots.push((number, gate.wires));
                 words.push(Default::default());
             }
         }
         let mut chain = Self {
             shortener,
-            xors,
+            cnots,
             words,
             steps: Vec::new(),
             numbers: circuit.gates.len() as u32..,
@@ -176,9 +174,9 @@ impl<'a> Chain<'a> {
         }
     }
 
-    /// Uses a rule on the xor at `at`, and shortens the words around it.
+    /// Uses a rule on the CNOT at `at`, and shortens the words around it.
     fn apply(&mut self, at: usize, (ix, rule): &(RuleIx, Rule)) -> Option<()> {
-        let (mut anchor, wires) = self.xors[at];
+        let (mut anchor, wires) = self.cnots[at];
         let own = rule.left.last()?.wires;
         let wire_of = |wire: u8| wires[usize::from(wire != own[0])];
         if let [first, _] = &rule.left[..] {
@@ -193,7 +191,7 @@ impl<'a> Chain<'a> {
                 let words = after.as_mut().unwrap_or(&mut self.words[at]);
                 words[wire_of(wire) as usize].push((pattern.gate(&[]).op, number));
             } else {
-                self.xors[at] = (number, pattern.wires.map(wire_of));
+                self.cnots[at] = (number, pattern.wires.map(wire_of));
                 after = Some(Default::default());
             }
         }
@@ -208,15 +206,15 @@ impl<'a> Chain<'a> {
 /// Whether the tile has enough swaps to align. Without them, opposed pairs are left as they are.
 pub(super) fn is_needed(reader: Reader<'_>) -> bool {
     let graph = &reader.tile.graph;
-    let is_hidden = |xors: [Node; 3]| between(reader, &xors).next().is_some();
+    let is_hidden = |cnots: [Node; 3]| between(reader, &cnots).next().is_some();
     let mut swaps = (graph.nodes()).filter(|&node| swap(reader, node).is_some_and(is_hidden));
     swaps.nth(1 + graph.len() / GATES_A_SWAP).is_some()
 }
 
 /// The gates, in time order, of the swap or else the opposed pair that `node` opens, unless it is bare.
 pub(super) fn opposed_gates(reader: Reader<'_>, node: Node) -> Option<Vec<Node>> {
-    if let Some(xors) = swap(reader, node) {
-        return spanned(reader, &xors, []);
+    if let Some(cnots) = swap(reader, node) {
+        return spanned(reader, &cnots, []);
     }
     let (second, _) = opposed(reader, node)?;
     swap(reader, second)
@@ -224,11 +222,11 @@ pub(super) fn opposed_gates(reader: Reader<'_>, node: Node) -> Option<Vec<Node>>
         .then(|| spanned(reader, &[node, second], []))?
 }
 
-/// The same for what may be a gadget, with the one-qubit gates before it: two xors on one pair
+/// The same for what may be a gadget, with the one-qubit gates before it: two CNOTs on one pair
 /// that have the same axis on one of its wires.
 pub(super) fn gadget_gates(reader: Reader<'_>, node: Node) -> Option<Vec<Node>> {
     let tile = reader.tile;
-    reader.is_xor(&Port::new(node, 0)).then_some(())?;
+    reader.is_cnot(&Port::new(node, 0)).then_some(())?;
     let is_single = |at: &Port| {
         tile.token(at.node()).kind().is_gate() && tile.graph.wires(at.node()).len() == 1
     };
@@ -242,29 +240,31 @@ pub(super) fn gadget_gates(reader: Reader<'_>, node: Node) -> Option<Vec<Node>> 
     spanned(reader, &[node, close], tile.ports(node).flat_map(word))
 }
 
-/// The xors, the gates between them and `others` in time order, if that is more than the xors.
+/// The CNOTs, the gates between them and `others` in time order, if that is more than the CNOTs.
 fn spanned(
     reader: Reader<'_>,
-    xors: &[Node],
+    cnots: &[Node],
     others: impl IntoIterator<Item = Port>,
 ) -> Option<Vec<Node>> {
-    let mut gates: Vec<Node> = between(reader, xors).chain(xors.iter().copied()).collect();
+    let mut gates: Vec<Node> = between(reader, cnots)
+        .chain(cnots.iter().copied())
+        .collect();
     gates.extend(others.into_iter().map(Port::node));
     reader.tile.graph.sort(&mut gates);
-    (gates.len() > xors.len()).then_some(gates)
+    (gates.len() > cnots.len()).then_some(gates)
 }
 
-/// The one-qubit gates between xors that follow each other on both wires.
-fn between<'a>(reader: Reader<'a>, xors: &'a [Node]) -> impl Iterator<Item = Node> + 'a {
-    let ports = xors[1..]
+/// The one-qubit gates between CNOTs that follow each other on both wires.
+fn between<'a>(reader: Reader<'a>, cnots: &'a [Node]) -> impl Iterator<Item = Node> + 'a {
+    let ports = cnots[1..]
         .iter()
-        .flat_map(move |&xor| reader.tile.ports(xor));
+        .flat_map(move |&cnot| reader.tile.ports(cnot));
     let word =
-        move |port| (reader.tile.along(port, false)).take_while(move |at| !reader.is_xor(at));
+        move |port| (reader.tile.along(port, false)).take_while(move |at| !reader.is_cnot(at));
     ports.flat_map(word).map(Port::node)
 }
 
-/// The three xors of a swap: the third has the axes of the first.
+/// The three CNOTs of a swap: the third has the axes of the first.
 fn swap(reader: Reader<'_>, first: Node) -> Option<[Node; 3]> {
     let (second, axes) = opposed(reader, first)?;
     opposed(reader, second)?;
@@ -272,17 +272,17 @@ fn swap(reader: Reader<'_>, first: Node) -> Option<[Node; 3]> {
     (axes == AXES).then_some([first, second, third])
 }
 
-/// The next xor on both wires of the xor `node` if its axis is another on each, and the axes of
+/// The next CNOT on both wires of the CNOT `node` if its axis is another on each, and the axes of
 /// `node` as they reach it.
 fn opposed(reader: Reader<'_>, node: Node) -> Option<(Node, [Axis; 2])> {
-    reader.is_xor(&Port::new(node, 0)).then_some(())?;
+    reader.is_cnot(&Port::new(node, 0)).then_some(())?;
     follow(reader, node, AXES).filter(|(_, axes)| axes[0] != AXES[0] && axes[1] != AXES[1])
 }
 
-/// Takes an axis along a wire to the next xor, if only quarter turns and the like lie between.
+/// Takes an axis along a wire to the next CNOT, if only quarter turns and the like lie between.
 fn reach(reader: Reader<'_>, from: Port, mut axis: Axis) -> Option<(Port, Axis)> {
     for at in reader.tile.along(from, true).take(MAX_WORD) {
-        if reader.is_xor(&at) {
+        if reader.is_cnot(&at) {
             return Some((at, axis));
         }
         axis = axis.after(reader.rules, reader.tile.graph.op(at.node()))?;
@@ -290,7 +290,7 @@ fn reach(reader: Reader<'_>, from: Port, mut axis: Axis) -> Option<(Port, Axis)>
     None
 }
 
-/// The same for an axis on each side of an xor, if they reach one xor.
+/// The same for an axis on each side of a CNOT, if they reach one CNOT.
 fn follow(reader: Reader<'_>, node: Node, axes: [Axis; 2]) -> Option<(Node, [Axis; 2])> {
     let (one, first) = reach(reader, Port::new(node, 0), axes[0])?;
     let (other, second) = reach(reader, Port::new(node, 1), axes[1])?;
@@ -309,7 +309,7 @@ struct Axis {
     target: bool,
 }
 
-/// The axes that an xor keeps, by side.
+/// The axes that a CNOT keeps, by side.
 const AXES: [Axis; 2] = [
     Axis {
         control: true,
@@ -323,9 +323,9 @@ const AXES: [Axis; 2] = [
 
 impl Axis {
     fn after(mut self, kinds: GadgetRules, op: &Op) -> Option<Self> {
-        if Some(op.kind) == kinds.frame {
+        if Some(op.kind) == kinds.hadamard {
             std::mem::swap(&mut self.control, &mut self.target);
-        } else if op.kind == kinds.turn {
+        } else if op.kind == kinds.rz {
             let turns = op.angle.as_turns().filter(|turns| turns % QUARTER == 0)?;
             self.control ^= self.target && turns & QUARTER != 0;
         } else {

@@ -1,10 +1,10 @@
 //! Braiding the layers of an Ising evolution or of QAOA.
 //!
-//! Between two layers of gadgets, each wire has a *mixer*: a rotation about the axis that an xor's
+//! Between two layers of gadgets, each wire has a *mixer*: a rotation about the axis that a CNOT's
 //! target keeps. If a gadget ends one layer and another on the same wires starts the next, each can
-//! take one mixer inside, and their xors meet in a *crossing*: two opposed xors, which are one xor
+//! take one mixer inside, and their CNOTs meet in a *crossing*: two opposed CNOTs, which are one CNOT
 //! and a swap. Crossings are chosen in pairs, each around those chosen before, so that all their
-//! swaps cancel once they are carried forward. That saves an xor for each crossing.
+//! swaps cancel once they are carried forward. That saves a CNOT for each crossing.
 
 mod plan;
 
@@ -23,7 +23,7 @@ use crate::reuse::Placer;
 use crate::shape::Tokened;
 use crate::unswap::Unswap;
 
-/// The most gadgets in a run that is braided. Denser layers do better as webs.
+/// The most gadgets in a run that is braided. Denser layers do better as parity networks.
 const MAX_GADGETS: usize = 6;
 /// The most pieces that a gadget is moved past on one wire.
 const MAX_PASSED: usize = 4 * MAX_GADGETS;
@@ -34,21 +34,21 @@ const GATES_A_CROSSING: usize = 1024;
 #[derive(Clone, Copy)]
 pub(crate) struct BraidRules {
     /// A mixer is a rotation between two of these.
-    frame: Kind,
-    /// A mixer passes back over an xor's target.
+    hadamard: Kind,
+    /// A mixer passes back over a CNOT's target.
     backwards: RuleIx,
     forwards: RuleIx,
 }
 
 impl BraidRules {
     pub(super) fn find(forms: &Forms, kinds: GadgetRules) -> Option<Self> {
-        let frame = kinds.frame?;
-        let side = one(frame, AngleExpr::ZERO, 1);
-        let mixer = [side, one(kinds.turn, AngleExpr::variable(0), 1), side];
-        let xor = [two(kinds.xor, 0, 1)];
-        let (late, early) = ([&xor[..], &mixer].concat(), [&mixer[..], &xor].concat());
+        let hadamard = kinds.hadamard?;
+        let side = one(hadamard, AngleExpr::ZERO, 1);
+        let mixer = [side, one(kinds.rz, AngleExpr::variable(0), 1), side];
+        let cnot = [two(kinds.cnot, 0, 1)];
+        let (late, early) = ([&cnot[..], &mixer].concat(), [&mixer[..], &cnot].concat());
         Some(Self {
-            frame,
+            hadamard,
             backwards: forms.get(&late, &early)?,
             forwards: forms.get(&early, &late)?,
         })
@@ -95,7 +95,7 @@ impl Braids {
     }
 }
 
-/// Makes a crossing, and returns its first xor.
+/// Makes a crossing, and returns its first CNOT.
 fn cross(rules: &PassRules, placer: &mut Placer<'_, '_>, mixers: [Mixer; 2]) -> Option<Node> {
     let Placer { draft, meter, .. } = placer;
     let (proof, first) = derive(rules, rules.reader(&draft.tile)?, mixers)?;
@@ -104,7 +104,7 @@ fn cross(rules: &PassRules, placer: &mut Placer<'_, '_>, mixers: [Mixer; 2]) -> 
     outcome.standing(first)
 }
 
-/// The steps that make a crossing at two mixers, and its first xor.
+/// The steps that make a crossing at two mixers, and its first CNOT.
 fn derive<'a>(
     rules: &PassRules,
     reader: Reader<'a>,

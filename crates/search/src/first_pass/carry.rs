@@ -1,5 +1,5 @@
 //! Carrying a gate back along its wires, past gates that it commutes with, to one that it merges
-//! with or cancels. An xor also passes a half turn that it does not commute with, which leaves a copy
+//! with or cancels. A CNOT also passes a half turn that it does not commute with, which leaves a copy
 //! on its other wire.
 
 use regraft_diff::Step;
@@ -16,39 +16,36 @@ use crate::shape::Tokened;
 /// The most gates that a gate is carried past on one wire. They all become part of its diff.
 const MAX_PASSED: usize = 32;
 
-/// The rules that move an xor back past a half turn.
+/// The rules that move a CNOT back past a half turn.
 pub(crate) struct PauliRules {
-    xor: Kind,
-    /// By the xor's side: a flip on its control, and a rotation on its target.
+    cnot: Kind,
+    /// By the CNOT's side: a flip on its control, and a rotation on its target.
     passes: [(Op, RuleIx); 2],
 }
 
 impl PauliRules {
     pub(super) fn find(forms: &Forms, kinds: GadgetRules) -> Option<Self> {
-        let xor = two(kinds.xor, 0, 1);
+        let cnot = two(kinds.cnot, 0, 1);
         let pass = |kind, turns, side| {
             let half = |wire| one(kind, AngleExpr::from_turns(turns), wire);
-            let rule = forms.get(&[half(side), xor], &[xor, half(0), half(1)])?;
+            let rule = forms.get(&[half(side), cnot], &[cnot, half(0), half(1)])?;
             Some((Op::new(kind, Angle::from_turns(turns)), rule))
         };
         Some(Self {
-            xor: kinds.xor,
-            passes: [
-                pass(kinds.flip?.0, 0, 0)?,
-                pass(kinds.turn, 2 * QUARTER, 1)?,
-            ],
+            cnot: kinds.cnot,
+            passes: [pass(kinds.flip?.0, 0, 0)?, pass(kinds.rz, 2 * QUARTER, 1)?],
         })
     }
 
     /// The rule that moves the gate at `port` back past the `earlier` one.
     fn pass(&self, tile: &Tokened, earlier: Node, port: Port) -> Option<RuleIx> {
         let (half, rule) = &self.passes[port.side()];
-        (tile.token(port.node()).kind() == self.xor && tile.graph.op(earlier) == half)
+        (tile.token(port.node()).kind() == self.cnot && tile.graph.op(earlier) == half)
             .then_some(*rule)
     }
 }
 
-/// The rules that move an xor past a flip of its control, which leaves one after its target.
+/// The rules that move a CNOT past a flip of its control, which leaves one after its target.
 #[derive(Clone, Copy)]
 pub(crate) struct FlipRules {
     pub flip: Kind,
@@ -58,11 +55,11 @@ pub(crate) struct FlipRules {
 
 impl FlipRules {
     pub(super) fn find(forms: &Forms, kinds: GadgetRules) -> Option<Self> {
-        let (xor, flip) = (two(kinds.xor, 0, 1), kinds.flip?.0);
+        let (cnot, flip) = (two(kinds.cnot, 0, 1), kinds.flip?.0);
         let [x0, x1] = [0, 1].map(|wire| one(flip, AngleExpr::ZERO, wire));
         let pass = [
-            forms.get(&[x0, xor], &[xor, x0, x1])?,
-            forms.get(&[xor, x0], &[x0, xor, x1])?,
+            forms.get(&[x0, cnot], &[cnot, x0, x1])?,
+            forms.get(&[cnot, x0], &[x0, cnot, x1])?,
         ];
         Some(Self { flip, pass })
     }

@@ -1,9 +1,9 @@
-//! Joining two fans of xors.
+//! Joining two CNOT fan-outs, or *fans*.
 //!
 //! Where one wire is added to each of several others, and a second wire to each of them straight
-//! after, it is cheaper to add the two once and fan out their sum: `m + 2` xors for `2m`. A
-//! rotation on the parity of two wires begins and ends with such an xor, so a ladder of controlled
-//! phases comes down to about one xor for each. A walk seldom gets there, since it must first
+//! after, it is cheaper to add the two once and fan out their sum: `m + 2` CNOTs for `2m`. A
+//! rotation on the parity of two wires begins and ends with such a CNOT, so a ladder of controlled
+//! phases comes down to about one CNOT for each. A walk seldom gets there, since it must first
 //! line up whole rows, and line up every row of a ladder in the same direction.
 
 mod column;
@@ -21,15 +21,15 @@ use crate::shape::Tokened;
 
 /// The fewest wires in a fan that is joined. Walks do as well on smaller ones.
 const MIN_LINKS: usize = 4;
-/// The same after a change of frame, where a tuck saves two more xors.
+/// The same after a Hadamard, where a tuck saves two more CNOTs.
 const MIN_LED_LINKS: usize = 2;
 /// The most pieces looked at along a hub.
 const MAX_PIECES: usize = 384;
-/// The most rotations between the two xors on one wire.
+/// The most rotations between the two CNOTs on one wire.
 const MAX_TURNS: usize = 4;
 
 /// A wire that one hub is added to, and then another.
-struct Link {
+struct Spoke {
     wire: u32,
     closing: Piece,
     turns: Vec<Node>,
@@ -44,7 +44,7 @@ struct Fan {
     /// What stands on each hub from its first link to its last, and what has to pass those.
     rows: [Vec<Piece>; 2],
     /// In their order on the first hub.
-    links: Vec<Link>,
+    links: Vec<Spoke>,
 }
 
 impl Reader<'_> {
@@ -60,20 +60,20 @@ impl Reader<'_> {
     }
 
     /// The link that `closing`, on `hub`, begins.
-    fn link(self, closing: Piece, hub: u32) -> Option<Link> {
-        (!matches!(closing, Piece::Turn(_))).then_some(())?;
+    fn link(self, closing: Piece, hub: u32) -> Option<Spoke> {
+        (!matches!(closing, Piece::Rz(_))).then_some(())?;
         let wire = self.across(closing.last(), hub);
         let (mut turns, mut at) = (Vec::new(), self.after(closing, wire)?);
-        while self.is_turn(&at) && turns.len() < MAX_TURNS {
+        while self.is_rz(&at) && turns.len() < MAX_TURNS {
             turns.push(at.node());
             at = self.tile.beside(at, true)?;
         }
-        let opening = self.piece(at, 1).filter(|_| self.is_xor(&at))?;
+        let opening = self.piece(at, 1).filter(|_| self.is_cnot(&at))?;
         let has_gadget = matches!(
             (closing, opening),
             (Piece::Gadget(_), _) | (_, Piece::Gadget(_))
         );
-        (turns.is_empty() || has_gadget).then(|| Link {
+        (turns.is_empty() || has_gadget).then(|| Spoke {
             wire,
             closing,
             turns,
@@ -84,7 +84,7 @@ impl Reader<'_> {
 
     /// The largest fan whose first hub has the pieces `row`, if it has `least` links.
     fn fan(self, hub: u32, row: &[Piece], least: usize) -> Option<Fan> {
-        let mut links: Vec<Link> = row.iter().filter_map(|&at| self.link(at, hub)).collect();
+        let mut links: Vec<Spoke> = row.iter().filter_map(|&at| self.link(at, hub)).collect();
         (links.len() >= least).then_some(())?;
         let count = |other: &u32| links.iter().filter(|link| link.hub == *other).count();
         let others = links.iter().rev().map(|link| link.hub);
@@ -142,13 +142,13 @@ pub(super) struct Fans {
 }
 
 impl Fans {
-    /// Whether the gate is a change of frame before a long row. A ladder can be joined along either
+    /// Whether the gate is a Hadamard before a long row. A ladder can be joined along either
     /// side of those, but tucked only along the rows after them, so these gates are taken first.
     pub fn is_lead(rules: &PassRules, tile: &Tokened, node: Node) -> bool {
         let port = Port::new(node, 0);
         (rules.tuck.zip(rules.reader(tile))).is_some_and(|(tuck, reader)| {
             let row = || reader.row(tile.beside(port, true)?).nth(MIN_LED_LINKS);
-            tuck.is_frame(reader, Some(port)) && row().is_some()
+            tuck.is_hadamard(reader, Some(port)) && row().is_some()
         })
     }
 
@@ -165,7 +165,7 @@ impl Fans {
         let tile = &placer.draft.tile;
         let (mut starts, is_led) = if let Some((start, is_led)) = self.paused.take() {
             (vec![start], is_led)
-        } else if tile.token(node).kind() == gadgets.xor {
+        } else if tile.token(node).kind() == gadgets.cnot {
             let is_new = |port: &Port| !std::mem::take(self.barren.at(*port));
             (tile.ports(node).filter(is_new).collect(), false)
         } else {

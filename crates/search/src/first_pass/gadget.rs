@@ -1,7 +1,7 @@
 //! The steps that move a rotation back to another on the same parity.
 //!
-//! On its way the rotation is a *gadget*: xors from some *spokes* onto a *pivot*, the rotation on
-//! the pivot, and the same xors again. Each gate that it passes is left as it was, and may add a
+//! On its way the rotation is a *gadget*: CNOTs from some *spokes* onto a *pivot*, the rotation on
+//! the pivot, and the same CNOTs again. Each gate that it passes is left as it was, and may add a
 //! wire to the gadget or take one away. When only the pivot is left, the gadget is a rotation again.
 
 use regraft_circuit::{Circuit, Gate};
@@ -20,7 +20,7 @@ pub(super) fn prove(rules: &PassRules, circuit: &Circuit) -> Option<Vec<Step>> {
     };
     let numbered = circuit.gates.len() as u32;
     let mut gadget = Gadget {
-        proof: Proof {
+        proof: GadgetProof {
             rules,
             moves: rules.gadgets?,
             steps: Vec::new(),
@@ -32,27 +32,27 @@ pub(super) fn prove(rules: &PassRules, circuit: &Circuit) -> Option<Vec<Step>> {
     for (at, gate) in passed.iter().enumerate().rev() {
         gadget.pass(gate, at as u32 + 1)?;
     }
-    let turn = (gadget.proof.moves.turn, 0);
-    gadget.proof.apply::<1>(rules.merge(turn, turn)?, 0);
+    let rz = (gadget.proof.moves.rz, 0);
+    gadget.proof.apply::<1>(rules.merge(rz, rz)?, 0);
     Some(gadget.proof.steps)
 }
 
 /// Steps, and the count of gate numbers that they have used.
-struct Proof<'a> {
+struct GadgetProof<'a> {
     rules: &'a PassRules,
     moves: GadgetRules,
     steps: Vec<Step>,
     numbered: u32,
 }
 
-/// One of a gadget's xors.
+/// One of a gadget's CNOTs.
 #[derive(Clone, Copy)]
 struct Rung {
     spoke: u32,
     number: u32,
 }
 
-impl Proof<'_> {
+impl GadgetProof<'_> {
     /// Adds a step whose rule makes `N` gates, and returns their numbers.
     fn apply<const N: usize>(&mut self, rule: RuleIx, anchor: u32) -> [u32; N] {
         self.steps.push(Step { rule, anchor });
@@ -63,14 +63,14 @@ impl Proof<'_> {
     /// Moves the gate `number` past the rung that follows it, at the rung's `side`. Returns the
     /// gate's new number.
     fn cross(&mut self, face: Face, number: u32, rung: &mut Rung, side: usize) -> Option<u32> {
-        let [crossed, moved] = self.apply(self.rules.swap(face, (self.moves.xor, side))?, number);
+        let [crossed, moved] = self.apply(self.rules.swap(face, (self.moves.cnot, side))?, number);
         rung.number = crossed;
         Some(moved)
     }
 
-    /// Cancels the xor `number` with the one that follows it.
+    /// Cancels the CNOT `number` with the one that follows it.
     fn cancel(&mut self, number: u32) -> Option<()> {
-        let face = (self.moves.xor, 0);
+        let face = (self.moves.cnot, 0);
         self.apply::<0>(self.rules.merge(face, face)?, number);
         Some(())
     }
@@ -78,7 +78,7 @@ impl Proof<'_> {
     /// Moves the rung of `spoke` to the start or the end of its ladder, and takes it out of the list.
     fn take_rung(&mut self, ladder: &mut Vec<Rung>, spoke: u32, to_end: bool) -> Option<Rung> {
         let at = ladder.iter().position(|rung| rung.spoke == spoke)?;
-        let (mut rung, face) = (ladder.remove(at), (self.moves.xor, 1));
+        let (mut rung, face) = (ladder.remove(at), (self.moves.cnot, 1));
         if to_end {
             for other in &mut ladder[at..] {
                 rung.number = self.cross(face, rung.number, other, 1)?;
@@ -93,9 +93,9 @@ impl Proof<'_> {
 }
 
 struct Gadget<'a> {
-    proof: Proof<'a>,
+    proof: GadgetProof<'a>,
     pivot: u32,
-    /// The xors before the rotation and those after it, each in time order.
+    /// The CNOTs before the rotation and those after it, each in time order.
     ladders: [Vec<Rung>; 2],
 }
 
@@ -112,7 +112,7 @@ impl Gadget<'_> {
                 self.pivot_on(first)?;
                 self.pass_flip((kind, 0), negate, number)
             }
-            _ if kind != moves.xor || !self.holds(second) => {
+            _ if kind != moves.cnot || !self.holds(second) => {
                 let side = usize::from(!self.holds(first));
                 self.pass_diagonal((kind, side), gate.wires[side], number)
             }
@@ -154,7 +154,7 @@ impl Gadget<'_> {
     /// Passes a gate that leaves the value of `wire` as it is.
     fn pass_diagonal(&mut self, face: Face, wire: u32, mut number: u32) -> Option<()> {
         if self.ladders[0].is_empty() {
-            let rule = self.proof.rules.swap(face, (self.proof.moves.turn, 0))?;
+            let rule = self.proof.rules.swap(face, (self.proof.moves.rz, 0))?;
             self.proof.apply::<2>(rule, number);
             return Some(());
         }
@@ -170,7 +170,7 @@ impl Gadget<'_> {
         Some(())
     }
 
-    /// Passes an xor from outside onto a spoke, which makes `from` a spoke too. Returns the xor's
+    /// Passes a CNOT from outside onto a spoke, which makes `from` a spoke too. Returns the CNOT's
     /// new number.
     fn branch(&mut self, from: u32, spoke: u32, mut number: u32) -> Option<u32> {
         for ladder in &mut self.ladders {
@@ -197,7 +197,7 @@ impl Gadget<'_> {
         }
     }
 
-    /// Mirrors the innermost three gates, then passes each other xor through them to its twin.
+    /// Mirrors the innermost three gates, then passes each other CNOT through them to its twin.
     fn pivot_on(&mut self, wire: u32) -> Option<()> {
         let old = self.pivot;
         if wire == old {

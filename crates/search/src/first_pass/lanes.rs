@@ -19,8 +19,8 @@ pub(super) type Name = usize;
 /// What a lane lists.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Atom {
-    Turn(Name),
-    /// An xor from the wire. A gadget that changes its other wire is two of these.
+    Rz(Name),
+    /// A CNOT from the wire. A gadget that changes its other wire is two of these.
     Control(Name),
     /// A gadget that changes the wire.
     Gadget([Name; 3]),
@@ -29,14 +29,14 @@ pub(super) enum Atom {
 impl Atom {
     pub fn names(&self) -> &[Name] {
         match self {
-            Atom::Turn(name) | Atom::Control(name) => std::slice::from_ref(name),
+            Atom::Rz(name) | Atom::Control(name) => std::slice::from_ref(name),
             Atom::Gadget(names) => names,
         }
     }
 
     fn index(self) -> usize {
         match self {
-            Atom::Turn(_) => 0,
+            Atom::Rz(_) => 0,
             Atom::Control(_) => 1,
             Atom::Gadget(_) => 2,
         }
@@ -54,11 +54,11 @@ pub(crate) struct LaneRules {
 impl LaneRules {
     pub(super) fn find(forms: &Forms, kinds: GadgetRules) -> Option<Self> {
         let atom = |kind, other, variable| -> Vec<Pattern> {
-            let turn = one(kinds.turn, AngleExpr::variable(variable), 0);
+            let rz = one(kinds.rz, AngleExpr::variable(variable), 0);
             match kind {
-                0 => vec![turn],
-                1 => vec![two(kinds.xor, 0, other)],
-                _ => vec![two(kinds.xor, other, 0), turn, two(kinds.xor, other, 0)],
+                0 => vec![rz],
+                1 => vec![two(kinds.cnot, 0, other)],
+                _ => vec![two(kinds.cnot, other, 0), rz, two(kinds.cnot, other, 0)],
             }
         };
         let mut exchanges = [[None; 3]; 3];
@@ -72,7 +72,7 @@ impl LaneRules {
         let turns = [atom(0, 0, 0), atom(0, 0, 1)].concat();
         Some(Self {
             exchanges,
-            merge: forms.get(&turns, &[one(kinds.turn, sum, 0)])?,
+            merge: forms.get(&turns, &[one(kinds.rz, sum, 0)])?,
             mirror: kinds.mirror,
         })
     }
@@ -155,8 +155,8 @@ impl<'a> Lanes<'a> {
         let mut lane = Vec::with_capacity(2 * pieces.len());
         for &piece in pieces {
             match piece {
-                Piece::Turn(turn) => lane.push(Atom::Turn(self.name(turn))),
-                Piece::Xor(xor) => lane.push(Atom::Control(self.name(xor))),
+                Piece::Rz(rz) => lane.push(Atom::Rz(self.name(rz))),
+                Piece::Cnot(cnot) => lane.push(Atom::Control(self.name(cnot))),
                 Piece::Gadget(gadget) => {
                     let names = gadget.map(|node| self.name(node));
                     match self.pivot(gadget) == wire {
@@ -195,9 +195,9 @@ impl<'a> Lanes<'a> {
         let mut carried = None;
         for atom in std::mem::take(lane) {
             match (carried, atom) {
-                (None, Atom::Turn(_)) => carried = Some(atom),
+                (None, Atom::Rz(_)) => carried = Some(atom),
                 (None, _) => lane.push(atom),
-                (Some(sum), Atom::Turn(_)) => {
+                (Some(sum), Atom::Rz(_)) => {
                     self.apply(
                         self.rules.merge,
                         in_time(sum, atom)[0].names()[0],
@@ -218,18 +218,18 @@ impl<'a> Lanes<'a> {
         Some(())
     }
 
-    /// Joins links, each an xor from one hub and the next on its target, from another. They must follow
-    /// each other on both hubs. Returns the xors that make the sum of the hubs and undo it, or if the
-    /// links come straight after `sum`, which are such xors, what is left of that.
+    /// Joins links, each a CNOT from one hub and the next on its target, from another. They must follow
+    /// each other on both hubs. Returns the CNOTs that make the sum of the hubs and undo it, or if the
+    /// links come straight after `sum`, which are such CNOTs, what is left of that.
     pub fn join(
         &mut self,
         rules: &PassRules,
         sum: Option<[Name; 2]>,
         links: &[[Name; 2]],
     ) -> Option<[Name; 2]> {
-        let face = (rules.gadgets?.xor, 0);
+        let face = (rules.gadgets?.cnot, 0);
         let (join, cancel) = (rules.join?, rules.merge(face, face)?);
-        let [mut make, mut undo] = [0, 1].map(|end| sum.map(|xors| xors[end]));
+        let [mut make, mut undo] = [0, 1].map(|end| sum.map(|cnots| cnots[end]));
         for &[closing, opening] in links {
             let [before, after] = [self.fresh(), self.fresh()];
             self.apply(join, closing, &[before, opening, after]);

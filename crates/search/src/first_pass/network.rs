@@ -1,7 +1,7 @@
 //! Rebuilding a narrow region as a *network*, which is how sums of Pauli products are best evolved.
 //!
 //! A region is a list of rotations about products of Paulis, and then a Clifford operation. A network
-//! is a sequence of *links* that brings each product onto one wire in its turn, and never undoes
+//! is a sequence of *entanglers* that brings each product onto one wire in its turn, and never undoes
 //! one for its own sake. A region without rotations is only the Clifford operation.
 //!
 //! A greedy probe, and then a narrow beam in each style, tell whether a wide beam is worth its time.
@@ -13,10 +13,9 @@ mod ahead;
 mod beam;
 mod building;
 mod closing;
-mod difference;
 mod fabric;
 mod lemmas;
-mod letters;
+mod locals;
 mod moves;
 mod pair;
 mod pauli;
@@ -24,6 +23,7 @@ mod plan;
 mod program;
 mod proof;
 mod region;
+mod residual;
 mod shortcuts;
 mod shuffle;
 mod spokes;
@@ -49,13 +49,13 @@ use crate::shape::Tokened;
 /// The most gates in a region, and in the start of one that a probe looks at.
 const MAX_GATES: usize = 1 << 16;
 const PROBE_GATES: usize = 2048;
-/// The fewest xors in a region. Walks do as well on smaller ones.
-const MIN_XORS: usize = 32;
+/// The fewest CNOTs in a region. Walks do as well on smaller ones.
+const MIN_CNOTS: usize = 32;
 
 /// A small tile is thorough from the start, so its gates must have been in this many windows.
 const LEAST_WEAR: i64 = 16;
 
-/// The most links for each old xor with which a plan is taken. While walks still gain they will take
+/// The most entanglers for each old CNOT with which a plan is taken. While walks still gain they will take
 /// more off the old gates than off a network, so it must be well ahead. That eases as the gates
 /// outlast windows, and is over at this many.
 const WORTHS: [f32; 2] = [0.78, 1.0];
@@ -63,18 +63,18 @@ const STALE_WEAR: f32 = 24.0;
 /// A region that its width has cut short must do better still, or it would be one of many whose seams
 /// walks cannot undo.
 const CUT_WORTH: f32 = 0.7;
-/// How many times as many links as the plan a probe and a trial may need.
+/// How many times as many entanglers as the plan a probe and a trial may need.
 const PROBE_SLACK: f32 = 1.22;
 const TRIAL_SLACK: f32 = 1.08;
 
-/// A tile is engaged before walks have had their turn if a probe needs at most so many links for
-/// each old xor, and the worker can stay for so many tries for each gate.
+/// A tile is engaged before walks have had their turn if a probe needs at most so many entanglers for
+/// each old CNOT, and the worker can stay for so many tries for each gate.
 const SCOUT_WORTH: f32 = 0.6;
 const SCOUT_STAY_A_GATE: u64 = 200;
 
 const TRIAL_WIDTH: usize = 4;
 /// The beam of the plan itself is about as wide as so many tries allow, or this part of the stay if a
-/// trial has gained already. Four times the width saves about 3% of the links.
+/// trial has gained already. Four times the width saves about 3% of the entanglers.
 const PLAN_TRIES: u64 = 800_000;
 const PLAN_PART: u64 = 16;
 const PLAN_WIDTHS: [usize; 2] = [16, 512];
@@ -84,7 +84,7 @@ const PLAN_WIDTHS: [usize; 2] = [16, 512];
 const MOST_FAILURES: u32 = 5;
 const SKIP_A_TRY: u64 = 8;
 
-/// The links that a beam looks at in the time of one try.
+/// The entanglers that a beam looks at in the time of one try.
 const LOOKS_A_TRY: usize = 16;
 /// The work between two looks at the clock.
 const SLICE_TRIES: u64 = 10_000;
@@ -98,7 +98,7 @@ pub(super) struct Networks {
     failures: u32,
     /// The tries that have gone into the present one.
     tries: u64,
-    /// The links that an old xor is worth in its region.
+    /// The entanglers that an old CNOT is worth in its region.
     worth: f32,
 }
 
@@ -176,7 +176,7 @@ impl Networks {
     fn begin(&mut self, rules: &NetworkRules, placer: &mut Placer<'_, '_>) -> Option<Task> {
         let start = self.region(rules, placer, PROBE_GATES);
         let gates = start.gates.len();
-        if start.xors() < MIN_XORS {
+        if start.cnots() < MIN_CNOTS {
             self.skip(gates);
             return None;
         }
@@ -309,5 +309,5 @@ fn wear(draft: &Draft) -> usize {
 }
 
 fn is_promising(plan: &Plan, worth: f32) -> bool {
-    plan.region.xors() >= MIN_XORS && Building::can_pay(plan) && plan.lead(worth) > 0.0
+    plan.region.cnots() >= MIN_CNOTS && Building::can_pay(plan) && plan.lead(worth) > 0.0
 }

@@ -4,12 +4,12 @@
 //! three kinds of gain, each of which needs the right choice:
 //!
 //! - The pairs of two Toffolis on the same control values cancel if their signs are opposite.
-//! - Two squares that follow each other on one wire lose two xors if one ends with the control that
+//! - Two squares that follow each other on one wire lose two CNOTs if one ends with the control that
 //!   the other starts with.
-//! - A square's first or last xor is a [hinge](super::hinge) if no rotation parts it from the change
+//! - A square's first or last CNOT is a [CZ](super::cz) if no rotation parts it from the change
 //!   of frame.
 //!
-//! So a Toffoli and the one that undoes it come down to three xors each, and less in a chain.
+//! So a Toffoli and the one that undoes it come down to three CNOTs each, and less in a chain.
 
 mod pivots;
 mod proof;
@@ -50,7 +50,7 @@ impl Value {
         )
     }
 
-    /// What leaves a gate that is no xor or flip.
+    /// What leaves a gate that is no CNOT or flip.
     fn after(port: Port) -> Self {
         Self::random((port, 1))
     }
@@ -82,7 +82,7 @@ struct Site {
     third: Value,
     /// Its place among the Toffolis that each of those wires controls.
     ranks: [u32; 2],
-    /// What its third wire holds outside the change of frame before it and after it, if there is one.
+    /// What its third wire holds outside the Hadamard before it and after it, if there is one.
     outside: [Option<Value>; 2],
     /// The squares before and after it on that wire, with only rotations between.
     beside: [Option<usize>; 2],
@@ -99,34 +99,34 @@ impl Site {
 /// One order for the controls of a square. The better compares greater.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Order {
-    /// In half xors, some of which are only hoped for.
+    /// In half CNOTs, some of which are only hoped for.
     gain: u32,
-    /// The Toffolis that its hinge would pass on the way to a later one.
+    /// The Toffolis that its CZ would pass on the way to a later one.
     distance: Reverse<u32>,
     is_kept: bool,
     is_shared_back: bool,
     is_shared_on: bool,
-    starts_with_hinge: bool,
-    /// The hinge that it ends with.
-    hinge: Option<Key>,
+    starts_with_cz: bool,
+    /// The CZ that it ends with.
+    cz: Option<Key>,
 }
 
 /// How far the pairing has come in one tile: first every Toffoli is found, then squares move to
 /// other wires, and then each Toffoli is respelt. If any has moved, all are found again before that.
 pub(super) struct Pairs {
-    /// For each wire, what it holds, and what it held before its latest change of frame.
+    /// For each wire, what it holds, and what it held before its latest Hadamard.
     values: Vec<[Value; 2]>,
     /// For each wire, the Toffolis so far that it controls.
     uses: Vec<u32>,
     sites: Vec<Site>,
-    /// By node, the site of each xor that belongs to one.
+    /// By node, the site of each CNOT that belongs to one.
     owners: Vec<u32>,
-    /// The values on the wires of each other xor, before it and after.
+    /// The values on the wires of each other CNOT, before it and after.
     joined: FxHashSet<Key>,
-    /// The sites that could start with a hinge between two values.
+    /// The sites that could start with a CZ between two values.
     starts: FxHashMap<Key, usize>,
-    /// The hinges that squares have been given at their ends.
-    hinges: FxHashSet<Key>,
+    /// The CZs that squares have been given at their ends.
+    czs: FxHashSet<Key>,
     /// For each sum of controls with a pair that none has cancelled, whether that is positive.
     pairs: FxHashMap<u64, bool>,
     /// The Toffolis whose squares are yet to move, each with the wire to move to. `None` until they
@@ -147,7 +147,7 @@ impl Pairs {
             owners: vec![NO_SITE; tile.graph.capacity()],
             joined: FxHashSet::default(),
             starts: FxHashMap::default(),
-            hinges: FxHashSet::default(),
+            czs: FxHashSet::default(),
             pairs: FxHashMap::default(),
             moves: None,
             has_moved: false,
@@ -161,13 +161,13 @@ impl Pairs {
             return;
         };
         let wires = tile.graph.wires(node);
-        if kind == kinds.xor {
+        if kind == kinds.cnot {
             let [control, target] = [0, 1].map(|side| self.values[wires[side] as usize][0]);
-            self.read_xor(kinds, tile, node, [control, target]);
+            self.read_cnot(kinds, tile, node, [control, target]);
             self.values[wires[1] as usize][0] = target.plus(control);
         } else if kinds.flip.is_some_and(|(flip, _)| kind == flip) {
             self.values[wires[0] as usize][0].0 ^= u64::MAX;
-        } else if kind != kinds.turn && !tile.graph.is_placeholder(node) {
+        } else if kind != kinds.rz && !tile.graph.is_placeholder(node) {
             for (port, &wire) in tile.ports(node).zip(wires) {
                 let values = &mut self.values[wire as usize];
                 *values = [Value::after(port), values[0]];
@@ -175,13 +175,13 @@ impl Pairs {
         }
     }
 
-    fn owner(&self, xor: Node) -> Option<usize> {
-        Some(self.owners[xor.index()])
+    fn owner(&self, cnot: Node) -> Option<usize> {
+        Some(self.owners[cnot.index()])
             .filter(|&at| at != NO_SITE)
             .map(|at| at as usize)
     }
 
-    fn read_xor(
+    fn read_cnot(
         &mut self,
         kinds: GadgetRules,
         tile: &Tokened,
@@ -208,12 +208,12 @@ impl Pairs {
             return;
         };
         let at = self.sites.len();
-        for xor in [0, 2, 4, 6, 7, 9] {
-            self.owners[toffoli.gates[xor].index()] = at as u32;
+        for cnot in [0, 2, 4, 6, 7, 9] {
+            self.owners[toffoli.gates[cnot].index()] = at as u32;
         }
         let [before, after] =
             [0, 1].map(|end| past_turns(kinds, tile, toffoli.ends[2][end], end == 1));
-        let is_frame = |port: &Port| Some(tile.token(port.node()).kind()) == kinds.frame;
+        let is_hadamard = |port: &Port| Some(tile.token(port.node()).kind()) == kinds.hadamard;
         let earlier = before.and_then(|port| {
             let earlier = self.owner(port.node())?;
             (self.sites[earlier].toffoli.ends[2][1] == port).then_some(earlier)
@@ -229,9 +229,9 @@ impl Pairs {
             ranks: wires.map(|wire| self.uses[wire]),
             outside: [
                 before
-                    .filter(is_frame)
+                    .filter(is_hadamard)
                     .map(|_| self.values[toffoli.qubits[2] as usize][1]),
-                after.filter(is_frame).map(Value::after),
+                after.filter(is_hadamard).map(Value::after),
             ],
             beside: [earlier, None],
             spelling: Spelling::default(),
@@ -295,7 +295,7 @@ impl Pairs {
             [(0, first), (1, last)].map(|(end, control)| Some(site.outside[end]?.with(control)));
         let is_joined = |key: Option<Key>| key.is_some_and(|key| self.joined.contains(&key));
         let later = end.and_then(|key| self.starts.get(&key).copied());
-        let at_start = match start.is_some_and(|key| self.hinges.contains(&key)) {
+        let at_start = match start.is_some_and(|key| self.czs.contains(&key)) {
             true => 4,
             false => 2 * u32::from(is_joined(start)),
         };
@@ -317,15 +317,15 @@ impl Pairs {
             is_kept,
             is_shared_back,
             is_shared_on,
-            starts_with_hinge: at_start > 0 && at_start >= at_end,
-            hinge: end.filter(|_| at_end > at_start),
+            starts_with_cz: at_start > 0 && at_start >= at_end,
+            cz: end.filter(|_| at_end > at_start),
         }
     }
 
     /// Chooses the site's spelling, once those before it have theirs.
     fn choose(&mut self, at: usize) {
         let order = self.order(at, true).max(self.order(at, false));
-        self.hinges.extend(order.hinge);
+        self.czs.extend(order.cz);
         let site = &self.sites[at];
         let sum = site.controls[0].plus(site.controls[1]);
         let is_positive = site.toffoli.is_negated != sum.is_inverted();
@@ -348,7 +348,7 @@ impl Pairs {
             is_negated,
             is_reversed: !order.is_kept,
             is_shared_on: order.is_shared_on,
-            turns_last: (order.gain > 0).then_some(order.starts_with_hinge),
+            turns_last: (order.gain > 0).then_some(order.starts_with_cz),
         };
     }
 }

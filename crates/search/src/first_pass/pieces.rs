@@ -1,4 +1,4 @@
-//! Reading a wire as the rotations, xors and gadgets that leave its value as it is.
+//! Reading a wire as the rotations, CNOTs and gadgets that leave its value as it is.
 
 use regraft_diff::graph::{Node, Port};
 
@@ -8,21 +8,21 @@ use crate::shape::Tokened;
 /// Gates that leave the value of a wire as it is.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Piece {
-    Turn(Node),
-    /// An xor from that wire.
-    Xor(Node),
-    /// An xor, a rotation and the same xor. Either wire can be made the one that it changes.
+    Rz(Node),
+    /// A CNOT from that wire.
+    Cnot(Node),
+    /// A CNOT, a rotation and the same CNOT. Either wire can be made the one that it changes.
     Gadget([Node; 3]),
 }
 
 impl Piece {
     pub fn first(self) -> Node {
-        let (Piece::Turn(node) | Piece::Xor(node) | Piece::Gadget([node, ..])) = self;
+        let (Piece::Rz(node) | Piece::Cnot(node) | Piece::Gadget([node, ..])) = self;
         node
     }
 
     pub fn last(self) -> Node {
-        let (Piece::Turn(node) | Piece::Xor(node) | Piece::Gadget([.., node])) = self;
+        let (Piece::Rz(node) | Piece::Cnot(node) | Piece::Gadget([.., node])) = self;
         node
     }
 }
@@ -49,47 +49,47 @@ impl Reader<'_> {
         self.wire(Port::new(node, 1 - self.port(node, wire).side()))
     }
 
-    pub fn is_turn(self, port: &Port) -> bool {
-        self.tile.token(port.node()).kind() == self.rules.turn
+    pub fn is_rz(self, port: &Port) -> bool {
+        self.tile.token(port.node()).kind() == self.rules.rz
     }
 
-    pub fn is_xor(self, port: &Port) -> bool {
-        self.tile.token(port.node()).kind() == self.rules.xor
+    pub fn is_cnot(self, port: &Port) -> bool {
+        self.tile.token(port.node()).kind() == self.rules.cnot
     }
 
     pub fn gadget(self, open: Node) -> Option<Piece> {
-        let turn = self.tile.beside(Port::new(open, 1), true);
-        let turn = turn.filter(|port| self.is_turn(port))?;
+        let rz = self.tile.beside(Port::new(open, 1), true);
+        let rz = rz.filter(|port| self.is_rz(port))?;
         let close = self
             .tile
-            .beside(turn, true)
-            .filter(|port| self.is_xor(port))?;
+            .beside(rz, true)
+            .filter(|port| self.is_cnot(port))?;
         let beside = self.tile.beside(Port::new(open, 0), true)?;
         (close.side() == 1 && beside == Port::new(close.node(), 0))
-            .then(|| Piece::Gadget([open, turn.node(), close.node()]))
+            .then(|| Piece::Gadget([open, rz.node(), close.node()]))
     }
 
-    /// The piece that starts at `port`, where a lone xor must have that `side`.
+    /// The piece that starts at `port`, where a lone CNOT must have that `side`.
     pub fn piece(self, port: Port, side: usize) -> Option<Piece> {
-        if self.is_turn(&port) {
-            return Some(Piece::Turn(port.node()));
+        if self.is_rz(&port) {
+            return Some(Piece::Rz(port.node()));
         }
-        let node = self.is_xor(&port).then(|| port.node())?;
+        let node = self.is_cnot(&port).then(|| port.node())?;
         self.gadget(node)
-            .or((port.side() == side).then_some(Piece::Xor(node)))
+            .or((port.side() == side).then_some(Piece::Cnot(node)))
     }
 
     /// The rotation or gadget that starts at `port`, or with `forwards` false, that ends there.
     pub fn phase(self, port: Port, forwards: bool) -> Option<Piece> {
-        if self.is_turn(&port) {
-            return Some(Piece::Turn(port.node()));
+        if self.is_rz(&port) {
+            return Some(Piece::Rz(port.node()));
         }
-        let near = self.is_xor(&port).then(|| port.node())?;
+        let near = self.is_cnot(&port).then(|| port.node())?;
         if forwards {
             return self.gadget(near);
         }
         let open = self.tile.beside(Port::new(near, 0), false);
-        let gadget = self.gadget(open.filter(|port| self.is_xor(port))?.node());
+        let gadget = self.gadget(open.filter(|port| self.is_cnot(port))?.node());
         gadget.filter(|gadget| gadget.last() == near)
     }
 

@@ -4,7 +4,7 @@ use regraft_circuit::{Circuit, Cost};
 use regraft_diff::graph::Node;
 use regraft_diff::{Step, fold_steps};
 
-use super::parity::Parities;
+use super::phase_folding::PhaseFolding;
 use super::words::MAX_WORD;
 use super::{PassRules, align, carry, gadget, toffoli};
 use crate::backlog::Finder;
@@ -45,7 +45,7 @@ pub(super) fn align_gadget(rules: &PassRules, node: Node, placer: &mut Placer<'_
 /// Merges a rotation with an earlier one on the same parity, or else carries the gate back.
 pub(super) fn merge(
     rules: &PassRules,
-    parities: &mut Parities,
+    parities: &mut PhaseFolding,
     node: Node,
     placer: &mut Placer<'_, '_>,
 ) {
@@ -120,7 +120,7 @@ pub(super) fn carry_outside_toffolis(
     let tile = &placer.draft.tile;
     let is_end = |gate, forwards| {
         let kinds = rules.gadgets.filter(|_| rules.pair.is_some());
-        let kinds = kinds.filter(|kinds| tile.token(gate).kind() == kinds.xor);
+        let kinds = kinds.filter(|kinds| tile.token(gate).kind() == kinds.cnot);
         kinds.is_some_and(|kinds| toffoli::is_end(kinds, tile, gate, forwards))
     };
     let route = carry::route(rules, tile, node, placer.draft.is_thorough)?;

@@ -6,16 +6,16 @@ use regraft_rules::{AngleExpr, Library, Pattern, Rule, RuleIx};
 use super::align::AlignRules;
 use super::braid::BraidRules;
 use super::carry::{FlipRules, PauliRules};
+use super::cz::CzRules;
 use super::fan::TuckRules;
-use super::hinge::HingeRules;
 use super::lanes::LaneRules;
 use super::network::NetworkRules;
 use super::pair::PairRules;
 use super::pieces::Reader;
-use super::reroute::RerouteRules;
 use super::shallow::Shallow;
 use super::spell::SpellRules;
 use super::stack::StackRules;
+use super::syndrome::SyndromeRules;
 use super::words::WordRules;
 use crate::forms::{ByFace, Face, Forms, one, two};
 use crate::shape::Tokened;
@@ -32,11 +32,11 @@ pub(crate) struct PassRules {
     /// A gate does nothing.
     drops: Vec<(Op, RuleIx)>,
     pub(super) gadgets: Option<GadgetRules>,
-    /// `xor 0 2; xor 1 2 -> xor 0 1; xor 1 2; xor 0 1`
+    /// `cnot 0 2; cnot 1 2 -> cnot 0 1; cnot 1 2; cnot 0 1`
     pub(super) join: Option<RuleIx>,
     pub(super) shuttle: Option<ShuttleRules>,
-    pub(super) reroute: Option<RerouteRules>,
-    pub(super) hinge: Option<HingeRules>,
+    pub(super) reroute: Option<SyndromeRules>,
+    pub(super) cz: Option<CzRules>,
     pub(super) pair: Option<PairRules>,
     pub(super) paulis: Option<PauliRules>,
     pub(super) flips: Option<FlipRules>,
@@ -52,31 +52,31 @@ pub(crate) struct PassRules {
     pub(super) unswap: Option<SwapRules>,
 }
 
-/// The rules for moving a rotation on a parity. They fix what the kinds do: `xor` adds its first
-/// wire to its second, `turn` is a phase that depends on one wire, and a flip inverts a wire.
+/// The rules for moving a rotation on a parity. They fix what the kinds do: `cnot` adds its first
+/// wire to its second, `rz` is a phase that depends on one wire, and a flip inverts a wire.
 #[derive(Clone, Copy)]
 pub(super) struct GadgetRules {
-    pub xor: Kind,
-    pub turn: Kind,
-    /// `xor 0 1; turn 1 -> xor 1 0; turn 0; xor 1 0; xor 0 1`
+    pub cnot: Kind,
+    pub rz: Kind,
+    /// `cnot 0 1; rz 1 -> cnot 1 0; rz 0; cnot 1 0; cnot 0 1`
     pub sprout: RuleIx,
-    /// `xor 0 1; xor 1 2 -> xor 0 2; xor 1 2; xor 0 1`
+    /// `cnot 0 1; cnot 1 2 -> cnot 0 2; cnot 1 2; cnot 0 1`
     pub branch: RuleIx,
-    /// `xor 0 1; turn 1; xor 0 1 -> xor 1 0; turn 0; xor 1 0`
+    /// `cnot 0 1; rz 1; cnot 0 1 -> cnot 1 0; rz 0; cnot 1 0`
     pub mirror: RuleIx,
-    /// The flip's kind, and `flip 0; turn(a) 0 -> turn(-a) 0; flip 0`.
+    /// The flip's kind, and `flip 0; rz(a) 0 -> rz(-a) 0; flip 0`.
     pub flip: Option<(Kind, RuleIx)>,
-    /// A change of frame exchanges the axis that an xor's control keeps with that of its target.
-    pub frame: Option<Kind>,
+    /// A Hadamard exchanges the axis that a CNOT's control keeps with that of its target.
+    pub hadamard: Option<Kind>,
 }
 
-/// The rules for carrying an xor along both its wires. Each is by the side of the xor that is met.
+/// The rules for carrying a CNOT along both its wires. Each is by the side of the CNOT that is met.
 #[derive(Clone, Copy)]
 pub(super) struct ShuttleRules {
-    pub xor: Kind,
-    /// `xor 0 2; xor 1 2 -> xor 0 1; xor 1 2; xor 0 1`, `xor 0 1; xor 0 2 -> xor 1 2; xor 0 1; xor 1 2`
+    pub cnot: Kind,
+    /// `cnot 0 2; cnot 1 2 -> cnot 0 1; cnot 1 2; cnot 0 1`, `cnot 0 1; cnot 0 2 -> cnot 1 2; cnot 0 1; cnot 1 2`
     pub launch: [RuleIx; 2],
-    /// `xor 0 1; xor 1 2 -> xor 0 2; xor 1 2; xor 0 1`, `xor 1 2; xor 0 1 -> xor 0 1; xor 0 2; xor 1 2`
+    /// `cnot 0 1; cnot 1 2 -> cnot 0 2; cnot 1 2; cnot 0 1`, `cnot 1 2; cnot 0 1 -> cnot 0 1; cnot 0 2; cnot 1 2`
     pub copy: [RuleIx; 2],
 }
 
@@ -85,7 +85,7 @@ impl PassRules {
         let forms = Forms::new(library);
         let gadgets = GadgetRules::find(library, &forms);
         let join = gadgets.and_then(|gadgets| {
-            let x = |from, to| two(gadgets.xor, from, to);
+            let x = |from, to| two(gadgets.cnot, from, to);
             forms.get(&[x(0, 2), x(1, 2)], &[x(0, 1), x(1, 2), x(0, 1)])
         });
         let empty = ByFace::new(library, ByFace::new(library, None));
@@ -97,18 +97,18 @@ impl PassRules {
             join,
             shuttle: gadgets
                 .zip(join)
-                .and_then(|(GadgetRules { xor, branch, .. }, join)| {
-                    let x = |from, to| two(xor, from, to);
+                .and_then(|(GadgetRules { cnot, branch, .. }, join)| {
+                    let x = |from, to| two(cnot, from, to);
                     let launch = forms.get(&[x(0, 1), x(0, 2)], &[x(1, 2), x(0, 1), x(1, 2)])?;
                     let copy = forms.get(&[x(1, 2), x(0, 1)], &[x(0, 1), x(0, 2), x(1, 2)])?;
                     Some(ShuttleRules {
-                        xor,
+                        cnot,
                         launch: [join, launch],
                         copy: [branch, copy],
                     })
                 }),
-            reroute: gadgets.and_then(|kinds| RerouteRules::find(&forms, kinds)),
-            hinge: gadgets.and_then(|kinds| HingeRules::find(&forms, kinds)),
+            reroute: gadgets.and_then(|kinds| SyndromeRules::find(&forms, kinds)),
+            cz: gadgets.and_then(|kinds| CzRules::find(&forms, kinds)),
             pair: gadgets.and_then(|kinds| PairRules::find(&forms, kinds)),
             paulis: gadgets.and_then(|kinds| PauliRules::find(&forms, kinds)),
             flips: gadgets.and_then(|kinds| FlipRules::find(&forms, kinds)),
@@ -180,23 +180,23 @@ impl GadgetRules {
             ..a
         };
         kinds()
-            .flat_map(|xor| kinds().map(move |turn| (xor, turn)))
-            .find_map(|(xor, turn)| {
-                let x = |from, to| two(xor, from, to);
-                let t = |wire| one(turn, a, wire);
+            .flat_map(|cnot| kinds().map(move |rz| (cnot, rz)))
+            .find_map(|(cnot, rz)| {
+                let x = |from, to| two(cnot, from, to);
+                let t = |wire| one(rz, a, wire);
                 Some(Self {
-                    xor,
-                    turn,
+                    cnot,
+                    rz,
                     sprout: listed(&[x(0, 1), t(1)], &[x(1, 0), t(0), x(1, 0), x(0, 1)])?,
                     branch: listed(&[x(0, 1), x(1, 2)], &[x(0, 2), x(1, 2), x(0, 1)])?,
                     mirror: listed(&[x(0, 1), t(1), x(0, 1)], &[x(1, 0), t(0), x(1, 0)])?,
-                    frame: kinds().find(|&kind| {
+                    hadamard: kinds().find(|&kind| {
                         let [a, b] = [0, 1].map(|wire| one(kind, AngleExpr::ZERO, wire));
                         listed(&[a, b, x(0, 1)], &[x(1, 0), a, b]).is_some()
                     }),
                     flip: kinds().find_map(|kind| {
                         let flip = one(kind, AngleExpr::ZERO, 0);
-                        Some((kind, listed(&[flip, t(0)], &[one(turn, minus_a, 0), flip])?))
+                        Some((kind, listed(&[flip, t(0)], &[one(rz, minus_a, 0), flip])?))
                     }),
                 })
             })

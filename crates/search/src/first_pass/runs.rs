@@ -22,7 +22,7 @@ pub(super) struct Run {
     pub wire: u32,
     /// The run before it on that wire.
     pub earlier: Option<RunIx>,
-    /// Its first and last xor.
+    /// Its first and last CNOT.
     pub ends: [Node; 2],
     pub gadgets: usize,
 }
@@ -33,7 +33,7 @@ struct Wire {
     /// Odd while the wire's latest run goes on.
     level: u32,
     run: Option<RunIx>,
-    /// Whether the wire's next xor closes a gadget.
+    /// Whether the wire's next CNOT closes a gadget.
     is_in_gadget: bool,
 }
 
@@ -49,7 +49,7 @@ impl Runs {
     /// Takes the next gate in time order.
     pub fn read(&mut self, reader: Reader<'_>, node: Node) {
         let (graph, kind) = (&reader.tile.graph, reader.tile.token(node).kind());
-        if kind == reader.rules.turn || graph.is_placeholder(node) {
+        if kind == reader.rules.rz || graph.is_placeholder(node) {
             return;
         }
         (self.wires).resize(graph.wire_count() as usize, Wire::default());
@@ -59,7 +59,7 @@ impl Runs {
         if std::mem::take(&mut self.wires[wires[0] as usize].is_in_gadget) {
             return;
         }
-        if kind == reader.rules.xor
+        if kind == reader.rules.cnot
             && let Some(Piece::Gadget(gates)) = reader.gadget(node)
         {
             let level = level | 1;

@@ -1,6 +1,6 @@
-//! Respelling a Toffoli that has seven xors, so that its rotations are only three deep.
+//! Respelling a Toffoli that has seven CNOTs, so that its rotations are only three deep.
 //!
-//! Many collections of reversible circuits are lowered so. With six xors it is a square and a pair,
+//! Many collections of reversible circuits are lowered so. With six CNOTs it is a square and a pair,
 //! which later stages [recognise](super::toffoli).
 
 use regraft_circuit::{Angle, Circuit};
@@ -23,19 +23,19 @@ pub(crate) struct Shallow {
 impl Shallow {
     /// The usual order and its reverse, as far as the library has their rules.
     pub(super) fn find(forms: &Forms, kinds: GadgetRules) -> Vec<Self> {
-        let x = |from, to| two(kinds.xor, from, to);
-        let t = |variable, wire| one(kinds.turn, AngleExpr::variable(variable), wire);
+        let x = |from, to| two(kinds.cnot, from, to);
+        let t = |variable, wire| one(kinds.rz, AngleExpr::variable(variable), wire);
         let step = |anchor, left: &[Pattern], right: &[Pattern]| {
             forms.get(left, right).map(|rule| Step { rule, anchor })
         };
-        let pass_turn = |anchor| step(anchor, &[x(0, 1), t(0, 0)], &[t(0, 0), x(0, 1)]);
+        let pass_rz = |anchor| step(anchor, &[x(0, 1), t(0, 0)], &[t(0, 0), x(0, 1)]);
         let gates = [
             &[x(1, 0), x(2, 1), x(0, 2), t(0, 1), x(0, 1)][..],
             &[t(0, 0), t(0, 1), t(0, 2), x(2, 1), x(0, 2), x(1, 0)],
         ];
         let forwards = vec![
             step(0, gates[0], &[x(1, 2), t(0, 2), x(0, 2), x(1, 0), x(2, 1)]),
-            pass_turn(15),
+            pass_rz(15),
             step(5, &[t(0, 0), x(0, 1)], &[x(0, 1), t(0, 0)]),
             step(
                 14,
@@ -56,7 +56,7 @@ impl Shallow {
         };
         let pair = [x(1, 0), t(0, 0), x(1, 0)];
         let backwards = vec![
-            pass_turn(1),
+            pass_rz(1),
             step(
                 12,
                 &[

@@ -1,11 +1,11 @@
-//! Sharing xors between two wires.
+//! Sharing CNOTs between two wires.
 //!
 //! Where two wires have mostly the same values added to them for a while, as two columns of a table
-//! do, one can take them from the other: an xor between the two before and after that stretch stands
+//! do, one can take them from the other: a CNOT between the two before and after that stretch stands
 //! for all that they have in common. The same holds for two wires that are
 //! added to mostly the same others.
 //!
-//! Both are one move. A *shuttle*, an xor between the two wires, is carried along them. Each xor that
+//! Both are one move. A *shuttle*, a CNOT between the two wires, is carried along them. Each CNOT that
 //! it does not commute with leaves a copy on the other wire, which costs one, or gains one if it has
 //! a *twin* there to cancel with. A walk finds short stretches like this, but the best are long,
 //! and taking them first matters.
@@ -26,11 +26,11 @@ use super::{PassRules, PortSet};
 use crate::reuse::Placer;
 use crate::shape::Tokened;
 
-/// The fewest xors in a row that is looked at. Walks do as well on shorter ones.
-const MIN_XORS: usize = 8;
+/// The fewest CNOTs in a row that is looked at. Walks do as well on shorter ones.
+const MIN_CNOTS: usize = 8;
 /// The most gates looked at along one of the two wires, each way.
 const REACH: usize = 192;
-/// The most gates between an xor and its twin, on the wire that they share.
+/// The most gates between a CNOT and its twin, on the wire that they share.
 const TWIN_REACH: usize = 48;
 
 /// What a shuttle meets on a wire.
@@ -38,7 +38,7 @@ const TWIN_REACH: usize = 48;
 enum Meeting {
     /// It commutes with the gate.
     Free,
-    /// An xor that leaves a copy.
+    /// A CNOT that leaves a copy.
     Copied,
     Blocked,
 }
@@ -47,22 +47,22 @@ enum Meeting {
 #[derive(Clone)]
 struct Trip {
     gain: i64,
-    /// The side of the row's xors that is on its wire.
+    /// The side of the row's CNOTs that is on its wire.
     side: usize,
-    /// A standing shuttle to start with, or else the first xor that has a twin.
+    /// A standing shuttle to start with, or else the first CNOT that has a twin.
     first: Node,
-    /// A standing shuttle to cancel with, or else the last xor that has a twin.
+    /// A standing shuttle to cancel with, or else the last CNOT that has a twin.
     last: Node,
-    /// The xors whose copies cancel, each with its twin.
+    /// The CNOTs whose copies cancel, each with its twin.
     pairs: Vec<[Node; 2]>,
 }
 
-/// Reads the rows of a tile that have one side of their xors on their wire.
+/// Reads the rows of a tile that have one side of their CNOTs on their wire.
 #[derive(Clone, Copy)]
 struct Reader<'a> {
     tile: &'a Tokened,
     rules: &'a PassRules,
-    xor: Kind,
+    cnot: Kind,
     side: usize,
 }
 
@@ -70,17 +70,17 @@ impl Reader<'_> {
     /// What the gate at `port` is to a shuttle that has its `side` on that wire.
     fn meeting(self, port: Port, side: usize) -> Meeting {
         let face = (self.tile.token(port.node()).kind(), port.side());
-        if face == (self.xor, 1 - side) {
+        if face == (self.cnot, 1 - side) {
             Meeting::Copied
-        } else if self.rules.commutes(face, (self.xor, side)) {
+        } else if self.rules.commutes(face, (self.cnot, side)) {
             Meeting::Free
         } else {
             Meeting::Blocked
         }
     }
 
-    fn is_xor(self, port: Port) -> bool {
-        self.tile.token(port.node()).kind() == self.xor
+    fn is_cnot(self, port: Port) -> bool {
+        self.tile.token(port.node()).kind() == self.cnot
     }
 
     fn time(self, node: Node) -> (u64, Node) {
@@ -101,12 +101,12 @@ impl Reader<'_> {
         ports
     }
 
-    /// The two-wire gates that a shuttle can reach from the xor at `port`.
+    /// The two-wire gates that a shuttle can reach from the CNOT at `port`.
     fn row(self, port: Port) -> Vec<Port> {
         let mut row = self.around(port, REACH, |&at| {
             self.meeting(at, 1 - self.side) != Meeting::Blocked
         });
-        row.retain(|at| self.is_xor(*at));
+        row.retain(|at| self.is_cnot(*at));
         row
     }
 
@@ -129,7 +129,7 @@ impl Reader<'_> {
             for forwards in [true, false] {
                 let shared = self.tile.along(Port::new(port.node(), far), forwards);
                 for at in shared.take(TWIN_REACH) {
-                    if self.is_xor(at) && at.side() == far {
+                    if self.is_cnot(at) && at.side() == far {
                         add(at.node(), Some(at.node()));
                     } else if self.meeting(at, far) != Meeting::Free {
                         break;
@@ -143,7 +143,7 @@ impl Reader<'_> {
     /// The trip along `row` that gains most, if any gains.
     fn best(self, row: &[Port], ties: &mut Ties, tries: &mut u64) -> Option<Trip> {
         let copied = row.iter().filter(|at| at.side() == self.side);
-        (copied.count() >= MIN_XORS).then_some(())?;
+        (copied.count() >= MIN_CNOTS).then_some(())?;
         self.find_ties(row, ties);
         let own = self.wire(row[0].node(), row[0].side());
         let mut others: Vec<(i64, &[Tie])> = (ties.wires.iter().zip(&ties.lists))
@@ -246,7 +246,7 @@ pub(super) struct Shares {
     ties: Ties,
     /// Rows by what they gained when they were last read.
     ranking: BinaryHeap<(i64, usize)>,
-    /// An xor of each row that has been ranked.
+    /// A CNOT of each row that has been ranked.
     handles: Vec<Port>,
     rows: FxHashMap<Port, usize>,
     patience: Patience,
@@ -256,7 +256,7 @@ fn reader<'a>(rules: &'a PassRules, tile: &'a Tokened, side: usize) -> Option<Re
     Some(Reader {
         tile,
         rules,
-        xor: rules.shuttle?.xor,
+        cnot: rules.shuttle?.cnot,
         side,
     })
 }
@@ -267,7 +267,7 @@ impl Shares {
         let tile = &placer.draft.tile;
         for port in tile.ports(node) {
             let reader = reader(rules, tile, port.side());
-            let Some(reader) = reader.filter(|reader| reader.xor == tile.graph.op(node).kind)
+            let Some(reader) = reader.filter(|reader| reader.cnot == tile.graph.op(node).kind)
             else {
                 return;
             };
@@ -275,10 +275,10 @@ impl Shares {
                 continue;
             }
             let row = reader.row(port);
-            for &xor in row.iter().filter(|at| at.side() == port.side()) {
-                *self.read.at(xor) = true;
+            for &cnot in row.iter().filter(|at| at.side() == port.side()) {
+                *self.read.at(cnot) = true;
             }
-            if row.len() < MIN_XORS || !self.patience.allows() {
+            if row.len() < MIN_CNOTS || !self.patience.allows() {
                 continue;
             }
             let mut tries = 0;
@@ -299,9 +299,9 @@ impl Shares {
         let (_, row) = self.ranking.pop()?;
         let handle = self.handles[row];
         let reader = reader(rules, &placer.draft.tile, handle.side())?;
-        let is_xor = reader.tile.graph.is_live(handle.node())
-            && reader.tile.graph.op(handle.node()).kind == reader.xor;
-        let trip = is_xor
+        let is_cnot = reader.tile.graph.is_live(handle.node())
+            && reader.tile.graph.op(handle.node()).kind == reader.cnot;
+        let trip = is_cnot
             .then(|| reader.best(&reader.row(handle), &mut self.ties, &mut placer.meter.tries));
         if let Some(trip) = trip.flatten() {
             let is_best = (self.ranking.peek()).is_none_or(|&(next, _)| trip.gain >= next);

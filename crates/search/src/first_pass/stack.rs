@@ -4,7 +4,7 @@
 //! of its wires `p`, `q` and `r`. With any other value `z`, phases on `z+q+r` and `z+p+q+r` will do,
 //! if each of `q` and `r` gets one on its sum with `z` before, and the opposite one on its sum with
 //! `z+p` after. Let `z` be the sum of the spines so far, and that *closing* of one row cancels the
-//! *opening* of the next. So a Toffoli whose two wires come from the row before costs three xors.
+//! *opening* of the next. So a Toffoli whose two wires come from the row before costs three CNOTs.
 //!
 //! The first row's spine holds `z`. Each `r` is a *carrier*: it holds `z+r` between the rows.
 
@@ -27,9 +27,9 @@ use crate::shape::Tokened;
 
 /// The most Toffolis in a row, which is one rewrite.
 const MAX_ROW: usize = 256;
-/// The xors in a Toffoli as it is found.
-const XORS: i64 = 6;
-/// The quarters of an xor that walks leave of such a Toffoli. A stack must do better.
+/// The CNOTs in a Toffoli as it is found.
+const CNOTS: i64 = 6;
+/// The quarters of a CNOT that walks leave of such a Toffoli. A stack must do better.
 const QUARTERS_AFTER_WALKS: i64 = 19;
 /// A plan is given up after this many rows that do not make it better.
 const MAX_IDLE_ROWS: usize = 6;
@@ -126,7 +126,7 @@ impl Stacks {
     }
 
     fn link(&mut self, rules: &PassRules, tile: &Tokened) -> Option<()> {
-        // By its second xor a Toffoli has met all three wires, so this is a time order.
+        // By its second CNOT a Toffoli has met all three wires, so this is a time order.
         (self.toffolis).sort_by_key(|toffoli| tile.graph.label(toffoli.gates[2]));
         let (kinds, count) = (rules.gadgets?, self.toffolis.len());
         let slots = || (0..count).flat_map(|at| (0..3).map(move |wire| (at, wire)));
@@ -190,7 +190,7 @@ impl Stacks {
         best.1
     }
 
-    /// The stack whose first row starts at `head`, and the quarters of an xor that it saves.
+    /// The stack whose first row starts at `head`, and the quarters of a CNOT that it saves.
     fn plan(&mut self, head: Slot, tries: &mut u64) -> (i64, Vec<Row>) {
         let mut spines = FxHashSet::default();
         let mut next = Some(self.row_from(head, &spines, |(toffoli, spine)| {
@@ -203,7 +203,7 @@ impl Stacks {
         }));
         let (mut rows, mut saved, mut best) = (Vec::new(), 0, (0, 0));
         while let Some(row) = next.take().filter(|_| rows.len() <= best.1 + MAX_IDLE_ROWS) {
-            let most = XORS * row.len() as i64;
+            let most = CNOTS * row.len() as i64;
             let cost = if rows.is_empty() { most } else { cost(&row) };
             if cost > most {
                 break;
@@ -291,7 +291,7 @@ fn others(wire: usize) -> [usize; 2] {
     [[1, 2], [0, 2], [0, 1]][wire]
 }
 
-/// The xors that a row adds to a stack: two for its spine, three for each Toffoli, and those that
+/// The CNOTs that a row adds to a stack: two for its spine, three for each Toffoli, and those that
 /// open and close its new wires.
 fn cost(row: &Row) -> i64 {
     let of = |&Member {

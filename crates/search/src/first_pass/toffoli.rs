@@ -1,6 +1,6 @@
 //! Recognising the phases of a Toffoli, in the ways that compilers spell them.
 //!
-//! They are a *square*, four xors from `q` and `p` in turn onto `r` with three rotations between,
+//! They are a *square*, four CNOTs from `q` and `p` in turn onto `r` with three rotations between,
 //! and a *pair*, a rotation on the sum of `p` and `q`. Rotations on single wires are no part of it.
 
 use regraft_diff::graph::{Node, Port};
@@ -12,7 +12,7 @@ use crate::shape::Tokened;
 pub(super) const EIGHTH: u64 = 1 << 61;
 /// The most rotations in a row that are looked past.
 const MAX_TURNS: usize = 16;
-/// The most xors that are followed along a target. It is even.
+/// The most CNOTs that are followed along a target. It is even.
 const MAX_CHAIN: usize = 16;
 
 pub(super) struct Toffoli {
@@ -37,7 +37,7 @@ pub(super) fn past_turns(
     forwards: bool,
 ) -> Option<Port> {
     let mut near = tile.along(port, forwards).take(MAX_TURNS + 1);
-    near.find(|at| tile.token(at.node()).kind() != kinds.turn)
+    near.find(|at| tile.token(at.node()).kind() != kinds.rz)
 }
 
 /// The rotations that stand next to `port` on its wire, in time order.
@@ -49,7 +49,7 @@ pub(super) fn turns_beside(
 ) -> Vec<Node> {
     let near = tile.along(port, forwards).take(MAX_TURNS).map(Port::node);
     let mut turns: Vec<Node> = near
-        .take_while(|&at| tile.token(at).kind() == kinds.turn)
+        .take_while(|&at| tile.token(at).kind() == kinds.rz)
         .collect();
     if !forwards {
         turns.reverse();
@@ -57,46 +57,46 @@ pub(super) fn turns_beside(
     turns
 }
 
-/// Whether the xor starts what may be a square or a pair, or with `forwards` false, ends it.
-pub(super) fn is_end(kinds: GadgetRules, tile: &Tokened, xor: Node, forwards: bool) -> bool {
-    let next = |&xor: &Node| {
-        let angle = eighth_beside(kinds, tile, xor, forwards)?;
-        Some(hop(kinds, tile, xor, angle, forwards)?[1])
+/// Whether the CNOT starts what may be a square or a pair, or with `forwards` false, ends it.
+pub(super) fn is_end(kinds: GadgetRules, tile: &Tokened, cnot: Node, forwards: bool) -> bool {
+    let next = |&cnot: &Node| {
+        let angle = eighth_beside(kinds, tile, cnot, forwards)?;
+        Some(hop(kinds, tile, cnot, angle, forwards)?[1])
     };
-    // Squares and pairs have even numbers of xors, so of an odd chain one is a stranger.
-    let chain = std::iter::successors(Some(xor), next).take(MAX_CHAIN);
+    // Squares and pairs have even numbers of CNOTs, so of an odd chain one is a stranger.
+    let chain = std::iter::successors(Some(cnot), next).take(MAX_CHAIN);
     chain.count() % 2 == 0
 }
 
-fn control(xor: Node) -> Port {
-    Port::new(xor, 0)
+fn control(cnot: Node) -> Port {
+    Port::new(cnot, 0)
 }
 
-fn target(xor: Node) -> Port {
-    Port::new(xor, 1)
+fn target(cnot: Node) -> Port {
+    Port::new(cnot, 1)
 }
 
-/// The angle of the rotation next to an xor's target, if it is an eighth either way.
-fn eighth_beside(kinds: GadgetRules, tile: &Tokened, xor: Node, forwards: bool) -> Option<u64> {
-    let op = tile.graph.op(tile.beside(target(xor), forwards)?.node());
-    let angle = op.angle.as_turns().filter(|_| op.kind == kinds.turn)?;
+/// The angle of the rotation next to a CNOT's target, if it is an eighth either way.
+fn eighth_beside(kinds: GadgetRules, tile: &Tokened, cnot: Node, forwards: bool) -> Option<u64> {
+    let op = tile.graph.op(tile.beside(target(cnot), forwards)?.node());
+    let angle = op.angle.as_turns().filter(|_| op.kind == kinds.rz)?;
     (angle == EIGHTH || angle == EIGHTH.wrapping_neg()).then_some(angle)
 }
 
-/// The rotation by the eighth `angle` that is next on an xor's target, and the xor onto that wire
+/// The rotation by the eighth `angle` that is next on a CNOT's target, and the CNOT onto that wire
 /// after it. Or the same, backwards.
 fn hop(
     kinds: GadgetRules,
     tile: &Tokened,
-    xor: Node,
+    cnot: Node,
     angle: u64,
     forwards: bool,
 ) -> Option<[Node; 2]> {
-    (eighth_beside(kinds, tile, xor, forwards)? == angle).then_some(())?;
-    let turn = tile.beside(target(xor), forwards)?;
-    let next = tile.beside(turn, forwards)?;
-    (next.side() == 1 && tile.token(next.node()).kind() == kinds.xor)
-        .then_some([turn.node(), next.node()])
+    (eighth_beside(kinds, tile, cnot, forwards)? == angle).then_some(())?;
+    let rz = tile.beside(target(cnot), forwards)?;
+    let next = tile.beside(rz, forwards)?;
+    (next.side() == 1 && tile.token(next.node()).kind() == kinds.cnot)
+        .then_some([rz.node(), next.node()])
 }
 
 impl Toffoli {
@@ -107,11 +107,11 @@ impl Toffoli {
         node: Node,
         is_free: impl Fn(&Node) -> bool,
     ) -> Option<Self> {
-        let is_xor = |node| tile.token(node).kind() == kinds.xor;
-        let hop = |xor, angle, forwards| hop(kinds, tile, xor, angle, forwards);
+        let is_cnot = |node| tile.token(node).kind() == kinds.cnot;
+        let hop = |cnot, angle, forwards| hop(kinds, tile, cnot, angle, forwards);
         let leads_to = |from, to, forwards| past_turns(kinds, tile, from, forwards) == Some(to);
 
-        let angle = is_xor(node).then(|| eighth_beside(kinds, tile, node, true))??;
+        let angle = is_cnot(node).then(|| eighth_beside(kinds, tile, node, true))??;
         let [one, second] = hop(node, angle, true)?;
         let [two, third] = hop(second, angle.wrapping_neg(), true)?;
         let [three, fourth] = hop(third, angle, true)?;
@@ -128,8 +128,8 @@ impl Toffoli {
         [false, true].into_iter().find_map(|forwards| {
             let way = usize::from(forwards);
             let on_p = past_turns(kinds, tile, square[0][way], forwards)?;
-            let near = Some(on_p.node()).filter(|near| is_xor(*near) && is_free(near))?;
-            let [turn, far] = hop(near, angle, forwards)?;
+            let near = Some(on_p.node()).filter(|near| is_cnot(*near) && is_free(near))?;
+            let [rz, far] = hop(near, angle, forwards)?;
             let sides = [on_p.side(), 1 - on_p.side()];
             let is_pair = leads_to(square[1][way], Port::new(near, sides[1]), forwards)
                 && leads_to(control(near), control(far), forwards);
@@ -138,7 +138,7 @@ impl Toffoli {
             let [early, late] = if forwards { [near, far] } else { [far, near] };
             is_pair.then(|| Self {
                 gates: [
-                    node, one, second, two, third, three, fourth, early, turn, late,
+                    node, one, second, two, third, three, fourth, early, rz, late,
                 ],
                 qubits: square.map(|[port, _]| tile.graph.wires(port.node())[port.side()]),
                 ends,

@@ -1,6 +1,6 @@
 //! Shortening runs of one-qubit gates.
 //!
-//! Lowering leaves changes of frame that undo each other, or would but for a quarter turn between
+//! Lowering leaves Hadamards that undo each other, or would but for a quarter turn between
 //! them. A library changes frame either with a gate that is its own inverse, or with a root of its flip.
 
 use std::ops::RangeFrom;
@@ -21,27 +21,27 @@ pub(super) const MAX_WORD: usize = 32;
 pub(super) type Word = Vec<(Op, u32)>;
 
 pub(crate) struct WordRules {
-    frame: Kind,
-    /// Each drops gates, drops a change of frame, or moves a flip later, so using them comes to an end.
+    hadamard: Kind,
+    /// Each drops gates, drops a Hadamard, or moves a flip later, so using them comes to an end.
     shortenings: Vec<(RuleIx, Rule)>,
 }
 
 impl WordRules {
     pub(super) fn find(library: &Library, forms: &Forms) -> Option<Self> {
         let kinds = || library.gate_set().kinds();
-        let mut pairs = kinds().flat_map(|turn| kinds().map(move |flip| (turn, flip)));
-        pairs.find_map(|(turn, flip)| {
-            kinds().find_map(|frame| Self::with(library, forms, [turn, flip, frame]))
+        let mut pairs = kinds().flat_map(|rz| kinds().map(move |flip| (rz, flip)));
+        pairs.find_map(|(rz, flip)| {
+            kinds().find_map(|hadamard| Self::with(library, forms, [rz, flip, hadamard]))
         })
     }
 
-    fn with(library: &Library, forms: &Forms, [turn, flip, frame]: [Kind; 3]) -> Option<Self> {
-        let [x, h] = [flip, frame].map(|kind| one(kind, AngleExpr::ZERO, 0));
-        let q = |count| one(turn, AngleExpr::from_turns(count * QUARTER), 0);
+    fn with(library: &Library, forms: &Forms, [rz, flip, hadamard]: [Kind; 3]) -> Option<Self> {
+        let [x, h] = [flip, hadamard].map(|kind| one(kind, AngleExpr::ZERO, 0));
+        let q = |count| one(rz, AngleExpr::from_turns(count * QUARTER), 0);
         let r = |a, b| {
             let mut angle = AngleExpr::ZERO;
             angle.coefficients[..2].copy_from_slice(&[a, b]);
-            one(turn, angle, 0)
+            one(rz, angle, 0)
         };
         let listed = |sides: [(&[Pattern], &[Pattern]); 9]| {
             let rules = sides.into_iter().map(|(left, right)| {
@@ -75,7 +75,7 @@ impl WordRules {
             ])
         };
         Some(Self {
-            frame,
+            hadamard,
             shortenings: with_involution.or_else(with_root)?,
         })
     }
@@ -93,10 +93,10 @@ impl WordRules {
             let all = std::iter::once(start).chain(tile.along(start, true));
             all.take_while(is_single).take(MAX_WORD).map(Port::node)
         };
-        let is_frame = |at: &Node| tile.token(*at).kind() == self.frame;
-        is_first.then(|| word().filter(is_frame).nth(1))??;
+        let is_hadamard = |at: &Node| tile.token(*at).kind() == self.hadamard;
+        is_first.then(|| word().filter(is_hadamard).nth(1))??;
         let word: Vec<Node> = word().collect();
-        (!matches!(word[..], [_, middle, _] if !is_frame(&middle))).then_some(word)
+        (!matches!(word[..], [_, middle, _] if !is_hadamard(&middle))).then_some(word)
     }
 
     /// The steps that shorten a word, if any do.

@@ -21,7 +21,7 @@ fn rank(wire: u32) -> u64 {
 
 #[derive(Clone, Copy)]
 struct Swap {
-    /// The wire that does not own it, which the first xor changes.
+    /// The wire that does not own it, which the first CNOT changes.
     partner: u32,
     first: Handle,
 }
@@ -49,7 +49,7 @@ impl Permutation {
         Some(())
     }
 
-    /// Takes what comes next after the swaps, and returns the number of xors that this removes.
+    /// Takes what comes next after the swaps, and returns the number of CNOTs that this removes.
     pub fn take(&mut self, rules: &SwapRules, piece: Piece, proof: &mut Derivation<'_>) -> i64 {
         let (Piece::Gate(node) | Piece::Pair(node) | Piece::Swap(node)) = piece;
         let graph = &proof.tile.graph;
@@ -128,7 +128,7 @@ impl Permutation {
     }
 
     /// Moves a new last swap back to a free place, or to a twin that cancels it. Returns the number
-    /// of xors removed.
+    /// of CNOTs removed.
     fn absorb(
         &mut self,
         rules: &SwapRules,
@@ -200,11 +200,11 @@ impl Permutation {
     }
 }
 
-/// Notes that the next step consumes `xors` gates in a row from `first`, and returns that one.
-fn run(proof: &mut Derivation<'_>, first: Handle, xors: usize) -> Handle {
+/// Notes that the next step consumes `cnots` gates in a row from `first`, and returns that one.
+fn run(proof: &mut Derivation<'_>, first: Handle, cnots: usize) -> Handle {
     if let Handle::Standing(node) = first {
         let rest = proof.tile.along(Port::new(node, 0), true).map(Port::node);
-        proof.consume(std::iter::once(node).chain(rest).take(xors));
+        proof.consume(std::iter::once(node).chain(rest).take(cnots));
     }
     first
 }

@@ -5,9 +5,9 @@ use regraft_rules::{AngleExpr, Library, Pattern, RuleIx};
 
 use crate::forms::{ByFace, Forms, one, two};
 
-/// Here `swap 0 1` stands for `xor 0 1; xor 1 0; xor 0 1`.
+/// Here `swap 0 1` stands for `cnot 0 1; cnot 1 0; cnot 0 1`.
 pub(crate) struct SwapRules {
-    pub(super) xor: Kind,
+    pub(super) cnot: Kind,
     /// `swap 0 1; gate -> gate; swap 0 1`, by the gate's kind and side, for each side of the swap.
     passes: ByFace<Option<[RuleIx; 2]>>,
     /// `swap 0 1; swap 1 2 -> swap 1 2; swap 0 2`, and the same with `swap 2 1`.
@@ -18,18 +18,18 @@ pub(crate) struct SwapRules {
     pub(super) cancel: RuleIx,
     /// `swap 0 1 -> swap 1 0`
     pub(super) mirror: RuleIx,
-    /// `xor 0 1; xor 1 0 -> xor 1 0; swap 0 1`
+    /// `cnot 0 1; cnot 1 0 -> cnot 1 0; swap 0 1`
     pub(super) complete: RuleIx,
 }
 
 impl SwapRules {
     pub fn find(library: &Library, forms: &Forms) -> Option<Self> {
         let mut kinds = library.gate_set().kinds();
-        kinds.find_map(|xor| Self::with(library, forms, xor))
+        kinds.find_map(|cnot| Self::with(library, forms, cnot))
     }
 
-    fn with(library: &Library, forms: &Forms, xor: Kind) -> Option<Self> {
-        let swap = |a, b| [two(xor, a, b), two(xor, b, a), two(xor, a, b)];
+    fn with(library: &Library, forms: &Forms, cnot: Kind) -> Option<Self> {
+        let swap = |a, b| [two(cnot, a, b), two(cnot, b, a), two(cnot, a, b)];
         let swaps = |pairs: &[(u8, u8)]| -> Vec<Pattern> {
             pairs.iter().flat_map(|&(a, b)| swap(a, b)).collect()
         };
@@ -54,7 +54,7 @@ impl SwapRules {
         }
         let pair = &swap(0, 1)[..2];
         let rules = Self {
-            xor,
+            cnot,
             overtake: [
                 listed(&[(0, 1), (1, 2)], &[(1, 2), (0, 2)])?,
                 listed(&[(0, 1), (2, 1)], &[(2, 1), (0, 2)])?,
@@ -65,7 +65,7 @@ impl SwapRules {
             complete: forms.get(pair, &[&pair[1..], &swap(0, 1)].concat())?,
             passes,
         };
-        rules.pass(xor, 0).and(rules.pass(xor, 1)).map(|_| rules)
+        rules.pass(cnot, 0).and(rules.pass(cnot, 1)).map(|_| rules)
     }
 
     pub(super) fn pass(&self, kind: Kind, side: usize) -> Option<[RuleIx; 2]> {

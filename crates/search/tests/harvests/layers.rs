@@ -1,4 +1,4 @@
-//! Layers of commuting phases: dense ones are rebuilt as webs, and sparse ones are braided.
+//! Layers of commuting phases: dense ones are rebuilt as parity networks, and sparse ones are braided.
 
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;

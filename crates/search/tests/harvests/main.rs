@@ -5,14 +5,14 @@ mod credits;
 mod fans;
 mod judge;
 mod layers;
+mod linear_regions;
 mod networks;
 mod openings;
 mod pairs;
-mod reroutes;
 mod shares;
 mod stacks;
 mod swaps;
-mod tangles;
+mod syndromes;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

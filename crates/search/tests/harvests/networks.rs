@@ -16,7 +16,7 @@ fn two_wires(wires: u32, rng: &mut SmallRng) -> [u32; 2] {
     [0, 1].map(|at| drawn.index(at) as u32)
 }
 
-fn clifford(wires: u32, xors: usize, rng: &mut SmallRng) -> Vec<Gate> {
+fn clifford(wires: u32, cnots: usize, rng: &mut SmallRng) -> Vec<Gate> {
     let step = |_| {
         let [a, b] = two_wires(wires, rng);
         [
@@ -28,7 +28,7 @@ fn clifford(wires: u32, xors: usize, rng: &mut SmallRng) -> Vec<Gate> {
             },
         ]
     };
-    (0..xors).flat_map(step).collect()
+    (0..cnots).flat_map(step).collect()
 }
 
 /// Each rotation has a ladder of its own, down and up again.
@@ -139,7 +139,7 @@ fn a_tile_that_no_network_shortens_is_not_engaged() {
 }
 
 #[test]
-fn xors_are_added_only_by_a_worker_that_will_stay_until_they_pay() {
+fn cnots_are_added_only_by_a_worker_that_will_stay_until_they_pay() {
     let gates = clifford(34, 2200, &mut SmallRng::seed_from_u64(6));
     let worst_harvest = |stay| {
         let mut searcher = Searcher::new(memory(), 1);

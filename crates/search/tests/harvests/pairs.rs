@@ -1,4 +1,4 @@
-//! Toffolis that undo each other lose their relative phases, and hinges merge.
+//! Toffolis that undo each other lose their relative phases, and CZs merge.
 
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
@@ -9,12 +9,12 @@ use regraft_rules::Library;
 use crate::circuits::{EIGHTH, circuit, cx, disturb, gadget, h, rz, spelt_anyhow, toffoli, x};
 use crate::judge::Judge;
 
-/// The judge after the first pass, and the xors that this leaves.
+/// The judge after the first pass, and the CNOTs that this leaves.
 fn passed(gates: impl IntoIterator<Item = Gate>) -> (Judge, i64) {
     let mut judge = Judge::new(circuit(gates));
     judge.first_pass_alone();
-    let xors = judge.cost().two_qubit;
-    (judge, xors)
+    let cnots = judge.cost().two_qubit;
+    (judge, cnots)
 }
 
 /// Adds the product of `controls` wires to the last of twice as many, through the spare ones between.
@@ -48,8 +48,8 @@ fn dirty_ladder(rungs: u32) -> Vec<Gate> {
 
 #[test]
 fn a_ladder_on_dirty_wires_costs_ten_gates_for_each_control() {
-    let xors = passed(dirty_ladder(100)).1;
-    assert!(xors <= 10 * 100, "{xors}");
+    let cnots = passed(dirty_ladder(100)).1;
+    assert!(cnots <= 10 * 100, "{cnots}");
     passed(dirty_ladder(4)).0.assert_equal_to_input();
 }
 
@@ -59,8 +59,8 @@ fn a_ripple_carry_adder_costs_ten_gates_for_each_bit() {
     let up = bits().flat_map(|[c, b, a]| [vec![cx(a, b), cx(a, c)], toffoli(c, b, a)].concat());
     let down =
         (bits().rev()).flat_map(|[c, b, a]| [toffoli(c, b, a), vec![cx(a, c), cx(c, b)]].concat());
-    let xors = passed(up.chain(down)).1;
-    assert!(xors <= 10 * 100, "{xors}");
+    let cnots = passed(up.chain(down)).1;
+    assert!(cnots <= 10 * 100, "{cnots}");
 }
 
 /// Visits each address under the wire `active`, and adds whether it is that one to a wire of its own.
@@ -86,8 +86,8 @@ fn visit(active: u32, levels: u32, leaves: &mut std::ops::RangeFrom<u32>) -> Vec
 
 #[test]
 fn visiting_every_address_costs_five_gates_for_each() {
-    let xors = passed(visit(0, 6, &mut (13..))).1;
-    assert!(xors <= 64 + 5 * 63 + 2 * 6, "{xors}");
+    let cnots = passed(visit(0, 6, &mut (13..))).1;
+    assert!(cnots <= 64 + 5 * 63 + 2 * 6, "{cnots}");
     passed(visit(0, 2, &mut (5..))).0.assert_equal_to_input();
 }
 
@@ -131,33 +131,30 @@ fn passable(rng: &mut SmallRng) -> Vec<Gate> {
 }
 
 #[test]
-fn a_hinge_meets_its_partner_in_either_direction() {
+fn a_cz_meets_its_partner_in_either_direction() {
     for seed in 0..120 {
         let mut rng = SmallRng::seed_from_u64(seed);
         let between = passable(&mut rng);
         let others = between.iter().filter(|gate| gate.arity() == 2).count() as i64;
         let (from, onto) = if rng.random() { (0, 1) } else { (1, 0) };
-        let is_hinge: bool = rng.random();
-        let partner = is_hinge
-            .then(|| h(onto))
-            .into_iter()
-            .chain([cx(from, onto)]);
-        let hinge = [cx(0, 1), h(1)].into_iter();
-        let mut gates: Vec<Gate> = hinge.chain(between).chain(partner).collect();
+        let is_cz: bool = rng.random();
+        let partner = is_cz.then(|| h(onto)).into_iter().chain([cx(from, onto)]);
+        let cz = [cx(0, 1), h(1)].into_iter();
+        let mut gates: Vec<Gate> = cz.chain(between).chain(partner).collect();
         if rng.random() {
             gates.reverse();
         }
-        let (judge, xors) = passed(gates);
-        assert!(xors <= others + i64::from(!is_hinge), "seed {seed}");
+        let (judge, cnots) = passed(gates);
+        assert!(cnots <= others + i64::from(!is_cz), "seed {seed}");
         judge.assert_equal_to_input();
     }
 }
 
 #[test]
-fn an_xor_is_carried_past_half_turns() {
+fn a_cnot_is_carried_past_half_turns() {
     let gates = [cx(0, 1), x(0), rz(4 * EIGHTH, 1), x(1), rz(1, 0), cx(0, 1)];
-    let (judge, xors) = passed(gates);
-    assert_eq!(xors, 0);
+    let (judge, cnots) = passed(gates);
+    assert_eq!(cnots, 0);
     judge.assert_equal_to_input();
 }
 
@@ -175,7 +172,7 @@ fn pairs_keep_a_coupling_and_stop_at_a_fence() {
     assert_eq!(passed(fenced).1, 12);
 }
 
-/// A Toffoli with seven xors, whose rotations are only three deep.
+/// A Toffoli with seven CNOTs, whose rotations are only three deep.
 fn shallow_toffoli([a, b, c]: [u32; 3]) -> Vec<Gate> {
     let (plus, minus) = (EIGHTH, EIGHTH.wrapping_neg());
     let mut gates = vec![h(c), rz(plus, a), rz(plus, b), rz(plus, c)];
@@ -195,9 +192,9 @@ fn shallow_toffolis_are_paired_forwards_and_backwards() {
             }
             gates
         };
-        let (judge, xors) =
+        let (judge, cnots) =
             passed([spelt(0), spelt(1), vec![cx(4, 5)], spelt(3), spelt(2)].concat());
-        assert_eq!(xors, 4 * 3 + 1, "seed {seed}");
+        assert_eq!(cnots, 4 * 3 + 1, "seed {seed}");
         judge.assert_equal_to_input();
     }
 }
@@ -244,14 +241,14 @@ fn twins_cancel_across_what_their_controls_do() {
         let between = between.chain(gadget(rng.random(), 4, rng.random_range(0..2)));
         let ladder = || [toffoli(2, 3, 5), toffoli(0, 1, 2)];
         let (down, up) = (ladder().concat(), ladder().into_iter().rev().flatten());
-        let (judge, xors) = passed(down.into_iter().chain(between).chain(up));
-        assert!(xors <= 4, "{xors} with seed {seed}");
+        let (judge, cnots) = passed(down.into_iter().chain(between).chain(up));
+        assert!(cnots <= 4, "{cnots} with seed {seed}");
         judge.assert_equal_to_input();
     }
 }
 
 #[test]
-fn twins_cancel_across_xors_and_flips_on_their_target() {
+fn twins_cancel_across_cnots_and_flips_on_their_target() {
     for seed in 0..24 {
         let mut rng = SmallRng::seed_from_u64(seed);
         let mut between = vec![x(2), cx(3, 2), cx(4, 2)];
@@ -266,8 +263,8 @@ fn twins_cancel_across_xors_and_flips_on_their_target() {
             gates
         };
         let outer = toffoli(5, 6, 0);
-        let (judge, xors) = passed([outer.clone(), twin(), between, twin(), outer].concat());
-        assert_eq!(xors, others, "seed {seed}");
+        let (judge, cnots) = passed([outer.clone(), twin(), between, twin(), outer].concat());
+        assert_eq!(cnots, others, "seed {seed}");
         judge.assert_equal_to_input();
     }
 }

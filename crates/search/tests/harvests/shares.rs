@@ -1,4 +1,4 @@
-//! Xors that two wires have in common are made once.
+//! CNOTs that two wires have in common are made once.
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -8,7 +8,7 @@ use regraft_search::Searcher;
 use crate::circuits::{circuit, cx, h, rz, x};
 use crate::judge::{Judge, memory, tries};
 
-/// An xor from wire 0 to `wire`, or the other way round.
+/// A CNOT from wire 0 to `wire`, or the other way round.
 fn spoke(wire: u32, is_outwards: bool) -> Gate {
     if is_outwards {
         cx(0, wire)

@@ -75,16 +75,16 @@ fn entry(braid: BraidRules, reader: Reader<'_>, runs: &Runs, run: &Run) -> Optio
     let earlier = run.earlier?;
     (run.gadgets.max(runs.runs[earlier].gadgets) <= MAX_GADGETS).then_some(())?;
     let back = reader.tile.along(reader.port(run.ends[0], run.wire), false);
-    let mut back = back.take(MAX_PASSED).skip_while(|at| reader.is_turn(at));
+    let mut back = back.take(MAX_PASSED).skip_while(|at| reader.is_rz(at));
     let kind = |port: &Port| reader.tile.token(port.node()).kind();
     let mut take = |wanted| back.next().filter(|at| kind(at) == wanted).map(Port::node);
-    let [late, turn] = [take(braid.frame)?, take(reader.rules.turn)?];
-    let mixer = [take(braid.frame)?, turn, late];
-    let before = back.find(|at| !reader.is_turn(at))?;
+    let [late, rz] = [take(braid.hadamard)?, take(reader.rules.rz)?];
+    let mixer = [take(braid.hadamard)?, rz, late];
+    let before = back.find(|at| !reader.is_rz(at))?;
     (before.node() == runs.runs[earlier].ends[1]).then_some((earlier, mixer))
 }
 
-/// In time order. Walks do better on a gadget of quarter turns, and webs on one in a triangle.
+/// In time order. Walks do better on a gadget of quarter turns, and parity networks on one in a triangle.
 fn candidates(
     reader: Reader<'_>,
     runs: &Runs,

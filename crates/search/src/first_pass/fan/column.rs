@@ -1,6 +1,6 @@
 //! Sorting the columns of a ladder, and gathering their rotations.
 //!
-//! A *column* is the gadgets on one wire before its change of frame. They commute, so a file may list
+//! A *column* is the gadgets on one wire before its Hadamard. They commute, so a file may list
 //! them in any order, but fans need them in the order in which their hubs changed frame.
 
 use regraft_diff::graph::Port;
@@ -25,7 +25,7 @@ struct Changes(FxHashMap<Port, u64>);
 impl Changes {
     fn last_before(&mut self, reader: Reader<'_>, port: Port) -> u64 {
         let mut way = reader.tile.along(port, false).take(MAX_GATHERED);
-        let time = way.find_map(|at| match reader.is_turn(&at) || reader.is_xor(&at) {
+        let time = way.find_map(|at| match reader.is_rz(&at) || reader.is_cnot(&at) {
             true => self.0.get(&at).copied(),
             false => Some(reader.tile.graph.label(at.node())),
         });
@@ -79,7 +79,7 @@ pub(super) fn gather(
     let wire = reader.wire(port);
     let row: Vec<Piece> = reader.pieces(port).take(MAX_GATHERED).collect();
     let end = reader.after(*row.last()?, wire);
-    let mut lane = match rules.tuck.filter(|tuck| tuck.is_frame(reader, end)) {
+    let mut lane = match rules.tuck.filter(|tuck| tuck.is_hadamard(reader, end)) {
         Some(tuck) => tuck.leave_quarter(reader, lanes, wire, &row)?,
         None => lanes.lane(wire, &row),
     };
@@ -133,9 +133,9 @@ fn sort<'a>(
     let column: Vec<Piece> = reader.phases(Some(start), true).take(MAX_PIECES).collect();
     let end = reader.after(*column.last()?, wire);
     let mut after = tile.along(end?, true).take(MAX_PIECES);
-    // A second change of frame would make it a rotation about the other axis, and this a mere layer.
+    // A second Hadamard would make it a rotation about the other axis, and this a mere layer.
     let [is_framed, is_framed_again] =
-        [end, after.find(|at| !reader.is_turn(at))].map(|at| tuck.is_frame(reader, at));
+        [end, after.find(|at| !reader.is_rz(at))].map(|at| tuck.is_hadamard(reader, at));
     (is_framed && !is_framed_again).then_some(())?;
 
     let since = |piece: &Piece| {

@@ -1,9 +1,9 @@
-//! Tucking away two of the three xors that pass from one hub of a Fourier transform to the next.
+//! Tucking away two of the three CNOTs that pass from one hub of a Fourier transform to the next.
 //!
-//! The last gadget on the next hub ends with an xor from the present one. After a change of frame,
+//! The last gadget on the next hub ends with a CNOT from the present one. After a Hadamard,
 //! the joined fan makes the sum of the two hubs and undoes it. If a quarter turn stands before the
-//! change of frame, the first two of these xors are one gate that commutes with the fan, and that
-//! gate and the third are one xor.
+//! Hadamard, the first two of these CNOTs are one gate that commutes with the fan, and that
+//! gate and the third are one CNOT.
 
 use regraft_circuit::Kind;
 use regraft_diff::graph::{Node, Port};
@@ -21,10 +21,10 @@ use crate::reuse::Placer;
 
 #[derive(Clone, Copy)]
 pub(crate) struct TuckRules {
-    frame: Kind,
-    /// An xor gets a quarter turn before its control, and the opposite one after.
+    hadamard: Kind,
+    /// A CNOT gets a quarter turn before its control, and the opposite one after.
     twist: RuleIx,
-    /// The first two xors become one from the next hub, amid gates on the present one.
+    /// The first two CNOTs become one from the next hub, amid gates on the present one.
     fold: RuleIx,
     /// That and the third become one.
     close: RuleIx,
@@ -32,41 +32,41 @@ pub(crate) struct TuckRules {
 
 impl TuckRules {
     pub(in crate::first_pass) fn find(forms: &Forms, kinds: GadgetRules) -> Option<Self> {
-        let turn = |angle, quarters: u64, wire| {
+        let rz = |angle, quarters: u64, wire| {
             let constant = quarters * QUARTER;
-            one(kinds.turn, AngleExpr { constant, ..angle }, wire)
+            one(kinds.rz, AngleExpr { constant, ..angle }, wire)
         };
         let (a, zero) = (AngleExpr::variable(0), AngleExpr::ZERO);
-        let (xor, back) = (two(kinds.xor, 0, 1), turn(zero, 3, 1));
-        let frame = kinds.frame?;
-        let [here, next] = [0, 1].map(|wire| one(frame, zero, wire));
-        let folded = [turn(zero, 1, 0), here, two(kinds.xor, 1, 0), here];
+        let (cnot, back) = (two(kinds.cnot, 0, 1), rz(zero, 3, 1));
+        let hadamard = kinds.hadamard?;
+        let [here, next] = [0, 1].map(|wire| one(hadamard, zero, wire));
+        let folded = [rz(zero, 1, 0), here, two(kinds.cnot, 1, 0), here];
         Some(Self {
-            frame,
-            twist: forms.get(&[xor], &[turn(zero, 1, 0), xor, turn(zero, 3, 0)])?,
+            hadamard,
+            twist: forms.get(&[cnot], &[rz(zero, 1, 0), cnot, rz(zero, 3, 0)])?,
             fold: forms.get(
-                &[turn(a, 0, 1), xor, back, next, xor],
-                &[&[turn(a, 3, 1), next], &folded[..]].concat(),
+                &[rz(a, 0, 1), cnot, back, next, cnot],
+                &[&[rz(a, 3, 1), next], &folded[..]].concat(),
             )?,
             close: forms.get(
-                &[&folded[..], &[xor]].concat(),
-                &[back, xor, turn(zero, 1, 1)],
+                &[&folded[..], &[cnot]].concat(),
+                &[back, cnot, rz(zero, 1, 1)],
             )?,
         })
     }
 
-    pub(super) fn is_frame(self, reader: Reader<'_>, port: Option<Port>) -> bool {
-        port.is_some_and(|port| reader.tile.token(port.node()).kind() == self.frame)
+    pub(super) fn is_hadamard(self, reader: Reader<'_>, port: Option<Port>) -> bool {
+        port.is_some_and(|port| reader.tile.token(port.node()).kind() == self.hadamard)
     }
 
-    /// Whether the fan's second hub has just changed frame, after an xor with the first.
+    /// Whether the fan's second hub has just changed frame, after a CNOT with the first.
     pub(super) fn suits(self, reader: Reader<'_>, fan: &Fan) -> bool {
         let [first, second] = fan.hubs;
         let start = reader.port(fan.rows[1][0].first(), second);
         let mut before = reader.tile.along(start, false).take(MAX_PIECES);
-        self.is_frame(reader, before.next())
-            && (before.find(|at| !reader.is_turn(at)))
-                .is_some_and(|at| reader.is_xor(&at) && reader.across(at.node(), second) == first)
+        self.is_hadamard(reader, before.next())
+            && (before.find(|at| !reader.is_rz(at)))
+                .is_some_and(|at| reader.is_cnot(&at) && reader.across(at.node(), second) == first)
     }
 
     /// Puts the quarter turn that a tuck needs after a row, and returns the lane that is left before it.
@@ -77,17 +77,17 @@ impl TuckRules {
         wire: u32,
         row: &[Piece],
     ) -> Option<Vec<Atom>> {
-        let last = row.iter().rposition(|at| !matches!(at, Piece::Turn(_)))?;
+        let last = row.iter().rposition(|at| !matches!(at, Piece::Rz(_)))?;
         if let Piece::Gadget(gadget) = row[last] {
             lanes.pivot_on(gadget, reader.across(gadget[0], wire));
         }
         let mut lane = lanes.lane(wire, &row[..=last]);
-        let (xor, [forth, back]) = (lanes.name(row[last].last()), [lanes.fresh(), lanes.fresh()]);
-        lanes.apply(self.twist, xor, &[forth, xor, back]);
-        lane.insert(lane.len() - 1, Atom::Turn(forth));
-        for turn in lanes.lane(wire, &row[last + 1..]) {
-            lanes.exchange(Atom::Turn(back), turn)?;
-            lane.push(turn);
+        let (cnot, [forth, back]) = (lanes.name(row[last].last()), [lanes.fresh(), lanes.fresh()]);
+        lanes.apply(self.twist, cnot, &[forth, cnot, back]);
+        lane.insert(lane.len() - 1, Atom::Rz(forth));
+        for rz in lanes.lane(wire, &row[last + 1..]) {
+            lanes.exchange(Atom::Rz(back), rz)?;
+            lane.push(rz);
         }
         Some(lane)
     }
@@ -102,15 +102,15 @@ fn derive<'a>(rules: &PassRules, reader: Reader<'a>, undo: Node) -> Option<Deriv
     let (tile, tuck) = (reader.tile, rules.tuck?);
     let make = tile.beside(Port::new(undo, 0), false)?.node();
     let mut before = tile.along(Port::new(make, 1), false);
-    let frame = before
+    let hadamard = before
         .next()
-        .filter(|&at| tuck.is_frame(reader, Some(at)))?;
+        .filter(|&at| tuck.is_hadamard(reader, Some(at)))?;
     let is_quarter = |at: &Port| tile.graph.op(at.node()).angle.as_turns() == Some(3 * QUARTER);
     let quarter = before.next().filter(is_quarter)?;
     let closing = before
         .next()
-        .filter(|at| reader.is_xor(at) && at.side() == 1)?;
-    let turn = before.next().filter(|at| reader.is_turn(at))?;
+        .filter(|at| reader.is_cnot(at) && at.side() == 1)?;
+    let rz = before.next().filter(|at| reader.is_rz(at))?;
 
     let mut lanes = Lanes::new(rules.lanes?, Derivation::new(tile));
     // Takes a gate along its first wire, from `start` to just before `end`.
@@ -128,18 +128,14 @@ fn derive<'a>(rules: &PassRules, reader: Reader<'a>, undo: Node) -> Option<Deriv
         }
         None
     };
-    let gates = [turn, closing, quarter, frame].map(Port::node);
-    let [turn, moving, ..] = gates.map(|node| lanes.name(node));
-    for xor in [make, undo] {
-        lanes.name(xor);
+    let gates = [rz, closing, quarter, hadamard].map(Port::node);
+    let [rz, moving, ..] = gates.map(|node| lanes.name(node));
+    for cnot in [make, undo] {
+        lanes.name(cnot);
     }
     carry(&mut lanes, moving, Port::new(closing.node(), 0), make)?;
     let [first, spare] = [lanes.fresh(), lanes.fresh()];
-    lanes.apply(
-        tuck.fold,
-        turn,
-        &[spare, spare, first, spare, moving, spare],
-    );
+    lanes.apply(tuck.fold, rz, &[spare, spare, first, spare, moving, spare]);
     carry(&mut lanes, moving, Port::new(make, 1), undo)?;
     lanes.apply(tuck.close, first, &[spare; 3]);
     Some(lanes.steps)

@@ -1,10 +1,10 @@
-//! The rotations that a network has yet to make, and the links that shorten them.
+//! The rotations that a network has yet to make, and the entanglers that shorten them.
 //!
 //! A rotation can be made once its axis lies on one wire, and every earlier one that it does not
-//! commute with has been made. Each link shortens one of the shortest that could be made next.
+//! commute with has been made. Each entangler shortens one of the shortest that could be made next.
 
-use super::beam::{Position, links_between};
-use super::pauli::{Column, Ends, Link, MAX_WIRES, Product, ones};
+use super::beam::{Position, entanglers_between};
+use super::pauli::{Column, Ends, Entangler, MAX_WIRES, Product, ones};
 
 /// The rotations *in view* are the first that have not been made, in blocks of so many rows.
 const BLOCK: usize = 64;
@@ -14,7 +14,7 @@ const MAX_FACTORS: usize = 2400;
 /// How much a rotation counts while it waits for another.
 const WAITING_WEIGHT: f32 = 0.55;
 
-/// The rows that are weighed in the time of one look at a link.
+/// The rows that are weighed in the time of one look at an entangler.
 const ROWS_A_LOOK: usize = 4;
 
 /// A set of rows.
@@ -23,7 +23,7 @@ type Rows = [u64; MAX_BLOCKS];
 /// How positions are judged.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct Taste {
-    /// The rotations in view. The proof takes each link through a star for each.
+    /// The rotations in view. The proof takes each entangler through a star for each.
     view: usize,
     /// How much it counts that one is short, against its being made.
     hope: f32,
@@ -106,7 +106,7 @@ pub(super) struct Ahead {
 }
 
 impl Ahead {
-    /// Reports the rotations that need no link.
+    /// Reports the rotations that need no entangler.
     pub fn new(ends: Ends, agenda: &Agenda, made: impl FnMut(usize)) -> Self {
         let mut start = Self {
             axes: vec![Column::default(); agenda.taste.blocks() * ends.wires()],
@@ -129,16 +129,16 @@ impl Ahead {
         self.axes.chunks_exact(self.ends.wires())
     }
 
-    /// Takes a link, and reports the rotations that can then be made.
-    pub fn follow(&mut self, agenda: &Agenda, link: Link, made: impl FnMut(usize)) {
+    /// Takes an entangler, and reports the rotations that can then be made.
+    pub fn follow(&mut self, agenda: &Agenda, entangler: Entangler, made: impl FnMut(usize)) {
         let blocks = self.axes.chunks_exact_mut(self.ends.wires());
         for (axes, rows) in blocks.zip(self.rows.chunks_mut(BLOCK)) {
-            let [longer, shorter] = changes(axes, link);
+            let [longer, shorter] = changes(axes, entangler);
             ones(longer).for_each(|row| rows[row].length += 1);
             ones(shorter).for_each(|row| rows[row].length -= 1);
-            link.pass(axes);
+            entangler.pass(axes);
         }
-        self.ends.pass(link);
+        self.ends.pass(entangler);
         self.settle(agenda, made);
     }
 
@@ -210,11 +210,11 @@ impl Ahead {
         self.unseen += 1;
     }
 
-    /// What a link costs by the factors that it adds to the ends.
+    /// What an entangler costs by the factors that it adds to the ends.
     #[inline]
-    fn price(&self, agenda: &Agenda, link: Link) -> f32 {
+    fn price(&self, agenda: &Agenda, entangler: Entangler) -> f32 {
         let added = |columns: &Vec<Column>| {
-            let [more, fewer] = changes(columns, link).map(u64::count_ones);
+            let [more, fewer] = changes(columns, entangler).map(u64::count_ones);
             more as f32 - fewer as f32
         };
         match agenda.taste.spread {
@@ -234,11 +234,11 @@ impl Ahead {
     }
 }
 
-/// The rows that a link makes longer, and those that it makes shorter.
+/// The rows that an entangler makes longer, and those that it makes shorter.
 #[inline]
-fn changes(columns: &[Column], link: Link) -> [u64; 2] {
-    let before = link.wires.map(|wire| columns[usize::from(wire)]);
-    let after = Column::linked(before, link.axes);
+fn changes(columns: &[Column], entangler: Entangler) -> [u64; 2] {
+    let before = entangler.wires.map(|wire| columns[usize::from(wire)]);
+    let after = Column::linked(before, entangler.axes);
     let [was, is] = [before, after].map(|[a, b]| a.support() & b.support());
     [is & !was, was & !is]
 }
@@ -254,7 +254,7 @@ impl Position for Ahead {
         self.made == self.unseen
     }
 
-    fn offer(&self, agenda: &Agenda, mut offer: impl FnMut(Link, f32)) -> usize {
+    fn offer(&self, agenda: &Agenda, mut offer: impl FnMut(Entangler, f32)) -> usize {
         let is_ready = |row: &Row| row.length > 0 && row.waits == 0;
         let lengths = self
             .rows
@@ -286,23 +286,23 @@ impl Position for Ahead {
         }
         let pairs = (0..self.ends.wires()).flat_map(|b| ones(partners[b]).map(move |a| (a, b)));
         let mut looks = self.rows.len() / ROWS_A_LOOK;
-        for link in pairs.flat_map(|(a, b)| links_between(a, b)) {
+        for entangler in pairs.flat_map(|(a, b)| entanglers_between(a, b)) {
             let mut blocks = self.blocks().zip(shortest);
-            if blocks.any(|(axes, shortest)| changes(axes, link)[1] & shortest != 0) {
-                let mut gain = -self.price(agenda, link);
+            if blocks.any(|(axes, shortest)| changes(axes, entangler)[1] & shortest != 0) {
+                let mut gain = -self.price(agenda, entangler);
                 for (axes, stakes) in self.blocks().zip(stakes.chunks(BLOCK)) {
-                    let [longer, shorter] = changes(axes, link);
+                    let [longer, shorter] = changes(axes, entangler);
                     gain += ones(shorter).map(|row| stakes[row][1]).sum::<f32>();
                     gain -= ones(longer).map(|row| stakes[row][0]).sum::<f32>();
                 }
-                offer(link, gain);
+                offer(entangler, gain);
                 looks += agenda.taste.blocks();
             }
         }
         looks
     }
 
-    fn take(&mut self, agenda: &Agenda, link: Link) {
-        self.follow(agenda, link, |_| {});
+    fn take(&mut self, agenda: &Agenda, entangler: Entangler) {
+        self.follow(agenda, entangler, |_| {});
     }
 }

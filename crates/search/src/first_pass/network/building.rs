@@ -5,7 +5,7 @@ use regraft_diff::{MAX_REWRITE_GATES, MAX_REWRITE_STEPS};
 use super::SLICE_TRIES;
 use super::lemmas::NetworkRules;
 use super::plan::Plan;
-use super::proof::Proof;
+use super::proof::NetworkProof;
 use crate::reuse::Placer;
 
 /// The steps that are written in the time of one try.
@@ -13,33 +13,33 @@ const STEPS_A_TRY: usize = 8;
 /// What to allow for each step that is foreseen: it is also replayed and checked, and later moves
 /// take more than the first.
 const TRIES_A_STEP: u64 = 2;
-/// The most steps of proof that an xor is worth to a plan that removes a quarter of them. One that
+/// The most steps of proof that a CNOT is worth to a plan that removes a quarter of them. One that
 /// removes a fortieth gets a tenth of this, since walks may yet do as much.
 const STEPS_A_GAIN: usize = 32_000;
 /// The most gates that instalments may consume before they pay. An extractor must hold them all until
 /// then, and more outgrow its pool.
 const MAX_UNPAID_GATES: usize = 100_000;
-/// A plan that closes with more links has a difference too dense for that, unless they are below this
-/// share of the square of its wires. Xors alone need a quarter, and their proof is ten times shorter.
+/// A plan that closes with more entanglers has a residual too dense for that, unless they are below this
+/// share of the square of its wires. CNOTs alone need a quarter, and their proof is ten times shorter.
 const MAX_CLOSING: usize = 900;
 const LINEAR_CLOSING: f32 = 0.3;
 /// Steps are placed once they gain and are this many, so a lease that ends early loses little,
 const INSTALMENT_STEPS: usize = 100_000;
-/// and this many for each gate that they consume: every instalment makes the whole difference anew.
+/// and this many for each gate that they consume: every instalment makes the whole residual anew.
 const STEPS_A_CONSUMED: usize = 200;
-/// So many moves and old gates add little to a rewrite, even if the difference alone is large.
+/// So many moves and old gates add little to a rewrite, even if the residual alone is large.
 const FEW_TAKEN: usize = 256;
 
 pub(super) struct Building {
-    proof: Proof,
+    proof: NetworkProof,
     /// What the whole plan gains, until some of it is placed. After that it goes on regardless.
     promise: Option<usize>,
-    /// The old xors, and the moves and old gates that there were to take.
-    xors: usize,
+    /// The old CNOTs, and the moves and old gates that there were to take.
+    cnots: usize,
     length: usize,
     /// How many of those were left after the last instalment.
     unplaced: usize,
-    /// The xors that instalments have added and not yet paid for, and the gates that those consumed.
+    /// The CNOTs that instalments have added and not yet paid for, and the gates that those consumed.
     debt: i64,
     unpaid_gates: usize,
 }
@@ -52,8 +52,8 @@ impl Building {
     }
 
     pub fn new(plan: Plan, rules: &NetworkRules) -> Self {
-        let (promise, xors) = (Some(plan.lead(1.0) as usize), plan.region.xors());
-        let proof = Proof::new(plan, rules);
+        let (promise, cnots) = (Some(plan.lead(1.0) as usize), plan.region.cnots());
+        let proof = NetworkProof::new(plan, rules);
         Self {
             length: proof.left(),
             unplaced: proof.left(),
@@ -61,7 +61,7 @@ impl Building {
             unpaid_gates: 0,
             proof,
             promise,
-            xors,
+            cnots,
         }
     }
 
@@ -80,7 +80,8 @@ impl Building {
             let until_paid = expected * loss / (promise + loss);
             // Steps that lose are placed only by a worker that will stay until they have paid.
             let is_rash = self.is_full() && TRIES_A_STEP * until_paid as u64 > placer.draft.stay;
-            if is_rash || expected > STEPS_A_GAIN * promise * self.xors.min(4 * promise) / self.xors
+            if is_rash
+                || expected > STEPS_A_GAIN * promise * self.cnots.min(4 * promise) / self.cnots
             {
                 return None;
             }
@@ -91,7 +92,7 @@ impl Building {
             (self.unplaced, self.debt) = (rest, (self.debt - unwritten.gain).max(0));
             self.unpaid_gates =
                 usize::from(self.debt > 0) * (self.unpaid_gates + unwritten.consumed);
-            // For walks each xor would have been a win of its own, so it pays for as many tries.
+            // For walks each CNOT would have been a win of its own, so it pays for as many tries.
             placer.meter.wins += unwritten.gain.max(0) as u32;
             self.proof.place(rules, placer)?;
         }

@@ -1,12 +1,12 @@
-//! The links that end a network, by bringing both axes of each wire back onto that wire.
+//! The entanglers that end a network, by bringing both axes of each wire back onto that wire.
 //!
 //! A wire's two rows *hold* another wire if their factors there do not commute, and else may *touch*
-//! it. They hold an odd number. One link frees a touched wire, or turns two held ones into touched.
+//! it. They hold an odd number. One entangler frees a touched wire, or turns two held ones into touched.
 
-use super::beam::{Position, links_between};
-use super::pauli::{Column, Ends, Link, MAX_WIRES, ones};
+use super::beam::{Position, entanglers_between};
+use super::pauli::{Column, Ends, Entangler, MAX_WIRES, ones};
 
-/// What it costs to be so many half links from home. The first few cost most, so that the search
+/// What it costs to be so many half entanglers from home. The first few cost most, so that the search
 /// finishes what is nearly done.
 pub(super) struct Prices([f32; 3 * MAX_WIRES + 1]);
 
@@ -67,7 +67,7 @@ impl Grips {
 #[derive(Clone)]
 pub(super) struct Closing {
     ends: Ends,
-    /// For each owner, twice the links that would bring its rows home.
+    /// For each owner, twice the entanglers that would bring its rows home.
     distances: [u8; MAX_WIRES],
     score: f32,
 }
@@ -99,11 +99,12 @@ impl Closing {
         }
     }
 
-    /// What a link adds to the score, if it brings one of the `nearest` owners nearer.
+    /// What an entangler adds to the score, if it brings one of the `nearest` owners nearer.
     #[inline]
-    fn gain(&self, prices: &Prices, link: Link, nearest: u64) -> Option<f32> {
-        let wires = link.wires.map(usize::from);
-        let linked = |rows: &Vec<Column>| Column::linked(wires.map(|wire| rows[wire]), link.axes);
+    fn gain(&self, prices: &Prices, entangler: Entangler, nearest: u64) -> Option<f32> {
+        let wires = entangler.wires.map(usize::from);
+        let linked =
+            |rows: &Vec<Column>| Column::linked(wires.map(|wire| rows[wire]), entangler.axes);
         let [xs, zs] = self.ends.0.each_ref().map(linked);
         let [a, b] = wires.map(|wire| self.grips(wire));
         let [c, d] = [0, 1].map(|at| Grips::new(wires[at], [xs[at], zs[at]]));
@@ -134,7 +135,7 @@ impl Position for Closing {
         self.distances == [0; MAX_WIRES]
     }
 
-    fn offer(&self, prices: &Prices, mut offer: impl FnMut(Link, f32)) -> usize {
+    fn offer(&self, prices: &Prices, mut offer: impl FnMut(Entangler, f32)) -> usize {
         let wires = self.ends.wires();
         let away = || (0..wires).filter(|&owner| self.distances[owner] > 0);
         let least = away().map(|owner| self.distances[owner]).min();
@@ -144,9 +145,9 @@ impl Position for Closing {
         for b in 0..wires {
             let owners = nearest & self.grips(b).owners();
             let partners = (0..b).filter(|&a| owners != 0 && owners & self.grips(a).owners() != 0);
-            for link in partners.flat_map(|a| links_between(a, b)) {
-                if let Some(gain) = self.gain(prices, link, nearest) {
-                    offer(link, gain);
+            for entangler in partners.flat_map(|a| entanglers_between(a, b)) {
+                if let Some(gain) = self.gain(prices, entangler, nearest) {
+                    offer(entangler, gain);
                 }
                 looks += 1;
             }
@@ -154,8 +155,8 @@ impl Position for Closing {
         looks + wires * wires / 16
     }
 
-    fn take(&mut self, prices: &Prices, link: Link) {
-        self.ends.pass(link);
+    fn take(&mut self, prices: &Prices, entangler: Entangler) {
+        self.ends.pass(entangler);
         self.measure(prices);
     }
 }

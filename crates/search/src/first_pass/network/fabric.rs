@@ -1,6 +1,6 @@
 //! A copy of a region, on which lemmas are applied by hand and logged.
 //!
-//! An xor or a rotation stays the same gate here through all the steps that carry it on. Between
+//! A CNOT or a rotation stays the same gate here through all the steps that carry it on. Between
 //! steps the graph may have cycles.
 
 use regraft_diff::graph::{Node, Port};
@@ -16,12 +16,12 @@ use crate::shape::Tokened;
 const LEMMA_WIRES: usize = 3;
 const LEMMA_GATES: usize = 7;
 
-/// A port of a gate. An xor's ends keep their wires when it is reversed.
+/// A port of a gate. A CNOT's ends keep their wires when it is reversed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct End(u32);
 
 impl End {
-    /// The other end of an xor.
+    /// The other end of a CNOT.
     #[inline]
     pub fn far(self) -> End {
         End(self.0 ^ 1)
@@ -86,7 +86,7 @@ pub(super) struct Unwritten {
     pub steps: usize,
     /// The gates of the tile that they consume.
     pub consumed: usize,
-    /// The xors that they remove.
+    /// The CNOTs that they remove.
     pub gain: i64,
 }
 
@@ -111,7 +111,7 @@ impl Cloth {
             let first = cloth.make(gate.sort);
             cloth.gates[first.gate()].handle = Handle::Standing(node);
             append(&mut cloth, first, gate.wires[0]);
-            if gate.sort == Sort::Xor {
+            if gate.sort == Sort::Cnot {
                 append(&mut cloth, first.far(), gate.wires[1]);
             }
             firsts.push(first);
@@ -235,7 +235,7 @@ impl<'a> Fabric<'a> {
         self.cloth.gates[end.gate()].first
     }
 
-    /// The axis that the end of an xor or a rotation keeps.
+    /// The axis that the end of a CNOT or a rotation keeps.
     #[inline]
     pub fn axis(&self, end: End) -> Axis {
         if self.first(end) == end {
@@ -251,10 +251,10 @@ impl<'a> Fabric<'a> {
         self.cloth.edges[edge as usize].wire.into()
     }
 
-    /// The end that an xor has on `wire`.
+    /// The end that a CNOT has on `wire`.
     #[inline]
-    pub fn end_on(&self, xor: End, wire: usize) -> Option<End> {
-        [xor, xor.far()]
+    pub fn end_on(&self, cnot: End, wire: usize) -> Option<End> {
+        [cnot, cnot.far()]
             .into_iter()
             .find(|&end| self.wire(end) == wire)
     }
@@ -279,23 +279,23 @@ impl<'a> Fabric<'a> {
         self.cloth.next(end, forwards)
     }
 
-    /// The next end that is no letter's.
+    /// The next end that is no local Clifford's.
     #[inline]
     pub fn beside(&self, mut end: End, forwards: bool) -> End {
         loop {
             end = self.next(end, forwards);
-            if !self.sort(end).is_letter() {
+            if !self.sort(end).is_local() {
                 return end;
             }
         }
     }
 
-    /// What the letters between two ends of a wire make of an axis at the first.
+    /// What the local Cliffords between two ends of a wire make of an axis at the first.
     #[inline]
     pub fn carried(&self, mut axis: Axis, [mut from, to]: [End; 2], forwards: bool) -> Axis {
         while from != to {
             from = self.next(from, forwards);
-            axis = self.sort(from).turn(axis);
+            axis = self.sort(from).rz(axis);
         }
         axis
     }
@@ -348,12 +348,12 @@ impl<'a> Fabric<'a> {
             *first = match part.origin {
                 Origin::New(sort) => cloth.make(sort),
                 Origin::Sum => cloth.make(Sort::Quarters(sum % 4)),
-                Origin::Xor(at, is_reversed) => {
+                Origin::Cnot(at, is_reversed) => {
                     let gate = &mut cloth.gates[left[at].gate()];
                     gate.first.0 ^= u32::from(is_reversed);
                     gate.first
                 }
-                Origin::Turn(at, is_opposite) => {
+                Origin::Rz(at, is_opposite) => {
                     let gate = &mut cloth.gates[left[at].gate()];
                     if let (Sort::Quarters(count), true) = (gate.sort, is_opposite) {
                         gate.sort = Sort::Quarters((4 - count) % 4);

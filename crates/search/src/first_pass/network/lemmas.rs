@@ -11,23 +11,23 @@ use crate::first_pass::rules::{GadgetRules, QUARTER};
 use crate::forms::{Forms, one, two};
 use crate::shape::Tokened;
 
-/// A rule that the proof needs. [`Cast::sides`] spells each out. A *control* is an xor's first port,
+/// A rule that the proof needs. [`Cast::sides`] spells each out. A *control* is a CNOT's first port,
 /// and a *target* its second.
 #[derive(Clone, Copy, Debug, VariantArray)]
 pub(super) enum Lemma {
     DropZero,
-    CancelMirrors,
+    CancelHadamards,
     CancelFlips,
     MergeTurns,
     SplitQuarter,
-    FlipPastTurn,
-    FlipPastMirror,
-    HalfPastMirror,
-    QuarterBetweenMirrors,
-    ThreeQuartersBetweenMirrors,
-    TurnPastTurn,
-    TurnPastControl,
-    ControlPastTurn,
+    FlipPastRz,
+    FlipPastHadamard,
+    HalfPastHadamard,
+    QuarterBetweenHadamards,
+    ThreeQuartersBetweenHadamards,
+    RzPastRz,
+    RzPastControl,
+    ControlPastRz,
     FlipPastControl,
     FlipPastTarget,
     HalfPastTarget,
@@ -40,20 +40,20 @@ pub(super) enum Lemma {
     Sprout,
     InsertAlike,
     InsertSkew,
-    CancelXors,
-    MergeXors,
+    CancelCnots,
+    MergeCnots,
     MakeSwap,
     ReverseSwap,
     CancelSwaps,
-    /// These two name the swap's wire by the port that its last xor has there.
-    SwapControlPastMirror,
+    /// These two name the swap's wire by the port that its last CNOT has there.
+    SwapControlPastHadamard,
     SwapControlPastFlip,
-    SwapControlPastTurn,
+    SwapControlPastRz,
     SwapControlPastControl,
     SwapControlPastTarget,
-    SwapTargetPastMirror,
+    SwapTargetPastHadamard,
     SwapTargetPastFlip,
-    SwapTargetPastTurn,
+    SwapTargetPastRz,
     SwapTargetPastControl,
     SwapTargetPastTarget,
 }
@@ -61,20 +61,20 @@ pub(super) enum Lemma {
 /// The kind of gate that plays each part.
 #[derive(Clone, Copy)]
 pub(super) struct Cast {
-    pub mirror: Kind,
+    pub hadamard: Kind,
     flip: Kind,
-    turn: Kind,
-    pub xor: Kind,
+    rz: Kind,
+    pub cnot: Kind,
 }
 
 /// Where a gate of a lemma's right side comes from.
 #[derive(Clone, Copy)]
 pub(super) enum Origin {
     New(Sort),
-    /// It continues the left side's xor at this place, with its ports exchanged or not.
-    Xor(usize, bool),
+    /// It continues the left side's CNOT at this place, with its ports exchanged or not.
+    Cnot(usize, bool),
     /// A turn by the angle of the left side's turn at this place, or by its opposite.
-    Turn(usize, bool),
+    Rz(usize, bool),
     /// A turn by the sum of the left side's two angles.
     Sum,
 }
@@ -93,7 +93,7 @@ pub(super) struct Script {
     pub right: Vec<Part>,
     /// The wires that only the left side has gates on.
     pub emptied: Vec<usize>,
-    /// The xors that it removes.
+    /// The CNOTs that it removes.
     pub gain: i64,
 }
 
@@ -110,10 +110,10 @@ impl NetworkRules {
         kinds: GadgetRules,
     ) -> Option<Self> {
         let cast = Cast {
-            mirror: kinds.frame?,
+            hadamard: kinds.hadamard?,
             flip: kinds.flip?.0,
-            turn: kinds.turn,
-            xor: kinds.xor,
+            rz: kinds.rz,
+            cnot: kinds.cnot,
         };
         let script = |&lemma: &Lemma| {
             let [left, right] = cast.sides(lemma);
@@ -139,8 +139,8 @@ impl Cast {
     #[inline]
     pub fn sort(self, tile: &Tokened, node: Node) -> Option<Sort> {
         let token = tile.token(node);
-        let is_letter = token.kind() == self.turn && token.is_quarter_turns();
-        let turns = is_letter.then(|| tile.graph.op(node).angle.as_turns());
+        let is_local = token.kind() == self.rz && token.is_quarter_turns();
+        let turns = is_local.then(|| tile.graph.op(node).angle.as_turns());
         self.sort_of(token.kind(), turns.flatten())
     }
 
@@ -148,9 +148,9 @@ impl Cast {
     pub fn sort_of(self, kind: Kind, turns: Option<u64>) -> Option<Sort> {
         let quarters = turns.map(|turns| (turns / QUARTER) as u8);
         match kind {
-            _ if kind == self.xor => Some(Sort::Xor),
-            _ if kind == self.turn => Some(quarters.map_or(Sort::Rotation, Sort::Quarters)),
-            _ if kind == self.mirror => Some(Sort::Mirror),
+            _ if kind == self.cnot => Some(Sort::Cnot),
+            _ if kind == self.rz => Some(quarters.map_or(Sort::Rotation, Sort::Quarters)),
+            _ if kind == self.hadamard => Some(Sort::Hadamard),
             _ => (kind == self.flip).then_some(Sort::Flip),
         }
     }
@@ -158,20 +158,20 @@ impl Cast {
     pub fn script(self, rule: RuleIx, left: &[Pattern], right: &[Pattern]) -> Script {
         let wires = |gate: &Pattern| Vec::from_iter(gate.wires().iter().map(|&w| usize::from(w)));
         let mut origins: Vec<Origin> = right.iter().map(|gate| self.origin(left, gate)).collect();
-        // The last xors on a pair of wires continue each other. Then any that has changed wires does.
+        // The last CNOTs on a pair of wires continue each other. Then any that has changed wires does.
         let mut is_kept = vec![false; left.len()];
         for is_strict in [true, false] {
             for (gate, origin) in right.iter().zip(&mut origins).rev() {
                 let fits = |&at: &usize| {
                     let is_alike = gate.wires.iter().all(|wire| left[at].wires.contains(wire));
-                    left[at].kind == self.xor && !is_kept[at] && (is_alike || !is_strict)
+                    left[at].kind == self.cnot && !is_kept[at] && (is_alike || !is_strict)
                 };
                 match (*origin, (0..left.len()).rfind(fits)) {
-                    (Origin::New(Sort::Xor), Some(at)) => {
-                        *origin = Origin::Xor(at, is_strict && gate.wires != left[at].wires);
+                    (Origin::New(Sort::Cnot), Some(at)) => {
+                        *origin = Origin::Cnot(at, is_strict && gate.wires != left[at].wires);
                         is_kept[at] = true;
                     }
-                    (Origin::Turn(at, _), _) => is_kept[at] = true,
+                    (Origin::Rz(at, _), _) => is_kept[at] = true,
                     _ => {}
                 }
             }
@@ -182,10 +182,10 @@ impl Cast {
             let ports = wires(&right[at]).into_iter().map(port).collect();
             Part { origin, ports }
         };
-        let xors =
-            |side: &[Pattern]| side.iter().filter(|gate| gate.kind == self.xor).count() as i64;
+        let cnots =
+            |side: &[Pattern]| side.iter().filter(|gate| gate.kind == self.cnot).count() as i64;
         Script {
-            gain: xors(left) - xors(right),
+            gain: cnots(left) - cnots(right),
             rule,
             left: left.iter().map(wires).zip(is_kept).collect(),
             right: origins.into_iter().enumerate().map(part).collect(),
@@ -203,8 +203,8 @@ impl Cast {
                 let sort = self.sort_of(gate.kind, Some(turns));
                 Origin::New(sort.expect("lemmas hold only the cast"))
             }
-            (_, [factor, 0, ..]) => Origin::Turn(place(0), factor < 0),
-            (_, [0, ..]) => Origin::Turn(place(1), false),
+            (_, [factor, 0, ..]) => Origin::Rz(place(0), factor < 0),
+            (_, [0, ..]) => Origin::Rz(place(1), false),
             _ => Origin::Sum,
         }
     }
@@ -212,57 +212,57 @@ impl Cast {
     /// The left and right side of a lemma.
     #[rustfmt::skip]
     fn sides(self, lemma: Lemma) -> [Vec<Pattern>; 2] {
-        let m = |wire| one(self.mirror, AngleExpr::ZERO, wire);
+        let m = |wire| one(self.hadamard, AngleExpr::ZERO, wire);
         let f = |wire| one(self.flip, AngleExpr::ZERO, wire);
-        let q = |wire, count: u64| one(self.turn, AngleExpr::from_turns(count * QUARTER), wire);
+        let q = |wire, count: u64| one(self.rz, AngleExpr::from_turns(count * QUARTER), wire);
         let t = |wire, factors: [i8; 2]| {
             let mut angle = AngleExpr::ZERO;
             angle.coefficients[..2].copy_from_slice(&factors);
-            one(self.turn, angle, wire)
+            one(self.rz, angle, wire)
         };
-        let x = |from, to| two(self.xor, from, to);
-        let (a, b, xor, back) = ([1, 0], [0, 1], x(0, 1), x(1, 0));
-        let less_a_quarter = one(self.turn, AngleExpr { constant: 3 * QUARTER, ..t(0, a).angle }, 0);
-        let swap = |after, before| [vec![xor, back, xor, after], vec![before, xor, back, xor]];
+        let x = |from, to| two(self.cnot, from, to);
+        let (a, b, cnot, back) = ([1, 0], [0, 1], x(0, 1), x(1, 0));
+        let less_a_quarter = one(self.rz, AngleExpr { constant: 3 * QUARTER, ..t(0, a).angle }, 0);
+        let swap = |after, before| [vec![cnot, back, cnot, after], vec![before, cnot, back, cnot]];
         match lemma {
             Lemma::DropZero => [vec![q(0, 0)], vec![]],
-            Lemma::CancelMirrors => [vec![m(0), m(0)], vec![]],
+            Lemma::CancelHadamards => [vec![m(0), m(0)], vec![]],
             Lemma::CancelFlips => [vec![f(0), f(0)], vec![]],
             Lemma::MergeTurns => [vec![t(0, a), t(0, b)], vec![t(0, [1, 1])]],
             Lemma::SplitQuarter => [vec![t(0, a)], vec![less_a_quarter, q(0, 1)]],
-            Lemma::FlipPastTurn => [vec![f(0), t(0, a)], vec![t(0, [-1, 0]), f(0)]],
-            Lemma::FlipPastMirror => [vec![f(0), m(0)], vec![m(0), q(0, 2)]],
-            Lemma::HalfPastMirror => [vec![q(0, 2), m(0)], vec![m(0), f(0)]],
-            Lemma::QuarterBetweenMirrors => [vec![m(0), q(0, 1), m(0)], vec![q(0, 3), m(0), q(0, 3)]],
-            Lemma::ThreeQuartersBetweenMirrors => [vec![m(0), q(0, 3), m(0)], vec![q(0, 1), m(0), q(0, 1)]],
-            Lemma::TurnPastTurn => [vec![t(0, a), t(0, b)], vec![t(0, b), t(0, a)]],
-            Lemma::TurnPastControl => [vec![t(0, a), xor], vec![xor, t(0, a)]],
-            Lemma::ControlPastTurn => [vec![xor, t(0, a)], vec![t(0, a), xor]],
-            Lemma::FlipPastControl => [vec![f(0), xor], vec![xor, f(0), f(1)]],
-            Lemma::FlipPastTarget => [vec![f(1), xor], vec![xor, f(1)]],
-            Lemma::HalfPastTarget => [vec![q(1, 2), xor], vec![xor, q(0, 2), q(1, 2)]],
-            Lemma::Reverse => [vec![xor], vec![m(0), m(1), back, m(0), m(1)]],
-            Lemma::Twist => [vec![xor], vec![m(1), q(1, 1), m(1), xor, m(1), q(1, 3), m(1)]],
-            Lemma::ControlPastControl => [vec![xor, x(0, 2)], vec![x(0, 2), xor]],
-            Lemma::TargetPastTarget => [vec![xor, x(2, 1)], vec![x(2, 1), xor]],
-            Lemma::ControlPastTarget => [vec![x(1, 2), xor], vec![xor, x(0, 2), x(1, 2)]],
-            Lemma::TargetPastControl => [vec![xor, x(1, 2)], vec![x(0, 2), x(1, 2), xor]],
-            Lemma::Sprout => [vec![xor, t(1, a)], vec![back, t(0, a), back, xor]],
-            Lemma::InsertAlike => [vec![xor], vec![xor, xor, xor]],
-            Lemma::InsertSkew => [vec![xor], vec![m(1), xor, xor, m(1), xor]],
-            Lemma::CancelXors => [vec![xor, xor], vec![]],
-            Lemma::MergeXors => [vec![xor, m(1), xor], vec![q(1, 3), xor, q(0, 1), q(1, 1), m(1)]],
-            Lemma::MakeSwap => [vec![xor, back], vec![back, xor, back, xor]],
-            Lemma::ReverseSwap => [vec![xor, back, xor], vec![back, xor, back]],
-            Lemma::CancelSwaps => [vec![xor, back, xor, xor, back, xor], vec![]],
-            Lemma::SwapControlPastMirror => swap(m(0), m(1)),
+            Lemma::FlipPastRz => [vec![f(0), t(0, a)], vec![t(0, [-1, 0]), f(0)]],
+            Lemma::FlipPastHadamard => [vec![f(0), m(0)], vec![m(0), q(0, 2)]],
+            Lemma::HalfPastHadamard => [vec![q(0, 2), m(0)], vec![m(0), f(0)]],
+            Lemma::QuarterBetweenHadamards => [vec![m(0), q(0, 1), m(0)], vec![q(0, 3), m(0), q(0, 3)]],
+            Lemma::ThreeQuartersBetweenHadamards => [vec![m(0), q(0, 3), m(0)], vec![q(0, 1), m(0), q(0, 1)]],
+            Lemma::RzPastRz => [vec![t(0, a), t(0, b)], vec![t(0, b), t(0, a)]],
+            Lemma::RzPastControl => [vec![t(0, a), cnot], vec![cnot, t(0, a)]],
+            Lemma::ControlPastRz => [vec![cnot, t(0, a)], vec![t(0, a), cnot]],
+            Lemma::FlipPastControl => [vec![f(0), cnot], vec![cnot, f(0), f(1)]],
+            Lemma::FlipPastTarget => [vec![f(1), cnot], vec![cnot, f(1)]],
+            Lemma::HalfPastTarget => [vec![q(1, 2), cnot], vec![cnot, q(0, 2), q(1, 2)]],
+            Lemma::Reverse => [vec![cnot], vec![m(0), m(1), back, m(0), m(1)]],
+            Lemma::Twist => [vec![cnot], vec![m(1), q(1, 1), m(1), cnot, m(1), q(1, 3), m(1)]],
+            Lemma::ControlPastControl => [vec![cnot, x(0, 2)], vec![x(0, 2), cnot]],
+            Lemma::TargetPastTarget => [vec![cnot, x(2, 1)], vec![x(2, 1), cnot]],
+            Lemma::ControlPastTarget => [vec![x(1, 2), cnot], vec![cnot, x(0, 2), x(1, 2)]],
+            Lemma::TargetPastControl => [vec![cnot, x(1, 2)], vec![x(0, 2), x(1, 2), cnot]],
+            Lemma::Sprout => [vec![cnot, t(1, a)], vec![back, t(0, a), back, cnot]],
+            Lemma::InsertAlike => [vec![cnot], vec![cnot, cnot, cnot]],
+            Lemma::InsertSkew => [vec![cnot], vec![m(1), cnot, cnot, m(1), cnot]],
+            Lemma::CancelCnots => [vec![cnot, cnot], vec![]],
+            Lemma::MergeCnots => [vec![cnot, m(1), cnot], vec![q(1, 3), cnot, q(0, 1), q(1, 1), m(1)]],
+            Lemma::MakeSwap => [vec![cnot, back], vec![back, cnot, back, cnot]],
+            Lemma::ReverseSwap => [vec![cnot, back, cnot], vec![back, cnot, back]],
+            Lemma::CancelSwaps => [vec![cnot, back, cnot, cnot, back, cnot], vec![]],
+            Lemma::SwapControlPastHadamard => swap(m(0), m(1)),
             Lemma::SwapControlPastFlip => swap(f(0), f(1)),
-            Lemma::SwapControlPastTurn => swap(t(0, a), t(1, a)),
+            Lemma::SwapControlPastRz => swap(t(0, a), t(1, a)),
             Lemma::SwapControlPastControl => swap(x(0, 2), x(1, 2)),
             Lemma::SwapControlPastTarget => swap(x(2, 0), x(2, 1)),
-            Lemma::SwapTargetPastMirror => swap(m(1), m(0)),
+            Lemma::SwapTargetPastHadamard => swap(m(1), m(0)),
             Lemma::SwapTargetPastFlip => swap(f(1), f(0)),
-            Lemma::SwapTargetPastTurn => swap(t(1, a), t(0, a)),
+            Lemma::SwapTargetPastRz => swap(t(1, a), t(0, a)),
             Lemma::SwapTargetPastControl => swap(x(1, 2), x(0, 2)),
             Lemma::SwapTargetPastTarget => swap(x(2, 1), x(2, 0)),
         }

@@ -1,19 +1,20 @@
-//! The algebra of links, spelt in lemmas: a link is an xor with whatever letters stand around it.
+//! The algebra of entanglers, spelt in lemmas: an entangler is a CNOT with whatever local Cliffords
+//! stand around it.
 //!
 //! Two neighbours on a wire commute if they keep the same axis there. Otherwise their exchange
-//! *spawns* a third link between their far ends. Two links on the same two wires *fuse*.
+//! *spawns* a third entangler between their far ends. Two entanglers on the same two wires *fuse*.
 
 use super::fabric::{End, Fabric};
 use super::lemmas::Lemma;
 use super::pauli::Axis;
 use super::program::Sort;
 
-/// The first ports of three xors in a row that exchange their wires.
+/// The first ports of three CNOTs in a row that exchange their wires.
 pub(super) type Swap = [End; 3];
 
-/// What is left of two links on the same wires. The swap comes last.
+/// What is left of two entanglers on the same wires. The swap comes last.
 pub(super) struct Fused {
-    pub link: Option<End>,
+    pub entangler: Option<End>,
     pub swap: Option<Swap>,
 }
 
@@ -37,17 +38,17 @@ impl Fabric<'_> {
         }
         self.clear(ends);
         let lemma = match ends.map(|end| self.sort(end) == Sort::Rotation) {
-            [true, true] => Lemma::TurnPastTurn,
-            [true, false] => Lemma::TurnPastControl,
-            [false, true] => Lemma::ControlPastTurn,
+            [true, true] => Lemma::RzPastRz,
+            [true, false] => Lemma::RzPastControl,
+            [false, true] => Lemma::ControlPastRz,
             _ if self.axis(end) == Axis::Z => Lemma::ControlPastControl,
             _ => Lemma::TargetPastTarget,
         };
         self.apply(lemma, &ends);
     }
 
-    /// Takes `end` past the link beside it. A spawn goes just before both far ends, or just after
-    /// them, and this returns its end on the far wire of the link that was passed.
+    /// Takes `end` past the entangler beside it. A spawn goes just before both far ends, or just after
+    /// them, and this returns its end on the far wire of the entangler that was passed.
     pub fn cross(&mut self, end: End, forwards: bool, is_spawn_later: bool) -> Option<End> {
         let other = self.beside(end, forwards);
         if self.agrees(end, other, forwards) {
@@ -67,7 +68,7 @@ impl Fabric<'_> {
             _ => {}
         }
         self.clear(ends);
-        // The spawn's control is beside the far end of the link whose target was in the way.
+        // The spawn's control is beside the far end of the entangler whose target was in the way.
         let is_target_early = self.axis(ends[0]) == Axis::X;
         let spawn = match is_target_early {
             true => self.apply(Lemma::TargetPastControl, &ends)[0],
@@ -113,7 +114,7 @@ impl Fabric<'_> {
         ends
     }
 
-    /// Makes neighbours of two links on the same wires, in the order of their far ends. They agree on
+    /// Makes neighbours of two entanglers on the same wires, in the order of their far ends. They agree on
     /// this wire. Returns the ends, the earlier first.
     pub fn line_up(&mut self, ends: [End; 2], forwards: bool) -> [End; 2] {
         let order = self.gather(ends.map(End::far), forwards).map(End::far);
@@ -123,14 +124,14 @@ impl Fabric<'_> {
         order
     }
 
-    /// Lines two such links up and fuses them. Returns what is left, by its end on this wire.
+    /// Lines two such entanglers up and fuses them. Returns what is left, by its end on this wire.
     pub fn join(&mut self, ends: [End; 2], forwards: bool) -> Option<End> {
         let (wire, ends) = (self.wire(ends[0]), self.line_up(ends, forwards));
-        let link = self.fuse(ends).link?;
-        self.end_on(link, wire)
+        let entangler = self.fuse(ends).entangler?;
+        self.end_on(entangler, wire)
     }
 
-    /// Fuses two links that are neighbours on both wires, given by their ends on one, in time order.
+    /// Fuses two entanglers that are neighbours on both wires, given by their ends on one, in time order.
     pub fn fuse(&mut self, ends: [End; 2]) -> Fused {
         let mut wires = [ends, ends.map(End::far)];
         let agree = wires.map(|[early, late]| self.agrees(early, late, true));
@@ -145,21 +146,21 @@ impl Fabric<'_> {
         let axis = self.axis(if is_opposed { early.far() } else { early });
         self.face(late, axis);
         wires.into_iter().for_each(|ends| self.clear(ends));
-        let (link, swap) = if is_opposed {
-            let [link, a, b, c, ..] = self.apply(Lemma::MakeSwap, &[early, late]);
-            (Some(link), Some([a, b, c]))
+        let (entangler, swap) = if is_opposed {
+            let [entangler, a, b, c, ..] = self.apply(Lemma::MakeSwap, &[early, late]);
+            (Some(entangler), Some([a, b, c]))
         } else if agree == [true; 2] {
-            self.apply(Lemma::CancelXors, &[early, late]);
+            self.apply(Lemma::CancelCnots, &[early, late]);
             (None, None)
         } else {
             let left = [early, self.next(far[0], true), late];
-            (Some(self.apply(Lemma::MergeXors, &left)[1]), None)
+            (Some(self.apply(Lemma::MergeCnots, &left)[1]), None)
         };
-        Fused { link, swap }
+        Fused { entangler, swap }
     }
 
-    /// Puts two links that cancel just before a link. On the wire of `end` they keep `axis`, as seen
-    /// from there, and on the other what the link keeps. Returns their ends on this wire.
+    /// Puts two entanglers that cancel just before an entangler. On the wire of `end` they keep `axis`, as seen
+    /// from there, and on the other what the entangler keeps. Returns their ends on this wire.
     pub fn insert_pair(&mut self, end: End, mut axis: Axis) -> [End; 2] {
         if axis == self.axis(end) {
             let [a, b, ..] = self.apply(Lemma::InsertAlike, &[end]);
@@ -167,7 +168,7 @@ impl Fabric<'_> {
         }
         if self.axis(end) == Axis::Z {
             self.face(end, Axis::X);
-            axis = Sort::Mirror.turn(axis);
+            axis = Sort::Hadamard.rz(axis);
         }
         if axis == Axis::Y {
             self.apply(Lemma::Twist, &[end]);
@@ -176,15 +177,15 @@ impl Fabric<'_> {
         [a.far(), b.far()]
     }
 
-    /// Splits a link in two that keep the other two axes at `end`, the earlier of them `axis`.
+    /// Splits an entangler in two that keep the other two axes at `end`, the earlier of them `axis`.
     pub fn fork(&mut self, end: End, axis: Axis) -> [End; 2] {
         let [early, late] = self.insert_pair(end, axis);
         let late = self.join([late.far(), end.far()], true);
         [early, late.expect("the axes differ").far()]
     }
 
-    /// Takes a link past the rotation after it, which keeps another axis. That moves the rotation to
-    /// the far wire, between two new links. Returns their ends there.
+    /// Takes an entangler past the rotation after it, which keeps another axis. That moves the rotation to
+    /// the far wire, between two new entanglers. Returns their ends there.
     pub fn sprout(&mut self, end: End) -> [End; 2] {
         let rotation = self.beside(end, true);
         self.face(end, Axis::X);

@@ -1,15 +1,15 @@
-//! Making two links that cancel, on any two wires.
+//! Making two entanglers that cancel, on any two wires.
 //!
-//! No rule makes a gate from nothing, so the pair is born beside a link on one of its wires. Its
-//! other end then slides along wires, and hops across links, until it is on the other.
+//! No rule makes a gate from nothing, so the pair is born beside an entangler on one of its wires. Its
+//! other end then slides along wires, and hops across entanglers, until it is on the other.
 
 use std::collections::VecDeque;
 
 use super::fabric::{End, Fabric};
-use super::pauli::{Axis, Link};
+use super::pauli::{Axis, Entangler};
 use super::program::Sort;
 
-/// Two neighbouring links that cancel, by their ends on one wire, the earlier first.
+/// Two neighbouring entanglers that cancel, by their ends on one wire, the earlier first.
 type Pair = [End; 2];
 
 /// The memory of the search for a pair's way.
@@ -35,7 +35,7 @@ impl Tip {
         Self { end, marks }
     }
 
-    /// Moves on to the end of a link that keeps `axis`.
+    /// Moves on to the end of an entangler that keeps `axis`.
     fn extend(&mut self, end: End, axis: Axis) {
         let other = self.marks[usize::from(self.marks[0].1 == axis)];
         (self.end, self.marks) = (end, [(end, axis), other]);
@@ -59,10 +59,15 @@ impl Tip {
 }
 
 impl Ways {
-    /// Extends the tips of two wires by `link`, and returns the twin after it that cancels it. `None`,
+    /// Extends the tips of two wires by `entangler`, and returns the twin after it that cancels it. `None`,
     /// with nothing changed, if only gates that are ahead join the wires.
-    pub fn make(&mut self, fabric: &mut Fabric<'_>, tips: &mut [Tip], link: Link) -> Option<End> {
-        let wires = link.wires.map(usize::from);
+    pub fn make(
+        &mut self,
+        fabric: &mut Fabric<'_>,
+        tips: &mut [Tip],
+        entangler: Entangler,
+    ) -> Option<End> {
+        let wires = entangler.wires.map(usize::from);
         let places = wires.map(|wire| tips[wire].end);
         let hops = self.hops(fabric, places, wires)?;
         let mut pair = fabric
@@ -75,11 +80,11 @@ impl Ways {
             while fabric.beside(pair[0], false) != places[at] {
                 pair = fabric.slide(pair, fabric.is_before(pair[0], places[at]));
             }
-            let axis = tips[wires[at]].seen(fabric, link.axes[at], pair[0]);
+            let axis = tips[wires[at]].seen(fabric, entangler.axes[at], pair[0]);
             pair = fabric.aim(pair, axis).map(End::far);
         }
-        tips[wires[0]].extend(pair[0].far(), link.axes[0]);
-        tips[wires[1]].extend(pair[0], link.axes[1]);
+        tips[wires[0]].extend(pair[0].far(), entangler.axes[0]);
+        tips[wires[1]].extend(pair[0], entangler.axes[1]);
         Some(pair[1])
     }
 
@@ -97,7 +102,7 @@ impl Ways {
         while self.reached[places[0].index()].0 != self.searches {
             let end = queue.pop_front()?;
             let is_start = fabric.sort(end) == Sort::Edge;
-            let can_hop = fabric.sort(end) == Sort::Xor
+            let can_hop = fabric.sort(end) == Sort::Cnot
                 && fabric.wire(end) != wires[0]
                 && fabric.wire(end.far()) != wires[1];
             let nexts = [
@@ -148,7 +153,7 @@ impl Fabric<'_> {
         pair
     }
 
-    /// Takes a pair to the far wire of the link that has `end` on its present one.
+    /// Takes a pair to the far wire of the entangler that has `end` on its present one.
     fn hop(&mut self, mut pair: Pair, end: End) -> Pair {
         let forwards = self.is_before(pair[0], end);
         while self.beside(pair[usize::from(forwards)], forwards) != end {

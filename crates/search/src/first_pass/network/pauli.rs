@@ -1,11 +1,11 @@
-//! Products of Pauli operators, without their signs, and what links and letters do to them.
+//! Products of Pauli operators, without their signs, and what entanglers and local Cliffords do to them.
 
 pub(super) use crate::first_pass::bits::ones;
 
 /// The most wires in a network, so that a set of them fits in a word.
 pub(super) const MAX_WIRES: usize = 64;
 
-/// An axis of one wire. An xor keeps `Z` on its first wire and `X` on its second.
+/// An axis of one wire. A CNOT keeps `Z` on its first wire and `X` on its second.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Axis {
     X,
@@ -16,7 +16,7 @@ pub(super) enum Axis {
 impl Axis {
     pub const ALL: [Axis; 3] = [Axis::X, Axis::Y, Axis::Z];
 
-    /// The axis on the other side of a letter that keeps `kept` and exchanges the other two.
+    /// The axis on the other side of a local Clifford that keeps `kept` and exchanges the other two.
     #[inline]
     pub fn turned(self, kept: Axis) -> Axis {
         match self == kept {
@@ -26,9 +26,9 @@ impl Axis {
     }
 }
 
-/// A two-qubit gate that keeps one axis of each of its wires: an xor, up to one-qubit gates.
+/// A two-qubit gate that keeps one axis of each of its wires: a CNOT, up to one-qubit gates.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Link {
+pub(super) struct Entangler {
     pub wires: [u8; 2],
     pub axes: [Axis; 2],
 }
@@ -73,7 +73,7 @@ impl Column {
         }
     }
 
-    /// Two columns on the other side of a link that keeps `axes`.
+    /// Two columns on the other side of an entangler that keeps `axes`.
     #[inline]
     pub fn linked([a, b]: [Column; 2], axes: [Axis; 2]) -> [Column; 2] {
         [
@@ -83,8 +83,8 @@ impl Column {
     }
 }
 
-impl Link {
-    /// Takes the rows of `columns` to the other side of the link.
+impl Entangler {
+    /// Takes the rows of `columns` to the other side of the entangler.
     pub fn pass(self, columns: &mut [Column]) {
         let [a, b] = self.wires.map(usize::from);
         [columns[a], columns[b]] = Column::linked([columns[a], columns[b]], self.axes);
@@ -122,12 +122,14 @@ impl Ends {
         [self.0[0][wire], self.0[1][wire]]
     }
 
-    pub fn pass(&mut self, link: Link) {
-        self.0.iter_mut().for_each(|columns| link.pass(columns));
+    pub fn pass(&mut self, entangler: Entangler) {
+        self.0
+            .iter_mut()
+            .for_each(|columns| entangler.pass(columns));
     }
 
-    /// Passes a letter that keeps `kept` and exchanges the other two axes.
-    pub fn turn(&mut self, wire: usize, kept: Axis) {
+    /// Passes a local Clifford that keeps `kept` and exchanges the other two axes.
+    pub fn rz(&mut self, wire: usize, kept: Axis) {
         for column in self.0.iter_mut().map(|columns| &mut columns[wire]) {
             *column = column.times(kept, column.against(kept));
         }

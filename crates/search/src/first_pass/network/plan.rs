@@ -3,36 +3,36 @@
 use super::ahead::{Agenda, Ahead, Taste};
 use super::beam::{Beam, Position};
 use super::closing::{Closing, Prices};
-use super::pauli::{Ends, Link};
+use super::pauli::{Ends, Entangler};
 use super::program::{Program, Sort, Sorted};
 use super::region::Region;
 
 /// A network that strays from the old frame takes several times the steps to prove, so it must have
-/// this share of links fewer.
+/// this share of entanglers fewer.
 const STRAYING_PRICE: f32 = 0.03;
 
-/// A wide view is dear, and seldom leaves fewer links than this for each rotation.
-const LAYER_LINKS: f32 = 1.6;
+/// A wide view is dear, and seldom leaves fewer entanglers than this for each rotation.
+const LAYER_ENTANGLERS: f32 = 1.6;
 
 /// One gate of a network.
 #[derive(Clone, Copy)]
 pub(super) enum Move {
-    Link(Link),
+    Entangler(Entangler),
     /// The rotation with this number.
     Rotate(usize),
-    /// A link after the last rotation.
-    Close(Link),
+    /// An entangler after the last rotation.
+    Close(Entangler),
 }
 
 pub(super) struct Plan {
     pub region: Region,
     pub moves: Vec<Move>,
     pub style: Style,
-    /// The links that its search looked at, for each unit of the width that was asked for.
+    /// The entanglers that its search looked at, for each unit of the width that was asked for.
     pub looks: usize,
 }
 
-/// A way to choose links. Which is best depends on the circuit.
+/// A way to choose entanglers. Which is best depends on the circuit.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Style {
     taste: Taste,
@@ -56,7 +56,7 @@ impl Style {
             .gates
             .iter()
             .filter(|gate| gate.sort == Sort::Rotation);
-        if region.xors() as f32 > LAYER_LINKS * rotations.count() as f32
+        if region.cnots() as f32 > LAYER_ENTANGLERS * rotations.count() as f32
             && Program::new(region.wires, &region.gates, false).is_layered()
         {
             return vec![Style::WIDE];
@@ -95,17 +95,17 @@ enum Phase {
     Closing(Beam<Closing>, Box<Prices>),
 }
 
-/// The search for the links that make a region's rotations.
+/// The search for the entanglers that make a region's rotations.
 struct Course {
     agenda: Agenda,
     beam: Beam<Ahead>,
     /// See [`Region::marks`].
     marks: Vec<[usize; 2]>,
-    /// The links that an old xor is worth.
+    /// The entanglers that an old CNOT is worth.
     worth: f32,
     /// How far it may fall behind its best lead before it stops.
     patience: f32,
-    /// Its best lead over the old xors, and the rotations that it had made then.
+    /// Its best lead over the old CNOTs, and the rotations that it had made then.
     lead: f32,
     made: usize,
 }
@@ -124,7 +124,7 @@ impl Course {
         }
     }
 
-    /// Goes one link deeper and returns the links that it looked at. `None` once it is at the end,
+    /// Goes one entangler deeper and returns the entanglers that it looked at. `None` once it is at the end,
     /// or behind.
     fn advance(&mut self) -> Option<usize> {
         let made = self.beam.best().made();
@@ -146,23 +146,23 @@ impl Course {
         let (agenda, mut ahead) = plan
             .style
             .begin(&plan.region, |at| moves.push(Move::Rotate(at)));
-        let mut links = self.beam.links().into_iter();
+        let mut entanglers = self.beam.entanglers().into_iter();
         while !ahead.is_final(&agenda) {
             // A few rotations before the cut may have been overtaken by later ones.
-            let link = links.next().unwrap_or_else(|| {
+            let entangler = entanglers.next().unwrap_or_else(|| {
                 let mut beam = Beam::new(ahead.clone(), 1);
                 beam.deepen(&agenda);
-                beam.links()[0]
+                beam.entanglers()[0]
             });
-            moves.push(Move::Link(link));
-            ahead.follow(&agenda, link, |at| moves.push(Move::Rotate(at)));
+            moves.push(Move::Entangler(entangler));
+            ahead.follow(&agenda, entangler, |at| moves.push(Move::Rotate(at)));
         }
         ahead.ends
     }
 }
 
 impl Planner {
-    /// A wide view narrows the beam. It stops early where an old xor is no longer `worth` so many links.
+    /// A wide view narrows the beam. It stops early where an old CNOT is no longer `worth` so many entanglers.
     pub fn new(region: Region, style: Style, width: usize, worth: f32) -> Self {
         let phase = Phase::Course(Box::new(Course::new(&region, style, width, worth)));
         let moves = Vec::new();
@@ -176,7 +176,7 @@ impl Planner {
         Self { plan, phase, width }
     }
 
-    /// Goes one link deeper and returns the links that it looked at. `None` once the plan is whole.
+    /// Goes one entangler deeper and returns the entanglers that it looked at. `None` once the plan is whole.
     pub fn advance(&mut self) -> Option<usize> {
         self.deepen().inspect(|looks| self.plan.looks += looks)
     }
@@ -197,7 +197,7 @@ impl Planner {
 
     pub fn finish(mut self) -> Plan {
         if let Phase::Closing(beam, _) = self.phase {
-            (self.plan.moves).extend(beam.links().into_iter().map(Move::Close));
+            (self.plan.moves).extend(beam.entanglers().into_iter().map(Move::Close));
         }
         self.plan.looks /= self.width;
         self.plan
@@ -205,15 +205,15 @@ impl Planner {
 }
 
 impl Plan {
-    pub fn links(&self) -> usize {
-        let links = self
+    pub fn entanglers(&self) -> usize {
+        let entanglers = self
             .moves
             .iter()
             .filter(|step| !matches!(step, Move::Rotate(_)));
-        links.count()
+        entanglers.count()
     }
 
-    /// The links after the last rotation.
+    /// The entanglers after the last rotation.
     pub fn closing(&self) -> usize {
         let moves = self.moves.iter().rev();
         moves.take_while(|it| matches!(it, Move::Close(_))).count()
@@ -237,11 +237,11 @@ impl Plan {
     /// Its lead, less a price for a long proof.
     pub fn merit(&self, worth: f32) -> f32 {
         let strays = self.style.taste == Taste::FREE;
-        self.lead(worth) - f32::from(strays) * STRAYING_PRICE * self.links() as f32
+        self.lead(worth) - f32::from(strays) * STRAYING_PRICE * self.entanglers() as f32
     }
 
-    /// By how many links it is ahead, if an old xor is `worth` so many.
+    /// By how many entanglers it is ahead, if an old CNOT is `worth` so many.
     pub fn lead(&self, worth: f32) -> f32 {
-        worth * self.region.xors() as f32 - self.links() as f32
+        worth * self.region.cnots() as f32 - self.entanglers() as f32
     }
 }

@@ -1,6 +1,6 @@
 //! What a region computes: rotations about products, and then a Clifford operation.
 
-use super::pauli::{Axis, Ends, Link, Product};
+use super::pauli::{Axis, Ends, Entangler, Product};
 
 /// In layers, fewer than one rotation in `CLASH_PART` clashes with the one that is a stride later.
 const STRIDES: [usize; 4] = [1, 2, 7, 61];
@@ -9,38 +9,38 @@ const CLASH_PART: usize = 25;
 /// What a gate means to a network.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Sort {
-    /// Exchanges `X` and `Z`. This and the next two are the *letters*.
-    Mirror,
+    /// Exchanges `X` and `Z`. This and the next two are the *local Cliffords*.
+    Hadamard,
     /// A half turn about `X`.
     Flip,
     /// So many quarter turns about `Z`.
     Quarters(u8),
     /// Any other turn about `Z`.
     Rotation,
-    Xor,
+    Cnot,
     /// The start or the end of a wire.
     Edge,
 }
 
 impl Sort {
     #[inline]
-    pub fn is_letter(self) -> bool {
-        matches!(self, Sort::Mirror | Sort::Flip | Sort::Quarters(_))
+    pub fn is_local(self) -> bool {
+        matches!(self, Sort::Hadamard | Sort::Flip | Sort::Quarters(_))
     }
 
-    /// For a letter that exchanges two axes, the third.
+    /// For a local Clifford that exchanges two axes, the third.
     #[inline]
     fn kept(self) -> Option<Axis> {
         match self {
-            Sort::Mirror => Some(Axis::Y),
+            Sort::Hadamard => Some(Axis::Y),
             Sort::Quarters(1 | 3) => Some(Axis::Z),
             _ => None,
         }
     }
 
-    /// The axis on the other side of a letter. Any other gate leaves it as it is.
+    /// The axis on the other side of a local Clifford. Any other gate leaves it as it is.
     #[inline]
-    pub fn turn(self, axis: Axis) -> Axis {
+    pub fn rz(self, axis: Axis) -> Axis {
         self.kept().map_or(axis, |kept| axis.turned(kept))
     }
 }
@@ -52,7 +52,7 @@ pub(super) struct Sorted {
     /// A gate on one wire names it twice.
     pub wires: [u8; 2],
     /// Whether it is a rotation by nearly an odd number of quarter turns. Such a one has often taken
-    /// in a letter, without which later axes look longer than they were.
+    /// in a local Clifford, without which later axes look longer than they were.
     pub is_skewed: bool,
 }
 
@@ -75,11 +75,11 @@ impl Program {
         {
             let wire = usize::from(wires[0]);
             if let Some(kept) = sort.kept().or((unskews && is_skewed).then_some(Axis::Z)) {
-                ends.turn(wire, kept);
+                ends.rz(wire, kept);
             }
             match sort {
                 Sort::Rotation => rotations.push(ends.z_of(wire)),
-                Sort::Xor => ends.pass(Link {
+                Sort::Cnot => ends.pass(Entangler {
                     wires,
                     axes: [Axis::Z, Axis::X],
                 }),

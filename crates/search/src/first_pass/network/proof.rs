@@ -1,48 +1,48 @@
 //! Turning a region into its planned network, one move at a time.
 //!
 //! The circuit always has four parts: the new gates, the stars of rotations that have been fetched
-//! early, the [`Difference`], and the old gates that are still *ahead*. It equals the region after
+//! early, the [`Residual`], and the old gates that are still *ahead*. It equals the region after
 //! every move, so the steps can be placed in instalments.
 
 use std::collections::VecDeque;
 
-use super::difference::{Difference, EARLY, LATE};
 use super::fabric::{Cloth, End, Fabric, Unwritten};
 use super::lemmas::{Lemma, NetworkRules};
 use super::pair::{Tip, Ways};
-use super::pauli::Link;
+use super::pauli::Entangler;
 use super::plan::{Move, Plan};
 use super::program::Sort;
+use super::residual::{EARLY, LATE, Residual};
 use super::star::Star;
 use crate::derivation::Derivation;
 use crate::instances::Instances;
 use crate::reuse::Placer;
 
-pub(super) struct Proof {
+pub(super) struct NetworkProof {
     cloth: Cloth,
     progress: Progress,
 }
 
 struct Progress {
     moves: VecDeque<Move>,
-    /// The xors and rotations that are ahead, each with whether a quarter turn is to be split off.
+    /// The CNOTs and rotations that are ahead, each with whether a quarter turn is to be split off.
     ahead: VecDeque<(End, bool)>,
     /// In time order, each with the number of its rotation.
     stars: Vec<(usize, Star)>,
     /// How many rotations are no longer ahead.
     fetched: usize,
     tips: Vec<Tip>,
-    difference: Difference,
+    residual: Residual,
     ways: Ways,
 }
 
-impl Proof {
+impl NetworkProof {
     pub fn new(plan: Plan, rules: &NetworkRules) -> Self {
         let (region, style) = (plan.region, plan.style);
         let (mut cloth, firsts) = Cloth::new(region.wires, &region.gates, &region.nodes);
         let fabric = Fabric::new(rules, &mut cloth);
         let gates = firsts.into_iter().zip(&region.gates);
-        let ahead = gates.filter(|(_, gate)| !gate.sort.is_letter());
+        let ahead = gates.filter(|(_, gate)| !gate.sort.is_local());
         let progress = Progress {
             moves: plan.moves.into(),
             ahead: ahead
@@ -53,7 +53,7 @@ impl Proof {
             tips: (0..region.wires)
                 .map(|wire| Tip::new(fabric.start(wire)))
                 .collect(),
-            difference: Difference::new(region.wires),
+            residual: Residual::new(region.wires),
             ways: Ways::default(),
         };
         Self { cloth, progress }
@@ -110,12 +110,14 @@ impl Progress {
                 self.rotate(fabric, number)?;
                 true
             }
-            Some(&(Move::Link(link) | Move::Close(link))) if self.ahead.is_empty() => {
-                self.link(fabric, link)
-                    .or_else(|| self.link_by_swaps(fabric, link))?;
+            Some(&(Move::Entangler(entangler) | Move::Close(entangler)))
+                if self.ahead.is_empty() =>
+            {
+                self.entangler(fabric, entangler)
+                    .or_else(|| self.entangler_by_swaps(fabric, entangler))?;
                 true
             }
-            Some(&Move::Link(link)) => self.link(fabric, link).is_some(),
+            Some(&Move::Entangler(entangler)) => self.entangler(fabric, entangler).is_some(),
             _ => false,
         };
         match is_made {
@@ -129,12 +131,12 @@ impl Progress {
         if is_split {
             fabric.apply(Lemma::SplitQuarter, &[gate]);
         }
-        self.difference.shuffle.let_pass(fabric, gate);
-        if fabric.sort(gate) == Sort::Xor {
-            self.difference.absorb(fabric, gate, LATE);
+        self.residual.shuffle.let_pass(fabric, gate);
+        if fabric.sort(gate) == Sort::Cnot {
+            self.residual.absorb(fabric, gate, LATE);
         } else {
             let mut star = Star::new(gate);
-            self.difference.let_pass(fabric, &mut star);
+            self.residual.let_pass(fabric, &mut star);
             self.stars.push((self.fetched, star));
             self.fetched += 1;
         }
@@ -153,32 +155,32 @@ impl Progress {
         Some(())
     }
 
-    /// Adds a link to the new gates, and its twin to the difference. `None`, with nothing changed,
+    /// Adds an entangler to the new gates, and its twin to the residual. `None`, with nothing changed,
     /// while only gates ahead join its wires.
-    fn link(&mut self, fabric: &mut Fabric<'_>, link: Link) -> Option<()> {
-        let mut twin = self.ways.make(fabric, &mut self.tips, link)?;
+    fn entangler(&mut self, fabric: &mut Fabric<'_>, entangler: Entangler) -> Option<()> {
+        let mut twin = self.ways.make(fabric, &mut self.tips, entangler)?;
         for (_, star) in &mut self.stars {
             twin = star.let_pass(fabric, twin);
         }
-        self.difference.absorb(fabric, twin, EARLY);
+        self.residual.absorb(fabric, twin, EARLY);
         Some(())
     }
 
     /// The same where only swaps join the wires. Each lends a pair, which comes out before them all.
-    fn link_by_swaps(&mut self, fabric: &mut Fabric<'_>, link: Link) -> Option<()> {
+    fn entangler_by_swaps(&mut self, fabric: &mut Fabric<'_>, entangler: Entangler) -> Option<()> {
         let lend = |first: End| {
             let pair = fabric.insert_pair(first, fabric.axis(first));
-            (pair.iter()).for_each(|&end| self.difference.shuffle.let_pass(fabric, end));
+            (pair.iter()).for_each(|&end| self.residual.shuffle.let_pass(fabric, end));
             pair
         };
         let pairs: Vec<_> = self
-            .difference
+            .residual
             .shuffle
             .firsts()
             .into_iter()
             .map(lend)
             .collect();
-        let made = self.link(fabric, link);
+        let made = self.entangler(fabric, entangler);
         pairs.into_iter().for_each(|pair| _ = fabric.fuse(pair));
         made
     }

@@ -50,21 +50,21 @@ impl Region {
         region
     }
 
-    pub fn xors(&self) -> usize {
+    pub fn cnots(&self) -> usize {
         self.gates
             .iter()
-            .filter(|gate| gate.sort == Sort::Xor)
+            .filter(|gate| gate.sort == Sort::Cnot)
             .count()
     }
 
-    /// For each rotation and for the end, how many gates and how many xors come before it.
+    /// For each rotation and for the end, how many gates and how many CNOTs come before it.
     pub fn marks(&self) -> Vec<[usize; 2]> {
-        let (mut marks, mut xors) = (Vec::new(), 0);
+        let (mut marks, mut cnots) = (Vec::new(), 0);
         for (at, gate) in self.gates.iter().enumerate() {
-            xors += usize::from(gate.sort == Sort::Xor);
-            marks.extend((gate.sort == Sort::Rotation).then_some([at, xors]));
+            cnots += usize::from(gate.sort == Sort::Cnot);
+            marks.extend((gate.sort == Sort::Rotation).then_some([at, cnots]));
         }
-        marks.push([self.gates.len(), xors]);
+        marks.push([self.gates.len(), cnots]);
         marks
     }
 

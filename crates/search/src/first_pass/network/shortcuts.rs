@@ -7,13 +7,13 @@ use super::program::Sort;
 use crate::first_pass::rules::QUARTER;
 use crate::forms::{Forms, one, two};
 
-/// The most letters that a shortcut takes.
+/// The most local Cliffords that a shortcut takes.
 pub(super) const LONGEST: usize = 4;
 
 pub(super) struct Shortcuts {
-    /// For a word, the rule that leaves the fewest letters of it, if that is fewer.
+    /// For a word, the rule that leaves the fewest local Cliffords of it, if that is fewer.
     words: Vec<Option<Box<Script>>>,
-    /// The reversal of an xor that takes in the mirrors at some of its four places, one bit for each:
+    /// The reversal of a CNOT that takes in the Hadamards at some of its four places, one bit for each:
     /// before its control, before its target, after its control and after its target.
     reversals: [Option<Script>; 16],
 }
@@ -21,11 +21,11 @@ pub(super) struct Shortcuts {
 /// A word's place in the table.
 #[inline]
 fn key(word: &[Sort]) -> usize {
-    word.iter().fold(0, |key, letter| {
+    word.iter().fold(0, |key, local| {
         7 * key
-            + match *letter {
+            + match *local {
                 Sort::Quarters(count) => 1 + usize::from(count),
-                Sort::Mirror => 5,
+                Sort::Hadamard => 5,
                 _ => 6,
             }
     })
@@ -34,15 +34,15 @@ fn key(word: &[Sort]) -> usize {
 impl Shortcuts {
     pub fn find(library: &Library, forms: &Forms, cast: Cast) -> Self {
         let reversal = |taken: usize| {
-            let side = |places: usize, xor: Pattern| {
-                let mirrors = |first: usize| {
+            let side = |places: usize, cnot: Pattern| {
+                let hadamards = |first: usize| {
                     let wires = (0..2).filter(move |wire| places >> (first + wire) & 1 == 1);
-                    wires.map(|wire| one(cast.mirror, AngleExpr::ZERO, wire as u8))
+                    wires.map(|wire| one(cast.hadamard, AngleExpr::ZERO, wire as u8))
                 };
-                Vec::from_iter(mirrors(0).chain([xor]).chain(mirrors(2)))
+                Vec::from_iter(hadamards(0).chain([cnot]).chain(hadamards(2)))
             };
-            let left = side(taken, two(cast.xor, 0, 1));
-            let right = side(!taken, two(cast.xor, 1, 0));
+            let left = side(taken, two(cast.cnot, 0, 1));
+            let right = side(!taken, two(cast.cnot, 1, 0));
             Some(cast.script(forms.get(&left, &right)?, &left, &right))
         };
         let mut shortcuts = Self {
@@ -63,13 +63,13 @@ impl Shortcuts {
         let values: [u64; MAX_VARIABLES] =
             std::array::from_fn(|at| (counts >> (2 * at) & 3) * QUARTER);
         let spelt = |side: &[Pattern]| -> Option<(Vec<Pattern>, Vec<Sort>)> {
-            let letter = |gate: &Pattern| {
+            let local = |gate: &Pattern| {
                 let turns =
                     Some(gate.angle.eval_turns(&values)).filter(|turns| turns % QUARTER == 0)?;
                 let pattern = one(gate.kind, AngleExpr::from_turns(turns), 0);
                 Some((pattern, cast.sort_of(gate.kind, Some(turns))?))
             };
-            side.iter().map(letter).collect()
+            side.iter().map(local).collect()
         };
         let ((left, word), (right, _)) = (spelt(&rule.left)?, spelt(&rule.right)?);
         let entry = &mut self.words[key(&word)];
@@ -85,8 +85,8 @@ impl Shortcuts {
     /// The shortcut for the longest start of `word` that has one.
     #[inline]
     pub fn shortening(&self, word: &[Sort; LONGEST]) -> Option<&Script> {
-        let letters = word.iter().take_while(|sort| sort.is_letter()).count();
-        (3..=letters)
+        let locals = word.iter().take_while(|sort| sort.is_local()).count();
+        (3..=locals)
             .rev()
             .find_map(|len| self.words[key(&word[..len])].as_deref())
     }

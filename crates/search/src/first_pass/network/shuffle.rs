@@ -13,7 +13,7 @@ use super::program::Sort;
 pub(super) struct Shuffle(Vec<Swap>);
 
 impl Shuffle {
-    /// The first xor of each swap.
+    /// The first CNOT of each swap.
     pub fn firsts(&self) -> Vec<End> {
         self.0.iter().map(|swap| swap[0]).collect()
     }
@@ -21,7 +21,7 @@ impl Shuffle {
     /// Takes a gate that is just after the swaps, or among them, back past them.
     pub fn let_pass(&self, fabric: &mut Fabric<'_>, gate: End) {
         let ends = [gate, gate.far()];
-        for &end in &ends[..1 + usize::from(fabric.sort(gate) == Sort::Xor)] {
+        for &end in &ends[..1 + usize::from(fabric.sort(gate) == Sort::Cnot)] {
             while let last = fabric.beside(end, false)
                 && fabric.is_ahead(last)
             {
@@ -39,7 +39,7 @@ impl Shuffle {
                 pass(fabric, swap, last);
             }
         }
-        swap.iter().for_each(|&xor| fabric.set_ahead(xor, true));
+        swap.iter().for_each(|&cnot| fabric.set_ahead(cnot, true));
         self.0.insert(0, swap);
         for at in 1..self.0.len() {
             let [early, late] = [self.0[at - 1], self.0[at]];
@@ -89,7 +89,7 @@ fn cancel(fabric: &mut Fabric<'_>, early: Swap, mut late: Swap) {
     fabric.apply(Lemma::CancelSwaps, [early, late].as_flattened());
 }
 
-/// Takes a swap past the letters and then the port that follow the end `last` of its last xor.
+/// Takes a swap past the local Cliffords and then the port that follow the end `last` of its last CNOT.
 fn pass(fabric: &mut Fabric<'_>, swap: Swap, last: End) {
     pass_word(fabric, swap, last);
     pass_one(fabric, swap, last);
@@ -97,7 +97,7 @@ fn pass(fabric: &mut Fabric<'_>, swap: Swap, last: End) {
 
 fn pass_word(fabric: &mut Fabric<'_>, swap: Swap, last: End) {
     fabric.shorten(last);
-    while fabric.sort(fabric.next(last, true)).is_letter() {
+    while fabric.sort(fabric.next(last, true)).is_local() {
         pass_one(fabric, swap, last);
     }
 }
@@ -105,11 +105,14 @@ fn pass_word(fabric: &mut Fabric<'_>, swap: Swap, last: End) {
 fn pass_one(fabric: &mut Fabric<'_>, [a, b, c]: Swap, last: End) {
     let next = fabric.next(last, true);
     let lemmas = match (fabric.sort(next), fabric.axis(next)) {
-        (Sort::Mirror, _) => [Lemma::SwapControlPastMirror, Lemma::SwapTargetPastMirror],
+        (Sort::Hadamard, _) => [
+            Lemma::SwapControlPastHadamard,
+            Lemma::SwapTargetPastHadamard,
+        ],
         (Sort::Flip, _) => [Lemma::SwapControlPastFlip, Lemma::SwapTargetPastFlip],
-        (Sort::Xor, Axis::Z) => [Lemma::SwapControlPastControl, Lemma::SwapTargetPastControl],
-        (Sort::Xor, _) => [Lemma::SwapControlPastTarget, Lemma::SwapTargetPastTarget],
-        _ => [Lemma::SwapControlPastTurn, Lemma::SwapTargetPastTurn],
+        (Sort::Cnot, Axis::Z) => [Lemma::SwapControlPastControl, Lemma::SwapTargetPastControl],
+        (Sort::Cnot, _) => [Lemma::SwapControlPastTarget, Lemma::SwapTargetPastTarget],
+        _ => [Lemma::SwapControlPastRz, Lemma::SwapTargetPastRz],
     };
     fabric.apply(lemmas[usize::from(last != c)], &[a, b, c, next]);
 }

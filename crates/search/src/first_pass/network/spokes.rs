@@ -1,15 +1,15 @@
-//! Fans of links from one wire, the *hub*, that all keep the same axis there.
+//! Fans of entanglers from one wire, the *hub*, that all keep the same axis there.
 
 use super::fabric::{End, Fabric};
 use super::pauli::{MAX_WIRES, ones};
 use super::program::Sort;
 
-/// At most one link to each other wire. They are neighbours on the hub, in any order.
+/// At most one entangler to each other wire. They are neighbours on the hub, in any order.
 #[derive(Clone)]
 pub(super) struct Spokes {
     /// The set of those wires.
     pub wires: u64,
-    /// For each of them, its link's end on the hub.
+    /// For each of them, its entangler's end on the hub.
     ends: [End; MAX_WIRES],
 }
 
@@ -48,7 +48,7 @@ impl Spokes {
     }
 
     pub fn holds(&self, fabric: &Fabric<'_>, end: End) -> bool {
-        fabric.sort(end) == Sort::Xor && self.get(fabric.wire(end.far())) == Some(end)
+        fabric.sort(end) == Sort::Cnot && self.get(fabric.wire(end.far())) == Some(end)
     }
 
     /// Their ends on the hub, as one meets them in that direction.
@@ -60,20 +60,20 @@ impl Spokes {
         along(along(self.any(), !forwards).last(), forwards).collect()
     }
 
-    /// Takes in a link by its end on the hub. Its far end is beside that of any spoke to its wire.
+    /// Takes in an entangler by its end on the hub. Its far end is beside that of any spoke to its wire.
     pub fn add(&mut self, fabric: &mut Fabric<'_>, end: End, forwards: bool) {
         let wire = fabric.wire(end.far());
         let joined = (self.get(wire)).map_or(Some(end), |old| fabric.join([end, old], forwards));
         self.set(wire, joined);
     }
 
-    /// Takes a link that does not touch the hub through the fan. Only the fan changes.
-    pub fn let_pass(&mut self, fabric: &mut Fabric<'_>, link: End, forwards: bool) {
-        let ends = [link, link.far()];
+    /// Takes an entangler that does not touch the hub through the fan. Only the fan changes.
+    pub fn let_pass(&mut self, fabric: &mut Fabric<'_>, entangler: End, forwards: bool) {
+        let ends = [entangler, entangler.far()];
         let spokes = ends.map(|end| self.get(fabric.wire(end)));
         if let [Some(a), Some(b)] = spokes
-            && !(fabric.agrees(link, a.far(), forwards)
-                && fabric.agrees(link.far(), b.far(), forwards))
+            && !(fabric.agrees(entangler, a.far(), forwards)
+                && fabric.agrees(entangler.far(), b.far(), forwards))
         {
             fabric.gather([a, b], forwards);
         }

@@ -1,4 +1,4 @@
-//! A rotation about a product, on its way back through links.
+//! A rotation about a product, on its way back through entanglers.
 
 use super::fabric::{End, Fabric};
 use super::pauli::ones;
@@ -23,26 +23,26 @@ impl Star {
         self.fans[0].wires | 1 << fabric.wire(self.rotation)
     }
 
-    /// Takes a link that is just before the star past it, and returns the link.
-    pub fn let_pass(&mut self, fabric: &mut Fabric<'_>, link: End) -> End {
-        let Some(end) = fabric.end_on(link, fabric.wire(self.rotation)) else {
-            (self.fans.iter_mut()).for_each(|fan| fan.let_pass(fabric, link, true));
-            return link;
+    /// Takes an entangler that is just before the star past it, and returns the entangler.
+    pub fn let_pass(&mut self, fabric: &mut Fabric<'_>, entangler: End) -> End {
+        let Some(end) = fabric.end_on(entangler, fabric.wire(self.rotation)) else {
+            (self.fans.iter_mut()).for_each(|fan| fan.let_pass(fabric, entangler, true));
+            return entangler;
         };
         let far = fabric.wire(end.far());
         if let Some(wire) = ones(self.fans[0].wires & !(1 << far)).next() {
             self.move_hub(fabric, wire);
-            return self.let_pass(fabric, link);
+            return self.let_pass(fabric, entangler);
         }
         let [Some(mut opening), Some(mut closing)] = [0, 1].map(|at| self.fans[at].get(far)) else {
             self.let_pass_bare(fabric, end);
-            return link;
+            return entangler;
         };
-        // The link is to fuse with the first spoke, for which they must agree on one wire.
+        // The entangler is to fuse with the first spoke, for which they must agree on one wire.
         if !fabric.agrees(end, opening, true) && !fabric.agrees(end.far(), opening.far(), true) {
             if fabric.agrees(end, self.rotation, true) {
                 self.move_hub(fabric, far);
-                return self.let_pass(fabric, link);
+                return self.let_pass(fabric, entangler);
             }
             let axis = fabric.carried(fabric.axis(end), [end, opening], true);
             let [outer, inner] = fabric.fork(opening, axis);
@@ -52,15 +52,15 @@ impl Star {
         }
         let hub = fabric.wire(end);
         self.fans = Default::default();
-        let Some(fused) = fabric.fuse([end, opening]).link else {
+        let Some(fused) = fabric.fuse([end, opening]).entangler else {
             return closing;
         };
         let fused = fabric.end_on(fused, hub).expect("it keeps its wires");
         self.let_pass_bare(fabric, fused);
         fabric
             .fuse([fused, closing])
-            .link
-            .expect("it is the link again")
+            .entangler
+            .expect("it is the entangler again")
     }
 
     /// Takes a rotation that is just after the star, and commutes with it, back past it.

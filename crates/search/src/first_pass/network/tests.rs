@@ -10,7 +10,7 @@ use regraft_diff::{Snapshot, root_id};
 use regraft_rules::Library;
 
 use super::plan::{Planner, Style};
-use super::proof::Proof;
+use super::proof::NetworkProof;
 use super::region::Region;
 use crate::budget::{Budget, Meter};
 use crate::draft::Draft;
@@ -23,29 +23,29 @@ use crate::reuse::Placer;
 fn random_circuit(library: &Library, rng: &mut SmallRng) -> Circuit {
     let kind = |name| library.gate_set().kind(name).unwrap();
     let (wires, rotations) = (rng.random_range(2..9), rng.random_range(0.0..0.4));
-    let (letters, swaps) = (rng.random_range(0.0..0.8), rng.random_range(0.0..0.3));
+    let (locals, swaps) = (rng.random_range(0.0..0.8), rng.random_range(0.0..0.3));
     let mut gates = Vec::new();
     for _ in 0..rng.random_range(1..120) {
         let a = rng.random_range(0..wires);
         let b = (a + rng.random_range(1..wires)) % wires;
-        let turn = |turns| Op {
+        let rz = |turns| Op {
             kind: kind("rz"),
             angle: Angle::from_turns(turns),
         };
         let count = if rng.random_bool(swaps) { 3 } else { 1 };
-        let xors = [(a, b), (b, a), (a, b)].map(|(a, b)| Gate::two(Op::plain(kind("cx")), a, b));
-        gates.extend_from_slice(&xors[..count]);
-        while rng.random_bool(letters) {
-            let letter = match rng.random_range(0..8) {
-                quarters @ 0..4 => turn(quarters * QUARTER),
+        let cnots = [(a, b), (b, a), (a, b)].map(|(a, b)| Gate::two(Op::plain(kind("cx")), a, b));
+        gates.extend_from_slice(&cnots[..count]);
+        while rng.random_bool(locals) {
+            let local = match rng.random_range(0..8) {
+                quarters @ 0..4 => rz(quarters * QUARTER),
                 4 => Op::plain(kind("x")),
                 _ => Op::plain(kind("h")),
             };
-            gates.push(Gate::one(letter, rng.random_range(0..wires)));
+            gates.push(Gate::one(local, rng.random_range(0..wires)));
         }
         gates.extend(
             rng.random_bool(rotations)
-                .then(|| Gate::one(turn(rng.random()), b)),
+                .then(|| Gate::one(rz(rng.random()), b)),
         );
     }
     gates.into_iter().collect()
@@ -88,7 +88,8 @@ fn any_region_becomes_its_plan_in_instalments_of_any_size() {
             cache: &mut Instances::default(),
             meter: &mut Meter::new(budget),
         };
-        let (mut proof, instalment) = (Proof::new(plan, &rules), rng.random_range(500..5000));
+        let (mut proof, instalment) =
+            (NetworkProof::new(plan, &rules), rng.random_range(500..5000));
         let mut is_placed = true;
         while is_placed && proof.left() > 0 {
             assert!(proof.advance(&rules).is_some(), "seed {seed}");

@@ -19,7 +19,7 @@ pub(super) struct Spelling {
     pub is_reversed: bool,
     /// Whether the rotations beside its square go after it or before it, if that matters.
     pub turns_last: Option<bool>,
-    /// Whether its last xor is to cancel with a later one, so the pair must not change that control.
+    /// Whether its last CNOT is to cancel with a later one, so the pair must not change that control.
     pub is_shared_on: bool,
 }
 
@@ -30,25 +30,25 @@ pub(crate) struct PairRules {
     pass: [RuleIx; 2],
     /// Each of the seven parities gets a quarter turn: against the usual signs, and with them.
     negate: [RuleIx; 2],
-    /// An xor gets a quarter turn before its control, and the opposite one after.
+    /// A CNOT gets a quarter turn before its control, and the opposite one after.
     twist: RuleIx,
 }
 
 impl PairRules {
     pub(in crate::first_pass) fn find(forms: &Forms, kinds: GadgetRules) -> Option<Self> {
-        let x = |from, to| two(kinds.xor, from, to);
-        let turn = |angle, quarters: i64, wire| {
+        let x = |from, to| two(kinds.cnot, from, to);
+        let rz = |angle, quarters: i64, wire| {
             let constant = QUARTER.wrapping_mul(quarters.cast_unsigned());
-            one(kinds.turn, AngleExpr { constant, ..angle }, wire)
+            one(kinds.rz, AngleExpr { constant, ..angle }, wire)
         };
-        let t = |variable| turn(AngleExpr::variable(variable), 0, 2);
+        let t = |variable| rz(AngleExpr::variable(variable), 0, 2);
         let square = |[q, p]: [u8; 2], [a, b, c]: [usize; 3]| {
             [x(q, 2), t(a), x(p, 2), t(b), x(q, 2), t(c), x(p, 2)]
         };
         let [early, late] = [square([0, 1], [0, 1, 2]), square([0, 1], [1, 2, 3])];
         let seven = |sign: i64| -> [Pattern; 11] {
             let t = |variable, quarters: i64, wire| {
-                turn(AngleExpr::variable(variable), sign * quarters, wire)
+                rz(AngleExpr::variable(variable), sign * quarters, wire)
             };
             let (singles, d, e, f, g) = (
                 [0, 1, 2].map(|wire| t(usize::from(wire), -1, wire)),
@@ -60,7 +60,7 @@ impl PairRules {
             let [a, b, c] = singles;
             [a, b, c, x(0, 2), d, x(1, 2), x(0, 1), e, f, x(0, 2), g]
         };
-        let [plus, minus] = [1, -1].map(|quarters| turn(AngleExpr::ZERO, quarters, 0));
+        let [plus, minus] = [1, -1].map(|quarters| rz(AngleExpr::ZERO, quarters, 0));
         Some(Self {
             reverse: forms.get(&early, &square([1, 0], [2, 1, 0]))?,
             pass: [
@@ -82,7 +82,7 @@ impl PairRules {
     }
 }
 
-pub(super) struct Proof<'a> {
+pub(super) struct ToffoliProof<'a> {
     moves: PairRules,
     pub lanes: Lanes<'a>,
     square: [Name; 7],
@@ -112,7 +112,7 @@ pub(super) fn derive<'a>(
         .all(|&gate| tile.graph.is_live(gate))
         .then_some(())?;
 
-    let mut proof = Proof::new(
+    let mut proof = ToffoliProof::new(
         moves,
         Lanes::new(rules.lanes?, Derivation::new(tile)),
         toffoli,
@@ -125,7 +125,7 @@ pub(super) fn derive<'a>(
     let turns_last = spelling.turns_last == Some(true);
     // With a rotation on each side, the later may be that of the next square, which needs it.
     let next = past_turns(kinds, tile, toffoli.ends[2][1], true);
-    let is_followed = next.is_some_and(|port| tile.token(port.node()).kind() == kinds.xor);
+    let is_followed = next.is_some_and(|port| tile.token(port.node()).kind() == kinds.cnot);
     if (spelling.is_negated || !turns_last) && !(is_followed && before.is_some()) {
         before = proof.pass(after.take(), before, false);
     }
@@ -141,20 +141,20 @@ pub(super) fn derive<'a>(
     Some(proof.lanes.steps)
 }
 
-impl<'a> Proof<'a> {
+impl<'a> ToffoliProof<'a> {
     pub fn new(moves: PairRules, mut lanes: Lanes<'a>, toffoli: &Toffoli) -> Self {
         let tile = lanes.steps.tile;
         let names = toffoli.gates.map(|gate| lanes.name(gate));
-        let [square @ .., open, turn, close] = names;
+        let [square @ .., open, rz, close] = names;
         let pivot = usize::from(toffoli.is_mirrored);
         let controls = [1, 0].map(|wire| {
             let [first, last] = toffoli.ends[wire];
             let inner = tile.along(first, true).take_while(|&port| port != last);
             let ports = std::iter::once(first).chain(inner).chain([last]);
             let atom = |port: Port| match (lanes.name(port.node()), port.side()) {
-                (name, 1) => (name == open).then_some(Atom::Gadget([open, turn, close])),
-                (name, _) if names.contains(&name) => (name != turn).then_some(Atom::Control(name)),
-                (name, _) => Some(Atom::Turn(name)),
+                (name, 1) => (name == open).then_some(Atom::Gadget([open, rz, close])),
+                (name, _) if names.contains(&name) => (name != rz).then_some(Atom::Control(name)),
+                (name, _) => Some(Atom::Rz(name)),
             };
             ports.filter_map(atom).collect()
         });
@@ -162,13 +162,13 @@ impl<'a> Proof<'a> {
             moves,
             lanes,
             square,
-            pair: [open, turn, close],
+            pair: [open, rz, close],
             controls,
             pivot,
         }
     }
 
-    /// Leaves each control with at most one rotation, then the square's xors, and then the pair's.
+    /// Leaves each control with at most one rotation, then the square's CNOTs, and then the pair's.
     pub fn tidy(&mut self) -> Option<()> {
         for wire in [1 - self.pivot, self.pivot] {
             self.lanes.sweep(&mut self.controls[wire], false)?;
@@ -199,8 +199,8 @@ impl<'a> Proof<'a> {
 
     /// What stands on a control, once it is tidy.
     pub fn lane(&self, wire: usize) -> Vec<Atom> {
-        let turn = Some(self.controls[wire][0]).filter(|atom| matches!(atom, Atom::Turn(_)));
-        let mut lane = Vec::from_iter(turn);
+        let rz = Some(self.controls[wire][0]).filter(|atom| matches!(atom, Atom::Rz(_)));
+        let mut lane = Vec::from_iter(rz);
         lane.extend([0, 4].map(|at| Atom::Control(self.square[2 * wire + at])));
         match self.pivot == wire {
             true => lane.push(Atom::Gadget(self.pair)),
@@ -211,9 +211,7 @@ impl<'a> Proof<'a> {
 
     /// Merges rotations that follow each other.
     pub fn merged(&mut self, turns: Vec<Node>) -> Option<Name> {
-        let turns = turns
-            .into_iter()
-            .map(|turn| Atom::Turn(self.lanes.name(turn)));
+        let turns = turns.into_iter().map(|rz| Atom::Rz(self.lanes.name(rz)));
         let turns = turns.collect();
         self.sum(turns)
     }
@@ -224,41 +222,32 @@ impl<'a> Proof<'a> {
     }
 
     /// Moves a rotation past the square and merges it with the one `beyond`, as far as there are any.
-    pub fn pass(
-        &mut self,
-        turn: Option<Name>,
-        beyond: Option<Name>,
-        forwards: bool,
-    ) -> Option<Name> {
-        if let Some(turn) = turn {
+    pub fn pass(&mut self, rz: Option<Name>, beyond: Option<Name>, forwards: bool) -> Option<Name> {
+        if let Some(rz) = rz {
             let mut made = self.square.to_vec();
-            made.insert(if forwards { made.len() } else { 0 }, turn);
-            let anchor = if forwards { turn } else { self.square[0] };
+            made.insert(if forwards { made.len() } else { 0 }, rz);
+            let anchor = if forwards { rz } else { self.square[0] };
             self.lanes
                 .apply(self.moves.pass[usize::from(forwards)], anchor, &made);
         }
-        let turns = if forwards {
-            [turn, beyond]
-        } else {
-            [beyond, turn]
-        };
-        self.sum(turns.into_iter().flatten().map(Atom::Turn).collect())
+        let turns = if forwards { [rz, beyond] } else { [beyond, rz] };
+        self.sum(turns.into_iter().flatten().map(Atom::Rz).collect())
     }
 
-    /// Takes an xor from the third wire forwards past the square, once that is tidy. Each xor of the
+    /// Takes a CNOT from the third wire forwards past the square, once that is tidy. Each CNOT of the
     /// square leaves a copy, and those cancel.
-    pub fn let_pass(&mut self, rules: &PassRules, xor: Name) -> Option<()> {
+    pub fn let_pass(&mut self, rules: &PassRules, cnot: Name) -> Option<()> {
         let (shuttle, mut copies) = (rules.shuttle?, Vec::new());
         for (at, gate) in self.square.into_iter().enumerate() {
             if at % 2 == 0 {
                 let copy = self.lanes.fresh();
-                self.lanes.apply(shuttle.copy[1], xor, &[gate, copy, xor]);
+                self.lanes.apply(shuttle.copy[1], cnot, &[gate, copy, cnot]);
                 copies.push(copy);
             } else {
-                self.lanes.exchange(Atom::Control(xor), Atom::Turn(gate))?;
+                self.lanes.exchange(Atom::Control(cnot), Atom::Rz(gate))?;
             }
         }
-        let [control, target] = [0, 1].map(|side| (shuttle.xor, side));
+        let [control, target] = [0, 1].map(|side| (shuttle.cnot, side));
         self.lanes.apply(
             rules.swap(target, target)?,
             copies[1],
@@ -274,13 +263,13 @@ impl<'a> Proof<'a> {
 
     /// The rotation that a control starts with. If it has none, it gets one by no angle.
     fn turn_on(&mut self, wire: usize) -> Option<Name> {
-        if let Atom::Control(xor) = self.controls[wire][0] {
+        if let Atom::Control(cnot) = self.controls[wire][0] {
             let [before, after] = [self.lanes.fresh(), self.lanes.fresh()];
             self.lanes
-                .apply(self.moves.twist, xor, &[before, xor, after]);
+                .apply(self.moves.twist, cnot, &[before, cnot, after]);
             self.controls[wire].splice(
                 ..1,
-                [Atom::Turn(before), Atom::Control(xor), Atom::Turn(after)],
+                [Atom::Rz(before), Atom::Control(cnot), Atom::Rz(after)],
             );
             self.lanes.sweep(&mut self.controls[wire], false)?;
         }

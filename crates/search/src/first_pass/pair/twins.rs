@@ -6,7 +6,7 @@
 use regraft_circuit::{Angle, Op};
 use regraft_diff::graph::{Node, Port};
 
-use super::proof::Proof;
+use super::proof::ToffoliProof;
 use crate::derivation::Derivation;
 use crate::first_pass::PassRules;
 use crate::first_pass::lanes::{Atom, Lanes, Name};
@@ -25,12 +25,12 @@ struct Twins {
     /// On the control that the early square takes first, and on the other: the rotations before the
     /// twins, the pieces between them, and the rotations after them.
     around: [[Vec<Piece>; 3]; 2],
-    /// What both twins commute with on their target: a change of frame, xors onto it and flips, and
+    /// What both twins commute with on their target: a Hadamard, CNOTs onto it and flips, and
     /// the change back. Or nothing.
     aside: Vec<Node>,
 }
 
-/// Cancels the Toffoli whose square has `node` for its second xor, if it has a twin before it.
+/// Cancels the Toffoli whose square has `node` for its second CNOT, if it has a twin before it.
 /// Returns the gates made, in time order.
 pub(in crate::first_pass) fn cancel(
     rules: &PassRules,
@@ -44,7 +44,7 @@ pub(in crate::first_pass) fn cancel(
 impl Twins {
     fn at(reader: Reader<'_>, second: Node) -> Option<Self> {
         let Reader { tile, rules: kinds } = reader;
-        let is_target = |port: &Port| port.side() == 1 && reader.is_xor(port);
+        let is_target = |port: &Port| port.side() == 1 && reader.is_cnot(port);
         let back = |port, gates: usize| tile.along(port, false).nth(gates - 1).filter(is_target);
         let first = back(Some(Port::new(second, 1)).filter(is_target)?, 2)?;
         let (aside, last) = aside(reader, past_turns(kinds, tile, first, false)?)?;
@@ -52,10 +52,11 @@ impl Twins {
         let early = Toffoli::at(kinds, tile, back(last, 6)?.node(), |_| true)?;
         let is_free = |gate: &Node| !early.gates.contains(gate);
         let late = Toffoli::at(kinds, tile, first.node(), is_free)?;
-        let mut xors = aside
+        let mut cnots = aside
             .iter()
             .filter(|&&gate| tile.graph.wires(gate).len() == 2);
-        xors.all(|&xor| !early.qubits.contains(&tile.graph.wires(xor)[0]))
+        cnots
+            .all(|&cnot| !early.qubits.contains(&tile.graph.wires(cnot)[0]))
             .then_some(())?;
         let [on_q, on_p] = [1, 0].map(|role| {
             let wire = early.qubits[role];
@@ -64,7 +65,7 @@ impl Twins {
                 late.ends[late.qubits.iter().position(|&at| at == wire)?];
             let turns = |port, forwards| {
                 let turns = turns_beside(kinds, tile, port, forwards);
-                turns.into_iter().map(Piece::Turn).collect()
+                turns.into_iter().map(Piece::Rz).collect()
             };
             let between = between(reader, end, late_start)?;
             Some([turns(start, false), between, turns(late_end, true)])
@@ -82,38 +83,38 @@ impl Twins {
         let on_third =
             |of: &Toffoli, end: usize| turns_beside(kinds, tile, of.ends[2][end], end == 1);
         let lanes = Lanes::new(rules.lanes?, Derivation::new(tile));
-        let mut proof = Proof::new(moves, lanes, &self.early);
+        let mut proof = ToffoliProof::new(moves, lanes, &self.early);
         proof.tidy()?;
         proof.pivot_on(1);
         let [before, between] = [0, 1].map(|end| proof.merged(on_third(&self.early, end)));
         let mut between = proof.pass(before, between, true);
         let mut framed = Vec::new();
         if !self.aside.is_empty() {
-            let mut lane = Vec::from_iter(between.map(Atom::Turn));
-            framed = self.bring_into_frame(rules, &mut proof.lanes, &mut lane)?;
-            lane.extend(proof.merged(on_third(&self.late, 0)).map(Atom::Turn));
+            let mut lane = Vec::from_iter(between.map(Atom::Rz));
+            framed = self.bring_into_hadamard(rules, &mut proof.lanes, &mut lane)?;
+            lane.extend(proof.merged(on_third(&self.late, 0)).map(Atom::Rz));
             proof.lanes.sweep(&mut lane, true)?;
-            between = lane.get(framed.len()).map(|turn| turn.names()[0]);
+            between = lane.get(framed.len()).map(|rz| rz.names()[0]);
         }
         let (early, early_lanes) = (proof.gates(), [0, 1].map(|wire| proof.lane(wire)));
 
         // The late twin becomes the mirror image of the early one.
-        let mut proof = Proof::new(moves, proof.lanes, &self.late);
+        let mut proof = ToffoliProof::new(moves, proof.lanes, &self.late);
         proof.tidy()?;
         if self.late.qubits == self.early.qubits {
             proof.reverse();
         }
         let after = proof.merged(on_third(&self.late, 1));
-        let turn = proof.pass(after, between, false);
+        let rz = proof.pass(after, between, false);
         if self.late.is_negated == self.early.is_negated {
-            proof.negate(turn?, self.late.is_negated)?;
+            proof.negate(rz?, self.late.is_negated)?;
         }
-        proof.pass(turn, None, true);
+        proof.pass(rz, None, true);
         for &gates in framed.iter().rev() {
             proof.let_pass(rules, gates[1])?;
         }
         for gates in framed {
-            rules.hinge?.turn(&mut proof.lanes, gates);
+            rules.cz?.rz(&mut proof.lanes, gates);
         }
         proof.pivot_on(0);
         let (late, late_lanes) = (proof.gates(), [1, 0].map(|wire| proof.lane(wire)));
@@ -137,23 +138,23 @@ impl Twins {
         Some(lanes.steps)
     }
 
-    /// Cancels the changes of frame around what is aside, and lists that in `lane` as half turns and
-    /// xors from the wire. Returns those xors, each between its own changes of frame.
-    fn bring_into_frame(
+    /// Cancels the Hadamards around what is aside, and lists that in `lane` as half turns and
+    /// CNOTs from the wire. Returns those CNOTs, each between its own Hadamards.
+    fn bring_into_hadamard(
         &self,
         rules: &PassRules,
         lanes: &mut Lanes<'_>,
         lane: &mut Vec<Atom>,
     ) -> Option<Vec<[Name; 3]>> {
-        let (moves, face, mut framed) = (rules.hinge?, (rules.gadgets?.frame?, 0), Vec::new());
+        let (moves, face, mut framed) = (rules.cz?, (rules.gadgets?.hadamard?, 0), Vec::new());
         let names: Vec<Name> = self.aside.iter().map(|&gate| lanes.name(gate)).collect();
         for (&name, &gate) in names.iter().zip(&self.aside).take(names.len() - 1).skip(1) {
             if lanes.steps.tile.graph.wires(gate).len() == 2 {
-                framed.push(moves.frame(lanes, name, names[0], false));
+                framed.push(moves.hadamard(lanes, name, names[0], false));
                 lane.push(Atom::Control(name));
             } else {
                 moves.unframe(lanes, names[0], name);
-                lane.push(Atom::Turn(name));
+                lane.push(Atom::Rz(name));
             }
         }
         lanes.apply(rules.merge(face, face)?, names[0], &[]);
@@ -165,15 +166,17 @@ impl Twins {
 fn aside(reader: Reader<'_>, port: Port) -> Option<(Vec<Node>, Port)> {
     let Reader { tile, rules: kinds } = reader;
     let kind = |port: &Port| Some(tile.token(port.node()).kind());
-    if kind(&port) != kinds.frame {
+    if kind(&port) != kinds.hadamard {
         return Some((Vec::new(), port));
     }
     let commutes = |at: &Port| {
-        reader.is_xor(at) && at.side() == 1 || kind(at) == kinds.flip.map(|(flip, _)| flip)
+        reader.is_cnot(at) && at.side() == 1 || kind(at) == kinds.flip.map(|(flip, _)| flip)
     };
     let earlier = || tile.along(port, false).take(MAX_BETWEEN);
     let inner = earlier().take_while(commutes).count();
-    let open = earlier().nth(inner).filter(|at| kind(at) == kinds.frame)?;
+    let open = earlier()
+        .nth(inner)
+        .filter(|at| kind(at) == kinds.hadamard)?;
     let mut gates: Vec<Node> = std::iter::once(port)
         .chain(earlier())
         .take(inner + 2)
@@ -194,16 +197,16 @@ fn between(reader: Reader<'_>, from: Port, to: Port) -> Option<Vec<Piece>> {
     Some(pieces)
 }
 
-/// Cancels xors and rotations in turn with their mirror image, which follows them directly.
+/// Cancels CNOTs and rotations in turn with their mirror image, which follows them directly.
 fn unzip(rules: &PassRules, lanes: &mut Lanes<'_>, early: &[Name], late: &[Name]) -> Option<()> {
     let kinds = rules.gadgets?;
-    let cancel = rules.merge((kinds.xor, 0), (kinds.xor, 0))?;
-    let drop = rules.drop(&Op::new(kinds.turn, Angle::ZERO))?;
+    let cancel = rules.merge((kinds.cnot, 0), (kinds.cnot, 0))?;
+    let drop = rules.drop(&Op::new(kinds.rz, Angle::ZERO))?;
     for (at, (&early, &late)) in early.iter().rev().zip(late).enumerate() {
         if at % 2 == 0 {
             lanes.apply(cancel, early, &[]);
         } else {
-            lanes.sweep(&mut vec![Atom::Turn(early), Atom::Turn(late)], true)?;
+            lanes.sweep(&mut vec![Atom::Rz(early), Atom::Rz(late)], true)?;
             lanes.apply(drop, early, &[]);
         }
     }

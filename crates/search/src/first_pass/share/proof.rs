@@ -6,7 +6,7 @@ use regraft_diff::graph::{Node, Port};
 
 use super::{REACH, Trip};
 use crate::first_pass::PassRules;
-use crate::first_pass::xors::{Name, Proof};
+use crate::first_pass::cnots::{CnotProof, Name};
 use crate::shape::Tokened;
 
 /// Every gate that the trip's steps consume, in time order.
@@ -21,8 +21,8 @@ pub(super) fn gates(tile: &Tokened, trip: &Trip) -> Option<Vec<Node>> {
         gates.extend(way(false).take_while(|&node| time(node) >= from));
         gates.extend(way(true).take_while(|&node| time(node) <= to));
     };
-    let (from, to, &[xor, twin]) = (time(trip.first), time(trip.last), trip.pairs.first()?);
-    take(Port::new(xor, trip.side), from, to);
+    let (from, to, &[cnot, twin]) = (time(trip.first), time(trip.last), trip.pairs.first()?);
+    take(Port::new(cnot, trip.side), from, to);
     let twins = trip.pairs.iter().map(|&[_, twin]| time(twin));
     let (earliest, latest) = (twins.clone().min()?, twins.max()?);
     take(
@@ -30,8 +30,8 @@ pub(super) fn gates(tile: &Tokened, trip: &Trip) -> Option<Vec<Node>> {
         from.min(earliest),
         to.max(latest),
     );
-    for &[xor, twin] in &trip.pairs {
-        take(Port::new(xor, 1 - trip.side), time(twin), time(twin));
+    for &[cnot, twin] in &trip.pairs {
+        take(Port::new(cnot, 1 - trip.side), time(twin), time(twin));
     }
     graph.sort(&mut gates);
     gates.dedup();
@@ -46,21 +46,21 @@ pub(super) fn prove(
     trip: &Trip,
 ) -> Option<Vec<Step>> {
     let name = |node| nodes.iter().position(|&other| other == node);
-    let pairs = (trip.pairs.iter()).map(|&[xor, twin]| Some([name(xor)?, name(twin)?]));
+    let pairs = (trip.pairs.iter()).map(|&[cnot, twin]| Some([name(cnot)?, name(twin)?]));
     let pairs: Vec<[Name; 2]> = pairs.collect::<Option<_>>()?;
-    let (first, last, [xor, twin]) = (name(trip.first)?, name(trip.last)?, *pairs.first()?);
-    let mut proof = Proof::new(rules, circuit)?;
-    let shuttle = match first == xor {
-        true => proof.launch(xor, twin, trip.side)?,
+    let (first, last, [cnot, twin]) = (name(trip.first)?, name(trip.last)?, *pairs.first()?);
+    let mut proof = CnotProof::new(rules, circuit)?;
+    let shuttle = match first == cnot {
+        true => proof.launch(cnot, twin, trip.side)?,
         false => first,
     };
     let mut copies = Vec::new();
     for gate in first + 1..=last {
         if proof.wires(gate) == proof.wires(shuttle) {
             proof.cancel(shuttle, gate)?;
-        } else if !(first == xor && gate == twin)
+        } else if !(first == cnot && gate == twin)
             && let Some(copy) = proof.pass(shuttle, gate)?
-            && let Some(&[_, twin]) = pairs.iter().find(|[xor, _]| *xor == gate)
+            && let Some(&[_, twin]) = pairs.iter().find(|[cnot, _]| *cnot == gate)
         {
             copies.push([copy, twin]);
         }

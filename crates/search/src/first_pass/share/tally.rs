@@ -6,12 +6,12 @@ use regraft_diff::graph::Node;
 
 use crate::shape::Tokened;
 
-/// What an xor of a row has to do with another wire.
+/// What a CNOT of a row has to do with another wire.
 #[derive(Clone, Copy)]
 pub(super) struct Tie {
     /// Its place in the row.
     pub place: u16,
-    /// How many xors before it leave a copy.
+    /// How many CNOTs before it leave a copy.
     pub copies: u16,
     /// Its twin on that wire. `None` if it is itself a shuttle to there.
     pub twin: Option<Node>,
@@ -33,7 +33,7 @@ impl Ties {
         self.wires.clear();
     }
 
-    /// Adds the tie, unless its xor has one with that wire.
+    /// Adds the tie, unless its CNOT has one with that wire.
     pub fn add(&mut self, tile: &Tokened, wire: u32, tie: Tie) {
         let slot = &tile.scratch[wire as usize];
         if self.wires.get(slot.get() as usize) != Some(&wire) {

@@ -1,7 +1,7 @@
 //! Keeping differences on the wires that a stack only reads.
 //!
-//! Between two rows a carrier drops one `q` and takes another: two xors, a *link*. If the same two
-//! wires make many links, one can hold their sum, and each link is one xor. That spoils the wire for
+//! Between two rows a carrier drops one `q` and takes another: two CNOTs, a *link*. If the same two
+//! wires make many links, one can hold their sum, and each link is one CNOT. That spoils the wire for
 //! every other use, so the stack is first sorted into *phases*: links in the odd ones, and all else
 //! on their wires in the even ones. Within a phase, the pairs of wires form a forest, which is
 //! changed to sums from the leaves inwards.
@@ -134,12 +134,12 @@ impl Differences {
         Some(())
     }
 
-    /// Joins each link of an edge, and cancels the xors between the two wires that this makes, but
+    /// Joins each link of an edge, and cancels the CNOTs between the two wires that this makes, but
     /// for one at each end of the phase.
     fn sum(&self, edge: &Edge, change: &mut Change<'_>) -> Option<()> {
         let (rules, tile) = (change.rules, change.steps.tile);
-        let xor = rules.gadgets?.xor;
-        let [on_control, on_target] = [0, 1].map(|side| rules.swap((xor, side), (xor, side)));
+        let cnot = rules.gadgets?.cnot;
+        let [on_control, on_target] = [0, 1].map(|side| rules.swap((cnot, side), (cnot, side)));
         let (&name, _) = edge.links.iter().next()?;
         let (port, is_within) = (Port::new(self.nodes[name], 0), |phase| {
             phase == self.phases[name]
@@ -170,7 +170,7 @@ impl Differences {
             if let Some(shuttle) = shuttle.replace(after) {
                 change
                     .steps
-                    .apply::<0>(rules.merge((xor, 0), (xor, 0))?, shuttle);
+                    .apply::<0>(rules.merge((cnot, 0), (cnot, 0))?, shuttle);
             } else {
                 for (_, other) in others.iter_mut().rev() {
                     [_, *other] = change.steps.apply(on_control?, *other);

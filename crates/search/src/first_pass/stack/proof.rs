@@ -4,7 +4,7 @@ use regraft_diff::graph::{Node, Port};
 use regraft_rules::RuleIx;
 use rustc_hash::FxHashMap;
 
-use super::rules::{ADDER, CORE_XOR, Move, OPEN, ORDERS, SHUTTLE};
+use super::rules::{ADDER, CORE_CNOT, Move, OPEN, ORDERS, SHUTTLE};
 use super::{MAX_ROW, Member, StackRules};
 use crate::derivation::{Derivation, Handle};
 use crate::first_pass::PassRules;
@@ -25,7 +25,7 @@ pub(super) fn derive<'a>(
 ) -> Option<Derivation<'a>> {
     let mut gates = row.iter().flat_map(|member| toffolis[member.toffoli].gates);
     gates.all(|gate| tile.graph.is_live(gate)).then_some(())?;
-    let mut proof = Proof::new(rules, tile)?;
+    let mut proof = StackProof::new(rules, tile)?;
     if row[0].is_open == [false; 2] {
         for member in row {
             let spelt = proof.respell(&toffolis[member.toffoli], member.roles)?;
@@ -44,7 +44,7 @@ pub(in crate::first_pass) fn reorder<'a>(
     toffoli: &Toffoli,
     roles: [usize; 3],
 ) -> Option<Derivation<'a>> {
-    let mut proof = Proof::new(rules, tile)?;
+    let mut proof = StackProof::new(rules, tile)?;
     proof.respell(toffoli, roles)?;
     Some(proof.steps)
 }
@@ -58,14 +58,14 @@ struct Spelt {
     after: Vec<Handle>,
 }
 
-struct Proof<'a, 'b> {
+struct StackProof<'a, 'b> {
     rules: &'b PassRules,
     kinds: GadgetRules,
     moves: StackRules,
     steps: Derivation<'a>,
 }
 
-impl<'a, 'b> Proof<'a, 'b> {
+impl<'a, 'b> StackProof<'a, 'b> {
     fn new(rules: &'b PassRules, tile: &'a Tokened) -> Option<Self> {
         Some(Self {
             rules,
@@ -93,15 +93,15 @@ impl<'a, 'b> Proof<'a, 'b> {
 
     /// Merges neighbouring rotations into one.
     fn merge(&mut self, turns: impl IntoIterator<Item = Handle>) -> Option<Handle> {
-        let face = (self.kinds.turn, 0);
+        let face = (self.kinds.rz, 0);
         let merge = (self.rules.merge(face, face)?, 1);
         turns
             .into_iter()
-            .reduce(|sum, turn| self.apply(merge, &[sum, turn])[0])
+            .reduce(|sum, rz| self.apply(merge, &[sum, rz])[0])
     }
 
-    fn is_turn(&self, port: &Port) -> bool {
-        self.steps.tile.token(port.node()).kind() == self.kinds.turn
+    fn is_rz(&self, port: &Port) -> bool {
+        self.steps.tile.token(port.node()).kind() == self.kinds.rz
     }
 
     /// Moves the rotations that stand amid the Toffoli on one wire out through its square, and
@@ -116,7 +116,7 @@ impl<'a, 'b> Proof<'a, 'b> {
         let [from, to] = [!forwards, forwards].map(|end| toffoli.ends[wire][usize::from(end)]);
         let lane = std::iter::once(from).chain(tile.along(from, forwards));
         let (mut passed, mut cleared) = (Vec::new(), Vec::new());
-        let [xor, turn] = [(self.kinds.xor, 0), (self.kinds.turn, 0)];
+        let [cnot, rz] = [(self.kinds.cnot, 0), (self.kinds.rz, 0)];
         for node in lane.take_while(|&at| at != to).map(Port::node) {
             if let Some(own) = toffoli.gates.iter().position(|&gate| gate == node) {
                 passed.push(own);
@@ -126,10 +126,10 @@ impl<'a, 'b> Proof<'a, 'b> {
             for &own in passed.iter().rev() {
                 match forwards {
                     true => {
-                        [moving, gates[own]] = self.exchange([xor, turn], [gates[own], moving])?
+                        [moving, gates[own]] = self.exchange([cnot, rz], [gates[own], moving])?
                     }
                     false => {
-                        [gates[own], moving] = self.exchange([turn, xor], [moving, gates[own]])?
+                        [gates[own], moving] = self.exchange([rz, cnot], [moving, gates[own]])?
                     }
                 }
             }
@@ -145,7 +145,7 @@ impl<'a, 'b> Proof<'a, 'b> {
                 .steps
                 .tile
                 .along(first, false)
-                .take_while(|at| self.is_turn(at));
+                .take_while(|at| self.is_rz(at));
             let mut turns: Vec<Handle> = turns.map(|at| Handle::Standing(at.node())).collect();
             turns.reverse();
             turns
@@ -169,8 +169,7 @@ impl<'a, 'b> Proof<'a, 'b> {
         }
         if toffoli.is_negated {
             gates = self.apply(self.moves.negate, &gates);
-            (after.iter_mut().zip(gates.split_off(10)))
-                .for_each(|(after, turn)| after.insert(0, turn));
+            (after.iter_mut().zip(gates.split_off(10))).for_each(|(after, rz)| after.insert(0, rz));
         }
         if let Some(order) = ORDERS.iter().position(|&order| order == roles) {
             gates = self.apply(self.moves.reorder[order], &gates);
@@ -191,7 +190,7 @@ impl<'a, 'b> Proof<'a, 'b> {
                 .along(toffoli.ends[member.roles[role + 1]][0], false);
             let count = if member.is_open[role] { count } else { 0 };
             let mut gates: Vec<Node> = way
-                .skip_while(|at| self.is_turn(at))
+                .skip_while(|at| self.is_rz(at))
                 .take(count)
                 .map(Port::node)
                 .collect();
@@ -200,16 +199,19 @@ impl<'a, 'b> Proof<'a, 'b> {
         })
     }
 
-    /// Brings `xors`, which all leave from one wire, into this order there, with nothing between.
+    /// Brings `cnots`, which all leave from one wire, into this order there, with nothing between.
     /// Returns what each is then called.
-    fn line_up(&mut self, xors: &[Node]) -> Option<FxHashMap<Node, Handle>> {
+    fn line_up(&mut self, cnots: &[Node]) -> Option<FxHashMap<Node, Handle>> {
         let tile = self.steps.tile;
-        let ranks: FxHashMap<Node, usize> = xors.iter().copied().zip(1..).collect();
-        let first = Port::new(*xors.iter().min_by_key(|&&xor| tile.graph.label(xor))?, 0);
+        let ranks: FxHashMap<Node, usize> = cnots.iter().copied().zip(1..).collect();
+        let first = Port::new(
+            *cnots.iter().min_by_key(|&&cnot| tile.graph.label(cnot))?,
+            0,
+        );
         let mut lane = std::iter::once(first)
             .chain(tile.along(first, true))
             .take(MAX_SORTED);
-        let (mut sorted, mut missing) = (Vec::<(usize, Face, Handle)>::new(), xors.len());
+        let (mut sorted, mut missing) = (Vec::<(usize, Face, Handle)>::new(), cnots.len());
         while missing > 0 {
             let port = lane.next()?;
             let rank = ranks.get(&port.node()).copied().unwrap_or(0);
@@ -224,10 +226,10 @@ impl<'a, 'b> Proof<'a, 'b> {
             sorted.insert(place, (rank, face, moving));
             missing -= usize::from(rank > 0);
         }
-        let lined = sorted[sorted.len() - xors.len()..]
+        let lined = sorted[sorted.len() - cnots.len()..]
             .iter()
             .map(|gate| gate.2);
-        Some(xors.iter().copied().zip(lined).collect())
+        Some(cnots.iter().copied().zip(lined).collect())
     }
 
     /// Launches a shuttle at the first member, and sweeps it through the others.
@@ -237,12 +239,12 @@ impl<'a, 'b> Proof<'a, 'b> {
             .map(|member| self.closings(&toffolis[member.toffoli], member));
         let closings: Vec<[Vec<Node>; 2]> = closings.collect();
         let gates = closings.iter().flatten().flatten().copied();
-        let xors: Vec<Node> = gates
-            .filter(|&gate| !self.is_turn(&Port::new(gate, 0)))
+        let cnots: Vec<Node> = gates
+            .filter(|&gate| !self.is_rz(&Port::new(gate, 0)))
             .collect();
-        let lined = self.line_up(&xors)?;
+        let lined = self.line_up(&cnots)?;
         let named = |gate| lined.get(&gate).copied().unwrap_or(Handle::Standing(gate));
-        // The xor that adds the spine to `z` is taken along past the cores, unless an opening needs it
+        // The CNOT that adds the spine to `z` is taken along past the cores, unless an opening needs it
         // first. Then no core waits for `z`, which leaves them free to be sorted into phases.
         let is_adder_late = row[1..].iter().all(|member| member.is_open == [true; 2]);
         let (mut shuttle, mut trailing, mut adder) = (Vec::new(), Vec::new(), None);
@@ -254,8 +256,8 @@ impl<'a, 'b> Proof<'a, 'b> {
             } else {
                 self.moves.sweep
             };
-            if let Some(turn) = left.last_mut() {
-                *turn = self.merge([*turn].into_iter().chain(trailing).chain(on_p))?;
+            if let Some(rz) = left.last_mut() {
+                *rz = self.merge([*rz].into_iter().chain(trailing).chain(on_p))?;
             }
             for (closing, turns) in closings.into_iter().zip([on_q, on_r]) {
                 if !closing.is_empty() {
@@ -268,8 +270,11 @@ impl<'a, 'b> Proof<'a, 'b> {
             let mut made = self.apply(moves[case], &left);
             let from_end = |place| made[made.len() - place];
             if is_adder_late {
-                let gates = [adder.unwrap_or_else(|| from_end(ADDER)), from_end(CORE_XOR)];
-                adder = Some(self.exchange([(self.kinds.xor, 0); 2], gates)?[1]);
+                let gates = [
+                    adder.unwrap_or_else(|| from_end(ADDER)),
+                    from_end(CORE_CNOT),
+                ];
+                adder = Some(self.exchange([(self.kinds.cnot, 0); 2], gates)?[1]);
             }
             (shuttle, trailing) = (made.split_off(made.len() - SHUTTLE), spelt.after);
         }

@@ -16,9 +16,9 @@ pub(super) const OPEN: [[bool; 2]; 3] = [[true, true], [false, true], [true, fal
 
 /// Counted from the end of what a launch or a sweep makes: where the shuttle starts.
 pub(super) const SHUTTLE: usize = 4;
-/// The same for the core's xor from `p`.
-pub(super) const CORE_XOR: usize = 14;
-/// The same for a launch's xor from `p` onto `z`.
+/// The same for the core's CNOT from `p`.
+pub(super) const CORE_CNOT: usize = 14;
+/// The same for a launch's CNOT from `p` onto `z`.
 pub(super) const ADDER: usize = 17;
 
 /// A rule, and how many gates it makes.
@@ -35,7 +35,7 @@ pub(crate) struct StackRules {
     /// A Toffoli of the first row gets closings.
     pub(super) start: Move,
     /// For each of [`OPEN`], the first Toffoli of a later row adds its spine to `z`. A *shuttle*
-    /// comes after it: the xor that takes the spine off again, amid three rotations.
+    /// comes after it: the CNOT that takes the spine off again, amid three rotations.
     pub(super) launch: [Move; 3],
     /// For each of [`OPEN`], the shuttle passes a Toffoli and the closings before it.
     pub(super) sweep: [Move; 3],
@@ -48,7 +48,7 @@ impl StackRules {
         let plain = || parts.toffoli([0, 1, 2], 1);
         let [a, b, c, d] = [0, 1, 2, 3].map(AngleExpr::variable);
         let (pair, square) = (parts.pair(0, 1, a), parts.square([0, 1, 2], [b, c, d]));
-        let quarters = (0..3).map(|wire| parts.turn(wire, eighths(2))).collect();
+        let quarters = (0..3).map(|wire| parts.rz(wire, eighths(2))).collect();
         let closed = [
             parts.core(),
             parts.closings(0, [AngleExpr::ZERO; 2]).concat(),
@@ -92,25 +92,25 @@ type Gates = Vec<Pattern>;
 struct Parts(GadgetRules);
 
 impl Parts {
-    fn xor(self, from: u8, onto: u8) -> Pattern {
-        two(self.0.xor, from, onto)
+    fn cnot(self, from: u8, onto: u8) -> Pattern {
+        two(self.0.cnot, from, onto)
     }
 
-    fn turn(self, wire: u8, angle: AngleExpr) -> Pattern {
-        one(self.0.turn, angle, wire)
+    fn rz(self, wire: u8, angle: AngleExpr) -> Pattern {
+        one(self.0.rz, angle, wire)
     }
 
     fn pair(self, from: u8, onto: u8, angle: AngleExpr) -> Gates {
         vec![
-            self.xor(from, onto),
-            self.turn(onto, angle),
-            self.xor(from, onto),
+            self.cnot(from, onto),
+            self.rz(onto, angle),
+            self.cnot(from, onto),
         ]
     }
 
     fn square(self, [p, q, r]: [u8; 3], angles: [AngleExpr; 3]) -> Gates {
-        let [a, b, c] = angles.map(|angle| self.turn(r, angle));
-        let [p, q] = [p, q].map(|from| self.xor(from, r));
+        let [a, b, c] = angles.map(|angle| self.rz(r, angle));
+        let [p, q] = [p, q].map(|from| self.cnot(from, r));
         vec![q, a, p, b, q, c, p]
     }
 
@@ -127,27 +127,22 @@ impl Parts {
     /// The closings of `q` and `r`, each followed by a rotation.
     fn closings(self, z: u8, [q, r]: [AngleExpr; 2]) -> [Gates; 2] {
         [
-            [self.pair(z, 1, eighths(-1)), vec![self.turn(1, q)]].concat(),
-            vec![self.turn(2, eighths(-1)), self.xor(z, 2), self.turn(2, r)],
+            [self.pair(z, 1, eighths(-1)), vec![self.rz(1, q)]].concat(),
+            vec![self.rz(2, eighths(-1)), self.cnot(z, 2), self.rz(2, r)],
         ]
     }
 
     /// The openings of `q` and `r`. Once the row is launched, wire 3 holds the spine as well as `z`.
     fn openings(self, is_launched: bool) -> [Gates; 2] {
-        let spine = |onto| Vec::from_iter(is_launched.then(|| self.xor(0, onto)));
+        let spine = |onto| Vec::from_iter(is_launched.then(|| self.cnot(0, onto)));
         [
             [spine(1), self.pair(3, 1, eighths(1)), spine(1)].concat(),
-            [spine(2), vec![self.xor(3, 2), self.turn(2, eighths(1))]].concat(),
+            [spine(2), vec![self.cnot(3, 2), self.rz(2, eighths(1))]].concat(),
         ]
     }
 
     fn shuttle(self, [a, b, c]: [AngleExpr; 3]) -> Gates {
-        vec![
-            self.turn(3, a),
-            self.xor(0, 3),
-            self.turn(3, b),
-            self.turn(0, c),
-        ]
+        vec![self.rz(3, a), self.cnot(0, 3), self.rz(3, b), self.rz(0, c)]
     }
 
     /// Both sides of a launch or a sweep.
@@ -176,7 +171,7 @@ impl Parts {
             }
         }
         left.extend(self.toffoli([0, 1, 2], 1));
-        right.extend((!is_launched).then(|| self.xor(0, 3)));
+        right.extend((!is_launched).then(|| self.cnot(0, 3)));
         right.extend(self.core());
         right.extend(
             self.closings(3, after.map(|angle| plus(angle, -1)))

@@ -9,12 +9,12 @@ use super::Name;
 use crate::first_pass::PassRules;
 use crate::shape::Tokened;
 
-/// The xors that it takes to make a sum and to undo it.
-const XORS_A_SUM: usize = 2;
+/// The CNOTs that it takes to make a sum and to undo it.
+const CNOTS_A_SUM: usize = 2;
 /// The most sweeps in which the phases must settle.
 const MAX_SWEEPS: usize = 8;
 
-/// The links of one phase between two wires: for each xor from the wire that stays as it is, the one
+/// The links of one phase between two wires: for each CNOT from the wire that stays as it is, the one
 /// from the wire that takes the sum.
 pub(super) struct Edge {
     pub links: BTreeMap<Name, Name>,
@@ -26,8 +26,8 @@ pub(super) struct Plan {
     pub edges: Vec<Edge>,
 }
 
-/// By pair of wires, the links: for each, the xor from either wire.
-type Links = BTreeMap<[u32; 2], Vec<[Name; 2]>>;
+/// By pair of wires, the links: for each, the CNOT from either wire.
+type Handovers = BTreeMap<[u32; 2], Vec<[Name; 2]>>;
 
 impl Plan {
     /// For the gates `nodes`, in time order. `None` unless it gains.
@@ -40,7 +40,7 @@ impl Plan {
     ) -> Option<Self> {
         let links = forest(links(rules, tile, nodes, names)?, row);
         let phases = phases(rules, tile, nodes, &links)?;
-        let mut by_phase: BTreeMap<u32, Links> = BTreeMap::new();
+        let mut by_phase: BTreeMap<u32, Handovers> = BTreeMap::new();
         for (wires, links) in links {
             for link in links {
                 by_phase
@@ -53,7 +53,7 @@ impl Plan {
         }
         let edges: Vec<Edge> = by_phase.into_values().flat_map(leaves_first).collect();
         let saved: usize = edges.iter().map(|edge| edge.links.len()).sum();
-        (saved > XORS_A_SUM * edges.len()).then_some(Self { phases, edges })
+        (saved > CNOTS_A_SUM * edges.len()).then_some(Self { phases, edges })
     }
 }
 
@@ -62,13 +62,13 @@ fn links(
     tile: &Tokened,
     nodes: &[Node],
     names: &FxHashMap<Node, Name>,
-) -> Option<Links> {
-    let xor = rules.gadgets?.xor;
-    let is_xor = |node| tile.token(node).kind() == xor;
-    let (mut links, mut is_linked) = (Links::new(), vec![false; nodes.len()]);
-    for (name, &node) in nodes.iter().enumerate().filter(|&(_, &node)| is_xor(node)) {
+) -> Option<Handovers> {
+    let cnot = rules.gadgets?.cnot;
+    let is_cnot = |node| tile.token(node).kind() == cnot;
+    let (mut links, mut is_linked) = (Handovers::new(), vec![false; nodes.len()]);
+    for (name, &node) in nodes.iter().enumerate().filter(|&(_, &node)| is_cnot(node)) {
         let next = tile.beside(Port::new(node, 1), true);
-        let next = next.filter(|at| at.side() == 1 && is_xor(at.node()) && !is_linked[name]);
+        let next = next.filter(|at| at.side() == 1 && is_cnot(at.node()) && !is_linked[name]);
         if let Some(&next) = next.and_then(|at| names.get(&at.node())) {
             is_linked[next] = true;
             let mut ends = [name, next].map(|end| (tile.graph.wires(nodes[end])[0], end));
@@ -83,10 +83,10 @@ fn links(
 }
 
 /// The pairs with the most links that close no loop, and among equals, the nearest in `row`.
-fn forest(links: Links, row: &[u32]) -> Links {
+fn forest(links: Handovers, row: &[u32]) -> Handovers {
     let mut pairs: Vec<_> = links
         .into_iter()
-        .filter(|(_, links)| links.len() > XORS_A_SUM)
+        .filter(|(_, links)| links.len() > CNOTS_A_SUM)
         .collect();
     pairs.sort_by_cached_key(|(wires, links)| {
         let [one, other] = wires.map(|wire| row.iter().position(|&at| at == wire).unwrap_or(0));
@@ -102,8 +102,13 @@ fn forest(links: Links, row: &[u32]) -> Links {
 }
 
 /// The least phases that keep gates in order unless they commute.
-fn phases(rules: &PassRules, tile: &Tokened, nodes: &[Node], links: &Links) -> Option<Vec<u32>> {
-    let control = (rules.gadgets?.xor, 0);
+fn phases(
+    rules: &PassRules,
+    tile: &Tokened,
+    nodes: &[Node],
+    links: &Handovers,
+) -> Option<Vec<u32>> {
+    let control = (rules.gadgets?.cnot, 0);
     let summed: FxHashSet<u32> = links.keys().flatten().copied().collect();
     let twins = links
         .values()
@@ -142,7 +147,7 @@ fn phases(rules: &PassRules, tile: &Tokened, nodes: &[Node], links: &Links) -> O
 }
 
 /// The edges of a forest, each while one of its wires has no other left. That wire takes the sum.
-fn leaves_first(mut links: Links) -> Vec<Edge> {
+fn leaves_first(mut links: Handovers) -> Vec<Edge> {
     let mut neighbours: BTreeMap<u32, BTreeSet<u32>> = BTreeMap::new();
     for (wire, other) in links
         .keys()

@@ -1,4 +1,4 @@
-//! How many more xors the rest of a column is likely to need.
+//! How many more CNOTs the rest of a column is likely to need.
 //!
 //! A variable is a *total*, which a settled column ends with, or else a *source*. Each source from
 //! the lead on costs a little whether the rest has it or not, since the values yet to be taken will
@@ -7,7 +7,7 @@
 
 use super::sums::{Sums, window};
 
-/// The xors for each source: this share of what the column has now, but no more than the second.
+/// The CNOTs for each source: this share of what the column has now, but no more than the second.
 const SHARE_NEEDED: f32 = 0.66;
 const MOST_FOR_A_SOURCE: f32 = 0.22;
 /// What a source costs besides if it is the lead, and how that falls with each variable after it.
@@ -55,14 +55,14 @@ pub(super) struct Estimator {
 }
 
 impl Estimator {
-    /// For a column that now has this many `xors`.
-    pub fn new(is_total: &[bool], xors: usize) -> Self {
+    /// For a column that now has this many `cnots`.
+    pub fn new(is_total: &[bool], cnots: usize) -> Self {
         let (mut sources, mut left) = (Sums::zeros(1, is_total.len() + 64), 0.0);
         for number in (0..is_total.len()).filter(|&number| !is_total[number]) {
             sources.flip(0, number);
             left += 1.0;
         }
-        let rate = (SHARE_NEEDED * xors as f32 / left).min(MOST_FOR_A_SOURCE);
+        let rate = (SHARE_NEEDED * cnots as f32 / left).min(MOST_FOR_A_SOURCE);
         let outlook = |lead| {
             let ([early, late], sources) = (TOTAL_COSTS, window(sources.row(0), lead));
             let each_total = early + (late - early) * FEW_SOURCES / (FEW_SOURCES + left);

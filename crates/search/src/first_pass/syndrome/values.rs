@@ -1,4 +1,4 @@
-//! The values that stand on the wires around a column, and the xors that relate them.
+//! The values that stand on the wires around a column, and the CNOTs that relate them.
 
 use regraft_circuit::Kind;
 use regraft_diff::graph::{Node, Port};
@@ -7,7 +7,7 @@ use super::{Column, Settled};
 use crate::first_pass::PassRules;
 use crate::shape::Tokened;
 
-/// No more xors are followed once there are this many values.
+/// No more CNOTs are followed once there are this many values.
 const MAX_VALUES: usize = 1 << 13;
 /// The most gates looked at each way along a wire that keeps its value.
 const REACH: usize = 256;
@@ -19,13 +19,13 @@ pub(super) type ValueIx = usize;
 pub(super) struct Value {
     /// The time of the next change.
     pub end: u64,
-    /// Its place in [`Values::changes`], if that is an xor which has been followed.
+    /// Its place in [`Values::changes`], if that is a CNOT which has been followed.
     pub change: Option<usize>,
     /// Whether it stands in a settled column.
     pub is_partial_sum: bool,
 }
 
-/// An xor, whose three values add up to zero.
+/// A CNOT, whose three values add up to zero.
 #[derive(Clone, Copy)]
 pub(super) struct Change {
     pub node: Node,
@@ -45,11 +45,11 @@ pub(super) struct Values {
     pub all: Vec<Value>,
     /// In time order.
     pub changes: Vec<Change>,
-    /// The column's xors, each with the value that it adds.
+    /// The column's CNOTs, each with the value that it adds.
     pub terms: Vec<(Node, ValueIx)>,
 }
 
-/// The value that comes in at each port of an xor. One table serves search after search.
+/// The value that comes in at each port of a CNOT. One table serves search after search.
 #[derive(Default)]
 pub(super) struct Known {
     /// Counted through the values of all searches, from one.
@@ -69,25 +69,25 @@ impl Known {
     }
 }
 
-/// The search for values, which spreads from xor to xor.
+/// The search for values, which spreads from CNOT to CNOT.
 struct Flood<'a> {
     rules: &'a PassRules,
-    xor: Kind,
+    cnot: Kind,
     tile: &'a Tokened,
     column: &'a Column,
     settled: &'a [Option<Settled>],
     values: Values,
     known: &'a mut Known,
-    /// Xors that change a known value, or add one to a settled column.
+    /// CNOTs that change a known value, or add one to a settled column.
     unfollowed: Vec<Node>,
 }
 
 impl Values {
     /// The values that the column adds, all that those become within its span, and those of the
-    /// settled columns that add any of them. `None` if no xor relates any.
+    /// settled columns that add any of them. `None` if no CNOT relates any.
     pub fn around(
         rules: &PassRules,
-        xor: Kind,
+        cnot: Kind,
         tile: &Tokened,
         column: &Column,
         settled: &[Option<Settled>],
@@ -96,7 +96,7 @@ impl Values {
         known.numbers.resize(tile.graph.capacity(), [0; 2]);
         let mut flood = Flood {
             rules,
-            xor,
+            cnot,
             tile,
             column,
             settled,
@@ -104,7 +104,7 @@ impl Values {
             known,
             unfollowed: Vec::new(),
         };
-        for &node in &column.xors {
+        for &node in &column.cnots {
             let value = flood.value_into(Port::new(node, 0));
             flood.values.terms.push((node, value));
         }
@@ -128,21 +128,21 @@ impl Flood<'_> {
         (self.column.span).contains(&self.tile.graph.label(port.node()))
     }
 
-    fn is_xor(&self, port: Port) -> bool {
-        self.tile.token(port.node()).kind() == self.xor
+    fn is_cnot(&self, port: Port) -> bool {
+        self.tile.token(port.node()).kind() == self.cnot
     }
 
     /// Whether the gate leaves the value at `port` as it is.
     fn keeps(&self, port: &Port) -> bool {
         let face = (self.tile.token(port.node()).kind(), port.side());
-        self.rules.commutes(face, (self.xor, 0)) && self.is_in_span(port)
+        self.rules.commutes(face, (self.cnot, 0)) && self.is_in_span(port)
     }
 
-    /// Whether the xor is in a settled column, or in the next part of one, which must stay unread.
+    /// Whether the CNOT is in a settled column, or in the next part of one, which must stay unread.
     /// `None` if it is in neither.
-    fn is_settled(&self, xor: Node) -> Option<bool> {
-        let settled = self.settled[self.tile.graph.wires(xor)[1] as usize].as_ref()?;
-        let time = self.tile.graph.label(xor);
+    fn is_settled(&self, cnot: Node) -> Option<bool> {
+        let settled = self.settled[self.tile.graph.wires(cnot)[1] as usize].as_ref()?;
+        let time = self.tile.graph.label(cnot);
         let is_settled = settled.span.contains(&time);
         (is_settled || settled.goes_on && time > *settled.span.end()).then_some(is_settled)
     }
@@ -167,7 +167,7 @@ impl Flood<'_> {
         });
     }
 
-    /// The value that comes into an xor at `port`.
+    /// The value that comes into a CNOT at `port`.
     fn value_into(&mut self, port: Port) -> ValueIx {
         self.known.get(port).unwrap_or_else(|| {
             let earlier = self.tile.along(port, false).take(REACH);
@@ -177,15 +177,15 @@ impl Flood<'_> {
         })
     }
 
-    /// The value that leaves an xor at `port`.
+    /// The value that leaves a CNOT at `port`.
     fn value_out_of(&mut self, port: Port) -> ValueIx {
         let mut later = self.tile.along(port, true).take(REACH);
-        let next = later.find(|at| self.is_xor(*at) || !self.keeps(at));
+        let next = later.find(|at| self.is_cnot(*at) || !self.keeps(at));
         let known = next.and_then(|at| self.known.get(at));
         known.unwrap_or_else(|| self.new_value(self.tile.beside(port, true)))
     }
 
-    /// Lists the value that comes in at `first`, and notes the xors that it leads to.
+    /// Lists the value that comes in at `first`, and notes the CNOTs that it leads to.
     fn new_value(&mut self, first: Option<Port>) -> ValueIx {
         let (tile, value) = (self.tile, self.values.all.len());
         let mut end = self.column.span.end().saturating_add(1);
@@ -195,7 +195,7 @@ impl Flood<'_> {
                 break;
             }
             let (node, keeps) = (port.node(), self.keeps(&port));
-            if self.is_xor(port) {
+            if self.is_cnot(port) {
                 self.known.set(port, value);
                 let is_other = tile.graph.wires(node)[1] != self.column.wire;
                 if is_other && self.is_settled(node).unwrap_or(!keeps) {

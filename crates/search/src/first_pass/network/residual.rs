@@ -1,11 +1,12 @@
-//! The Clifford operation that leads from the new circuit so far to the old one, in a normal form.
+//! The residual Clifford: the operation that leads from the new circuit so far to the old one, in a
+//! normal form.
 //!
 //! The wires have an order, and each has two fans to the wires *below* it. One stands on the early
 //! side and one on the late side, both outside those of the wires below, and their axes on the hub
-//! differ. Swaps come last. This is the LU factorisation of the operation, so it has no link if the
+//! differ. Swaps come last. This is the LU factorisation of the operation, so it has no entangler if the
 //! operation needs none.
 //!
-//! A link comes in from either side, and passes fans until it meets that of one of its own wires.
+//! An entangler comes in from either side, and passes fans until it meets that of one of its own wires.
 //! If it cannot join that, both its wires sink. So the wires in use stay at the bottom, where fans
 //! are short.
 
@@ -20,7 +21,7 @@ type Side = bool;
 pub(super) const EARLY: Side = true;
 pub(super) const LATE: Side = false;
 
-pub(super) struct Difference {
+pub(super) struct Residual {
     /// The wires, the top one first.
     order: Vec<usize>,
     /// By side and hub.
@@ -28,7 +29,7 @@ pub(super) struct Difference {
     pub shuffle: Shuffle,
 }
 
-impl Difference {
+impl Residual {
     pub fn new(wires: usize) -> Self {
         Self {
             order: (0..wires).collect(),
@@ -51,18 +52,18 @@ impl Difference {
             }
             for spoke in fan.in_order(fabric, false) {
                 let wire = fabric.wire(spoke.far());
-                let link = star.let_pass(fabric, spoke);
-                fan.set(wire, fabric.end_on(link, hub));
+                let entangler = star.let_pass(fabric, spoke);
+                fan.set(wire, fabric.end_on(entangler, hub));
             }
         }
     }
 
-    /// Takes in a link that is just outside the fans.
-    pub fn absorb(&mut self, fabric: &mut Fabric<'_>, link: End, side: Side) {
+    /// Takes in an entangler that is just outside the fans.
+    pub fn absorb(&mut self, fabric: &mut Fabric<'_>, entangler: End, side: Side) {
         let bottom = self.order.len() - 2;
         for level in 0..bottom {
             let mut is_first_try = true;
-            while let Some(end) = fabric.end_on(link, self.order[level]) {
+            while let Some(end) = fabric.end_on(entangler, self.order[level]) {
                 let [hub, below] = [self.order[level], self.order[level + 1]];
                 let fits = match [side, !side].map(|side| self.fan(side, hub).any()) {
                     [Some(own), _] => fabric.agrees(end, own, side),
@@ -82,42 +83,43 @@ impl Difference {
                 is_first_try = false;
             }
             self.fan(side, self.order[level])
-                .let_pass(fabric, link, side);
+                .let_pass(fabric, entangler, side);
         }
-        self.absorb_at_bottom(fabric, link, side);
+        self.absorb_at_bottom(fabric, entangler, side);
     }
 
-    /// Fuses a link with those of the lowest two wires.
-    fn absorb_at_bottom(&mut self, fabric: &mut Fabric<'_>, link: End, side: Side) {
-        let [upper, lower] = *self.order.last_chunk().expect("a link has two wires");
+    /// Fuses an entangler with those of the lowest two wires.
+    fn absorb_at_bottom(&mut self, fabric: &mut Fabric<'_>, entangler: End, side: Side) {
+        let [upper, lower] = *self.order.last_chunk().expect("a entangler has two wires");
         let [near, far] = [side, !side].map(|side| self.fan(side, upper).set(lower, None));
-        let mut links = [Some(link), near, far];
+        let mut entanglers = [Some(entangler), near, far];
         if side == LATE {
-            links.reverse();
+            entanglers.reverse();
         }
         let fuse = |early: Option<End>, late: End| match early {
             Some(early) => self.fuse(fabric, [early, late], upper).0,
             None => Some(late),
         };
-        let fused = links.into_iter().flatten().fold(None, fuse);
-        let end = fused.and_then(|link| fabric.end_on(link, upper));
+        let fused = entanglers.into_iter().flatten().fold(None, fuse);
+        let end = fused.and_then(|entangler| fabric.end_on(entangler, upper));
         self.fan(EARLY, upper).set(lower, end);
     }
 
-    /// Fuses two links in the middle that touch `wire`. Also tells whether a swap has come of it.
+    /// Fuses two entanglers in the middle that touch `wire`. Also tells whether a swap has come of it.
     fn fuse(
         &mut self,
         fabric: &mut Fabric<'_>,
-        links: [End; 2],
+        entanglers: [End; 2],
         wire: usize,
     ) -> (Option<End>, bool) {
-        let ends = links.map(|link| fabric.end_on(link, wire).expect("it touches the wire"));
+        let ends = entanglers
+            .map(|entangler| fabric.end_on(entangler, wire).expect("it touches the wire"));
         let fused = fabric.fuse(ends);
         fused
             .swap
             .into_iter()
             .for_each(|swap| self.expel(fabric, swap));
-        (fused.link, fused.swap.is_some())
+        (fused.entangler, fused.swap.is_some())
     }
 
     /// Takes a swap from the middle out through the late side.
@@ -143,14 +145,14 @@ impl Difference {
                 }
             }
         }
-        // The sides whose fans must change places, and the link in the middle with its new side.
+        // The sides whose fans must change places, and the entangler in the middle with its new side.
         let (sides, middle): (&[Side], _) = match strays {
             [Some(early), Some(late)] => {
-                let link = self.fuse(fabric, [early, late], upper).0;
+                let entangler = self.fuse(fabric, [early, late], upper).0;
                 // The swap has put the late side in the new order, but its wires have changed names.
                 match side {
-                    EARLY => (&[EARLY], link.map(|link| (link, EARLY))),
-                    LATE => (&[LATE], link.map(|link| (link, LATE))),
+                    EARLY => (&[EARLY], entangler.map(|entangler| (entangler, EARLY))),
+                    LATE => (&[LATE], entangler.map(|entangler| (entangler, LATE))),
                 }
             }
             [early, late] => {
@@ -165,15 +167,17 @@ impl Difference {
         }
         let [upper, lower] = [self.order[level], self.order[level + 1]];
         (sides.iter()).for_each(|&side| self.raise(fabric, [upper, lower], side));
-        if let Some((link, side)) = middle {
-            let end = fabric.end_on(link, upper).expect("it joins the two wires");
+        if let Some((entangler, side)) = middle {
+            let end = fabric
+                .end_on(entangler, upper)
+                .expect("it joins the two wires");
             self.sweep(fabric, end, side, !side);
             self.fan(side, upper).add(fabric, end, !side);
         }
     }
 
     /// Takes out of the upper wire's two fans what cannot stay on its side once the lower wire is
-    /// above it: the links to that wire that do not agree with its fan. They are given by their ends
+    /// above it: the entanglers to that wire that do not agree with its fan. They are given by their ends
     /// on the upper wire, the early one first.
     fn strays(&mut self, fabric: &mut Fabric<'_>, [upper, lower]: [usize; 2]) -> [Option<End>; 2] {
         // An end that shows each side's axis on the lower wire, if anything does.
@@ -205,7 +209,7 @@ impl Difference {
         })
     }
 
-    /// Takes the far end of a link through that wire's fan. What it spawns joins the fan of `end`.
+    /// Takes the far end of an entangler through that wire's fan. What it spawns joins the fan of `end`.
     fn sweep(&mut self, fabric: &mut Fabric<'_>, end: End, side: Side, forwards: bool) {
         let [upper, lower] = [end, end.far()].map(|end| fabric.wire(end));
         for spoke in self.fan(side, lower).in_order(fabric, forwards) {
@@ -219,7 +223,7 @@ impl Difference {
         }
     }
 
-    /// Takes the fan of the new upper wire outside that of the lower, whose link to it changes hubs.
+    /// Takes the fan of the new upper wire outside that of the lower, whose entangler to it changes hubs.
     fn raise(&mut self, fabric: &mut Fabric<'_>, [upper, lower]: [usize; 2], side: Side) {
         let mut between = self.fan(side, lower).set(upper, None);
         if self.fan(side, upper).wires & self.fan(side, lower).wires != 0 {

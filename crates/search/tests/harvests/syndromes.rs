@@ -1,4 +1,4 @@
-//! A long column of xors is made of fewer values.
+//! A long column of CNOTs is made of fewer values.
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -8,11 +8,11 @@ use regraft_rules::Library;
 use crate::circuits::{circuit, cx, disturb, h, rz};
 use crate::judge::Judge;
 
-/// For each row, xors from wire 0 to the columns that it lists, and then a new value on wire 0.
+/// For each row, CNOTs from wire 0 to the columns that it lists, and then a new value on wire 0.
 fn table(rows: impl Iterator<Item = Vec<u32>>) -> Vec<Gate> {
     let row = |(columns, at): (Vec<u32>, u64)| {
-        let xors = columns.into_iter().map(|column| cx(0, column));
-        xors.chain([h(0), rz(at, 0), h(0), rz(at, 0)])
+        let cnots = columns.into_iter().map(|column| cx(0, column));
+        cnots.chain([h(0), rz(at, 0), h(0), rz(at, 0)])
     };
     rows.zip(1..).flat_map(row).collect()
 }
@@ -21,7 +21,7 @@ fn random_table(rows: usize, columns: u32, rng: &mut SmallRng) -> Vec<Gate> {
     table((0..rows).map(|_| (1..=columns).filter(|_| rng.random()).collect()))
 }
 
-fn xors_after_first_pass(judge: &mut Judge) -> i64 {
+fn cnots_after_first_pass(judge: &mut Judge) -> i64 {
     judge.first_pass_alone();
     judge.cost().two_qubit
 }
@@ -31,12 +31,12 @@ fn a_column_that_is_the_sum_of_five_others_costs_ten_gates() {
     let mut rng = SmallRng::seed_from_u64(1);
     let mut rows: Vec<Vec<u32>> = vec![(1..=5).collect()];
     rows.extend((0..100).map(|_| (1..=5).filter(|_| rng.random()).collect()));
-    let five = xors_after_first_pass(&mut Judge::new(circuit(table(rows.iter().cloned()))));
+    let five = cnots_after_first_pass(&mut Judge::new(circuit(table(rows.iter().cloned()))));
     for row in rows.iter_mut().filter(|row| row.len() % 2 == 1) {
         row.push(6);
     }
     let mut judge = Judge::new(circuit(table(rows.into_iter())));
-    let six = xors_after_first_pass(&mut judge);
+    let six = cnots_after_first_pass(&mut judge);
     assert!(six <= five + 16, "{five} and {six}");
     judge.assert_equal_to_input();
 }
@@ -45,8 +45,8 @@ fn a_column_that_is_the_sum_of_five_others_costs_ten_gates() {
 fn a_random_table_takes_a_gate_for_every_four_bits() {
     for rows in [128, 700] {
         let gates = random_table(rows, 48, &mut SmallRng::seed_from_u64(2));
-        let xors = xors_after_first_pass(&mut Judge::new(circuit(gates)));
-        assert!(xors < rows as i64 * 48 / 4, "{xors} for {rows} rows");
+        let cnots = cnots_after_first_pass(&mut Judge::new(circuit(gates)));
+        assert!(cnots < rows as i64 * 48 / 4, "{cnots} for {rows} rows");
     }
 }
 
@@ -59,7 +59,7 @@ fn disturbed_tables_come_back_equal() {
         let mut judge = Judge::new(circuit(gates));
         let before = judge.cost().two_qubit;
         assert!(
-            xors_after_first_pass(&mut judge) < before * 9 / 10,
+            cnots_after_first_pass(&mut judge) < before * 9 / 10,
             "seed {seed}"
         );
         judge.assert_equal_to_input();
@@ -67,7 +67,7 @@ fn disturbed_tables_come_back_equal() {
 }
 
 #[test]
-fn xors_between_busy_wires_come_back_equal() {
+fn cnots_between_busy_wires_come_back_equal() {
     for seed in 0..60 {
         let mut rng = SmallRng::seed_from_u64(seed);
         let gates = (0..150).map(|_| {
@@ -80,7 +80,7 @@ fn xors_between_busy_wires_come_back_equal() {
         });
         let mut judge = Judge::new(circuit(gates));
         let before = judge.cost().two_qubit;
-        assert!(xors_after_first_pass(&mut judge) < before, "seed {seed}");
+        assert!(cnots_after_first_pass(&mut judge) < before, "seed {seed}");
         judge.assert_equal_to_input();
     }
 }
@@ -91,11 +91,11 @@ fn a_table_keeps_its_coupling_and_its_fences() {
     let star: Coupling = (1..=12).map(|column| (0, column)).collect();
     let mut coupled = Judge::with(Library::builtin(), circuit(gates.clone()), Some(star));
     let before = coupled.cost().two_qubit;
-    assert!(xors_after_first_pass(&mut coupled) > before * 9 / 10);
+    assert!(cnots_after_first_pass(&mut coupled) > before * 9 / 10);
 
     let fence = |wire| Gate::one(Op::plain(Kind::FENCE), wire);
     let middle = gates.len() / 2;
     gates.splice(middle..middle, (0..=12).step_by(2).map(fence));
     let mut fenced = Judge::new(circuit(gates));
-    assert!(xors_after_first_pass(&mut fenced) < before * 8 / 10);
+    assert!(cnots_after_first_pass(&mut fenced) < before * 8 / 10);
 }

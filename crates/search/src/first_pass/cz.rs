@@ -1,45 +1,44 @@
-//! Merging hinges.
+//! Cancels and merges CZs.
 //!
-//! A *hinge* is an xor whose target changes frame just after it, or just before. Seen from beyond the
-//! change of frame it is a sign on both its wires, so it passes all that keeps their values. It
-//! cancels the next hinge between the same two wires, and merges with the next xor between them.
-//! That is how a Toffoli and the one that undoes it lose their fourth xors, however far apart they are.
+//! A CNOT beside a Hadamard on its target is a CZ, which commutes with diagonal gates. It cancels
+//! the next CZ between the same two wires, and merges with the next CNOT between them. That is how
+//! a Toffoli and the one that undoes it lose their fourth CNOTs, however far apart they are.
 
 mod proof;
 
 use regraft_diff::graph::{Node, Port};
 
-pub(super) use self::proof::HingeRules;
+pub(super) use self::proof::CzRules;
 use super::PassRules;
 use super::pieces::{Piece, Reader};
 use super::place::{carry, place_derived};
 use crate::reuse::Placer;
 
-/// The most pieces that a hinge passes on one wire. They all become part of its diff.
+/// The most pieces that a CZ passes on one wire. They all become part of its diff.
 const MAX_PASSED: usize = 1024;
 
-/// What a hinge passes.
+/// What a CZ passes.
 #[derive(Clone, Copy)]
 enum Passed {
     Piece(Piece),
     Flip(Node),
 }
 
-/// A hinge's way to its partner.
+/// A CZ's way to its partner.
 struct Way {
-    xor: Node,
-    frame: Node,
+    cnot: Node,
+    hadamard: Node,
     forwards: bool,
-    /// On its control, and on its target beyond the change of frame.
+    /// On its control, and on its target beyond the Hadamard.
     passed: [Vec<Passed>; 2],
     partner: Node,
-    /// Whether the partner's control is on the hinge's target.
+    /// Whether the partner's control is on the CZ's target.
     is_opposed: bool,
-    /// The partner's change of frame, if it is a hinge too.
-    far_frame: Option<Node>,
+    /// The partner's Hadamard, if it is a CZ too.
+    far_hadamard: Option<Node>,
 }
 
-/// Merges the gate if it is a hinge with a partner, and returns the gates made.
+/// Merges the gate if it is a CZ with a partner, and returns the gates made.
 pub(super) fn merge(rules: &PassRules, placer: &mut Placer<'_, '_>, node: Node) -> Vec<Node> {
     let made = [true, false].into_iter().find_map(|forwards| {
         let way = Way::from(rules.reader(&placer.draft.tile)?, node, forwards)?;
@@ -54,38 +53,40 @@ pub(super) fn merge(rules: &PassRules, placer: &mut Placer<'_, '_>, node: Node) 
 }
 
 impl Way {
-    fn from(reader: Reader<'_>, xor: Node, forwards: bool) -> Option<Self> {
+    fn from(reader: Reader<'_>, cnot: Node, forwards: bool) -> Option<Self> {
         let tile = reader.tile;
-        let is_frame = |port: &Port| Some(tile.token(port.node()).kind()) == reader.rules.frame;
-        let [control, target] = [0, 1].map(|side| Port::new(xor, side));
-        reader.is_xor(&control).then_some(())?;
-        let frame = tile.beside(target, forwards).filter(is_frame)?;
+        let is_hadamard =
+            |port: &Port| Some(tile.token(port.node()).kind()) == reader.rules.hadamard;
+        let [control, target] = [0, 1].map(|side| Port::new(cnot, side));
+        reader.is_cnot(&control).then_some(())?;
+        let hadamard = tile.beside(target, forwards).filter(is_hadamard)?;
         let [from, onto] = [control, target].map(|port| reader.wire(port));
-        // Where a wire stops the hinge, and the port of the xor there, past any change of frame.
+        // Where a wire stops the CZ, and the port of the CNOT there, past any Hadamard.
         let stop = |start, other| {
             let (passed, stop) = follow(reader, start, other, forwards)?;
-            let frame = Some(stop).filter(is_frame);
-            let port = frame.map_or(Some(stop), |frame| {
-                tile.beside(frame, forwards).filter(|port| port.side() == 1)
+            let hadamard = Some(stop).filter(is_hadamard);
+            let port = hadamard.map_or(Some(stop), |hadamard| {
+                tile.beside(hadamard, forwards)
+                    .filter(|port| port.side() == 1)
             })?;
-            (reader.is_xor(&port) && reader.across(port.node(), reader.wire(port)) == other)
-                .then_some((passed, frame, port))
+            (reader.is_cnot(&port) && reader.across(port.node(), reader.wire(port)) == other)
+                .then_some((passed, hadamard, port))
         };
-        let (on_target, target_frame, port) = stop(frame, from)?;
-        let (on_control, control_frame, other) = stop(control, onto)?;
+        let (on_target, target_hadamard, port) = stop(hadamard, from)?;
+        let (on_control, control_hadamard, other) = stop(control, onto)?;
         (port.node() == other.node()).then(|| Self {
-            xor,
-            frame: frame.node(),
+            cnot,
+            hadamard: hadamard.node(),
             forwards,
             passed: [on_control, on_target],
             partner: port.node(),
             is_opposed: port.side() == 0,
-            far_frame: target_frame.or(control_frame).map(Port::node),
+            far_hadamard: target_hadamard.or(control_hadamard).map(Port::node),
         })
     }
 }
 
-/// What a hinge with the `other` wire can pass from `start` on, and the port where it stops.
+/// What a CZ with the `other` wire can pass from `start` on, and the port where it stops.
 fn follow(
     reader: Reader<'_>,
     start: Port,
@@ -98,12 +99,12 @@ fn follow(
         let node = port.node();
         let (next, last) = if reader.rules.flip?.0 == tile.token(node).kind() {
             (Passed::Flip(node), node)
-        } else if reader.is_turn(&port) {
-            (Passed::Piece(Piece::Turn(node)), node)
-        } else if !reader.is_xor(&port) || reader.across(node, wire) == other {
+        } else if reader.is_rz(&port) {
+            (Passed::Piece(Piece::Rz(node)), node)
+        } else if !reader.is_cnot(&port) || reader.across(node, wire) == other {
             return Some((passed, port));
         } else if port.side() == 0 {
-            (Passed::Piece(Piece::Xor(node)), node)
+            (Passed::Piece(Piece::Cnot(node)), node)
         } else {
             let gadget = reader.phase(port, forwards)?;
             (

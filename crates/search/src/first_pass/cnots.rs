@@ -1,4 +1,4 @@
-//! Steps that move xors through a circuit and past each other.
+//! Steps that move CNOTs through a circuit and past each other.
 
 use regraft_circuit::{Circuit, Kind};
 use regraft_rules::RuleIx;
@@ -14,17 +14,17 @@ struct Named {
     wires: [u32; 2],
 }
 
-pub(super) struct Proof<'a> {
+pub(super) struct CnotProof<'a> {
     rules: &'a PassRules,
     moves: ShuttleRules,
-    /// By name: those of the circuit in its order, and then the xors that the steps add.
+    /// By name: those of the circuit in its order, and then the CNOTs that the steps add.
     gates: Vec<Named>,
     /// The gates on each wire.
     rows: Vec<Vec<Name>>,
     pub script: Script,
 }
 
-impl<'a> Proof<'a> {
+impl<'a> CnotProof<'a> {
     pub fn new(rules: &'a PassRules, circuit: &Circuit) -> Option<Self> {
         let (mut rows, mut gates) = (vec![Vec::new(); circuit.wires as usize], Vec::new());
         let mut script = Script::new(circuit.gates.len());
@@ -54,10 +54,10 @@ impl<'a> Proof<'a> {
         &self.rows[wire as usize]
     }
 
-    /// Names an xor that the next step makes.
-    pub fn new_xor(&mut self, wires: [u32; 2]) -> Name {
+    /// Names a CNOT that the next step makes.
+    pub fn new_cnot(&mut self, wires: [u32; 2]) -> Name {
         self.gates.push(Named {
-            kind: self.moves.xor,
+            kind: self.moves.cnot,
             wires,
         });
         self.script.name(None)
@@ -67,7 +67,7 @@ impl<'a> Proof<'a> {
         self.rows[wire as usize].iter().position(|&at| at == gate)
     }
 
-    /// A step that consumes one xor or two, and makes `new`.
+    /// A step that consumes one CNOT or two, and makes `new`.
     pub fn step(&mut self, rule: RuleIx, old: &[Name], new: &[Name]) -> Option<()> {
         let [first, last] = [old.first()?, old.last()?].map(|&gate| self.wires(gate));
         let others = last.into_iter().filter(|wire| !first.contains(wire));
@@ -100,19 +100,19 @@ impl<'a> Proof<'a> {
         exchanges.try_for_each(|place| self.exchange(wire, place))
     }
 
-    /// Turns an xor and its twin into that xor between two shuttles, and returns the later one.
-    pub fn launch(&mut self, xor: Name, twin: Name, side: usize) -> Option<Name> {
-        let (own, other) = (self.gates[xor].wires, self.gates[twin].wires[side]);
-        let now = self.rows[other as usize].partition_point(|&gate| gate < xor);
+    /// Turns a CNOT and its twin into that CNOT between two shuttles, and returns the later one.
+    pub fn launch(&mut self, cnot: Name, twin: Name, side: usize) -> Option<Name> {
+        let (own, other) = (self.gates[cnot].wires, self.gates[twin].wires[side]);
+        let now = self.rows[other as usize].partition_point(|&gate| gate < cnot);
         self.bring(twin, other, now)?;
         let shared = own[1 - side];
-        self.bring(twin, shared, self.place(xor, shared)? + side)?;
+        self.bring(twin, shared, self.place(cnot, shared)? + side)?;
         let (old, wires) = match side {
-            0 => ([twin, xor], [other, own[side]]),
-            _ => ([xor, twin], [own[side], other]),
+            0 => ([twin, cnot], [other, own[side]]),
+            _ => ([cnot, twin], [own[side], other]),
         };
-        let [left, shuttle] = [(); 2].map(|()| self.new_xor(wires));
-        self.step(self.moves.launch[side], &old, &[left, xor, shuttle])?;
+        let [left, shuttle] = [(); 2].map(|()| self.new_cnot(wires));
+        self.step(self.moves.launch[side], &old, &[left, cnot, shuttle])?;
         Some(shuttle)
     }
 
@@ -120,9 +120,9 @@ impl<'a> Proof<'a> {
     pub fn pass(&mut self, shuttle: Name, gate: Name) -> Option<Option<Name>> {
         let ([from, onto], Named { kind, wires, .. }) =
             (self.gates[shuttle].wires, self.gates[gate]);
-        if kind == self.moves.xor && (wires[1] == from || wires[0] == onto) {
+        if kind == self.moves.cnot && (wires[1] == from || wires[0] == onto) {
             let side = usize::from(wires[1] == from);
-            let copy = self.new_xor([[from, wires[1]], [wires[0], onto]][side]);
+            let copy = self.new_cnot([[from, wires[1]], [wires[0], onto]][side]);
             let new = [[copy, gate, shuttle], [gate, copy, shuttle]][side];
             self.step(self.moves.copy[side], &[shuttle, gate], &new)?;
             return Some(Some(copy));
@@ -133,16 +133,16 @@ impl<'a> Proof<'a> {
         Some(None)
     }
 
-    /// Brings `twin` up to `xor`, and cancels the two.
-    pub fn cancel(&mut self, xor: Name, twin: Name) -> Option<()> {
-        let wires = self.wires(xor);
-        let is_later = self.place(twin, wires[0])? > self.place(xor, wires[0])?;
+    /// Brings `twin` up to `cnot`, and cancels the two.
+    pub fn cancel(&mut self, cnot: Name, twin: Name) -> Option<()> {
+        let wires = self.wires(cnot);
+        let is_later = self.place(twin, wires[0])? > self.place(cnot, wires[0])?;
         for wire in wires {
-            let place = self.place(xor, wire)?;
+            let place = self.place(cnot, wire)?;
             self.bring(twin, wire, place + usize::from(is_later))?;
         }
-        let face = (self.moves.xor, 0);
-        let old = if is_later { [xor, twin] } else { [twin, xor] };
+        let face = (self.moves.cnot, 0);
+        let old = if is_later { [cnot, twin] } else { [twin, cnot] };
         self.step(self.rules.merge(face, face)?, &old, &[])
     }
 }

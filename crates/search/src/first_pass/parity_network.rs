@@ -1,9 +1,10 @@
-//! Rebuilding a web: gadgets that all commute, as in one layer of QAOA, seen as the edges of a graph.
+//! Rebuilding a parity network: gadgets that all commute, as in one layer of QAOA, seen as the
+//! edges of a graph.
 //!
 //! The wires become *hubs* in turn. Each wire *visits* every earlier hub that it has an edge with, by
 //! holding its sum with that hub. If the next hub on its way is a visitor of the present one, a single
-//! xor takes it there; otherwise it takes one to leave and one to arrive. A visit without an edge, a
-//! *detour*, pays where several wires can follow it. In a dense graph little more than one xor is
+//! CNOT takes it there; otherwise it takes one to leave and one to arrive. A visit without an edge, a
+//! *detour*, pays where several wires can follow it. In a dense graph little more than one CNOT is
 //! left for each edge.
 
 mod plan;
@@ -20,18 +21,18 @@ use super::sets::Sets;
 use crate::instances::Instances;
 use crate::reuse::Placer;
 
-/// The most edges in a web, which is one rewrite.
+/// The most edges in a parity network, which is one rewrite.
 const MAX_EDGES: usize = MAX_REWRITE_GATES / 3;
 /// The most pairs of edges that share a wire. The proof takes a step or two for each.
 const MAX_PAIRS: usize = 1 << 20;
-/// The most such pairs that removing one xor is worth.
+/// The most such pairs that removing one CNOT is worth.
 const PAIRS_A_GAIN: usize = 400;
-/// The fewest edges in a web that is rebuilt. Walks do as well on smaller ones.
+/// The fewest edges in a parity network that is rebuilt. Walks do as well on smaller ones.
 const MIN_EDGES: usize = 12;
 
 /// Gadgets on different pairs of wires, in time order.
 #[derive(Default)]
-struct Web {
+struct ParityNetwork {
     gadgets: Vec<[Node; 3]>,
     /// For each gadget, its two vertices, the lower first.
     edges: Vec<[usize; 2]>,
@@ -41,60 +42,62 @@ struct Web {
     pairs: usize,
 }
 
-/// The webs of a tile that are yet to be rebuilt, last first.
-pub(super) struct Webs(Vec<Vec<Gadget>>);
+/// The parity networks of a tile that are yet to be rebuilt, last first.
+pub(super) struct ParityNetworks(Vec<Vec<Gadget>>);
 
-impl Webs {
+impl ParityNetworks {
     pub fn new(runs: &Runs) -> Self {
         let mut groups = components(runs);
         groups.reverse();
         Self(groups)
     }
 
-    /// Rebuilds one more web if that pays, for which there must be credit. `None` once all is done.
+    /// Rebuilds one more parity network if that pays, for which there must be credit. `None` once all is done.
     pub fn rebuild(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>) -> Option<()> {
         let mut gadgets = self.0.pop()?;
-        let web = Web::of_first(&gadgets, placer);
-        gadgets.drain(..web.edges.len());
+        let parity_network = ParityNetwork::of_first(&gadgets, placer);
+        gadgets.drain(..parity_network.edges.len());
         self.0.extend((!gadgets.is_empty()).then_some(gadgets));
-        web.rebuild(rules, placer);
+        parity_network.rebuild(rules, placer);
         Some(())
     }
 }
 
-impl Web {
-    /// As many of `gadgets` as one web can hold.
+impl ParityNetwork {
+    /// As many of `gadgets` as one parity network can hold.
     fn of_first(gadgets: &[Gadget], placer: &Placer<'_, '_>) -> Self {
         let graph = &placer.draft.tile.graph;
         let share = gadgets.len().div_ceil(gadgets.len().div_ceil(MAX_EDGES));
         let mut numbers: FxHashMap<RunIx, usize> = FxHashMap::default();
-        let (mut web, mut seen) = (Self::default(), FxHashSet::default());
+        let (mut parity_network, mut seen) = (Self::default(), FxHashSet::default());
         for gadget in &gadgets[..share] {
             let mut edge = [0, 1].map(|side| {
                 *numbers.entry(gadget.runs[side]).or_insert_with(|| {
-                    web.vertices.push((graph.wires(gadget.gates[0])[side], 0));
-                    web.vertices.len() - 1
+                    parity_network
+                        .vertices
+                        .push((graph.wires(gadget.gates[0])[side], 0));
+                    parity_network.vertices.len() - 1
                 })
             });
             edge.sort_unstable();
-            if !seen.insert(edge) || web.pairs > MAX_PAIRS {
+            if !seen.insert(edge) || parity_network.pairs > MAX_PAIRS {
                 break;
             }
             for vertex in edge {
-                web.pairs += web.vertices[vertex].1;
-                web.vertices[vertex].1 += 1;
+                parity_network.pairs += parity_network.vertices[vertex].1;
+                parity_network.vertices[vertex].1 += 1;
             }
-            web.gadgets.push(gadget.gates);
-            web.edges.push(edge);
+            parity_network.gadgets.push(gadget.gates);
+            parity_network.edges.push(edge);
         }
-        web
+        parity_network
     }
 
     fn rebuild(&self, rules: &PassRules, placer: &mut Placer<'_, '_>) -> Option<()> {
         (self.edges.len() >= MIN_EDGES).then_some(())?;
         placer.meter.tries += (self.edges.len() + self.pairs / 16) as u64;
         let plan = Plan::new(self.vertices.len(), &self.edges);
-        let gain = (2 * self.edges.len()).checked_sub(plan.xors)?;
+        let gain = (2 * self.edges.len()).checked_sub(plan.cnots)?;
         (gain * PAIRS_A_GAIN >= self.pairs + 8 * self.edges.len()).then_some(())?;
         let Placer { draft, meter, .. } = placer;
         let proof = proof::derive(rules, &draft.tile, self, &plan)?;

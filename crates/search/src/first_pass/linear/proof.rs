@@ -1,8 +1,8 @@
-//! The steps that turn a tangle into its plan, by way of its *matrix*.
+//! The steps that turn a linear region into its plan, by way of its *matrix*.
 //!
-//! In the matrix each wire has all its controls first and all its targets after them, so an xor adds
-//! one wire's first value to another's last. No two xors are alike, which leaves one for each entry in
-//! which the sums differ from the identity. The matrix is no circuit: it has cycles, and the xor for an
+//! In the matrix each wire has all its controls first and all its targets after them, so a CNOT adds
+//! one wire's first value to another's last. No two CNOTs are alike, which leaves one for each entry in
+//! which the sums differ from the identity. The matrix is no circuit: it has cycles, and the CNOT for an
 //! entry on the diagonal has both its ends on one wire. Steps may pass through such graphs.
 //!
 //! The old gates are absorbed one by one, and then the new ones are peeled off. Either way a control
@@ -11,14 +11,14 @@
 use regraft_circuit::Circuit;
 use regraft_diff::Step;
 
-use super::plan::Xor;
+use super::plan::Cnot;
 use crate::first_pass::PassRules;
 use crate::first_pass::carry::FlipRules;
 use crate::first_pass::rules::ShuttleRules;
 use crate::first_pass::script::{Name, Script};
 use crate::forms::Face;
 
-/// The sides of an xor. A flip has only the second.
+/// The sides of a CNOT. A flip has only the second.
 const CONTROL: usize = 0;
 const TARGET: usize = 1;
 
@@ -40,8 +40,8 @@ struct Matrix<'a> {
     script: Script,
 }
 
-/// `plan` lists its xors last first. Any flips come before them.
-pub(super) fn prove(rules: &PassRules, circuit: &Circuit, plan: &[Xor]) -> Option<Vec<Step>> {
+/// `plan` lists its CNOTs last first. Any flips come before them.
+pub(super) fn prove(rules: &PassRules, circuit: &Circuit, plan: &[Cnot]) -> Option<Vec<Step>> {
     let mut matrix = Matrix {
         rules,
         moves: rules.shuttle?,
@@ -57,7 +57,7 @@ pub(super) fn prove(rules: &PassRules, circuit: &Circuit, plan: &[Xor]) -> Optio
         let name = matrix.script.name(Some(number));
         matrix.absorb(name)?;
     }
-    plan.iter().try_for_each(|&xor| matrix.peel(xor))?;
+    plan.iter().try_for_each(|&cnot| matrix.peel(cnot))?;
     Some(matrix.script.steps)
 }
 
@@ -69,7 +69,7 @@ impl Matrix<'_> {
 
     fn face(&self, gate: Name, side: usize) -> Face {
         match self.gates[gate].from {
-            Some(_) => (self.moves.xor, side),
+            Some(_) => (self.moves.cnot, side),
             None => (self.flips.flip, 0),
         }
     }
@@ -126,25 +126,25 @@ impl Matrix<'_> {
         Some(())
     }
 
-    /// Takes the control of `xor`, which is in no line, past the targets `passed`.
-    fn pass(&mut self, xor: Name, passed: Vec<Name>, forwards: bool) -> Option<()> {
+    /// Takes the control of `cnot`, which is in no line, past the targets `passed`.
+    fn pass(&mut self, cnot: Name, passed: Vec<Name>, forwards: bool) -> Option<()> {
         let (way, mut copies) = (usize::from(forwards), Vec::new());
         for gate in passed {
             let from = self.gates[gate].from;
-            let copy = self.name(from, self.gates[xor].onto);
+            let copy = self.name(from, self.gates[cnot].onto);
             let (rule, made) = match from {
-                Some(_) => (self.moves.copy, [[copy, xor, gate], [gate, copy, xor]]),
-                None => (self.flips.pass, [[xor, gate, copy], [gate, xor, copy]]),
+                Some(_) => (self.moves.copy, [[copy, cnot, gate], [gate, copy, cnot]]),
+                None => (self.flips.pass, [[cnot, gate, copy], [gate, cnot, copy]]),
             };
-            self.script.apply(rule[way], [gate, xor][way], &made[way]);
+            self.script.apply(rule[way], [gate, cnot][way], &made[way]);
             if let Some((line, place)) = self.place(gate, CONTROL) {
                 line.insert(place + way, copy);
             }
-            let (line, place) = self.place(xor, TARGET)?;
+            let (line, place) = self.place(cnot, TARGET)?;
             line.insert(place + usize::from(from.is_none()), copy);
             copies.push(copy);
         }
-        (copies.into_iter()).try_for_each(|copy| self.settle(copy, Some(xor)))
+        (copies.into_iter()).try_for_each(|copy| self.settle(copy, Some(cnot)))
     }
 
     /// Takes in the gate that follows the matrix.
@@ -159,39 +159,39 @@ impl Matrix<'_> {
         self.settle(gate, None)
     }
 
-    /// Takes that xor out, so that it follows the matrix.
-    fn peel(&mut self, [from, onto]: Xor) -> Option<()> {
+    /// Takes that CNOT out, so that it follows the matrix.
+    fn peel(&mut self, [from, onto]: Cnot) -> Option<()> {
         let standing = self.entries(Some(from), onto).next();
-        let xor = match standing {
-            Some(xor) => {
-                self.slide(xor, CONTROL, usize::MAX)?;
+        let cnot = match standing {
+            Some(cnot) => {
+                self.slide(cnot, CONTROL, usize::MAX)?;
                 self.lines[CONTROL][from].pop()?
             }
             None => self.launch([from, onto])?,
         };
         let passed = self.lines[TARGET][from][usize::from(standing.is_none())..].to_vec();
-        self.pass(xor, passed, true)?;
-        self.slide(xor, TARGET, usize::MAX)?;
+        self.pass(cnot, passed, true)?;
+        self.slide(cnot, TARGET, usize::MAX)?;
         self.lines[TARGET][onto].pop().map(drop)
     }
 
-    /// Makes two such xors of a value that both wires take. One stays in the matrix. The other, which
+    /// Makes two such CNOTs of a value that both wires take. One stays in the matrix. The other, which
     /// is returned, has passed the first target on its control's wire.
-    fn launch(&mut self, [from, onto]: Xor) -> Option<Name> {
+    fn launch(&mut self, [from, onto]: Cnot) -> Option<Name> {
         let (kept, spent) = self.lines[TARGET][from].iter().find_map(|&kept| {
             let source = self.gates[kept].from?;
             Some((kept, self.entries(Some(source), onto).next()?))
         })?;
         self.slide(kept, TARGET, 0)?;
         self.line_up(kept, spent, CONTROL)?;
-        let [staying, xor] = [(); 2].map(|()| self.name(Some(from), onto));
+        let [staying, cnot] = [(); 2].map(|()| self.name(Some(from), onto));
         self.script
-            .apply(self.moves.launch[1], kept, &[staying, kept, xor]);
-        for (side, new) in [(CONTROL, &[][..]), (TARGET, &[staying, xor])] {
+            .apply(self.moves.launch[1], kept, &[staying, kept, cnot]);
+        for (side, new) in [(CONTROL, &[][..]), (TARGET, &[staying, cnot])] {
             let (line, place) = self.place(spent, side)?;
             line.splice(place..=place, new.iter().copied());
         }
         self.lines[CONTROL][from].push(staying);
-        Some(xor)
+        Some(cnot)
     }
 }

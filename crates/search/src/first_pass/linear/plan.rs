@@ -1,6 +1,6 @@
-//! Finding few xors with the same sums as a tangle's, by a beam search.
+//! Finding few CNOTs with the same sums as a linear region's, by a beam search.
 //!
-//! Xors are *peeled* off the end until each wire holds its own value. What is left looks cheaper the
+//! CNOTs are *peeled* off the end until each wire holds its own value. What is left looks cheaper the
 //! sparser its matrix and the inverse are, by the logarithm of the ones in each row and column.
 
 use std::hash::BuildHasher;
@@ -16,7 +16,7 @@ pub(super) const MAX_WIRES: usize = Row::BITS as usize;
 const WIDTHS: [usize; 2] = [2, 32];
 /// Where swaps may be left, a wider beam than this gains little.
 const LOOSE_WIDTH: usize = 12;
-/// A probe may take one xor more than the tangle for each so many.
+/// A probe may take one CNOT more than the linear region for each so many.
 const PROBE_SLACK_PART: usize = 6;
 /// The unit of costs, as the cost of a row with e ones.
 const UNIT: f32 = 256.0;
@@ -28,8 +28,8 @@ const PAIRS_A_TRY: usize = 16;
 /// A set of wires.
 type Row = u32;
 
-/// An xor, by its control and its target.
-pub(super) type Xor = [usize; 2];
+/// A CNOT, by its control and its target.
+pub(super) type Cnot = [usize; 2];
 
 /// What is yet to be peeled.
 #[derive(Clone)]
@@ -40,12 +40,12 @@ struct Rest {
     choice: Option<usize>,
 }
 
-/// An xor to peel off one of the rests. The better compares less.
+/// A CNOT to peel off one of the rests. The better compares less.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Candidate {
     cost: i32,
     rest: u16,
-    xor: [u8; 2],
+    cnot: [u8; 2],
 }
 
 struct Planner {
@@ -56,36 +56,36 @@ struct Planner {
     is_loose: bool,
 }
 
-/// Fewer xors than the circuit has that leave the same sums, last first. If it `may_swap`, the three
-/// xors of each swap are taken for free, as long as the whole is still shorter.
-pub(super) fn shorter(circuit: &Circuit, may_swap: bool, tries: &mut u64) -> Option<Vec<Xor>> {
+/// Fewer CNOTs than the circuit has that leave the same sums, last first. If it `may_swap`, the three
+/// CNOTs of each swap are taken for free, as long as the whole is still shorter.
+pub(super) fn shorter(circuit: &Circuit, may_swap: bool, tries: &mut u64) -> Option<Vec<Cnot>> {
     let planner = |is_loose| Planner {
         wires: circuit.wires as usize,
         costs: std::array::from_fn(|ones| (UNIT * (ones.max(1) as f32).ln()) as i32),
         is_loose,
     };
     (circuit.wires as usize <= MAX_WIRES).then_some(())?;
-    let (mut whole, mut xors) = (Rest::nothing(), 0);
+    let (mut whole, mut cnots) = (Rest::nothing(), 0);
     for gate in circuit.gates.iter().filter(|gate| gate.arity() == 2) {
         whole.add(gate.wires.map(|wire| wire as usize));
-        xors += 1;
+        cnots += 1;
     }
-    let most = (xors + xors / PROBE_SLACK_PART).min(circuit.wires.pow(2) as usize);
-    let is_shorter = |plan: &Vec<Xor>| plan.len() < xors;
+    let most = (cnots + cnots / PROBE_SLACK_PART).min(circuit.wires.pow(2) as usize);
+    let is_shorter = |plan: &Vec<Cnot>| plan.len() < cnots;
     let loose = may_swap.then(|| planner(true).search(&whole, LOOSE_WIDTH, most, tries));
     let loose = loose.flatten().map(|plan| with_swaps(plan, whole.clone()));
     loose.filter(is_shorter).or_else(|| {
         let planner = planner(false);
         let probe = planner.search(&whole, WIDTHS[0], most, tries)?;
-        let better = (probe.len().min(xors).checked_sub(1))
+        let better = (probe.len().min(cnots).checked_sub(1))
             .and_then(|most| planner.search(&whole, WIDTHS[1], most, tries));
         better.or(Some(probe)).filter(is_shorter)
     })
 }
 
 /// Ends a plan that peels `whole` down to a permutation.
-fn with_swaps(mut plan: Vec<Xor>, mut whole: Rest) -> Vec<Xor> {
-    plan.iter().for_each(|&xor| whole.add(xor));
+fn with_swaps(mut plan: Vec<Cnot>, mut whole: Rest) -> Vec<Cnot> {
+    plan.iter().for_each(|&cnot| whole.add(cnot));
     let rows = &mut whole.rows[0];
     for wire in 0..MAX_WIRES {
         if let Some(other) = (wire + 1..MAX_WIRES).find(|&other| rows[other] == 1 << wire) {
@@ -104,14 +104,14 @@ impl Rest {
         }
     }
 
-    /// Adds an xor at the end, which is also how one is peeled.
-    fn add(&mut self, [from, onto]: Xor) {
+    /// Adds a CNOT at the end, which is also how one is peeled.
+    fn add(&mut self, [from, onto]: Cnot) {
         self.rows[0][onto] ^= self.rows[0][from];
         self.rows[1][from] ^= self.rows[1][onto];
     }
 
-    /// Whether the [proof](super::proof) has that xor, or two others to make it of.
-    fn offers(&self, [from, onto]: Xor) -> bool {
+    /// Whether the [proof](super::proof) has that CNOT, or two others to make it of.
+    fn offers(&self, [from, onto]: Cnot) -> bool {
         let added = |wire: usize| self.rows[0][wire] ^ 1 << wire;
         added(onto) & (added(from) | 1 << from) != 0
     }
@@ -127,27 +127,33 @@ impl Planner {
         STRAY_COST * i32::from(!self.is_loose && row >> at & 1 == 0)
     }
 
-    /// At most `most` xors that peel all of `whole`.
-    fn search(&self, whole: &Rest, width: usize, most: usize, tries: &mut u64) -> Option<Vec<Xor>> {
+    /// At most `most` CNOTs that peel all of `whole`.
+    fn search(
+        &self,
+        whole: &Rest,
+        width: usize,
+        most: usize,
+        tries: &mut u64,
+    ) -> Option<Vec<Cnot>> {
         let mut rests = vec![whole.clone()];
-        // Each xor peeled, and the place of the choice before it.
-        let mut choices: Vec<(Xor, Option<usize>)> = Vec::new();
+        // Each CNOT peeled, and the place of the choice before it.
+        let mut choices: Vec<(Cnot, Option<usize>)> = Vec::new();
         let mut seen = FxHashSet::default();
         for _ in 0..=most {
             if let Some(done) = rests.iter().find(|rest| self.is_done(rest)) {
                 let path = std::iter::successors(done.choice, |&at| choices[at].1);
-                let mut plan: Vec<Xor> = path.map(|at| choices[at].0).collect();
+                let mut plan: Vec<Cnot> = path.map(|at| choices[at].0).collect();
                 plan.reverse();
                 return Some(plan);
             }
             *tries += (rests.len() * self.wires.pow(2) / PAIRS_A_TRY) as u64;
             let mut next = Vec::with_capacity(width);
-            // Many candidates are the same xors in another order.
-            for Candidate { rest, xor, .. } in self.best_candidates(&rests, 4 * width) {
-                let (mut rest, xor) = (rests[usize::from(rest)].clone(), xor.map(usize::from));
-                rest.add(xor);
+            // Many candidates are the same CNOTs in another order.
+            for Candidate { rest, cnot, .. } in self.best_candidates(&rests, 4 * width) {
+                let (mut rest, cnot) = (rests[usize::from(rest)].clone(), cnot.map(usize::from));
+                rest.add(cnot);
                 if seen.insert(FxBuildHasher.hash_one(&rest.rows[0][..self.wires])) {
-                    choices.push((xor, rest.choice.replace(choices.len())));
+                    choices.push((cnot, rest.choice.replace(choices.len())));
                     next.push(rest);
                 }
                 if next.len() == width {
@@ -168,11 +174,11 @@ impl Planner {
                 for (from, onto) in [(one, other), (other, one)] {
                     let cost = both[0] + both[1] + sums.more(from, onto) + inverse.more(onto, from);
                     if cost < cutoff && rest.offers([from, onto]) {
-                        let xor = [from as u8, onto as u8];
+                        let cnot = [from as u8, onto as u8];
                         best.push(Candidate {
                             cost,
                             rest: at,
-                            xor,
+                            cnot,
                         });
                     }
                 }

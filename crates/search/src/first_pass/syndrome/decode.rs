@@ -1,6 +1,6 @@
 //! Finding few values with the same sum as a column's, by a beam search.
 //!
-//! A value that no xor changes is a *variable*, and every other is a sum of later ones. Variables
+//! A value that no CNOT changes is a *variable*, and every other is a sum of later ones. Variables
 //! are numbered by when they end, and the first in a sum is its *lead*. What a column still lacks,
 //! its *rest*, loses its lead only by taking a value with the same lead. So each round tries those
 //! values on each rest, and keeps the rests that look cheapest to finish.

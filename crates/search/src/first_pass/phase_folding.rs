@@ -1,4 +1,5 @@
-//! Finding rotations that act on the same parity of earlier values, and the gates between them.
+//! Phase folding: finding rotations that act on the same parity of earlier values, and the gates
+//! between them.
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -19,7 +20,7 @@ const MAX_PASSED_ALONE: usize = 32;
 const MAX_WIRES: usize = 8;
 
 /// The value of each wire, as a sum of random words: one for each value that is no sum of others.
-pub(super) struct Parities {
+pub(super) struct PhaseFolding {
     values: Vec<u64>,
     /// The values that have been rotated, with inverses counted as the same.
     rotated: FxHashSet<u64>,
@@ -30,7 +31,7 @@ pub(super) struct Parities {
     has_fallen_short: bool,
 }
 
-impl Parities {
+impl PhaseFolding {
     pub fn new(tile: &Tokened, reach: usize) -> Self {
         let mut rng = SmallRng::seed_from_u64(0);
         let values = (0..tile.graph.wire_count()).map(|_| rng.random()).collect();
@@ -50,7 +51,7 @@ impl Parities {
 
     /// Takes the next gate in time order. If it rotates a value that was rotated before, returns
     /// that earlier rotation, the gates that carry the value from there, and this one. Unless the
-    /// pass is thorough, one of the two must have xors of its own, which a merge can free.
+    /// pass is thorough, one of the two must have CNOTs of its own, which a merge can free.
     pub fn route(
         &mut self,
         rules: &PassRules,
@@ -64,11 +65,11 @@ impl Parities {
             tile.graph.op(node).kind,
             tile.graph.wires(node),
         );
-        if kind == gadgets.turn {
+        if kind == gadgets.rz {
             let value = self.values[wires[0] as usize];
             if !self.rotated.insert(value.min(!value)) {
                 let mut gates = vec![node];
-                // A long proof is worth it only for a rotation that may free xors by leaving.
+                // A long proof is worth it only for a rotation that may free CNOTs by leaving.
                 let may_go_far = is_enclosed(gadgets, tile, node);
                 let reach = if may_go_far { self.reach } else { NEAR };
                 let found = trace_back(rules, tile, reach, &mut gates);
@@ -79,13 +80,13 @@ impl Parities {
                     && (is_thorough || may_go_far || is_enclosed(gadgets, tile, gates[0]));
                 return is_wanted.then_some(gates);
             }
-        } else if kind == gadgets.xor {
+        } else if kind == gadgets.cnot {
             self.values[wires[1] as usize] ^= self.values[wires[0] as usize];
         } else if gadgets.flip.is_some_and(|(flip, _)| kind == flip) {
             self.values[wires[0] as usize] ^= u64::MAX;
         } else if !tile.graph.is_placeholder(node) {
             for (side, wire) in wires.iter().enumerate() {
-                if rules.swap((kind, side), (gadgets.xor, 0)).is_none() {
+                if rules.swap((kind, side), (gadgets.cnot, 0)).is_none() {
                     self.values[*wire as usize] = self.rng.random();
                 }
             }
@@ -96,7 +97,8 @@ impl Parities {
 
 /// Whether the rotation's value is made just before it and unmade just after.
 fn is_enclosed(gadgets: GadgetRules, tile: &Tokened, node: Node) -> bool {
-    let is_target = |port: Port| port.side() == 1 && tile.graph.op(port.node()).kind == gadgets.xor;
+    let is_target =
+        |port: Port| port.side() == 1 && tile.graph.op(port.node()).kind == gadgets.cnot;
     tile.edges(node)
         .all(|(_, _, end)| end.is_some_and(is_target))
 }
@@ -120,15 +122,15 @@ fn trace_back(
             .max_by_key(|&node| graph.label(node))?;
         gates.push(node);
         let kind = graph.op(node).kind;
-        if kind == gadgets.turn && heads.len() == 1 {
+        if kind == gadgets.rz && heads.len() == 1 {
             return Some(());
         }
         let ports = [0, 1].map(|side| Port::new(node, side));
         let mut held = ports.map(|port| heads.contains(&port));
-        if kind == gadgets.xor {
+        if kind == gadgets.cnot {
             held[0] ^= held[1];
         } else if gadgets.flip.is_none_or(|(flip, _)| kind != flip) {
-            rules.swap((kind, usize::from(held[1])), (gadgets.xor, 0))?;
+            rules.swap((kind, usize::from(held[1])), (gadgets.cnot, 0))?;
         }
         heads.retain(|head| head.node() != node);
         for (port, _) in ports.into_iter().zip(held).filter(|&(_, held)| held) {

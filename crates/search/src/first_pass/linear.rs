@@ -1,9 +1,9 @@
-//! Rebuilding tangles.
+//! CNOT resynthesis: rebuilding linear reversible circuits.
 //!
-//! A *tangle* is a convex region of xors and flips, with many xors for its few wires. All that matters
-//! is the sum that each wire ends with, so it is planned afresh from those.
+//! A *linear region* is a convex region of CNOTs and flips, with many CNOTs for its few wires. All
+//! that matters is the sum that each wire ends with, so it is planned afresh from those.
 //!
-//! A gate's *level* counts the other gates on the longest way to it. Neighbouring xors and flips of one
+//! A gate's *level* counts the other gates on the longest way to it. Neighbouring CNOTs and flips of one
 //! level are convex, since a way out of them and back would lead to a higher one.
 
 mod plan;
@@ -20,58 +20,60 @@ use super::rules::GadgetRules;
 use crate::reuse::Placer;
 use crate::shape::Tokened;
 
-/// A tangle is looked for where this many xors in a chain each fail to commute with the one before.
+/// A linear region is looked for where this many CNOTs in a chain each fail to commute with the one before.
 const MIN_DEPTH: u32 = 6;
-/// Where the chain is this long, a tangle is counted on.
+/// Where the chain is this long, a linear region is counted on.
 const DEEP: u32 = 10;
-/// The fewest xors in a tangle, in all and for each two wires. Walks do as well on smaller ones.
-const MIN_XORS: usize = 12;
-const MIN_XORS_FOR_TWO_WIRES: usize = 3;
-/// A tangle whose xors are this part of the square of its wires is tried even if others have not paid.
+/// The fewest CNOTs in a linear region, in all and for each two wires. Walks do as well on smaller ones.
+const MIN_CNOTS: usize = 12;
+const MIN_CNOTS_FOR_TWO_WIRES: usize = 3;
+/// A linear region whose CNOTs are this part of the square of its wires is tried even if others
+/// have not paid.
 const DENSE_PART: usize = 8;
-/// The most gates in a tangle. A longer one is taken in parts.
+/// The most gates in a linear region. A longer one is taken in parts.
 const MAX_GATES: usize = 4096;
-/// Plans may leave swaps if there are this many tangles for each wire and fence, where one may remain.
-const TANGLES_FOR_SWAPS: usize = 2;
+/// Plans may leave swaps if there are this many linear regions for each wire and fence, where one
+/// may remain.
+const LINEAR_REGIONS_FOR_SWAPS: usize = 2;
 
-/// The level of a gate that is in no tangle, or has been taken.
+/// The level of a gate that is in no linear region, or has been taken.
 const NO_LEVEL: u32 = u32::MAX;
-/// The level of the gates of the tangle in hand.
+/// The level of the gates of the linear region in hand.
 const IN_HAND: u32 = u32::MAX - 1;
 
 /// How far a wire has come.
 #[derive(Clone, Copy, Default)]
 struct Front {
     level: u32,
-    /// The longest chain of that level in which no xor commutes with the one before.
+    /// The longest chain of that level in which no CNOT commutes with the one before.
     depth: u32,
-    /// The side of the latest xor.
+    /// The side of the latest CNOT.
     side: usize,
 }
 
-/// How far the stage has come in one tile: first every gate gets its level, and then the tangles are
+/// How far the stage has come in one tile: first every gate gets its level, and then the linear regions are
 /// rebuilt in time order.
-pub(super) struct Tangles {
+pub(super) struct LinearRegions {
     fronts: Vec<Front>,
     /// By node.
     levels: Vec<u32>,
-    /// Xors that end a chain of [`MIN_DEPTH`].
+    /// CNOTs that end a chain of [`MIN_DEPTH`].
     seeds: Vec<Node>,
     tried: usize,
     /// The levels that have a chain that is [`DEEP`].
     deep_levels: FxHashSet<u32>,
     fences: usize,
     patience: Patience,
-    /// The parts of the tangle in hand that are yet to be rebuilt, last first.
+    /// The parts of the linear region in hand that are yet to be rebuilt, last first.
     parts: Vec<Vec<Node>>,
 }
 
 fn is_linear(kinds: GadgetRules, tile: &Tokened, node: Node) -> bool {
     let kind = tile.token(node).kind();
-    kind == kinds.xor || kinds.flip.is_some_and(|(flip, _)| kind == flip)
+    kind == kinds.cnot || kinds.flip.is_some_and(|(flip, _)| kind == flip)
 }
 
-impl Tangles {
+impl LinearRegions {
     pub fn new(tile: &Tokened) -> Self {
         Self {
             fronts: vec![Front::default(); tile.graph.wire_count() as usize],
@@ -121,10 +123,11 @@ impl Tangles {
     /// Whether plans may end with the sums on other wires, and leave swaps that are then carried away.
     pub fn leaves_swaps(&self, rules: &PassRules) -> bool {
         rules.unswap.is_some()
-            && self.deep_levels.len() >= TANGLES_FOR_SWAPS * (self.fronts.len() + self.fences)
+            && self.deep_levels.len()
+                >= LINEAR_REGIONS_FOR_SWAPS * (self.fronts.len() + self.fences)
     }
 
-    /// Rebuilds one more tangle, if that gains. `None` once all is done.
+    /// Rebuilds one more linear region, if that gains. `None` once all is done.
     pub fn rebuild(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>) -> Option<()> {
         while self.parts.is_empty() {
             let seed = *self.seeds.get(self.tried)?;
@@ -134,11 +137,11 @@ impl Tangles {
             self.parts = gates.chunks(MAX_GATES).rev().map(Vec::from).collect();
         }
         let gates = self.parts.pop()?;
-        let [xors, wires] = size(&placer.draft.tile, &gates);
-        let is_tangle = wires <= plan::MAX_WIRES
-            && xors >= MIN_XORS
-            && 2 * xors >= MIN_XORS_FOR_TWO_WIRES * wires;
-        if is_tangle && (DENSE_PART * xors >= wires * wires || self.patience.allows()) {
+        let [cnots, wires] = size(&placer.draft.tile, &gates);
+        let is_linear_region = wires <= plan::MAX_WIRES
+            && cnots >= MIN_CNOTS
+            && 2 * cnots >= MIN_CNOTS_FOR_TWO_WIRES * wires;
+        if is_linear_region && (DENSE_PART * cnots >= wires * wires || self.patience.allows()) {
             let (tries, cost) = (placer.meter.tries, placer.draft.cost);
             let prove = |circuit: &Circuit, tries: &mut u64| {
                 let plan = plan::shorter(circuit, self.leaves_swaps(rules), tries)?;
@@ -155,8 +158,8 @@ impl Tangles {
         self.levels.get(node.index()).copied().unwrap_or(NO_LEVEL)
     }
 
-    /// The gates of the seed's tangle in time order, or none if it has been taken. Those of lower levels
-    /// belong to it if they lead nowhere else.
+    /// The gates of the seed's linear region in time order, or none if it has been taken. Those of
+    /// lower levels belong to it if they lead nowhere else.
     fn around(&mut self, kinds: GadgetRules, tile: &Tokened, seed: Node) -> Vec<Node> {
         let level = self.level(seed);
         if level == NO_LEVEL {
@@ -189,12 +192,12 @@ impl Tangles {
     }
 }
 
-/// The xors among the gates, and the wires that they touch.
+/// The CNOTs among the gates, and the wires that they touch.
 fn size(tile: &Tokened, gates: &[Node]) -> [usize; 2] {
-    let xors = (gates.iter().map(|&gate| tile.graph.wires(gate))).filter(|wires| wires.len() == 2);
-    let mut wires: Vec<u32> = xors.flatten().copied().collect();
-    let xors = wires.len() / 2;
+    let cnots = (gates.iter().map(|&gate| tile.graph.wires(gate))).filter(|wires| wires.len() == 2);
+    let mut wires: Vec<u32> = cnots.flatten().copied().collect();
+    let cnots = wires.len() / 2;
     wires.sort_unstable();
     wires.dedup();
-    [xors, wires.len()]
+    [cnots, wires.len()]
 }

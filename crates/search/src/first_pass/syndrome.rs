@@ -1,4 +1,4 @@
-//! Rerouting a long column of xors.
+//! Rerouting a long column of CNOTs: CNOT synthesis by syndrome decoding.
 //!
 //! A *column* is a stretch in which a wire only has values added to it, as a data qubit of a table
 //! look-up does. All that matters is their sum. Other wires hold many partial sums meanwhile, above
@@ -28,11 +28,11 @@ use crate::forms::{Forms, two};
 use crate::reuse::Placer;
 use crate::shape::Tokened;
 
-/// The fewest xors in a column. Shorter ones gain next to nothing.
-const MIN_XORS: usize = 5;
+/// The fewest CNOTs in a column. Shorter ones gain next to nothing.
+const MIN_CNOTS: usize = 5;
 /// The most gates in a column. A longer one is taken in parts.
 const MAX_GATES: usize = 128;
-/// The fewest xors before a seam. Small tables do better in one column.
+/// The fewest CNOTs before a seam. Small tables do better in one column.
 const MIN_PART: usize = 16;
 /// How far a column's span reaches beyond its gates, in the mean gap between them.
 const MARGIN_GAPS: u64 = 4;
@@ -41,32 +41,32 @@ const MARGIN_GAPS: u64 = 4;
 const HUGE_TILE_GATES: i64 = 300_000;
 /// A pass that removes one part in this many is taken for a tile's first.
 const FRESH_PART: i64 = 20;
-/// The first pass of such a tile ends at a column with this many xors, which is a table's.
-const LONG_XORS: usize = 32;
+/// The first pass of such a tile ends at a column with this many CNOTs, which is a table's.
+const LONG_CNOTS: usize = 32;
 
 /// Some labels of the tile, which stand for times.
 type Span = RangeInclusive<u64>;
 
 #[derive(Clone, Copy)]
-pub(crate) struct RerouteRules {
-    xor: Kind,
-    /// `xor 0 1 -> xor 0 1; xor 0 1; xor 0 1`
+pub(crate) struct SyndromeRules {
+    cnot: Kind,
+    /// `cnot 0 1 -> cnot 0 1; cnot 0 1; cnot 0 1`
     triple: RuleIx,
 }
 
-impl RerouteRules {
-    pub(super) fn find(forms: &Forms, GadgetRules { xor, .. }: GadgetRules) -> Option<Self> {
-        let gate = two(xor, 0, 1);
+impl SyndromeRules {
+    pub(super) fn find(forms: &Forms, GadgetRules { cnot, .. }: GadgetRules) -> Option<Self> {
+        let gate = two(cnot, 0, 1);
         let triple = forms.get(&[gate], &[gate; 3])?;
-        Some(Self { xor, triple })
+        Some(Self { cnot, triple })
     }
 }
 
 struct Column {
     wire: u32,
-    /// Its xors, and the gates among them that they commute with, in time order.
+    /// Its CNOTs, and the gates among them that they commute with, in time order.
     gates: Vec<Node>,
-    xors: Vec<Node>,
+    cnots: Vec<Node>,
     /// When it may read other wires.
     span: Span,
     /// Whether it has been cut short of another part.
@@ -82,7 +82,7 @@ struct Settled {
 }
 
 /// How far the rerouting has come in one tile.
-pub(super) struct Reroutes {
+pub(super) struct SyndromeDecoding {
     /// For each wire, its latest column.
     settled: Vec<Option<Settled>>,
     /// For each wire, whether its next column has let another go first.
@@ -92,7 +92,7 @@ pub(super) struct Reroutes {
     must_wait: bool,
 }
 
-impl Reroutes {
+impl SyndromeDecoding {
     /// For a tile whose pass `began` at that cost.
     pub fn new(draft: &Draft, began: Option<Cost>) -> Self {
         let wires = draft.tile.graph.wire_count() as usize;
@@ -122,9 +122,9 @@ impl Reroutes {
         placer: &mut Placer<'_, '_>,
         node: Node,
     ) -> Option<Vec<Node>> {
-        let (tile, xor) = (&placer.draft.tile, rules.reroute?.xor);
+        let (tile, cnot) = (&placer.draft.tile, rules.reroute?.cnot);
         let column = self.column(rules, tile, node)?;
-        self.must_wait = self.is_hurried && column.xors.len() >= LONG_XORS;
+        self.must_wait = self.is_hurried && column.cnots.len() >= LONG_CNOTS;
         (!self.must_wait).then_some(())?;
         self.has_yielded[column.wire as usize] = true;
         if let Some(other) = self.column_before(rules, tile, &column) {
@@ -138,7 +138,7 @@ impl Reroutes {
             span: start..=*column.span.end(),
             goes_on: column.goes_on,
         });
-        let values = Values::around(rules, xor, tile, &column, &self.settled, &mut self.known)?;
+        let values = Values::around(rules, cnot, tile, &column, &self.settled, &mut self.known)?;
         placer.meter.tries += values.all.len() as u64 / 2;
         let chosen = decode::shorter_sum(&values, &mut placer.meter.tries)?;
         let flow = proof::Flow::new(&values, &chosen);
@@ -147,12 +147,12 @@ impl Reroutes {
         place_new(&gates, prove, placer)
     }
 
-    /// An xor of another column that reads some wire just before this one does. Columns go in that
-    /// order, so that a proof has only the xors of settled ones to pass.
+    /// A CNOT of another column that reads some wire just before this one does. Columns go in that
+    /// order, so that a proof has only the CNOTs of settled ones to pass.
     fn column_before(&self, rules: &PassRules, tile: &Tokened, column: &Column) -> Option<Node> {
-        let before = |&xor: &Node| tile.beside(Port::new(xor, 0), false);
+        let before = |&cnot: &Node| tile.beside(Port::new(cnot, 0), false);
         let others = column
-            .xors
+            .cnots
             .iter()
             .filter_map(before)
             .filter(|port| port.side() == 0);
@@ -163,17 +163,17 @@ impl Reroutes {
         })
     }
 
-    /// The column of the xor at `node`, unless it is short or the wire has been settled that far.
+    /// The column of the CNOT at `node`, unless it is short or the wire has been settled that far.
     fn column(&self, rules: &PassRules, tile: &Tokened, node: Node) -> Option<Column> {
-        let (xor, graph) = (rules.reroute?.xor, &tile.graph);
-        let is_xor = |node: &Node| tile.token(*node).kind() == xor;
-        let wire = is_xor(&node).then(|| graph.wires(node)[1])?;
+        let (cnot, graph) = (rules.reroute?.cnot, &tile.graph);
+        let is_cnot = |node: &Node| tile.token(*node).kind() == cnot;
+        let wire = is_cnot(&node).then(|| graph.wires(node)[1])?;
         let settled = self.settled[wire as usize].as_ref();
         let earliest = settled.map_or(0, |settled| settled.span.end() + 1);
         let time = |port: Port| graph.label(port.node());
         let belongs = |port: &Port| {
             let face = (tile.token(port.node()).kind(), port.side());
-            rules.commutes(face, (xor, 1)) && time(*port) >= earliest
+            rules.commutes(face, (cnot, 1)) && time(*port) >= earliest
         };
         let middle = Some(Port::new(node, 1)).filter(belongs)?;
         let earlier = tile.along(middle, false).take_while(belongs);
@@ -182,24 +182,24 @@ impl Reroutes {
             let later = tile.along(first, true).take_while(belongs);
             std::iter::once(first).chain(later).take(MAX_GATES)
         };
-        ports().map(Port::node).filter(is_xor).nth(MIN_XORS - 1)?;
+        ports().map(Port::node).filter(is_cnot).nth(MIN_CNOTS - 1)?;
         let mut gates: Vec<Node> = ports().map(Port::node).collect();
-        let mut xors: Vec<Node> = gates.iter().copied().filter(is_xor).collect();
+        let mut cnots: Vec<Node> = gates.iter().copied().filter(is_cnot).collect();
         // Where one table ends and the next begins, so do the columns beside this one.
         let source = |run: &[Node]| {
             let first = graph.wires(run[0])[0];
-            (run.iter().all(|&xor| graph.wires(xor)[0] == first)).then_some(first)
+            (run.iter().all(|&cnot| graph.wires(cnot)[0] == first)).then_some(first)
         };
         let is_seam = |both: &[Node]| {
-            let (early, late) = both.split_at(MIN_XORS);
+            let (early, late) = both.split_at(MIN_CNOTS);
             source(early)
                 .zip(source(late))
                 .is_some_and(|(early, late)| early != late)
         };
-        let mut seams = MIN_PART..=xors.len() - MIN_XORS;
-        if let Some(at) = seams.find(|&at| is_seam(&xors[at - MIN_XORS..at + MIN_XORS])) {
-            gates.truncate(gates.iter().position(|&gate| gate == xors[at])?);
-            xors.truncate(at);
+        let mut seams = MIN_PART..=cnots.len() - MIN_CNOTS;
+        if let Some(at) = seams.find(|&at| is_seam(&cnots[at - MIN_CNOTS..at + MIN_CNOTS])) {
+            gates.truncate(gates.iter().position(|&gate| gate == cnots[at])?);
+            cnots.truncate(at);
         }
         let last = ports().nth(gates.len() - 1)?;
         let margin = (time(last) - time(first)) / gates.len() as u64 * MARGIN_GAPS;
@@ -210,7 +210,7 @@ impl Reroutes {
         Some(Column {
             wire,
             goes_on: tile.beside(last, true).is_some_and(|next| belongs(&next)),
-            xors,
+            cnots,
             gates,
             span: from.max(earliest).max(time(first).saturating_sub(margin))
                 ..=to.min(time(last).saturating_add(margin)),

@@ -1,9 +1,9 @@
-//! Clearing the letters out from between two gates, so that a lemma can see them side by side.
+//! Clearing the local Cliffords out from between two gates, so that a lemma can see them side by side.
 
 use super::fabric::{End, Fabric};
 use super::lemmas::Lemma;
 use super::pauli::Axis;
-use super::program::Sort::{self, Flip, Mirror, Quarters};
+use super::program::Sort::{self, Flip, Hadamard, Quarters};
 use super::shortcuts::LONGEST;
 
 /// The lemma that makes the start of a word simpler.
@@ -11,30 +11,30 @@ use super::shortcuts::LONGEST;
 fn simpler(word: [Sort; LONGEST]) -> Option<Lemma> {
     Some(match word {
         [Quarters(0), ..] => Lemma::DropZero,
-        [Mirror, Mirror, ..] => Lemma::CancelMirrors,
+        [Hadamard, Hadamard, ..] => Lemma::CancelHadamards,
         [Flip, Flip, ..] => Lemma::CancelFlips,
         [Quarters(_), Quarters(_), ..] => Lemma::MergeTurns,
-        [Flip, Quarters(_), ..] => Lemma::FlipPastTurn,
-        // Mirrors that cancel go first, which spares the others a detour.
-        [_, Mirror, Mirror, _] | [_, _, Mirror, Mirror] => return None,
-        [Flip, Mirror, ..] => Lemma::FlipPastMirror,
-        [Quarters(2), Mirror, ..] => Lemma::HalfPastMirror,
-        [Mirror, Quarters(1), Mirror, _] => Lemma::QuarterBetweenMirrors,
-        [Mirror, Quarters(3), Mirror, _] => Lemma::ThreeQuartersBetweenMirrors,
+        [Flip, Quarters(_), ..] => Lemma::FlipPastRz,
+        // Hadamards that cancel go first, which spares the others a detour.
+        [_, Hadamard, Hadamard, _] | [_, _, Hadamard, Hadamard] => return None,
+        [Flip, Hadamard, ..] => Lemma::FlipPastHadamard,
+        [Quarters(2), Hadamard, ..] => Lemma::HalfPastHadamard,
+        [Hadamard, Quarters(1), Hadamard, _] => Lemma::QuarterBetweenHadamards,
+        [Hadamard, Quarters(3), Hadamard, _] => Lemma::ThreeQuartersBetweenHadamards,
         _ => return None,
     })
 }
 
 impl Fabric<'_> {
-    /// Brings the word after `end` to its normal form: a turn, a mirror, a turn and a flip, any of
+    /// Brings the word after `end` to its normal form: a turn, a Hadamard, a turn and a flip, any of
     /// which may be missing.
     pub fn shorten(&mut self, end: End) {
         let mut at = self.next(end, true);
-        while self.sort(at).is_letter() {
+        while self.sort(at).is_local() {
             let mut ends = [at; LONGEST];
             for place in 1..ends.len() {
                 let last = ends[place - 1];
-                ends[place] = if self.sort(last).is_letter() {
+                ends[place] = if self.sort(last).is_local() {
                     self.next(last, true)
                 } else {
                     last
@@ -52,7 +52,7 @@ impl Fabric<'_> {
         }
     }
 
-    /// Makes `end` the first port of its xor, or the second.
+    /// Makes `end` the first port of its CNOT, or the second.
     #[inline]
     pub fn face(&mut self, end: End, axis: Axis) {
         if self.axis(end) == axis {
@@ -62,7 +62,7 @@ impl Fabric<'_> {
         for place in 0..4 {
             let next = self.next([control, control.far()][place % 2], place >= 2);
             len += usize::from(place == 2);
-            if self.sort(next) == Mirror && places != 0b111 {
+            if self.sort(next) == Hadamard && places != 0b111 {
                 (left[len], len, places) = (next, len + 1, places | 1 << place);
             }
         }
@@ -72,7 +72,7 @@ impl Fabric<'_> {
         };
     }
 
-    /// Leaves at most a mirror between two neighbours on a wire. Other letters go past either.
+    /// Leaves at most a Hadamard between two neighbours on a wire. Other local Cliffords go past either.
     pub fn clear(&mut self, [early, late]: [End; 2]) {
         if self.next(early, true) == late {
             return;
@@ -86,11 +86,11 @@ impl Fabric<'_> {
             self.apply(Lemma::Twist, &[late]);
         }
         self.shorten(early);
-        let is_turn = self.sort(late) == Sort::Rotation;
+        let is_rz = self.sort(late) == Sort::Rotation;
         loop {
             let last = self.next(late, false);
             let lemma = match self.sort(last) {
-                Flip if is_turn => Lemma::FlipPastTurn,
+                Flip if is_rz => Lemma::FlipPastRz,
                 Flip if is_late_target => Lemma::FlipPastTarget,
                 Flip => Lemma::FlipPastControl,
                 Quarters(_)
@@ -99,8 +99,8 @@ impl Fabric<'_> {
                     break;
                 }
                 Quarters(2) if is_late_target => Lemma::HalfPastTarget,
-                Quarters(_) if is_turn => Lemma::TurnPastTurn,
-                Quarters(_) if !is_late_target => Lemma::TurnPastControl,
+                Quarters(_) if is_rz => Lemma::RzPastRz,
+                Quarters(_) if !is_late_target => Lemma::RzPastControl,
                 _ => break,
             };
             self.apply(lemma, &[last, late]);
@@ -109,8 +109,8 @@ impl Fabric<'_> {
         if let Quarters(_) = self.sort(first) {
             debug_assert!(!is_early_target);
             let lemma = match self.sort(early) {
-                Sort::Rotation => Lemma::TurnPastTurn,
-                _ => Lemma::ControlPastTurn,
+                Sort::Rotation => Lemma::RzPastRz,
+                _ => Lemma::ControlPastRz,
             };
             self.apply(lemma, &[early, first]);
         }

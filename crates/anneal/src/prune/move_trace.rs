@@ -7,12 +7,12 @@ use std::ops::Range;
 
 use regraft_circuit::Cost;
 
+use super::lane_arena::{LaneArena, Span, Track};
 use super::recast::{Cast, Stage};
-use super::reel::{Reel, Span, Track};
 use crate::colour::Colours;
 use crate::history::{History, NONE, Usage};
 use crate::lane::{first_lanes, time_order};
-use crate::moves::bind;
+use crate::side::bind;
 
 /// A search for cycles passes this many gates in the time of one move on one wire.
 const GATES_A_TRACK: u64 = 16;
@@ -23,7 +23,7 @@ const MAX_STOPS: usize = 1 << 22;
 /// One move.
 struct Take {
     record: u32,
-    /// What it does on each of its wires, as a part of [`Film::tracks`].
+    /// What it does on each of its wires, as a part of [`MoveTrace::tracks`].
     tracks: Range<usize>,
     /// What its gain is worth, less its steps.
     worth: i64,
@@ -48,10 +48,10 @@ struct Trial {
 }
 
 /// See the module. Takes keep their numbers when others are dropped.
-pub(super) struct Film<'a, 'h> {
+pub(super) struct MoveTrace<'a, 'h> {
     pub history: &'a mut History<'h>,
     colours: &'a Colours,
-    reel: Reel<'a>,
+    lane_arena: LaneArena<'a>,
     takes: Vec<Take>,
     tracks: Vec<Track>,
     /// For each take, the bits of its wires, or none once it is dropped.
@@ -72,7 +72,7 @@ fn bit(wire: u16) -> u64 {
     1 << (wire % 64)
 }
 
-impl<'a, 'h> Film<'a, 'h> {
+impl<'a, 'h> MoveTrace<'a, 'h> {
     /// Plays the standing records. `price` tells how many steps a gain is worth. `None` if that
     /// alone would take more than the `budget` of work, or too much memory.
     pub fn new(
@@ -81,12 +81,12 @@ impl<'a, 'h> Film<'a, 'h> {
         price: fn(Cost) -> i64,
         budget: u64,
     ) -> Option<Self> {
-        let mut reel = Reel::new(colours);
+        let mut lane_arena = LaneArena::new(colours);
         let lanes = first_lanes(history, colours);
-        let mut film = Self {
+        let mut move_trace = Self {
             colours,
-            ends: lanes.iter().map(|lane| reel.keep(lane)).collect(),
-            reel,
+            ends: lanes.iter().map(|lane| lane_arena.keep(lane)).collect(),
+            lane_arena,
             takes: Vec::new(),
             tracks: Vec::new(),
             wires: Vec::new(),
@@ -101,12 +101,12 @@ impl<'a, 'h> Film<'a, 'h> {
             budget,
             history,
         };
-        for record in film.history.standing() {
-            let gates = film.history.library.gate_set();
-            film.add(record, price(film.history.rule(record).gain(gates)));
-            (!film.is_spent()).then_some(())?;
+        for record in move_trace.history.standing() {
+            let gates = move_trace.history.library.gate_set();
+            move_trace.add(record, price(move_trace.history.rule(record).gain(gates)));
+            (!move_trace.is_spent()).then_some(())?;
         }
-        Some(film)
+        Some(move_trace)
     }
 
     fn add(&mut self, record: u32, gain: i64) {
@@ -114,7 +114,7 @@ impl<'a, 'h> Film<'a, 'h> {
         let (first, mut worth, mut wires) = (self.tracks.len(), gain - 1, 0);
         for wire in self.history.wires_of(record) {
             let end = &mut self.ends[usize::from(wire)];
-            let track = self.reel.play(self.history, &usage, wire, *end);
+            let track = self.lane_arena.play(self.history, &usage, wire, *end);
             let track = track.expect("the eraser keeps every move possible");
             (*end, worth, wires) = (track.after, worth - track.swaps(), wires | bit(wire));
             self.tracks.push(track);
@@ -132,7 +132,7 @@ impl<'a, 'h> Film<'a, 'h> {
 
     /// Whether no more trials are made.
     pub fn is_spent(&self) -> bool {
-        self.work > self.budget || self.reel.len() > MAX_STOPS
+        self.work > self.budget || self.lane_arena.len() > MAX_STOPS
     }
 
     /// How many takes there have been.
@@ -167,13 +167,13 @@ impl<'a, 'h> Film<'a, 'h> {
     /// Drops some takes, which are in order, and others that cannot do without them, if they are
     /// `most` at most, and the rest is then worth more and leaves no cycle.
     pub fn try_without(&mut self, unwanted: &[usize], most: usize) -> bool {
-        let length = self.reel.len();
+        let length = self.lane_arena.len();
         let is_better =
             !self.is_spent() && self.replay_without(unwanted, most) && self.is_acyclic();
         if is_better {
             self.keep_trial();
         } else {
-            self.reel.truncate(length);
+            self.lane_arena.truncate(length);
             for &(at, track) in self.trial.tracks.iter().rev() {
                 self.tracks[at] = track;
             }
@@ -212,7 +212,7 @@ impl<'a, 'h> Film<'a, 'h> {
         self.trial.dropped.push(at);
         for track in &self.tracks[self.takes[at].tracks.clone()] {
             let lane = self.trial.lane_before(track);
-            self.trial.note(&self.reel, track, lane);
+            self.trial.note(&self.lane_arena, track, lane);
         }
     }
 
@@ -228,7 +228,7 @@ impl<'a, 'h> Film<'a, 'h> {
             &self.tracks[self.takes[at].tracks.clone()],
         );
         let lanes = |span: &dyn Fn(&Track) -> Span| {
-            let lane = |track: &Track| (track.wire, &self.reel[span(track)]);
+            let lane = |track: &Track| (track.wire, &self.lane_arena[span(track)]);
             Stage {
                 history: self.history,
                 colours: self.colours,
@@ -260,12 +260,13 @@ impl<'a, 'h> Film<'a, 'h> {
             );
             let track = match (cast, lane) {
                 (None, None) => return Some(()),
-                (None, Some(lane)) if usage.placed.is_empty() => self.reel.repeat(old, lane),
+                (None, Some(lane)) if usage.placed.is_empty() => self.lane_arena.repeat(old, lane),
                 _ => None,
             };
             self.work += if track.is_some() { 1 } else { 2 };
             let lane = lane.unwrap_or(old.before);
-            let track = track.or_else(|| self.reel.play(self.history, &usage, old.wire, lane))?;
+            let track =
+                track.or_else(|| self.lane_arena.play(self.history, &usage, old.wire, lane))?;
             self.trial.tracks.push((at, track));
             Some(())
         });
@@ -280,7 +281,7 @@ impl<'a, 'h> Film<'a, 'h> {
             let (at, new) = self.trial.tracks[place];
             let old = std::mem::replace(&mut self.tracks[at], new);
             self.trial.tracks[place].1 = old;
-            self.trial.note(&self.reel, &old, new.after);
+            self.trial.note(&self.lane_arena, &old, new.after);
             saving += old.swaps() - new.swaps();
         }
         Some(saving)
@@ -314,7 +315,7 @@ impl<'a, 'h> Film<'a, 'h> {
 
     fn is_acyclic(&mut self) -> bool {
         let ends = self.ends.iter().zip(&self.trial.lanes);
-        let lanes = ends.map(|(&end, lane)| &self.reel[lane.unwrap_or(end)]);
+        let lanes = ends.map(|(&end, lane)| &self.lane_arena[lane.unwrap_or(end)]);
         let mut gates = 0;
         let is_acyclic = self.trial.changed == 0
             || time_order(self.history, lanes, &mut self.seen, |_| gates += 1);
@@ -358,10 +359,10 @@ impl Trial {
 
     /// Notes the lane that is left where `old` left its own.
     #[inline]
-    fn note(&mut self, reel: &Reel, old: &Track, new: Span) {
-        let lane = &reel[new];
+    fn note(&mut self, lane_arena: &LaneArena, old: &Track, new: Span) {
+        let lane = &lane_arena[new];
         let is_there = |&(gate, _): &(u32, u64)| lane.iter().any(|stop| stop.gate == gate);
-        let is_same = *lane == reel[old.after] && !self.angles.iter().any(is_there);
+        let is_same = *lane == lane_arena[old.after] && !self.angles.iter().any(is_there);
         self.lanes[usize::from(old.wire)] = (!is_same).then_some(new);
         let mut sharing = self
             .lanes

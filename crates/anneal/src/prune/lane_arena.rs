@@ -6,7 +6,7 @@ use crate::colour::Colours;
 use crate::history::{History, Usage};
 use crate::lane::{Lane, Mover, Stop};
 
-/// A lane on a reel.
+/// A lane on a lane arena.
 #[derive(Clone, Copy)]
 pub(super) struct Span {
     start: u32,
@@ -44,13 +44,13 @@ impl Track {
     }
 }
 
-pub(super) struct Reel<'a> {
+pub(super) struct LaneArena<'a> {
     stops: Vec<Stop>,
     mover: Mover<'a>,
     lane: Lane,
 }
 
-impl Index<Span> for Reel<'_> {
+impl Index<Span> for LaneArena<'_> {
     type Output = [Stop];
 
     #[inline]
@@ -59,7 +59,7 @@ impl Index<Span> for Reel<'_> {
     }
 }
 
-impl<'a> Reel<'a> {
+impl<'a> LaneArena<'a> {
     pub fn new(colours: &'a Colours) -> Self {
         Self {
             stops: Vec::new(),

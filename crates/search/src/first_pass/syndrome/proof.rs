@@ -1,6 +1,6 @@
 //! The steps from one sum of values to another.
 //!
-//! A *tap* is an xor from some value onto the column. At a change, a tap on any one of its three
+//! A *tap* is a CNOT from some value onto the column. At a change, a tap on any one of its three
 //! values can be exchanged for taps on the other two, and two taps on one value cancel. The old and
 //! new sums differ by a set of changes, each of which is crossed once, from wherever a tap reaches it.
 
@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 use super::Column;
 use super::values::{Change, ValueIx, Values};
 use crate::first_pass::PassRules;
-use crate::first_pass::xors::{Name, Proof};
+use crate::first_pass::cnots::{CnotProof, Name};
 use crate::shape::Tokened;
 
 /// The changes by which two sums differ.
@@ -35,7 +35,7 @@ struct Site {
 
 struct Prover<'a> {
     rules: &'a PassRules,
-    proof: Proof<'a>,
+    proof: CnotProof<'a>,
     /// The column's wire.
     wire: u32,
     /// By name. The circuit's gates have the odd ones.
@@ -96,7 +96,7 @@ impl<'a> Flow<'a> {
         let names: FxHashMap<Node, Name> = nodes.iter().copied().zip(0..).collect();
         let mut prover = Prover {
             rules,
-            proof: Proof::new(rules, circuit)?,
+            proof: CnotProof::new(rules, circuit)?,
             wire: circuit.gates[names[&self.terms.first()?.0]].wires[1],
             times: (0..nodes.len()).map(|name| 2 * name + 1).collect(),
             changes: &self.changes,
@@ -140,7 +140,7 @@ impl Prover<'_> {
     /// Names a tap on the wire `from` that the next step makes.
     fn new_tap(&mut self, from: u32, time: usize) -> Name {
         self.times.push(time);
-        self.proof.new_xor([from, self.wire])
+        self.proof.new_cnot([from, self.wire])
     }
 
     /// Puts the column's gates in time order.
@@ -177,37 +177,37 @@ impl Prover<'_> {
     }
 
     /// Exchanges a tap on one of the change's values for taps on the other two.
-    fn cross(&mut self, at: usize, xor: Name) -> Option<()> {
+    fn cross(&mut self, at: usize, cnot: Name) -> Option<()> {
         let (values, moves) = (self.changes[at].values(), self.rules.shuttle?);
         for value in values {
             self.site(value).pending.retain(|&other| other != at);
         }
         let role = values.iter().position(|&value| self.has_tap(value))?;
         let tap = self.take_tap(values[role])?;
-        let ([control, target], [from, _]) = (self.proof.wires(xor), self.proof.wires(tap));
-        let (early, late) = (self.times[xor] - 1, self.times[xor] + 1);
-        let gap = self.proof.place(xor, from)? + usize::from(role > 0);
+        let ([control, target], [from, _]) = (self.proof.wires(cnot), self.proof.wires(tap));
+        let (early, late) = (self.times[cnot] - 1, self.times[cnot] + 1);
+        let gap = self.proof.place(cnot, from)? + usize::from(role > 0);
         self.proof.bring(tap, from, gap)?;
         let mut new = |from, time| self.new_tap(from, time);
         let (rule, old, made) = match role {
             0 => (
                 moves.copy[1],
-                [tap, xor],
+                [tap, cnot],
                 [(2, new(control, late)), (1, new(target, late))],
             ),
             1 => (
                 moves.copy[0],
-                [xor, tap],
+                [cnot, tap],
                 [(2, new(control, early)), (0, new(target, early))],
             ),
             _ => (
                 moves.launch[1],
-                [xor, tap],
+                [cnot, tap],
                 [(0, new(target, early)), (1, new(target, late))],
             ),
         };
         let mut gates = made.map(|(_, tap)| tap).to_vec();
-        gates.insert([0, 2, 1][role], xor);
+        gates.insert([0, 2, 1][role], cnot);
         self.proof.step(rule, &old, &gates)?;
         for (role, tap) in made {
             self.site(values[role]).taps.push(tap);

@@ -1,34 +1,34 @@
-//! Choosing the order of a web's hubs, and the detours.
+//! Choosing the order of a parity network's hubs, and the detours.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
-/// Guesses at a cost are counted in these parts of an xor.
+/// Guesses at a cost are counted in these parts of a CNOT.
 const PARTS: usize = 20;
 /// What a detour is expected to cost, with the detours that it calls for in turn.
 const DETOUR: usize = 26;
-/// A new order must save one xor in this many to be worth its longer proof.
-const XORS_A_SAVING: usize = 200;
+/// A new order must save one CNOT in this many to be worth its longer proof.
+const CNOTS_A_SAVING: usize = 200;
 
 pub(super) struct Plan {
     /// For each vertex, its turn as a hub. All else goes by these ranks.
     pub ranks: Vec<usize>,
     /// For each wire, the hubs that it visits.
     pub visits: Vec<BTreeSet<usize>>,
-    pub xors: usize,
+    pub cnots: usize,
 }
 
 impl Plan {
     pub fn new(vertices: usize, edges: &[[usize; 2]]) -> Self {
         let given = Self::ranked((0..vertices).collect(), edges);
         let chosen = Self::ranked(Ranking::new(vertices, edges).finish(), edges);
-        match chosen.xors + chosen.xors / XORS_A_SAVING < given.xors {
+        match chosen.cnots + chosen.cnots / CNOTS_A_SAVING < given.cnots {
             true => chosen,
             false => given,
         }
     }
 
-    /// The hub from which one xor takes `wire` to `hub`, if any.
+    /// The hub from which one CNOT takes `wire` to `hub`, if any.
     pub fn source(&self, wire: usize, hub: usize) -> Option<usize> {
         let before = self.visits[wire].range(..hub).next_back().copied();
         before.filter(|before| self.visits[hub].contains(before))
@@ -42,13 +42,13 @@ impl Plan {
         }
         // For each hub, how many wires come to it from each earlier hub.
         let mut arrivals = vec![BTreeMap::<usize, usize>::new(); ranks.len()];
-        let mut xors = 0;
+        let mut cnots = 0;
         for wire in (0..ranks.len()).rev() {
             let mut wishes = Vec::from_iter(std::mem::take(&mut arrivals[wire]));
             wishes.retain(|(hub, _)| !visits[wire].contains(hub));
             wishes.sort_by_key(|&(_, followers)| Reverse(followers));
             for (hub, followers) in wishes {
-                // What a hop costs beyond its one xor. Company makes a detour for it more likely.
+                // What a hop costs beyond its one CNOT. Company makes a detour for it more likely.
                 let extra = |from: Option<&usize>, to: Option<&usize>| match (from, to) {
                     (None, _) => 0,
                     (Some(from), Some(&to)) if visits[to].contains(from) => 0,
@@ -65,10 +65,10 @@ impl Plan {
                 if with < PARTS * followers + extra(before, after) {
                     visits[wire].insert(hub);
                 } else {
-                    xors += followers;
+                    cnots += followers;
                 }
             }
-            xors += visits[wire].len() + usize::from(!visits[wire].is_empty());
+            cnots += visits[wire].len() + usize::from(!visits[wire].is_empty());
             for (&from, &to) in visits[wire].iter().zip(visits[wire].iter().skip(1)) {
                 *arrivals[to].entry(from).or_default() += 1;
             }
@@ -76,12 +76,12 @@ impl Plan {
         Self {
             ranks,
             visits,
-            xors,
+            cnots,
         }
     }
 }
 
-/// A greedy order. The next hub is the one that the largest share of its visitors reach by one xor.
+/// A greedy order. The next hub is the one that the largest share of its visitors reach by one CNOT.
 struct Ranking {
     neighbours: Vec<Vec<usize>>,
     ranks: Vec<Option<usize>>,
