@@ -23,7 +23,8 @@ class Options(TypedDict, total=False):
     rules: StrPath | None
     """A rule library: a file, or the name of a built-in one."""
     coupling: Coupling
-    """The allowed qubit pairs: `"input"` for those that each input uses, a file, or the pairs."""
+    """The allowed qubit pairs: the pairs, a file, `"input"` for those that each input uses, or
+    `"all"`. With none or `"auto"`, an input that may be routed stays on its own pairs."""
     cluster: StrPath | None
     """The `cluster.toml` of the cluster to run on."""
     rewrites: StrPath | None

@@ -135,7 +135,7 @@ class Exchange(Generic[Operation]):
                 report.output,
                 report.proof,
                 rules=options.get("rules"),
-                coupling=options.get("coupling"),
+                coupling="auto" if options.get("coupling") is None else options["coupling"],
                 threads=options.get("threads"),
             )
             with _collector_paused():

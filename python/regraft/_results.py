@@ -28,6 +28,8 @@ class CircuitReport:
     proof: Path
     before: Counts
     after: Counts
+    coupling: str
+    """The qubit pairs that the result was allowed: `all`, those of its `input`, or a `map`'s."""
     new_qubit_pairs: int
     stopped: str
     """Why the search ended, such as `deadline` or `exhausted`."""
@@ -43,6 +45,7 @@ class CircuitReport:
             proof=output.with_suffix(".proof"),
             before=Counts.from_json(circuit["before"]),
             after=Counts.from_json(circuit["after"]),
+            coupling=circuit["coupling"],
             new_qubit_pairs=circuit["new_qubit_pairs"],
             stopped=circuit["stopped"],
             stale=circuit["stale"],

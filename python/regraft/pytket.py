@@ -21,6 +21,9 @@ _Command = tuple[Op, Sequence[UnitID], str | None]
 # From this many wires on, walking the graph is quicker than pytket's list of commands.
 _WIDE = 200
 
+# What pytket's architectures call their qubits.
+_DEVICE_REGISTERS = {"node", "gridNode", "ringNode"}
+
 _PLAIN = "H X Y Z S Sdg T Tdg V Vdg SX SXdg CX CY CZ CH CS CSdg CSX ECR SWAP ZZMax CCX CSWAP BRIDGE"
 _SAME_NAME = f"{_PLAIN} Rx Ry Rz U1 U2 U3 TK1 CRx CRy CRz CU1 CU3"
 _WITHOUT_ANGLES = {OpType[name] for name in f"{_PLAIN} ISWAPMax noop".split()}
@@ -49,6 +52,7 @@ def RegraftPass(**options: Unpack[Options]) -> BasePass:
     Common gates come back in the gates of the rule library. Every other operation, and any that is
     in a named group, stays as it is. Units, symbols, the implicit permutation and the global phase
     are kept. The options are those of `regraft.optimize`, but `time` is 10 seconds unless given.
+    A circuit that has been placed counts as routed, so by default it stays on its own pairs.
     """
     settled = pass_options(options)
     return CustomPass(lambda circuit: _optimize(circuit, settled), label="regraft")
@@ -56,6 +60,9 @@ def RegraftPass(**options: Unpack[Options]) -> BasePass:
 
 def _optimize(circuit: Circuit, options: Options) -> Circuit:
     """`circuit` is pytket's copy of the user's circuit, and may be changed."""
+    is_placed = any(qubit.reg_name in _DEVICE_REGISTERS for qubit in circuit.qubits)
+    if is_placed and options.get("coupling") in (None, "auto"):
+        options = {**options, "coupling": "input"}
     exchange: Exchange[_Command]
     exchange = Exchange(circuit.qubits, in_half_turns=True, definitions=_DEFINITIONS)
     is_wide = circuit.n_qubits + circuit.n_bits >= _WIDE

@@ -36,7 +36,7 @@ class RegraftPass(TransformationPass):  # type: ignore[misc]
     is. Registers, layout, unbound parameters and the global phase are kept.
 
     The options are those of `regraft.optimize`, but `time` is 10 seconds unless given, and a
-    circuit that has a layout stays on the qubit pairs that it uses unless `coupling` is given.
+    circuit that has a layout counts as routed, so by default it stays on the pairs that it uses.
     The pass leaves its `regraft.CircuitReport` in the property set, under `"regraft"`.
     """
 
@@ -55,8 +55,8 @@ class RegraftPass(TransformationPass):  # type: ignore[misc]
 
     def run(self, dag: DAGCircuit) -> DAGCircuit:
         options = self._options.copy()
-        if self.property_set["layout"] is not None:
-            options.setdefault("coupling", "input")
+        if self.property_set["layout"] is not None and options.get("coupling") in (None, "auto"):
+            options["coupling"] = "input"
         exchange: Exchange[CircuitInstruction] = Exchange(dag.qubits)
         parameters: set[ParameterExpression] = set()
         builder = Builder(_make_gate, CircuitInstruction, partial(_rebuild, dag, parameters))

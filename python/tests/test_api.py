@@ -33,13 +33,15 @@ def cluster(tmp_path: Path) -> Iterator[Path]:
 
 def test_a_result_is_cheaper_and_verifies(chain: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.chdir(chain.parent)
-    (result,) = regraft.optimize(chain.name, "out", tries=50_000).circuits
+    (result,) = regraft.optimize(chain.name, "out", tries=50_000, coupling="all").circuits
     assert (result.before.two_qubit, result.after.two_qubit, result.new_qubit_pairs) == (3, 2, 1)
     assert regraft.verify(chain.name, result.output, result.proof).after == result.after
 
 
 def test_a_cluster_does_the_same(chain: Path, cluster: Path) -> None:
-    report = regraft.optimize([chain], chain.parent / "out", time=5, cluster=cluster)
+    report = regraft.optimize(
+        [chain], chain.parent / "out", time=5, cluster=cluster, coupling="all"
+    )
     (result,) = report.circuits
     assert report.job is not None
     assert regraft.verify(chain, result.output, result.proof).after.two_qubit == 2
@@ -49,9 +51,17 @@ def test_coupling_is_kept_and_checked(chain: Path) -> None:
     line = [(0, 1), (1, 2)]
     (routed,) = regraft.optimize(chain, chain.parent / "a", tries=50_000, coupling=line).circuits
     assert regraft.verify(chain, routed.output, routed.proof, coupling="input").new_qubit_pairs == 0
-    (free,) = regraft.optimize(chain, chain.parent / "b", tries=50_000).circuits
+    (free,) = regraft.optimize(chain, chain.parent / "b", tries=50_000, coupling="all").circuits
     with pytest.raises(regraft.InvalidProofError):
         regraft.verify(chain, free.output, free.proof, coupling=line)
+
+
+def test_a_circuit_that_may_be_routed_stays_on_its_pairs(chain: Path, cluster: Path) -> None:
+    report = regraft.optimize(chain, chain.parent / "out", time=5, cluster=cluster)
+    assert [(each.coupling, each.new_qubit_pairs) for each in report.circuits] == [("input", 0)]
+    fetch = ["fetch", str(report.job), f"--cluster={cluster}", f"--out={chain.parent}/fetched"]
+    said = subprocess.run([program(), *fetch], check=True, capture_output=True, text=True).stdout
+    assert f"kept on their own qubit pairs: {chain.name}" in said
 
 
 def test_a_changed_output_is_refused(chain: Path) -> None:

@@ -117,3 +117,20 @@ def test_a_failure_leaves_the_circuit_as_it_was() -> None:
     with pytest.raises(RegraftError, match="missing"):
         RegraftPass(rules="missing.rules").apply(circuit)
     assert circuit == Circuit(2).ZZPhase(0.3, 0, 1)
+
+
+@pytest.mark.parametrize(
+    ("register", "triangle", "left"), [("q", False, 3), ("q", True, 5), ("node", True, 6)]
+)
+def test_a_circuit_that_may_be_routed_stays_on_its_pairs(
+    register: str, triangle: bool, left: int
+) -> None:
+    circuit = Circuit()
+    q = circuit.add_q_register(register, 6)
+    circuit.CX(q[0], q[1]).CX(q[1], q[2]).CX(q[0], q[1])
+    for a, b in [(3, 4), (4, 5), (5, 3)] if triangle else []:
+        circuit.CX(q[a], q[b]).Rz(0.1, q[b]).Rx(0.1, q[b]).Rx(0.1, q[a])
+    free = circuit.copy()
+    RegraftPass(tries=100_000).apply(circuit)
+    RegraftPass(tries=100_000, coupling="all").apply(free)
+    assert (circuit.n_2qb_gates(), free.n_2qb_gates()) == (left, 5 if triangle else 2)

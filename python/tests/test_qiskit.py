@@ -111,3 +111,10 @@ def test_a_routed_circuit_keeps_its_layout_and_its_pairs() -> None:
 def test_empty_circuits_and_lists_of_circuits_work() -> None:
     circuits = [QuantumCircuit(), QuantumCircuit(2, 1, global_phase=1)]
     assert PassManager([RegraftPass(coupling=iter([(0, 1)]))]).run(circuits) == circuits
+
+
+def test_a_circuit_that_may_be_routed_stays_on_its_pairs_without_a_layout() -> None:
+    chain = QuantumCircuit(3)
+    chain.cx([0, 1, 0], [1, 2, 1])
+    assert optimized(chain).count_ops()["cx"] == 3
+    assert RegraftPass(tries=TRIES, coupling="all")(chain).count_ops()["cx"] == 2

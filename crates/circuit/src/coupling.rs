@@ -1,9 +1,12 @@
 //! Which pairs of qubits a device connects.
 
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Circuit;
 use crate::codec::{DecodeError, Reader, put_varint};
+
+/// The most neighbours of a qubit on a line, ring, grid or heavy-hexagon device.
+const MAX_DEVICE_NEIGHBOURS: usize = 4;
 
 /// The pairs of qubits that a two-qubit gate may act on, in either direction.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -32,6 +35,21 @@ impl Coupling {
             .filter(|gate| gate.op.kind.is_gate() && gate.arity() == 2)
             .map(|gate| (gate.wires[0], gate.wires[1]))
             .collect()
+    }
+
+    /// Whether these could be some of a device's pairs: there are some, no qubit has more than four
+    /// neighbours, and no three qubits form a triangle. See `journal/routed-by-default.md`.
+    pub fn could_be_a_device(&self) -> bool {
+        let mut neighbours = FxHashMap::<u32, Vec<u32>>::default();
+        for (qubit, other) in self.pairs.iter().flat_map(|&(a, b)| [(a, b), (b, a)]) {
+            let known = neighbours.entry(qubit).or_default();
+            if known.len() == MAX_DEVICE_NEIGHBOURS || known.iter().any(|&n| self.allows(n, other))
+            {
+                return false;
+            }
+            known.push(other);
+        }
+        !self.pairs.is_empty()
     }
 
     /// Reads one pair of qubit numbers from each line. `#` starts a comment.

@@ -14,7 +14,7 @@ pub mod simulate;
 
 pub use angle::{Angle, AngleSum};
 pub use circuit::{Circuit, Gate, Kind, NO_WIRE, Op};
-pub use cost::Cost;
+pub use cost::{Cost, NonClifford};
 pub use coupling::{Coupling, CouplingError};
 pub use gate_set::{GateSet, GateSetError};
 pub use list::list_items;

@@ -174,7 +174,7 @@ fn run_night(folder: &Path) -> Option<Report> {
         limit: Limit::Tries(200),
         threads: 1,
         seed: 0,
-        coupling: None,
+        coupling: Default::default(),
         rewrites: Some(folder.join("rewrites")),
     };
     let standing = Arc::new(Standing::new(Instant::now()));

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use regraft_check::Checker;
-use regraft_circuit::{Circuit, Coupling};
+use regraft_circuit::{Coupling, Program};
 use regraft_diff::Rewrite;
 use regraft_node::{Client, Cluster, Host};
 use regraft_rules::Library;
@@ -46,8 +46,13 @@ pub enum Limit {
 }
 
 /// The pairs of qubits that a result's gates may act on.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub enum CouplingChoice {
+    /// Its own pairs for an input that may be routed, and any pair for the others.
+    #[default]
+    Auto,
+    /// Any pair.
+    All,
     /// The pairs that each input acts on.
     Input,
     /// The same pairs for every input.
@@ -55,11 +60,15 @@ pub enum CouplingChoice {
 }
 
 impl CouplingChoice {
-    /// The pairs for one input.
-    pub fn for_circuit(&self, input: &Circuit) -> Arc<Coupling> {
+    /// The pairs for one input, unless any will do.
+    pub fn for_input(&self, input: &Program) -> Option<Arc<Coupling>> {
+        let own = || Some(Arc::new(Coupling::of_circuit(&input.circuit)));
         match self {
-            Self::Input => Arc::new(Coupling::of_circuit(input)),
-            Self::Fixed(coupling) => coupling.clone(),
+            Self::Auto if input.frame.has_hardware_qubits() => own(),
+            Self::Auto => own().filter(|pairs| pairs.could_be_a_device()),
+            Self::All => None,
+            Self::Input => own(),
+            Self::Fixed(coupling) => Some(coupling.clone()),
         }
     }
 }
@@ -81,7 +90,7 @@ pub struct Options {
     /// Seeds the search.
     pub seed: u64,
     /// What keeps a routed circuit routed.
-    pub coupling: Option<CouplingChoice>,
+    pub coupling: CouplingChoice,
     /// The file of rewrites to start from, and to leave the best in.
     pub rewrites: Option<PathBuf>,
 }

@@ -1,9 +1,12 @@
 //! `report.json`: what a job did to each circuit.
 
 mod html;
+mod words;
+
+use std::sync::Arc;
 
 use regraft_check::Summary;
-use regraft_circuit::WrittenCounts;
+use regraft_circuit::{Circuit, Cost, Coupling, GateSet, NonClifford, WrittenCounts};
 use serde::{Deserialize, Serialize};
 
 pub use html::render_html;
@@ -37,6 +40,10 @@ pub struct Report {
 /// The sums over a batch.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Totals {
+    /// Two-qubit gates in the inputs as written.
+    pub two_qubit_written: u64,
+    /// Gates on three qubits or more in the inputs as written.
+    pub wider_written: u64,
     /// Two-qubit gates in the lowered inputs.
     pub two_qubit_before: i64,
     /// Two-qubit gates in the results.
@@ -65,6 +72,21 @@ pub struct Counts {
     pub gates: i64,
     /// The longest chain of gates.
     pub depth: u64,
+    /// The T count, and the other rotations that are not Clifford gates.
+    #[serde(flatten)]
+    pub non_clifford: NonClifford,
+}
+
+/// The pairs of qubits that a result was allowed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Pairs {
+    /// Any.
+    All,
+    /// Those that its input uses.
+    Input,
+    /// Those of a coupling map that has others too.
+    Map,
 }
 
 /// What became of a circuit's diffs.
@@ -124,6 +146,8 @@ pub struct CircuitReport {
     pub before: Counts,
     /// The result.
     pub after: Counts,
+    /// The pairs of qubits that the result was allowed.
+    pub coupling: Pairs,
     /// Pairs of qubits that share a gate in the result, and none in the input.
     pub new_qubit_pairs: u64,
     /// What became of the diffs.
@@ -165,6 +189,55 @@ pub struct WorkerReport {
     pub in_result: bool,
 }
 
+impl Counts {
+    /// Counts the gates of `circuit`.
+    pub fn of(circuit: &Circuit, gates: &GateSet) -> Self {
+        let cost = gates.cost_of(circuit);
+        Self {
+            two_qubit: cost.two_qubit,
+            gates: cost.gates,
+            depth: circuit.depth(),
+            non_clifford: NonClifford::of(circuit, gates),
+        }
+    }
+}
+
+impl Pairs {
+    /// What `allowed` is to an input that uses the pairs `own`.
+    pub(crate) fn of(allowed: Option<&Arc<Coupling>>, own: &Coupling) -> Self {
+        match allowed {
+            None => Self::All,
+            Some(allowed) if **allowed == *own => Self::Input,
+            Some(_) => Self::Map,
+        }
+    }
+}
+
+impl CircuitReport {
+    /// Uphill steps spend much of what downhill steps remove. This scales the rules' gains down
+    /// alike, until together they are no more than the result's.
+    pub(crate) fn share_gain_among_rules(&mut self) {
+        let rules = &mut self.proof.rules;
+        let mut share = |part: fn(&mut Cost) -> &mut i64, net: i64| {
+            let gross: i64 = (rules.iter_mut())
+                .map(|rule| (*part(&mut rule.gain)).max(0))
+                .sum();
+            let net = net.max(0);
+            for gain in rules.iter_mut().map(|rule| part(&mut rule.gain)) {
+                if gross > net {
+                    *gain = (i128::from(*gain) * i128::from(net) / i128::from(gross)) as i64;
+                }
+            }
+        };
+        let (before, after) = (self.before, self.after);
+        share(
+            |gain| &mut gain.two_qubit,
+            before.two_qubit - after.two_qubit,
+        );
+        share(|gain| &mut gain.gates, before.gates - after.gates);
+    }
+}
+
 impl Totals {
     /// Sums over `circuits`.
     pub fn of(circuits: &[CircuitReport]) -> Self {
@@ -176,7 +249,10 @@ impl Totals {
             });
         // The `sum` of no floats is -0.0.
         let sum = cuts.clone().fold(0.0, |sum, cut| sum + cut);
+        let written = circuits.iter().map(|circuit| circuit.written);
         Self {
+            two_qubit_written: written.clone().map(|written| written.two_qubit).sum(),
+            wider_written: written.map(|written| written.wider).sum(),
             two_qubit_before: circuits
                 .iter()
                 .map(|circuit| circuit.before.two_qubit)

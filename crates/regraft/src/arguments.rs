@@ -34,8 +34,11 @@ pub fn read_program(path: &Path, library: &Library) -> anyhow::Result<(Program, 
 
 /// What a `--coupling` argument stands for.
 pub fn read_coupling(path: &Path) -> anyhow::Result<CouplingChoice> {
-    if path == "input" {
-        return Ok(CouplingChoice::Input);
+    match path.to_str() {
+        Some("auto") => return Ok(CouplingChoice::Auto),
+        Some("all") => return Ok(CouplingChoice::All),
+        Some("input") => return Ok(CouplingChoice::Input),
+        _ => {}
     }
     let text =
         std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;

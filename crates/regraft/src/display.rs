@@ -37,7 +37,7 @@ fn cut_percent(before: i64, after: i64) -> f64 {
 fn change(before: i64, after: i64) -> String {
     let cut = cut_percent(before, after);
     format!(
-        "{} -> {} two-qubit gates ({cut:.1}% fewer)",
+        "{} -> {} two-qubit gates once lowered ({cut:.1}% fewer)",
         HumanCount(before as u64),
         HumanCount(after as u64)
     )
@@ -130,22 +130,13 @@ pub fn summary(report: &Report, out: &Path, json: bool) -> anyhow::Result<ExitCo
     if json {
         writeln!(stdout, "{}", serde_json::to_string_pretty(report)?)?;
     } else if !report.circuits.is_empty() {
-        write!(
-            stdout,
-            "{}",
-            change(totals.two_qubit_before, totals.two_qubit_after)
-        )?;
-        if report.circuits.len() > 1 {
-            write!(
-                stdout,
-                " in {} circuits, with a mean cut of {:.1}%",
-                report.circuits.len(),
-                totals.mean_cut_percent
-            )?;
+        writeln!(stdout, "{}", report.change())?;
+        for remark in report.remarks() {
+            writeln!(stdout, "{remark}")?;
         }
         writeln!(
             stdout,
-            "\nresults, reports and {} of proofs are in {}",
+            "results, reports and {} of proofs are in {}",
             HumanBytes(totals.proof_bytes),
             out.display()
         )?;

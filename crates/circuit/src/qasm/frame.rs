@@ -69,6 +69,11 @@ impl Frame {
             .sum()
     }
 
+    /// Whether the file names a device's own qubits, such as `$3`.
+    pub fn has_hardware_qubits(&self) -> bool {
+        (self.registers.iter()).any(|register| register.form == Form::Hardware)
+    }
+
     /// What the file calls `wire`, such as `q[3]`.
     pub fn wire_name(&self, wire: u32) -> Option<String> {
         let mut index = wire;

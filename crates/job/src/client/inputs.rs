@@ -115,11 +115,7 @@ impl InputFile {
         let program = read_qasm(&text, session.options.library.gate_set());
         let program = program.map_err(|error| anyhow!("{path}: {error}"))?;
         drop(text);
-        let coupling = session
-            .options
-            .coupling
-            .as_ref()
-            .map(|choice| choice.for_circuit(&program.circuit));
+        let coupling = session.options.coupling.for_input(&program);
         if let Some(coupling) = &coupling {
             let pairs = Coupling::of_circuit(&program.circuit).pairs();
             if let Some((a, b)) = pairs.into_iter().find(|&(a, b)| !coupling.allows(a, b)) {

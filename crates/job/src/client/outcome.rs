@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use anyhow::anyhow;
 use regraft_check::{Checker, Draft, Ledger, MemoryShelf, Summary};
-use regraft_circuit::{Circuit, Coupling, Frame, GateSet, Program, write_qasm};
+use regraft_circuit::{Coupling, Frame, Program, write_qasm};
 use regraft_store::{Batch, Follow, GroupId, Input, Stats};
 
 use super::desk::Desk;
@@ -17,8 +17,8 @@ use crate::follower::CheckedPage;
 use crate::learned::Earnings;
 use crate::protocol::Tally;
 use crate::report::{
-    CircuitReport, Counts, DiffCounts, Failure, GainCounts, REPORT_VERSION, Report, StopReason,
-    Totals, WorkerReport, render_html,
+    CircuitReport, Counts, DiffCounts, Failure, GainCounts, Pairs, REPORT_VERSION, Report,
+    StopReason, Totals, WorkerReport, render_html,
 };
 
 /// One circuit, from its reading to its writing.
@@ -51,15 +51,6 @@ pub(super) fn failure(name: &str, error: &anyhow::Error) -> Failure {
     }
 }
 
-fn counts(circuit: &Circuit, gates: &GateSet) -> Counts {
-    let cost = gates.cost_of(circuit);
-    Counts {
-        two_qubit: cost.two_qubit,
-        gates: cost.gates,
-        depth: circuit.depth(),
-    }
-}
-
 impl Subject {
     pub fn new(
         name: String,
@@ -75,7 +66,7 @@ impl Subject {
         let gates = checker.library().gate_set();
         let (ledger, (before, pairs)) = rayon::join(
             || Ledger::new(checker.clone(), root.clone(), coupling, shelf),
-            || (counts(&root, gates), Coupling::of_circuit(&root)),
+            || (Counts::of(&root, gates), Coupling::of_circuit(&root)),
         );
         let path = desk.out.join(&name);
         Self {
@@ -130,7 +121,7 @@ impl Subject {
             || file.append(|mut out| Ok(write_qasm(&self.frame, &circuit, gates, &mut out)?)),
             || {
                 (
-                    counts(&circuit, gates),
+                    Counts::of(&circuit, gates),
                     Coupling::of_circuit(&circuit).pairs(),
                 )
             },
@@ -158,6 +149,7 @@ impl Subject {
             written: self.frame.written(),
             before: self.before,
             after,
+            coupling: Pairs::of(self.follower.ledger().coupling(), &self.pairs),
             new_qubit_pairs,
             diffs: DiffCounts {
                 chosen: proof.diffs,
@@ -230,6 +222,10 @@ pub(super) fn conclude(
     report.circuits.sort_by(|a, b| a.name.cmp(&b.name));
     report.failures.sort_by(|a, b| a.name.cmp(&b.name));
     report.workers = workers.into_values().collect();
+    report
+        .circuits
+        .iter_mut()
+        .for_each(CircuitReport::share_gain_among_rules);
     report.totals = Totals::of(&report.circuits);
     files::replace(
         &out.join("report.json"),

@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
-use super::{CircuitReport, Report, StopReason};
+use super::words::grouped;
+use super::{CircuitReport, Pairs, Report, StopReason};
 
 const STYLE: &str = include_str!("html/style.css");
 /// The page may use its own styles, and nothing else.
@@ -50,19 +51,6 @@ pub fn render_html(report: &Report) -> String {
     page.into_string()
 }
 
-/// `1234567` as `1,234,567`.
-fn grouped(number: impl Into<i128>) -> String {
-    let number = number.into();
-    let digits = number.unsigned_abs().to_string();
-    let groups: Vec<_> = digits
-        .as_bytes()
-        .rchunks(3)
-        .rev()
-        .map(String::from_utf8_lossy)
-        .collect();
-    format!("{}{}", if number < 0 { "-" } else { "" }, groups.join(","))
-}
-
 fn percent(part: i64, whole: i64) -> String {
     if whole == 0 {
         "–".into()
@@ -91,8 +79,10 @@ fn headline(report: &Report) -> Markup {
     let figure =
         |value: String, label: String| html! { div { strong { (value) } span { (label) } } };
     html! {
+        @if !report.circuits.is_empty() { p { (report.change()) } }
+        @for remark in report.remarks() { p { (remark) } }
         section.figures {
-            (figure(grouped(before - after), "two-qubit gates removed".into()))
+            (figure(grouped(before - after), "two-qubit gates removed from the lowered inputs".into()))
             (figure(percent(before - after, before), format!("from {} to {}", grouped(before), grouped(after))))
             (figure(format!("{:.1}%", report.totals.mean_cut_percent), "mean cut for each circuit".into()))
             @if let Some(seconds) = report.seconds { (figure(format!("{seconds:.1} s"), "wall time".into())) }
@@ -122,6 +112,14 @@ fn stop_reason(reason: StopReason) -> &'static str {
     }
 }
 
+fn pairs(pairs: Pairs) -> &'static str {
+    match pairs {
+        Pairs::All => "all",
+        Pairs::Input => "its own",
+        Pairs::Map => "the map's",
+    }
+}
+
 fn circuits(circuits: &[CircuitReport]) -> Markup {
     let mut sorted: Vec<_> = circuits.iter().collect();
     sorted.sort_by_key(|circuit| -removed(circuit));
@@ -130,9 +128,10 @@ fn circuits(circuits: &[CircuitReport]) -> Markup {
         p { "Largest gain first. Each strip runs from the start of the input to its end: grey is its two-qubit gates, and blue those removed." }
         div.scroll { table {
             thead { tr {
-                th.text { "Circuit" } th { "Two-qubit before" } th { "After" } th { "Cut" }
+                th.text { "Circuit" } th { "Two-qubit written" } th { "Lowered" } th { "Left" } th { "Cut" }
                 th.text { "Where the gains fell" } th { "All gates" } th { "Depth" }
-                th { "New qubit pairs" } th { "Proof" } th.text { "Stopped" }
+                th { "T count" } th { "Other rotations" }
+                th.text { "Pairs allowed" } th { "New qubit pairs" } th { "Proof" } th.text { "Stopped" }
             } }
             tbody { @for circuit in sorted { (circuit_row(circuit)) } }
         } }
@@ -143,12 +142,19 @@ fn circuit_row(circuit: &CircuitReport) -> Markup {
     let (before, after) = (circuit.before, circuit.after);
     html! { tr {
         th.text.name scope="row" { (circuit.name) }
+        td {
+            (grouped(circuit.written.two_qubit))
+            @if circuit.written.wider > 0 { " + " (grouped(circuit.written.wider)) " wider" }
+        }
         td { (grouped(before.two_qubit)) }
         td { (grouped(after.two_qubit)) }
         td { b { (percent(removed(circuit), before.two_qubit)) } }
         td.text { (charts::strip(&circuit.proof.cost_by_position, &circuit.proof.gain_by_position)) }
         td { (grouped(before.gates)) " → " (grouped(after.gates)) }
         td { (grouped(before.depth)) " → " (grouped(after.depth)) }
+        td { (grouped(before.non_clifford.t)) " → " (grouped(after.non_clifford.t)) }
+        td { (grouped(before.non_clifford.other_rotations)) " → " (grouped(after.non_clifford.other_rotations)) }
+        td.text { (pairs(circuit.coupling)) }
         td { (grouped(circuit.new_qubit_pairs)) }
         td { (size(circuit.proof.bytes)) }
         td.text { (stop_reason(circuit.stopped)) @if circuit.stale { " " mark { "stale" } } }
@@ -171,7 +177,7 @@ fn rules(circuits: &[CircuitReport]) -> Markup {
     html! {
         @if let Some(&(_, (most, _))) = best.first() {
             h2 { "Rules that earned most" }
-            p { "Summed over each circuit's best rules. Uphill steps of other rules spend some of this, so it can exceed the net gain." }
+            p { "Each circuit's net gain is shared among its best rules, in proportion to what their steps removed." }
             div.scroll { table {
                 thead { tr { th.text { "Rule" } th { "Steps" } th { "Two-qubit gates removed" } td {} } }
                 tbody { @for &(rule, (removed, steps)) in &best { tr {

@@ -44,9 +44,10 @@ pub struct Args {
     /// Seeds the search
     #[arg(long, value_name = "N", default_value_t = 0)]
     seed: u64,
-    /// Keep gates on the qubit pairs of this file, or with `input` on those that each input uses
-    #[arg(long, value_name = "FILE|input")]
-    coupling: Option<PathBuf>,
+    /// The qubit pairs that gates may act on: those in a file, those that each `input` uses, or `all`.
+    /// With `auto`, an input that may be routed stays on its own pairs
+    #[arg(long, value_name = "FILE|input|all|auto", default_value = "auto")]
+    coupling: PathBuf,
     /// Start from the rewrites in this file, and leave the best ones there for the next run
     #[arg(long, value_name = "FILE")]
     rewrites: Option<PathBuf>,
@@ -85,7 +86,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             .map_or(Limit::Time(args.time), |tries| Limit::Tries(tries as u64)),
         threads,
         seed: args.seed,
-        coupling: args.coupling.as_deref().map(read_coupling).transpose()?,
+        coupling: read_coupling(&args.coupling)?,
         rewrites: args.rewrites,
     };
     let runtime = tokio::runtime::Builder::new_multi_thread()

@@ -26,9 +26,9 @@ pub struct Args {
     /// The rule library that the job used: a file, or the name of a built-in one
     #[arg(long, value_name = "FILE")]
     rules: Option<PathBuf>,
-    /// Also require two-qubit gates to lie on the pairs in FILE, or on those that the input uses
-    #[arg(long, value_name = "FILE|input")]
-    coupling: Option<PathBuf>,
+    /// Also require two-qubit gates to lie on the pairs that this value allows `optimize`
+    #[arg(long, value_name = "FILE|input|all|auto", default_value = "all")]
+    coupling: PathBuf,
     /// Print the verdict as JSON
     #[arg(long)]
     json: bool,
@@ -54,8 +54,7 @@ fn check(args: &Args) -> anyhow::Result<ExitCode> {
         || read_program(&args.output, &library),
     );
     let ((input, input_phase), (output, output_phase)) = (input?, output?);
-    let coupling = args.coupling.as_deref().map(read_coupling).transpose()?;
-    let coupling = coupling.map(|choice| choice.for_circuit(&input.circuit));
+    let coupling = read_coupling(&args.coupling)?.for_input(&input);
     let verdict = verify(
         &Checker::new(library),
         &input,

@@ -108,8 +108,8 @@ fn a_seed_and_a_budget_of_tries_give_identical_bytes() {
 fn a_routed_circuit_stays_routed() {
     let desk = Desk::new();
     desk.succeed("generate --family routed --gates 3000 --qubits 24 --out in/a.qasm");
-    desk.succeed("optimize in --out free --tries 2000000");
-    desk.succeed("optimize in --out routed --tries 2000000 --coupling input");
+    desk.succeed("optimize in --out free --tries 2000000 --coupling all");
+    desk.succeed("optimize in --out routed --tries 2000000");
     let (free, routed) = (desk.report("free"), desk.report("routed"));
     assert!(free["circuits"][0]["new_qubit_pairs"].as_u64() > Some(0));
     assert_eq!(routed["circuits"][0]["new_qubit_pairs"], 0);

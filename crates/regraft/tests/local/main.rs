@@ -4,6 +4,7 @@ mod batches;
 mod circuits;
 mod harness;
 mod properties;
+mod reports;
 mod rules;
 mod shell;
 mod verify;

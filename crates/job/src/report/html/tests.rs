@@ -1,5 +1,5 @@
 use regraft_check::{RuleUse, Summary};
-use regraft_circuit::Cost;
+use regraft_circuit::{Cost, WrittenCounts};
 
 use super::*;
 use crate::report::{Counts, Failure, Sample, Totals};
@@ -9,12 +9,17 @@ fn circuit(name: &str, rule: &str, before: i64, after: i64) -> CircuitReport {
         two_qubit,
         gates: 3 * two_qubit,
         depth: 9,
+        ..Counts::default()
     };
     CircuitReport {
         name: name.into(),
-        written: Default::default(),
+        written: WrittenCounts {
+            two_qubit: before as u64,
+            ..Default::default()
+        },
         before: counts(before),
         after: counts(after),
+        coupling: Pairs::All,
         new_qubit_pairs: 0,
         diffs: Default::default(),
         gain: Default::default(),

@@ -1,0 +1,132 @@
+//! Which pairs of qubits a result may use, and what the summary and the reports claim.
+
+use serde_json::{Value, json};
+
+use crate::harness::{Desk, HEADER};
+
+/// Three `cx` on a line that are two, if one may join the line's ends.
+const CHAIN: &str = "cx q[0],q[1]; cx q[1],q[2]; cx q[0],q[1];";
+
+fn summary(desk: &Desk, line: &str) -> String {
+    let output = desk.run(line);
+    assert!(output.status.success(), "{line}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+fn of_each(report: &Value, field: &str) -> Value {
+    let circuits = report["circuits"].as_array().unwrap();
+    circuits.iter().map(|each| each[field].clone()).collect()
+}
+
+#[test]
+fn each_circuit_that_could_be_routed_stays_on_its_pairs() {
+    let desk = Desk::new();
+    let triangle = "cx q[3],q[4]; h q[4]; cx q[4],q[5]; h q[5]; cx q[5],q[3];";
+    let star: String = (4..9)
+        .map(|leaf| format!("cx q[3],q[{leaf}]; h q[3];"))
+        .collect();
+    let header = HEADER.replace("q[4]", "q[9]");
+    let hardware = format!("{CHAIN} {triangle}")
+        .replace("q[", "$")
+        .replace(']', "");
+    desk.write(
+        "in/hardware.qasm",
+        &format!("OPENQASM 3.0; include \"stdgates.inc\"; {hardware}"),
+    );
+    desk.write("in/line.qasm", &format!("{header}{CHAIN}"));
+    desk.write("in/star.qasm", &format!("{header}{CHAIN}{star}"));
+    desk.write("in/triangle.qasm", &format!("{header}{CHAIN}{triangle}"));
+
+    let said = summary(&desk, "optimize in --out auto --tries 200000");
+    let report = desk.report("auto");
+    assert_eq!(
+        of_each(&report, "coupling"),
+        json!(["input", "input", "all", "all"])
+    );
+    let new_pairs = of_each(&report, "new_qubit_pairs");
+    assert!(new_pairs[0] == 0 && new_pairs[1] == 0 && new_pairs[2] != 0 && new_pairs[3] != 0);
+    assert!(
+        said.contains("kept on their own qubit pairs: hardware.qasm, line.qasm"),
+        "{said}"
+    );
+    assert_eq!(desk.read("auto/report.html").matches("its own").count(), 2);
+    desk.succeed("verify in/line.qasm auto/line.qasm auto/line.proof --coupling auto");
+
+    let said = summary(&desk, "optimize in --out all --tries 200000 --coupling all");
+    let report = desk.report("all");
+    assert_eq!(
+        of_each(&report, "coupling"),
+        json!(["all", "all", "all", "all"])
+    );
+    assert!(!said.contains("kept") && report["circuits"][1]["after"]["two_qubit"] == 2);
+    let verify = "verify in/line.qasm all/line.qasm all/line.proof";
+    desk.succeed(verify);
+    assert_eq!(
+        desk.run(&format!("{verify} --coupling auto")).status.code(),
+        Some(1)
+    );
+
+    desk.write("ring", "0 1\n1 2\n2 3\n3 0\n");
+    summary(
+        &desk,
+        "optimize in/line.qasm --out map --tries 200000 --coupling ring",
+    );
+    assert_eq!(of_each(&desk.report("map"), "coupling"), json!(["map"]));
+}
+
+#[test]
+fn the_summary_claims_no_cut_when_the_gates_of_the_file_rose() {
+    let desk = Desk::new();
+    let body = "rzz(0.1) q[0],q[1]; rzz(0.2) q[0],q[1]; rzz(0.3) q[2],q[3];";
+    desk.write("in/a.qasm", &format!("{HEADER}{body}"));
+    let said = summary(&desk, "optimize in --out out --tries 200000");
+    let expected =
+        "3 two-qubit gates were written, which lower to 6; 4 are left (1 more than written)";
+    assert!(
+        said.starts_with(expected) && !said.contains("fewer"),
+        "{said}"
+    );
+    assert!(desk.read("out/report.html").contains(expected));
+
+    // A cut of the whole batch does not hide the file that rose.
+    desk.write(
+        "in/b.qasm",
+        &format!("{HEADER}{}", "ccx q[0],q[1],q[2];".repeat(2)),
+    );
+    let said = summary(&desk, "optimize in --out batch --tries 200000");
+    assert!(
+        said.starts_with("3 two-qubit and 2 wider gates were written, which lower to 18; 4 are")
+    );
+    assert!(
+        said.contains("more two-qubit gates than were written: a.qasm\n"),
+        "{said}"
+    );
+}
+
+#[test]
+fn rules_are_credited_with_no_more_than_was_removed() {
+    let desk = Desk::new();
+    desk.succeed("generate --family fourier --gates 2000 --out in/a.qasm");
+    desk.succeed("optimize in --out out --tries 500000");
+    let circuit = &desk.report("out")["circuits"][0];
+    let two_qubit = |counts: &Value| counts["two_qubit"].as_i64().unwrap();
+    let rules = circuit["proof"]["rules"].as_array().unwrap();
+    let credited: i64 = rules.iter().map(|rule| two_qubit(&rule["gain"])).sum();
+    let removed = two_qubit(&circuit["before"]) - two_qubit(&circuit["after"]);
+    assert!(
+        0 < credited && credited <= removed,
+        "{credited} of {removed}"
+    );
+}
+
+#[test]
+fn non_clifford_rotations_are_counted() {
+    let body =
+        "t q[0]; t q[0]; rz(3*pi/4) q[1]; s q[2]; rz(0.3) q[3]; rz(pi/8) q[3]; rx(0.1) q[2];";
+    let (_, circuit) = Desk::new().optimize(body);
+    let counts = |when: &str| json!([circuit[when]["t"], circuit[when]["other_rotations"]]);
+    assert_eq!(
+        (counts("before"), counts("after")),
+        (json!([3, 3]), json!([1, 2]))
+    );
+}
