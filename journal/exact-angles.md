@@ -69,3 +69,24 @@ read back as π/4, and `verify` would refuse a correct result. I considered padd
 21-digit π should still be π) and writing a sum of two decimals (each may be caught in turn). The rule
 applies to single literals and no whole number is near a simple multiple, so such an angle is written
 as a fraction of two whole numbers.
+
+## Sums that pass the limits
+
+The readers limit a numerator or denominator to 32,768 bits, but addition had no limit. `rz(pi/3^12000); rz(pi/5^8000)`
+merged into a rewrite that nothing could decode. The text has two more limits that a sum can pass: 10,000 terms, and 1e300.
+
+| Option | |
+|---|---|
+| Make addition fallible | Every stage adds angles while it plans, and the annealer adds only shadows, so it would still propose the merge. |
+| Refuse the step in the checker | A released proof may merge two such angles and take one off again. No record holds that sum, so it must stay valid. |
+| **Refuse where records are made** | `Rewrite::new` takes only what reads back. Folding leaves out just the group of steps that made the sum, so the `cx` pair beside it still cancels. |
+
+Folding puts a one-word stand-in for the refused sum. Otherwise a window of a hundred such rotations would add them all, at
+quadratic cost, before it was thrown away.
+
+A sum within the limits could still be useless: the lowest common multiple of 1 to 1,000 has 1,438 bits, and a reader that works in floats
+took `n/d` for infinity over infinity. Both parts are now scaled by one power of ten, which is still exact.
+
+I also read `check`, `rules` and `diff` for decisions that rest on a sample, a rounding or a short hash, and found none. Shadows pick a cache slot in the
+ledger, and the whole angle is then compared. The generator's fingerprints only propose rules, which are then proved. `verify` uses IDs to choose an
+edition and to word its errors.

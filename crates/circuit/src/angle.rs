@@ -75,6 +75,17 @@ impl Angle {
         self.as_turns() == Some(0)
     }
 
+    /// Whether the angle can be read back, both from its encoding and from OpenQASM. A sum of
+    /// such angles may not be.
+    #[inline]
+    pub fn is_within_limits(&self) -> bool {
+        self.rest.as_ref().is_none_or(|rest| {
+            // The text holds `turns` in the multiple of π, which may lengthen that.
+            rest.radians.is_within_limits()
+                && (rest.radians.pi_part().is_none() || self.to_real().fits())
+        })
+    }
+
     /// The angle added to itself `factor` times.
     #[inline]
     pub fn times(&self, factor: i64) -> Angle {

@@ -143,3 +143,41 @@ fn lists_of_eighth_turns_hash_apart() {
     let hashes = (0..4096).map(|code| rustc_hash::FxBuildHasher.hash_one(list(code)));
     assert_eq!(std::collections::BTreeSet::from_iter(hashes).len(), 4096);
 }
+
+#[test]
+fn just_the_sums_that_read_back_are_within_the_limits() {
+    let symbols = |name| Vec::from_iter((0..5_001).map(|k| format!("{name}{k}"))).join("+");
+    for (a, b, is_within) in [
+        ("pi/3^12000", "pi/5^8000", false),
+        ("1/3^12000", "1/7^8000", false),
+        ("pi/3^12000", "pi/5^5000", true),
+        ("pi/3^20660", "pi/2^60", false),
+        ("pi/3^20600", "pi/2^60", true),
+        (&symbols("a"), &symbols("b"), false),
+    ] {
+        let sum = &angle(a) + &angle(b);
+        assert!(angle(a).is_within_limits() && angle(b).is_within_limits());
+        assert_eq!(sum.is_within_limits(), is_within, "{a:.20} + {b:.20}");
+        let mut bytes = Vec::new();
+        sum.encode(&mut bytes);
+        let read = [
+            Angle::decode(&mut Reader::new(&bytes)).ok(),
+            sum.to_string().parse().ok(),
+        ];
+        assert_eq!(
+            read.iter().all(|read| read.as_ref() == Some(&sum)),
+            is_within
+        );
+    }
+}
+
+#[test]
+fn a_long_fraction_is_written_so_that_floats_can_hold_its_parts() {
+    let mut sum = AngleSum::default();
+    (1..1000).for_each(|k| sum.add(&angle(&format!("pi/{k}/{k}"))));
+    let (sum, text) = (sum.total(), sum.total().to_string());
+    assert_eq!(angle(&text), sum);
+    let (numerator, denominator) = text.strip_suffix("*pi").unwrap().split_once('/').unwrap();
+    let value = numerator.parse::<f64>().unwrap() / denominator.parse::<f64>().unwrap() * PI;
+    assert!((value.sin() - sum.radians().sin()).abs() < 1e-12);
+}

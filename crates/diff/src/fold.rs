@@ -5,7 +5,7 @@ use regraft_rules::Library;
 
 use crate::canonical::{NONE, canonical, time_order};
 use crate::replay::{Replay, ReplayError};
-use crate::rewrite::{Rewrite, Step};
+use crate::rewrite::{Rewrite, RewriteError, Step};
 
 /// A canonical rewrite, and where it stands in the circuit that was folded.
 #[derive(Clone, Debug)]
@@ -19,7 +19,8 @@ pub struct Win {
 }
 
 /// Replays `steps` on `circuit` with exact angles, and returns one win for each group of steps that
-/// shares no gate with the others. A group that changes nothing is left out.
+/// shares no gate with the others. A group is left out if it changes nothing, or if one of its
+/// steps would make an angle past [its limits](regraft_circuit::Angle::is_within_limits).
 ///
 /// Placeholders in the circuit are stepped over, and are not listed in any win.
 pub fn fold_steps(
@@ -65,6 +66,9 @@ pub fn fold(
             numbers.push(node);
         }
     }
+    if !replay.oversized.is_empty() {
+        return Err(RewriteError::Angles.into());
+    }
     split(replay, circuit, &numbers)
 }
 
@@ -86,6 +90,7 @@ fn advance(replay: &Replay<'_>, edge: &mut u32) -> Option<u32> {
 struct Group {
     steps: Vec<u32>,
     consumed: Vec<u32>,
+    is_oversized: bool,
 }
 
 fn split(
@@ -110,6 +115,9 @@ fn split(
             groups[place as usize].consumed.push(index);
         }
     }
+    for &step in &replay.oversized {
+        groups[places[step as usize] as usize].is_oversized = true;
+    }
     let mut number_of = vec![NONE; replay.nodes.len()];
     for (number, &node) in numbers.iter().enumerate() {
         number_of[node as usize] = number as u32;
@@ -117,7 +125,7 @@ fn split(
     let mut scratch = vec![NONE; replay.nodes.len()];
     let mut wins = Vec::new();
     let mut ending_at = vec![NONE; replay.edge_count()];
-    for group in &groups {
+    for group in groups.iter().filter(|group| !group.is_oversized) {
         let (before, stretches) = before_of(&replay, &group.consumed, &mut ending_at);
         let after = after_of(&replay, &stretches, &mut scratch)?;
         let (spelled_before, spelled_after) = canonical(&before.circuit, &after.circuit);

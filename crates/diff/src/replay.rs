@@ -87,6 +87,8 @@ pub(crate) struct Replay<'a> {
     pub nodes: Vec<Node>,
     edges: Vec<Edge>,
     pub applied: Vec<Applied>,
+    /// The steps that would have made an angle past its limits. Their groups are of no use.
+    pub oversized: Vec<u32>,
     angles: Vec<Angle>,
     /// For each gate of the left side being matched, its node; then the placeholders between them.
     matched: Vec<u32>,
@@ -104,6 +106,7 @@ impl<'a> Replay<'a> {
             nodes: Vec::with_capacity(gates + 3 * steps),
             edges: Vec::with_capacity(2 * gates + circuit.wires as usize + 2 * steps),
             applied: Vec::with_capacity(steps),
+            oversized: Vec::new(),
             angles: vec![Angle::ZERO],
             matched: Vec::with_capacity(MAX_GATES),
             pending: Vec::with_capacity(MAX_GATES),
@@ -322,7 +325,15 @@ impl<'a> Replay<'a> {
                 outputs[port] = if last[wire] == at { end } else { self.mint() };
                 self.boundary[wire].0 = outputs[port];
             }
+            let listed = self.angles.len();
             let angle = self.eval(&pattern.angle, values);
+            if let Some(sum) = self.angles.get_mut(listed)
+                && !sum.is_within_limits()
+            {
+                // A stand-in lets the other groups finish, and keeps later sums from growing.
+                *sum = Angle::from_turns(sum.shadow());
+                self.oversized.push(step);
+            }
             self.make((pattern.kind, angle), inputs, outputs, step);
         }
         for wire in (0..usize::from(rule.wires)).filter(|&wire| last[wire] == usize::MAX) {

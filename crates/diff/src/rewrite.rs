@@ -11,6 +11,9 @@ pub const MAX_REWRITE_GATES: usize = 1 << 14;
 /// The most steps in the proof of one rewrite.
 pub const MAX_REWRITE_STEPS: usize = 1 << 21;
 
+/// The most bytes that spell the two sides of a new rewrite. Only very long angles come near it.
+const MAX_SIDE_BYTES: usize = 1 << 23;
+
 /// One use of a listed rule.
 ///
 /// The gates of `before` are numbered from zero, and each step appends the gates of its rule's
@@ -35,6 +38,9 @@ pub enum RewriteError {
     /// A side holds something other than a library gate.
     #[error("a rewrite holds no fence and no placeholder")]
     Reserved,
+    /// An angle could not be read back, or the angles together take too many bytes.
+    #[error("a rewrite's angles are past their limits")]
+    Angles,
 }
 
 /// Two circuits on the same wires, and a claimed proof that they are equal.
@@ -57,13 +63,17 @@ pub struct Rewrite {
 
 impl Rewrite {
     /// Takes the circuits as they are spelled. [`crate::fold_steps`] makes canonical rewrites, which
-    /// get one ID whoever finds them.
+    /// get one ID whoever finds them. What this accepts, [`Self::decode`] reads back.
     pub fn new(before: Circuit, after: Circuit, steps: Vec<Step>) -> Result<Self, RewriteError> {
         let gates = before.gates.len() + after.gates.len();
         let mut bytes = Vec::with_capacity(16 + 4 * (gates + steps.len()));
         before.encode(&mut bytes);
         after.encode(&mut bytes);
         let side_bytes = bytes.len();
+        let mut all = before.gates.iter().chain(&after.gates);
+        if side_bytes > MAX_SIDE_BYTES || !all.all(|gate| gate.op.angle.is_within_limits()) {
+            return Err(RewriteError::Angles);
+        }
         put_varint(&mut bytes, steps.len() as u64);
         let mut last = 0;
         for step in &steps {

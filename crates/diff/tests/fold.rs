@@ -6,7 +6,7 @@ use rand::{RngExt, SeedableRng};
 use regraft_circuit::codec::Reader;
 use regraft_circuit::simulate::equal_up_to_phase;
 use regraft_circuit::{Circuit, read_qasm};
-use regraft_diff::{ReplayError, Rewrite, Step, Win, fold, fold_steps};
+use regraft_diff::{ReplayError, Rewrite, RewriteError, Step, Win, fold, fold_steps};
 use regraft_rules::{Library, RuleIx};
 
 fn circuit(library: &Library, body: &str) -> Circuit {
@@ -178,4 +178,26 @@ fn a_win_is_true_and_its_id_ignores_wire_names_and_gate_order() {
         }
     }
     assert!(longest >= 10, "the walks were too short to test anything");
+}
+
+#[test]
+fn a_merge_past_the_limits_on_angles_is_left_out() {
+    let library = Library::builtin();
+    let before = circuit(
+        &library,
+        "rz(pi/3^12000) q[0]; rz(pi/5^8000) q[0]; rz(0.5) q[0]; h q[1]; h q[1];",
+    );
+    let merge = |anchor| step(&library, "rz(a) 0; rz(b) 0 -> rz(a+b) 0", anchor);
+    let steps = [merge(0), merge(5), step(&library, CANCEL_H, 3)];
+    let wins = fold_steps(&library, &before, &steps).unwrap();
+    assert_eq!(
+        Vec::from_iter(wins.iter().map(|win| &win.consumed)),
+        [&[3, 4]]
+    );
+
+    let apart = Circuit::from_iter(before.gates[..2].iter().cloned());
+    let mut merged = apart.gates[0].clone();
+    merged.op.angle = &merged.op.angle + &apart.gates[1].op.angle;
+    let rewrite = Rewrite::new(apart, Circuit::from_iter([merged]), vec![merge(0)]);
+    assert_eq!(rewrite.unwrap_err(), RewriteError::Angles);
 }

@@ -215,3 +215,24 @@ fn a_variable_that_stands_twice_on_the_left_must_agree_with_itself() {
         assert_eq!(check(bad).unwrap_err(), Invalid::Step { step: 0, cause });
     }
 }
+
+#[test]
+fn angles_that_only_round_or_hash_alike_are_not_equal() {
+    let rz = |angle: &Angle| Gate::one(Op::new(gate_set().kind("rz").unwrap(), angle.clone()), 0);
+    let [a, b] = ["0.3", "sqrt(2)"].map(|text| text.parse::<Angle>().unwrap());
+    let sum = &a + &b;
+    let check = |merged: &Angle| {
+        let (before, after) = ([rz(&a), rz(&b)], [rz(merged)]);
+        let steps = vec![step(MERGE, 0)];
+        let rewrite = Rewrite::new(Circuit::from_iter(before), Circuit::from_iter(after), steps);
+        CHECKER.check(Arc::new(rewrite.unwrap())).map(drop)
+    };
+    assert_eq!(check(&sum), Ok(()));
+    for other in [
+        Angle::from_turns(sum.shadow()),
+        sum.radians().to_string().parse().unwrap(),
+        &sum + &"1e-400".parse().unwrap(),
+    ] {
+        assert_eq!(check(&other), Err(Invalid::Result(Difference::Gate(0))));
+    }
+}

@@ -15,6 +15,8 @@ use std::sync::Arc;
 
 use rustc_hash::FxBuildHasher;
 
+use crate::qasm::limits::MAX_TERMS;
+
 pub(crate) use formula::{Formula, Function};
 pub(crate) use rational::{Rational, low_word};
 
@@ -147,10 +149,20 @@ impl Real {
             || self.approximate().abs() <= 1e300
     }
 
+    /// Whether every numerator and denominator is within the limit on bits.
+    pub fn fits(&self) -> bool {
+        self.rational.fits() && self.terms.iter().all(|(_, factor)| factor.fits())
+    }
+
+    /// Whether the readers of bytes and of text take the number, with a multiple of π added.
+    pub fn is_within_limits(&self) -> bool {
+        let others = self.terms.len() - usize::from(self.pi_part().is_some());
+        others < MAX_TERMS && self.fits() && self.is_finite()
+    }
+
     /// The number itself, unless it is past the limit on bits.
     pub fn bounded(self) -> Result<Real, RealError> {
-        let fit = self.rational.fits() && self.terms.iter().all(|(_, factor)| factor.fits());
-        if fit {
+        if self.fits() {
             Ok(self)
         } else {
             Err(RealError::TooManyBits)

@@ -22,6 +22,8 @@ const SIMPLE_SIZE: f64 = 1024.0;
 const INTEGER_BITS: usize = 31;
 /// Whole numbers with more bits are too large for the floats of other readers.
 const FLOAT_BITS: usize = 1000;
+/// The digits that scaling leaves before the point: too many for a simple multiple of π.
+const SCALED_DIGITS: usize = 5;
 
 impl Real {
     /// The value of a literal such as `12`, `.5` or `1.5e-3`: exactly what its digits say, unless
@@ -150,13 +152,12 @@ fn write_term(f: &mut Formatter, atom: &Atom, factor: &Rational, version: Versio
     });
     let (numerator, denominator) = factor.magnitude();
     let has_factor_five = &denominator % 5u8 == 0;
-    if numerator.bit_len()
-        > if has_factor_five {
-            INTEGER_BITS / 2
-        } else {
-            FLOAT_BITS
-        }
-    {
+    let most_bits = if has_factor_five {
+        INTEGER_BITS / 2
+    } else {
+        FLOAT_BITS
+    };
+    if numerator.bit_len() > most_bits || overflows_floats(&numerator, &denominator) {
         write_magnitude(f, factor)?;
         return write!(f, "*{atom}");
     }
@@ -198,9 +199,21 @@ fn write_magnitude(f: &mut Formatter, number: &Rational) -> fmt::Result {
         Some(text) => f.write_str(&text),
         None => {
             let (numerator, denominator) = number.magnitude();
-            write!(f, "{numerator}.0/{denominator}.0")
+            if !overflows_floats(&numerator, &denominator) {
+                return write!(f, "{numerator}.0/{denominator}.0");
+            }
+            let [numerator, denominator] = [numerator, denominator].map(|part| part.to_string());
+            let places = numerator.len().min(denominator.len()) - SCALED_DIGITS;
+            write!(f, "{numerator}.0e-{places}/{denominator}.0e-{places}")
         }
     }
+}
+
+/// Whether a reader that works in floats would get a fraction wrong, unless both its parts are
+/// scaled down. One with a short part is out of a float's range, or nearly, however it is written.
+fn overflows_floats(numerator: &UBig, denominator: &UBig) -> bool {
+    let [a, b] = [numerator, denominator].map(UBig::bit_len);
+    a.max(b) > FLOAT_BITS && a.min(b) > 4 * SCALED_DIGITS
 }
 
 /// The digits of a number without its sign, if they end.

@@ -3,6 +3,7 @@
 mod batches;
 mod circuits;
 mod harness;
+mod large_angles;
 mod properties;
 mod reports;
 mod rules;

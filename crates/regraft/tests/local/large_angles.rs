@@ -1,0 +1,38 @@
+//! Rotations whose sum is past the limits on angles.
+
+use crate::harness::{Desk, HEADER};
+
+fn count(statements: &[String], gate: &str) -> usize {
+    let calls = statements.iter().filter(|line| line.starts_with(gate));
+    calls.count()
+}
+
+#[test]
+fn rotations_stay_apart_if_their_sum_could_not_be_read_back() {
+    for [a, b] in [["pi/3^12000", "pi/5^8000"], ["9e299", "8e299"]] {
+        for body in [
+            format!("rz({a}) q[0]; rz({b}) q[0]; cx q[0],q[1]; cx q[0],q[1];"),
+            format!("rz({a}) q[0]; cx q[0],q[1]; rz({b}) q[0]; cx q[0],q[1];"),
+        ] {
+            let (statements, _) = Desk::new().optimize(&body);
+            assert_eq!([count(&statements, "rz"), count(&statements, "cx")], [2, 0]);
+        }
+    }
+}
+
+#[test]
+fn a_thousand_controlled_rotations_merge_as_far_as_the_limit_allows() {
+    let desk = Desk::new();
+    let rotations = (0..1000).map(|k| format!("crz(pi/{}) q[0],q[1];\n", (1_u64 << 44) + k));
+    let body: String = rotations.collect();
+    desk.write(
+        "a.qasm",
+        &format!("{HEADER}{body}cx q[2],q[3]; cx q[2],q[3];"),
+    );
+    desk.succeed("optimize a.qasm --out out --tries 200000");
+    desk.succeed("verify a.qasm out/a.qasm out/a.proof");
+    let statements: Vec<_> = desk.read("out/a.qasm").lines().map(String::from).collect();
+    assert_eq!(count(&statements, "cx q[2]"), 0);
+    assert!(count(&statements, "cx") <= 8);
+    assert!(count(&statements, "rz") > 2);
+}
