@@ -3,22 +3,37 @@
 ## The problem
 
 A result is two files. The [promise check](promise-check.md) killed a client as it wrote over an earlier result, and the kill fell between the two
-renames. The new proof stood beside the old circuit, `verify` refused them, and the earlier proof was gone.
+renames. The new proof stood beside the old circuit, and `verify` refused them.
+
+My first answer exchanged each file with the earlier one, and removed those afterwards. That moved the two calls from 503-612 µs apart to
+184-270, and closed nothing. Nor was anything synced, so a power loss could take both pairs. And whatever had the name was replaced: a cheaper
+result, or a file of the user's.
 
 ## Options
 
 | Option | Against |
 |---|---|
-| Two links into a folder, switched in one step | Results would no longer be plain files |
+| Two links into a folder, switched in one step | Needs symbolic and hard links, and a crash leaves results that are no plain files |
 | `verify` looks for the other half | It must need only the files that it is given |
 | Remove the old circuit first | A kill then leaves no result at all |
-| A child process that does both renames | A kill of the whole group has the same window |
-| **Exchange each file with the earlier one, and remove those afterwards** | The window is narrower, but not closed |
+| Append the new proof to the old, and let `verify` skip a torn tail | A damaged proof would pass, and the old half could not be dropped in place |
+| One proof that leads to either circuit | Last night's pair is often for another input |
+| **A bridge: one file with both proofs, which stands in while the circuit is replaced** | Both proofs are copied once |
 
-I built only the last. Under `strace`, five runs each, the two calls start 184 to 270 µs apart, where they were 503 to 612. A kill that was injected
-between them left all four files, and both pairs verified once they were put together.
+The bridge needs only `rename` and `fsync`. The old proof is copied when the search starts and the new one as it grows, so the deadline
+finds only the last blocks left to copy. A bridge may begin with a bridge, so any run of crashes leaves a pair.
 
-## What is left
+Clients that share a folder lock it while they rename. Otherwise one's circuit could end beside the other's proof.
 
-After such a kill `verify` still refuses the mixed pair, so the scenario can fail again by chance; it also held once without the change. The earlier
-proof is still lost where the file system cannot exchange, or if naming the circuit fails after the proof has been exchanged.
+## Whose file is it?
+
+A mark in the circuit would change every result's bytes, and earlier results lack it. So a circuit counts as ours if a proof lies beside it. If that
+proof names this input, the pair is verified in full, in the background, and kept if it is cheaper. If it then fails, the circuit may be damaged or edited:
+refusing would stop a nightly job and replacing might lose work, so it is copied aside. One case stays open. A user's own circuit, put beside
+the proof of a *different* input, cannot be told from a result.
+
+## The best so far, without a cluster
+
+A checkpoint copies the proof's finished blocks, ends the copy, and goes through the same three renames. It runs on one core, so its
+wall time bounds its cost. All circuits share one gap: the sum of their last checkpoints' times, over 1.5% of the cores. On a budget of tries the
+checkpoint is followed from the root by a second follower, because the moment of a look changes where a proof's blocks end.

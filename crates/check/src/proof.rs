@@ -2,6 +2,7 @@
 //!
 //! `docs/proofs.md` gives the format in full.
 
+mod bridge;
 mod explain;
 mod format;
 mod listing;
@@ -10,6 +11,7 @@ mod summary;
 mod verify;
 mod write;
 
+pub use bridge::{bridge_header, is_proof_file, is_proof_for, proofs_in, verify_file};
 pub use explain::explain;
 pub use summary::{RuleUse, Summary};
 pub use verify::{Verified, edition_for, verify, verify_circuits};

@@ -150,7 +150,7 @@ pub fn announcement(bytes: &[u8]) -> bool {
         submit(&client).await;
         client.announce(JOB, bytes.to_vec().into()).await.ok()?;
         tokio::time::sleep(MOMENT).await;
-        fetch(&client.with_patience(100 * MOMENT), JOB, &out)
+        fetch(&client.with_patience(100 * MOMENT), JOB, &out, false)
             .await
             .ok()
     });
@@ -167,6 +167,7 @@ fn run_night(folder: &Path) -> Option<Report> {
     let input = folder.join("a.qasm");
     fs::write(&input, INPUT).expect("the folder can be written");
     let options = Options {
+        force: false,
         inputs: vec![input],
         out: folder.join("out"),
         library: SAMPLE.checker.library().clone(),

@@ -1,6 +1,8 @@
 //! The client of a job: it reads the inputs, saves them, follows the results and writes them out.
 
+mod checkpoints;
 mod desk;
+mod destination;
 mod fetch;
 mod inputs;
 mod lockstep;
@@ -93,6 +95,8 @@ pub struct Options {
     pub coupling: CouplingChoice,
     /// The file of rewrites to start from, and to leave the best in.
     pub rewrites: Option<PathBuf>,
+    /// Whether to replace cheaper results, and files that are no results.
+    pub force: bool,
 }
 
 /// What the work on every circuit of one job shares.
@@ -123,6 +127,7 @@ pub async fn optimize(options: Options, standing: Arc<Standing>) -> anyhow::Resu
             inputs.len(),
             options.threads,
             options.rewrites.is_some(),
+            options.force,
         )?,
         options,
         checker,

@@ -1,13 +1,16 @@
-//! Reads large files quickly, and writes files so that a reader never finds a part of one.
+//! Reads large files quickly, and writes files so that no reader finds a part of one, even after a
+//! power loss.
 
-use std::fs::File;
+use std::fs::{File, Metadata, Permissions};
 use std::io::{self, BufWriter, Read, Seek, SeekFrom, Write};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
 
 use anyhow::Context;
+use parking_lot::Mutex;
 use rayon::prelude::*;
-use rustix::fs::{Advice, CWD, RenameFlags, fadvise, renameat_with};
+use rustix::fs::{Advice, fadvise};
 use tempfile::TempPath;
 
 /// How much of a file one thread reads at a time.
@@ -33,32 +36,101 @@ pub(crate) fn read(path: &Path) -> io::Result<Vec<u8>> {
     file.read_to_end(&mut bytes).map(|_| bytes)
 }
 
+/// A folder that several processes may write results into.
+pub(crate) struct Folder {
+    path: PathBuf,
+    lock: Mutex<Weak<File>>,
+}
+
+impl Folder {
+    pub fn new(path: &Path) -> Arc<Self> {
+        let (path, lock) = (path.into(), Mutex::default());
+        Arc::new(Self { path, lock })
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Keeps other processes out while the result lives. This one's threads share the lock.
+    pub fn lock(&self) -> anyhow::Result<Arc<File>> {
+        let mut held = self.lock.lock();
+        if let Some(folder) = held.upgrade() {
+            return Ok(folder);
+        }
+        let folder = File::open(&self.path);
+        let folder = Arc::new(folder.with_context(|| cannot_write(&self.path))?);
+        // A network file system may have no locks for folders.
+        let _best_effort = folder.lock();
+        *held = Arc::downgrade(&folder);
+        Ok(folder)
+    }
+}
+
+fn cannot_write(path: &Path) -> String {
+    format!("cannot write {}", path.display())
+}
+
+fn folder_of(path: &Path) -> &Path {
+    let parent = path.parent().filter(|name| !name.as_os_str().is_empty());
+    parent.unwrap_or(Path::new("."))
+}
+
+/// Makes a folder and any that it lies in, so that they survive a power loss.
+pub(crate) fn create_folder(path: &Path) -> io::Result<()> {
+    let is_new = |folder: &&Path| !folder.as_os_str().is_empty() && !folder.exists();
+    let new: Vec<_> = path.ancestors().take_while(is_new).collect();
+    std::fs::create_dir_all(path)?;
+    (new.iter()).try_for_each(|folder| File::open(folder_of(folder))?.sync_all())
+}
+
 /// A file that does not have its name yet. It is removed if it is dropped.
 pub(crate) struct Staged {
     /// Made at the first write, and closed between writes: a job can have thousands.
     part: Option<TempPath>,
     path: PathBuf,
+    /// The file whose mode and group it takes, if there is one.
+    model: PathBuf,
 }
 
 impl Staged {
-    /// An empty file that will be `path`.
+    /// An empty file that will be `path`, with the mode of the file that it replaces.
     pub fn new(path: &Path) -> Self {
+        Self::like(path, path)
+    }
+
+    /// An empty file that will be `path`, with the mode of `model`.
+    pub fn like(path: &Path, model: &Path) -> Self {
         Self {
             part: None,
             path: path.into(),
+            model: model.into(),
         }
+    }
+
+    /// Where the file is, once it has been appended to.
+    pub fn part(&self) -> Option<&Path> {
+        self.part.as_deref()
+    }
+
+    fn model(&self) -> Option<Metadata> {
+        self.model.metadata().ok().filter(Metadata::is_file)
     }
 
     fn open(&mut self) -> io::Result<File> {
         if let Some(part) = &self.part {
-            return File::options().append(true).open(part);
+            // Not in append mode, which keeps the kernel from copying between files.
+            let mut file = File::options().write(true).open(part)?;
+            return file.seek(SeekFrom::End(0)).map(|_| file);
         }
-        let folder = self.path.parent().unwrap_or(Path::new("."));
-        // Made with `File::create_new`, so that it has the user's usual permissions.
+        // What replaces a file is private until it takes that one's mode.
+        let mode = self.model().map_or(0o666, |_| 0o600);
+        let mut options = File::options();
+        options.write(true).create_new(true).mode(mode);
         let (file, part) = tempfile::Builder::new()
             .prefix(".regraft-")
             .suffix(".part")
-            .make_in(folder, |name| File::create_new(name))?
+            .make_in(folder_of(&self.path), |name| options.open(name))?
             .into_parts();
         self.part = Some(part);
         Ok(file)
@@ -75,46 +147,72 @@ impl Staged {
             out.flush()?;
             anyhow::Ok(value)
         };
-        append().with_context(|| format!("cannot write {}", self.path.display()))
+        append().with_context(|| cannot_write(&self.path))
     }
 
-    /// Gives the file its name. It must have been appended to.
-    pub fn commit(self) -> anyhow::Result<()> {
-        let moved = self.part.expect("it was written").persist(&self.path);
-        moved.with_context(|| format!("cannot write {}", self.path.display()))
+    /// Appends `source` from `offset` on. Returns how many bytes that was.
+    pub fn append_file(&mut self, source: &Path, offset: u64) -> anyhow::Result<u64> {
+        let copied = File::open(source).and_then(|mut source| {
+            source.seek(SeekFrom::Start(offset))?;
+            io::copy(&mut source, &mut self.open()?)
+        });
+        copied.with_context(|| cannot_write(&self.path))
     }
-}
 
-/// Gives files that belong together their names, within microseconds of each other. Earlier files of
-/// those names are removed only afterwards, so a process that is killed in between has lost neither set.
-pub(crate) fn commit_together(files: [Staged; 2]) -> anyhow::Result<()> {
-    let replaces = files.each_ref().map(|file| {
-        let replaces = (file.path.symlink_metadata()).is_ok_and(|old| old.is_file());
-        if replaces && let Some(Ok(part)) = file.part.as_ref().map(File::open) {
-            // Starts it on its way to the disk, as a rename over the old file would, but an exchange not.
+    /// Another file for the same name, with what this one holds so far.
+    pub fn fork(&self) -> anyhow::Result<Self> {
+        let mut fork = Self::like(&self.path, &self.model);
+        if let Some(part) = self.part() {
+            fork.append_file(part, 0)?;
+        }
+        Ok(fork)
+    }
+
+    /// Starts what is written on its way to the disk, so that a later sync has little to wait for.
+    pub fn start_sync(&self) {
+        if let Some(Ok(part)) = self.part().map(File::open) {
             let _only_advice = fadvise(part, 0, None, Advice::DontNeed);
         }
-        replaces
-    });
-    let mut earlier = Vec::new();
-    for (file, replaces) in files.into_iter().zip(replaces) {
-        let exchange = |part: &TempPath| {
-            renameat_with(CWD, &**part, CWD, &file.path, RenameFlags::EXCHANGE).is_ok()
-        };
-        // Some file systems cannot exchange.
-        match replaces && file.part.as_ref().is_some_and(exchange) {
-            true => earlier.push(file),
-            false => file.commit()?,
-        }
     }
-    Ok(())
+
+    fn sync(&mut self) -> io::Result<()> {
+        let file = self.open()?;
+        if let Some(model) = self.model() {
+            let mut mode = model.mode() & 0o777;
+            let _only_root_can = fchown(&file, Some(model.uid()), None);
+            if file.metadata()?.gid() != model.gid()
+                && fchown(&file, None, Some(model.gid())).is_err()
+            {
+                // Those rights were meant for another group.
+                mode &= !0o070;
+            }
+            // Some file systems have one mode for all files, and refuse to be told.
+            if file.metadata()?.mode() & 0o777 != mode {
+                file.set_permissions(Permissions::from_mode(mode))?;
+            }
+        }
+        file.sync_all()
+    }
+
+    /// Gives files their names. All are on the disk first, and so is each name before the next.
+    pub fn commit_in_order<const N: usize>(mut files: [Self; N]) -> anyhow::Result<()> {
+        for file in &mut files {
+            file.sync().with_context(|| cannot_write(&file.path))?;
+        }
+        files.into_iter().try_for_each(|Self { part, path, .. }| {
+            let renamed = part.expect("it was synced").persist(&path);
+            (renamed.map_err(io::Error::from))
+                .and_then(|()| File::open(folder_of(&path))?.sync_all())
+                .with_context(|| cannot_write(&path))
+        })
+    }
 }
 
 /// Replaces the file at `path` with `bytes`.
 pub(crate) fn replace(path: &Path, bytes: &[u8]) -> anyhow::Result<()> {
     let mut file = Staged::new(path);
     file.append(|out| Ok(out.write_all(bytes)?))?;
-    file.commit()
+    Staged::commit_in_order([file])
 }
 
 #[cfg(test)]
@@ -125,7 +223,7 @@ mod tests {
     fn a_pair_replaces_files_but_no_folder_and_leaves_nothing_else() {
         let folder = tempfile::tempdir().unwrap();
         let commit = |names: [&str; 2], text: &str| {
-            commit_together(names.map(|name| {
+            Staged::commit_in_order(names.map(|name| {
                 let mut file = Staged::new(&folder.path().join(name));
                 file.append(|out| Ok(write!(out, "{text} {name}")?))
                     .unwrap();
@@ -152,7 +250,7 @@ mod tests {
             for half in <[_; 2]>::from(bytes.split_at(length / 2)) {
                 file.append(|out| Ok(out.write_all(half)?)).unwrap();
             }
-            file.commit().unwrap();
+            Staged::commit_in_order([file]).unwrap();
             assert!(read(&path).unwrap() == bytes);
         }
         assert_eq!(std::fs::read_dir(folder.path()).unwrap().count(), 1);

@@ -163,6 +163,9 @@ pub struct CircuitReport {
     /// The result is right, but a better one may be saved: too few replicas answered at the end, or
     /// there was no time to check it.
     pub stale: bool,
+    /// An earlier result in the folder was cheaper and verified, so it stayed. `after`,
+    /// `new_qubit_pairs` and `proof` are of that one.
+    pub kept: bool,
 }
 
 /// An input that gave no result.

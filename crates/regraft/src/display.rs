@@ -126,6 +126,12 @@ pub fn summary(report: &Report, out: &Path, json: bool) -> anyhow::Result<ExitCo
             circuit.name
         ));
     }
+    for circuit in report.circuits.iter().filter(|circuit| circuit.kept) {
+        note(format_args!(
+            "note: kept the earlier {}, which is cheaper and verifies; --force replaces it",
+            circuit.name
+        ));
+    }
     let (totals, mut stdout) = (&report.totals, std::io::stdout().lock());
     if json {
         writeln!(stdout, "{}", serde_json::to_string_pretty(report)?)?;

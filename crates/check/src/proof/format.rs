@@ -12,7 +12,7 @@ use regraft_rules::{Library, LibraryId, MAX_RULES, RuleIx};
 
 use super::ProofError;
 
-const MAGIC: &[u8] = b"regraft proof\n";
+pub(super) const MAGIC: &[u8] = b"regraft proof\n";
 pub(super) const VERSION: u64 = 2;
 
 /// The most bytes that one column may unpack to.

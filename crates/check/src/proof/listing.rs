@@ -11,6 +11,7 @@ use crate::ledger::{DiffIx, GateIx, Ledger, RewriteIx};
 use crate::shelf::Shelf;
 
 /// A rewrite that the proof holds.
+#[derive(Clone)]
 pub(super) struct Listed {
     pub placements: u32,
     /// The number of gates of its `after`.
@@ -19,7 +20,7 @@ pub(super) struct Listed {
 }
 
 /// The rewrites of a proof, in its order.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Listing {
     pub rewrites: Vec<Listed>,
     /// The place in `rewrites` of each of the ledger's rewrites that has one.

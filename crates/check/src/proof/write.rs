@@ -40,7 +40,7 @@ pub fn write_proof<S: Shelf>(
 ///
 /// The proof is all that the methods write, in order. Every method must be given the same ledger,
 /// and after an error the draft is of no further use.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Draft {
     waiting: BTreeMap<RewriteIx, Arc<Rewrite>>,
     waiting_bytes: usize,
@@ -48,7 +48,7 @@ pub struct Draft {
     written: Written,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Written {
     bytes: u64,
     steps: u64,

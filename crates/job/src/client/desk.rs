@@ -1,12 +1,18 @@
 //! What the circuits of one client share: the output folder, the cores and the memory.
 
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Context;
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use regraft_check::Spill;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
+
+use super::checkpoints::Budget;
+use super::destination::Destination;
+use super::outcome;
+use crate::files::Folder;
 
 /// How much of all ledgers' entries stays in memory.
 const LEDGER_BYTES: usize = 256 << 20;
@@ -17,11 +23,16 @@ const LEAST_SHARE_BYTES: usize = 1 << 20;
 const MOST_SHARE_BYTES: usize = 24 << 20;
 /// Written at the start, so that a full disk stops a job before its search and not after.
 const PROBE_BYTES: usize = 64 << 10;
+/// How many results wait for the disk at once. A file system syncs them together.
+const SYNCS: usize = 32;
 
 /// See the module.
 pub(super) struct Desk {
     /// The folder for results and proofs.
-    pub out: PathBuf,
+    pub out: Arc<Folder>,
+    /// Whether to replace whatever is there.
+    pub force: bool,
+    pub checkpoints: Arc<Budget>,
     /// A file in `out` that has no name. The usual folder for such files is often in memory.
     pub spill: Arc<Spill>,
     /// How much of one circuit's rewrites may wait to be written.
@@ -29,6 +40,9 @@ pub(super) struct Desk {
     /// Whether rewrites will be wanted again once they are in their proofs.
     pub keeps_steps: bool,
     cores: Semaphore,
+    syncs: Semaphore,
+    /// Verifies earlier results, one at a time, on threads that new results do not wait for.
+    examiner: Arc<Mutex<Option<ThreadPool>>>,
 }
 
 impl Desk {
@@ -38,7 +52,11 @@ impl Desk {
         circuits: usize,
         cores: usize,
         keeps_steps: bool,
+        force: bool,
     ) -> anyhow::Result<Self> {
+        if !force {
+            outcome::refuse_foreign_reports(out)?;
+        }
         let file = tempfile::tempfile_in(out).and_then(|file| {
             file.write_all_at(&[0; PROBE_BYTES], 0)?;
             file.set_len(0).map(|()| file)
@@ -46,12 +64,39 @@ impl Desk {
         let file = file.with_context(|| format!("cannot write in {}", out.display()))?;
         let share = WAITING_BYTES / circuits.max(1);
         Ok(Self {
-            out: out.into(),
+            out: Folder::new(out),
+            force,
+            checkpoints: Budget::new(cores),
+            examiner: Arc::default(),
+            syncs: Semaphore::new(SYNCS),
             spill: Arc::new(Spill::new(LEDGER_BYTES, file)),
             waiting_bytes: share.clamp(LEAST_SHARE_BYTES, MOST_SHARE_BYTES),
             keeps_steps,
             cores: Semaphore::new(cores),
         })
+    }
+
+    /// Has `destination` examined in the background, unless its result is written first.
+    pub fn examine(&self, destination: &Arc<Destination>) {
+        if !destination.proof.exists() {
+            return;
+        }
+        let (destination, examiner) = (Arc::downgrade(destination), self.examiner.clone());
+        tokio::spawn(async move {
+            let mut pool = examiner.lock_owned().await;
+            tokio::task::spawn_blocking(move || {
+                let builder = ThreadPoolBuilder::new().num_threads(rayon::current_num_threads());
+                *pool = pool.take().or_else(|| builder.build().ok());
+                if let (Some(pool), Some(destination)) = (&*pool, destination.upgrade()) {
+                    pool.install(|| destination.examine());
+                }
+            });
+        });
+    }
+
+    /// Waits for a turn at syncing a result.
+    pub async fn disk(&self) -> SemaphorePermit<'_> {
+        self.syncs.acquire().await.expect("it is never closed")
     }
 
     /// A turn that leaves another core free, if there is one now.

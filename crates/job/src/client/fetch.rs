@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use futures_util::{StreamExt, stream};
 use regraft_circuit::codec::Reader;
 use regraft_circuit::{Frame, Program};
@@ -29,7 +29,7 @@ const COUNTER_PATIENCE: Duration = Duration::from_secs(3);
 
 /// Checks the best saved result of each circuit of `job`, and writes it into `out` with its proof
 /// and the reports. Needs a multi-threaded runtime.
-pub async fn fetch(client: &Client, job: &str, out: &Path) -> anyhow::Result<Report> {
+pub async fn fetch(client: &Client, job: &str, out: &Path, force: bool) -> anyhow::Result<Report> {
     let started = Instant::now();
     // A minority of the catalogue will do if it knows the job: what it lacks is named as a failure.
     let whole = client.read_catalogue().await;
@@ -37,7 +37,8 @@ pub async fn fetch(client: &Client, job: &str, out: &Path) -> anyhow::Result<Rep
         whole.context("cannot reach the cluster")?;
     }
     let (groups, failures) = groups_of(client, job)?;
-    std::fs::create_dir_all(out).with_context(|| format!("cannot write in {}", out.display()))?;
+    crate::files::create_folder(out)
+        .with_context(|| format!("cannot write in {}", out.display()))?;
     let mut report = Report {
         job: Some(job.into()),
         failures,
@@ -45,12 +46,19 @@ pub async fn fetch(client: &Client, job: &str, out: &Path) -> anyhow::Result<Rep
     };
     let libraries = Arc::new(Libraries::default());
     let cores = rayon::current_num_threads();
-    let desk = Arc::new(Desk::new(out, groups.len().min(UNDER_WAY), cores, false)?);
+    let desk = Arc::new(Desk::new(
+        out,
+        groups.len().min(UNDER_WAY),
+        cores,
+        false,
+        force,
+    )?);
     let tasks = stream::iter(groups).map(|(name, spec)| {
         let (client, libraries, desk) = (client.clone(), libraries.clone(), desk.clone());
-        let file = name.clone();
-        let task =
-            tokio::spawn(async move { fetch_one(&client, &libraries, &file, &spec, &desk).await });
+        let (job, file) = (job.to_owned(), name.clone());
+        let task = tokio::spawn(async move {
+            fetch_one(&client, &libraries, (&job, &file), &spec, &desk).await
+        });
         async move {
             let fetched = task.await.unwrap_or_else(|panic| Err(panic.into()));
             fetched
@@ -122,7 +130,7 @@ fn groups_of(
 async fn fetch_one(
     client: &Client,
     libraries: &Libraries,
-    name: &str,
+    (job, name): (&str, &str),
     spec: &GroupSpec,
     desk: &Desk,
 ) -> anyhow::Result<(Finished, String)> {
@@ -145,21 +153,20 @@ async fn fetch_one(
             frame: Frame::decode(&mut Reader::new(&frame))?,
         };
         let checker = libraries.checker(&library).map_err(anyhow::Error::msg)?;
-        anyhow::Ok(Subject::new(
+        Subject::new(
             name,
             program,
             checker,
             Root::decode_coupling(&coupling)?.map(Arc::new),
             desk,
-        ))
+        )
     })?;
     let began = Instant::now();
     let standing = Standing::new(began);
     let mut track = Track::new(client, spec, &mut subject, &standing, desk);
+    let mut seen = Err(anyhow!("nothing was read"));
     for _ in 0..LOOKS {
-        if let Err(cause) = track.look().await {
-            tracing::warn!("cannot follow {}: {cause:#}", spec.id);
-        }
+        seen = seen.or(track.look().await);
         if track.is_fresh(began) {
             break;
         }
@@ -167,6 +174,23 @@ async fn fetch_one(
     }
     let stale = !track.is_fresh(began);
     track.finish();
+    // Without an answer, the bare input would pass for the best that is saved.
+    if subject.follower.best().is_none() {
+        seen.context("cannot read its best result")?;
+    }
+    if stale {
+        let _may_be_out_of_reach = client
+            .with_patience(COUNTER_PATIENCE)
+            .read_catalogue()
+            .await;
+        let is_deleted = client
+            .catalogue()
+            .borrow()
+            .jobs()
+            .get(job)
+            .is_some_and(|job| job.deleted);
+        ensure!(!is_deleted, "job {job} was deleted");
+    }
     let mut finished = block_in_place(|| subject.write(StopReason::Fetched, stale))?;
     let (stats, tallies) = counters(client, spec, COUNTER_PATIENCE).await;
     finished.count(&subject.follower, stats, tallies);

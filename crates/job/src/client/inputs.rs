@@ -67,7 +67,7 @@ pub(super) fn list(paths: &[PathBuf], out: &Path) -> anyhow::Result<Vec<InputFil
     }
     inputs.sort_by(|a, b| (Reverse(a.gates), &a.name).cmp(&(Reverse(b.gates), &b.name)));
     refuse_clashes(&inputs, out)?;
-    fs::create_dir_all(out).with_context(|| format!("cannot write in {}", out.display()))?;
+    files::create_folder(out).with_context(|| format!("cannot write in {}", out.display()))?;
     // `new/..` names a folder only now that `new` exists.
     refuse_clashes(&inputs, out)?;
     Ok(inputs)
@@ -130,7 +130,7 @@ impl InputFile {
             session.checker.clone(),
             coupling,
             &session.desk,
-        );
+        )?;
         session
             .standing
             .before

@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 
 use anyhow::{Context, bail};
 use rayon::prelude::*;
@@ -10,6 +11,8 @@ use regraft_search::{Budget, Memory, Searcher, TileSearch, repeats};
 use regraft_store::{Batch, Libraries, Output, Record, Replica, Request, Response, Token};
 
 use super::Session;
+use super::checkpoints::Checkpoints;
+use super::desk::Desk;
 use super::inputs::InputFile;
 use super::outcome::{Finished, Outcome, Subject, failure};
 use crate::follower::CheckedPage;
@@ -46,13 +49,7 @@ fn see_through(
     session.standing.workers.fetch_add(1, Relaxed);
     let stopped = bench.search(session, &subject, tries);
     session.standing.workers.fetch_sub(1, Relaxed);
-    let mut next = subject.follower.aim(bench.replica.best());
-    while let Some(follow) = next {
-        let Response::Followed(page) = bench.request(Request::Follow(follow))? else {
-            bail!("the replica gave the wrong kind of answer");
-        };
-        next = subject.take(CheckedPage::new(&session.checker, page)?)?;
-    }
+    bench.follow(&mut subject)?;
     let mut finished = subject.write(stopped?, false)?;
     bench.tally.gain = bench.steward.gain();
     finished.count(&subject.follower, bench.replica.stats(), vec![bench.tally]);
@@ -90,6 +87,25 @@ impl Bench {
             .try_for_each(|batch| self.request(Request::Save(batch)).map(drop))
     }
 
+    /// Brings `subject` to the best selection.
+    fn follow(&mut self, subject: &mut Subject) -> anyhow::Result<()> {
+        let mut next = subject.follower.aim(self.replica.best());
+        while let Some(follow) = next {
+            let Response::Followed(page) = self.request(Request::Follow(follow))? else {
+                bail!("the replica gave the wrong kind of answer");
+            };
+            next = subject.take(CheckedPage::new(subject.follower.ledger().checker(), page)?)?;
+        }
+        Ok(())
+    }
+
+    /// Writes the best so far through a subject of its own, so that the clock changes no final byte.
+    fn checkpoint(&mut self, subject: &Subject, desk: &Desk) -> anyhow::Result<()> {
+        let mut early = Subject::at(subject.name.clone(), subject.destination.clone(), desk);
+        self.follow(&mut early)?;
+        early.destination.clone().publish(early.stage()?).map(drop)
+    }
+
     /// Lets the steward weigh every saved diff, and saves every selection that comes of it.
     fn extract(&mut self) -> anyhow::Result<()> {
         while let Some(news) = self.steward.reading(true).news(&mut self.replica)? {
@@ -118,6 +134,11 @@ impl Bench {
         let mut searcher = Searcher::new(memory, session.options.seed);
         let (mut ask, mut open) = (LeaseAsk::default(), None::<TileSearch>);
         self.extract()?;
+        let mut checkpoints = Checkpoints::new(
+            &session.desk.checkpoints,
+            subject.follower.cost(),
+            Instant::now(),
+        );
         while self.spent < tries {
             let grant = self
                 .steward
@@ -168,6 +189,9 @@ impl Bench {
                 .removed
                 .fetch_add((grant.quote.cost - now).two_qubit, Relaxed);
             ask.held = Some((grant.lease, cost));
+            if self.spent < tries && checkpoints.is_due(now, Instant::now(), None) {
+                checkpoints.take(now, || self.checkpoint(subject, &session.desk));
+            }
         }
         Ok(StopReason::Tries)
     }

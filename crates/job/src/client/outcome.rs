@@ -1,16 +1,16 @@
 //! Writes a circuit's checked best and its proof, and gathers the outcomes into the reports.
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
-use std::time::Instant;
 
-use anyhow::anyhow;
-use regraft_check::{Checker, Draft, Ledger, MemoryShelf, Summary};
-use regraft_circuit::{Coupling, Frame, Program, write_qasm};
+use anyhow::{anyhow, ensure};
+use regraft_check::{Checker, Draft, Ledger, MemoryShelf};
+use regraft_circuit::{Coupling, Program, write_qasm};
 use regraft_store::{Batch, Follow, GroupId, Input, Stats};
 
 use super::desk::Desk;
+use super::destination::{Destination, Figures, Original, Pair, head, in_the_way};
 use crate::Follower;
 use crate::files::{self, Staged};
 use crate::follower::CheckedPage;
@@ -24,12 +24,11 @@ use crate::report::{
 /// One circuit, from its reading to its writing.
 pub(super) struct Subject {
     pub name: String,
-    frame: Frame,
+    pub destination: Arc<Destination>,
     pub follower: Follower,
     pub before: Counts,
     /// The pairs of qubits that the input uses.
     pairs: Coupling,
-    path: PathBuf,
     /// The proof so far, or why it cannot be written.
     proof: anyhow::Result<(Draft, Staged)>,
     waiting_bytes: usize,
@@ -58,25 +57,38 @@ impl Subject {
         checker: Arc<Checker>,
         coupling: Option<Arc<Coupling>>,
         desk: &Desk,
-    ) -> Self {
-        let (root, shelf) = (
-            Arc::new(program.circuit),
-            MemoryShelf::spilling(desk.spill.clone()),
-        );
+    ) -> anyhow::Result<Self> {
+        let original = Original {
+            checker,
+            frame: program.frame,
+            circuit: Arc::new(program.circuit),
+            coupling,
+        };
+        let destination = Destination::new(desk.out.clone(), &name, original, desk.force)?;
+        Ok(Self::at(name, Arc::new(destination), desk))
+    }
+
+    /// At the bare input.
+    pub fn at(name: String, destination: Arc<Destination>, desk: &Desk) -> Self {
+        let Original {
+            checker,
+            circuit: root,
+            coupling,
+            ..
+        } = &destination.original;
+        let shelf = MemoryShelf::spilling(desk.spill.clone());
         let gates = checker.library().gate_set();
         let (ledger, (before, pairs)) = rayon::join(
-            || Ledger::new(checker.clone(), root.clone(), coupling, shelf),
-            || (Counts::of(&root, gates), Coupling::of_circuit(&root)),
+            || Ledger::new(checker.clone(), root.clone(), coupling.clone(), shelf),
+            || (Counts::of(root, gates), Coupling::of_circuit(root)),
         );
-        let path = desk.out.join(&name);
         Self {
             name,
-            frame: program.frame,
             follower: Follower::of(ledger, desk.keeps_steps),
             before,
             pairs,
-            proof: Ok((Draft::default(), Staged::new(&path.with_extension("proof")))),
-            path,
+            proof: Ok((Draft::default(), Staged::new(&destination.proof))),
+            destination,
             waiting_bytes: desk.waiting_bytes,
         }
     }
@@ -86,11 +98,14 @@ impl Subject {
     pub fn take(&mut self, page: CheckedPage) -> anyhow::Result<Option<Follow>> {
         let (draft, file) = self.proof.as_mut().map_err(|error| anyhow!("{error:#}"))?;
         let next = (self.follower).take_checked(page, |ix, rewrite| draft.add(ix, rewrite))?;
-        if draft.waiting_bytes() >= self.waiting_bytes
-            && let Err(error) = file.append(|out| Ok(draft.flush(self.follower.ledger(), out)?))
-        {
-            tracing::warn!("{error:#}");
-            self.proof = Err(error);
+        if draft.waiting_bytes() >= self.waiting_bytes {
+            match file.append(|out| Ok(draft.flush(self.follower.ledger(), out)?)) {
+                Ok(()) => self.destination.keep_up(file),
+                Err(error) => {
+                    tracing::warn!("{error:#}");
+                    self.proof = Err(error);
+                }
+            }
         }
         Ok(next)
     }
@@ -98,7 +113,7 @@ impl Subject {
     /// The circuit's group, and the records that begin it.
     pub fn pack(&self, salt: [u8; 16]) -> (GroupId, Vec<Batch>) {
         let (ledger, mut frame) = (self.follower.ledger(), Vec::new());
-        self.frame.encode(&mut frame);
+        self.destination.original.frame.encode(&mut frame);
         let coupling = ledger.coupling().map(Arc::as_ref);
         Input {
             library: ledger.library(),
@@ -111,14 +126,18 @@ impl Subject {
 
     /// Stages the best checked graph. Also returns its counts and its new pairs of qubits.
     fn stage_circuit(&self) -> anyhow::Result<(Staged, Counts, u64)> {
-        let (ledger, mut file) = (self.follower.ledger(), Staged::new(&self.path));
+        let (ledger, mut file) = (
+            self.follower.ledger(),
+            Staged::new(&self.destination.circuit),
+        );
         let (circuit, gates) = (
             self.follower.chosen().circuit(ledger),
             ledger.library().gate_set(),
         );
+        let frame = &self.destination.original.frame;
         let is_new = |&(a, b): &(u32, u32)| !self.pairs.allows(a, b);
         let (written, (after, pairs)) = rayon::join(
-            || file.append(|mut out| Ok(write_qasm(&self.frame, &circuit, gates, &mut out)?)),
+            || file.append(|mut out| Ok(write_qasm(frame, &circuit, gates, &mut out)?)),
             || {
                 (
                     Counts::of(&circuit, gates),
@@ -129,30 +148,70 @@ impl Subject {
         written.map(|()| (file, after, pairs.into_iter().filter(is_new).count() as u64))
     }
 
-    fn stage_proof(&self, draft: Draft, mut file: Staged) -> anyhow::Result<(Staged, Summary)> {
+    fn stage_with(&self, draft: Draft, mut file: Staged) -> anyhow::Result<Pair> {
         let (ledger, chosen) = (self.follower.ledger(), self.follower.chosen());
-        let summary = file.append(|out| Ok(draft.finish(ledger, chosen, out)?))?;
-        Ok((file, summary))
+        let (circuit, proof) = rayon::join(
+            || self.stage_circuit(),
+            || file.append(|out| Ok(draft.finish(ledger, chosen, out)?)),
+        );
+        let ((circuit, after, new_qubit_pairs), proof) = (circuit?, proof?);
+        Ok(Pair {
+            circuit,
+            proof: file,
+            figures: Figures {
+                after,
+                new_qubit_pairs,
+                proof,
+            },
+        })
     }
 
-    /// Writes the best checked graph and ends its proof. No page can be taken after this.
-    pub fn write(&mut self, stopped: StopReason, stale: bool) -> anyhow::Result<Finished> {
-        let (began, ended) = (Instant::now(), Err(anyhow!("the proof has been written")));
+    /// Writes the best checked graph so far, with a copy of the proof.
+    pub fn checkpoint(&self) -> anyhow::Result<()> {
+        let (draft, file) = self.proof.as_ref().map_err(|error| anyhow!("{error:#}"))?;
+        let pair = self.stage_with(draft.clone(), file.fork()?)?;
+        // The bridge holds a prefix of the proof, which the copy shares.
+        self.destination.publish(pair).map(drop)
+    }
+
+    /// Stages the best checked graph and ends its proof. No page can be taken after this.
+    pub fn stage(&mut self) -> anyhow::Result<Pair> {
+        let ended = Err(anyhow!("the proof has been written"));
         let (draft, file) = std::mem::replace(&mut self.proof, ended)?;
-        let (circuit, proof) =
-            rayon::join(|| self.stage_circuit(), || self.stage_proof(draft, file));
-        let ((circuit_file, after, new_qubit_pairs), (proof_file, proof)) = (circuit?, proof?);
-        files::commit_together([proof_file, circuit_file])?;
-        tracing::debug!(name = self.name, took = ?began.elapsed(), "written");
+        self.stage_with(draft, file)
+    }
+
+    /// Stages the result and publishes it.
+    pub fn write(&mut self, stopped: StopReason, stale: bool) -> anyhow::Result<Finished> {
+        let pair = self.stage()?;
+        self.publish(pair, stopped, stale)
+    }
+
+    /// Puts a staged result in its place, unless a cheaper one is there.
+    pub fn publish(
+        &self,
+        pair: Pair,
+        stopped: StopReason,
+        stale: bool,
+    ) -> anyhow::Result<Finished> {
+        let own = pair.figures.clone();
+        let earlier = self.destination.publish(pair)?;
+        tracing::debug!(name = self.name, "written");
+        let (kept, chosen) = (earlier.is_some(), own.proof.diffs);
+        let Figures {
+            after,
+            new_qubit_pairs,
+            proof,
+        } = earlier.unwrap_or(own);
         let report = CircuitReport {
             name: self.name.clone(),
-            written: self.frame.written(),
+            written: self.destination.original.frame.written(),
             before: self.before,
             after,
             coupling: Pairs::of(self.follower.ledger().coupling(), &self.pairs),
             new_qubit_pairs,
             diffs: DiffCounts {
-                chosen: proof.diffs,
+                chosen,
                 ..DiffCounts::default()
             },
             gain: GainCounts::default(),
@@ -160,6 +219,7 @@ impl Subject {
             search_seconds: None,
             stopped,
             stale,
+            kept,
         };
         Ok(Finished {
             report,
@@ -195,6 +255,20 @@ impl Finished {
             }
         }
     }
+}
+
+/// Fails if a report would replace a file that is none.
+pub(super) fn refuse_foreign_reports(out: &Path) -> anyhow::Result<()> {
+    for (name, mark) in [
+        ("report.json", "\n  \"library\": \""),
+        ("report.html", "<title>regraft report"),
+    ] {
+        let path = out.join(name);
+        let head = head(&path)?;
+        let is_ours = head.is_empty() || String::from_utf8_lossy(&head).contains(mark);
+        ensure!(is_ours, in_the_way(&path));
+    }
+    Ok(())
 }
 
 /// Completes `report` and writes it into `out`. Returns what the rewrites have earned.

@@ -189,6 +189,7 @@ impl Job {
             submitted.is_none() && standing.job().is_some(),
         );
         if let Some((spec, search_end)) = &submitted {
+            self.session.desk.examine(&subject.destination);
             let mut track = Track::new(
                 &self.client,
                 spec,
@@ -196,6 +197,9 @@ impl Job {
                 standing,
                 &self.session.desk,
             );
+            if self.local.is_some() {
+                track.write_checkpoints();
+            }
             let ended = tokio::select! {
                 () = track.follow(*search_end, timetable.poll()) => *search_end,
                 () = timetable.cutoff() => *search_end,
@@ -225,10 +229,14 @@ impl Job {
         stopped: StopReason,
         stale: bool,
     ) -> anyhow::Result<Finished> {
-        let write = move || anyhow::Ok((subject.write(stopped, stale)?, subject));
         let writing = async {
-            let _core = self.session.desk.core().await;
-            spawn_blocking(write).await
+            let desk = &self.session.desk;
+            let core = desk.core().await;
+            let (pair, subject) = spawn_blocking(move || (subject.stage(), subject)).await?;
+            let _disk = desk.disk().await;
+            drop(core);
+            spawn_blocking(move || anyhow::Ok((subject.publish(pair?, stopped, stale)?, subject)))
+                .await
         };
         let counting = async {
             match &spec {

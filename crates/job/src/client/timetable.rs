@@ -23,6 +23,8 @@ const WRITE_SHARE: f64 = 0.007;
 const DRAIN_SHARE: f64 = 0.006;
 /// Ranking and reading back rewrites for the next run.
 const LEARN_SHARE: f64 = 0.007;
+/// Syncing one result, when many are synced at once.
+const SYNC_S: f64 = 1e-3;
 const LEAST_S: f64 = 0.03;
 /// A cluster's last steps also wait for disks and the network.
 const CLUSTER_S: f64 = 0.3;
@@ -82,6 +84,7 @@ pub(super) struct Timetable {
     time: Duration,
     cores: usize,
     cluster_s: f64,
+    sync_s: f64,
     write_share: f64,
     guessed: Load,
     read: Mutex<Read>,
@@ -105,6 +108,7 @@ impl Timetable {
             time,
             cores,
             cluster_s: if clustered { CLUSTER_S } else { 0.0 },
+            sync_s: SYNC_S * inputs.len() as f64,
             write_share: WRITE_SHARE + if learns { LEARN_SHARE } else { 0.0 },
             guessed,
             read: Mutex::default(),
@@ -140,6 +144,7 @@ impl Timetable {
     pub fn moments(&self) -> Moments {
         let (seconds, writing_s) = (self.time.as_secs_f64(), self.writing_s(self.cores));
         let write_s = LEAST_S + self.cluster_s / 2.0 + self.write_share * seconds + writing_s;
+        let write_s = write_s + self.sync_s.min(MOST_MEASURED_SHARE * seconds);
         let drain_s = LEAST_S
             + self.cluster_s
             + DRAIN_SHARE * seconds

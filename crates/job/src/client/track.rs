@@ -15,6 +15,7 @@ use tokio::task::{JoinSet, block_in_place};
 use tokio::time::{sleep_until, timeout_at};
 
 use super::Standing;
+use super::checkpoints::Checkpoints;
 use super::desk::Desk;
 use super::outcome::Subject;
 use crate::follower::CheckedPage;
@@ -70,6 +71,7 @@ pub(super) struct Track<'a> {
     promised: Option<Cost>,
     /// Whether nothing is left to try.
     pub exhausted: bool,
+    checkpoints: Option<Checkpoints>,
 }
 
 impl<'a> Track<'a> {
@@ -91,6 +93,28 @@ impl<'a> Track<'a> {
             fresh_from: None,
             promised: None,
             exhausted: false,
+            checkpoints: None,
+        }
+    }
+
+    /// Makes [`Track::follow`] write the best so far now and then.
+    pub fn write_checkpoints(&mut self) {
+        let cost = self.subject.follower.cost();
+        self.checkpoints = Some(Checkpoints::new(
+            &self.desk.checkpoints,
+            cost,
+            Instant::now(),
+        ));
+    }
+
+    async fn checkpoint(&mut self, search_end: Instant) {
+        let (subject, cost) = (&*self.subject, self.subject.follower.cost());
+        let is_due = |due: &&mut Checkpoints| due.is_due(cost, Instant::now(), Some(search_end));
+        if let Some(checkpoints) = self.checkpoints.as_mut().filter(is_due) {
+            let _core = self.desk.core().await;
+            if is_due(&checkpoints) {
+                block_in_place(|| checkpoints.take(cost, || subject.checkpoint()));
+            }
         }
     }
 
@@ -173,6 +197,7 @@ impl<'a> Track<'a> {
             if self.exhausted || (deserted && level) {
                 return;
             }
+            self.checkpoint(search_end).await;
             let now = Instant::now();
             // A look that took long found a flood, and the next one will too.
             poll = if now - began > poll {

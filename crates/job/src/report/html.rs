@@ -157,7 +157,7 @@ fn circuit_row(circuit: &CircuitReport) -> Markup {
         td.text { (pairs(circuit.coupling)) }
         td { (grouped(circuit.new_qubit_pairs)) }
         td { (size(circuit.proof.bytes)) }
-        td.text { (stop_reason(circuit.stopped)) @if circuit.stale { " " mark { "stale" } } }
+        td.text { (stop_reason(circuit.stopped)) @if circuit.stale { " " mark { "stale" } } @if circuit.kept { " " mark { "earlier result kept" } } }
     } }
 }
 

@@ -4,7 +4,7 @@ use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use regraft_check::{Checker, ProofError, edition_for, explain};
+use regraft_check::{Checker, ProofError, edition_for, explain, proofs_in};
 use regraft_rules::Library;
 
 use super::verify::{EXIT_INVALID, complain};
@@ -26,14 +26,15 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let library = Library::resolve(args.rules.as_deref())?;
-    let proof = read_file(&args.proof)?;
-    let library = edition_for(library, &proof);
+    let file = read_file(&args.proof)?;
+    let proof = proofs_in(&file).next().unwrap_or_default();
+    let library = edition_for(library, proof);
     let (input, _) = read_program(&args.input, &library)?;
     let wire_name = |wire| input.frame.wire_name(wire).unwrap_or_default();
     match explain(
         &Checker::new(library),
         &input.circuit,
-        &proof,
+        proof,
         args.diff,
         wire_name,
     ) {

@@ -51,6 +51,9 @@ pub struct Args {
     /// Start from the rewrites in this file, and leave the best ones there for the next run
     #[arg(long, value_name = "FILE")]
     rewrites: Option<PathBuf>,
+    /// Replace what is in DIR, even a cheaper result or a file that regraft did not write
+    #[arg(long)]
+    force: bool,
     /// Print the report as JSON instead of a summary
     #[arg(long)]
     json: bool,
@@ -88,6 +91,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         seed: args.seed,
         coupling: read_coupling(&args.coupling)?,
         rewrites: args.rewrites,
+        force: args.force,
     };
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(threads.clamp(2, 8))

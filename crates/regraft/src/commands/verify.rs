@@ -5,7 +5,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use regraft_check::{Checker, ProofError, Verified, edition_for, verify};
+use regraft_check::{Checker, ProofError, Verified, edition_for, verify_file};
 use regraft_circuit::Angle;
 use regraft_rules::Library;
 use serde_json::json;
@@ -55,7 +55,7 @@ fn check(args: &Args) -> anyhow::Result<ExitCode> {
     );
     let ((input, input_phase), (output, output_phase)) = (input?, output?);
     let coupling = read_coupling(&args.coupling)?.for_input(&input);
-    let verdict = verify(
+    let verdict = verify_file(
         &Checker::new(library),
         &input,
         &output,

@@ -139,6 +139,32 @@ fn a_circuit_that_loses_three_replicas_comes_back_checked_and_stale() {
 }
 
 #[test]
+fn a_fetch_that_races_a_deletion_never_spoils_a_result() {
+    let cluster = Cluster::searching(5);
+    let mut job = Job::start(&cluster);
+    let id = job.improves_on(i64::MAX)["job"].take();
+    job.interrupt();
+    let id = id.as_str().unwrap();
+    let left = job.verified()["after"]["two_qubit"].as_i64();
+    let fetch = || {
+        let mut command = cluster.command(&["fetch", id, "--timeout", "1s", "--out"]);
+        command.arg(cluster.path("out")).output().unwrap().status
+    };
+    std::thread::scope(|scope| {
+        // Several at once, which must not mix their pairs either.
+        for _ in 0..3 {
+            scope.spawn(|| eventually("fetch fails", || !fetch().success()));
+        }
+        std::thread::sleep(std::time::Duration::from_millis(300));
+        succeed(&mut cluster.command(&["cluster", "delete", id]));
+    });
+    let files = ["a.qasm", "out/a.qasm", "out/a.proof"].map(|name| cluster.path(name));
+    let verdict = succeed(regraft().args(["verify", "--json"]).args(files)).stdout;
+    let verdict: Value = serde_json::from_slice(&verdict).unwrap();
+    assert!(verdict["after"]["two_qubit"].as_i64() <= left);
+}
+
+#[test]
 fn fetch_names_the_inputs_that_never_reached_the_store() {
     let cluster = Cluster::searching(5);
     // Reading a pipe that nobody writes to holds the client up for good.

@@ -6,6 +6,7 @@ mod harness;
 mod large_angles;
 mod properties;
 mod reports;
+mod results;
 mod rules;
 mod shell;
 mod verify;

@@ -111,7 +111,7 @@ fn a_circuit_that_repeats_keeps_its_meaning_through_its_opening() {
     let header = "OPENQASM 2.0;\ninclude \"qelib1.inc\";\nqreg q[5];\n";
     desk.write("in/steps.qasm", &format!("{header}{steps}"));
     for limit in ["--time 8s --threads 4", "--tries 4M"] {
-        desk.succeed(&format!("optimize in --out out {limit}"));
+        desk.succeed(&format!("optimize in --out out --force {limit}"));
         assert_equal_and_cheaper(&desk, "");
     }
     desk.succeed("optimize in --out again --tries 4M");

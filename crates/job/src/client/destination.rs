@@ -1,0 +1,274 @@
+//! Where one circuit's result goes. Whatever stops the client, a pair that verifies is there, and
+//! no file is replaced by a worse one or by mistake.
+//!
+//! A pair is replaced in three steps, each synced before the next: a bridge, which serves the old
+//! circuit and the new, takes the old proof's place; the circuit is replaced; the new proof takes the
+//! bridge's place.
+
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, bail};
+use parking_lot::Mutex;
+use regraft_check::{Checker, ProofError, Summary, bridge_header, is_proof_file, verify_file};
+use regraft_circuit::{Circuit, Cost, Coupling, Frame, Program, read_qasm};
+
+use crate::files::{self, Folder, Staged};
+use crate::report::Counts;
+
+/// What a result must be a result of.
+pub(super) struct Original {
+    pub checker: Arc<Checker>,
+    pub frame: Frame,
+    pub circuit: Arc<Circuit>,
+    pub coupling: Option<Arc<Coupling>>,
+}
+
+/// What the report says of a pair of files.
+#[derive(Clone)]
+pub(super) struct Figures {
+    pub after: Counts,
+    pub new_qubit_pairs: u64,
+    pub proof: Summary,
+}
+
+/// A result that is written, and has no names yet.
+pub(super) struct Pair {
+    pub circuit: Staged,
+    pub proof: Staged,
+    pub figures: Figures,
+}
+
+/// Tells whether a file has been replaced or changed: its inode, length and time of change.
+type Stamp = (u64, u64, i64, i64);
+
+/// What the two names hold.
+#[derive(Default)]
+enum Earlier {
+    /// Nothing that is worth keeping.
+    #[default]
+    Replaceable,
+    /// A result for this input that verifies.
+    Valid(Box<Figures>),
+    /// A circuit like the input, which its proof does not lead to. Somebody may have edited it.
+    Unproved,
+}
+
+#[derive(Default)]
+struct State {
+    /// The circuit's and the proof's, when `earlier` was found out.
+    stamps: Option<[Option<Stamp>; 2]>,
+    earlier: Earlier,
+    /// A bridge from the proof that is there, and how much of the new proof it holds.
+    bridge: Option<(Staged, u64)>,
+}
+
+/// See the module.
+pub(super) struct Destination {
+    folder: Arc<Folder>,
+    pub circuit: PathBuf,
+    pub proof: PathBuf,
+    pub original: Original,
+    /// Whether to replace whatever is there.
+    force: bool,
+    state: Mutex<State>,
+}
+
+/// The error for a file that is in the way.
+pub(super) fn in_the_way(path: &Path) -> anyhow::Error {
+    anyhow::anyhow!(
+        "{} is not a result of regraft; move it, or give --force to replace it",
+        path.display()
+    )
+}
+
+/// The first bytes of a plain file, and none if there is no such name. Other things are in the way.
+pub(super) fn head(path: &Path) -> anyhow::Result<Vec<u8>> {
+    let mut head = Vec::new();
+    match path.symlink_metadata() {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+        Ok(metadata) if !metadata.is_file() => bail!(in_the_way(path)),
+        _ => drop(
+            File::open(path)
+                .and_then(|file| file.take(512).read_to_end(&mut head))
+                .with_context(|| format!("cannot read {}", path.display()))?,
+        ),
+    }
+    Ok(head)
+}
+
+impl Destination {
+    /// Fails if a file of either name is plainly no result.
+    pub fn new(
+        folder: Arc<Folder>,
+        name: &str,
+        original: Original,
+        force: bool,
+    ) -> anyhow::Result<Self> {
+        let circuit = folder.path().join(name);
+        let destination = Self {
+            proof: circuit.with_extension("proof"),
+            circuit,
+            folder,
+            original,
+            force,
+            state: Mutex::default(),
+        };
+        destination.holds_pair()?;
+        Ok(destination)
+    }
+
+    /// Whether there is an earlier pair to look into. An empty file holds nothing to lose.
+    pub fn holds_pair(&self) -> anyhow::Result<bool> {
+        if self.force {
+            return Ok(false);
+        }
+        // In this order, because another client writes the proof first.
+        let (circuit, proof) = (head(&self.circuit)?, head(&self.proof)?);
+        if !proof.is_empty() && !is_proof_file(&proof) {
+            bail!(in_the_way(&self.proof));
+        } else if !circuit.is_empty() && (proof.is_empty() || !circuit.starts_with(b"OPENQASM ")) {
+            bail!(in_the_way(&self.circuit));
+        }
+        Ok(!circuit.is_empty())
+    }
+
+    fn stamps(&self) -> [Option<Stamp>; 2] {
+        [&self.circuit, &self.proof].map(|path| {
+            let file = path.symlink_metadata().ok().filter(fs::Metadata::is_file)?;
+            Some((file.ino(), file.len(), file.ctime(), file.ctime_nsec()))
+        })
+    }
+
+    /// Verifies the earlier pair and begins the bridge, so that the deadline finds that done.
+    pub fn examine(&self) {
+        let mut state = self.state.lock();
+        // What fails now fails again in `publish`, which reports it.
+        let _later = (self.refresh(&mut state)).and_then(|()| self.extend_bridge(&mut state, None));
+    }
+
+    /// Copies what `proof` has gained into the bridge, and starts both on their way to the disk.
+    pub fn keep_up(&self, proof: &Staged) {
+        if let Some(mut state) = self.state.try_lock()
+            && state.bridge.is_some()
+        {
+            let _later = self.extend_bridge(&mut state, Some(proof));
+        }
+        proof.start_sync();
+    }
+
+    fn refresh(&self, state: &mut State) -> anyhow::Result<()> {
+        let stamps = Some(self.stamps());
+        if state.stamps != stamps {
+            let (earlier, bridge) = (self.judge()?, None);
+            *state = State {
+                stamps,
+                earlier,
+                bridge,
+            };
+        }
+        Ok(())
+    }
+
+    fn judge(&self) -> anyhow::Result<Earlier> {
+        if !self.holds_pair()? {
+            return Ok(Earlier::Replaceable);
+        }
+        let read = |path: &Path| {
+            files::read(path).with_context(|| format!("cannot read {}", path.display()))
+        };
+        let (Original { checker, .. }, proof) = (&self.original, read(&self.proof)?);
+        if !regraft_check::is_proof_for(checker.library(), &self.original.circuit, &proof) {
+            return Ok(Earlier::Replaceable);
+        }
+        let gates = checker.library().gate_set();
+        let Ok(output) = read_qasm(&read(&self.circuit)?, gates) else {
+            return Ok(Earlier::Unproved);
+        };
+        let input = Program {
+            frame: self.original.frame.clone(),
+            circuit: Circuit::clone(&self.original.circuit),
+        };
+        let coupling = self.original.coupling.as_deref();
+        Ok(
+            match verify_file(checker, &input, &output, &proof, coupling) {
+                Ok(verified) => Earlier::Valid(Box::new(Figures {
+                    after: Counts::of(&output.circuit, gates),
+                    new_qubit_pairs: verified.new_pairs,
+                    proof: Summary {
+                        bytes: proof.len() as u64,
+                        diffs: verified.diffs,
+                        rewrites: verified.rewrites,
+                        steps: verified.steps,
+                        ..Summary::default()
+                    },
+                })),
+                Err(ProofError::Coupling(..)) => Earlier::Replaceable,
+                Err(_) => Earlier::Unproved,
+            },
+        )
+    }
+
+    /// Leaves `state` with a bridge that holds all of `proof`, if there is a pair to bridge from.
+    fn extend_bridge(&self, state: &mut State, proof: Option<&Staged>) -> anyhow::Result<()> {
+        let (mut bridge, mut copied) = match (state.bridge.take(), state.stamps) {
+            (Some(begun), _) => begun,
+            (None, Some([Some(_), Some((_, length, ..))])) => {
+                let mut bridge = Staged::new(&self.proof);
+                bridge.append(|out| Ok(out.write_all(&bridge_header(length))?))?;
+                bridge.append_file(&self.proof, 0)?;
+                (bridge, 0)
+            }
+            _ => return Ok(()),
+        };
+        if let Some(part) = proof.and_then(Staged::part) {
+            copied += bridge.append_file(part, copied)?;
+        }
+        bridge.start_sync();
+        state.bridge = Some((bridge, copied));
+        Ok(())
+    }
+
+    /// Gives `pair` its names, durably. If a cheaper result stays instead, returns its figures.
+    pub fn publish(&self, pair: Pair) -> anyhow::Result<Option<Figures>> {
+        let mut state = self.state.lock();
+        // The slow look comes first, so that other clients are seldom kept waiting for it.
+        let _again_below = self.refresh(&mut state);
+        let _lock = self.folder.lock()?;
+        self.refresh(&mut state)?;
+        let cost = |figures: &Figures| Cost::new(figures.after.two_qubit, figures.after.gates);
+        match &state.earlier {
+            Earlier::Valid(earlier) if cost(earlier) < cost(&pair.figures) => {
+                return Ok(Some(Figures::clone(earlier)));
+            }
+            Earlier::Unproved => self.set_aside()?,
+            _ => {}
+        }
+        self.extend_bridge(&mut state, Some(&pair.proof))?;
+        // If a step fails, the next attempt starts from what it finds.
+        let bridge = std::mem::take(&mut *state).bridge;
+        match bridge {
+            Some((bridge, _)) => Staged::commit_in_order([bridge, pair.circuit, pair.proof])?,
+            None => Staged::commit_in_order([pair.proof, pair.circuit])?,
+        }
+        state.stamps = Some(self.stamps());
+        state.earlier = Earlier::Valid(Box::new(pair.figures));
+        Ok(None)
+    }
+
+    /// Copies the circuit that is there to a name that is free.
+    fn set_aside(&self) -> anyhow::Result<()> {
+        let mut names = (1..).map(|n| self.circuit.with_extension(format!("qasm.unproved-{n}")));
+        let free = names.find(|name| name.symlink_metadata().is_err());
+        let free = free.expect("there is no end to the names");
+        let mut copy = Staged::like(&free, &self.circuit);
+        copy.append_file(&self.circuit, 0)?;
+        Staged::commit_in_order([copy])?;
+        let (circuit, free) = (self.circuit.display(), free.display());
+        tracing::warn!("the earlier {circuit} does not verify; it is now {free}");
+        Ok(())
+    }
+}

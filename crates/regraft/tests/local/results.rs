@@ -1,0 +1,155 @@
+//! What is in the output folder after a rerun, a kill or a crash.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+
+use crate::harness::{Desk, HEADER, stderr};
+
+const VERIFY: &str = "verify in/a.qasm out/a.qasm out/a.proof";
+const LONG: &str = "optimize in --out out --tries 200000";
+/// Too short to find anything.
+const SHORT: &str = "optimize in --out out --time 0s";
+
+fn desk() -> Desk {
+    let desk = Desk::new();
+    let body = "cx q[0],q[1];\ncx q[1],q[2];\ncx q[0],q[1];\ncx q[1],q[2];\n";
+    desk.write("in/a.qasm", &format!("{HEADER}{body}"));
+    desk
+}
+
+fn pair(desk: &Desk) -> [Vec<u8>; 2] {
+    ["out/a.qasm", "out/a.proof"].map(|name| fs::read(desk.path(name)).unwrap())
+}
+
+/// Runs `line` under `strace` with `options`. Returns whether it ran to its end.
+fn traced(desk: &Desk, options: &str, line: &str) -> bool {
+    let mut command = Command::new("strace");
+    command.current_dir(desk.path("")).args(options.split(' '));
+    command.arg(env!("CARGO_BIN_EXE_regraft"));
+    let output = command.args(line.split(' ')).output();
+    output.expect("these tests need strace").status.success()
+}
+
+#[test]
+fn a_kill_before_any_rename_leaves_a_pair_that_verifies_again_and_again() {
+    let desk = desk();
+    desk.succeed(SHORT);
+    // Each run starts from what the kill before it left.
+    for nth in [1, 2, 2, 3, 2] {
+        let kill = format!("-f -o trace -e inject=/^rename:signal=KILL:when={nth}");
+        assert!(!traced(&desk, &kill, &format!("{LONG} --threads 1")));
+        desk.succeed(VERIFY);
+    }
+    desk.succeed("explain in/a.qasm out/a.proof");
+    desk.write("wrong.qasm", &format!("{HEADER}cx q[0],q[1];\n"));
+    let wrong = desk.run("verify in/a.qasm wrong.qasm out/a.proof");
+    assert_eq!(wrong.status.code(), Some(1));
+    desk.succeed(LONG);
+    assert!(pair(&desk)[1].starts_with(b"regraft proof\n"));
+}
+
+#[test]
+fn each_file_is_synced_before_it_is_named_and_each_name_before_the_next() {
+    let desk = desk();
+    desk.succeed(SHORT);
+    assert!(traced(&desk, "-f -y -o trace -e /^rename,fsync", LONG));
+    let (mut synced, mut is_settled, mut renames) = (String::new(), true, 0);
+    for line in desk.read("trace").lines() {
+        if line.contains(" rename") {
+            let part = line.split('"').nth(1).unwrap().rsplit('/').next().unwrap();
+            assert!(is_settled && synced.contains(part), "{line}");
+            (is_settled, renames) = (false, renames + 1);
+        } else if line.contains(" fsync") {
+            is_settled |= line.contains("/out>");
+            synced += line;
+        }
+    }
+    assert!(is_settled && renames == 5);
+}
+
+#[test]
+fn a_cheaper_result_is_kept_only_while_it_is_one_for_this_input_and_coupling() {
+    let desk = desk();
+    let kept = || desk.report("out")["circuits"][0]["kept"] == true;
+    let left = || desk.report("out")["totals"]["two_qubit_after"].clone();
+    desk.write("all", "0 1\n1 2\n0 2\n");
+    let (long, short) = (
+        format!("{LONG} --coupling all"),
+        format!("{SHORT} --coupling all"),
+    );
+    desk.succeed(&long);
+    let good = pair(&desk);
+    assert!(stderr(&desk.run(&short)).contains("kept the earlier a.qasm"));
+    assert!(kept() && pair(&desk) == good && left() == 1);
+    for replacing in ["--coupling all --force", "--coupling input"] {
+        desk.succeed(&long);
+        desk.succeed(&format!("{SHORT} {replacing}"));
+        assert!(!kept() && left() == 4);
+    }
+    desk.succeed(&long);
+    desk.write("in/a.qasm", &(desk.read("in/a.qasm") + "h q[3];\n"));
+    desk.succeed(&short);
+    desk.succeed(VERIFY);
+}
+
+#[test]
+fn an_edited_result_is_neither_kept_nor_lost() {
+    let desk = desk();
+    desk.succeed(LONG);
+    desk.write("out/a.qasm", HEADER);
+    desk.succeed(SHORT);
+    desk.succeed(VERIFY);
+    assert_eq!(desk.read("out/a.qasm.unproved-1"), HEADER);
+}
+
+#[test]
+fn a_file_that_is_no_result_is_replaced_only_by_force() {
+    let names = ["a.qasm", "a.proof", "report.json", "report.html"];
+    for (name, code) in names.into_iter().zip([1, 1, 2, 2]) {
+        let (desk, name) = (desk(), format!("out/{name}"));
+        desk.write(&name, HEADER);
+        let output = desk.run(LONG);
+        assert_eq!(output.status.code(), Some(code));
+        assert!(stderr(&output).contains(&format!("{name} is not a result")));
+        assert_eq!(desk.read(&name), HEADER);
+        desk.succeed(&format!("{LONG} --force"));
+        desk.succeed(VERIFY);
+    }
+}
+
+#[test]
+fn modes_are_kept() {
+    let desk = desk();
+    desk.succeed(SHORT);
+    let names = ["out/a.qasm", "out/a.proof", "out/report.json"].map(|name| desk.path(name));
+    let modes = [0o600, 0o440, 0o666];
+    for (name, mode) in names.iter().zip(modes) {
+        fs::set_permissions(name, Permissions::from_mode(mode)).unwrap();
+    }
+    desk.succeed(LONG);
+    let mode = |name| fs::metadata(name).unwrap().permissions().mode() & 0o777;
+    assert_eq!(names.map(mode), modes);
+}
+
+#[test]
+fn a_killed_run_leaves_its_best_so_far() {
+    for limit in ["--time 5m", "--tries 1000000M"] {
+        let desk = Desk::new();
+        fs::create_dir(desk.path("in")).unwrap();
+        desk.succeed("generate --gates 5000 --qubits 20 --out in/a.qasm");
+        let mut command = desk.command(&format!("optimize in --out out --threads 1 {limit}"));
+        let mut run = command.stderr(Stdio::null()).spawn().unwrap();
+        let patience = Instant::now() + Duration::from_secs(60);
+        while !desk.path("out/a.qasm").exists() && Instant::now() < patience {
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        let was_running = run.try_wait().unwrap().is_none();
+        run.kill().and_then(|()| run.wait()).unwrap();
+        let verdict = desk.run(&format!("{VERIFY} --json")).stdout;
+        let verdict: serde_json::Value = serde_json::from_slice(&verdict).unwrap();
+        let cost = |side: &str| verdict[side]["two_qubit"].as_i64().unwrap();
+        assert!(was_running && cost("after") < cost("before"));
+    }
+}
