@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 use crate::harness::{Desk, HEADER, stderr};
 
 const VERIFY: &str = "verify in/a.qasm out/a.qasm out/a.proof";
-const LONG: &str = "optimize in --out out --tries 200000";
+const LONG: &str = "optimize in --out out --tries 200000 --coupling all";
 /// Too short to find anything.
-const SHORT: &str = "optimize in --out out --time 0s";
+const SHORT: &str = "optimize in --out out --time 0s --coupling all";
 
 fn desk() -> Desk {
     let desk = Desk::new();
@@ -74,23 +74,18 @@ fn a_cheaper_result_is_kept_only_while_it_is_one_for_this_input_and_coupling() {
     let desk = desk();
     let kept = || desk.report("out")["circuits"][0]["kept"] == true;
     let left = || desk.report("out")["totals"]["two_qubit_after"].clone();
-    desk.write("all", "0 1\n1 2\n0 2\n");
-    let (long, short) = (
-        format!("{LONG} --coupling all"),
-        format!("{SHORT} --coupling all"),
-    );
-    desk.succeed(&long);
+    desk.succeed(LONG);
     let good = pair(&desk);
-    assert!(stderr(&desk.run(&short)).contains("kept the earlier a.qasm"));
+    assert!(stderr(&desk.run(SHORT)).contains("kept the earlier a.qasm"));
     assert!(kept() && pair(&desk) == good && left() == 1);
-    for replacing in ["--coupling all --force", "--coupling input"] {
-        desk.succeed(&long);
-        desk.succeed(&format!("{SHORT} {replacing}"));
+    for replacing in ["all --force", "input"] {
+        desk.succeed(LONG);
+        desk.succeed(&SHORT.replace("all", replacing));
         assert!(!kept() && left() == 4);
     }
-    desk.succeed(&long);
+    desk.succeed(LONG);
     desk.write("in/a.qasm", &(desk.read("in/a.qasm") + "h q[3];\n"));
-    desk.succeed(&short);
+    desk.succeed(SHORT);
     desk.succeed(VERIFY);
 }
 
