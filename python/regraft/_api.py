@@ -34,14 +34,16 @@ class Options(TypedDict, total=False):
 
 
 class CircuitsFailedError(RegraftError):
-    """Some inputs gave no result. The others did, and `report` lists both."""
+    """Some inputs gave no result, or a fault kept them from being searched: see `report`."""
 
     def __init__(self, report: Report) -> None:
         super().__init__(report)
         self.report = report
 
     def __str__(self) -> str:
-        return "\n".join(failure.error for failure in self.report.failures)
+        unsearched = (each for each in self.report.circuits if each.fault)
+        lines = [f"{each.name} was not searched: {each.fault}" for each in unsearched]
+        return "\n".join([*(failure.error for failure in self.report.failures), *lines])
 
 
 class InvalidProofError(RegraftError):
@@ -60,7 +62,7 @@ def optimize(
     """Optimises files, or folders of them, and writes each result and its proof into `out`.
 
     Raises:
-        CircuitsFailedError: some inputs could not be read. The others are done.
+        CircuitsFailedError: some inputs could not be read or searched. The others are done.
         RegraftError: nothing could be done.
     """
     check_names(options)
@@ -70,7 +72,7 @@ def optimize(
     with _as_flag(options.get("coupling")) as coupling:
         flags = {**options, "out": out, "time": time, "coupling": coupling}
         report = Report.from_json(run("optimize", paths, flags), Path(out))
-    if report.failures:
+    if report.failures or any(circuit.fault for circuit in report.circuits):
         raise CircuitsFailedError(report)
     return report
 

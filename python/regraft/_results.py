@@ -35,6 +35,8 @@ class CircuitReport:
     """Why the search ended, such as `deadline` or `exhausted`."""
     stale: bool
     """The result is checked, but the cluster may hold a better one."""
+    fault: str | None
+    """What kept the circuit from being searched, if anything did."""
 
     @classmethod
     def from_json(cls, circuit: Json, folder: Path) -> Self:
@@ -49,6 +51,7 @@ class CircuitReport:
             new_qubit_pairs=circuit["new_qubit_pairs"],
             stopped=circuit["stopped"],
             stale=circuit["stale"],
+            fault=circuit.get("fault"),
         )
 
 

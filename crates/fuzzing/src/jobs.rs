@@ -40,7 +40,7 @@ fn here(id: GroupId) -> GroupSpec {
 fn on_node<T>(workers: usize, work: impl AsyncFnOnce(Client) -> T) -> T {
     RUNTIME.block_on(async {
         let host = Host::in_process();
-        serve(&host, workers);
+        serve(&host, workers).expect("threads start");
         let outcome = work(host.client()).await;
         host.shut_down();
         outcome

@@ -45,6 +45,7 @@ pub fn lease_seeds() -> Vec<Vec<u8>> {
             cost: SAMPLE.chosen.cost(),
             workers: 1,
             exhausted: false,
+            is_searched: false,
         },
     };
     let asks = [

@@ -1,7 +1,5 @@
 //! What a client says about its job in the catalogue.
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
-
 use regraft_circuit::Cost;
 use regraft_node::{GroupSpec, Job};
 use regraft_store::Wire;
@@ -16,6 +14,8 @@ pub(crate) enum Announcement {
     Closed,
     /// Some of the names of the job's inputs. All are saved before the job's ID is shown.
     Inputs(Vec<String>),
+    /// The [job's time](crate::clock) has reached this many milliseconds.
+    Elapsed(u64),
 }
 
 impl Wire for Announcement {}
@@ -23,15 +23,22 @@ impl Wire for Announcement {}
 /// Some of a job's circuits. They are announced as they are saved, so that work starts at once.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Part {
-    /// When the job was submitted, in milliseconds of Unix time.
+    /// When the job was submitted, in milliseconds on its client's clock.
     pub submitted_ms: u64,
-    /// When search ends, likewise. It needs no client to be alive.
+    /// When search ends, likewise. Only the [difference](Part::end_ms) means anything elsewhere.
     pub until_ms: u64,
     pub seed: u64,
     /// How many inputs the whole job has, and roughly how many gates.
     pub job_circuits: u32,
     pub job_gates: u64,
     pub circuits: Vec<Entry>,
+}
+
+impl Part {
+    /// When search ends, in the [job's time](crate::clock). It needs no client to be alive.
+    pub fn end_ms(&self) -> u64 {
+        self.until_ms.saturating_sub(self.submitted_ms)
+    }
 }
 
 /// One saved circuit.
@@ -51,12 +58,4 @@ impl Announcement {
             .iter()
             .filter_map(|bytes| Self::from_bytes(bytes).ok())
     }
-}
-
-/// The wall clock, by which machines agree on when a job ends. A wrong one costs only search time.
-pub(crate) fn unix_ms() -> u64 {
-    SystemTime::now()
-        .duration_since(UNIX_EPOCH)
-        .unwrap_or(Duration::ZERO)
-        .as_millis() as u64
 }

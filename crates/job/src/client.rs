@@ -3,6 +3,7 @@
 mod checkpoints;
 mod desk;
 mod destination;
+mod faults;
 mod fetch;
 mod inputs;
 mod lockstep;
@@ -142,7 +143,9 @@ pub async fn optimize(options: Options, standing: Arc<Standing>) -> anyhow::Resu
         ),
         (Place::Here, Limit::Time(time)) => {
             let host = Host::in_process();
-            crate::serve(&host, session.options.threads);
+            crate::serve(&host, session.options.threads)?;
+            let (stopping, standing) = (host.clone(), session.standing.clone());
+            let watch = tokio::spawn(async move { standing.halt(stopping.stopped().await) });
             let ended = timed::run(
                 &session,
                 host.client(),
@@ -151,6 +154,7 @@ pub async fn optimize(options: Options, standing: Arc<Standing>) -> anyhow::Resu
                 time,
             )
             .await;
+            watch.abort();
             host.shut_down();
             ended?
         }

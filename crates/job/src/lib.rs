@@ -7,6 +7,7 @@
 
 mod announcement;
 mod client;
+mod clock;
 mod files;
 mod follower;
 mod learned;

@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 use crate::report::GainCounts;
 use crate::steward::Rate;
 
+/// The name under which a node's status counts its search threads.
+pub(crate) const WORKERS_READING: &str = "workers";
+
 /// Names a lease. No two stewards, and no two starts of one, use the same names.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LeaseName {
@@ -44,6 +47,8 @@ pub enum Ask {
     Tally,
     /// Answered by [`Answer::Quote`]. The lease's holder is still searching its tile, or saving.
     Keep(LeaseName),
+    /// Answered by [`Answer::Quote`]. A worker has failed on this circuit, for this reason.
+    Fault(String),
 }
 
 /// Asks for a tile.
@@ -222,6 +227,8 @@ pub struct Quote {
     pub handovers: u32,
     /// Whether nothing is left to try.
     pub exhausted: bool,
+    /// Whether any search has been reported.
+    pub is_searched: bool,
 }
 
 /// What one steward has counted since its node started.
@@ -231,6 +238,8 @@ pub struct Tally {
     pub workers: BTreeMap<String, Work>,
     /// Where the gain of the saved diffs went.
     pub gain: GainCounts,
+    /// The last failure of the steward, or of a worker on its circuit.
+    pub fault: Option<String>,
 }
 
 impl Tally {

@@ -133,6 +133,8 @@ pub enum StopReason {
     Interrupted,
     /// The result was fetched from a job that may still be running.
     Fetched,
+    /// A fault kept the circuit from being searched: see [`CircuitReport::fault`].
+    Fault,
 }
 
 /// The outcome for one circuit.
@@ -166,6 +168,8 @@ pub struct CircuitReport {
     /// An earlier result in the folder was cheaper and verified, so it stayed. `after`,
     /// `new_qubit_pairs` and `proof` are of that one.
     pub kept: bool,
+    /// The fault that kept the circuit from being searched, if one did. The result is checked.
+    pub fault: Option<String>,
 }
 
 /// An input that gave no result.

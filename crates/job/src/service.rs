@@ -1,5 +1,6 @@
 //! What a node runs on top of its replicas, and how others call it.
 
+use std::any::Any;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,12 +17,20 @@ use crate::worker::Crew;
 /// a bug there should cost a lease, and not the rest of the night.
 pub(crate) const AFTER_PANIC: Duration = Duration::from_secs(1);
 
+/// What a panic said.
+pub(crate) fn panic_text(panic: &(dyn Any + Send)) -> String {
+    let text = panic.downcast_ref::<String>().map(String::as_str);
+    let text = text.or_else(|| panic.downcast_ref::<&str>().copied());
+    format!("a bug: {}", text.unwrap_or("no message"))
+}
+
 /// Starts a steward for each of the host's replicas, and `threads` workers. They run until the host
 /// stops. Must be called within a runtime.
-pub fn serve(host: &Host, threads: usize) {
+pub fn serve(host: &Host, threads: usize) -> anyhow::Result<()> {
     let stewards = Arc::new(Stewards::new());
-    let crew = Crew::start(host, stewards.clone(), threads);
+    let crew = Crew::start(host, stewards.clone(), threads)?;
     host.set_service(Arc::new(JobService { stewards, crew }));
+    Ok(())
 }
 
 struct JobService {

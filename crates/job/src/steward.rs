@@ -292,6 +292,7 @@ impl Steward {
                 .payoff
                 .as_ref()?
                 .rate(self.leases.owed_ms() as f64 / 1e3),
+            is_searched: self.payoff.as_ref()?.spent_s() > 0.0,
             cost: self.cost,
             crowd: self.crowd as u32,
             handovers: self.leases.handovers() as u32,

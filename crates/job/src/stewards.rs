@@ -79,6 +79,10 @@ impl Stewards {
                 Ask::Tally => {
                     return Some(Answer::Tally(mailbox.notices.lock().tally.clone()).to_bytes());
                 }
+                Ask::Fault(cause) => {
+                    mailbox.notices.lock().tally.fault = Some(cause);
+                    return Some(Answer::Quote(None).to_bytes());
+                }
                 Ask::Lease(_) | Ask::Pass(_) | Ask::Progress(_) | Ask::Keep(_) => {}
             }
             let (reply, answer) = oneshot::channel();

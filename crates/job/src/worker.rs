@@ -1,5 +1,6 @@
 //! A worker: one thread that leases tiles, searches them and publishes what it finds.
 
+mod board;
 mod crew;
 mod heartbeat;
 mod outbox;
@@ -19,6 +20,7 @@ use self::heartbeat::Heartbeat;
 use self::outbox::{Delivery, Outbox};
 use self::scheduler::{Held, Leased};
 use self::stint::Stint;
+use self::venue::Venue;
 use crate::protocol::Progress;
 
 /// How long a worker that holds a whole circuit waits for the next lease before it searches on.
@@ -39,6 +41,8 @@ struct Worker {
     /// For the library of the latest tile.
     searcher: Option<(Arc<Memory>, Searcher)>,
     outbox: Outbox,
+    /// The circuit of the latest lease.
+    venue: Option<Arc<Venue>>,
 }
 
 impl Worker {
@@ -50,11 +54,12 @@ impl Worker {
             id,
             name,
             searcher: None,
+            venue: None,
         }
     }
 
     /// Works until the node stops.
-    fn run(mut self) {
+    fn run(&mut self) {
         while self.crew.runtime.block_on(self.crew.wait_for_work()) {
             let first = self
                 .crew
@@ -81,6 +86,7 @@ impl Worker {
             race_tries,
             stay,
         } = leased;
+        self.venue = Some(venue.clone());
         let is_standby = grant.is_standby();
         let Some(tile) = grant.tile.take() else {
             let mut stint = last?;

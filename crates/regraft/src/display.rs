@@ -11,7 +11,7 @@ use regraft_job::Standing;
 use regraft_job::report::Report;
 use tokio::task::JoinHandle;
 
-/// Some inputs gave no result. The others did.
+/// Some inputs gave no result, or a fault kept them from being searched.
 const EXIT_SOME_FAILED: u8 = 1;
 const REDRAW: Duration = Duration::from_millis(100);
 /// The gap between progress lines in a log.
@@ -116,6 +116,15 @@ pub fn summary(report: &Report, out: &Path, json: bool) -> anyhow::Result<ExitCo
     for failure in &report.failures {
         note(format_args!("error: {}", failure.error));
     }
+    for circuit in &report.circuits {
+        if let Some(fault) = &circuit.fault {
+            note(format_args!(
+                "error: {} was not searched: {fault}",
+                circuit.name
+            ));
+        }
+    }
+    let has_faults = report.circuits.iter().any(|it| it.fault.is_some());
     let better = match &report.job {
         Some(job) => format!("`regraft fetch {job}` may get a better one"),
         None => "time ran out before a better one could be checked".to_owned(),
@@ -147,7 +156,7 @@ pub fn summary(report: &Report, out: &Path, json: bool) -> anyhow::Result<ExitCo
             out.display()
         )?;
     }
-    Ok(if report.failures.is_empty() {
+    Ok(if report.failures.is_empty() && !has_faults {
         ExitCode::SUCCESS
     } else {
         ExitCode::from(EXIT_SOME_FAILED)

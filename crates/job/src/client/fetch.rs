@@ -101,7 +101,7 @@ fn groups_of(
                 groups.extend(saved.map(|entry| (entry.name, entry.spec)));
             }
             Announcement::Inputs(part) => names.extend(part),
-            Announcement::Closed => {}
+            Announcement::Closed | Announcement::Elapsed(_) => {}
         }
     }
     // An input is sent once it is announced. Until then its group may be partial, and gets no search.

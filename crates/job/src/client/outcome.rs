@@ -220,6 +220,7 @@ impl Subject {
             stopped,
             stale,
             kept,
+            fault: None,
         };
         Ok(Finished {
             report,

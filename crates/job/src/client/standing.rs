@@ -16,6 +16,8 @@ pub struct Standing {
     pub(super) removed: AtomicI64,
     pub(super) workers: AtomicI64,
     pub(super) interrupted: AtomicBool,
+    /// Why the job cannot go on, if it cannot.
+    pub(super) fault: OnceLock<String>,
     wake: Notify,
 }
 
@@ -31,6 +33,7 @@ impl Standing {
             removed: AtomicI64::new(0),
             workers: AtomicI64::new(0),
             interrupted: AtomicBool::new(false),
+            fault: OnceLock::new(),
             wake: Notify::new(),
         }
     }
@@ -65,6 +68,12 @@ impl Standing {
     pub fn interrupt(&self) {
         self.interrupted.store(true, Relaxed);
         self.wake.notify_waiters();
+    }
+
+    /// Like [`Standing::interrupt`], because of a fault.
+    pub(super) fn halt(&self, cause: String) {
+        self.fault.get_or_init(|| cause);
+        self.interrupt();
     }
 
     pub(super) fn expect(&self, circuits: usize) {

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use futures_util::future::join_all;
+use parking_lot::Mutex;
 use regraft_node::{Client, GroupSpec};
 use regraft_store::{Libraries, Wire};
 use tokio::sync::{Semaphore, mpsc};
@@ -13,12 +14,15 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout, timeout_at};
 
 use super::Session;
+use super::faults::Inquest;
 use super::inputs::InputFile;
 use super::outcome::{Finished, Outcome, Subject, failure};
 use super::timetable::Timetable;
 use super::track::{Track, counters};
-use crate::announcement::{Announcement, Entry, Part, unix_ms};
+use crate::announcement::{Announcement, Entry, Part};
+use crate::clock::reading_gap;
 use crate::learned;
+use crate::protocol::Tally;
 use crate::report::{Report, Sample, StopReason};
 
 /// How long a cluster has to show that it is there.
@@ -44,6 +48,9 @@ struct Job {
     timetable: Timetable,
     /// Every field but `until_ms` and `circuits`.
     part: Part,
+    inquest: Inquest,
+    /// Why the last note could not be announced, until one is.
+    unannounced: Mutex<Option<String>>,
     readers: Semaphore,
     uploads: Semaphore,
     /// Saved circuits, with the end of their search.
@@ -86,24 +93,28 @@ pub(super) async fn run(
             session.options.rewrites.is_some(),
         ),
         part: Part {
-            submitted_ms: unix_ms() - standing.elapsed().as_millis() as u64,
+            submitted_ms: 0,
             until_ms: 0,
             seed: session.options.seed,
             job_circuits: inputs.len() as u32,
             job_gates: inputs.iter().map(|input| input.gates).sum(),
             circuits: Vec::new(),
         },
+        inquest: Inquest::default(),
+        unannounced: Mutex::default(),
         readers: Semaphore::new(session.options.threads),
         uploads: Semaphore::new(UPLOADS),
         saved,
     });
     let announcer = tokio::spawn(job.clone().announce(to_announce));
+    let timekeeper = tokio::spawn(job.clone().keep_time(time));
     let mut timeline = Vec::new();
     let outcomes = tokio::select! {
         outcomes = job.run_all(inputs) => outcomes,
         () = job.record(&mut timeline, time / TIMELINE_SAMPLES) => unreachable!("recording goes on for ever"),
     };
     announcer.abort();
+    timekeeper.abort();
     job.close().await;
     let seconds = standing.elapsed().as_secs_f64();
     let (before, _) = standing.two_qubit();
@@ -178,11 +189,12 @@ impl Job {
 
     async fn see_through(&self, mut subject: Subject, rank: usize) -> anyhow::Result<Finished> {
         let (standing, timetable) = (&*self.session.standing, &self.timetable);
+        let (mut symptom, mut is_searched) = (None, false);
         let submitted = tokio::select! {
             biased;
             () = standing.interruption() => None,
             () = timetable.cutoff() => None,
-            submitted = self.submit(&subject, rank) => Some(submitted?),
+            submitted = self.submit(&subject, rank, &mut symptom) => Some(submitted?),
         };
         let (mut stopped, mut stale) = (
             StopReason::Deadline,
@@ -213,22 +225,38 @@ impl Job {
                 stopped = StopReason::Exhausted;
             }
             stale = !track.exhausted && !track.is_fresh(ended);
+            (symptom, is_searched) = (track.symptom.take(), track.is_searched);
             track.finish();
         }
         if stopped == StopReason::Deadline && standing.interrupted.load(Relaxed) {
             stopped = StopReason::Interrupted;
         }
-        self.write(subject, submitted.map(|(spec, _)| spec), stopped, stale)
-            .await
+        let spec = submitted.map(|(spec, _)| spec);
+        let (mut finished, tallies) = self.write(subject, spec.as_ref(), stopped, stale).await?;
+        let report = &mut finished.report;
+        is_searched |= report.diffs.chosen > 0 || report.search_seconds > Some(0.0);
+        report.fault = match stopped {
+            StopReason::Interrupted => standing.fault.get().cloned(),
+            StopReason::Deadline if !is_searched => {
+                let symptom = symptom.or_else(|| self.unannounced.lock().clone());
+                let (inquest, circuit) = (&self.inquest, (spec.as_ref(), &tallies[..]));
+                (inquest.cause(&self.client, self.spare_time(), circuit, symptom)).await
+            }
+            _ => None,
+        };
+        if report.fault.is_some() {
+            report.stopped = StopReason::Fault;
+        }
+        Ok(finished)
     }
 
     async fn write(
         &self,
         mut subject: Subject,
-        spec: Option<GroupSpec>,
+        spec: Option<&GroupSpec>,
         stopped: StopReason,
         stale: bool,
-    ) -> anyhow::Result<Finished> {
+    ) -> anyhow::Result<(Finished, Vec<Tally>)> {
         let writing = async {
             let desk = &self.session.desk;
             let core = desk.core().await;
@@ -246,9 +274,9 @@ impl Job {
         };
         let (written, (stats, tallies)) = tokio::join!(writing, counting);
         let (mut finished, subject) = written??;
-        finished.count(&subject.follower, stats, tallies);
+        finished.count(&subject.follower, stats, tallies.clone());
         spawn_blocking(move || drop(subject));
-        Ok(finished)
+        Ok((finished, tallies))
     }
 
     /// How long something that the results do not need may take.
@@ -262,7 +290,13 @@ impl Job {
     }
 
     /// Saves the circuit in a group of its own, trying again for as long as that may help.
-    async fn submit(&self, subject: &Subject, rank: usize) -> anyhow::Result<(GroupSpec, Instant)> {
+    /// `symptom` is left with the last error.
+    async fn submit(
+        &self,
+        subject: &Subject,
+        rank: usize,
+        symptom: &mut Option<String>,
+    ) -> anyhow::Result<(GroupSpec, Instant)> {
         let has_rewrites = rank < REWRITE_HOLDERS && !self.session.rewrites.is_empty();
         let spec = loop {
             let permit = self.uploads.acquire().await?;
@@ -287,7 +321,10 @@ impl Job {
                 Err(cause) if cause.is_permanent() => {
                     return Err(cause).context("the cluster refused the circuit");
                 }
-                Err(cause) => tracing::warn!(%cause, "cannot save {} yet", subject.name),
+                Err(cause) => {
+                    tracing::warn!(%cause, "cannot save {} yet", subject.name);
+                    *symptom = Some(format!("it could not be saved: {cause}"));
+                }
             }
             drop(permit);
             sleep(RETRY).await;
@@ -309,11 +346,8 @@ impl Job {
         let mut waiting = Vec::new();
         while saved.recv_many(&mut waiting, MAX_PART_CIRCUITS).await > 0 {
             let (circuits, ends): (Vec<Entry>, Vec<Instant>) = waiting.drain(..).unzip();
-            let left = ends
-                .iter()
-                .map(|end| end.saturating_duration_since(Instant::now()))
-                .min();
-            let until_ms = unix_ms() + left.unwrap_or_default().as_millis() as u64;
+            let (started, end) = (self.session.standing.started(), ends.into_iter().min());
+            let until_ms = (end.unwrap_or(started) - started).as_millis() as u64;
             let note = Announcement::Open(Part {
                 until_ms,
                 circuits,
@@ -322,8 +356,19 @@ impl Job {
             .to_bytes();
             while let Err(cause) = self.client.announce(&self.id, note.clone().into()).await {
                 tracing::warn!(%cause, "cannot announce the job yet");
+                *self.unannounced.lock() = Some(format!("it could not be announced: {cause}"));
                 sleep(RETRY).await;
             }
+            *self.unannounced.lock() = None;
+        }
+    }
+
+    /// Tells the nodes the [job's time](crate::clock), again and again.
+    async fn keep_time(self: Arc<Self>, time: Duration) {
+        loop {
+            let note = Announcement::Elapsed(self.session.standing.elapsed().as_millis() as u64);
+            let _next_may_do = self.client.announce(&self.id, note.to_bytes().into()).await;
+            sleep(reading_gap(time.as_millis() as u64)).await;
         }
     }
 

@@ -71,6 +71,10 @@ pub(super) struct Track<'a> {
     promised: Option<Cost>,
     /// Whether nothing is left to try.
     pub exhausted: bool,
+    /// Whether a steward has told of any search.
+    pub is_searched: bool,
+    /// What last went wrong in following.
+    pub symptom: Option<String>,
     checkpoints: Option<Checkpoints>,
 }
 
@@ -93,6 +97,8 @@ impl<'a> Track<'a> {
             fresh_from: None,
             promised: None,
             exhausted: false,
+            is_searched: false,
+            symptom: None,
             checkpoints: None,
         }
     }
@@ -185,8 +191,12 @@ impl<'a> Track<'a> {
             }
             let began = Instant::now();
             self.show_workers(quote.map_or(0, |quote| i64::from(quote.workers)));
+            self.is_searched |= quote.is_some_and(|quote| quote.is_searched);
             if let Err(cause) = self.look().await {
                 tracing::debug!(group = %self.spec.id, "cannot follow: {cause:#}");
+                self.symptom = Some(format!("{cause:#}"));
+            } else if self.fresh_from.is_none() {
+                self.symptom = Some("too few of its replicas answered".into());
             }
             let level = quote.is_some_and(|quote| {
                 self.is_fresh(began) && self.subject.follower.cost() <= quote.cost

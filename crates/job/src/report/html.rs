@@ -109,6 +109,7 @@ fn stop_reason(reason: StopReason) -> &'static str {
         StopReason::Exhausted => "nothing left",
         StopReason::Interrupted => "interrupted",
         StopReason::Fetched => "fetched",
+        StopReason::Fault => "fault",
     }
 }
 
@@ -157,7 +158,7 @@ fn circuit_row(circuit: &CircuitReport) -> Markup {
         td.text { (pairs(circuit.coupling)) }
         td { (grouped(circuit.new_qubit_pairs)) }
         td { (size(circuit.proof.bytes)) }
-        td.text { (stop_reason(circuit.stopped)) @if circuit.stale { " " mark { "stale" } } @if circuit.kept { " " mark { "earlier result kept" } } }
+        td.text { (stop_reason(circuit.stopped)) @if circuit.stale { " " mark { "stale" } } @if circuit.kept { " " mark { "earlier result kept" } } @if let Some(fault) = &circuit.fault { ": " mark { (fault) } } }
     } }
 }
 

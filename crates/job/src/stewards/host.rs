@@ -15,7 +15,7 @@ use tokio::time::sleep;
 
 use super::{Call, Notices};
 use crate::protocol::{Answer, Ask};
-use crate::service::AFTER_PANIC;
+use crate::service::{AFTER_PANIC, panic_text};
 use crate::steward::{Lender, Steward};
 
 const MAX_CALLS_A_ROUND: usize = 64;
@@ -97,23 +97,35 @@ impl StewardHost {
     pub async fn attend(mut self) {
         while self.wait_for_work().await {
             let (runtime, (done, returned)) = (Handle::current(), oneshot::channel());
+            let (hand_over, taken) = oneshot::channel::<Self>();
             let work = move || {
-                let outcome = catch_unwind(AssertUnwindSafe(|| runtime.block_on(self.run())));
-                let _stopping = done.send((self, outcome));
+                if let Ok(mut host) = taken.blocking_recv() {
+                    let outcome = catch_unwind(AssertUnwindSafe(|| runtime.block_on(host.run())));
+                    let _stopping = done.send((host, outcome));
+                }
             };
             let thread = std::thread::Builder::new().name("steward".into());
             if let Err(cause) = thread.spawn(work) {
-                tracing::error!(%cause, "cannot start an extractor");
+                self = self
+                    .restart(format!("cannot start a thread: {cause}"))
+                    .await;
+                continue;
             }
+            let _stopping = hand_over.send(self);
             self = match returned.await {
                 Ok((host, Ok(Ok(())))) => host,
                 Ok((_, Ok(Err(_)))) | Err(_) => return,
-                Ok((host, Err(_panic))) => {
-                    sleep(AFTER_PANIC).await;
-                    Self::new(host.group, host.inbox, host.notices)
-                }
+                Ok((host, Err(panic))) => host.restart(panic_text(&*panic)).await,
             };
         }
+    }
+
+    /// Posts why the steward has failed, and starts afresh after a pause.
+    async fn restart(self, cause: String) -> Self {
+        tracing::debug!(cause, "an extractor has failed");
+        self.notices.lock().tally.fault = Some(format!("its extractor failed: {cause}"));
+        sleep(AFTER_PANIC).await;
+        Self::new(self.group, self.inbox, self.notices)
     }
 
     /// False once the group is closed.
@@ -237,7 +249,7 @@ impl StewardHost {
                 self.steward.keep(lease, self.now_ms());
                 Answer::Quote(self.steward.quote())
             }
-            Ask::Quote | Ask::Tally => Answer::Elsewhere,
+            Ask::Quote | Ask::Tally | Ask::Fault(_) => Answer::Elsewhere,
         }
     }
 }

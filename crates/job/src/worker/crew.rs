@@ -1,24 +1,27 @@
 //! The workers of one process, and what they share.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use anyhow::Context;
 use regraft_check::Checker;
-use regraft_node::{Catalogue, Client, GroupSpec, Host, NodeName, Reading};
+use regraft_node::{Client, GroupSpec, Host, NodeName, Reading};
 use regraft_rules::Library;
 use regraft_search::Memory;
-use regraft_store::{GroupId, Libraries, Root};
+use regraft_store::{Libraries, Root, Wire};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 use super::Worker;
-use super::venue::{OpenJob, Setting, Venue};
+use super::board::Board;
+use super::venue::{Setting, Venue};
 use crate::announcement::Announcement;
 use crate::learned;
-use crate::service::AFTER_PANIC;
+use crate::protocol::{Ask, WORKERS_READING};
+use crate::service::{AFTER_PANIC, ask_steward, panic_text};
 use crate::stewards::Stewards;
 
 /// Workers stop searching while this much waits to be saved.
@@ -29,7 +32,7 @@ const NODE_NICENESS: i32 = 15;
 /// away to other programs.
 const LOCAL_NICENESS: i32 = 4;
 /// How often circuits whose time is over are forgotten.
-const SWEEP: Duration = Duration::from_secs(5);
+const SWEEP: Duration = Duration::from_secs(2);
 
 /// A library, and the rewrites that this process has met for it.
 type Knowledge = (Arc<Checker>, Arc<Memory>);
@@ -56,45 +59,13 @@ pub(crate) struct Crew {
     diffs: AtomicU64,
 }
 
-/// The jobs that have been read from the catalogue.
-#[derive(Default)]
-struct Board {
-    /// For each, how many of its announcements.
-    jobs: HashMap<String, (usize, Option<Arc<OpenJob>>)>,
-    venues: BTreeMap<GroupId, Arc<Venue>>,
-}
-
-impl Board {
-    fn read(&mut self, catalogue: &Catalogue) {
-        for (id, job) in catalogue.jobs() {
-            let (read, open) = self.jobs.entry(id.clone()).or_default();
-            let mut closed = job.deleted;
-            if std::mem::replace(read, job.announcements.len()) != job.announcements.len() {
-                for announcement in Announcement::of(job) {
-                    closed |= matches!(announcement, Announcement::Closed);
-                    let Announcement::Open(part) = announcement else {
-                        continue;
-                    };
-                    let open = open.get_or_insert_with(|| Arc::new(OpenJob::new(&part)));
-                    for entry in part.circuits {
-                        let venue = self.venues.entry(entry.spec.id);
-                        venue.or_insert_with(|| {
-                            Arc::new(Venue::new(open.clone(), entry, part.until_ms))
-                        });
-                    }
-                }
-            }
-            if let Some(open) = open.as_ref().filter(|_| closed) {
-                open.closed.store(true, Relaxed);
-            }
-        }
-        self.venues.retain(|_, venue| venue.is_open());
-    }
-}
-
 impl Crew {
     /// Starts `threads` workers, which take part in every job that `host` hears of.
-    pub fn start(host: &Host, stewards: Arc<Stewards>, threads: usize) -> Arc<Self> {
+    pub fn start(
+        host: &Host,
+        stewards: Arc<Stewards>,
+        threads: usize,
+    ) -> anyhow::Result<Arc<Self>> {
         let crew = Arc::new(Self {
             runtime: Handle::current(),
             client: host.client(),
@@ -116,20 +87,31 @@ impl Crew {
         for number in 0..threads {
             let name = format!("{}/{number}", host.name());
             let crew = crew.clone();
-            let started = std::thread::Builder::new()
+            std::thread::Builder::new()
                 .name("search".into())
                 .spawn(move || {
                     crew.give_way();
-                    let work = || Worker::new(crew.clone(), name.clone()).run();
-                    while catch_unwind(AssertUnwindSafe(work)).is_err() {
+                    loop {
+                        let mut worker = Worker::new(crew.clone(), name.clone());
+                        let Err(panic) = catch_unwind(AssertUnwindSafe(|| worker.run())) else {
+                            return;
+                        };
+                        if let Some(venue) = worker.venue {
+                            crew.report_fault(&venue, &panic_text(&*panic));
+                        }
                         std::thread::sleep(AFTER_PANIC);
                     }
-                });
-            if let Err(cause) = started {
-                tracing::error!(%cause, "cannot start a search thread");
-            }
+                })
+                .with_context(|| format!("cannot start {threads} search threads"))?;
         }
-        crew
+        Ok(crew)
+    }
+
+    /// Tells a circuit's steward why a worker has failed there, for the client to ask.
+    pub(super) fn report_fault(&self, venue: &Venue, cause: &str) {
+        let ask = Ask::Fault(format!("a worker on {} failed: {cause}", self.node));
+        let (client, spec) = (self.client.clone(), venue.entry.spec.clone());
+        (self.runtime).spawn(async move { ask_steward(&client, &spec, &ask).await });
     }
 
     /// Lowers the calling thread's priority, if it could hold up the store.
@@ -153,6 +135,14 @@ impl Crew {
         let (mut catalogue, mut board) = (self.client.catalogue(), Board::default());
         loop {
             board.read(&catalogue.borrow_and_update());
+            if self.keeps_time() {
+                for (job, reading_ms) in board.overdue_readings() {
+                    let (client, note) = (self.client.clone(), Announcement::Elapsed(reading_ms));
+                    tokio::spawn(
+                        async move { client.announce(&job, note.to_bytes().into()).await },
+                    );
+                }
+            }
             self.venues
                 .send_replace(Some(Arc::new(board.venues.values().cloned().collect())));
             tokio::select! {
@@ -166,6 +156,13 @@ impl Crew {
             .values()
             .for_each(|venue| venue.job.closed.store(true, Relaxed));
         self.venues.send_replace(None);
+    }
+
+    /// Whether this node saves the readings of a job whose client has gone. If the catalogue can
+    /// save at all, most of its nodes are running.
+    fn keeps_time(&self) -> bool {
+        let cluster = self.client.cluster();
+        cluster.is_some_and(|cluster| cluster.catalogue_replicas().contains(&self.node))
     }
 
     /// The circuits that were open a moment ago.
@@ -272,7 +269,7 @@ impl Crew {
     pub fn readings(&self) -> Vec<Reading> {
         let search_s = self.search_us.load(Relaxed) as f64 / 1e6;
         vec![
-            Reading::gauge("workers", "Search threads", self.threads as f64),
+            Reading::gauge(WORKERS_READING, "Search threads", self.threads as f64),
             Reading::gauge(
                 "outbox_bytes",
                 "Diffs that wait to be saved",

@@ -165,6 +165,10 @@ impl Courier {
                 && !matches!(cause, Error::Deleted)
             {
                 tracing::warn!(%cause, circuit = venue.entry.name, "a harvest was dropped");
+                (self.crew).report_fault(venue, &format!("its diffs were refused: {cause}"));
+                for (progress, _) in parcels.iter_mut().map(|parcel| &mut parcel.notice) {
+                    (progress.work, progress.exhausted) = Default::default();
+                }
             }
             for parcel in parcels.drain(..) {
                 venue.state.lock().unsaved.remove(&parcel.ticket);

@@ -198,7 +198,7 @@ impl Crew {
     ) -> Option<Leased> {
         let setting = self.setting(venue).await;
         let setting = setting
-            .inspect_err(|cause| tracing::debug!("cannot join a circuit: {cause:#}"))
+            .inspect_err(|cause| self.report_fault(venue, &format!("{cause:#}")))
             .ok()?;
         let nodes = self.client.cluster().map_or(1, |cluster| {
             cluster

@@ -12,7 +12,6 @@ use rustix::time::{ClockId, clock_gettime};
 use super::heartbeat::Heartbeat;
 use super::ration::{REST, Ration};
 use super::venue::{Setting, Venue};
-use crate::announcement::unix_ms;
 use crate::protocol::{Grant, LeaseName, Progress, Work};
 use crate::steward::TRIES_PER_MS;
 
@@ -181,12 +180,12 @@ impl Stint {
         let (harvest, folding_s) = timed(|| self.search.harvest(searcher, self.credits));
         self.credits = self.credits.saturating_sub(harvest.diffs.len() as u32);
         self.cost -= harvest.gain;
-        let since_ms = (self.venue.job.submitted_ms).saturating_add((search_s * 1e3) as u64);
+        let now_ms = self.venue.job.clock.now_ms();
         let progress = Progress {
             lease,
             exhausted: harvest.exhausted,
             work: Work {
-                began_ms: unix_ms().saturating_sub(since_ms),
+                began_ms: now_ms.saturating_sub((search_s * 1e3) as u64),
                 ..Work::of(&harvest, search_s + folding_s)
             },
             effort: Some(harvest.effort),

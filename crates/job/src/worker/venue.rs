@@ -12,7 +12,8 @@ use regraft_diff::RewriteId;
 use regraft_search::Memory;
 use tokio::sync::OnceCell;
 
-use crate::announcement::{Entry, Part, unix_ms};
+use crate::announcement::{Entry, Part};
+use crate::clock::JobClock;
 use crate::protocol::{FeedCursor, Quote};
 use crate::steward::MS_PER_WORKER;
 
@@ -23,7 +24,7 @@ const SHUN: Duration = Duration::from_millis(100);
 /// A job that has been announced.
 pub(super) struct OpenJob {
     pub seed: u64,
-    pub submitted_ms: u64,
+    pub clock: Arc<JobClock>,
     pub circuits: u32,
     pub gates: u64,
     pub closed: AtomicBool,
@@ -32,10 +33,10 @@ pub(super) struct OpenJob {
 }
 
 impl OpenJob {
-    pub fn new(part: &Part) -> Self {
+    pub fn new(part: &Part, clock: Arc<JobClock>) -> Self {
         Self {
             seed: part.seed,
-            submitted_ms: part.submitted_ms,
+            clock,
             circuits: part.job_circuits.max(1),
             gates: part.job_gates.max(1),
             closed: AtomicBool::new(false),
@@ -56,6 +57,7 @@ pub(super) struct Setting {
 pub(super) struct Venue {
     pub job: Arc<OpenJob>,
     pub entry: Entry,
+    /// In the job's time.
     until_ms: u64,
     pub setting: OnceCell<Setting>,
     pub state: Mutex<VenueState>,
@@ -103,7 +105,7 @@ impl Venue {
     }
 
     pub fn time_left(&self) -> Duration {
-        Duration::from_millis(self.until_ms.saturating_sub(unix_ms()))
+        Duration::from_millis(self.until_ms.saturating_sub(self.job.clock.now_ms()))
     }
 
     pub fn is_open(&self) -> bool {
@@ -112,7 +114,7 @@ impl Venue {
 
     /// Whether it is too late for a diff to reach any result.
     pub fn is_over(&self, grace: Duration) -> bool {
-        unix_ms() > self.until_ms.saturating_add(grace.as_millis() as u64)
+        self.job.clock.now_ms() > self.until_ms.saturating_add(grace.as_millis() as u64)
             || self.job.closed.load(Relaxed)
     }
 

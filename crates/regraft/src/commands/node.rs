@@ -49,7 +49,7 @@ async fn serve(args: &Args, cluster: &Cluster, cores: usize) -> anyhow::Result<E
     let searcher = cluster.member(&args.name).filter(|member| member.search);
     let listed = searcher.map_or(0, |member| member.threads.unwrap_or(cores));
     let threads = args.threads.map_or(listed, usize::from);
-    regraft_job::serve(&host, threads);
+    regraft_job::serve(&host, threads)?;
     eprintln!(
         "node {} is running with {threads} search threads",
         args.name

@@ -18,6 +18,8 @@ use super::cluster::Target;
 
 /// The time between the two samples from which rates are worked out.
 const SAMPLE_GAP: Duration = Duration::from_secs(1);
+/// The time given to `--wait` ran out.
+const EXIT_NOT_READY: u8 = 1;
 const CATALOGUE_PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
@@ -27,7 +29,7 @@ pub struct Args {
     /// Print one JSON object
     #[arg(long)]
     json: bool,
-    /// First wait, at most this long, until every node is ready
+    /// First wait, at most this long, until every node is ready; exit with 1 if one is not
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     wait: Option<Duration>,
 }
@@ -168,7 +170,14 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             first.error.as_deref().unwrap_or_default()
         );
     }
-    Ok(ExitCode::SUCCESS)
+    let mut code = ExitCode::SUCCESS;
+    for node in &overview.nodes {
+        if args.wait.is_some() && node.state != "ready" {
+            eprintln!("error: {} is {} after the wait", node.name, node.state);
+            code = ExitCode::from(EXIT_NOT_READY);
+        }
+    }
+    Ok(code)
 }
 
 async fn until_ready(client: &Client, node: &NodeName) {

@@ -5,3 +5,4 @@ mod harness;
 mod jobs;
 mod operations;
 mod store;
+mod unsearched;

@@ -4,6 +4,7 @@ mod batches;
 mod circuits;
 mod harness;
 mod large_angles;
+mod limits;
 mod properties;
 mod reports;
 mod results;

@@ -27,6 +27,7 @@ fn circuit(name: &str, rule: &str, before: i64, after: i64) -> CircuitReport {
         stopped: StopReason::Deadline,
         stale: false,
         kept: false,
+        fault: None,
         proof: Summary {
             gain_by_position: vec![before - after, 0],
             cost_by_position: vec![before, 0],

@@ -1,0 +1,138 @@
+//! The jobs that a node has read from the catalogue, and those of their circuits that are open.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use regraft_node::Catalogue;
+use regraft_store::{GroupId, Wire};
+
+use super::venue::{OpenJob, Venue};
+use crate::announcement::Announcement;
+use crate::clock::{JobClock, overdue_reading};
+
+/// What has been read of one job.
+struct Posting {
+    /// How many of its announcements.
+    read: usize,
+    clock: Arc<JobClock>,
+    /// The highest reading of its time that is saved, and when its last search ends.
+    saved_ms: u64,
+    end_ms: u64,
+    is_closed: bool,
+    open: Option<Arc<OpenJob>>,
+}
+
+#[derive(Default)]
+pub(super) struct Board {
+    jobs: HashMap<String, Posting>,
+    pub venues: BTreeMap<GroupId, Arc<Venue>>,
+}
+
+impl Board {
+    pub fn read(&mut self, catalogue: &Catalogue) {
+        for (id, job) in catalogue.jobs() {
+            let unread = self.jobs.get(id).map_or(0, |posting| posting.read);
+            let notes = job.announcements.iter().skip(unread);
+            let notes = notes.filter_map(|bytes| Announcement::from_bytes(bytes).ok());
+            let notes = notes.chain(job.deleted.then_some(Announcement::Closed));
+            self.take(id, notes).read = job.announcements.len();
+        }
+        self.venues.retain(|_, venue| venue.is_open());
+    }
+
+    fn take(&mut self, id: &str, notes: impl Iterator<Item = Announcement>) -> &mut Posting {
+        let posting = self.jobs.entry(id.to_owned()).or_insert_with(|| Posting {
+            read: 0,
+            clock: Arc::new(JobClock::start()),
+            saved_ms: 0,
+            end_ms: 0,
+            is_closed: false,
+            open: None,
+        });
+        for note in notes {
+            match note {
+                Announcement::Open(part) => {
+                    let (clock, end_ms) = (posting.clock.clone(), part.end_ms());
+                    let job =
+                        (posting.open).get_or_insert_with(|| OpenJob::new(&part, clock).into());
+                    posting.end_ms = posting.end_ms.max(end_ms);
+                    for entry in part.circuits {
+                        let venue = self.venues.entry(entry.spec.id);
+                        venue.or_insert_with(|| Venue::new(job.clone(), entry, end_ms).into());
+                    }
+                }
+                Announcement::Elapsed(reading_ms) => {
+                    posting.clock.hear(reading_ms);
+                    posting.saved_ms = posting.saved_ms.max(reading_ms);
+                }
+                Announcement::Closed => posting.is_closed = true,
+                Announcement::Inputs(_) => {}
+            }
+        }
+        if let Some(job) = posting.open.as_ref().filter(|_| posting.is_closed) {
+            job.closed.store(true, Relaxed);
+        }
+        posting
+    }
+
+    /// The jobs whose clients have stopped saving readings of their time, each with the one to save.
+    pub fn overdue_readings(&self) -> impl Iterator<Item = (String, u64)> {
+        let running = self.jobs.iter().filter(|(_, job)| !job.is_closed);
+        running.filter_map(|(id, job)| {
+            let reading_ms = overdue_reading(job.saved_ms, job.clock.now_ms(), job.end_ms)?;
+            Some((id.clone(), reading_ms))
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::{SystemTime, UNIX_EPOCH};
+
+    use regraft_node::{GroupSpec, NodeName};
+
+    use super::*;
+    use crate::announcement::{Entry, Part};
+
+    const HOUR_MS: u64 = 3_600_000;
+
+    /// The minutes that a node which has just started gives a job of 20.
+    fn minutes_left(submitted_ms: u64, readings_ms: &[u64]) -> u64 {
+        let entry = Entry {
+            name: "a".into(),
+            spec: GroupSpec {
+                id: GroupId([1; 16]),
+                replicas: vec![NodeName::local()],
+            },
+            cost: Default::default(),
+            has_rewrites: false,
+        };
+        let open = Announcement::Open(Part {
+            submitted_ms,
+            until_ms: submitted_ms + HOUR_MS / 3,
+            seed: 0,
+            job_circuits: 1,
+            job_gates: 1,
+            circuits: vec![entry],
+        });
+        let readings = readings_ms.iter().copied().map(Announcement::Elapsed);
+        let mut board = Board::default();
+        board.take("night", readings.chain([open]));
+        let venue = board.venues.values().next().unwrap();
+        venue.time_left().as_secs().div_ceil(60)
+    }
+
+    #[test]
+    fn the_time_left_depends_on_no_wall_clock_and_outlasts_a_restart() {
+        let unix_ms = SystemTime::now()
+            .duration_since(UNIX_EPOCH)
+            .unwrap()
+            .as_millis() as u64;
+        for submitted_ms in [0, unix_ms - HOUR_MS, unix_ms, unix_ms + HOUR_MS] {
+            assert_eq!(minutes_left(submitted_ms, &[]), 20);
+            assert_eq!(minutes_left(submitted_ms, &[HOUR_MS / 4, 9]), 5);
+            assert_eq!(minutes_left(submitted_ms, &[HOUR_MS / 3]), 0);
+        }
+    }
+}

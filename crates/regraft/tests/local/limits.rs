@@ -1,0 +1,39 @@
+//! A process that runs into a limit of the system either does its work or says that it did not.
+
+use std::process::Command;
+
+use crate::harness::{Desk, HEADER, stderr};
+
+#[test]
+#[cfg(target_os = "linux")]
+fn threads_that_cannot_start_never_look_like_success() {
+    // Large stacks make threads, and nothing else, run out of address space: early or late.
+    for stack_mib in [128, 512, 1024] {
+        let desk = Desk::new();
+        for number in 0..100 {
+            let text = format!("{HEADER}cx q[0],q[1];\ncx q[0],q[1];\n");
+            desk.write(&format!("in/{number}.qasm"), &text);
+        }
+        let output = Command::new("sh")
+            .args(["-c", "ulimit -v 8388608 && exec \"$@\"", "sh"])
+            .arg(env!("CARGO_BIN_EXE_regraft"))
+            .args("optimize in --out out --time 5s --threads 2".split(' '))
+            .env("RUST_MIN_STACK", (stack_mib << 20).to_string())
+            .current_dir(desk.path(""))
+            .output()
+            .unwrap();
+        let said = stderr(&output);
+        match output.status.code() {
+            Some(0) => assert_eq!(desk.report("out")["totals"]["two_qubit_after"], 0, "{said}"),
+            Some(1) => {
+                for circuit in desk.report("out")["circuits"].as_array().unwrap() {
+                    let named = format!("error: {}", circuit["name"].as_str().unwrap());
+                    let is_searched = circuit["after"]["two_qubit"] == 0;
+                    assert!(is_searched || said.contains(&named), "{circuit}");
+                }
+                assert!(said.contains("thread"), "{said}");
+            }
+            _ => assert!(said.contains("thread") || said.contains("memory"), "{said}"),
+        }
+    }
+}
