@@ -17,9 +17,14 @@ from pathlib import Path
 from checks import (
     client_scenarios,
     crowd_scenarios,
+    damage_scenarios,
     edition_scenarios,
     first_pass_scenarios,
+    folder_scenarios,
+    host_scenarios,
+    instant_scenarios,
     job_scenarios,
+    limit_scenarios,
     minority_scenarios,
     rest_scenarios,
     sharing_scenarios,
@@ -28,6 +33,7 @@ from checks import (
 from checks.client import Client
 from checks.cluster import Cluster
 from checks.judge import judge
+from checks.network import CLIENT
 from checks.program import Program
 from checks.record import GaveUpError, Record
 from checks.trial import Trial
@@ -44,6 +50,14 @@ FIRST_PASS: dict[str, Callable[[Trial], None]] = {
         ("extractor", first_pass_scenarios.extractor_lost),
     )
     for how, harm in HARMS.items()
+}
+DAMAGE: dict[str, Callable[[Trial], None]] = {
+    name: partial(damage_scenarios.three_holders, harm)
+    for name, harm in (
+        ("bits-flipped", damage_scenarios.flip_a_bit),
+        ("lengths-flipped", damage_scenarios.flip_a_length),
+        ("frames-garbled", damage_scenarios.garble),
+    )
 }
 SCENARIOS: dict[str, Callable[[Trial], None]] = {
     "crashes": store_scenarios.crashes,
@@ -79,12 +93,37 @@ SCENARIOS: dict[str, Callable[[Trial], None]] = {
     "asleep-running": rest_scenarios.asleep_running,
     "client-stopped": client_scenarios.stopped,
     "client-disk-full": client_scenarios.disk_full,
+    "client-limits": limit_scenarios.client_limits,
+    "node-limits": limit_scenarios.node_limits,
+    "no-workers": limit_scenarios.no_workers,
+    "status-wait": limit_scenarios.status_wait,
+    "client-behind": partial(limit_scenarios.skewed, {CLIENT: -1}),
+    "client-ahead": partial(limit_scenarios.skewed, {CLIENT: 1}),
+    "nodes-skewed": partial(limit_scenarios.skewed, limit_scenarios.NODES_APART),
+    "poison": damage_scenarios.poison,
+    "old-poison": damage_scenarios.old_poison,
+    "bad-group": damage_scenarios.bad_group,
+    **DAMAGE,
+    "owner-damaged": damage_scenarios.owner_damaged,
+    "three-nodes": partial(host_scenarios.two_hosts_lost, [0, 1, 2]),
+    "seven-on-three": partial(host_scenarios.two_hosts_lost, [0, 0, 0, 1, 1, 1, 2]),
+    "ten-on-five": partial(host_scenarios.two_hosts_lost, [0, 0, 1, 1, 2, 2, 3, 3, 4, 4]),
+    "too-few-hosts": host_scenarios.too_few,
+    "every-instant": instant_scenarios.killed,
+    "power-loss": instant_scenarios.power_loss,
+    "lone-crash": instant_scenarios.lone_crash,
+    "reruns": folder_scenarios.reruns,
+    "foreign-files": folder_scenarios.foreign_files,
+    "fetch-deleted": folder_scenarios.fetch_deleted,
 }
-NEED_OLD = {"upgrade", "old-files"}
+NEED_OLD = {"upgrade", "old-files", "old-poison"}
 # The scenarios of one wave run side by side. This one mostly waits, so it runs beside the others.
 IDLE_WAVE = ["asleep-two-dead", "asleep-wiped", "asleep-damaged", "asleep-running"]
 WAVES = {
-    "quick": [["crashes", "partitions"], ["failover", "three-unreachable"]],
+    "quick": [
+        ["crashes", "partitions"],
+        ["failover", "three-unreachable", "status-wait", "too-few-hosts", "foreign-files"],
+    ],
     "full": [
         ["crashes", "partitions", "workers-cut-off"],
         ["storm", "failover", "three-unreachable", "unreachable-late"],
@@ -98,6 +137,17 @@ WAVES = {
         ["crowd-paused"],
         ["crowd-cut-off"],
         ["upgrade", "old-files", "many-restarted", "client-stopped", "client-disk-full"],
+        ["client-limits", "node-limits", "no-workers", "status-wait", "poison", "old-poison"],
+        ["client-behind", "client-ahead", "nodes-skewed", "bad-group", "lone-crash"],
+        [*DAMAGE, "owner-damaged", "three-nodes", "seven-on-three", "ten-on-five"],
+        [
+            "too-few-hosts",
+            "every-instant",
+            "power-loss",
+            "reruns",
+            "foreign-files",
+            "fetch-deleted",
+        ],
         IDLE_WAVE,
     ],
 }
@@ -107,7 +157,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python3 -m checks", description=__doc__)
     shared = argparse.ArgumentParser(add_help=False)
     shared.add_argument("--regraft", type=Path, default=Path("target/release/regraft"))
-    shared.add_argument("--old", type=Path, help="an earlier release, for upgrade and old-files")
+    shared.add_argument("--old", type=Path, help="an earlier release, for upgrade and old-*")
     shared.add_argument("--seed", type=int, default=1)
     shared.add_argument("--out", type=Path, help="a new folder in which to keep records and logs")
     modes = parser.add_subparsers(dest="mode", required=True)
@@ -115,6 +165,7 @@ def parse_arguments() -> argparse.Namespace:
         names = [scenario for wave in waves for scenario in wave]
         profile = modes.add_parser(name, parents=[shared], help=", ".join(names))
         profile.add_argument("--only", nargs="+", choices=names, default=names)
+        profile.add_argument("--together", action="store_true", help="run all side by side")
     observe = modes.add_parser("observe", parents=[shared], help="load a cluster that others harm")
     observe.add_argument("--cluster", type=Path, required=True)
     observe.add_argument("--seconds", type=int, default=120)
@@ -174,6 +225,8 @@ def run_all(arguments: argparse.Namespace) -> list[bool]:
             print(f"{name}: skipped, since --old names no earlier release", flush=True)
             names.remove(name)
         waves = [[n for n in wave if n in names] for wave in WAVES[arguments.mode]]
+        if arguments.together:
+            waves = [[name for wave in waves for name in wave]]
     out: Path = arguments.out or Path(tempfile.mkdtemp(prefix="regraft-check-"))
     out = out.resolve()
     out.mkdir(parents=True, exist_ok=True)

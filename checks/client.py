@@ -30,6 +30,13 @@ class Client:
 
         self.record.wait("every node is ready", ready)
 
+    def answer(self, what: str, *words: Word, possible: bool) -> None:
+        """Records how a command ends, and whether what it asks for can be done."""
+        start = self.record.now()
+        reply = self.program.run(*words)
+        ending = {"code": reply.code, "said": reply.stderr}
+        self.record.add("answer", start, what=what, possible=possible, **ending)
+
     def verify(self, source: Path, output: Path, *options: Word) -> Json:
         """What `regraft verify` says of a result."""
         proof = output.with_suffix(".proof")

@@ -6,7 +6,7 @@ import shutil
 import signal
 import subprocess
 import tomllib
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -19,10 +19,15 @@ STORES = "search=no"
 SEARCHES = "store=no threads=1"
 BOTH = "threads=1"
 DISK_FAILED = 2
+FIRST_PORT = 7411
 
 
 class Cluster:
-    """One node for each role, a line's end in the hosts file. The `late` last ones wait to join."""
+    """One node for each role, a line's end in the hosts file. The `late` last ones wait to join.
+
+    `hosts` numbers the loopback address of each node, if some share one. `wrappers` has the words
+    that go before the program, for a node or the client.
+    """
 
     def __init__(
         self,
@@ -34,11 +39,17 @@ class Cluster:
         *,
         namespaces: bool = False,
         late: int = 0,
+        hosts: Sequence[int] = (),
+        wrappers: Mapping[str, Sequence[str]] | None = None,
     ) -> None:
         self._roles = {f"n{index}": role for index, role in enumerate(roles)}
         self.nodes = list(self._roles)[: len(roles) - late]
         every = list(self._roles)
         self._network = Namespaces(every, cleanup) if namespaces else Loopback(every)
+        self._hosts = {node: f"n{host}" for node, host in zip(every, hosts, strict=False)}
+        self.wrappers = dict(wrappers or {})
+        if hosts:
+            record.add("hosts", hosts={node: self.address(node) for node in every})
         self._binary, self._folder, self._record = binary, folder, record
         self._running: dict[str, subprocess.Popen[bytes]] = {}
         folder.mkdir()
@@ -52,7 +63,7 @@ class Cluster:
         return sorted(set(self.nodes).difference(nodes))
 
     def address(self, node: str) -> str:
-        return self._network.address(node)
+        return self._network.address(self._hosts.get(node, node))
 
     def catalogue(self) -> list[str]:
         return list(tomllib.loads(self.client.program.cluster_file.read_text())["catalogue"])
@@ -120,6 +131,9 @@ class Cluster:
             os.truncate(log, log.stat().st_size // 2)
         self._record.add("fault", action="truncate", node=node)
 
+    def file(self, node: str, *path: str) -> Path:
+        return self._data(node).joinpath(*path)
+
     def move_data(self, node: str, folder: Path) -> None:
         """Moves a stopped node's data to another disk."""
         self._data(node).symlink_to(shutil.move(self._data(node), folder))
@@ -171,12 +185,16 @@ class Cluster:
 
     def _write_cluster_file(self) -> None:
         hosts = self._folder / "hosts.txt"
-        lines = (f"{self.address(n)} name={n} {self._roles[n]}\n" for n in self.nodes)
+        ports = {node: f":{FIRST_PORT + index}" for index, node in enumerate(self._hosts)}
+        lines = (
+            f"{self.address(n)}{ports.get(n, '')} name={n} {self._roles[n]}\n" for n in self.nodes
+        )
         hosts.write_text("".join(lines))
         self.client.program.must("cluster", "init", "--hosts", hosts, "--dir", self._folder)
 
     def _program(self, host: str) -> Program:
-        return Program([*self._network.enter(host), self._binary], self._folder / "cluster.toml")
+        before = [*self._network.enter(host), *self.wrappers.get(host, ())]
+        return Program([*before, self._binary], self._folder / "cluster.toml")
 
     def _data(self, node: str) -> Path:
         return self._folder / node

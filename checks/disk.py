@@ -1,8 +1,9 @@
-"""A small disk that can be filled. Mounting it needs root."""
+"""Small disks that can be filled, or lose power. Mounting them needs root."""
 
 import os
 import subprocess
-from contextlib import ExitStack, suppress
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 
@@ -22,3 +23,43 @@ class Disk:
 
     def free(self) -> None:
         self._ballast.unlink()
+
+
+class Image:
+    """An ext4 file system in a file. The file holds only what would outlast a power loss."""
+
+    def __init__(self, folder: Path, size_bytes: int, cleanup: ExitStack) -> None:
+        self.folder, self._file = folder, folder.with_suffix(".image")
+        self._file.touch()
+        os.truncate(self._file, size_bytes)
+        subprocess.run(["mkfs.ext4", "-q", self._file], check=True)
+        cleanup.enter_context(_mounted(self._file, folder))
+
+    def sync(self) -> None:
+        subprocess.run(["sync", "--file-system", self.folder], check=True)
+
+    def sync_names(self) -> None:
+        """Has the journal written, as another program may at any time. Files' data stay behind."""
+        with (self.folder / "bystander").open("ab", buffering=0) as file:
+            file.write(b".")
+            os.fsync(file.fileno())
+
+    @contextmanager
+    def after_power_loss(self) -> Iterator[Path]:
+        """Mounts a copy of what is on the disk now."""
+        copy = self._file.with_suffix(".copy")
+        subprocess.run(["cp", "--sparse=always", self._file, copy], check=True)
+        with _mounted(copy, self.folder.with_suffix(".after")) as folder:
+            yield folder
+        copy.unlink()
+
+
+@contextmanager
+def _mounted(file: Path, folder: Path) -> Iterator[Path]:
+    """Without ext4's own flush at a rename, which other file systems lack."""
+    folder.mkdir(exist_ok=True)
+    subprocess.run(["mount", "-o", "loop,noauto_da_alloc,commit=600", file, folder], check=True)
+    try:
+        yield folder
+    finally:
+        subprocess.run(["umount", "--lazy", folder], check=True)

@@ -8,6 +8,8 @@ from typing import NamedTuple
 
 from checks.record import Json
 
+COPIES = 3
+
 
 @dataclass(frozen=True)
 class Violation:
@@ -85,7 +87,7 @@ class Evidence:
         return sorted(reads, key=lambda event: event["end"])
 
     def majority(self, circuit: str) -> int:
-        return len(self.replicas[circuit]) // 2 + 1
+        return max(COPIES, len(self.replicas[circuit]) // 2 + 1)
 
     def has_majority(self, circuit: str, window: Json) -> bool:
         together = (set(side) & set(self.replicas[circuit]) for side in window["sides"])

@@ -17,6 +17,7 @@ class Group:
 
     def __init__(self, client: Client, name: str, group_id: str, replicas: Sequence[str]) -> None:
         self.client, self.name, self.replicas = client, name, list(replicas)
+        self.id = group_id
         self.address = f"{group_id}@{','.join(replicas)}"
         self.watched: Json = {}
         self._record = client.record

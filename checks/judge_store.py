@@ -6,7 +6,7 @@ import json
 from collections.abc import Iterator
 
 from checks import simulator
-from checks.evidence import Evidence, Finding, Violation, cost, within
+from checks.evidence import COPIES, Evidence, Finding, Violation, cost, within
 from checks.record import Json
 
 
@@ -15,6 +15,19 @@ def saved_means_three(record: Evidence) -> Iterator[Finding]:
         holders = set(save["holders"]) & set(record.replicas[save["circuit"]])
         if len(holders) < record.majority(save["circuit"]):
             yield Violation("1", f"{save['id']} was acknowledged by {save['holders']}", save)
+
+
+def saved_means_three_hosts(record: Evidence) -> Iterator[Finding]:
+    """Where nodes share hosts. A circuit's replicas are on as many hosts as they can be."""
+    for layout in record("hosts"):
+        hosts = layout["hosts"]
+        for save in record("save", status="saved"):
+            if len(on := {hosts[node] for node in save["holders"]}) < COPIES:
+                yield Violation("1", f"{save['id']} was saved on {len(on)} hosts", save)
+        for group in record("group"):
+            on = {hosts[node] for node in group["replicas"]}
+            if len(on) < min(len(group["replicas"]), len(set(hosts.values()))):
+                yield Violation("1", f"{group['replicas']} are on only {len(on)} hosts", group)
 
 
 def saved_diffs_survive(record: Evidence) -> Iterator[Finding]:
@@ -128,7 +141,8 @@ def graphs_equal_their_inputs(record: Evidence) -> Iterator[Finding]:
             if not simulator.equal(inputs[graph["circuit"]], gates):
                 yield Violation("4", "simulation shows that it differs from the input", graph)
     simulated = sum(graph["text"] is not None for graph in record("graph"))
-    yield f"{len(record('graph'))} graphs verified, {simulated} of them also simulated"
+    if record("graph"):
+        yield f"{len(record('graph'))} graphs verified, {simulated} of them also simulated"
 
 
 def the_best_never_gets_worse(record: Evidence) -> Iterator[Finding]:
@@ -187,6 +201,7 @@ def _new_saves(record: Evidence, circuit: str, window: Json) -> list[Json]:
 
 RULES = (
     saved_means_three,
+    saved_means_three_hosts,
     saved_diffs_survive,
     a_restarted_replica_never_says_absent,
     digests_match_contents,

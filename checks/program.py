@@ -29,6 +29,16 @@ class Reply:
         return value
 
 
+def run(command: Sequence[str], stdin: str = "") -> Reply:
+    try:
+        done = subprocess.run(
+            command, input=stdin, capture_output=True, text=True, timeout=2 * PATIENCE_SECONDS
+        )
+    except subprocess.TimeoutExpired:
+        return Reply(None, "", "it hung")
+    return Reply(done.returncode, done.stdout, done.stderr)
+
+
 @dataclass(frozen=True)
 class Program:
     """The words that start the program, and the cluster that it is a client of."""
@@ -43,17 +53,7 @@ class Program:
         return self.command(*words, "--cluster", self.cluster_file)
 
     def run(self, *words: Word, stdin: str = "") -> Reply:
-        try:
-            done = subprocess.run(
-                self.command(*words),
-                input=stdin,
-                capture_output=True,
-                text=True,
-                timeout=2 * PATIENCE_SECONDS,
-            )
-        except subprocess.TimeoutExpired:
-            return Reply(None, "", "it hung")
-        return Reply(done.returncode, done.stdout, done.stderr)
+        return run(self.command(*words), stdin)
 
     def must(self, *words: Word, stdin: str = "") -> Reply:
         """Runs a command of the set-up, which has no reason to fail."""

@@ -2,12 +2,14 @@
 
 import random
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
+from checks.client import Client
 from checks.cluster import Cluster
+from checks.program import Program
 from checks.record import Record
 
 
@@ -28,10 +30,23 @@ class Trial:
     old_binary: Path | None
 
     def cluster(
-        self, roles: Sequence[str], name: str = "cluster", namespaces: bool = False, late: int = 0
+        self,
+        roles: Sequence[str],
+        name: str = "cluster",
+        namespaces: bool = False,
+        late: int = 0,
+        hosts: Sequence[int] = (),
+        wrappers: Mapping[str, Sequence[str]] | None = None,
     ) -> Cluster:
         shared = (self.binary, self.folder / name, self.record, self.cleanup)
-        return Cluster(*shared, roles, namespaces=namespaces, late=late)
+        return Cluster(
+            *shared, roles, namespaces=namespaces, late=late, hosts=hosts, wrappers=wrappers
+        )
+
+    def lone_client(self) -> Client:
+        """A client that has no cluster."""
+        program = Program([self.binary], self.folder / "no-cluster.toml")
+        return Client(program, self.record, self.folder, self.cleanup)
 
     @contextmanager
     def window(self, name: str, *sides: Sequence[str], seconds: float = 0) -> Iterator[None]:
