@@ -108,6 +108,7 @@ SCENARIOS: dict[str, Callable[[Trial], None]] = {
     "three-nodes": partial(host_scenarios.two_hosts_lost, [0, 1, 2]),
     "seven-on-three": partial(host_scenarios.two_hosts_lost, [0, 0, 0, 1, 1, 1, 2]),
     "ten-on-five": partial(host_scenarios.two_hosts_lost, [0, 0, 1, 1, 2, 2, 3, 3, 4, 4]),
+    "old-hosts": host_scenarios.old_hosts,
     "too-few-hosts": host_scenarios.too_few,
     "every-instant": instant_scenarios.killed,
     "power-loss": instant_scenarios.power_loss,
@@ -116,7 +117,7 @@ SCENARIOS: dict[str, Callable[[Trial], None]] = {
     "foreign-files": folder_scenarios.foreign_files,
     "fetch-deleted": folder_scenarios.fetch_deleted,
 }
-NEED_OLD = {"upgrade", "old-files", "old-poison"}
+NEED_OLD = {"upgrade", "old-files", "old-poison", "old-hosts"}
 # The scenarios of one wave run side by side. This one mostly waits, so it runs beside the others.
 IDLE_WAVE = ["asleep-two-dead", "asleep-wiped", "asleep-damaged", "asleep-running"]
 WAVES = {
@@ -139,7 +140,7 @@ WAVES = {
         ["upgrade", "old-files", "many-restarted", "client-stopped", "client-disk-full"],
         ["client-limits", "node-limits", "no-workers", "status-wait", "poison", "old-poison"],
         ["client-behind", "client-ahead", "nodes-skewed", "bad-group", "lone-crash"],
-        [*DAMAGE, "owner-damaged", "three-nodes", "seven-on-three", "ten-on-five"],
+        [*DAMAGE, "owner-damaged", "three-nodes", "seven-on-three", "ten-on-five", "old-hosts"],
         [
             "too-few-hosts",
             "every-instant",

@@ -48,8 +48,6 @@ class Cluster:
         self._network = Namespaces(every, cleanup) if namespaces else Loopback(every)
         self._hosts = {node: f"n{host}" for node, host in zip(every, hosts, strict=False)}
         self.wrappers = dict(wrappers or {})
-        if hosts:
-            record.add("hosts", hosts={node: self.address(node) for node in every})
         self._binary, self._folder, self._record = binary, folder, record
         self._running: dict[str, subprocess.Popen[bytes]] = {}
         folder.mkdir()

@@ -3,7 +3,6 @@
 import random
 import time
 from collections.abc import Callable
-from dataclasses import replace
 from functools import partial
 
 from checks.cluster import BOTH, SEARCHES, STORES, Cluster
@@ -62,19 +61,14 @@ def poison(trial: Trial) -> None:
 
 def old_poison(trial: Trial) -> None:
     """An earlier release has stored those circuits. This one must serve the job beside them."""
-    assert trial.old_binary is not None
-    installed = trial.folder / "regraft"
-    installed.symlink_to(trial.old_binary)
-    cluster = replace(trial, binary=installed).cluster([BOTH] * 5)
+    cluster = trial.install_old().cluster([BOTH] * 5)
     sound = Job(cluster.client, "sound", trial.seed + 1, [3_000], 10)
     _serve(sound, trial)
     poisoned = _poisoned_job(trial, cluster, "poisoned")
     poisoned.launch()
     time.sleep(10)
     poisoned.kill_client()
-    installed.unlink()
-    installed.symlink_to(trial.binary)
-    _restart(cluster)
+    trial.upgrade(cluster)
     _fetch_fresh(sound, trial, cluster)
     _serve(_poisoned_job(trial, cluster, "again"), trial)
 

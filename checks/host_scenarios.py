@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from checks.cluster import STORES
+from checks.cluster import STORES, Cluster
 from checks.group import Group
 from checks.load import Load
 from checks.outing import tiny_circuit
@@ -12,16 +12,40 @@ PLACEMENTS = 20
 
 
 def two_hosts_lost(hosts: Sequence[int], trial: Trial) -> None:
-    """All but two hosts are paused, and those two then lose their disks. Later, two others do."""
     cluster = trial.cluster([STORES] * len(hosts), hosts=hosts)
+    _place_circuits(cluster)
+    _lose_two_hosts(trial, cluster, Load(cluster.client, trial.seed, seconds=60))
+
+
+def old_hosts(trial: Trial) -> None:
+    """An earlier release made the cluster file, and put a circuit's replicas on shared hosts."""
+    installed = trial.install_old()
+    cluster = installed.cluster([STORES] * 6, hosts=[0, 0, 1, 1, 2, 2])
+    load = Load(cluster.client, trial.seed, seconds=60)
+    load.wait_for_save()
+    load.rest()
+    load.group.best()
+    trial.record.wait("the replicas agree", lambda: load.group.agree(load.group.replicas))
+    trial.upgrade(cluster)
+    _place_circuits(cluster)
+    load.resume()
+    _lose_two_hosts(trial, cluster, load)
+
+
+def _place_circuits(cluster: Cluster) -> None:
+    """From here on, the judge counts hosts."""
     client = cluster.client
+    client.record.add("hosts", hosts={node: cluster.address(node) for node in cluster.nodes})
     for number in range(PLACEMENTS):
         source = client.folder / f"placed{number}.qasm"
         source.write_text(tiny_circuit(number))
         options = ("--cluster", client.program.cluster_file, "--timeout", "60s")
         made = client.program.must("store", "create", source, *options).json()
         Group(client, source.name, made["group"].partition("@")[0], made["replicas"])
-    load = Load(client, trial.seed, seconds=60)
+
+
+def _lose_two_hosts(trial: Trial, cluster: Cluster, load: Load) -> None:
+    """All but two hosts are paused, and those two then lose their disks. Then two holders do."""
 
     def on_two_hosts(nodes: Sequence[str]) -> list[str]:
         """Every node on the two hosts that have the most of these."""
@@ -34,7 +58,7 @@ def two_hosts_lost(hosts: Sequence[int], trial: Trial) -> None:
         cluster.wipe(*nodes)
         cluster.resume(*cluster.others(nodes))
         cluster.start(*nodes)
-        client.wait_until_ready()
+        cluster.client.wait_until_ready()
 
     load.wait_for_save()
     awake = on_two_hosts(load.group.replicas)

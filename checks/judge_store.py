@@ -21,10 +21,10 @@ def saved_means_three_hosts(record: Evidence) -> Iterator[Finding]:
     """Where nodes share hosts. A circuit's replicas are on as many hosts as they can be."""
     for layout in record("hosts"):
         hosts = layout["hosts"]
-        for save in record("save", status="saved"):
+        for save in (s for s in record("save", status="saved") if s["start"] >= layout["end"]):
             if len(on := {hosts[node] for node in save["holders"]}) < COPIES:
                 yield Violation("1", f"{save['id']} was saved on {len(on)} hosts", save)
-        for group in record("group"):
+        for group in (g for g in record("group") if g["start"] >= layout["end"]):
             on = {hosts[node] for node in group["replicas"]}
             if len(on) < min(len(group["replicas"]), len(set(hosts.values()))):
                 yield Violation("1", f"{group['replicas']} are on only {len(on)} hosts", group)

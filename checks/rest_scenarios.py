@@ -1,7 +1,6 @@
 """What is saved must outlast a rest: an upgrade, or so long a quiet that replicas sleep."""
 
 import time
-from dataclasses import replace
 
 from checks.cluster import SEARCHES, STORES
 from checks.job import Job
@@ -139,10 +138,7 @@ def many_restarted(trial: Trial) -> None:
 
 def upgrade(trial: Trial) -> None:
     """An earlier release leaves a finished, a running and a deleted job to this one."""
-    assert trial.old_binary is not None
-    installed = trial.folder / "regraft"
-    installed.symlink_to(trial.old_binary)
-    archive = Archive(replace(trial, binary=installed), [40_000, 5_000])
+    archive = Archive(trial.install_old(), [40_000, 5_000])
     cluster, client = archive.cluster, archive.cluster.client
     deleted = Job(client, "deleted", trial.seed + 1, [], 5)
     deleted.start()
@@ -156,12 +152,7 @@ def upgrade(trial: Trial) -> None:
     stop_watching()
     running.kill_client()
 
-    cluster.kill(*cluster.nodes)
-    installed.unlink()
-    installed.symlink_to(trial.binary)
-    trial.record.add("fault", action="upgrade")
-    cluster.start(*cluster.nodes)
-    client.wait_until_ready()
+    trial.upgrade(cluster)
     trial.record.add("deletion", id=deleted.id())
     running.groups[0].watch()
     running.groups[0].wait_for_new_best()

@@ -4,7 +4,7 @@ import random
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from checks.client import Client
@@ -42,6 +42,20 @@ class Trial:
         return Cluster(
             *shared, roles, namespaces=namespaces, late=late, hosts=hosts, wrappers=wrappers
         )
+
+    def install_old(self) -> "Trial":
+        """This trial with a program that is the earlier release, until `upgrade`."""
+        assert self.old_binary is not None
+        (self.folder / "regraft").symlink_to(self.old_binary)
+        return replace(self, binary=self.folder / "regraft")
+
+    def upgrade(self, cluster: Cluster) -> None:
+        cluster.kill(*cluster.nodes)
+        (self.folder / "regraft").unlink()
+        (self.folder / "regraft").symlink_to(self.binary)
+        self.record.add("fault", action="upgrade")
+        cluster.start(*cluster.nodes)
+        cluster.client.wait_until_ready()
 
     def lone_client(self) -> Client:
         """A client that has no cluster."""
