@@ -104,6 +104,7 @@ SCENARIOS: dict[str, Callable[[Trial], None]] = {
     "old-poison": damage_scenarios.old_poison,
     "bad-group": damage_scenarios.bad_group,
     **DAMAGE,
+    "scrubbed": damage_scenarios.scrubbed,
     "owner-damaged": damage_scenarios.owner_damaged,
     "three-nodes": partial(host_scenarios.two_hosts_lost, [0, 1, 2]),
     "seven-on-three": partial(host_scenarios.two_hosts_lost, [0, 0, 0, 1, 1, 1, 2]),
@@ -139,7 +140,7 @@ WAVES = {
         ["crowd-cut-off"],
         ["upgrade", "old-files", "many-restarted", "client-stopped", "client-disk-full"],
         ["client-limits", "node-limits", "no-workers", "status-wait", "poison", "old-poison"],
-        ["client-behind", "client-ahead", "nodes-skewed", "bad-group", "lone-crash"],
+        ["client-behind", "client-ahead", "nodes-skewed", "bad-group", "scrubbed", "lone-crash"],
         [*DAMAGE, "owner-damaged", "three-nodes", "seven-on-three", "ten-on-five", "old-hosts"],
         [
             "too-few-hosts",

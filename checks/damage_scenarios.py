@@ -12,6 +12,8 @@ from checks.outing import HEAD, tiny_circuit
 from checks.trial import Trial
 
 FRAME_HEAD_BYTES = 8
+SCRUB_SECONDS = 40
+"""Several passes over logs as small as these."""
 PAIR = "cx q[0],q[1];\ncx q[0],q[1];\n"
 
 Harm = Callable[[bytearray, range, random.Random], None]
@@ -155,6 +157,36 @@ def three_holders(harm: Harm, trial: Trial) -> None:
         cluster.wipe(*lost)
         cluster.start(*replicas)
         cluster.client.wait_until_ready()
+    load.resume()
+    load.wait_for_save()
+    load.finish()
+
+
+def scrubbed(trial: Trial) -> None:
+    """Three running replicas lose the same stretch of history, and no client reads it.
+
+    Some time later the other two lose their disks, so only a repair that nobody asked for helps.
+    """
+    cluster = trial.cluster([STORES] * 5)
+    load = Load(cluster.client, trial.seed, seconds=30)
+    with trial.window("no fault", cluster.nodes, seconds=5):
+        load.wait_for_save()
+    load.rest()
+    load.group.best()
+    replicas = trial.chance.sample(sorted(load.group.replicas), 5)
+    time.sleep(2)
+    for node in replicas[:3]:
+        with cluster.file(node, "groups", load.group.id, "log").open("r+b") as log:
+            frames = _frames(bytearray(log.read()))
+            start, stop = (frames[len(frames) * thirds // 3].start for thirds in (1, 2))
+            log.seek(start)
+            log.write(trial.chance.randbytes(stop - start))
+        trial.record.add("fault", action="damage", node=node, bytes=stop - start)
+    time.sleep(SCRUB_SECONDS)
+    cluster.stop()
+    cluster.wipe(*replicas[3:])
+    cluster.start(*replicas)
+    cluster.client.wait_until_ready()
     load.resume()
     load.wait_for_save()
     load.finish()
