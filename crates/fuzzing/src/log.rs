@@ -58,6 +58,10 @@ impl File for KeptLog {
         File::append(&mut *self.bytes(), bytes)
     }
 
+    fn overwrite(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.bytes().overwrite(offset, bytes)
+    }
+
     fn truncate(&mut self, size: u64) -> io::Result<()> {
         File::truncate(&mut *self.bytes(), size)
     }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use regraft_store::{Cursor, GroupId, Message, Refusal, Request, Response, StartId, Wire};
 use serde::{Deserialize, Serialize};
 
-use crate::{Listing, NodeName, NodeStatus};
+use crate::{GroupStatus, Listing, NodeName, NodeStatus};
 
 /// Why a client's request was not carried out, or is not known to have been.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -29,6 +29,14 @@ pub enum Error {
     /// A request or its answer was malformed or too large.
     #[error("{0}")]
     Protocol(String),
+    /// The last node that was asked is running, but its replica of the group is not.
+    #[error("the replica on {node} has stopped: {cause}")]
+    Stopped {
+        /// The node.
+        node: NodeName,
+        /// What went wrong.
+        cause: String,
+    },
 }
 
 impl Error {
@@ -63,6 +71,8 @@ pub(crate) enum Call {
     Service(GroupId, Bytes),
     /// Answered by [`Answer::Status`].
     Status,
+    /// Answered by [`Answer::GroupStatus`].
+    GroupStatus(GroupId),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -74,6 +84,7 @@ pub(crate) enum Answer {
     Serving(bool),
     Service(Bytes),
     Status(NodeStatus),
+    GroupStatus(GroupStatus),
 }
 
 /// The body of a reply.

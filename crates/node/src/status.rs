@@ -1,5 +1,7 @@
 //! What a node says about itself.
 
+use std::collections::BTreeMap;
+
 use regraft_circuit::Cost;
 use regraft_diff::Rank;
 use regraft_store::{GroupId, Stats};
@@ -26,12 +28,14 @@ pub struct NodeStatus {
     pub joined: bool,
     /// Its replicas, the catalogue's included.
     pub groups: Vec<GroupStatus>,
+    /// Its replicas that have stopped, and why. They are not among `groups`.
+    pub stopped: BTreeMap<GroupId, String>,
     /// What its [`Service`](crate::Service) adds.
     pub readings: Vec<Reading>,
 }
 
 impl NodeStatus {
-    /// Whether the node has read the catalogue and all of its replicas have caught up.
+    /// Whether the node has read the catalogue and all of its running replicas have caught up.
     pub fn is_ready(&self) -> bool {
         self.joined && self.groups.iter().all(|group| group.ready)
     }

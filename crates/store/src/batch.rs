@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
-use regraft_circuit::Cost;
 use regraft_circuit::codec::{DecodeError, Reader, put_bytes, put_signed, put_varint};
+use regraft_circuit::{Circuit, Cost};
 use regraft_diff::{
     Diff, DiffId, GateId, MAX_PLACEHOLDERS, MAX_REWRITE_GATES, MAX_SELECTION_DIFFS, Placed,
     Rewrite, RewriteId, Selection, SelectionId,
@@ -21,6 +21,8 @@ pub const BATCH_WEIGHT: usize = 1 << 20;
 
 /// The weight past which a batch is refused. It leaves room for the largest single record.
 pub const MAX_BATCH_WEIGHT: usize = 96 << 20;
+
+const TOO_HEAVY: DecodeError = DecodeError::Invalid("a batch over its limit of 96 MiB");
 
 const VERSION: u8 = 1;
 
@@ -103,26 +105,48 @@ impl Batch {
 
     /// Reads what [`Batch::encode`] wrote.
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let (batch, outcome) = Self::decode_prefix(bytes);
+        outcome.map(|()| batch)
+    }
+
+    /// The records before the first that cannot be read, and what is wrong with that one.
+    pub(crate) fn decode_prefix(bytes: &[u8]) -> (Self, Result<(), DecodeError>) {
         let mut reader = BatchReader {
             reader: Reader::new(bytes),
             ids: Vec::new(),
         };
-        if reader.reader.byte()? != VERSION {
-            return Err(DecodeError::Invalid(
-                "an unknown version of the batch format",
-            ));
-        }
         let mut records = Vec::new();
-        let mut weight = 0;
-        while !reader.reader.is_empty() {
-            let record = reader.record()?;
-            weight += record.weight();
-            if weight > MAX_BATCH_WEIGHT {
-                return Err(DecodeError::Invalid("a batch over its limit"));
-            }
-            records.push(record);
+        let outcome = reader.records(&mut records);
+        (Self { records }, outcome)
+    }
+
+    /// Fails unless [`Batch::decode`] would read all that [`Batch::encode`] writes. A batch that was
+    /// made in this process has never met the decoder's limits.
+    pub(crate) fn check_limits(&self) -> Result<(), DecodeError> {
+        if self.weight() > MAX_BATCH_WEIGHT {
+            return Err(TOO_HEAVY);
         }
-        Ok(Self { records })
+        self.records.iter().try_for_each(|record| {
+            let fits = match record {
+                // Its sizes were checked when it was made, which leaves its gates and their angles.
+                Record::Rewrite(rewrite) => {
+                    let mut sides = Reader::new(rewrite.encoded_sides());
+                    Circuit::decode(&mut sides)?;
+                    Circuit::decode(&mut sides)?;
+                    true
+                }
+                Record::Diff(diff) => {
+                    diff.consumed.len() <= MAX_REWRITE_GATES
+                        && diff.placeholders.len() <= MAX_PLACEHOLDERS
+                }
+                Record::Selection(selection) => {
+                    selection.added.len().max(selection.removed.len()) <= MAX_SELECTION_DIFFS
+                }
+                Record::Blob(_) | Record::Root(_) | Record::Note(_) => true,
+            };
+            fits.then_some(())
+                .ok_or(DecodeError::Invalid("a list over its limit"))
+        })
     }
 }
 
@@ -224,6 +248,24 @@ struct BatchReader<'a> {
 }
 
 impl BatchReader<'_> {
+    fn records(&mut self, records: &mut Vec<Record>) -> Result<(), DecodeError> {
+        if self.reader.byte()? != VERSION {
+            return Err(DecodeError::Invalid(
+                "an unknown version of the batch format",
+            ));
+        }
+        let mut weight = 0;
+        while !self.reader.is_empty() {
+            let record = self.record()?;
+            weight += record.weight();
+            if weight > MAX_BATCH_WEIGHT {
+                return Err(TOO_HEAVY);
+            }
+            records.push(record);
+        }
+        Ok(())
+    }
+
     fn record(&mut self) -> Result<Record, DecodeError> {
         Ok(match self.reader.byte()? {
             BLOB => Record::Blob(self.reader.bytes()?.to_vec()),

@@ -2,11 +2,13 @@
 
 use std::fs;
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use crate::chores::{self, Chore};
+use crate::frame::invalid;
 
 /// The most zeros that a file may have gained at its end when it is opened again.
 pub(crate) const MAX_PADDING_BYTES: u64 = 512 << 10;
@@ -16,6 +18,9 @@ const SMALL_SYNC_BYTES: u64 = 32 << 10;
 /// short-lived. Left to itself the system would write gigabytes at once, with the log's syncs behind.
 const WRITE_BACK_BYTES: u64 = 2 << 20;
 const SHORT_LIVED_BYTES: u64 = 16 << 20;
+
+/// What a disk loses at a time.
+const SECTOR_BYTES: u64 = 4096;
 
 /// The files of one replica.
 pub trait Disk: Send {
@@ -37,6 +42,9 @@ pub trait File: Send + Sync {
     /// Adds `bytes` at the end. They may be lost until [`File::sync`] returns.
     fn append(&mut self, bytes: &[u8]) -> io::Result<()>;
 
+    /// Replaces bytes that were appended before, to correct them.
+    fn overwrite(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+
     /// Drops everything from `size` on.
     fn truncate(&mut self, size: u64) -> io::Result<()>;
 
@@ -46,6 +54,12 @@ pub trait File: Send + Sync {
     /// Says that what has been written will not be synced, and may go to the disk in the background.
     /// A later [`File::sync`] may then miss a failure.
     fn write_back(&mut self) {}
+
+    /// Asks that the next read of `span` come from the disk, and not from a copy in memory.
+    fn uncache(&self, _span: Range<u64>) {}
+
+    /// Says that the file will not be used soon, so that it need not stay open.
+    fn rest(&mut self) {}
 }
 
 /// A folder of the file system.
@@ -66,26 +80,29 @@ impl Folder {
 
 impl Disk for Folder {
     fn open(&mut self, name: &str) -> io::Result<Box<dyn File>> {
+        let path = self.0.join(name);
         let file = fs::File::options()
             .read(true)
             .write(true)
             .create(true)
             .truncate(false)
-            .open(self.0.join(name))?;
+            .open(&path)?;
         fs::File::open(&self.0)?.sync_all()?;
         let size = file.metadata()?.len();
-        Ok(FolderFile::boxed(file, size))
+        Ok(FolderFile::boxed(file, Some(path), size))
     }
 
     fn scratch(&mut self) -> io::Result<Box<dyn File>> {
         let file = tempfile::tempfile_in(&self.0)?;
-        Ok(FolderFile::boxed(file, 0))
+        Ok(FolderFile::boxed(file, None, 0))
     }
 }
 
 struct FolderFile {
-    /// `None` only while it is dropped.
-    file: Option<Arc<fs::File>>,
+    /// Empty while it rests.
+    file: OnceLock<Arc<fs::File>>,
+    /// `None` if it has no name, and so must stay open.
+    path: Option<PathBuf>,
     size: u64,
     /// The size at the last sync or write-back.
     flushed: u64,
@@ -96,9 +113,10 @@ struct FolderFile {
 }
 
 impl FolderFile {
-    fn boxed(file: fs::File, size: u64) -> Box<dyn File> {
+    fn boxed(file: fs::File, path: Option<PathBuf>, size: u64) -> Box<dyn File> {
         Box::new(Self {
-            file: Some(Arc::new(file)),
+            file: Arc::new(file).into(),
+            path,
             size,
             flushed: size,
             padded: 0,
@@ -106,8 +124,32 @@ impl FolderFile {
         })
     }
 
-    fn file(&self) -> &Arc<fs::File> {
-        self.file.as_ref().expect("the file is open")
+    fn file(&self) -> io::Result<&Arc<fs::File>> {
+        if let Some(file) = self.file.get() {
+            return Ok(file);
+        }
+        let path = self.path.as_ref().expect("a nameless file never rests");
+        let file = fs::File::options().read(true).write(true).open(path)?;
+        if file.metadata()?.len() != self.size.max(self.padded) {
+            return Err(invalid("a file has changed behind its replica's back"));
+        }
+        Ok(self.file.get_or_init(|| Arc::new(file)))
+    }
+
+    /// Reads zeros for the sectors that the disk has lost. Their checksums then tell of the damage.
+    fn read_sectors(&self, mut offset: u64, mut buffer: &mut [u8]) -> io::Result<()> {
+        while !buffer.is_empty() {
+            let length = buffer
+                .len()
+                .min((SECTOR_BYTES - offset % SECTOR_BYTES) as usize);
+            let (sector, rest) = buffer.split_at_mut(length);
+            match self.file()?.read_exact_at(sector, offset) {
+                Err(error) if is_unreadable(&error) => sector.fill(0),
+                outcome => outcome?,
+            }
+            (offset, buffer) = (offset + length as u64, rest);
+        }
+        Ok(())
     }
 
     /// Writes zeros ahead of the contents. A sync that only overwrites them changes no size and
@@ -115,13 +157,13 @@ impl FolderFile {
     fn pad(&mut self) -> io::Result<()> {
         let zeros = vec![0; MAX_PADDING_BYTES.min(self.size / 8) as usize];
         self.padded = self.size + zeros.len() as u64;
-        self.file().write_all_at(&zeros, self.size)
+        self.file()?.write_all_at(&zeros, self.size)
     }
 }
 
 impl Drop for FolderFile {
     fn drop(&mut self) {
-        if let Some(file) = self.file.take_if(|_| self.size > WRITE_BACK_BYTES) {
+        if let Some(file) = self.file.take().filter(|_| self.size > WRITE_BACK_BYTES) {
             chores::hand_over(Chore::Close(file));
         }
     }
@@ -133,17 +175,24 @@ impl File for FolderFile {
     }
 
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.file().read_exact_at(buffer, offset)
+        match self.file()?.read_exact_at(buffer, offset) {
+            Err(error) if is_unreadable(&error) => self.read_sectors(offset, buffer),
+            outcome => outcome,
+        }
     }
 
     fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.file().write_all_at(bytes, self.size)?;
+        self.file()?.write_all_at(bytes, self.size)?;
         self.size += bytes.len() as u64;
         Ok(())
     }
 
+    fn overwrite(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.file()?.write_all_at(bytes, offset)
+    }
+
     fn truncate(&mut self, size: u64) -> io::Result<()> {
-        self.file().set_len(size)?;
+        self.file()?.set_len(size)?;
         (self.size, self.flushed, self.padded) = (size, size, 0);
         Ok(())
     }
@@ -154,15 +203,38 @@ impl File for FolderFile {
         if news > 0 && self.size > self.padded && self.sync_bytes < SMALL_SYNC_BYTES {
             self.pad()?;
         }
-        self.file().sync_data()
+        self.file()?.sync_data()
     }
 
     fn write_back(&mut self) {
         if self.size >= SHORT_LIVED_BYTES.max(self.flushed + WRITE_BACK_BYTES) {
             self.flushed = self.size;
-            chores::hand_over(Chore::WriteBack(self.file().clone()));
+            if let Some(file) = self.file.get() {
+                chores::hand_over(Chore::WriteBack(file.clone()));
+            }
         }
     }
+
+    #[cfg(target_os = "linux")]
+    fn uncache(&self, span: Range<u64>) {
+        // The last pages are spared: an append would have to read them back.
+        let end = span.end.min(self.size.saturating_sub(2 * SECTOR_BYTES));
+        let length = std::num::NonZero::new(end.saturating_sub(span.start));
+        if let (Some(_), Ok(file)) = (length, self.file()) {
+            let _ = rustix::fs::fadvise(file, span.start, length, rustix::fs::Advice::DontNeed);
+        }
+    }
+
+    /// Only the handle that made a write is sure to hear of its failure, so it stays until the sync.
+    fn rest(&mut self) {
+        if self.path.is_some() && self.flushed == self.size {
+            self.file.take();
+        }
+    }
+}
+
+fn is_unreadable(error: &io::Error) -> bool {
+    rustix::io::Errno::from_io_error(error) == Some(rustix::io::Errno::IO)
 }
 
 /// A disk that keeps nothing once its files are dropped.
@@ -194,6 +266,13 @@ impl File for Vec<u8> {
 
     fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
         self.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn overwrite(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.get_mut(offset as usize..offset as usize + bytes.len())
+            .ok_or(io::ErrorKind::UnexpectedEof)?
+            .copy_from_slice(bytes);
         Ok(())
     }
 

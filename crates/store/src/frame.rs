@@ -34,6 +34,67 @@ pub(crate) fn payload(offset: u64, frame: &[u8]) -> Option<&[u8]> {
     (header[4..] == checksum(offset, payload).to_le_bytes()).then_some(payload)
 }
 
+/// The payload's length, as `header` has it.
+pub(crate) fn length(header: &[u8]) -> usize {
+    u32::from_le_bytes([header[0], header[1], header[2], header[3]]) as usize
+}
+
+/// One bit of a file, counted from the lowest of its first byte.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Flip(u64);
+
+impl Flip {
+    /// Flips the bit, and syncs.
+    pub fn apply(self, file: &mut dyn File) -> io::Result<()> {
+        let mut byte = [0];
+        file.read(self.0 / 8, &mut byte)?;
+        file.overwrite(self.0 / 8, &[byte[0] ^ 1 << (self.0 % 8)])?;
+        file.sync()
+    }
+}
+
+/// A bit whose flip gives the frame at `offset` the right checksum, and that frame. Payloads over
+/// `most_bytes` are not tried.
+pub(crate) fn correction(
+    file: &dyn File,
+    offset: u64,
+    most_bytes: usize,
+) -> io::Result<Option<(Flip, Frame)>> {
+    const POLYNOMIAL: u32 = 0xedb8_8320;
+
+    let room = file.size().saturating_sub(offset);
+    let mut bytes = vec![0; room.min((HEADER_BYTES + most_bytes) as u64) as usize];
+    if bytes.len() <= HEADER_BYTES {
+        return Ok(None);
+    }
+    file.read(offset, &mut bytes)?;
+    // The CRC is linear: a flipped bit changes it by a value that depends only on the bit's distance
+    // from the end.
+    let frame = bytes.get(..HEADER_BYTES + length(&bytes));
+    let culprit = frame.and_then(|frame| {
+        let syndrome = checksum(offset, &frame[HEADER_BYTES..]) ^ stored_checksum(frame);
+        if syndrome.is_power_of_two() {
+            return Some(32 + syndrome.ilog2() as usize);
+        }
+        let mut change = 1_u32;
+        (8 * HEADER_BYTES..8 * frame.len()).rev().find(|_| {
+            change = change >> 1 ^ ((change & 1) * POLYNOMIAL);
+            change == syndrome
+        })
+    });
+    Ok((0..32).chain(culprit).find_map(|bit| {
+        bytes[bit / 8] ^= 1 << (bit % 8);
+        let frame = bytes.get(..HEADER_BYTES + length(&bytes));
+        let frame = frame.and_then(|frame| Frame::check(offset, frame.to_vec()));
+        bytes[bit / 8] ^= 1 << (bit % 8);
+        Some((Flip(8 * offset + bit as u64), frame?))
+    }))
+}
+
+fn stored_checksum(header: &[u8]) -> u32 {
+    u32::from_le_bytes([header[4], header[5], header[6], header[7]])
+}
+
 /// A whole frame that has passed its checksum.
 pub(crate) struct Frame(Vec<u8>);
 
@@ -60,7 +121,7 @@ impl Frame {
     }
 
     pub fn checksum(&self) -> u32 {
-        u32::from_le_bytes([self.0[4], self.0[5], self.0[6], self.0[7]])
+        stored_checksum(&self.0)
     }
 
     pub fn payload(&self) -> &[u8] {

@@ -52,6 +52,8 @@ pub struct Status {
     pub synced: Vector,
     /// Until this is true, `synced` is something to copy from and not an acknowledgement.
     pub caught_up: bool,
+    /// Whether the disk holds more entries, which wait for one that damage has taken.
+    pub stranded: bool,
 }
 
 /// The unit of the log and of replication: records that one replica checked and found new.

@@ -40,6 +40,7 @@ impl Roster {
         let own = Status {
             synced: Vector::default(),
             caught_up: Bug::SkipCatchUp.is_planted(),
+            stranded: false,
         };
         Self {
             me,
@@ -78,15 +79,17 @@ impl Roster {
         self.held.raise(entry);
     }
 
-    /// Notes that all that is held has reached the disk.
-    pub fn synced(&mut self) {
+    /// Notes that all that is held has reached the disk, and whether that has
+    /// [stranded](Status::stranded) entries besides.
+    pub fn synced(&mut self, stranded: bool) {
+        self.own.stranded = stranded && !self.own.caught_up;
         self.own.synced.clone_from(&self.held);
         self.try_to_catch_up();
     }
 
     /// Declares that this start is older than every record of the group.
     pub fn found(&mut self) {
-        self.own.caught_up = true;
+        (self.own.caught_up, self.own.stranded) = (true, false);
         self.peers
             .iter_mut()
             .flatten()
@@ -106,13 +109,15 @@ impl Roster {
             Some(heard) if heard.status.synced.lists(from) => return news,
             slot => slot.insert(Heard {
                 from,
-                status: Status::default(),
+                status: status.clone(),
                 target: None,
             }),
         };
         heard.status.synced.join(&status.synced);
         heard.status.caught_up |= status.caught_up;
-        let outranks = |target: &Status| heard.status.caught_up && !target.caught_up;
+        heard.status.stranded &= status.stranded;
+        let outranks =
+            |target: &Status| target.stranded || (heard.status.caught_up && !target.caught_up);
         if !self.own.caught_up
             && heard.status.synced.lists(self.me)
             && heard.target.as_ref().is_none_or(outranks)
@@ -166,7 +171,9 @@ impl Roster {
         }
         let (mut copied, mut trusted) = (0, 0);
         for target in self.current().filter_map(|heard| heard.target.as_ref()) {
-            if self.own.synced.covers(&target.synced) {
+            // What this replica holds may free a peer's stranded entries, so that peer must have it.
+            let is_all = !target.stranded || target.synced.holds_all(&self.own.synced);
+            if is_all && self.own.synced.covers(&target.synced) {
                 copied += 1;
                 trusted += usize::from(target.caught_up || Bug::CopyFromAnyThree.is_planted());
             }

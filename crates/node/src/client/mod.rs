@@ -23,7 +23,9 @@ use crate::cluster::Role;
 use crate::network::Network;
 use crate::protocol::{Answer, Call, Outcome};
 use crate::transport::{Health, LinkError};
-use crate::{Catalogue, Cluster, ClusterError, Error, GroupSpec, Host, NodeName, NodeStatus};
+use crate::{
+    Catalogue, Cluster, ClusterError, Error, GroupSpec, GroupStatus, Host, NodeName, NodeStatus,
+};
 
 const DEFAULT_PATIENCE: Duration = Duration::from_secs(30);
 /// How many blobs of one circuit are sent or fetched at once.
@@ -233,6 +235,18 @@ impl Client {
     pub async fn status(&self, node: &NodeName) -> Result<NodeStatus, Error> {
         match self.call(node, Call::Status).await? {
             Answer::Status(status) => Ok(status),
+            _ => Err(Error::wrong_answer()),
+        }
+    }
+
+    /// What `node` says about its replica of `group`.
+    pub async fn group_status(
+        &self,
+        node: &NodeName,
+        group: GroupId,
+    ) -> Result<GroupStatus, Error> {
+        match self.call(node, Call::GroupStatus(group)).await? {
+            Answer::GroupStatus(status) => Ok(status),
             _ => Err(Error::wrong_answer()),
         }
     }

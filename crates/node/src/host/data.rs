@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::cluster::write_private;
 use crate::{Cluster, Listing, NodeName};
 
+const FORMAT: u32 = 2;
 const LISTING_FILE: &str = "listing";
 
 /// A copy of a group's entry in the catalogue, so that its replica can start while the catalogue
@@ -38,19 +39,7 @@ impl DataFolder {
             fs::TryLockError::WouldBlock => io::Error::other("another node is running in it"),
             fs::TryLockError::Error(cause) => cause,
         })?;
-        let owner = format!("node {name} of cluster {}, format 1\n", cluster.id());
-        let owner_file = path.join("owner");
-        if !owner_file.try_exists()? {
-            write_private(&owner_file, owner.as_bytes())?;
-        }
-        let found = fs::read_to_string(&owner_file)?;
-        if found != owner {
-            return Err(io::Error::other(format!(
-                "it belongs to {}; this is {}",
-                found.trim(),
-                owner.trim()
-            )));
-        }
+        claim(&path.join("owner"), cluster, name)?;
         let groups = path.join("groups");
         Folder::open(&groups)?;
         File::open(path.join(".."))?.sync_all()?;
@@ -99,6 +88,52 @@ impl DataFolder {
     fn path_of(&self, group: GroupId) -> PathBuf {
         self.groups.join(group.to_string())
     }
+}
+
+/// Makes the file at `path` say that its folder is this node's, unless it names another.
+///
+/// The line stands twice, so that damage cannot make it name another node. A folder whose file is
+/// damaged is taken over, which is as safe as any old disk: its replicas catch up before they count.
+fn claim(path: &Path, cluster: &Cluster, name: &NodeName) -> io::Result<()> {
+    let line = line_of(name, cluster, FORMAT);
+    let (wanted, found) = (line.repeat(2), fs::read(path).unwrap_or_default());
+    if found == wanted.as_bytes() {
+        return Ok(());
+    }
+    if let Some(owner) = owner(&found, cluster).filter(|owner| *owner != line_of(name, cluster, 1))
+    {
+        return Err(io::Error::other(format!(
+            "it belongs to {}; this is {}",
+            owner.trim(),
+            line.trim()
+        )));
+    }
+    write_private(path, wanted.as_bytes())
+}
+
+fn line_of(name: &NodeName, cluster: &Cluster, format: u32) -> String {
+    format!("node {name} of cluster {}, format {format}\n", cluster.id())
+}
+
+/// The line in an `owner` file, unless that is damaged.
+fn owner<'a>(file: &'a [u8], cluster: &Cluster) -> Option<&'a str> {
+    let text = str::from_utf8(file).ok()?;
+    if let Some((first, second)) = text.split_at_checked(text.len() / 2)
+        && first == second
+    {
+        return first.starts_with("node ").then_some(first);
+    }
+    // Format 1 has the line once. It is believed if it names a node of this cluster, or a cluster
+    // whose ID is too unlike this one's to be a damaged copy.
+    let (name, id) =
+        (text.strip_prefix("node ")?.strip_suffix(", format 1\n")?).split_once(" of cluster ")?;
+    let own = cluster.id().to_string();
+    let differences = id.bytes().zip(own.bytes()).filter(|(a, b)| a != b).count();
+    let is_member = name
+        .parse()
+        .is_ok_and(|name| cluster.member(&name).is_some());
+    let is_foreign = differences > own.len() / 2 && id.bytes().all(|at| at.is_ascii_hexdigit());
+    (is_foreign || (id == own && is_member)).then_some(text)
 }
 
 fn read_listing(folder: &Path) -> Option<Listing> {

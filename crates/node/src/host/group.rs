@@ -1,4 +1,4 @@
-//! One replica on its own thread, and the handle by which others reach it.
+//! The handle by which others reach one replica, and the loop that drives it.
 
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
@@ -9,19 +9,20 @@ use futures_util::stream::FuturesUnordered;
 use parking_lot::{Mutex, MutexGuard};
 use regraft_store::{
     Batch, GroupId, Message, Output, Proofs, Prover, Receipt, Replica, Request, Response, Seat,
-    Stop, Token, Wire,
+    StartId, Stop, Token, Wire,
 };
 use tokio::sync::{oneshot, watch};
 
-use super::Host;
-use super::assistants;
 use super::inbox::{Inbox, Input};
+use super::pool::{self, Alarm};
+use super::running::Opening;
+use super::{Host, assistants};
 use crate::protocol::{Answer, Call, PeerMessage};
 use crate::transport::Link;
 use crate::{Error, GroupSpec, GroupStatus, Listing};
 
-/// The longest that a replica's thread sleeps.
-const MAX_SLEEP: Duration = Duration::from_secs(60);
+/// How long a replica keeps its thread for the next input, if there are threads to spare.
+const LINGER: Duration = Duration::from_millis(20);
 
 /// A round with more inputs than one save brings shows that many are writing.
 const CROWDED_ROUND: usize = 6;
@@ -42,6 +43,9 @@ struct Shared {
     host: Host,
     listing: Listing,
     seat: Seat,
+    start: StartId,
+    /// What a reader of the replica has met, for the driver to stop at.
+    failure: OnceLock<Stop>,
     inbox: Inbox,
     /// `None` until the log has been read, and again once the group is closed.
     replica: Mutex<Option<Replica>>,
@@ -53,8 +57,13 @@ struct Shared {
 }
 
 impl GroupHandle {
-    /// A handle, and the loop that must be run on a thread for it.
-    pub(super) fn new(host: Host, listing: Listing, seat: Seat) -> (Self, Driver) {
+    /// A handle, and the loop that must be run for it.
+    pub(super) fn new(
+        host: Host,
+        listing: Listing,
+        seat: Seat,
+        opening: Opening,
+    ) -> (Self, Driver) {
         let (sender, status) = watch::channel(GroupStatus::opening(listing.spec.id));
         let peers = listing
             .spec
@@ -64,6 +73,8 @@ impl GroupHandle {
             .collect();
         let (inbox, replica) = (Inbox::new(), Mutex::new(None));
         let group = Self(Arc::new(Shared {
+            start: host.start_for(opening),
+            failure: OnceLock::new(),
             host,
             listing,
             seat,
@@ -81,6 +92,9 @@ impl GroupHandle {
             next_token: 0,
             epoch: Instant::now(),
             introduced: false,
+            opening,
+            due: Some(Instant::now()),
+            alarm: None,
         };
         (group, driver)
     }
@@ -117,7 +131,7 @@ impl GroupHandle {
 
     /// Reads the replica. It blocks for the replica's current round, and the replica does nothing
     /// meanwhile, so keep `read` short and off async threads. A replica that sleeps is woken,
-    /// which takes about as long as a start. A failed disk stops the node.
+    /// which takes about as long as a start. An error stops the replica.
     pub fn with<T>(&self, read: impl FnOnce(&mut Replica) -> Result<T, Stop>) -> Result<T, Error> {
         let mut guard = self.0.replica.lock();
         let replica = guard.as_mut().ok_or(Error::Deleted)?;
@@ -127,7 +141,8 @@ impl GroupHandle {
         let outcome = replica.wake().and_then(|()| read(replica));
         MutexGuard::unlock_fair(guard);
         outcome.map_err(|stop| {
-            self.0.host.fail(self.id(), &stop);
+            self.0.failure.get_or_init(|| stop);
+            let _ = self.inbox().push(Input::Woken);
             Error::Deleted
         })
     }
@@ -200,6 +215,31 @@ impl GroupHandle {
             .is_some_and(Replica::is_dormant)
     }
 
+    /// Does [`Replica::scrub`], and gives the driver a turn if that has found anything.
+    pub(super) fn scrub(&self, bytes: u64) -> bool {
+        let mut guard = self.0.replica.lock();
+        let Some(replica) = guard.as_mut() else {
+            return false;
+        };
+        let findings = |at: &Replica| (at.has_stopped(), at.stats().corrected_bits);
+        let before = findings(replica);
+        let more = replica.scrub(bytes);
+        replica.rest();
+        if findings(replica) != before {
+            tracing::warn!(group = %self.id(), "the scrub has found damage in a log");
+            let _ = self.inbox().push(Input::Woken);
+        }
+        more
+    }
+
+    pub(super) fn host(&self) -> &Host {
+        &self.0.host
+    }
+
+    pub(super) fn start(&self) -> StartId {
+        self.0.start
+    }
+
     pub(super) fn inbox(&self) -> &Inbox {
         &self.0.inbox
     }
@@ -215,12 +255,16 @@ pub(super) struct Driver {
     next_token: u64,
     epoch: Instant,
     introduced: bool,
+    opening: Opening,
+    /// When the replica's timers must next run, if ever.
+    due: Option<Instant>,
+    alarm: Option<Alarm>,
 }
 
 /// Why a driver has let go of its thread.
 pub(super) enum Pause {
-    /// There is nothing to do until the next input.
-    Dormant,
+    /// It goes on at the next input, which may be there already.
+    Idle,
     Closed,
 }
 
@@ -229,48 +273,79 @@ impl Driver {
         &self.group
     }
 
-    pub fn install(&self, replica: Replica) {
-        self.group.0.prover.get_or_init(|| replica.prover().clone());
-        *self.group.0.replica.lock() = Some(replica);
+    pub fn opening(&self) -> Opening {
+        self.opening
     }
 
-    /// Runs the replica that was installed, until it is dormant or its inbox is closed.
+    pub fn age(&self) -> Duration {
+        self.epoch.elapsed()
+    }
+
+    /// Opens the replica if need be, and runs it while it has work and no other waits for a thread.
     pub fn run(&mut self) -> Result<Pause, Stop> {
-        let (shared, epoch) = (self.group.0.clone(), self.epoch);
-        let mut deadline = epoch;
-        while let Some(inputs) = shared.inbox.take_round(deadline) {
-            let (began, crowded) = (Instant::now(), inputs.len() >= CROWDED_ROUND);
-            let mut guard = shared.replica.lock();
-            let replica = guard
-                .as_mut()
-                .expect("only this thread takes the replica away");
-            let now_ms = epoch.elapsed().as_millis() as u64;
-            replica.tick(now_ms);
-            for input in inputs {
-                self.feed(replica, input);
+        let shared = self.group.0.clone();
+        self.alarm.take().into_iter().for_each(pool::cancel);
+        if shared.prover.get().is_none() {
+            let replica = shared.host.open_replica(&self.group, self.opening)?;
+            shared.prover.get_or_init(|| replica.prover().clone());
+            *shared.replica.lock() = Some(replica);
+        }
+        let mut linger = Duration::ZERO;
+        loop {
+            let until = Instant::now() + linger;
+            let Some(inputs) = shared
+                .inbox
+                .take_round(self.due.unwrap_or(until).min(until))
+            else {
+                return Ok(Pause::Closed);
+            };
+            let began = Instant::now();
+            if inputs.is_empty() && self.due.is_none_or(|due| began < due) {
+                break;
             }
-            self.send_outputs(replica);
-            replica.sync()?;
-            let is_wanted = self.publish_status(replica).is_serving() && !replica.is_asleep();
-            self.send_outputs(replica);
-            let pause = Duration::from_millis(replica.next_tick_ms().saturating_sub(now_ms));
-            deadline = epoch + Duration::from_millis(now_ms) + pause.min(MAX_SLEEP);
-            if shared.inbox.is_empty() {
-                replica.prover().forget();
+            let crowded = inputs.len() >= CROWDED_ROUND && shared.host.network().is_some();
+            self.round(inputs)?;
+            if pool::has_waiting() {
+                break;
             }
-            let is_dormant = replica.is_dormant();
-            MutexGuard::unlock_fair(guard);
-            if is_wanted && !std::mem::replace(&mut self.introduced, true) {
-                shared.host.introduce(&self.group);
-            }
-            if is_dormant {
-                return Ok(Pause::Dormant);
-            }
-            if crowded && shared.host.network().is_some() && !shared.inbox.is_backed_up() {
+            let has_room = pool::has_room();
+            if crowded && has_room && !shared.inbox.is_backed_up() {
                 std::thread::sleep(CROWDED_PACE.saturating_sub(began.elapsed()));
             }
+            linger = LINGER * u32::from(has_room && self.due.is_some());
         }
-        Ok(Pause::Closed)
+        shared.replica.lock().iter_mut().for_each(Replica::rest);
+        let wake = move || _ = shared.inbox.push(Input::Woken);
+        self.alarm = self.due.map(|due| pool::set_alarm(due, wake));
+        Ok(Pause::Idle)
+    }
+
+    fn round(&mut self, inputs: Vec<Input>) -> Result<(), Stop> {
+        let shared = self.group.0.clone();
+        let mut guard = shared.replica.lock();
+        if let Some(stop) = shared.failure.get() {
+            return Err(stop.clone());
+        }
+        let replica = guard.as_mut().expect("only its driver takes it away");
+        let now_ms = self.epoch.elapsed().as_millis() as u64;
+        replica.tick(now_ms);
+        for input in inputs {
+            self.feed(replica, input);
+        }
+        self.send_outputs(replica);
+        replica.sync()?;
+        let is_wanted = self.publish_status(replica).is_serving() && !replica.is_asleep();
+        self.send_outputs(replica);
+        let due = self.epoch + Duration::from_millis(replica.next_tick_ms());
+        self.due = (!replica.is_dormant()).then_some(due);
+        if shared.inbox.is_empty() {
+            replica.prover().forget();
+        }
+        MutexGuard::unlock_fair(guard);
+        if is_wanted && !std::mem::replace(&mut self.introduced, true) {
+            shared.host.introduce(&self.group);
+        }
+        Ok(())
     }
 
     fn feed(&mut self, replica: &mut Replica, input: Input) {
@@ -327,6 +402,7 @@ impl Driver {
 
 impl Drop for Driver {
     fn drop(&mut self) {
+        self.alarm.take().into_iter().for_each(pool::cancel);
         self.group.inbox().close();
         self.status.send_modify(|status| status.ready = false);
         *self.group.0.replica.lock() = None;

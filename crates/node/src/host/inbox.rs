@@ -1,4 +1,4 @@
-//! The bounded queues in front of one replica's thread.
+//! The bounded queues in front of one replica.
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 use regraft_store::{Message, Refusal, Request, Response, Seat};
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::oneshot;
 
 use crate::Error;
 
@@ -16,7 +16,7 @@ pub(super) enum Input {
     Message(Message),
     /// The peer in this seat has become reachable.
     Nudge(Seat),
-    /// The replica has been woken, and its timers must run again.
+    /// The replica's timers must run again.
     Woken,
 }
 
@@ -99,8 +99,8 @@ pub(super) struct Inbox {
     /// `None` once closed.
     lanes: Mutex<Option<[Lane; 4]>>,
     filled: Condvar,
-    /// Does for a task what `filled` does for a thread.
-    stirred: Notify,
+    /// What to do at the next input, while no thread waits for it.
+    stirred: Mutex<Option<Box<dyn FnOnce() + Send>>>,
     pushed_back: AtomicU64,
 }
 
@@ -115,7 +115,7 @@ impl Inbox {
         Self {
             lanes: Mutex::new(Some(Default::default())),
             filled: Condvar::new(),
-            stirred: Notify::new(),
+            stirred: Mutex::new(None),
             pushed_back: AtomicU64::new(0),
         }
     }
@@ -127,8 +127,8 @@ impl Inbox {
 
     fn push_at(&self, input: Input, now: Instant) -> Result<(), Error> {
         let (index, weight) = (input.lane(), input.weight());
-        let mut lanes = self.lanes.lock();
-        let lanes = lanes.as_mut().ok_or(Error::Deleted)?;
+        let mut guard = self.lanes.lock();
+        let lanes = guard.as_mut().ok_or(Error::Deleted)?;
         let lags = lanes[PEERS]
             .inputs
             .front()
@@ -145,6 +145,7 @@ impl Inbox {
             weight,
             since: now,
         });
+        drop(guard);
         self.notify();
         Ok(())
     }
@@ -172,10 +173,14 @@ impl Inbox {
         is_idle(&self.lanes.lock())
     }
 
-    /// Waits until there is an input, or the inbox is closed.
-    pub async fn stirred(&self) {
-        while self.is_empty() {
-            self.stirred.notified().await;
+    /// Does `act`, which must be brief, once there is an input or the inbox is closed.
+    pub fn when_stirred(&self, act: impl FnOnce() + Send + 'static) {
+        let lanes = self.lanes.lock();
+        if is_idle(&lanes) {
+            *self.stirred.lock() = Some(Box::new(act));
+        } else {
+            drop(lanes);
+            act();
         }
     }
 
@@ -191,7 +196,7 @@ impl Inbox {
         self.pushed_back.load(Relaxed)
     }
 
-    /// Drops all that waits, and ends the thread's loop.
+    /// Drops all that waits, and ends the driver's loop.
     pub fn close(&self) {
         *self.lanes.lock() = None;
         self.notify();
@@ -199,7 +204,8 @@ impl Inbox {
 
     fn notify(&self) {
         self.filled.notify_one();
-        self.stirred.notify_one();
+        let act = self.stirred.lock().take();
+        act.into_iter().for_each(|act| act());
     }
 }
 

@@ -4,10 +4,12 @@ mod assistants;
 mod data;
 mod group;
 mod inbox;
+mod pool;
+mod running;
+mod scrub;
 mod serve;
 #[cfg(test)]
 mod tests;
-mod threads;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -17,7 +19,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
-use regraft_store::{GroupId, Libraries, Refusal, Request, StartId, Stop};
+use regraft_store::{GroupId, Libraries, Refusal, Request, StartId};
 use tokio::sync::watch;
 
 pub use group::GroupHandle;
@@ -28,7 +30,7 @@ use crate::network::Network;
 use crate::protocol::{Answer, Call};
 use crate::{Catalogue, Client, Error, GroupSpec, Listing, NodeName, NodeStatus, Reading};
 use data::DataFolder;
-use threads::Opening;
+use running::Opening;
 
 /// What runs on top of a node's replicas. No method may block.
 pub trait Service: Send + Sync + 'static {
@@ -47,7 +49,7 @@ pub trait Service: Send + Sync + 'static {
     fn readings(&self) -> Vec<Reading>;
 }
 
-/// One node's replicas, each on a thread of its own while it is in use.
+/// One node's replicas, which share a few threads.
 #[derive(Clone)]
 pub struct Host(Arc<Shared>);
 
@@ -70,6 +72,8 @@ struct Shared {
 struct Groups {
     open: HashMap<GroupId, GroupHandle>,
     deleted: HashSet<GroupId>,
+    /// The replicas that have stopped, and why.
+    stopped: HashMap<GroupId, String>,
     /// The peers whose return is being watched for.
     watched: HashSet<NodeName>,
 }
@@ -102,6 +106,9 @@ impl Host {
             joined: AtomicBool::new(false),
             stopped: watch::Sender::new(None),
         }));
+        if let Err(cause) = pool::start() {
+            host.stop(format!("cannot start a thread: {cause}"));
+        }
         let spec = host.0.connections.catalogue_spec.clone();
         host.open(
             &Listing {
@@ -147,14 +154,10 @@ impl Host {
         let mut status = NodeStatus::of_process();
         status.uptime_seconds = self.0.started.elapsed().as_secs_f64();
         status.joined = self.0.joined.load(Relaxed);
-        status.groups = self
-            .0
-            .groups
-            .lock()
-            .open
-            .values()
-            .map(GroupHandle::status)
-            .collect();
+        let groups = self.0.groups.lock();
+        status.groups = groups.open.values().map(GroupHandle::status).collect();
+        status.stopped = groups.stopped.clone().into_iter().collect();
+        drop(groups);
         status.groups.sort_by_key(|group| group.id);
         status.readings = self
             .service()
@@ -182,18 +185,6 @@ impl Host {
     /// Stops listening, closes every replica and lets go of the service.
     pub fn shut_down(&self) {
         self.stop("it was shut down".into());
-    }
-
-    /// A failed disk stops the node. A disagreement silences one replica until the next start, so
-    /// that one circuit cannot take down the others.
-    fn fail(&self, id: GroupId, stop: &Stop) {
-        match stop {
-            Stop::Disk(_) => self.stop(format!("replica of {id}: {stop}")),
-            Stop::Disagreement(_) => {
-                tracing::error!(group = %id, %stop, "a replica has stopped");
-                self.withdraw(id);
-            }
-        }
     }
 
     fn stop(&self, cause: String) {
@@ -242,6 +233,7 @@ impl Host {
                 serving.iter().for_each(|group| self.introduce(group));
                 Ok(Answer::Service(service.call(group, request).await))
             }
+            Call::GroupStatus(group) => Ok(Answer::GroupStatus(self.group(group)?.status())),
             Call::Status => Ok(Answer::Status(self.status())),
         };
         outcome.map_err(|error| match self.0.stopped.borrow().clone() {
@@ -271,6 +263,11 @@ impl Host {
         let absent = || {
             if groups.deleted.contains(&id) {
                 Error::Deleted
+            } else if let Some(cause) = groups.stopped.get(&id) {
+                Error::Stopped {
+                    node: self.name().clone(),
+                    cause: cause.clone(),
+                }
             } else {
                 Refusal::Unknown.into()
             }
@@ -314,7 +311,12 @@ impl Host {
         if groups.open.contains_key(&id) || groups.deleted.contains(&id) || self.is_stopped() {
             return;
         }
-        let (group, driver) = GroupHandle::new(self.clone(), listing.clone(), seat);
+        if matches!(opening, Opening::Again(_)) {
+            groups.stopped.remove(&id);
+        } else if groups.stopped.contains_key(&id) {
+            return;
+        }
+        let (group, driver) = GroupHandle::new(self.clone(), listing.clone(), seat, opening);
         groups.open.insert(id, group);
         for peer in &listing.spec.replicas {
             if groups.watched.insert(peer.clone()) {
@@ -322,14 +324,15 @@ impl Host {
             }
         }
         drop(groups);
-        self.drive(driver, Some(opening));
+        self.launch(driver);
     }
 
     /// Hands a group that has begun to serve to the service, unless that has been done.
     fn introduce(&self, group: &GroupHandle) {
         let service = {
             let mut plug = self.0.plug.lock();
-            if self.group(group.id()).is_err() || plug.ready.contains_key(&group.id()) {
+            let is_open = |open: GroupHandle| open.start() == group.start();
+            if !self.group(group.id()).is_ok_and(is_open) || plug.ready.contains_key(&group.id()) {
                 return;
             }
             plug.ready.insert(group.id(), group.clone());
@@ -346,6 +349,7 @@ impl Host {
             if id == GroupId::CATALOGUE || !groups.deleted.insert(id) {
                 return;
             }
+            groups.stopped.remove(&id);
             groups.open.remove(&id)
         };
         match open {

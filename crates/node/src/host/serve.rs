@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 use super::Host;
 use super::data::DataFolder;
 use super::inbox::Input;
-use super::threads::Opening;
+use super::running::Opening;
 use crate::cluster::Role;
 use crate::network::Network;
 use crate::protocol::{Call, Outcome, PeerMessage};
@@ -84,6 +84,7 @@ impl Host {
             host.clone(),
         ));
         host.spawn(host.clone().poll_catalogue(network));
+        host.spawn(host.clone().scrub());
         Ok(host)
     }
 
@@ -126,8 +127,9 @@ impl Host {
     /// Returns once this node's replica of the catalogue may have notes after `cursor`, or it has
     /// waited long enough.
     pub(super) async fn catalogue_passes(&self, cursor: Option<Cursor>) {
-        let cursor = cursor.filter(|cursor| cursor.start == self.0.start);
-        if let (Some(cursor), Ok(group)) = (cursor, self.group(GroupId::CATALOGUE)) {
+        if let (Some(cursor), Ok(group)) = (cursor, self.group(GroupId::CATALOGUE))
+            && cursor.start == group.start()
+        {
             let passes = |status: &GroupStatus| status.stats.notes > cursor.position.into();
             let _ = timeout(CATALOGUE_WAIT, group.watch().wait_for(passes)).await;
         }

@@ -36,19 +36,48 @@ async fn digest(host: &Host, group: GroupId) -> Digest {
     }
 }
 
-/// The folder was written by version 0.1.0: seven cx, three diffs that cancel two each, and the
-/// selection of all three.
-#[tokio::test(flavor = "multi_thread")]
-async fn the_first_releases_data_opens_whole() {
+/// A folder for [`start`] with the groups in a folder of `testdata`.
+fn stored(name: &str) -> tempfile::TempDir {
     let dir = tempfile::tempdir().unwrap();
-    let released = Path::new(env!("CARGO_MANIFEST_DIR")).join("testdata/groups-0.1.0");
-    for group in fs::read_dir(released).unwrap().map(Result::unwrap) {
+    let released = Path::new(env!("CARGO_MANIFEST_DIR")).join("testdata");
+    for group in fs::read_dir(released.join(name))
+        .unwrap()
+        .map(Result::unwrap)
+    {
         let folder = dir.path().join("data/groups").join(group.file_name());
         Folder::open(&folder).unwrap();
         for name in ["log", "listing"] {
             fs::copy(group.path().join(name), folder.join(name)).unwrap();
         }
     }
+    dir
+}
+
+/// A new group on `host` that holds a hundred diffs.
+async fn fill(host: &Host, salt: u8) -> GroupSpec {
+    let (id, mut batches) = load().pack([salt; 16]);
+    let spec = host.client().found("job", "load", id).await.unwrap();
+    batches.push(load().writer(0).batch(100));
+    for batch in batches {
+        host.client().save(&spec, batch).await.unwrap();
+    }
+    spec
+}
+
+fn load() -> Arc<Load> {
+    Load::new(Shape {
+        writers: 1,
+        regions: 1,
+        hot_regions: 1,
+        ..Shape::default()
+    })
+}
+
+/// The folder was written by version 0.1.0: seven cx, three diffs that cancel two each, and the
+/// selection of all three.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_first_releases_data_opens_whole() {
+    let dir = stored("groups-0.1.0");
     let host = start(dir.path());
     until(|| host.status().is_ready()).await;
     let catalogue = host.client().catalogue();
@@ -70,21 +99,9 @@ async fn the_first_releases_data_opens_whole() {
 #[tokio::test(flavor = "multi_thread")]
 async fn idle_groups_let_go_of_their_threads_and_serve_again() {
     let dir = tempfile::tempdir().unwrap();
-    let load = Load::new(Shape {
-        writers: 1,
-        regions: 1,
-        hot_regions: 1,
-        ..Shape::default()
-    });
-    let (host, mut specs) = (start(dir.path()), Vec::new());
+    let (host, load, mut specs) = (start(dir.path()), load(), Vec::new());
     for salt in 0..3 {
-        let (id, mut batches) = load.pack([salt; 16]);
-        let spec = host.client().found("job", "load", id).await.unwrap();
-        batches.push(load.writer(0).batch(100));
-        for batch in batches {
-            host.client().save(&spec, batch).await.unwrap();
-        }
-        specs.push(spec);
+        specs.push(fill(&host, salt).await);
     }
     let is_dormant = |host: &Host, spec: &GroupSpec| host.group(spec.id).unwrap().is_dormant();
     until(|| specs.iter().all(|spec| is_dormant(&host, spec))).await;
@@ -109,4 +126,100 @@ async fn idle_groups_let_go_of_their_threads_and_serve_again() {
     until(|| specs.iter().all(|spec| is_dormant(&host, spec))).await;
     host.client().delete_job("job").await.unwrap();
     until(|| fs::read_dir(&groups[1]).unwrap().count() == 1).await;
+}
+
+/// An earlier release acknowledged a rewrite with an angle over the limit, and could not start again.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_with_a_record_that_cannot_be_read_opens() {
+    let dir = stored("unreadable-record");
+    let host = start(dir.path());
+    until(|| host.status().is_ready()).await;
+    let status = host.status();
+    assert!(status.stopped.is_empty());
+    assert!(status.groups[1].is_serving() && status.groups[1].stats.damaged_bytes > 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_bad_group_stops_alone_says_why_and_is_tried_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let host = start(dir.path());
+    let (bad, good) = (fill(&host, 0).await, fill(&host, 1).await);
+    let log = |spec: &GroupSpec| dir.path().join(format!("data/groups/{}/log", spec.id));
+    let (own, before) = (fs::read(log(&bad)).unwrap(), digest(&host, bad.id).await);
+    fs::copy(log(&good), log(&bad)).unwrap();
+    fs::File::options()
+        .write(true)
+        .open(log(&bad))
+        .unwrap()
+        .set_len(100)
+        .unwrap();
+
+    let is_named = |cause: &String| cause.contains("another group");
+    until(|| host.status().stopped.get(&bad.id).is_some_and(is_named)).await;
+    assert_eq!(digest(&host, good.id).await.diffs, 100);
+    fs::write(log(&bad), own).unwrap();
+    until(|| host.group(bad.id).is_ok_and(|at| at.status().is_serving())).await;
+    assert_eq!(digest(&host, bad.id).await, before);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_scrub_corrects_a_log_that_nobody_reads() {
+    use std::os::unix::fs::FileExt;
+
+    let dir = tempfile::tempdir().unwrap();
+    let host = start(dir.path());
+    let spec = fill(&host, 0).await;
+    until(|| host.group(spec.id).unwrap().is_dormant()).await;
+    let path = dir.path().join(format!("data/groups/{}/log", spec.id));
+    let (intact, file) = (
+        fs::read(&path).unwrap(),
+        fs::File::options().write(true).open(&path),
+    );
+    file.unwrap().write_all_at(&[intact[45] ^ 2], 45).unwrap();
+    until(|| fs::read(&path).unwrap() == intact).await;
+}
+
+#[test]
+fn a_damaged_owner_file_is_written_again_and_anothers_is_respected() {
+    let dir = tempfile::tempdir().unwrap();
+    let cluster = Cluster::init(dir.path(), parse_hosts("ant\nbee\ncat").unwrap()).unwrap();
+    let (data, owner) = (dir.path().join("data"), dir.path().join("data/owner"));
+    let open = |name: &str| DataFolder::open(&data, &cluster, &name.parse().unwrap()).map(drop);
+    open("ant").unwrap();
+    let newer = fs::read(&owner).unwrap();
+    let older = format!("node ant of cluster {}, format 1\n", cluster.id());
+    for intact in [older.as_bytes(), &newer] {
+        fs::write(&owner, intact).unwrap();
+        assert!(open("bee").unwrap_err().to_string().contains("node ant"));
+        for bit in (0..8 * intact.len()).step_by(5) {
+            let mut damaged = intact.to_vec();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            fs::write(&owner, damaged).unwrap();
+            open("ant").unwrap();
+        }
+        assert_eq!(fs::read(&owner).unwrap(), newer);
+    }
+    fs::write(
+        &owner,
+        older.replace(cluster.id(), &"f".repeat(cluster.id().len())),
+    )
+    .unwrap();
+    assert!(open("ant").is_err());
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn idle_groups_hold_no_file_and_no_thread() {
+    let dir = tempfile::tempdir().unwrap();
+    let host = start(dir.path());
+    for salt in 0..100 {
+        let id = GroupId([salt + 1; 16]);
+        host.client().found("job", "empty", id).await.unwrap();
+    }
+    let entries = |folder| fs::read_dir(folder).unwrap().flatten().map(|at| at.path());
+    let is_log = |path: &std::path::PathBuf| path.starts_with(dir.path()) && path.ends_with("log");
+    let files = || entries("/proc/self/fd").flat_map(fs::read_link);
+    until(|| files().filter(is_log).count() == 0).await;
+    let names = || entries("/proc/self/task").flat_map(|task| fs::read(task.join("comm")));
+    until(|| names().filter(|name| name == b"replica\n").count() <= 32).await;
 }

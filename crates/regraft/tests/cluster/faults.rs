@@ -134,3 +134,23 @@ fn a_wiped_node_says_unknown_until_it_has_caught_up() {
     });
     group.expect_contents(&["node0"], &saved);
 }
+
+#[test]
+fn the_scrub_repairs_a_running_nodes_log_from_peers() {
+    use std::os::unix::fs::FileExt;
+
+    let cluster = Cluster::new(5);
+    let group = cluster.create_pairs(100);
+    let saved = group.save(&group.cancellations(0..100));
+    group.expect_contents(&["node0"], &saved);
+    let path = group.folder("node0").join("log");
+    let used = || {
+        let log = std::fs::read(&path).unwrap();
+        log.iter().rposition(|&byte| byte != 0).unwrap() as u64
+    };
+    let before = used();
+    let log = std::fs::File::options().write(true).open(&path).unwrap();
+    log.write_all_at(&[0x55; 64], before / 2).unwrap();
+    eventually("what was lost is copied", || used() > before + before / 4);
+    group.expect_contents(&["node0"], &saved);
+}

@@ -115,7 +115,7 @@ fn founding() -> Vector {
 /// A replica that has synced `held` and remembers no peer's status.
 fn roster(me: Stream, held: Vector, caught_up: bool) -> Roster {
     let mut roster = Roster::new(me, Machines::apart(REPLICAS), held);
-    roster.synced();
+    roster.synced(false);
     if caught_up {
         roster.found();
     }
@@ -137,13 +137,13 @@ impl State {
 
     fn hold(&mut self, seat: usize) {
         self.rosters[seat].hold(RECORD);
-        self.rosters[seat].synced();
+        self.rosters[seat].synced(false);
     }
 
     fn hear(&mut self, seat: usize, (from, status): &(Stream, Status)) {
         if from.seat.index() != seat {
             self.rosters[seat].hear(*from, status);
-            self.rosters[seat].synced();
+            self.rosters[seat].synced(false);
         }
     }
 
@@ -171,7 +171,7 @@ impl State {
             for head in self.status(asker).1.synced.heads() {
                 self.rosters[peer].hold(EntryId { number: 0, ..head });
             }
-            self.rosters[peer].synced();
+            self.rosters[peer].synced(false);
         }
         self.hear(asker, &self.status(peer));
         if self.holds(peer) {

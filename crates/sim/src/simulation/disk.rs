@@ -97,7 +97,7 @@ impl SimDisk {
     /// Leaves each file as it was synced, or with some of the later changes: perhaps torn, perhaps
     /// with a hole where the disk wrote out of order.
     pub fn lose_power(&self, random: &mut Rng) {
-        for file in self.state().files.values_mut() {
+        for (name, file) in &mut self.state().files {
             let same = file
                 .synced
                 .iter()
@@ -105,6 +105,14 @@ impl SimDisk {
                 .take_while(|(a, b)| a == b)
                 .count();
             if random.bool() {
+                // A correction in place does not put the synced bytes after it at risk.
+                let is_corrected =
+                    |name: &str| name == "log" && file.written.len() >= file.synced.len();
+                let same = if is_corrected(name) {
+                    file.synced.len()
+                } else {
+                    same
+                };
                 file.written
                     .truncate(random.usize(same..=file.written.len()));
                 if random.u8(..4) == 0 {
@@ -134,6 +142,18 @@ impl SimDisk {
                 .skip(at)
                 .take(1)
                 .for_each(|byte| *byte ^= bit);
+        }
+    }
+
+    /// Changes the bytes of the file `name` behind its user's back, synced or not.
+    pub fn edit(&self, name: &str, edit: impl FnOnce(&mut [u8])) {
+        if let Some(file) = self.state().files.get_mut(name) {
+            let before = file.written.clone();
+            edit(&mut file.written);
+            for (synced, (old, new)) in file.synced.iter_mut().zip(before.iter().zip(&file.written))
+            {
+                *synced ^= old ^ new;
+            }
         }
     }
 
@@ -198,6 +218,11 @@ impl File for SimFile {
         };
         self.with(|file| file.written.extend_from_slice(&bytes[..length]));
         outcome
+    }
+
+    fn overwrite(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.disk.state().step(false)?;
+        self.with(|file| file.written.overwrite(offset, bytes))
     }
 
     fn truncate(&mut self, size: u64) -> io::Result<()> {

@@ -25,11 +25,15 @@ pub enum Fault {
     Wipe,
     RollBack,
     FlipBit,
+    /// Garbage or zeros over a stretch of the log.
+    Scribble,
+    /// One bit of every log, which loses no disk.
+    FlipBitEverywhere,
     ChangeExtractors,
 }
 
 impl Fault {
-    pub const ALL: [Self; 15] = [
+    pub const ALL: [Self; 17] = [
         Self::Weather,
         Self::CutOneWay,
         Self::Partition,
@@ -44,6 +48,8 @@ impl Fault {
         Self::Wipe,
         Self::RollBack,
         Self::FlipBit,
+        Self::Scribble,
+        Self::FlipBitEverywhere,
         Self::ChangeExtractors,
     ];
 }
@@ -96,7 +102,10 @@ impl World {
 
     fn inflict(&mut self, fault: Fault, seat: usize) {
         let others_lost = (0..REPLICAS).filter(|&other| other != seat && self.machines[other].lost);
-        let loses_disk = matches!(fault, Fault::Wipe | Fault::RollBack | Fault::FlipBit);
+        let loses_disk = matches!(
+            fault,
+            Fault::Wipe | Fault::RollBack | Fault::FlipBit | Fault::Scribble
+        );
         if loses_disk && others_lost.count() >= MAX_LOST_DISKS {
             return;
         }
@@ -148,6 +157,25 @@ impl World {
                 machine.rotten = true;
                 machine.disk.flip_a_bit(random);
             }
+            Fault::Scribble => {
+                machine.rotten = true;
+                machine.disk.edit("log", |log| {
+                    let (first, mask) = (random.usize(..=log.len()), random.u8(..2) * 255);
+                    let stretch = log[first..].iter_mut().take(1 << random.u8(1..12));
+                    stretch.for_each(|byte| *byte = random.u8(..) & mask);
+                });
+            }
+            // A second flip could strike the same frame, so each log has one at a time.
+            Fault::FlipBitEverywhere => {
+                for machine in self.machines.iter_mut().filter(|at| !at.flipped) {
+                    machine.flipped = true;
+                    machine.disk.edit("log", |log| {
+                        if let Some(byte) = random.choice(log) {
+                            *byte ^= 1 << random.u8(..8);
+                        }
+                    });
+                }
+            }
             Fault::ChangeExtractors => {
                 let leaders = [seat, random.usize(..REPLICAS)];
                 for (seat, machine) in self.machines.iter_mut().enumerate() {
@@ -173,7 +201,7 @@ impl World {
                 .as_mut()
                 .is_some_and(|at| at.replica.sync().is_err());
             machine.disk.take_failed();
-            if machine.process.is_none() || machine.rotten || doomed {
+            if machine.process.is_none() || machine.rotten || machine.flipped || doomed {
                 machine.kill();
                 self.start(seat)?;
             }

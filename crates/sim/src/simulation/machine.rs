@@ -63,6 +63,8 @@ pub struct Machine {
     pub lost: bool,
     /// Whether that happened under the running process, which cannot know.
     pub rotten: bool,
+    /// Whether the log has a flipped bit that no start has seen yet.
+    pub flipped: bool,
     pub inbox: Vec<(Host, Packet)>,
     pub busy_until_ms: u64,
     pub clock_offset_ms: u64,
@@ -75,6 +77,7 @@ impl Machine {
         self.rotten = false;
         match Replica::open(config, Box::new(self.disk.clone())) {
             Ok(replica) => {
+                self.flipped = false;
                 let steward = Steward::new(start.0);
                 let (proposed, callers) = Default::default();
                 let process = Process {
@@ -134,6 +137,9 @@ impl Machine {
             || random.u8(..32) == 0
         {
             process.replica.tick(clock_ms);
+            if random.u8(..16) == 0 {
+                process.replica.scrub(2_000);
+            }
             self.inbox
                 .drain(..)
                 .try_for_each(|(from, packet)| process.feed(from, packet))?;
@@ -160,7 +166,7 @@ impl Machine {
         match (self.disk.take_failed(), &stop) {
             (Some(Failure::Power), Stop::Disk(_)) => self.lose_power(random),
             (Some(_), Stop::Disk(_)) => self.kill(),
-            (None, Stop::Disk(_)) if self.lost => self.kill(),
+            (None, _) if (self.lost || self.flipped) && stop.calls_for_a_restart() => self.kill(),
             _ => bail!("a replica stopped for no good reason: {stop}"),
         }
         Ok(())

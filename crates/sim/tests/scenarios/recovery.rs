@@ -82,7 +82,7 @@ fn a_flipped_bit_anywhere_in_a_log_is_repaired_from_peers() {
         group.cut_power(2);
         group.disks[2].flip_a_bit(&mut random);
         group.start(2);
-        assert!(group.replica(2).stats().dropped_bytes > 0);
+        assert_eq!(group.replica(2).stats().corrected_bits, 1);
         assert_eq!(group.agreed(), digest);
     }
 }

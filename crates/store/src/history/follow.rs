@@ -4,7 +4,7 @@ use regraft_check::{CheckError, DiffIx, RewriteIx};
 
 use super::selections::Change;
 use super::{Mark, Rooted};
-use crate::{Batch, Follow, Followed, Record};
+use crate::{Batch, Follow, Followed, MAX_BATCH_WEIGHT, Record};
 
 impl Rooted {
     /// One page of about `page_bytes`, or `None` unless both selections are within `saved`.
@@ -27,7 +27,8 @@ impl Rooted {
             let change = self.selections.change(place)?;
             let count = (change.introduced.len() + change.added.len() + 1) as u32;
             for position in std::mem::take(&mut skip)..count {
-                if weight >= page_bytes {
+                let record = self.record(place, &change, position as usize)?;
+                if weight >= page_bytes || weight + record.weight() > MAX_BATCH_WEIGHT {
                     let from = self.selections.parent_id(place);
                     let next = Some(Follow {
                         from,
@@ -36,7 +37,6 @@ impl Rooted {
                     });
                     return Ok(Some(Followed { batch, next }));
                 }
-                let record = self.record(place, &change, position as usize)?;
                 weight += record.weight();
                 batch.records.push(record);
             }

@@ -14,7 +14,7 @@ use crate::log::Event;
 use crate::message::{Body, Entry};
 use crate::room::{Party, Room};
 use crate::vector::{EntryId, Vector};
-use crate::{BATCH_WEIGHT, Batch, MAX_BATCH_WEIGHT, Receipt, Record, RecordId, Refusal, Token};
+use crate::{BATCH_WEIGHT, Batch, Receipt, Record, RecordId, Refusal, Token};
 
 /// A batch with records that are not in the history yet.
 struct Admission {
@@ -107,14 +107,15 @@ impl Replica {
         let lanes = 1 + usize::from(batch.is_urgent());
         if !self.roster.status().caught_up {
             Some(Refusal::Unknown)
-        } else if batch.weight() > MAX_BATCH_WEIGHT {
-            Some(Refusal::Invalid(format!(
-                "a batch weighs over {MAX_BATCH_WEIGHT} bytes"
-            )))
-        } else if self.unsaved_bytes() >= self.limits.unsaved_bytes * lanes as u64 {
+        } else if self.unsaved_bytes() >= self.limits.unsaved_bytes * lanes as u64
+            || self.saving.waiting() >= self.limits.waiting_requests * lanes
+        {
             Some(Refusal::Busy)
         } else {
-            (self.saving.waiting() >= self.limits.waiting_requests * lanes).then_some(Refusal::Busy)
+            let cause = batch.check_limits().err()?;
+            Some(Refusal::Invalid(format!(
+                "it could not be read back: {cause}"
+            )))
         }
     }
 
@@ -200,7 +201,7 @@ impl Replica {
     }
 
     /// Adds a new record to the next entry.
-    fn enter(&mut self, record: &Record) {
+    pub(super) fn enter(&mut self, record: &Record) {
         // Sealing first keeps an entry within the limit that its readers apply to a batch.
         if self.intake.weight + record.weight() > BATCH_WEIGHT {
             self.seal();

@@ -9,6 +9,7 @@
 mod intake;
 mod peers;
 mod reads;
+mod repair;
 mod saving;
 mod sleep;
 
@@ -39,8 +40,7 @@ pub enum Output {
     Reply(Token, Response),
 }
 
-/// Why a replica has stopped. It says nothing more, and its node must exit: after a failed sync,
-/// nobody knows what the disk holds.
+/// Why a replica has stopped. It says nothing more.
 #[derive(Debug, Clone, thiserror::Error)]
 pub enum Stop {
     /// A read, a write, a sync or a checksum failed.
@@ -50,6 +50,27 @@ pub enum Stop {
     /// run different builds; either way this one must not acknowledge it.
     #[error("a record that a replica accepted fails its check here: {0}")]
     Disagreement(Refusal),
+}
+
+impl Stop {
+    /// Whether the replica should be opened again, under a new start ID: its own files are damaged
+    /// or out of reach, or the process is short of something. After any other [`Stop::Disk`] the
+    /// node must exit, since nobody knows what the disk holds once a write or a sync has failed.
+    pub fn calls_for_a_restart(&self) -> bool {
+        use io::ErrorKind::*;
+        use rustix::io::Errno;
+
+        let Self::Disk(error) = self else {
+            return false;
+        };
+        let is_damage = matches!(error.kind(), InvalidData | UnexpectedEof | NotFound);
+        let is_misfiled = matches!(
+            error.kind(),
+            PermissionDenied | IsADirectory | NotADirectory | AlreadyExists
+        );
+        let shortages = [Errno::MFILE, Errno::NFILE].map(Some);
+        is_damage || is_misfiled || shortages.contains(&Errno::from_io_error(error))
+    }
 }
 
 impl From<io::Error> for Stop {
@@ -97,6 +118,10 @@ pub struct Stats {
     pub disk_bytes: u64,
     /// The bytes that were cut from the log at this start, as torn or damaged.
     pub dropped_bytes: u64,
+    /// The bytes of the log that this start steps over, as damaged or unreadable.
+    pub damaged_bytes: u64,
+    /// The flipped bits that this start has corrected.
+    pub corrected_bits: u64,
     /// The diffs that this start took from the last one's index, without checking them again.
     pub resumed: u64,
 }
@@ -133,14 +158,11 @@ pub struct Replica {
 impl Replica {
     /// Reads the log on `disk`. The replica answers "unknown" until it has caught up, which begins
     /// with the first [`Replica::sync`].
-    pub fn open(config: Config, mut disk: Box<dyn Disk>) -> Result<Self, Stop> {
-        let mut log = Log::open(disk.open("log")?, config.group)?;
-        let mut history = History::new(config.clone(), disk);
-        let (proposed, resumed) = sleep::replay(&mut history, &log)?;
+    pub fn open(config: Config, disk: Box<dyn Disk>) -> Result<Self, Stop> {
+        let (mut log, history, (proposed, resumed)) = repair::open(&config, disk)?;
         let counts = Stats {
             proposed,
             resumed,
-            dropped_bytes: log.dropped_bytes,
             ..Stats::default()
         };
         let me = Stream {
@@ -281,6 +303,11 @@ impl Replica {
         self.stopped.clone().map_or(Ok(()), Err)
     }
 
+    /// Closes the log's file until it is next needed. Call it when no input is expected soon.
+    pub fn rest(&mut self) {
+        self.log.iter_mut().for_each(Log::rest);
+    }
+
     /// The way for other threads to take the replay of proofs off this one.
     pub fn prover(&self) -> &Prover {
         &self.history.prover
@@ -291,6 +318,11 @@ impl Replica {
         self.ready && self.stopped.is_none()
     }
 
+    /// Whether the next [`Replica::sync`] will fail, for what has happened already.
+    pub fn has_stopped(&self) -> bool {
+        self.stopped.is_some()
+    }
+
     /// Grows whenever more is known to be saved.
     pub fn version(&self) -> u64 {
         self.saved.records
@@ -298,6 +330,7 @@ impl Replica {
 
     /// The counters.
     pub fn stats(&self) -> Stats {
+        let harm = self.log.as_ref().map(|log| log.harm).unwrap_or_default();
         Stats {
             duplicate: self
                 .counts
@@ -311,7 +344,9 @@ impl Replica {
             waiting_bytes: (self.intake.room.weight() + self.peers.room.weight()) as u64,
             unsaved_bytes: self.unsaved_bytes(),
             disk_bytes: self.log_size() + self.history.disk_bytes(),
-
+            dropped_bytes: harm.dropped_bytes,
+            damaged_bytes: harm.damaged_bytes,
+            corrected_bits: harm.corrected_bits,
             ..self.counts
         }
     }

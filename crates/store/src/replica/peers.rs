@@ -163,6 +163,7 @@ impl Replica {
         entries
             .into_iter()
             .try_for_each(|entry| self.accept(entry))?;
+        self.release_stranded()?;
         if let Some(lack) = self.peers.lack.as_mut().filter(|_| helped) {
             lack.patience_ms = FETCH_PATIENCE * self.limits.retry_ms;
             if !self.roster.held().holds_all(&lack.wanted) {
@@ -173,7 +174,7 @@ impl Replica {
     }
 
     /// Checks and logs a peer's entry, and all that waited for it; or parks it.
-    fn accept(&mut self, entry: Arc<Entry>) -> Result<(), Stop> {
+    pub(super) fn accept(&mut self, entry: Arc<Entry>) -> Result<(), Stop> {
         let mut ready = vec![entry];
         while let Some(entry) = ready.pop() {
             if self.roster.held().holds(entry.id) {

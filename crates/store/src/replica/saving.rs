@@ -60,6 +60,16 @@ impl Replica {
     }
 
     pub(super) fn commit(&mut self) -> Result<(), Stop> {
+        self.release_stranded()?;
+        self.sync_log()?;
+        if self.roster.status().caught_up && self.has_stranded() {
+            self.salvage()?;
+            self.sync_log()?;
+        }
+        Ok(())
+    }
+
+    fn sync_log(&mut self) -> Result<(), Stop> {
         self.seal();
         let news = self.roster.status().synced != *self.roster.held();
         if let Some(log) = &mut self.log
@@ -75,7 +85,7 @@ impl Replica {
     pub(super) fn acknowledge(&mut self) -> Result<(), Stop> {
         let news = self.roster.status().synced != *self.roster.held();
         if news {
-            self.roster.synced();
+            self.roster.synced(self.has_stranded());
             self.announce();
         }
         if self.roster.status().caught_up && (news || !self.saving.begun) {

@@ -10,19 +10,20 @@ use crate::history::History;
 use crate::log::Log;
 
 /// Fills an empty `history` from `log`. Returns how many diffs were proposed in all, and how many
-/// were taken from the index without a check.
-pub(super) fn replay(history: &mut History, log: &Log) -> Result<(u64, u64), Stop> {
+/// were taken from the index without a check. `last` is left at the offset of the last entry tried.
+pub(super) fn replay(history: &mut History, log: &Log, last: &mut u64) -> Result<(u64, u64), Stop> {
     let indexed = history.resume(log)?;
     let (mut proposed, resumed) = (0, history.mark.digest.diffs);
     for entry in log.entries() {
-        let (entry, end) = entry?;
+        let (entry, offset, end) = entry?;
+        *last = offset;
         let mut batch = decode(&entry)?;
         if end.offset <= indexed {
             batch
                 .records
                 .retain(|record| !matches!(record, Record::Diff(_)));
         }
-        apply(history, &batch, true, |_| ())?;
+        apply(history, &batch, !log.is_corrected(offset), |_| ())?;
         history.reached(end);
         proposed += u64::from(entry.proposed);
     }
@@ -71,7 +72,7 @@ impl Replica {
         self.history.clear();
         self.wakes += 1;
         log.write()?;
-        replay(&mut self.history, log)?;
+        replay(&mut self.history, log, &mut 0)?;
         let after = self.history.mark;
         if (after.records, after.digest) != (before.records, before.digest) {
             return Err(invalid("the log has changed while its replica slept").into());

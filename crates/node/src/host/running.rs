@@ -1,0 +1,126 @@
+//! A replica's life on its node: opened, driven whenever it has input, and opened again after damage.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::{Duration, Instant};
+
+use regraft_store::{Config, GroupId, Limits, Replica, StartId, Stop};
+
+use super::group::{Driver, Pause};
+use super::{GroupHandle, Host, pool};
+
+/// How long a replica is unused before it sleeps.
+const SLEEP_AFTER: Duration = Duration::from_millis(if cfg!(test) { 200 } else { 300_000 });
+
+/// A replica that has stopped is opened again after twice the last wait, within these.
+const FIRST_RETRY: Duration = Duration::from_millis(50);
+const LAST_RETRY: Duration = Duration::from_secs(60);
+
+/// How a replica begins.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Opening {
+    Awake,
+    /// For old groups, which may be more than memory holds.
+    Asleep,
+    /// After it has stopped, and then waited for so long.
+    Again(Duration),
+}
+
+impl Host {
+    /// Opens the replica of `driver`, and runs it.
+    pub(super) fn launch(&self, driver: Driver) {
+        let is_old = driver.opening() == Opening::Asleep;
+        let work = move || drive(driver);
+        if is_old {
+            pool::run_in_background(work);
+        } else {
+            pool::run(work);
+        }
+    }
+
+    pub(super) fn open_replica(
+        &self,
+        group: &GroupHandle,
+        opening: Opening,
+    ) -> Result<Replica, Stop> {
+        let libraries = self.0.libraries.clone();
+        let Some(data) = &self.0.data else {
+            return Ok(Replica::in_memory(group.id(), libraries));
+        };
+        let config = Config {
+            group: group.id(),
+            seat: group.seat(),
+            machines: self.client().machines_of(&group.spec().replicas),
+            start: group.start(),
+            libraries,
+            limits: Limits {
+                sleep_ms: Some(SLEEP_AFTER.as_millis() as u64),
+                ..Limits::default()
+            },
+        };
+        let mut replica = Replica::open(config, Box::new(data.folder(group.listing())?))?;
+        let stats = replica.stats();
+        if stats.damaged_bytes + stats.corrected_bits > 0 {
+            let (bytes, corrected_bits) = (stats.damaged_bytes, stats.corrected_bits);
+            tracing::warn!(group = %group.id(), bytes, corrected_bits, "a log has been damaged");
+        }
+        if opening == Opening::Asleep {
+            replica.sleep();
+        }
+        Ok(replica)
+    }
+
+    /// The start ID for a replica. One that has stopped needs a new one, which no founder has seen.
+    pub(super) fn start_for(&self, opening: Opening) -> StartId {
+        match opening {
+            Opening::Awake | Opening::Asleep => self.0.start,
+            Opening::Again(_) => StartId(rand::random()),
+        }
+    }
+
+    /// Deals with a replica that has stopped, or panicked if there is no `stop`. Only a failed write
+    /// stops the node: all else is one group's trouble.
+    fn fail(&self, driver: Driver, stop: Option<Stop>) {
+        let (listing, id) = (driver.group().listing().clone(), driver.group().id());
+        let waited = match driver.opening() {
+            Opening::Again(waited) if driver.age() < LAST_RETRY => waited,
+            _ => Duration::ZERO,
+        };
+        let cause = stop.as_ref().map_or("it panicked".into(), Stop::to_string);
+        let restarts = stop.as_ref().is_some_and(Stop::calls_for_a_restart);
+        if !restarts && matches!(stop, Some(Stop::Disk(_))) {
+            return self.stop(format!("replica of {id}: {cause}"));
+        }
+        tracing::error!(group = %id, %cause, "a replica has stopped");
+        let mut groups = self.0.groups.lock();
+        if groups.open.remove(&id).is_some() {
+            groups.stopped.insert(id, cause);
+        }
+        drop((groups, driver));
+        self.withdraw(id);
+        if restarts && self.0.data.is_some() {
+            let (host, wait) = (self.clone(), (2 * waited).clamp(FIRST_RETRY, LAST_RETRY));
+            pool::set_alarm(Instant::now() + wait, move || {
+                host.open(&listing, Opening::Again(wait));
+            });
+        }
+    }
+
+    fn sweep_up(&self, id: GroupId) {
+        if self.0.groups.lock().deleted.contains(&id) {
+            self.remove_folder(id);
+        }
+    }
+}
+
+/// Runs `driver` on this thread for as long as it has work, and then leaves it with its inbox.
+pub(super) fn drive(mut driver: Driver) {
+    let group = driver.group().clone();
+    let outcome = catch_unwind(AssertUnwindSafe(|| driver.run()));
+    match outcome {
+        Ok(Ok(Pause::Idle)) => return group.inbox().when_stirred(|| pool::run(|| drive(driver))),
+        Ok(Ok(Pause::Closed)) => drop(driver),
+        Ok(Err(stop)) => group.host().fail(driver, Some(stop)),
+        Err(_) => group.host().fail(driver, None),
+    }
+    group.host().sweep_up(group.id());
+}

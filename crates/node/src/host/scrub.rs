@@ -1,0 +1,41 @@
+//! Reads every log again and again, slowly, so that damage is repaired before more can join it.
+
+use std::time::Duration;
+
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep};
+
+use super::{GroupHandle, Host, pool};
+
+/// How much is read at a time, and the pause after it: 4 MiB or 500 small logs a second at most.
+const SLICE_BYTES: u64 = 64 << 10;
+const SLICE_PAUSE: Duration = Duration::from_millis(16);
+const LOG_PAUSE: Duration = Duration::from_millis(2);
+/// After a pass the scrub rests for this many times as long as it took, and at least for so long.
+const REST_FACTOR: u32 = 10;
+const LEAST_REST: Duration = Duration::from_millis(if cfg!(test) { 100 } else { 10_000 });
+
+impl Host {
+    pub(super) async fn scrub(self) {
+        let mut rest = LEAST_REST;
+        loop {
+            sleep(rest).await;
+            let began = Instant::now();
+            let groups: Vec<GroupHandle> = self.0.groups.lock().open.values().cloned().collect();
+            for group in groups {
+                // What is written meanwhile waits for the next pass, or a busy log would hold up all.
+                let slices = group.status().stats.disk_bytes / SLICE_BYTES + 1;
+                for _ in 0..slices {
+                    let (group, (done, more)) = (group.clone(), oneshot::channel());
+                    pool::run_in_background(move || _ = done.send(group.scrub(SLICE_BYTES)));
+                    if !more.await.unwrap_or(false) {
+                        break;
+                    }
+                    sleep(SLICE_PAUSE).await;
+                }
+                sleep(LOG_PAUSE).await;
+            }
+            rest = LEAST_REST.max(REST_FACTOR * began.elapsed());
+        }
+    }
+}

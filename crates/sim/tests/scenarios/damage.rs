@@ -1,0 +1,150 @@
+//! Damaged logs, and records that could not be read back.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use fastrand::Rng;
+use regraft_circuit::{Angle, Circuit, Gate, Op};
+use regraft_diff::Rewrite;
+use regraft_sim::simulation::SimDisk;
+use regraft_store::{Batch, Limits, Record, Refusal};
+
+use crate::{Group, five, load};
+
+/// Where the frames of an intact log are.
+fn frames(log: &[u8]) -> Vec<Range<usize>> {
+    let mut end = 0;
+    let next = || {
+        let length = u32::from_le_bytes(*log[end..].first_chunk()?) as usize;
+        let start = end;
+        end += 8 + length;
+        Some(start..end)
+    };
+    std::iter::from_fn(next).collect()
+}
+
+fn log(group: &Group, seat: usize) -> Vec<u8> {
+    group.disks[seat].image().remove("log").unwrap()
+}
+
+/// Spoils some bytes of the frame that has `later` frames after it, beyond correction.
+fn spoil(group: &Group, seat: usize, later: usize, random: &mut Rng) {
+    let frame = frames(&log(group, seat)).into_iter().nth_back(later);
+    let frame = frame.unwrap();
+    let first = random.usize(frame.start..frame.end - 4);
+    group.disks[seat].edit("log", |log| {
+        log[first..first + 4].iter_mut().for_each(|at| *at = !*at);
+    });
+}
+
+/// Thirty entries of ten diffs, which only the first three replicas hold.
+fn held_by_three() -> Group {
+    let load = load();
+    let (mut group, mut writer) = (five(&load), load.writer(0));
+    group.cut_off = vec![3, 4];
+    (0..30).for_each(|round| drop(group.save(round % 3, writer.batch(10)).unwrap()));
+    group
+}
+
+#[test]
+fn damage_to_a_different_frame_on_each_holder_loses_nothing() {
+    for seed in 0..40 {
+        let (mut group, mut random) = (held_by_three(), Rng::with_seed(seed));
+        let saved = group.digest(0).unwrap();
+        let mut places: Vec<usize> = (0..30).collect();
+        random.shuffle(&mut places);
+        (0..3).for_each(|seat| spoil(&group, seat, places[seat], &mut random));
+        group.cut_off.clear();
+        (0..random.usize(3..=5)).for_each(|seat| group.start(seat));
+        for _ in 0..50 {
+            group.wait(10);
+            for seat in 0..3 {
+                let shown = group.digest(seat);
+                assert!(shown == Ok(saved) || shown == Err(Refusal::Unknown));
+            }
+        }
+        group.wait(5_000);
+        assert_eq!(group.agreed(), saved);
+        (0..5).for_each(|seat| group.start(seat));
+        assert_eq!(group.agreed(), saved, "a mended log opens again");
+    }
+}
+
+#[test]
+fn a_lone_replica_corrects_any_one_bit() {
+    let load = load();
+    let mut group = Group::running(load.pack([0; 16]), 1, Limits::default());
+    group.save(0, load.writer(0).batch(5)).unwrap();
+    let (digest, image) = (group.agreed(), group.disks[0].image());
+    let (intact, mut random) = (log(&group, 0), Rng::with_seed(0));
+    for frame in frames(&intact) {
+        let header = 8 * frame.start..8 * (frame.start + 8);
+        let others = (0..8).map(|_| random.usize(8 * frame.start..8 * frame.end));
+        for bit in header.step_by(3).chain(others).chain([8 * frame.end - 1]) {
+            group.disks[0] = SimDisk::with_image(image.clone());
+            group.disks[0].edit("log", |log| log[bit / 8] ^= 1 << (bit % 8));
+            group.start(0);
+            assert_eq!(group.agreed(), digest);
+            assert!(log(&group, 0).starts_with(&intact), "bit {bit}");
+        }
+    }
+}
+
+#[test]
+fn a_frame_that_nobody_has_costs_only_its_records_and_their_descendants() {
+    let load = load();
+    for size in [1, 5] {
+        let mut group = Group::running(load.pack([0; 16]), size, Limits::default());
+        for note in 0..10 {
+            group.save(0, Record::Note(vec![note]).into()).unwrap();
+        }
+        for seat in 0..size {
+            spoil(&group, seat, 6, &mut Rng::with_seed(0));
+        }
+        for _ in 0..2 {
+            (0..size).for_each(|seat| group.start(seat));
+            group.agreed();
+            let kept = group.replica(0).notes(0).unwrap().concat();
+            assert_eq!(kept, [0, 1, 2, 4, 5, 6, 7, 8, 9]);
+        }
+    }
+}
+
+#[test]
+fn a_scrub_corrects_a_bit_and_stops_at_worse() {
+    let mut group = held_by_three();
+    let (intact, digest) = (log(&group, 1), group.digest(1).unwrap());
+    let scrub = |group: &mut Group| while group.replica(1).scrub(100) {};
+    group.disks[1].edit("log", |log| log[intact.len() - 500] ^= 4);
+    scrub(&mut group);
+    assert!(log(&group, 1) == intact && group.replica(1).is_ready());
+
+    spoil(&group, 1, 20, &mut Rng::with_seed(0));
+    scrub(&mut group);
+    assert!(group.replica(1).sync().unwrap_err().calls_for_a_restart());
+    group.cut_off.clear();
+    group.start(1);
+    group.wait(5_000);
+    assert_eq!(group.agreed(), digest);
+    scrub(&mut group);
+    assert!(group.replica(1).is_ready());
+}
+
+#[test]
+fn a_record_that_could_not_be_read_back_is_refused() {
+    let load = load();
+    let mut group = five(&load);
+    let library = group.replica(0).origin().unwrap().library.clone();
+    let kind = library.gate_set().kind("rz").unwrap();
+    let angles: [Angle; 2] = ["pi/3^12000", "pi/5^8000"].map(|text| text.parse().unwrap());
+    let gates = vec![Gate::one(Op::new(kind, &angles[0] + &angles[1]), 0)];
+    let side = Circuit { wires: 1, gates };
+    // Valid but for its size. Past the limit, it may be that it cannot even be made.
+    if let Ok(rewrite) = Rewrite::new(side.clone(), side, Vec::new()) {
+        let batch = Batch::from(Record::Rewrite(Arc::new(rewrite)));
+        assert!(matches!(group.save(0, batch), Err(Refusal::Invalid(_))));
+    }
+    group.save(0, load.writer(0).batch(5)).unwrap();
+    group.start(0);
+    assert_eq!(group.agreed().diffs, 5);
+}

@@ -1,0 +1,77 @@
+//! Getting past a frame that fails its checksum: correcting one bit, or finding the next frame.
+
+use std::io;
+
+use super::Event;
+use crate::frame::{self, Flip, Frame, HEADER_BYTES};
+use crate::vector::{EntryId, Stream};
+use crate::{Batch, File, Record, Wire};
+
+/// Up to this size CRC-32 never takes two flipped bits for one, and takes worse damage for one in
+/// at most one case of 40,000. Such a correction needs no other check than that the frame decodes.
+pub(super) const SURE_BYTES: usize = 11 << 10;
+/// Up to this size, which only a single huge record passes, it errs in at most one case of 250. The
+/// records of such a frame must be checked again, and notes cannot be.
+pub(super) const LIKELY_BYTES: usize = 2 << 20;
+
+/// How much is searched at a time, and how far an event's batch may begin from its frame.
+const WINDOW_BYTES: usize = 1 << 20;
+const HEAD_BYTES: usize = 1 << 20;
+
+/// The bit whose flip makes a whole event, or else `title`, of the frame at `offset`.
+pub(super) fn correction(
+    file: &dyn File,
+    offset: u64,
+    title: &[u8],
+    most_bytes: usize,
+) -> io::Result<Option<Flip>> {
+    let is_note = |record: &Record| matches!(record, Record::Note(_));
+    let is_whole = |payload: &[u8]| match Event::from_bytes(payload) {
+        _ if offset == 0 => payload == title,
+        Ok(Event::Start(_)) => true,
+        Ok(Event::Entry(entry)) => Batch::decode(&entry.batch)
+            .is_ok_and(|batch| payload.len() <= SURE_BYTES || !batch.records.iter().any(is_note)),
+        Err(_) => false,
+    };
+    let found = frame::correction(file, offset, most_bytes)?;
+    Ok(found.and_then(|(flip, frame)| is_whole(frame.payload()).then_some(flip)))
+}
+
+/// The offset of the first intact frame after the byte at `offset`.
+pub(super) fn next_frame(file: &dyn File, offset: u64) -> io::Result<Option<u64>> {
+    for start in (offset + 1..file.size()).step_by(WINDOW_BYTES) {
+        let length = (file.size() - start).min((WINDOW_BYTES + HEAD_BYTES) as u64);
+        let mut window = vec![0; length as usize];
+        file.read(start, &mut window)?;
+        for place in 0..WINDOW_BYTES.min(window.len()) {
+            let offset = start + place as u64;
+            if is_shaped_like_a_frame(&window[place..])
+                && Frame::read(file, &mut offset.clone())?.is_some()
+            {
+                return Ok(Some(offset));
+            }
+        }
+    }
+    Ok(None)
+}
+
+/// Whether `bytes` begin with a length and an event that agree. It spares nearly every checksum.
+fn is_shaped_like_a_frame(bytes: &[u8]) -> bool {
+    type EntryHead = (EntryId, Vec<EntryId>, u32, u32);
+
+    let Some((header, [tag, fields @ ..])) = bytes.split_at_checked(HEADER_BYTES) else {
+        return false;
+    };
+    let length = frame::length(header);
+    let rest = match tag {
+        _ if length == 0 => None,
+        0 => postcard::take_from_bytes::<Stream>(fields)
+            .ok()
+            .map(|(_, rest)| (rest, 0)),
+        1 => postcard::take_from_bytes::<EntryHead>(fields)
+            .ok()
+            .map(|(head, rest)| (rest, head.3 as usize)),
+        _ => None,
+    };
+    rest.is_some_and(|(rest, batch)| 1 + fields.len() - rest.len() + batch == length)
+}

@@ -1,0 +1,420 @@
+//! The log: the one file of a replica that must survive.
+//!
+//! The first frame names the format and the group; each later one holds an [`Event`]. Entries stand
+//! after all that they need, so any prefix of a log is a good log.
+//!
+//! Damage leaves a *gap* that readers step over. Later entries that need a lost one are *stranded*:
+//! they are part of a gap too, until a peer supplies what they lack and they are appended again.
+
+mod damage;
+mod stranded;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::disk::MAX_PADDING_BYTES;
+use crate::frame::{self, Flip, Frame, invalid};
+use crate::message::Entry;
+use crate::vector::{EntryId, Stream, Vector};
+use crate::{Batch, File, GroupId, Wire};
+use stranded::Stranded;
+
+const FORMAT: &[u8] = b"regraft log 1\n";
+
+/// The most log that a search for one entry reads in vain.
+const SIGNPOST_GAP_BYTES: u64 = 256 << 10;
+
+/// How much is copied within the log before it is written.
+const MAX_PENDING_BYTES: usize = 8 << 20;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Event {
+    /// A replica, this one or a peer, has started.
+    Start(Stream),
+    /// An entry, all of whose records have passed their checks.
+    Entry(Arc<Entry>),
+}
+
+impl Wire for Event {}
+
+impl Event {
+    fn head(&self) -> EntryId {
+        match self {
+            Self::Start(stream) => EntryId {
+                stream: *stream,
+                number: 0,
+            },
+            Self::Entry(entry) => entry.id,
+        }
+    }
+}
+
+/// A place between two frames, with a fingerprint of all that comes before it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Position {
+    pub offset: u64,
+    fingerprint: u64,
+}
+
+impl Position {
+    fn at(offset: u64) -> Self {
+        Self {
+            offset,
+            fingerprint: 0,
+        }
+    }
+
+    fn pass(&mut self, payload_bytes: usize, checksum: u32) {
+        self.offset += (frame::HEADER_BYTES + payload_bytes) as u64;
+        let mixed = self.fingerprint.rotate_left(29) ^ u64::from(checksum);
+        self.fingerprint = mixed.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    }
+}
+
+/// What has been wrong with a log since this start.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Harm {
+    /// Cut from the end, as torn or damaged.
+    pub dropped_bytes: u64,
+    /// Stepped over, as damaged or unreadable.
+    pub damaged_bytes: u64,
+    pub corrected_bits: u64,
+}
+
+pub(crate) struct Log {
+    file: Box<dyn File>,
+    title: Vec<u8>,
+    /// Frames that are not in the file yet.
+    pending: Vec<u8>,
+    end: Position,
+    /// All that the events outside the gaps hold.
+    held: Vector,
+    /// The places of some events, the first among them, each with what the log holds before it.
+    signposts: Vec<(Position, Vector)>,
+    /// The end of each gap, by its start.
+    gaps: BTreeMap<u64, u64>,
+    stranded: Stranded,
+    /// The corrections of this start, by their frames' offsets.
+    corrections: BTreeMap<u64, Flip>,
+    /// The offsets of intact entries that cannot be replayed.
+    unusable: Vec<u64>,
+    /// Where the scrub goes on.
+    scrubbed: Position,
+    pub harm: Harm,
+}
+
+impl Log {
+    /// Reads the file through. It corrects flipped bits, and cuts what follows the last good frame.
+    pub fn open(file: Box<dyn File>, group: GroupId) -> io::Result<Self> {
+        Self::empty(file, [FORMAT, &group.0].concat()).scan(damage::LIKELY_BYTES)
+    }
+
+    /// The log that is left if the entry at `offset` cannot be replayed. A correction may be to
+    /// blame, so those are taken back first.
+    pub fn without(mut self, offset: u64) -> io::Result<Self> {
+        let doubtful = self.corrections.split_off(&1);
+        for flip in doubtful.values() {
+            flip.apply(&mut *self.file)?;
+        }
+        self.unusable.extend(doubtful.is_empty().then_some(offset));
+        let harm = Harm {
+            dropped_bytes: self.harm.dropped_bytes,
+            ..Harm::default()
+        };
+        let log = Self {
+            unusable: self.unusable,
+            harm,
+            ..Self::empty(self.file, self.title)
+        };
+        log.scan(damage::SURE_BYTES)
+    }
+
+    fn empty(file: Box<dyn File>, title: Vec<u8>) -> Self {
+        Self {
+            file,
+            title,
+            pending: Vec::new(),
+            end: Position::default(),
+            held: Vector::default(),
+            signposts: Vec::new(),
+            gaps: BTreeMap::new(),
+            stranded: Stranded::default(),
+            corrections: BTreeMap::new(),
+            unusable: Vec::new(),
+            scrubbed: Position::default(),
+            harm: Harm::default(),
+        }
+    }
+
+    /// Indexes the file, correcting frames of up to `correctable_bytes`.
+    fn scan(mut self, correctable_bytes: usize) -> io::Result<Self> {
+        loop {
+            let (offset, mut after) = (self.end.offset, self.end);
+            if let Some(frame) = self.frame(&mut after)? {
+                self.take_up(&frame, after)?;
+            } else if self.correct(offset, correctable_bytes)? {
+                continue;
+            } else if let Some(next) = damage::next_frame(&*self.file, offset)? {
+                self.harm.damaged_bytes += next - offset;
+                self.step_over(next);
+            } else {
+                break;
+            }
+        }
+        self.stranded.prune(&self.held);
+        let end = self.end.offset;
+        self.harm.dropped_bytes += unpadded_size(&*self.file, end)? - end;
+        frame::cut(&mut *self.file, end)?;
+        if end == 0 {
+            self.put(&self.title.clone());
+        }
+        Ok(self)
+    }
+
+    /// Notes the intact `frame`, which stands between the end and `after`.
+    fn take_up(&mut self, frame: &Frame, after: Position) -> io::Result<()> {
+        let offset = self.end.offset;
+        if offset == 0 {
+            self.end = after;
+            return (frame.payload() == self.title)
+                .then_some(())
+                .ok_or_else(|| invalid("the log is of another group, or in an unknown format"));
+        }
+        let is_usable = !self.unusable.contains(&offset);
+        match Event::from_bytes(frame.payload()).map_err(invalid)? {
+            Event::Entry(entry) if self.held.holds(entry.id) => self.step_over(after.offset),
+            Event::Entry(entry) if !is_usable || entry.lacks(&self.held).is_some() => {
+                self.harm.damaged_bytes += u64::from(!is_usable) * (after.offset - offset);
+                self.stranded.add(&entry, offset, is_usable);
+                self.step_over(after.offset);
+            }
+            event => {
+                self.index(&event);
+                self.end = after;
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes a gap from the end to `offset`.
+    fn step_over(&mut self, offset: u64) {
+        let start = std::mem::replace(&mut self.end.offset, offset);
+        match self.gaps.last_entry() {
+            Some(mut last) if *last.get() == start => *last.get_mut() = offset,
+            _ => _ = self.gaps.insert(start, offset),
+        }
+    }
+
+    /// Tells whether a flipped bit was found in the frame at `offset`, and flipped back.
+    fn correct(&mut self, offset: u64, most_bytes: usize) -> io::Result<bool> {
+        let Some(flip) = damage::correction(&*self.file, offset, &self.title, most_bytes)? else {
+            return Ok(false);
+        };
+        flip.apply(&mut *self.file)?;
+        if self.frame(&mut Position::at(offset))?.is_none() {
+            return Err(invalid("the log does not keep a correction"));
+        }
+        self.harm.corrected_bits += 1;
+        // Only a scan with doubtful corrections may have to take them back.
+        if most_bytes > damage::SURE_BYTES {
+            self.corrections.insert(offset, flip);
+        }
+        Ok(true)
+    }
+
+    /// Whether the frame at `offset` is as a correction has guessed, so that its records need a check.
+    pub fn is_corrected(&self, offset: u64) -> bool {
+        self.corrections.contains_key(&offset)
+    }
+
+    pub fn has_stranded(&self) -> bool {
+        !self.stranded.is_empty()
+    }
+
+    /// A stranded entry whose needs the log now holds. The caller appends it again.
+    pub fn release(&mut self) -> io::Result<Option<Arc<Entry>>> {
+        if self.pending.len() > MAX_PENDING_BYTES && self.has_stranded() {
+            self.write()?;
+        }
+        while let Some(offset) = self.stranded.release(&self.held) {
+            let entry = self.entry_at(offset)?;
+            if Batch::decode(&entry.batch).is_ok() {
+                return Ok(Some(entry));
+            }
+            self.stranded.add(&entry, offset, false);
+        }
+        Ok(None)
+    }
+
+    /// Ends the wait of the stranded entries, and returns their offsets in order.
+    pub fn abandon_stranded(&mut self) -> Vec<u64> {
+        std::mem::take(&mut self.stranded).offsets()
+    }
+
+    pub fn entry_at(&mut self, offset: u64) -> io::Result<Arc<Entry>> {
+        let frame = self.mended_frame(&mut Position::at(offset))?;
+        match Event::from_bytes(frame.payload()).map_err(invalid)? {
+            Event::Entry(entry) => Ok(entry),
+            Event::Start(_) => Err(damaged()),
+        }
+    }
+
+    /// Reads about `bytes` more from the disk itself, and tells whether more is left of this pass.
+    pub fn scrub(&mut self, bytes: u64) -> io::Result<bool> {
+        let written = self.end.offset - self.pending.len() as u64;
+        let mut at = std::mem::take(&mut self.scrubbed);
+        self.skip_gap(&mut at);
+        let span = at.offset..written.min(at.offset + bytes);
+        self.file.uncache(span.clone());
+        while at.offset < span.end {
+            self.mended_frame(&mut at)?;
+            self.skip_gap(&mut at);
+        }
+        if at.offset < written {
+            self.scrubbed = at;
+        }
+        Ok(at.offset < written)
+    }
+
+    /// Lets go of the file's handle until it is next needed.
+    pub fn rest(&mut self) {
+        self.file.rest();
+    }
+
+    pub fn held(&self) -> &Vector {
+        &self.held
+    }
+
+    pub fn end(&self) -> Position {
+        self.end
+    }
+
+    /// Every entry of a log that is all in its file, each with its offset and the position after it.
+    pub fn entries(&self) -> impl Iterator<Item = io::Result<(Arc<Entry>, u64, Position)>> {
+        let mut at = self.signposts.first().map_or(self.end, |first| first.0);
+        let mut next = move || loop {
+            self.skip_gap(&mut at);
+            let offset = at.offset;
+            if offset >= self.end.offset {
+                return Ok(None);
+            }
+            let frame = self.frame(&mut at)?.ok_or_else(damaged)?;
+            if let Event::Entry(entry) = Event::from_bytes(frame.payload()).map_err(invalid)? {
+                return Ok(Some((entry, offset, at)));
+            }
+        };
+        std::iter::from_fn(move || next().transpose())
+    }
+
+    /// Whether the file begins with the very frames that came before `position`.
+    pub fn reaches(&self, position: Position) -> io::Result<bool> {
+        let passed = self
+            .signposts
+            .partition_point(|(at, _)| at.offset <= position.offset);
+        let Some(&(mut at, _)) = self.signposts[..passed].last() else {
+            return Ok(false);
+        };
+        while at.offset < position.offset
+            && (self.skip_gap(&mut at) || self.frame(&mut at)?.is_some())
+        {}
+        Ok(at == position)
+    }
+
+    pub fn append(&mut self, event: &Event) {
+        self.index(event);
+        self.put(&event.to_bytes());
+    }
+
+    pub fn sync(&mut self) -> io::Result<()> {
+        self.write()?;
+        self.file.sync()
+    }
+
+    /// The first entries that `held` lacks, in order, until they weigh `weight`.
+    pub fn entries_after(
+        &mut self,
+        mut held: Vector,
+        weight: usize,
+    ) -> io::Result<Vec<Arc<Entry>>> {
+        self.write()?;
+        let passed = self
+            .signposts
+            .partition_point(|(_, before)| held.holds_all(before));
+        let mut at = self.signposts[..passed]
+            .last()
+            .map_or(self.end, |last| last.0);
+        let (mut entries, mut total) = (Vec::new(), 0);
+        while total < weight && !held.holds_all(&self.held) {
+            self.skip_gap(&mut at);
+            let frame = self.mended_frame(&mut at)?;
+            if let Event::Entry(entry) = Event::from_bytes(frame.payload()).map_err(invalid)?
+                && !held.holds(entry.id)
+            {
+                held.raise(entry.id);
+                total += entry.weight();
+                entries.push(entry);
+            }
+        }
+        Ok(entries)
+    }
+
+    fn put(&mut self, payload: &[u8]) {
+        let checksum = frame::put(&mut self.pending, self.end.offset, payload);
+        self.end.pass(payload.len(), checksum);
+    }
+
+    /// Puts all events in the file, without a sync.
+    pub fn write(&mut self) -> io::Result<()> {
+        let pending = std::mem::take(&mut self.pending);
+        if pending.is_empty() {
+            Ok(())
+        } else {
+            self.file.append(&pending)
+        }
+    }
+
+    /// Notes an event that stands at the end.
+    fn index(&mut self, event: &Event) {
+        let far = |(last, _): &(Position, _)| self.end.offset - last.offset >= SIGNPOST_GAP_BYTES;
+        if self.signposts.last().is_none_or(far) {
+            self.signposts.push((self.end, self.held.clone()));
+        }
+        self.held.raise(event.head());
+    }
+
+    fn frame(&self, at: &mut Position) -> io::Result<Option<Frame>> {
+        let frame = Frame::read(&*self.file, &mut at.offset.clone())?;
+        Ok(frame.inspect(|frame| at.pass(frame.payload().len(), frame.checksum())))
+    }
+
+    /// The frame that must be at `at`, corrected if that is sure to be right.
+    fn mended_frame(&mut self, at: &mut Position) -> io::Result<Frame> {
+        if let Some(frame) = self.frame(at)? {
+            return Ok(frame);
+        }
+        self.correct(at.offset, damage::SURE_BYTES)?;
+        self.frame(at)?.ok_or_else(damaged)
+    }
+
+    /// Moves `at` over a gap that begins there, and tells whether one does.
+    fn skip_gap(&self, at: &mut Position) -> bool {
+        let end = self.gaps.get(&at.offset);
+        end.map(|&end| at.offset = end).is_some()
+    }
+}
+
+fn damaged() -> io::Error {
+    invalid("the log is damaged")
+}
+
+/// The size of `file` without the zeros that pad it, and `least` if that is more.
+fn unpadded_size(file: &dyn File, least: u64) -> io::Result<u64> {
+    let start = least.max(file.size().saturating_sub(MAX_PADDING_BYTES));
+    let mut tail = vec![0; (file.size() - start) as usize];
+    file.read(start, &mut tail)?;
+    let last = tail.iter().rposition(|&byte| byte != 0);
+    Ok(start + last.map_or(0, |last| last as u64 + 1))
+}
