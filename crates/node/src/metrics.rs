@@ -96,6 +96,8 @@ fn group_readings(group: &GroupStatus) -> impl Iterator<Item = Reading> {
         Reading::gauge("waiting_bytes", "Records that wait for a parent.", stats.waiting_bytes as f64),
         Reading::gauge("unsaved_bytes", "Log not yet known to be saved.", stats.unsaved_bytes as f64),
         Reading::gauge("disk_bytes", "Log and index on disk.", stats.disk_bytes as f64),
+        Reading::gauge("damaged_bytes", "Log that is stepped over as damaged.", stats.damaged_bytes as f64),
+        Reading::counter("corrected_bits", "Flipped bits corrected in the log.", stats.corrected_bits as f64),
     ]
     .into_iter()
     .chain(cost("input_cost", "Two-qubit cost of the input.", group.input_cost))

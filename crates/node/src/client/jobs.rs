@@ -86,7 +86,7 @@ impl Client {
 
     /// Reads what is new in the catalogue from any one replica, which waits a while for there to be
     /// something.
-    pub(crate) async fn await_catalogue(&self) -> Result<(), Error> {
+    pub async fn await_catalogue(&self) -> Result<(), Error> {
         loop {
             let call = Call::AwaitCatalogue(*self.shared.catalogue_cursor.lock());
             let Response::Notes(page) = self.call_any(&self.shared.catalogue_spec, call).await?

@@ -61,6 +61,8 @@ struct Load {
     peak_memory_bytes: u64,
     disk_bytes: u64,
     replicas: usize,
+    /// The cause for each group whose replica has stopped.
+    stopped_replicas: BTreeMap<String, String>,
     connections: u64,
     sent_bytes_per_second: f64,
     received_bytes_per_second: f64,
@@ -142,6 +144,9 @@ impl Samples {
                 .iter()
                 .filter(|group| group.id != GroupId::CATALOGUE)
                 .count(),
+            stopped_replicas: (now.stopped.iter())
+                .map(|(group, cause)| (group.to_string(), cause.clone()))
+                .collect(),
             connections: now.connections,
             sent_bytes_per_second: self.rate(|status| Some(status.sent_bytes as f64)),
             received_bytes_per_second: self.rate(|status| Some(status.received_bytes as f64)),
@@ -315,7 +320,17 @@ fn render(overview: &Overview) -> String {
         ];
         parts.push(table(&header, overview.circuits.iter().map(circuit_cells)));
     }
+    parts.extend(overview.nodes.iter().filter_map(stopped_replicas));
     parts.join("\n\n")
+}
+
+fn stopped_replicas(node: &NodeRow) -> Option<String> {
+    let stopped = &node.load.as_ref()?.stopped_replicas;
+    let (group, cause) = stopped.first_key_value()?;
+    let (name, count) = (&node.name, stopped.len());
+    Some(format!(
+        "{count} of the replicas on {name} stopped, such as that of {group}: {cause}"
+    ))
 }
 
 fn node_cells(node: &NodeRow) -> Vec<String> {

@@ -253,14 +253,17 @@ fn gates(path: &Path, library: &Library) -> anyhow::Result<()> {
 
 /// The line that says why the cluster did not carry out a request.
 fn failure(error: &regraft_node::Error) -> Value {
-    use regraft_node::Error::{Deleted, Protocol, Refused, TimedOut, Unreachable};
+    use regraft_node::Error::{Deleted, Protocol, Refused, Stopped, TimedOut, Unreachable};
     use regraft_store::Refusal;
 
     let status = match error {
         Refused(Refusal::Invalid(_)) | Protocol(_) => "invalid",
         Refused(Refusal::Missing(_)) => "missing",
         Refused(Refusal::Busy) => "busy",
-        Refused(Refusal::Unknown | Refusal::NoQuorum) | Unreachable { .. } | TimedOut => "unknown",
+        Refused(Refusal::Unknown | Refusal::NoQuorum)
+        | Unreachable { .. }
+        | Stopped { .. }
+        | TimedOut => "unknown",
         Deleted => "deleted",
     };
     json!({"status": status, "error": error.to_string()})
