@@ -7,6 +7,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use regraft_check::Spill;
+use rustix::process::{Resource, getrlimit};
 use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
 
 use super::checkpoints::Budget;
@@ -24,7 +25,9 @@ const MOST_SHARE_BYTES: usize = 24 << 20;
 /// Written at the start, so that a full disk stops a job before its search and not after.
 const PROBE_BYTES: usize = 64 << 10;
 /// How many results wait for the disk at once. A file system syncs them together.
-const SYNCS: usize = 32;
+const SYNCS: u64 = 32;
+/// Each has two files open, and together they take a small part of what the process may open.
+const FILE_LIMIT_PER_SYNC: u64 = 16;
 
 /// See the module.
 pub(super) struct Desk {
@@ -62,13 +65,14 @@ impl Desk {
             file.set_len(0).map(|()| file)
         });
         let file = file.with_context(|| format!("cannot write in {}", out.display()))?;
+        let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let share = WAITING_BYTES / circuits.max(1);
         Ok(Self {
             out: Folder::new(out),
             force,
             checkpoints: Budget::new(cores),
             examiner: Arc::default(),
-            syncs: Semaphore::new(SYNCS),
+            syncs: Semaphore::new((files / FILE_LIMIT_PER_SYNC).clamp(1, SYNCS) as usize),
             spill: Arc::new(Spill::new(LEDGER_BYTES, file)),
             waiting_bytes: share.clamp(LEAST_SHARE_BYTES, MOST_SHARE_BYTES),
             keeps_steps,

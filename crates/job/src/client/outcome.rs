@@ -44,9 +44,13 @@ pub(super) struct Finished {
 pub(super) type Outcome = Result<Finished, Failure>;
 
 pub(super) fn failure(name: &str, error: &anyhow::Error) -> Failure {
+    let cause = format!("{error:#}");
     Failure {
         name: name.into(),
-        error: format!("{error:#}"),
+        error: match cause.contains(name) {
+            true => cause,
+            false => format!("{name}: {cause}"),
+        },
     }
 }
 

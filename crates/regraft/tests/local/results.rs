@@ -148,3 +148,16 @@ fn a_killed_run_leaves_its_best_so_far() {
         assert!(was_running && cost("after") < cost("before"));
     }
 }
+
+#[test]
+fn many_results_are_written_with_few_open_files() {
+    let desk = desk();
+    (0..100).for_each(|n| desk.write(&format!("in/{n}.qasm"), &desk.read("in/a.qasm")));
+    for _then_over_the_first in 0..2 {
+        let mut command = Command::new("prlimit");
+        command.args(["--nofile=28", env!("CARGO_BIN_EXE_regraft")]);
+        command.args("optimize in --out out --time 2s --threads 4".split(' '));
+        let output = command.current_dir(desk.path("")).output().unwrap();
+        assert!(output.status.success(), "{}", stderr(&output));
+    }
+}
