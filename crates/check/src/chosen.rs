@@ -10,7 +10,7 @@ use regraft_diff::{DiffId, Selection, SelectionId, Snapshot};
 use self::graph::{Exchange, LiveGraph};
 pub use self::sketch::Sketch;
 use crate::error::{CheckError, Invalid};
-use crate::ledger::{DiffIx, Ledger};
+use crate::ledger::{DiffIx, GateIx, Ledger};
 use crate::shelf::Shelf;
 
 /// How many moves are read before the first is made, so that their cache misses overlap.
@@ -229,6 +229,11 @@ impl Chosen {
     /// The graph as a circuit to hand out: with its fences, without placeholders.
     pub fn circuit<S: Shelf>(&self, ledger: &Ledger<S>) -> Circuit {
         self.graph.circuit(ledger)
+    }
+
+    /// [`Chosen::circuit`], and which of the ledger's gates each of its gates is.
+    pub(crate) fn traced<S: Shelf>(&self, ledger: &Ledger<S>) -> (Circuit, Vec<GateIx>) {
+        self.graph.traced(ledger)
     }
 
     /// The graph to build on: every live gate and placeholder, with its ID.

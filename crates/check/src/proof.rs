@@ -7,12 +7,14 @@ mod explain;
 mod format;
 mod listing;
 mod rewrites;
+mod splice;
 mod summary;
 mod verify;
 mod write;
 
 pub use bridge::{bridge_header, is_proof_file, is_proof_for, proofs_in, verify_file};
 pub use explain::explain;
+pub use splice::{Numbered, Numbering, Spliced};
 pub use summary::{RuleUse, Summary};
 pub use verify::{Verified, edition_for, verify, verify_circuits};
 pub use write::{Draft, write_proof};

@@ -10,6 +10,7 @@
 //! | `changes` | the record of exchanges, written out as selections |
 //! | `sweep` | tiles and their leases |
 //! | `candidates` | the unchosen diffs that go with a tile |
+//! | `partition` | the regions of a circuit that is too large for one extractor |
 
 mod best;
 mod candidates;
@@ -17,6 +18,7 @@ mod changes;
 mod component;
 mod exchange;
 mod extractor;
+mod partition;
 mod pool;
 mod set;
 mod solve;
@@ -25,5 +27,6 @@ mod sweep;
 
 pub use candidates::CANDIDATES_FOR_EACH_EDGE;
 pub use extractor::Extractor;
+pub use partition::{cut_edges, partition, split};
 pub use stats::Stats;
 pub use sweep::LeaseId;

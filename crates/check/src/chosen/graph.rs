@@ -189,6 +189,16 @@ impl LiveGraph {
         self.list(ledger, |_, kind| kind != Kind::PLACEHOLDER)
     }
 
+    pub fn traced<S: Shelf>(&self, ledger: &Ledger<S>) -> (Circuit, Vec<GateIx>) {
+        let (mut by_slot, mut gates) = (vec![None; self.network.slots()], Vec::new());
+        (self.slots.iter()).for_each(|(gate, slot)| by_slot[slot as usize] = Some(gate));
+        let circuit = self.list(ledger, |slot, kind| {
+            gates.extend(by_slot[slot as usize].filter(|_| kind != Kind::PLACEHOLDER));
+            kind != Kind::PLACEHOLDER
+        });
+        (circuit, gates)
+    }
+
     pub fn sketch<S: Shelf>(&self, ledger: &Ledger<S>) -> Sketch {
         let (mut positions, mut count) = (vec![0; self.network.slots()], 0_u32);
         let circuit = self.list(ledger, |slot, _| {

@@ -38,6 +38,11 @@ impl Sketch {
         Ok(())
     }
 
+    /// The graph alone, with its placeholders.
+    pub fn into_circuit(self) -> Circuit {
+        self.snapshot.circuit
+    }
+
     /// Whether every gate has its ID.
     pub fn is_named(&self) -> bool {
         self.unnamed.as_slice().is_empty()

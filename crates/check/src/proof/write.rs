@@ -1,22 +1,23 @@
 //! Writes the proof of a selection: at once, or with most of its rewrites ahead of time.
 
-use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::sync::Arc;
 
+use hashbrown::HashMap;
 use rayon::prelude::*;
 use regraft_circuit::Cost;
 use regraft_circuit::codec::{DecodeError, Reader, put_varint};
-use regraft_diff::Rewrite;
+use regraft_diff::{DiffId, Rewrite, RewriteId};
 use regraft_rules::Library;
 
 use super::format;
 use super::listing::Listing;
+use super::splice::{Numbered, Numbering, Spliced};
 use super::summary::{Summary, best_rules};
 use crate::checker::CheckedRewrite;
 use crate::chosen::Chosen;
 use crate::error::CheckError;
-use crate::ledger::{Ledger, RewriteIx};
+use crate::ledger::Ledger;
 use crate::shelf::Shelf;
 
 /// A block of rewrites ends once they take this much memory. Small blocks let every core help to
@@ -33,23 +34,27 @@ pub fn write_proof<S: Shelf>(
     chosen: &Chosen,
     out: impl Write,
 ) -> Result<Summary, CheckError> {
-    Draft::default().finish(ledger, chosen, out)
+    Draft::new(ledger.library().clone(), ledger.root_id()).finish(ledger, chosen, out)
 }
 
-/// A proof that is written while its ledger grows, so that steps need not be kept until the end.
+/// A proof that is written while its ledgers grow, so that steps need not be kept until the end.
 ///
-/// The proof is all that the methods write, in order. Every method must be given the same ledger,
-/// and after an error the draft is of no further use.
-#[derive(Clone, Default)]
+/// The proof is all that the methods write, in order. A circuit that is cut has a ledger for each
+/// region, and each rewrite is written once. After an error the draft is of no further use.
+#[derive(Clone)]
 pub struct Draft {
-    waiting: BTreeMap<RewriteIx, Arc<Rewrite>>,
+    /// With the order of their arrival.
+    waiting: HashMap<RewriteId, (usize, Arc<Rewrite>)>,
+    arrivals: usize,
     waiting_bytes: usize,
     listing: Listing,
     written: Written,
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 struct Written {
+    library: Arc<Library>,
+    input: DiffId,
     bytes: u64,
     steps: u64,
     /// The summary counts the uses of the rules that gain more than this.
@@ -59,10 +64,32 @@ struct Written {
 }
 
 impl Draft {
-    /// Takes a rewrite that is new to the ledger, which then needs only its outline.
-    pub fn add(&mut self, ix: RewriteIx, checked: &CheckedRewrite) {
-        self.waiting_bytes += checked.rewrite().memory_bytes();
-        self.waiting.insert(ix, checked.rewrite().clone());
+    /// For the input whose root ID is `input`.
+    pub fn new(library: Arc<Library>, input: DiffId) -> Self {
+        Self {
+            waiting: HashMap::new(),
+            arrivals: 0,
+            waiting_bytes: 0,
+            listing: Listing::default(),
+            written: Written {
+                library,
+                input,
+                bytes: 0,
+                steps: 0,
+                least_gain: Cost::ZERO,
+                earners: Vec::new(),
+            },
+        }
+    }
+
+    /// Takes a rewrite that is new to a ledger, which then needs only its outline.
+    pub fn add(&mut self, checked: &CheckedRewrite) {
+        let (rewrite, id) = (checked.rewrite(), checked.rewrite().id());
+        if !self.listing.numbers.contains_key(&id) && !self.waiting.contains_key(&id) {
+            self.waiting_bytes += rewrite.memory_bytes();
+            self.arrivals += 1;
+            self.waiting.insert(id, (self.arrivals, rewrite.clone()));
+        }
     }
 
     /// The memory of the rewrites that are not written yet.
@@ -71,55 +98,80 @@ impl Draft {
     }
 
     /// Writes the rewrites that wait. They stay in the proof even if no chosen diff places them.
-    pub fn flush<S: Shelf>(&mut self, ledger: &Ledger<S>, mut out: impl Write) -> io::Result<()> {
+    pub fn flush(&mut self, mut out: impl Write) -> io::Result<()> {
         // A proof this long has enough rules that remove two-qubit gates to fill the summary.
         self.written.least_gain = Cost::new(0, i64::MAX);
-        let (gate_set, mut rewrites) = (ledger.library().gate_set(), Vec::new());
-        for (ix, rewrite) in std::mem::take(&mut self.waiting) {
-            self.listing.push(ix, &rewrite, gate_set);
-            rewrites.push(rewrite);
+        let mut waiting: Vec<_> = self.waiting.drain().map(|(_, entry)| entry).collect();
+        waiting.sort_unstable_by_key(|&(arrival, _)| arrival);
+        let rewrites: Vec<_> = waiting.into_iter().map(|(_, rewrite)| rewrite).collect();
+        for rewrite in &rewrites {
+            self.listing.push(rewrite, self.written.library.gate_set());
         }
         self.waiting_bytes = 0;
-        self.written.rewrites(ledger, &rewrites, &mut out)
+        self.written.rewrites(&rewrites, &mut out)
     }
 
-    /// Writes the other rewrites that `chosen` places, and its diffs.
-    pub fn finish<S: Shelf>(
-        mut self,
-        ledger: &Ledger<S>,
-        chosen: &Chosen,
+    /// Appends the diffs of `chosen` to `spliced`, and writes the other rewrites that they place.
+    /// `root` must be the ledger's root, as a part of what `spliced` has led to.
+    pub fn place<'a, S: Shelf>(
+        &mut self,
+        (root, ledger, chosen): (&'a Numbered, &Ledger<S>, &Chosen),
+        spliced: &mut Spliced,
         mut out: impl Write,
-    ) -> Result<Summary, CheckError> {
-        let (library, written) = (ledger.library(), &mut self.written);
-        let (mut summary, mut late, mut decoded_bytes) = (Summary::default(), Vec::new(), 0);
-        let number = |listing: &mut Listing, ix| {
-            let rewrite = self.waiting.remove(&ix);
+    ) -> Result<Numbering<'a>, CheckError> {
+        let (mut late, mut decoded_bytes) = (Vec::new(), 0);
+        let list = |listing: &mut Listing, ix, id| {
+            let rewrite = self.waiting.remove(&id).map(|(_, rewrite)| rewrite);
+            self.waiting_bytes -= rewrite.as_deref().map_or(0, Rewrite::memory_bytes);
             let rewrite = rewrite.map_or_else(|| ledger.rewrite(ix), Ok)?;
-            let number = listing.push(ix, &rewrite, library.gate_set());
+            let number = listing.push(&rewrite, ledger.library().gate_set());
             decoded_bytes += rewrite.memory_bytes();
             late.push(rewrite);
             if decoded_bytes >= DECODED_BYTES {
-                written.rewrites(ledger, &std::mem::take(&mut late), &mut out)?;
+                self.written
+                    .rewrites(&std::mem::take(&mut late), &mut out)?;
                 decoded_bytes = 0;
             }
             Ok(number)
         };
-        let diffs = self.listing.diffs((ledger, chosen), &mut summary, number)?;
-        written.rewrites(ledger, &late, &mut out)?;
+        let numbering = self.listing.diffs((root, ledger, chosen), spliced, list)?;
+        self.written.rewrites(&late, &mut out)?;
+        Ok(numbering)
+    }
+
+    /// Writes the diffs, which this draft must have placed, and the proof's end.
+    pub fn end(mut self, spliced: Spliced, mut out: impl Write) -> Result<Summary, CheckError> {
+        let (diffs, written) = (spliced.diffs, &mut self.written);
+        written.rewrites(&[], &mut out)?;
         let blocks = diffs.par_chunks(DIFF_BLOCK_DIFFS).map(format::pack_diffs);
         for block in blocks.collect::<io::Result<Vec<_>>>()? {
             written.emit(&block, &mut out)?;
         }
         written.emit(&format::TRAILER, &mut out)?;
         out.flush()?;
+        let mut placements = vec![0; self.listing.rewrites.len()];
+        (diffs.iter()).for_each(|diff| placements[diff.rewrite as usize] += 1);
         Ok(Summary {
             bytes: written.bytes,
             diffs: diffs.len() as u64,
-            rewrites: self.listing.rewrites.len() as u64,
+            rewrites: placements.len() as u64,
             steps: written.steps,
-            rules: best_rules(library, &written.uses(library, &self.listing)?),
-            ..summary
+            rules: best_rules(&written.library, &written.uses(&placements)?),
+            ..spliced.summary
         })
+    }
+
+    /// Places the diffs of a ledger of the whole input, and ends the proof.
+    pub fn finish<S: Shelf>(
+        mut self,
+        ledger: &Ledger<S>,
+        chosen: &Chosen,
+        mut out: impl Write,
+    ) -> Result<Summary, CheckError> {
+        let root = Numbered::input(ledger.root().clone());
+        let mut spliced = Spliced::new(ledger.root(), ledger.library().gate_set());
+        self.place((&root, ledger, chosen), &mut spliced, &mut out)?;
+        self.end(spliced, out)
     }
 }
 
@@ -130,15 +182,10 @@ impl Written {
     }
 
     /// Packs `rewrites` into blocks on all cores, and writes them after the header.
-    fn rewrites<S: Shelf>(
-        &mut self,
-        ledger: &Ledger<S>,
-        rewrites: &[Arc<Rewrite>],
-        out: &mut impl Write,
-    ) -> io::Result<()> {
-        let library = ledger.library();
+    fn rewrites(&mut self, rewrites: &[Arc<Rewrite>], out: &mut impl Write) -> io::Result<()> {
+        let library = &self.library.clone();
         if self.bytes == 0 {
-            self.emit(&format::header(library.id(), ledger.root_id()), out)?;
+            self.emit(&format::header(library.id(), self.input), out)?;
         }
         let (mut blocks, mut bytes) = (Vec::<Vec<&Rewrite>>::new(), 0);
         for rewrite in rewrites {
@@ -164,15 +211,15 @@ impl Written {
     }
 
     /// The steps of each rule that earns, counted again for every placement.
-    fn uses(&self, library: &Library, listing: &Listing) -> Result<Vec<u64>, DecodeError> {
-        let (mut uses, mut rewrites) = (vec![0; library.rules().len()], listing.rewrites.iter());
+    fn uses(&self, placements: &[u64]) -> Result<Vec<u64>, DecodeError> {
+        let (mut uses, mut rewrites) = (vec![0; self.library.rules().len()], placements.iter());
         for mut block in self.earners.iter().map(|bytes| Reader::new(bytes)) {
             while !block.is_empty()
-                && let Some(listed) = rewrites.next()
+                && let Some(times) = rewrites.next()
             {
                 for _ in 0..block.u32()? {
                     let rule = block.u32()? as usize;
-                    uses[rule] += block.varint()? * u64::from(listed.placements);
+                    uses[rule] += block.varint()? * times;
                 }
             }
         }

@@ -4,9 +4,12 @@ use std::sync::Arc;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use regraft_check::{Chosen, Difference, Draft, Invalid, Ledger, verify_circuits, write_proof};
+use regraft_check::{
+    Chosen, Difference, Draft, Invalid, Ledger, Numbered, Spliced, verify_circuits, write_proof,
+};
 use regraft_circuit::Circuit;
 use regraft_circuit::simulate::{equal_up_to_phase, phase_between};
+use regraft_diff::root_id;
 use regraft_diff::{GateId, Placed, Rewrite, Step};
 
 use crate::model::{Match, Model};
@@ -165,17 +168,20 @@ fn a_proof_written_in_parts_holds_though_the_ledger_has_no_steps() {
         let mut whole = ledger(random_circuit(rng));
         let history = random_history(rng, &mut whole);
         let mut lean = ledger(Circuit::clone(whole.root()));
-        let (mut draft, mut proof) = (Draft::default(), Vec::new());
+        let (mut draft, mut proof) = (
+            Draft::new(whole.library().clone(), whole.root_id()),
+            Vec::new(),
+        );
         for (placed, _) in &history {
             let checked = CHECKER.check(placed.rewrite.clone()).unwrap();
             let added = lean.add_outline(&checked).unwrap();
             if added.new {
                 assert!(lean.rewrite(added.ix).is_err());
-                draft.add(added.ix, &checked);
+                draft.add(&checked);
             }
             lean.add_diff(&placed.diff).unwrap();
             if rng.random_bool(0.1) {
-                draft.flush(&lean, &mut proof).unwrap();
+                draft.flush(&mut proof).unwrap();
             }
         }
         let half = &history[..history.len() / 2];
@@ -292,4 +298,57 @@ fn no_changed_diff_leads_to_an_unequal_circuit() {
         accepted > 1000 && refused > 1000,
         "{accepted} accepted, {refused} refused"
     );
+}
+
+#[test]
+fn regions_that_are_cut_anew_have_one_proof() {
+    for seed in 0..100 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let input = Arc::new(random_circuit(rng));
+        let (library, wires) = (CHECKER.library(), input.wires);
+        let mut draft = Draft::new(library.clone(), root_id(&input, library.id()));
+        let (mut spliced, mut proof) = (Spliced::new(&input, library.gate_set()), Vec::new());
+        let mut parts = vec![Numbered::input(input.clone())];
+        let joined = |parts: &[Numbered]| {
+            let gates = parts.iter().flat_map(|part| part.circuit().gates.clone());
+            gates.collect::<Vec<_>>()
+        };
+        for _round in 0..3 {
+            let gates = joined(&parts);
+            let slice = |gates: &[_]| {
+                Arc::new(Circuit {
+                    wires,
+                    gates: gates.to_vec(),
+                })
+            };
+            let (early, late) = gates.split_at(rng.random_range(0..=gates.len()));
+            if !early.is_empty() {
+                let without_first = vec![slice(&early[1..]), slice(late)];
+                assert!(Numbered::recut(&parts, without_first).is_err());
+                let twice = vec![slice(&gates), slice(early)];
+                assert!(Numbered::recut(&parts, twice).is_err());
+            }
+            let regions = Numbered::recut(&parts, vec![slice(early), slice(late)]).unwrap();
+            parts.clear();
+            for region in regions {
+                let mut ledger = ledger(Circuit::clone(region.circuit()));
+                let mut history = match region.circuit().gates.is_empty() {
+                    true => Vec::new(),
+                    false => random_history(rng, &mut ledger),
+                };
+                while history.pop_if(|(_, circuit)| circuit.is_none()).is_some() {}
+                let added: Vec<_> = history.iter().map(|(placed, _)| placed).collect();
+                let mut chosen = Chosen::new(&ledger);
+                (chosen.apply(&ledger, &selection(&chosen, &[], &added))).unwrap();
+                let placed = draft.place((&region, &ledger, &chosen), &mut spliced, &mut proof);
+                parts.push(placed.unwrap().result(&ledger, &chosen));
+            }
+        }
+        draft.end(spliced, &mut proof).unwrap();
+        let output = Circuit {
+            wires,
+            gates: joined(&parts),
+        };
+        verify_circuits(&CHECKER, &input, &output, &proof, None).unwrap();
+    }
 }

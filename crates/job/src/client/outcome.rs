@@ -86,12 +86,13 @@ impl Subject {
             || Ledger::new(checker.clone(), root.clone(), coupling.clone(), shelf),
             || (Counts::of(root, gates), Coupling::of_circuit(root)),
         );
+        let draft = Draft::new(checker.library().clone(), ledger.root_id());
         Self {
             name,
             follower: Follower::of(ledger, desk.keeps_steps),
             before,
             pairs,
-            proof: Ok((Draft::default(), Staged::new(&destination.proof))),
+            proof: Ok((draft, Staged::new(&destination.proof))),
             destination,
             waiting_bytes: desk.waiting_bytes,
         }
@@ -101,9 +102,9 @@ impl Subject {
     /// request for the next page.
     pub fn take(&mut self, page: CheckedPage) -> anyhow::Result<Option<Follow>> {
         let (draft, file) = self.proof.as_mut().map_err(|error| anyhow!("{error:#}"))?;
-        let next = (self.follower).take_checked(page, |ix, rewrite| draft.add(ix, rewrite))?;
+        let next = (self.follower).take_checked(page, |_, rewrite| draft.add(rewrite))?;
         if draft.waiting_bytes() >= self.waiting_bytes {
-            match file.append(|out| Ok(draft.flush(self.follower.ledger(), out)?)) {
+            match file.append(|out| Ok(draft.flush(out)?)) {
                 Ok(()) => self.destination.keep_up(file),
                 Err(error) => {
                     tracing::warn!("{error:#}");
