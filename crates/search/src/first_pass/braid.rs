@@ -17,7 +17,9 @@ use super::lanes::Lanes;
 use super::pieces::{Piece, Reader};
 use super::rules::GadgetRules;
 use super::runs::Runs;
+use super::stage::{Setting, Stage};
 use crate::derivation::{Derivation, Handle};
+use crate::draft::Draft;
 use crate::forms::{Forms, one, two};
 use crate::reuse::Placer;
 use crate::shape::Tokened;
@@ -68,6 +70,24 @@ pub(super) struct Braids {
     unswap: Option<Box<Unswap>>,
 }
 
+pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
+    Some(Box::new(Braids::plan(
+        at.rules,
+        &at.draft.tile,
+        at.notes.runs.as_ref()?,
+    )?))
+}
+
+impl Stage for Braids {
+    fn gates(&self, _: &PassRules, _: &Draft, _: &mut dyn FnMut() -> Vec<Node>) -> Vec<Node> {
+        Vec::new()
+    }
+
+    fn advance(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>) -> Option<()> {
+        self.braid(rules, placer)
+    }
+}
+
 impl Braids {
     /// `None` if there are too few crossings to be worth reading the tile again.
     pub fn plan(rules: &PassRules, tile: &Tokened, runs: &Runs) -> Option<Self> {
@@ -81,7 +101,7 @@ impl Braids {
     }
 
     /// Makes one more braid's crossings, or takes out some of their swaps. `None` once all is done.
-    pub fn advance(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>) -> Option<()> {
+    fn braid(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>) -> Option<()> {
         let swaps = rules.unswap.as_ref()?;
         let unswap = match self.unswap.take() {
             Some(unswap) => unswap.advance(swaps, placer.draft, placer.meter),

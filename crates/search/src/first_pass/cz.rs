@@ -12,6 +12,7 @@ pub(super) use self::proof::CzRules;
 use super::PassRules;
 use super::pieces::{Piece, Reader};
 use super::place::{carry, place_derived};
+use super::stage::{Setting, Stage, start_if};
 use crate::reuse::Placer;
 
 /// The most pieces that a CZ passes on one wire. They all become part of its diff.
@@ -36,6 +37,24 @@ struct Way {
     is_opposed: bool,
     /// The partner's Hadamard, if it is a CZ too.
     far_hadamard: Option<Node>,
+}
+
+struct Czs;
+
+pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
+    start_if(at.rules.join.is_some() && at.rules.cz.is_some(), || Czs)
+}
+
+impl Stage for Czs {
+    fn take(
+        &mut self,
+        rules: &PassRules,
+        placer: &mut Placer<'_, '_>,
+        node: Node,
+        waiting: &mut Vec<Node>,
+    ) {
+        waiting.extend(merge(rules, placer, node));
+    }
 }
 
 /// Merges the gate if it is a CZ with a partner, and returns the gates made.

@@ -15,7 +15,9 @@ use rustc_hash::FxHashSet;
 
 pub(super) use self::tuck::TuckRules;
 use super::pieces::{Piece, Reader};
+use super::stage::{Setting, Stage, start_if};
 use super::{PassRules, PortSet};
+use crate::draft::Draft;
 use crate::reuse::Placer;
 use crate::shape::Tokened;
 
@@ -139,6 +141,37 @@ pub(super) struct Fans {
     barren: PortSet,
     /// Where the ladder goes on that the budget has interrupted, and whether it began at a lead.
     paused: Option<(Port, bool)>,
+}
+
+pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
+    start_if(at.rules.join.is_some(), Fans::default)
+}
+
+impl Stage for Fans {
+    /// The leads come first.
+    fn gates(
+        &self,
+        rules: &PassRules,
+        draft: &Draft,
+        all: &mut dyn FnMut() -> Vec<Node>,
+    ) -> Vec<Node> {
+        let mut gates = all();
+        let leads = gates
+            .iter()
+            .filter(|&&at| Self::is_lead(rules, &draft.tile, at));
+        gates.extend(Vec::from_iter(leads.copied()));
+        gates
+    }
+
+    fn take(
+        &mut self,
+        rules: &PassRules,
+        placer: &mut Placer<'_, '_>,
+        node: Node,
+        waiting: &mut Vec<Node>,
+    ) {
+        waiting.extend(self.join(rules, placer, node));
+    }
 }
 
 impl Fans {

@@ -17,6 +17,7 @@ use super::PassRules;
 use super::patience::Patience;
 use super::place::place_costly;
 use super::rules::GadgetRules;
+use super::stage::{Setting, Stage, start_if};
 use crate::reuse::Placer;
 use crate::shape::Tokened;
 
@@ -71,6 +72,34 @@ pub(super) struct LinearRegions {
 fn is_linear(kinds: GadgetRules, tile: &Tokened, node: Node) -> bool {
     let kind = tile.token(node).kind();
     kind == kinds.cnot || kinds.flip.is_some_and(|(flip, _)| kind == flip)
+}
+
+pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
+    let has_rules = at.rules.flips.is_some() && at.rules.shuttle.is_some();
+    start_if(has_rules && at.is_free(), || {
+        LinearRegions::new(&at.draft.tile)
+    })
+}
+
+impl Stage for LinearRegions {
+    fn take(
+        &mut self,
+        rules: &PassRules,
+        placer: &mut Placer<'_, '_>,
+        node: Node,
+        _: &mut Vec<Node>,
+    ) {
+        self.read(rules, &placer.draft.tile, node);
+    }
+
+    fn advance(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>) -> Option<()> {
+        self.rebuild(rules, placer)
+    }
+
+    fn finish(self: Box<Self>, at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
+        at.notes.has_left_swaps = self.leaves_swaps(at.rules);
+        None
+    }
 }
 
 impl LinearRegions {

@@ -39,6 +39,7 @@ use self::pauli::MAX_WIRES;
 use self::plan::{Plan, Planner, Style};
 use self::region::Region;
 use super::PassRules;
+use super::stage::{Setting, Stage, start_if};
 use crate::budget::Meter;
 use crate::draft::Draft;
 use crate::effort::SMALL_TILE_GATES;
@@ -118,6 +119,21 @@ struct Trials {
     best: Option<Plan>,
 }
 
+pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
+    let is_due = at.rules.network.is_some() && at.is_free() && Networks::are_due(at.draft);
+    start_if(is_due, || Networks::new(&at.draft.tile))
+}
+
+impl Stage for Networks {
+    fn gates(&self, _: &PassRules, _: &Draft, _: &mut dyn FnMut() -> Vec<Node>) -> Vec<Node> {
+        Vec::new()
+    }
+
+    fn advance(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>) -> Option<()> {
+        self.rebuild(rules, placer)
+    }
+}
+
 impl Networks {
     pub fn new(tile: &Tokened) -> Self {
         let mut waiting = last_first(&tile.graph);
@@ -136,7 +152,7 @@ impl Networks {
     }
 
     /// Does a little more, for which there must be credit. `None` once all is done.
-    pub fn advance(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>) -> Option<()> {
+    fn rebuild(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>) -> Option<()> {
         let rules = rules.network.as_ref()?;
         self.task = match self.task.take() {
             None if self.waiting.is_empty() => {

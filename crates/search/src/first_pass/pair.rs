@@ -25,6 +25,7 @@ pub(super) use self::proof::PairRules;
 use self::proof::Spelling;
 use super::place::place_derived;
 use super::rules::GadgetRules;
+use super::stage::{Setting, Stage, start_if};
 use super::toffoli::{Toffoli, past_turns};
 use super::{PassRules, stack};
 use crate::reuse::Placer;
@@ -135,6 +136,30 @@ pub(super) struct Pairs {
     /// Whether a square has moved, so that the sites are out of date.
     has_moved: bool,
     respelt: usize,
+}
+
+pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
+    start_if(at.rules.pair.is_some(), || Pairs::new(&at.draft.tile))
+}
+
+impl Stage for Pairs {
+    fn take(
+        &mut self,
+        rules: &PassRules,
+        placer: &mut Placer<'_, '_>,
+        node: Node,
+        _: &mut Vec<Node>,
+    ) {
+        self.read(rules, &placer.draft.tile, node);
+    }
+
+    fn advance(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>) -> Option<()> {
+        self.respell(rules, placer)
+    }
+
+    fn finish(self: Box<Self>, at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
+        Some(Box::new(self.again(&at.draft.tile)?))
+    }
 }
 
 impl Pairs {

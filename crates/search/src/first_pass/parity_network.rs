@@ -18,6 +18,8 @@ use self::plan::Plan;
 use super::PassRules;
 use super::runs::{Gadget, RunIx, Runs};
 use super::sets::Sets;
+use super::stage::{Setting, Stage};
+use crate::draft::Draft;
 use crate::instances::Instances;
 use crate::reuse::Placer;
 
@@ -44,6 +46,20 @@ struct ParityNetwork {
 
 /// The parity networks of a tile that are yet to be rebuilt, last first.
 pub(super) struct ParityNetworks(Vec<Vec<Gadget>>);
+
+pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
+    Some(Box::new(ParityNetworks::new(&at.notes.runs.take()?)))
+}
+
+impl Stage for ParityNetworks {
+    fn gates(&self, _: &PassRules, _: &Draft, _: &mut dyn FnMut() -> Vec<Node>) -> Vec<Node> {
+        Vec::new()
+    }
+
+    fn advance(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>) -> Option<()> {
+        self.rebuild(rules, placer)
+    }
+}
 
 impl ParityNetworks {
     pub fn new(runs: &Runs) -> Self {

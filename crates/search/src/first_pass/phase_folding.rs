@@ -8,6 +8,8 @@ use rustc_hash::FxHashSet;
 
 use super::PassRules;
 use super::rules::GadgetRules;
+use super::stage::{Setting, Stage, start_if};
+use crate::reuse::Placer;
 use crate::shape::Tokened;
 
 /// The most gates that a rotation is moved past at first. They all become part of its diff.
@@ -29,6 +31,28 @@ pub(super) struct PhaseFolding {
     reach: usize,
     /// Whether that has stopped one.
     has_fallen_short: bool,
+}
+
+pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
+    start_if(at.rules.gadgets.is_some(), || {
+        PhaseFolding::new(&at.draft.tile, NEAR)
+    })
+}
+
+impl Stage for PhaseFolding {
+    fn take(
+        &mut self,
+        rules: &PassRules,
+        placer: &mut Placer<'_, '_>,
+        node: Node,
+        _: &mut Vec<Node>,
+    ) {
+        super::place::merge(rules, self, node, placer);
+    }
+
+    fn finish(self: Box<Self>, at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
+        start_if(self.should_go_farther(), || Self::new(&at.draft.tile, FAR))
+    }
 }
 
 impl PhaseFolding {

@@ -5,7 +5,11 @@
 
 use regraft_diff::graph::Node;
 
+use super::PassRules;
+use super::lanes::LaneRules;
 use super::pieces::{Piece, Reader};
+use super::stage::{Setting, Stage, start_if};
+use crate::reuse::Placer;
 
 /// A run's place in [`Runs::runs`].
 pub(super) type RunIx = usize;
@@ -43,6 +47,33 @@ pub(super) struct Runs {
     /// In time order.
     pub gadgets: Vec<Gadget>,
     pub runs: Vec<Run>,
+}
+
+pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
+    let has_rules = at.rules.lanes.is_some_and(LaneRules::is_complete);
+    start_if(
+        has_rules && at.is_free() && at.notes.runs.is_none(),
+        Runs::default,
+    )
+}
+
+impl Stage for Runs {
+    fn take(
+        &mut self,
+        rules: &PassRules,
+        placer: &mut Placer<'_, '_>,
+        node: Node,
+        _: &mut Vec<Node>,
+    ) {
+        if let Some(reader) = rules.reader(&placer.draft.tile) {
+            self.read(reader, node);
+        }
+    }
+
+    fn finish(self: Box<Self>, at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
+        at.notes.runs = Some(*self);
+        None
+    }
 }
 
 impl Runs {

@@ -22,6 +22,7 @@ use rustc_hash::FxHashMap;
 use self::tally::{Tally, Tie, Ties, bound};
 use super::patience::Patience;
 use super::place::place_new;
+use super::stage::{Setting, Stage, start_if};
 use super::{PassRules, PortSet};
 use crate::reuse::Placer;
 use crate::shape::Tokened;
@@ -259,6 +260,26 @@ fn reader<'a>(rules: &'a PassRules, tile: &'a Tokened, side: usize) -> Option<Re
         cnot: rules.shuttle?.cnot,
         side,
     })
+}
+
+pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
+    start_if(at.rules.shuttle.is_some() && at.is_free(), Shares::default)
+}
+
+impl Stage for Shares {
+    fn take(
+        &mut self,
+        rules: &PassRules,
+        placer: &mut Placer<'_, '_>,
+        node: Node,
+        _: &mut Vec<Node>,
+    ) {
+        self.read(rules, placer, node);
+    }
+
+    fn advance(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>) -> Option<()> {
+        self.share(rules, placer)
+    }
 }
 
 impl Shares {

@@ -18,6 +18,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use self::differences::Differences;
 pub(super) use self::proof::reorder;
 pub(super) use self::rules::StackRules;
+use super::stage::{Setting, Stage, start_if};
 use super::toffoli::{self, Toffoli};
 use super::{PassRules, PortSet};
 use crate::derivation::Outcome;
@@ -71,6 +72,26 @@ pub(super) struct Stacks {
     made: Vec<Node>,
     /// What is left to do for the last stack, once its rows are placed.
     differences: Option<Differences>,
+}
+
+pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
+    start_if(at.rules.stack.is_some() && at.is_free(), Stacks::default)
+}
+
+impl Stage for Stacks {
+    fn take(
+        &mut self,
+        rules: &PassRules,
+        placer: &mut Placer<'_, '_>,
+        node: Node,
+        _: &mut Vec<Node>,
+    ) {
+        self.read(rules, &placer.draft.tile, node);
+    }
+
+    fn advance(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>) -> Option<()> {
+        self.stack(rules, placer)
+    }
 }
 
 impl Stacks {

@@ -23,6 +23,7 @@ use self::values::{Known, Values};
 use super::PassRules;
 use super::place::place_new;
 use super::rules::GadgetRules;
+use super::stage::{Setting, Stage, start_if};
 use crate::draft::Draft;
 use crate::forms::{Forms, two};
 use crate::reuse::Placer;
@@ -90,6 +91,33 @@ pub(super) struct SyndromeDecoding {
     known: Known,
     is_hurried: bool,
     must_wait: bool,
+}
+
+pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
+    let has_rules = at.rules.join.is_some() && at.rules.reroute.is_some();
+    start_if(has_rules && at.is_free(), || {
+        SyndromeDecoding::new(at.draft, at.notes.began)
+    })
+}
+
+impl Stage for SyndromeDecoding {
+    fn take(
+        &mut self,
+        rules: &PassRules,
+        placer: &mut Placer<'_, '_>,
+        node: Node,
+        waiting: &mut Vec<Node>,
+    ) {
+        match self.must_wait() {
+            true => waiting.clear(),
+            false => waiting.extend(self.reroute(rules, placer, node).unwrap_or_default()),
+        }
+    }
+
+    fn finish(self: Box<Self>, at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
+        at.notes.is_over = self.must_wait();
+        None
+    }
 }
 
 impl SyndromeDecoding {

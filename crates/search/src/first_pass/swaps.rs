@@ -1,0 +1,68 @@
+//! The stages that align swaps and take them out.
+
+use regraft_diff::graph::Node;
+
+use super::stage::{AtEachGate, Setting, Stage, start_if};
+use super::{PassRules, align, place};
+use crate::draft::Draft;
+use crate::reuse::Placer;
+use crate::unswap::Unswap;
+
+pub(super) fn align(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
+    let rules = at.rules;
+    at.notes.has_aligned = rules.align.is_some()
+        && rules.words.is_some()
+        && rules.unswap.is_some()
+        && at.is_free()
+        && rules.reader(&at.draft.tile).is_some_and(align::is_needed);
+    start_if(at.notes.has_aligned, || AtEachGate(place::align_swap))
+}
+
+/// Shortens the words that aligned swaps have left, which pile up where the swaps were.
+pub(super) fn shorten(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
+    let stage = || AtEachGate(|rules, node, placer| _ = place::shorten(rules, node, placer));
+    start_if(at.notes.has_aligned, stage)
+}
+
+pub(super) fn align_gadgets(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
+    start_if(at.notes.has_aligned, || AtEachGate(place::align_gadget))
+}
+
+pub(super) fn take_out(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
+    start_if(at.rules.unswap.is_some() && at.is_free(), || Swaps {
+        pass: None,
+        are_known: at.notes.has_left_swaps,
+    })
+}
+
+/// Takes out the swaps that linear regions have left.
+pub(super) fn take_out_again(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
+    at.notes.has_left_swaps.then(|| take_out(at))?
+}
+
+struct Swaps {
+    pass: Option<Unswap>,
+    /// Whether swaps are known to be there, however rare they are.
+    are_known: bool,
+}
+
+impl Stage for Swaps {
+    fn gates(&self, _: &PassRules, _: &Draft, _: &mut dyn FnMut() -> Vec<Node>) -> Vec<Node> {
+        Vec::new()
+    }
+
+    fn advance(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>) -> Option<()> {
+        let (rules, Placer { draft, meter, .. }) = (rules.unswap.as_ref()?, placer);
+        self.pass = match self.pass.take() {
+            Some(pass) => pass.advance(rules, draft, meter),
+            None => {
+                let is_thorough = draft.is_thorough;
+                draft.is_thorough |= self.are_known;
+                let pass = Unswap::plan(rules, draft, meter);
+                draft.is_thorough = is_thorough;
+                pass
+            }
+        };
+        self.pass.as_ref().map(drop)
+    }
+}
