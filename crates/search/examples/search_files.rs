@@ -13,7 +13,7 @@ use clap::Parser;
 use regraft_circuit::{Cost, read_qasm};
 use regraft_diff::{Placed, RewriteId, Snapshot, Tile, root_id};
 use regraft_rules::Library;
-use regraft_search::{Budget, Effort, Harvest, Memory, Searcher};
+use regraft_search::{Budget, Effort, Harvest, Memory, Searcher, StageWork, Stages};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -30,6 +30,9 @@ struct Args {
     /// The most diffs in each of the three harvests.
     #[arg(long, default_value_t = u32::MAX)]
     credits: u32,
+    /// Also prints the time and gain of each stage.
+    #[arg(long)]
+    stages: bool,
 }
 
 fn main() -> Result<()> {
@@ -64,10 +67,12 @@ struct Totals {
     folded: u64,
     rewrites: HashSet<RewriteId>,
     steps: usize,
+    stages: Stages,
 }
 
 impl Totals {
     fn add(&mut self, harvest: &Harvest) {
+        self.stages.add(&harvest.stages);
         self.gain += harvest.gain;
         self.diffs += harvest.diffs.len();
         self.reused += harvest.reused;
@@ -122,11 +127,19 @@ fn search(file: &Path, library: &Arc<Library>, args: &Args) -> Result<String> {
         folded,
         rewrites,
         steps,
+        stages,
     } = totals;
+    let shown = stages.0.iter().filter(|(_, work)| {
+        args.stages && (work.gain != 0 || work.unproved > 0 || work.seconds > 0.05)
+    });
+    let stages = String::from_iter(shown.map(|(name, work)| {
+        let StageWork { seconds, tries, gain, unproved } = work;
+        format!("\n    {name:20} {seconds:7.2} s {tries:11} tries {gain:8} removed {unproved:3} unproved")
+    }));
     let late_steps = steps - early_steps;
     let (gates, steps) = ((cost - gain).gates, steps as i64 / gain.two_qubit.max(1));
     Ok(format!(
-        "{line} {gates:8} {diffs:8} {consumed:8} {reused:8} {folded:8} {:8} {steps:10} {late_steps:10}",
+        "{line} {gates:8} {diffs:8} {consumed:8} {reused:8} {folded:8} {:8} {steps:10} {late_steps:10}{stages}",
         rewrites.len()
     ))
 }

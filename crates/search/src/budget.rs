@@ -3,6 +3,8 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
+use crate::prover::Unproved;
+
 /// The share of the time left that a walk may take. Spelling out its proof takes the rest.
 const WALKING_SHARE: f64 = 0.75;
 
@@ -43,6 +45,8 @@ pub(crate) struct Meter<'a> {
     began: Instant,
     pub tries: u64,
     pub wins: u32,
+    /// The proofs that have failed.
+    pub unproved: u64,
 }
 
 impl<'a> Meter<'a> {
@@ -52,6 +56,7 @@ impl<'a> Meter<'a> {
             began: Instant::now(),
             tries: 0,
             wins: 0,
+            unproved: 0,
         }
     }
 
@@ -59,6 +64,15 @@ impl<'a> Meter<'a> {
     pub fn is_late(&self) -> bool {
         let Budget { until, stop, .. } = self.budget;
         stop.load(Ordering::Relaxed) || until.is_some_and(|until| Instant::now() >= until.latest)
+    }
+
+    /// What a proof has given. One that has failed is counted, and ends a test.
+    pub fn proved<T>(&mut self, proof: Result<T, impl Into<Unproved>>) -> Option<T> {
+        let count = |cause: Unproved| {
+            debug_assert!(!cause.is_fault(), "{cause}");
+            self.unproved += u64::from(cause.is_fault());
+        };
+        proof.map_err(Into::into).map_err(count).ok()
     }
 
     pub fn has_credit(&self) -> bool {

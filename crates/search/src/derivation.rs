@@ -98,7 +98,7 @@ impl<'a> Derivation<'a> {
         let circuit = cut_out(self.tile, &self.consumed).circuit;
         let wins = cache.all(FxBuildHasher.hash_one((&circuit, &steps)), || {
             meter.tries += (steps.len() + circuit.gates.len()) as u64 / 2;
-            fold_steps(library, &circuit, &steps).ok()
+            meter.proved(fold_steps(library, &circuit, &steps))
         });
         (steps.is_empty() || !wins.is_empty()).then_some(())?;
         Some(Outcome {

@@ -104,6 +104,11 @@ impl FirstPass {
         self.notes.is_over || self.place == STAGES.len()
     }
 
+    /// The name of the stage that [`Self::advance`] will work on.
+    pub fn name(&self) -> Option<&'static str> {
+        (!self.is_done()).then(|| STAGES[self.place].0)
+    }
+
     /// Takes one stage a little further.
     pub fn advance(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>) {
         self.notes.began.get_or_insert(placer.draft.cost);

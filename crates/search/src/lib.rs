@@ -16,11 +16,13 @@ mod index;
 mod instances;
 mod memory;
 mod order;
+mod prover;
 mod repetition;
 mod reuse;
 mod search;
 mod shape;
 mod sites;
+mod stages;
 mod unswap;
 mod window;
 
@@ -29,3 +31,4 @@ pub use effort::Effort;
 pub use memory::Memory;
 pub use repetition::repeats;
 pub use search::{Harvest, Searcher, TileSearch};
+pub use stages::{StageWork, Stages};

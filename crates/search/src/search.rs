@@ -5,6 +5,7 @@ mod race;
 mod walk;
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -23,6 +24,7 @@ use crate::instances::Instances;
 use crate::memory::Memory;
 use crate::order::{last_first, layout};
 use crate::reuse::Placer;
+use crate::stages::{StageWork, Stages};
 
 /// The gates that one sweep looks known rewrites up at before it places any.
 const SWEEP_GATES: usize = 1 << 14;
@@ -69,6 +71,8 @@ pub struct Harvest {
     pub folded: u64,
     /// How many wins placed a rewrite that was found somewhere else.
     pub reused: u64,
+    /// What each stage has cost and gained.
+    pub stages: Stages,
     /// What later leases on the circuit should start from.
     pub effort: Effort,
     /// Whether nothing is left to try in this tile.
@@ -200,9 +204,16 @@ impl TileSearch {
             meter: Meter::new(budget),
         };
         while !run.tile.tally.exhausted && !run.meter.is_spent() {
-            let (cost, tries) = (run.tile.draft.cost, run.meter.tries);
-            run.advance();
+            let (cost, tries, began) = (run.tile.draft.cost, run.meter.tries, Instant::now());
+            let stage = run.advance();
             let gain = (cost - run.tile.draft.cost).two_qubit;
+            let work = StageWork {
+                seconds: began.elapsed().as_secs_f64(),
+                tries: run.meter.tries - tries,
+                gain,
+                unproved: std::mem::take(&mut run.meter.unproved),
+            };
+            run.tile.tally.stages.note(stage, work);
             run.tile.effort.account(gain, 0, cost.gates);
             run.tile.round.0 += run.meter.tries - tries;
             run.tile.round.1 += gain;
@@ -224,6 +235,7 @@ impl TileSearch {
             tries: std::mem::take(&mut self.tally.tries),
             folded: published.folded,
             reused: std::mem::take(&mut self.tally.reused),
+            stages: std::mem::take(&mut self.tally.stages),
             effort: self.effort.report(),
             exhausted: self.tally.exhausted,
         }
@@ -254,7 +266,9 @@ impl TileSearch {
             budget.credits -= harvest.diffs.len() as u32;
             budget.tries = budget.tries.map(|left| left.saturating_sub(harvest.tries));
             all.diffs.append(&mut harvest.diffs);
+            all.stages.add(&harvest.stages);
             all = Harvest {
+                stages: all.stages,
                 diffs: all.diffs,
                 gain: all.gain + harvest.gain,
                 tries: all.tries + harvest.tries,
@@ -285,10 +299,11 @@ impl<'b> Run<'_, 'b> {
         }
     }
 
-    /// Does the next piece of work: a race or tidying when one is due, or else a walk.
-    fn advance(&mut self) {
+    /// Does the next piece of work: a race or tidying when one is due, or else a walk. Returns the name of its stage.
+    fn advance(&mut self) -> &'static str {
         if let Some(race) = self.tile.race.take_if(|_| self.tile.has_had_first_pass) {
             self.tile.race = self.race(race);
+            "races"
         } else if self.tile.until_tidying == 0 {
             let tidying = self.tile.tidying.take();
             let tidying = tidying.unwrap_or_else(|| {
@@ -296,9 +311,12 @@ impl<'b> Run<'_, 'b> {
                 self.tile.draft.has_slowed = tries > BRISK_TRIES_A_GAIN * gain.max(0) as u64;
                 Tidying::default()
             });
+            let stage = tidying.first_pass.name();
             self.tile.tidying = self.tidy(tidying);
+            stage.unwrap_or("known_rewrites")
         } else if self.tile.effort.is_exhausted(self.tile.draft.cost) {
             self.tile.tally.exhausted = true;
+            "walks"
         } else {
             let tries = self.meter.tries;
             match self.tile.alternatives.pop() {
@@ -309,6 +327,7 @@ impl<'b> Run<'_, 'b> {
                 .tile
                 .until_tidying
                 .saturating_sub(self.meter.tries - tries);
+            "walks"
         }
     }
 

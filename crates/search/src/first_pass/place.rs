@@ -159,7 +159,7 @@ pub(super) fn place_costly(
     let instances = placer.cache.of_circuit(circuit, |circuit| {
         let mut steps = prove(circuit, &mut placer.meter.tries)?;
         placer.meter.tries += (steps.len() + gates.len()) as u64 / 2;
-        let wins = fold_steps(library, circuit, &steps).ok()?;
+        let wins = placer.meter.proved(fold_steps(library, circuit, &steps))?;
         let mut after =
             (wins.iter()).flat_map(|win| win.rewrite.after().gates.iter().zip(&win.made));
         let idle = after.find_map(|(gate, &anchor)| {
@@ -168,7 +168,7 @@ pub(super) fn place_costly(
         });
         let dropped = idle.and_then(|step| {
             steps.push(step);
-            fold_steps(library, circuit, &steps).ok()
+            placer.meter.proved(fold_steps(library, circuit, &steps))
         });
         dropped.or(Some(wins))
     });
@@ -189,7 +189,9 @@ pub(super) fn place_new(
     let circuit = cut_out(&placer.draft.tile, gates).circuit;
     let steps = prove(&circuit)?;
     placer.meter.tries += (steps.len() + gates.len()) as u64;
-    let wins = fold_steps(&placer.draft.library, &circuit, &steps).ok()?;
+    let wins = placer
+        .meter
+        .proved(fold_steps(&placer.draft.library, &circuit, &steps))?;
     let made = wins.into_iter().map(Instance::from).filter_map(|win| {
         (win.rewrite.gain(placer.draft.library.gate_set()) > Cost::ZERO).then_some(())?;
         let consumed = win.consumed(gates)?;

@@ -13,7 +13,6 @@ pub(super) fn align(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
     at.notes.has_aligned = rules.align.is_some()
         && rules.words.is_some()
         && rules.unswap.is_some()
-        && at.is_free()
         && rules.reader(&at.draft.tile).is_some_and(align::is_needed);
     start_if(at.notes.has_aligned, || AtEachGate(place::align_swap))
 }
