@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use regraft_circuit::Cost;
 use regraft_diff::{DiffId, Tile};
-use regraft_search::{Effort, Harvest};
+use regraft_search::{Effort, Harvest, Stages};
 use regraft_store::{Batch, Wire};
 use serde::{Deserialize, Serialize};
 
@@ -109,6 +109,8 @@ pub struct Work {
     pub folded: u64,
     /// Diffs that placed a known rewrite.
     pub reused: u64,
+    /// What each stage has cost and gained.
+    pub stages: Stages,
     /// A few of the diffs, by which a client tells whether the worker has a part in the result.
     pub samples: Vec<DiffId>,
 }
@@ -124,6 +126,7 @@ impl Work {
             diffs: harvest.diffs.len() as u64,
             folded: harvest.folded,
             reused: harvest.reused,
+            stages: harvest.stages.clone(),
             samples: harvest
                 .diffs
                 .last()
@@ -139,6 +142,7 @@ impl Work {
         self.diffs += later.diffs;
         self.folded += later.folded;
         self.reused += later.reused;
+        self.stages.add(&later.stages);
         self.samples.extend(&later.samples);
         self.samples
             .drain(..self.samples.len().saturating_sub(Self::MAX_SAMPLES));

@@ -160,6 +160,8 @@ pub struct CircuitReport {
     pub proof: Summary,
     /// The core-seconds that workers spent on the circuit. Absent on a budget of tries.
     pub search_seconds: Option<f64>,
+    /// The time and the gain of each stage of the search.
+    pub stages: regraft_search::Stages,
     /// Why work ended.
     pub stopped: StopReason,
     /// The result is right, but a better one may be saved: too few replicas answered at the end, or

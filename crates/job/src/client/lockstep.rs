@@ -54,6 +54,7 @@ fn see_through(
     bench.tally.gain = bench.steward.gain();
     finished.count(&subject.follower, bench.replica.stats(), vec![bench.tally]);
     (finished.workers, finished.report.search_seconds) = (Vec::new(), None);
+    (finished.report.stages.0.values_mut()).for_each(|work| work.seconds = 0.0);
     Ok(finished)
 }
 

@@ -222,6 +222,7 @@ impl Subject {
             gain: GainCounts::default(),
             proof,
             search_seconds: None,
+            stages: Default::default(),
             stopped,
             stale,
             kept,
@@ -250,6 +251,7 @@ impl Finished {
             for (name, work) in tally.workers {
                 diffs.folded += work.folded;
                 diffs.reused += work.reused;
+                self.report.stages.add(&work.stages);
                 *self.report.search_seconds.get_or_insert(0.0) += work.search_s;
                 self.workers.push(WorkerReport {
                     name,

@@ -24,6 +24,7 @@ fn circuit(name: &str, rule: &str, before: i64, after: i64) -> CircuitReport {
         diffs: Default::default(),
         gain: Default::default(),
         search_seconds: None,
+        stages: Default::default(),
         stopped: StopReason::Deadline,
         stale: false,
         kept: false,
