@@ -18,13 +18,20 @@ static LIBRARIES: LazyLock<Arc<Libraries>> = LazyLock::new(Arc::default);
 /// The sample's group, and the batches that give it its root.
 pub static GROUP: LazyLock<(GroupId, Vec<Batch>)> = LazyLock::new(|| {
     let (library, circuit) = (SAMPLE.checker.library(), SAMPLE.ledger.root());
-    Input {
+    let input = Input {
         library,
         circuit,
         frame: &SAMPLE.frame,
         coupling: None,
+    };
+    // With the library in the log, no run depends on what an earlier one left in `LIBRARIES`.
+    let (group, mut batches) = input.pack([0; 16]);
+    for record in batches.iter_mut().flat_map(|batch| &mut batch.records) {
+        if let Record::Library(blob) = record {
+            *record = Record::Blob(blob.to_vec());
+        }
     }
-    .pack([0; 16])
+    (group, batches)
 });
 
 fn decoded<T: Wire>(script: &[u8]) -> impl Iterator<Item = T> {
@@ -41,6 +48,7 @@ pub fn requests() -> Vec<Request> {
     let records = [
         Record::Selection(SAMPLE.selection.clone().into()),
         Record::Note(vec![1, 2]),
+        Record::Library([3, 4].into()),
     ]
     .map(Batch::from);
     let follow = Request::Follow(Follow {

@@ -32,6 +32,7 @@ const REWRITE: u8 = 2;
 const DIFF: u8 = 3;
 const SELECTION: u8 = 4;
 const NOTE: u8 = 5;
+const LIBRARY: u8 = 6;
 
 /// Records that are sent and acknowledged together. Any order works; parents first is fastest.
 #[derive(Debug, Clone, Default)]
@@ -142,7 +143,7 @@ impl Batch {
                 Record::Selection(selection) => {
                     selection.added.len().max(selection.removed.len()) <= MAX_SELECTION_DIFFS
                 }
-                Record::Blob(_) | Record::Root(_) | Record::Note(_) => true,
+                Record::Blob(_) | Record::Root(_) | Record::Note(_) | Record::Library(_) => true,
             };
             fits.then_some(())
                 .ok_or(DecodeError::Invalid("a list over its limit"))
@@ -184,6 +185,7 @@ impl BatchWriter {
             Record::Blob(bytes) => self.opaque(BLOB, bytes),
             Record::Root(root) => self.opaque(ROOT, &root.to_bytes()),
             Record::Note(bytes) => self.opaque(NOTE, bytes),
+            Record::Library(bytes) => self.opaque(LIBRARY, bytes),
             Record::Rewrite(rewrite) => {
                 self.bytes.push(REWRITE);
                 rewrite.encode(&mut self.bytes);
@@ -271,6 +273,7 @@ impl BatchReader<'_> {
             BLOB => Record::Blob(self.reader.bytes()?.to_vec()),
             ROOT => Record::Root(Box::new(Root::from_bytes(self.reader.bytes()?)?)),
             NOTE => Record::Note(self.reader.bytes()?.to_vec()),
+            LIBRARY => Record::Library(self.reader.bytes()?.into()),
             REWRITE => Record::Rewrite(Arc::new(Rewrite::decode(&mut self.reader)?)),
             DIFF => Record::Diff(self.diff()?),
             SELECTION => self.selection()?.into(),

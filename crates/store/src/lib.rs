@@ -7,6 +7,7 @@
 mod batch;
 mod chores;
 mod config;
+mod depot;
 mod disk;
 mod frame;
 mod history;

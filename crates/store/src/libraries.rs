@@ -1,44 +1,83 @@
-//! The rule libraries of one process, parsed and compiled once for all of its replicas.
+//! The rule libraries of one process, stored, parsed and compiled once for all of its replicas.
 
 use std::collections::{HashMap, VecDeque};
 use std::error::Error;
-use std::io::Read;
-use std::sync::{Arc, Mutex, Weak};
+use std::io::{self, Read};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use regraft_check::Checker;
 use regraft_circuit::Circuit;
 use regraft_rules::Library;
 
-use crate::{Batch, BlobId, Record};
+use crate::depot::Depot;
+use crate::{Batch, BlobId, Disk, MAX_BLOB_BYTES, MemoryDisk, Record};
 
 /// How many libraries are kept for groups that have yet to come.
 const KEPT: usize = 8;
 
 const MAX_TEXT_BYTES: u64 = 256 << 20;
 
-/// A cache of checked libraries, by the hash of their text, and of the inputs of a client that runs
-/// in the same process.
-#[derive(Default)]
+type Checkers = VecDeque<(Vec<BlobId>, Arc<Checker>)>;
+
+/// A node's libraries: their blobs on disk, and a cache of their checkers. It also knows the inputs
+/// of a client that runs in the same process.
 pub struct Libraries {
-    checkers: Mutex<VecDeque<(BlobId, Arc<Checker>)>>,
+    depot: Mutex<Depot>,
+    checkers: Arc<Mutex<Checkers>>,
     lent: Mutex<HashMap<Vec<BlobId>, Weak<Circuit>>>,
 }
 
+/// Libraries that do not outlive the process.
+impl Default for Libraries {
+    fn default() -> Self {
+        Self {
+            depot: Mutex::new(Depot::new(Box::new(MemoryDisk))),
+            checkers: Arc::default(),
+            lent: Mutex::default(),
+        }
+    }
+}
+
 impl Libraries {
+    /// The libraries on `disk`. They share this cache of checkers.
+    pub fn on(&self, disk: Box<dyn Disk>) -> Self {
+        Self {
+            depot: Mutex::new(Depot::new(disk)),
+            checkers: self.checkers.clone(),
+            lent: Mutex::default(),
+        }
+    }
+
+    /// Mends the files of the libraries that are in use.
+    pub fn scrub(&self) -> io::Result<()> {
+        self.depot().scrub()
+    }
+
+    pub(crate) fn depot(&self) -> MutexGuard<'_, Depot> {
+        self.depot.lock().expect("no holder panics")
+    }
+
     /// The checker for the library in the joined blobs of [`Root::library_text`](crate::Root). The
     /// error says what is wrong with them.
     pub fn checker(&self, blobs: &[u8]) -> Result<Arc<Checker>, String> {
-        let id = BlobId::of(blobs);
+        let ids: Vec<_> = blobs.chunks(MAX_BLOB_BYTES).map(BlobId::of).collect();
         // The lock is held while parsing, so that a batch's groups do not all parse at once.
         let mut kept = self.checkers.lock().expect("no holder panics");
-        if let Some((_, checker)) = kept.iter().find(|(known, _)| *known == id) {
+        if let Some((_, checker)) = kept.iter().find(|(known, _)| *known == ids) {
             return Ok(checker.clone());
         }
         let library = unpack(blobs).map_err(|error| format!("the rule library: {error}"))?;
         let checker = Arc::new(Checker::new(library));
         kept.truncate(KEPT - 1);
-        kept.push_front((id, checker.clone()));
+        kept.push_front((ids, checker.clone()));
         Ok(checker)
+    }
+
+    /// The checker for the library in the blobs `ids`, if it is at hand.
+    pub fn cached(&self, ids: &[BlobId]) -> Option<Arc<Checker>> {
+        let kept = self.checkers.lock().expect("no holder panics");
+        let found = kept.iter().find(|(known, _)| known == ids);
+        found.map(|(_, checker)| checker.clone())
     }
 
     /// Lets this process's replicas share `circuit`, for as long as it lives, instead of decoding a

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::Seat;
 use crate::vector::{EntryId, Stream, Vector};
+use crate::{BlobId, Seat};
 
 /// A message between two replicas of one group. Any may be lost, late or repeated.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -27,7 +27,10 @@ impl Message {
         size_of::<Self>()
             + match &self.body {
                 Body::Entry(entry) => entry.weight(),
-                Body::Fetched { entries, .. } => entries.iter().map(|entry| entry.weight()).sum(),
+                Body::Fetched { entries, library } => {
+                    let entries = entries.iter().map(|entry| entry.weight());
+                    entries.chain(library.iter().map(|blob| blob.len())).sum()
+                }
                 Body::Status { .. } | Body::Fetch { .. } => 0,
             }
     }
@@ -39,10 +42,13 @@ pub(crate) enum Body {
     Status { status: Status, answer_wanted: bool },
     /// A new entry, from the replica that made it.
     Entry(Arc<Entry>),
-    /// Asks for the entries that the sender lacks.
-    Fetch { held: Vector },
-    /// The first of those, each after all that it needs.
-    Fetched { entries: Vec<Arc<Entry>> },
+    /// Asks for the entries that the sender lacks, and for these blobs of the root's library.
+    Fetch { held: Vector, library: Vec<BlobId> },
+    /// The first of those entries, each after all that it needs, and the blobs.
+    Fetched {
+        entries: Vec<Arc<Entry>>,
+        library: Vec<ByteBuf>,
+    },
 }
 
 /// What one start of a replica has synced.

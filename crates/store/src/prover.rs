@@ -63,7 +63,7 @@ impl Proofs {
     pub fn of_message(message: &Message) -> Option<Self> {
         match &message.body {
             Body::Entry(entry) => Some(Self(Source::Encoded(vec![entry.clone()]))),
-            Body::Fetched { entries } => Some(Self(Source::Encoded(entries.clone()))),
+            Body::Fetched { entries, .. } => Some(Self(Source::Encoded(entries.clone()))),
             Body::Status { .. } | Body::Fetch { .. } => None,
         }
     }

@@ -25,6 +25,9 @@ pub enum Record {
     Selection(Box<Selection>),
     /// At most [`MAX_BLOB_BYTES`] that mean nothing to the store.
     Note(Vec<u8>),
+    /// A blob of a rule library, to be sent along with a root. The replica's node keeps it once for
+    /// all groups, and it is no member of this one: a peer that lacks it asks for it with the root.
+    Library(Arc<[u8]>),
 }
 
 impl Record {
@@ -41,6 +44,7 @@ impl Record {
         size_of::<Self>()
             + match self {
                 Self::Blob(bytes) | Self::Note(bytes) => bytes.len(),
+                Self::Library(bytes) => bytes.len(),
                 Self::Root(root) => size_of::<Root>() + size_of::<BlobId>() * root.blobs().count(),
                 Self::Rewrite(rewrite) => rewrite.memory_bytes(),
                 Self::Diff(diff) => {

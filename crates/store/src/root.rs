@@ -1,9 +1,11 @@
 //! The input of a group, and how it is cut into records.
 
+use std::sync::{Arc, Mutex};
+
 use regraft_circuit::codec::{DecodeError, Reader};
 use regraft_circuit::{Circuit, Coupling};
 use regraft_diff::content_hash;
-use regraft_rules::Library;
+use regraft_rules::{Library, LibraryId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Batch, BlobId, GroupId, MAX_BLOB_BYTES, Record, Wire};
@@ -75,7 +77,8 @@ pub struct Input<'a> {
 }
 
 impl Input<'_> {
-    /// The group's name, and the batches to save in it, the root last. `salt` must be fresh.
+    /// The group's name, and the batches to save in it. The last ends with the library and the root.
+    /// `salt` must be fresh.
     pub fn pack(self, salt: [u8; 16]) -> (GroupId, Vec<Batch>) {
         let mut records = Vec::new();
         let mut chunk = |bytes: &[u8]| -> Vec<BlobId> {
@@ -91,17 +94,39 @@ impl Input<'_> {
         if let Some(pairs) = self.coupling {
             pairs.encode(&mut coupling);
         }
-        let text = zstd::bulk::compress(self.library.text().as_bytes(), 1);
+        let library = packed(self.library);
         let root = Root {
             salt,
             library: self.library.id().0,
-            library_text: chunk(&text.expect("compression in memory cannot fail")),
+            library_text: library.iter().map(|(id, _)| *id).collect(),
             circuit: chunk(&circuit),
             frame: chunk(self.frame),
             coupling: chunk(&coupling),
         };
         let group = root.group();
-        records.push(Record::Root(Box::new(root)));
-        (group, Batch::split(records))
+        let mut batches = Batch::split(records);
+        let last = batches.last_mut().expect("a circuit takes some bytes");
+        let library = library.into_iter().map(|(_, blob)| Record::Library(blob));
+        last.records
+            .extend(library.chain([Record::Root(Box::new(root))]));
+        (group, batches)
     }
+}
+
+type Blobs = Vec<(BlobId, Arc<[u8]>)>;
+
+/// The blobs of a library's compressed text. A batch has one library, so the last is remembered.
+fn packed(library: &Library) -> Blobs {
+    static LAST: Mutex<Option<(LibraryId, Blobs)>> = Mutex::new(None);
+
+    let mut last = LAST.lock().expect("no holder panics");
+    last.take_if(|(id, _)| *id != library.id());
+    let (_, blobs) = last.get_or_insert_with(|| {
+        let text = zstd::bulk::compress(library.text().as_bytes(), 1);
+        let text = text.expect("compression in memory cannot fail");
+        let blobs = text.chunks(MAX_BLOB_BYTES);
+        let blobs = blobs.map(|blob| (BlobId::of(blob), blob.into()));
+        (library.id(), blobs.collect())
+    });
+    blobs.clone()
 }

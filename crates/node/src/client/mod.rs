@@ -1,6 +1,7 @@
 //! The store's client: the same code for a cluster and for one process.
 
 mod failover;
+mod input;
 mod jobs;
 
 use std::collections::HashMap;
@@ -8,7 +9,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::join_all;
 use futures_util::stream::{self, FuturesUnordered};
 use futures_util::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
@@ -40,6 +40,8 @@ pub(crate) struct Connections {
     catalogue_cursor: Mutex<Option<Cursor>>,
     /// For each group lately used, the seat that answered last.
     favourites: Mutex<HashMap<GroupId, usize>>,
+    /// For each node, the last library that it was seen to have.
+    supplied: Mutex<HashMap<NodeName, Vec<BlobId>>>,
 }
 
 impl Connections {
@@ -57,6 +59,7 @@ impl Connections {
             catalogue: watch::Sender::default(),
             catalogue_cursor: Mutex::default(),
             favourites: Mutex::default(),
+            supplied: Mutex::default(),
         })
     }
 }
@@ -119,35 +122,6 @@ impl Client {
         match self.ask_any(group, Request::Save(batch)).await? {
             Response::Saved(receipt) => Ok(receipt),
             _ => Err(Error::wrong_answer()),
-        }
-    }
-
-    /// Saves the batches that [`Input::pack`](regraft_store::Input::pack) made: several at a time,
-    /// and the root, which is the last record, after all others.
-    pub async fn save_input(
-        &self,
-        group: &GroupSpec,
-        mut batches: Vec<Batch>,
-    ) -> Result<(), Error> {
-        let root = batches.last_mut().and_then(|last| last.records.pop());
-        let root = Batch {
-            records: root.into_iter().collect(),
-        };
-        let save = |batch| async move { self.save(group, batch).await.map(drop) };
-        stream::iter(batches)
-            .map(Ok)
-            .try_for_each_concurrent(BLOBS_UNDER_WAY, save)
-            .await?;
-        // A replica passes a root on only when it has decoded the circuit. Given it at once, all do
-        // that at the same time.
-        let offer = |node| self.ask(node, group.id, Request::Save(root.clone()));
-        let offers = async {
-            join_all(group.replicas.iter().map(offer)).await;
-            std::future::pending().await
-        };
-        tokio::select! {
-            outcome = save(root.clone()) => outcome,
-            never = offers => never,
         }
     }
 

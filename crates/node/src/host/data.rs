@@ -1,11 +1,12 @@
-//! A node's data folder: a lock, the name of its owner, and a folder for each replica.
+//! A node's data folder: a lock, the name of its owner, the libraries, and a folder for each replica.
 
 use std::cmp::Reverse;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use regraft_store::{BlobId, Folder, GroupId, Wire};
+use regraft_store::{BlobId, Folder, GroupId, Libraries, Wire};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::write_private;
@@ -27,6 +28,7 @@ impl Wire for StoredListing {}
 
 pub(super) struct DataFolder {
     groups: PathBuf,
+    pub libraries: Arc<Libraries>,
     _lock: File,
 }
 
@@ -42,9 +44,11 @@ impl DataFolder {
         claim(&path.join("owner"), cluster, name)?;
         let groups = path.join("groups");
         Folder::open(&groups)?;
+        let libraries = Box::new(Folder::open(path.join("libraries"))?);
         File::open(path.join(".."))?.sync_all()?;
         Ok(Self {
             groups,
+            libraries: Arc::new(Libraries::default().on(libraries)),
             _lock: lock,
         })
     }

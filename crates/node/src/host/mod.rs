@@ -28,7 +28,7 @@ pub use serve::StartError;
 use crate::client::Connections;
 use crate::network::Network;
 use crate::protocol::{Answer, Call};
-use crate::{Catalogue, Client, Error, GroupSpec, Listing, NodeName, NodeStatus, Reading};
+use crate::{Catalogue, Client, Error, Listing, NodeName, NodeStatus, Reading};
 use data::DataFolder;
 use running::Opening;
 
@@ -74,6 +74,8 @@ struct Groups {
     deleted: HashSet<GroupId>,
     /// The replicas that have stopped, and why.
     stopped: HashMap<GroupId, String>,
+    /// For each job of the catalogue: how many of its circuits have been seen, and if deleted.
+    followed: HashMap<String, (usize, bool)>,
     /// The peers whose return is being watched for.
     watched: HashSet<NodeName>,
 }
@@ -98,7 +100,9 @@ impl Host {
             name,
             start: StartId(rand::random()),
             started: Instant::now(),
-            libraries: Arc::default(),
+            libraries: data
+                .as_ref()
+                .map_or_else(Arc::default, |data| data.libraries.clone()),
             connections: Connections::new(network),
             data,
             groups: Mutex::default(),
@@ -278,14 +282,20 @@ impl Host {
     /// Opens the replicas that the catalogue gives this node, and drops those of deleted jobs.
     pub(crate) fn follow_catalogue(&self, catalogue: &watch::Receiver<Catalogue>) {
         let mut changes = Vec::new();
-        for job in catalogue.borrow().jobs().values() {
-            let groups = self.0.groups.lock();
-            let is_news = |GroupSpec { id, replicas }: &GroupSpec| {
-                replicas.contains(self.name())
-                    && !groups.deleted.contains(id)
-                    && (job.deleted || !groups.open.contains_key(id))
-            };
-            let news = job.circuits.iter().filter(|listing| is_news(&listing.spec));
+        for (id, job) in catalogue.borrow().jobs() {
+            let (followed, now) = (
+                &mut self.0.groups.lock().followed,
+                (job.circuits.len(), job.deleted),
+            );
+            if followed.get(id) == Some(&now) {
+                continue;
+            }
+            let last = followed.insert(id.clone(), now);
+            let seen = last
+                .filter(|last| last.1 == job.deleted)
+                .map_or(0, |last| last.0);
+            let news = job.circuits[seen..].iter();
+            let news = news.filter(|listing| listing.spec.replicas.contains(self.name()));
             changes.extend(news.map(|listing| (listing.clone(), job.deleted)));
         }
         for (listing, deleted) in changes {

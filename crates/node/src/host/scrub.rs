@@ -21,6 +21,12 @@ impl Host {
         loop {
             sleep(rest).await;
             let began = Instant::now();
+            let libraries = self.libraries().clone();
+            pool::run_in_background(move || {
+                if let Err(cause) = libraries.scrub() {
+                    tracing::warn!(%cause, "cannot scrub the rule libraries");
+                }
+            });
             let groups: Vec<GroupHandle> = self.0.groups.lock().open.values().cloned().collect();
             for group in groups {
                 // What is written meanwhile waits for the next pass, or a busy log would hold up all.

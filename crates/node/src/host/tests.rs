@@ -7,7 +7,7 @@ use regraft_store::{Digest, Folder, Response};
 use tokio::time::{sleep, timeout};
 
 use super::*;
-use crate::{Cluster, parse_hosts};
+use crate::{Cluster, GroupSpec, parse_hosts};
 
 /// Starts the only node of a new cluster, with the data in `dir`.
 fn start(dir: &Path) -> Host {
@@ -114,6 +114,8 @@ async fn idle_groups_let_go_of_their_threads_and_serve_again() {
     fs::create_dir(copy.path().join("data")).unwrap();
     let groups = [&dir, &copy].map(|dir| dir.path().join("data/groups"));
     fs::rename(&groups[0], &groups[1]).unwrap();
+    let libraries = [&dir, &copy].map(|dir| dir.path().join("data/libraries"));
+    fs::rename(&libraries[0], &libraries[1]).unwrap();
     let host = start(copy.path());
     until(|| host.status().is_ready()).await;
     for spec in &specs {

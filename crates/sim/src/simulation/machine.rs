@@ -34,6 +34,18 @@ pub fn config(group: GroupId, seat: usize, size: usize, start: u64, limits: &Lim
     }
 }
 
+/// Starts a replica whose node has nothing but `disk`.
+pub fn open(config: Config, disk: &SimDisk) -> Result<Replica, Stop> {
+    let libraries = Arc::new(config.libraries.on(Box::new(disk.clone())));
+    Replica::open(
+        Config {
+            libraries,
+            ..config
+        },
+        Box::new(disk.clone()),
+    )
+}
+
 /// What a node does that others can see.
 pub enum Act {
     Send(Host, Packet),
@@ -75,7 +87,7 @@ impl Machine {
     pub fn start(&mut self, config: Config, random: &mut Rng) -> Result<()> {
         let start = config.start;
         self.rotten = false;
-        match Replica::open(config, Box::new(self.disk.clone())) {
+        match open(config, &self.disk) {
             Ok(replica) => {
                 self.flipped = false;
                 let steward = Steward::new(start.0);

@@ -11,7 +11,7 @@ use regraft_store::{
 };
 
 use super::disk::SimDisk;
-use super::machine::config;
+use super::machine::{config, open};
 use super::{REPLICAS, World};
 
 /// All that clients have been told is saved.
@@ -121,7 +121,7 @@ impl World {
                     self.history.selections.insert(selection.id());
                     self.history.best = better(self.history.best, Some(selection.rank()));
                 }
-                Record::Blob(_) | Record::Root(_) | Record::Rewrite(_) => {}
+                Record::Blob(_) | Record::Root(_) | Record::Library(_) | Record::Rewrite(_) => {}
             }
         }
         if self.random.u8(..16) == 0 {
@@ -136,10 +136,10 @@ impl World {
     pub(super) fn count_copies(&mut self) -> Result<()> {
         let mut copies: Vec<usize> = Vec::new();
         for machine in &self.machines {
-            let disk = Box::new(SimDisk::with_image(machine.disk.image()));
-            let mut replica = Replica::open(
+            let disk = SimDisk::with_image(machine.disk.image());
+            let mut replica = open(
                 config(self.workload.group, 0, 1, 0, &Limits::default()),
-                disk,
+                &disk,
             )?;
             replica.sync()?;
             let shown = shown(&mut replica, &self.history)?;

@@ -148,3 +148,27 @@ fn a_record_that_could_not_be_read_back_is_refused() {
     group.start(0);
     assert_eq!(group.agreed().diffs, 5);
 }
+
+#[test]
+fn a_library_is_kept_once_outside_the_log_and_copied_where_it_is_missing() {
+    let load = load();
+    let mut group = five(&load);
+    group.save(0, load.writer(0).batch(5)).unwrap();
+    let (digest, image) = (group.agreed(), group.disks[4].image());
+    let (name, library) = image.iter().find(|(name, _)| name.len() == 32).unwrap();
+    let middle = library.len() / 2;
+    let sample = &library[middle..middle + 16];
+    assert!(!image["log"].windows(16).any(|bytes| bytes == sample));
+
+    group.disks[3].edit(name, |file| file[middle] ^= 8);
+    group.disks[4].edit(name, |file| file[middle..].fill(0));
+    (0..5).for_each(|seat| group.start(seat));
+    assert_eq!(group.replica(3).stats().damaged_bytes, 0);
+    assert_eq!(group.agreed(), digest);
+    assert!(
+        group
+            .disks
+            .iter()
+            .all(|disk| disk.image()[name] == *library)
+    );
+}

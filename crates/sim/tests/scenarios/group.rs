@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use fastrand::Rng;
-use regraft_sim::simulation::{SimDisk, config};
+use regraft_sim::simulation::{SimDisk, config, open};
 use regraft_store::{
     Batch, Digest, GroupId, Limits, Message, Output, Receipt, Refusal, Replica, Request, Response,
     StartId, Token, Wire,
@@ -64,8 +64,7 @@ impl Group {
             self.serial,
             &self.limits,
         );
-        self.replicas[seat] =
-            Some(Replica::open(config, Box::new(self.disks[seat].clone())).unwrap());
+        self.replicas[seat] = Some(open(config, &self.disks[seat]).unwrap());
     }
 
     pub fn cut_power(&mut self, seat: usize) {

@@ -80,7 +80,9 @@ fn a_flipped_bit_anywhere_in_a_log_is_repaired_from_peers() {
     let (digest, mut random) = (group.agreed(), Rng::with_seed(0));
     for _ in 0..100 {
         group.cut_power(2);
-        group.disks[2].flip_a_bit(&mut random);
+        group.disks[2].edit("log", |log| {
+            log[random.usize(..log.len())] ^= 1 << random.u8(..8)
+        });
         group.start(2);
         assert_eq!(group.replica(2).stats().corrected_bits, 1);
         assert_eq!(group.agreed(), digest);

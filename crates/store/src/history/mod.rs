@@ -11,7 +11,7 @@ mod selections;
 use std::io;
 use std::sync::Arc;
 
-use regraft_check::{CheckError, DiffIx, PREFETCH_DIFFS, Table};
+use regraft_check::{CheckError, Checker, DiffIx, PREFETCH_DIFFS, Table};
 use regraft_circuit::{Circuit, Cost, Coupling, Kind};
 use regraft_diff::{Diff, DiffId, Rank, Rewrite, Selection};
 use regraft_rules::Library;
@@ -20,7 +20,9 @@ pub(crate) use merges::MergeScan;
 pub(crate) use selections::Selections;
 
 use crate::shelf::{DiskShelf, Scratch, Stack};
-use crate::{BlobId, Config, Digest, Disk, MAX_BLOB_BYTES, Prover, Record, RecordId, Root, better};
+use crate::{
+    Batch, BlobId, Config, Digest, Disk, MAX_BLOB_BYTES, Prover, Record, RecordId, Root, better,
+};
 
 /// The most blobs that one root names.
 const MAX_ROOT_BLOBS: usize = 2048;
@@ -100,6 +102,8 @@ pub(crate) enum Outcome {
     Duplicate,
     /// It is new, and other records may know it by this ID.
     New(Option<RecordId>),
+    /// It is a library's blob, which the node has now.
+    Aside(BlobId),
 }
 
 /// The part of the history that exists once the root has come.
@@ -185,12 +189,16 @@ impl History {
                 Some(_) => Outcome::New(None),
                 None => Outcome::Duplicate,
             },
+            Record::Library(bytes) => {
+                check_size(bytes)?;
+                Outcome::Aside(self.config.libraries.depot().put(bytes)?)
+            }
             Record::Root(root) => self.add_root(root)?,
             Record::Rewrite(rewrite) => self.add_rewrite(rewrite, passed)?,
             Record::Diff(diff) => self.add_diff(diff)?,
             Record::Selection(selection) => self.add_selection(selection, passed)?,
         };
-        self.mark.records += u64::from(outcome != Outcome::Duplicate);
+        self.mark.records += u64::from(matches!(outcome, Outcome::New(_)));
         self.mark.blobs = self.blobs.count();
         self.mark.notes = self.notes.count();
         Ok(outcome)
@@ -233,13 +241,11 @@ impl History {
                 "the input is over {MAX_ROOT_BLOBS} MiB"
             )));
         }
-        let blobs = root.blobs().map(|id| self.blob_number(id));
-        blobs.collect::<Result<Vec<_>, _>>()?;
-        let checker = self
-            .config
-            .libraries
-            .checker(&self.join(&root.library_text)?);
-        let checker = checker.map_err(Fault::Invalid)?;
+        let blobs = root.blobs().skip(root.library_text.len());
+        blobs
+            .map(|id| self.blob_number(id))
+            .try_for_each(|found| found.map(drop))?;
+        let checker = self.checker(&root.library_text)?;
         let library = checker.library().clone();
         if library.id().0 != root.library {
             return Err(Fault::invalid(
@@ -282,6 +288,46 @@ impl History {
         });
         self.mark.input_cost = self.rooted.as_ref().map(|at| at.selections.root_cost);
         Ok(Outcome::New(Some(RecordId::Root)))
+    }
+
+    fn checker(&self, ids: &[BlobId]) -> Result<Arc<Checker>, Fault> {
+        let blob = |&id| {
+            self.library_blob(id)?
+                .ok_or(Fault::Missing(RecordId::Blob(id)))
+        };
+        let blobs = ids.iter().map(blob).collect::<Result<Vec<_>, _>>()?;
+        let libraries = &self.config.libraries;
+        let checker = libraries.cached(ids);
+        checker.map_or_else(
+            || libraries.checker(&blobs.concat()).map_err(Fault::Invalid),
+            Ok,
+        )
+    }
+
+    /// A blob of the library, from the group itself or from its node.
+    pub fn library_blob(&self, id: BlobId) -> io::Result<Option<Arc<[u8]>>> {
+        match self.blobs.find(&id.0)? {
+            Some(number) => Ok(Some(self.blobs.entry(number)?.1[..].into())),
+            None => self.config.libraries.depot().get(id),
+        }
+    }
+
+    /// The blobs that a root in a peer's `batch` needs for its library, and that are not at hand.
+    pub fn lacking_library(&self, batch: &Batch) -> io::Result<Vec<BlobId>> {
+        let mut lacking = Vec::new();
+        for record in batch.records.iter().filter(|_| self.rooted.is_none()).rev() {
+            match record {
+                Record::Root(root) if root.group() == self.config.group => {
+                    lacking.clear();
+                    for &id in &root.library_text {
+                        lacking.extend(self.library_blob(id)?.is_none().then_some(id));
+                    }
+                }
+                Record::Blob(bytes) => lacking.retain(|&id| id != BlobId::of(bytes)),
+                _ => {}
+            }
+        }
+        Ok(lacking)
     }
 
     fn blob_number(&self, id: BlobId) -> Result<u32, Fault> {
@@ -353,13 +399,18 @@ impl History {
     }
 }
 
-/// Adds a blob or a note. Returns its hash if it is new.
-fn add_bytes(stack: &mut Stack, bytes: &[u8]) -> Result<Option<BlobId>, Fault> {
+fn check_size(bytes: &[u8]) -> Result<(), Fault> {
     if bytes.len() > MAX_BLOB_BYTES {
         return Err(Fault::invalid(format!(
             "a blob or note is over {MAX_BLOB_BYTES} bytes"
         )));
     }
+    Ok(())
+}
+
+/// Adds a blob or a note. Returns its hash if it is new.
+fn add_bytes(stack: &mut Stack, bytes: &[u8]) -> Result<Option<BlobId>, Fault> {
+    check_size(bytes)?;
     let id = BlobId::of(bytes);
     if stack.find(&id.0)?.is_some() {
         return Ok(None);

@@ -18,16 +18,16 @@ pub(super) const LIKELY_BYTES: usize = 2 << 20;
 const WINDOW_BYTES: usize = 1 << 20;
 const HEAD_BYTES: usize = 1 << 20;
 
-/// The bit whose flip makes a whole event, or else `title`, of the frame at `offset`.
+/// The bit whose flip makes a whole event, or else one of `titles`, of the frame at `offset`.
 pub(super) fn correction(
     file: &dyn File,
     offset: u64,
-    title: &[u8],
+    titles: &[Vec<u8>],
     most_bytes: usize,
 ) -> io::Result<Option<Flip>> {
     let is_note = |record: &Record| matches!(record, Record::Note(_));
     let is_whole = |payload: &[u8]| match Event::from_bytes(payload) {
-        _ if offset == 0 => payload == title,
+        _ if offset == 0 => titles.iter().any(|title| title == payload),
         Ok(Event::Start(_)) => true,
         Ok(Event::Entry(entry)) => Batch::decode(&entry.batch)
             .is_ok_and(|batch| payload.len() <= SURE_BYTES || !batch.records.iter().any(is_note)),

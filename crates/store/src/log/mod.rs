@@ -22,7 +22,12 @@ use crate::vector::{EntryId, Stream, Vector};
 use crate::{Batch, File, GroupId, Wire};
 use stranded::Stranded;
 
-const FORMAT: &[u8] = b"regraft log 1\n";
+/// The formats that are read, the one that is written first. In format 1 a root's library is always
+/// in the log itself.
+const FORMATS: [&[u8]; 2] = [b"regraft log 2\n", b"regraft log 1\n"];
+
+/// The first payload, in each format.
+type Titles = [Vec<u8>; FORMATS.len()];
 
 /// The most log that a search for one entry reads in vain.
 const SIGNPOST_GAP_BYTES: u64 = 256 << 10;
@@ -86,7 +91,7 @@ pub(crate) struct Harm {
 
 pub(crate) struct Log {
     file: Box<dyn File>,
-    title: Vec<u8>,
+    titles: Titles,
     /// Frames that are not in the file yet.
     pending: Vec<u8>,
     end: Position,
@@ -109,7 +114,8 @@ pub(crate) struct Log {
 impl Log {
     /// Reads the file through. It corrects flipped bits, and cuts what follows the last good frame.
     pub fn open(file: Box<dyn File>, group: GroupId) -> io::Result<Self> {
-        Self::empty(file, [FORMAT, &group.0].concat()).scan(damage::LIKELY_BYTES)
+        Self::empty(file, FORMATS.map(|format| [format, &group.0].concat()))
+            .scan(damage::LIKELY_BYTES)
     }
 
     /// The log that is left if the entry at `offset` cannot be replayed. A correction may be to
@@ -127,15 +133,15 @@ impl Log {
         let log = Self {
             unusable: self.unusable,
             harm,
-            ..Self::empty(self.file, self.title)
+            ..Self::empty(self.file, self.titles)
         };
         log.scan(damage::SURE_BYTES)
     }
 
-    fn empty(file: Box<dyn File>, title: Vec<u8>) -> Self {
+    fn empty(file: Box<dyn File>, titles: Titles) -> Self {
         Self {
             file,
-            title,
+            titles,
             pending: Vec::new(),
             end: Position::default(),
             held: Vector::default(),
@@ -169,7 +175,7 @@ impl Log {
         self.harm.dropped_bytes += unpadded_size(&*self.file, end)? - end;
         frame::cut(&mut *self.file, end)?;
         if end == 0 {
-            self.put(&self.title.clone());
+            self.put(&self.titles[0].clone());
         }
         Ok(self)
     }
@@ -179,7 +185,7 @@ impl Log {
         let offset = self.end.offset;
         if offset == 0 {
             self.end = after;
-            return (frame.payload() == self.title)
+            return (self.titles.iter().any(|title| title == frame.payload()))
                 .then_some(())
                 .ok_or_else(|| invalid("the log is of another group, or in an unknown format"));
         }
@@ -210,7 +216,7 @@ impl Log {
 
     /// Tells whether a flipped bit was found in the frame at `offset`, and flipped back.
     fn correct(&mut self, offset: u64, most_bytes: usize) -> io::Result<bool> {
-        let Some(flip) = damage::correction(&*self.file, offset, &self.title, most_bytes)? else {
+        let Some(flip) = damage::correction(&*self.file, offset, &self.titles, most_bytes)? else {
             return Ok(false);
         };
         flip.apply(&mut *self.file)?;

@@ -140,6 +140,9 @@ impl Replica {
                         .extend(id.filter(|_| !self.intake.room.is_empty()));
                     self.enter(&record);
                 }
+                if let Outcome::Aside(id) = outcome {
+                    self.intake.arrived.push(RecordId::Blob(id));
+                }
                 if complete {
                     self.promise_if_complete(party);
                 }

@@ -6,12 +6,14 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
+use serde_bytes::ByteBuf;
+
 use super::{Output, Replica, Stop, apply, decode};
 use crate::log::Event;
 use crate::message::{Body, Entry, Status};
 use crate::room::{Party, Room};
 use crate::vector::{EntryId, Stream, Vector};
-use crate::{Limits, Message, Seat};
+use crate::{Batch, BlobId, Limits, Message, Record, Seat};
 
 /// How many of the shortest waits a fetch is given to be answered.
 const FETCH_PATIENCE: u64 = 4;
@@ -39,6 +41,8 @@ pub(super) struct Peers {
     /// By seat.
     list: Vec<Peer>,
     lack: Option<Lack>,
+    /// The blobs for want of which an entry with the root was dropped.
+    library: Vec<BlobId>,
     /// Entries that came before one that they need.
     pub room: Room<EntryId, Arc<Entry>>,
     parties: Party,
@@ -54,6 +58,7 @@ impl Peers {
         Self {
             list: vec![peer; size],
             lack: None,
+            library: Vec::new(),
             room: Room::new(),
             parties: 0,
         }
@@ -130,13 +135,23 @@ impl Replica {
                 self.hear_status(from, &status)?;
             }
             Body::Entry(entry) => self.accept(entry)?,
-            Body::Fetch { held } => {
+            Body::Fetch { held, library: ids } => {
                 if let Some(log) = &mut self.log {
                     let entries = log.entries_after(held, self.limits.page_bytes)?;
-                    self.send(from.seat, Body::Fetched { entries });
+                    let mut library = Vec::new();
+                    for id in ids {
+                        let blob = self.history.library_blob(id)?;
+                        library.extend(blob.map(|blob| ByteBuf::from(blob.to_vec())));
+                    }
+                    self.send(from.seat, Body::Fetched { entries, library });
                 }
             }
-            Body::Fetched { entries } => self.accept_fetched(from.seat, entries)?,
+            Body::Fetched { entries, library } => {
+                let blobs = library.iter().map(|blob| Record::Library(blob[..].into()));
+                let records = blobs.collect();
+                apply(&mut self.history, &Batch { records }, false, |_| ())?;
+                self.accept_fetched(from.seat, entries)?;
+            }
         }
         self.review_lack();
         Ok(())
@@ -154,9 +169,7 @@ impl Replica {
     }
 
     fn accept_fetched(&mut self, from: Seat, entries: Vec<Arc<Entry>>) -> Result<(), Stop> {
-        let helped = entries
-            .iter()
-            .any(|entry| !self.roster.held().holds(entry.id));
+        let before = (self.roster.held().clone(), self.peers.library.clone());
         if !entries.is_empty() {
             self.peers.list[from.index()].unanswered_ms = None;
         }
@@ -164,6 +177,7 @@ impl Replica {
             .into_iter()
             .try_for_each(|entry| self.accept(entry))?;
         self.release_stranded()?;
+        let helped = *self.roster.held() != before.0 || self.peers.library != before.1;
         if let Some(lack) = self.peers.lack.as_mut().filter(|_| helped) {
             lack.patience_ms = FETCH_PATIENCE * self.limits.retry_ms;
             if !self.roster.held().holds_all(&lack.wanted) {
@@ -185,19 +199,28 @@ impl Replica {
                 continue;
             }
             self.rouse()?;
+            let batch = decode(&entry)?;
+            let lacking = self.history.lacking_library(&batch)?;
+            if !lacking.is_empty() {
+                self.peers.library = lacking;
+                continue;
+            }
             // The index names rewrites by number, so a start must meet them in the same order.
             if self.intake.has_rewrites {
                 self.seal();
             }
             let (awaited, arrived) = (!self.intake.room.is_empty(), &mut self.intake.arrived);
             let note = |id| arrived.extend(awaited.then_some(id));
-            apply(&mut self.history, &decode(&entry)?, false, note)?;
+            apply(&mut self.history, &batch, false, note)?;
             self.counts.proposed += u64::from(entry.proposed);
             self.roster.hold(entry.id);
             ready.extend(std::iter::from_fn(|| {
                 Some(self.peers.room.wake(entry.id)?.1)
             }));
             self.append(&Event::Entry(entry));
+        }
+        if self.history.rooted.is_some() {
+            self.peers.library.clear();
         }
         self.wake_records()
     }
@@ -273,6 +296,7 @@ impl Replica {
             seat,
             Body::Fetch {
                 held: self.roster.held().clone(),
+                library: self.peers.library.clone(),
             },
         );
     }

@@ -158,6 +158,13 @@ impl Replica {
     }
 
     fn blob(&self, id: BlobId) -> Result<Option<ByteBuf>, Stop> {
+        if self
+            .origin()
+            .is_some_and(|at| at.root.library_text.contains(&id))
+        {
+            let blob = self.history.library_blob(id)?;
+            return Ok(blob.map(|blob| ByteBuf::from(blob.to_vec())));
+        }
         let blobs = &self.history.blobs;
         let number = blobs
             .find(&id.0)?

@@ -1,0 +1,58 @@
+//! Saving a group's input, with its library only where that may be missing.
+
+use futures_util::future::join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use regraft_store::{Batch, Receipt, Record, Refusal, Request};
+
+use super::{BLOBS_UNDER_WAY, Client};
+use crate::{Error, GroupSpec, NodeName};
+
+/// An input up to this weight goes in one piece to one replica: the least work for the group.
+const SMALL_INPUT_WEIGHT: usize = 64 << 10;
+
+impl Client {
+    /// Saves the batches that [`Input::pack`](regraft_store::Input::pack) made.
+    pub async fn save_input(&self, group: &GroupSpec, batches: Vec<Batch>) -> Result<(), Error> {
+        let records = batches.into_iter().flat_map(|batch| batch.records);
+        let (library, mut records): (Vec<_>, Vec<_>) =
+            records.partition(|record| matches!(record, Record::Library(_)));
+        let Some(Record::Root(root)) = records.last() else {
+            return Err(Error::Protocol("an input must end with its root".into()));
+        };
+        let ids = root.library_text.clone();
+        let is_small = records.iter().map(Record::weight).sum::<usize>() <= SMALL_INPUT_WEIGHT;
+        let last = records.split_off(if is_small { 0 } else { records.len() - 1 });
+        let save = |batch| async move { self.save(group, batch).await.map(drop) };
+        stream::iter(Batch::split(records))
+            .map(Ok)
+            .try_for_each_concurrent(BLOBS_UNDER_WAY, save)
+            .await?;
+
+        let lacks = |node: &NodeName| self.shared.supplied.lock().get(node) != Some(&ids);
+        let last = |with_library: bool| Batch {
+            records: [if with_library { &library[..] } else { &[] }, &last].concat(),
+        };
+        // A replica passes a root on only when it has decoded the circuit. Given it at once, all do
+        // that at the same time.
+        let offer = |node| self.ask(node, group.id, Request::Save(last(lacks(node))));
+        let offers = async {
+            join_all(group.replicas.iter().filter(|_| !is_small).map(offer)).await;
+            std::future::pending().await
+        };
+        let saving = async {
+            let first = last(is_small && group.replicas.iter().any(lacks));
+            match self.save(group, first).await {
+                Err(Error::Refused(Refusal::Missing(_))) => self.save(group, last(true)).await,
+                outcome => outcome,
+            }
+        };
+        let Receipt { holders, .. } = tokio::select! {
+            outcome = saving => outcome?,
+            never = offers => never,
+        };
+        let holders = group.seats().filter(|(seat, _)| holders.contains(seat));
+        let mut supplied = self.shared.supplied.lock();
+        supplied.extend(holders.map(|(_, node)| (node.clone(), ids.clone())));
+        Ok(())
+    }
+}
