@@ -5,8 +5,7 @@ from functools import cache, partial
 from itertools import starmap
 from typing import Unpack
 
-from pytket._tket.circuit import BarrierOp
-from pytket.circuit import Circuit, Op, OpType, UnitID
+from pytket.circuit import BarrierOp, Circuit, Op, OpType, UnitID
 from pytket.passes import BasePass, CustomPass
 from sympy import Expr
 

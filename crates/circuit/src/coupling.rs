@@ -52,11 +52,15 @@ impl Coupling {
         !self.pairs.is_empty()
     }
 
-    /// Reads one pair of qubit numbers from each line. `#` starts a comment.
+    /// Reads one pair of qubit numbers from each line, or a list of pairs in brackets, as JSON and
+    /// Python write it. `#` starts a comment.
     pub fn parse(text: &str) -> Result<Coupling, CouplingError> {
-        crate::list_items(text)
-            .map(|(text, line)| parse_pair(text).ok_or(CouplingError { line }))
-            .collect()
+        let mut lines = crate::list_items(text).peekable();
+        let pair = |(text, line): (&str, usize)| parse_pair(text).ok_or(CouplingError { line });
+        match lines.peek() {
+            Some((first, _)) if first.trim_start().starts_with(OPENING) => parse_list(lines),
+            _ => lines.map(pair).collect(),
+        }
     }
 
     /// Every pair, lower qubit first, in order.
@@ -87,8 +91,40 @@ impl Coupling {
     }
 }
 
+const OPENING: [char; 2] = ['[', '('];
+const CLOSING: [char; 2] = [']', ')'];
+
+/// Each innermost pair of brackets holds a pair, and only commas stand elsewhere.
+fn parse_list<'a>(
+    lines: impl Iterator<Item = (&'a str, usize)>,
+) -> Result<Coupling, CouplingError> {
+    let (mut pairs, mut inner, mut depth) = (Vec::new(), None::<String>, 0);
+    let mut error = CouplingError { line: 1 };
+    for (text, line) in lines {
+        error.line = line;
+        for symbol in text.chars().chain([' ']) {
+            if OPENING.contains(&symbol) && inner.iter().all(|text| text.trim().is_empty()) {
+                (inner, depth) = (Some(String::new()), depth + 1);
+            } else if CLOSING.contains(&symbol) && depth > 0 {
+                depth -= 1;
+                if let Some(text) = inner.take().filter(|text| !text.trim().is_empty()) {
+                    pairs.push(parse_pair(&text).ok_or(error.clone())?);
+                }
+            } else if let Some(text) = &mut inner {
+                text.push(symbol);
+            } else if symbol != ',' && !symbol.is_whitespace() {
+                return Err(error);
+            }
+        }
+    }
+    (depth == 0)
+        .then(|| pairs.into_iter().collect())
+        .ok_or(error)
+}
+
 fn parse_pair(text: &str) -> Option<(u32, u32)> {
-    let mut numbers = text.split_whitespace().map(|word| word.parse().ok());
+    let words = text.split(|symbol: char| symbol.is_whitespace() || ",;".contains(symbol));
+    let mut numbers = (words.filter(|word| !word.is_empty())).map(|word| word.parse().ok());
     let (a, b) = (numbers.next()??, numbers.next()??);
     (a != b && numbers.next().is_none()).then_some((a, b))
 }

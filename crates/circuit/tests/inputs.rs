@@ -5,7 +5,7 @@ mod common;
 use common::{HEADER_2, lowered_in, read, written};
 use regraft_circuit::simulate::equal_up_to_phase;
 use regraft_circuit::{
-    Circuit, Cost, GateSet, Kind, Program, WrittenCounts, read_qasm, write_qasm,
+    Circuit, Cost, Coupling, GateSet, Kind, Program, WrittenCounts, read_qasm, write_qasm,
 };
 
 fn program(body: &str) -> Program {
@@ -368,4 +368,26 @@ fn a_comment_that_readers_end_in_different_places_is_refused() {
     assert_eq!(lowered("// note\r\r\nx q[0]; // a\r// b\n"), "x q[0];");
     let returns_only = format!("{HEADER_2}// note\nx q[0];\n").replace('\n', "\r");
     assert_eq!(read(&returns_only).unwrap(), program("x q[0];"));
+}
+
+#[test]
+fn a_coupling_map_may_be_lines_or_a_list() {
+    for text in [
+        "0 1\n2 1\n",
+        "0,1\r\n2;1,\r\n",
+        "[[0, 1], [1, 0], [2, 1]]",
+        "\u{feff}[\n  [\n    0,\n    1\n  ],\n  [1, 2]\n]\n",
+        "(0, 1)\n(1, 2)",
+    ] {
+        assert_eq!(Coupling::parse(text).unwrap().pairs(), [(0, 1), (1, 2)]);
+    }
+    for bad in [
+        "0,1\n2",
+        "[[0,1],\n[1,2,3]]",
+        "[[0,1],\n2]",
+        "[[0,1],\n[1,2]",
+        "0,1\n1.5,2",
+    ] {
+        assert_eq!(Coupling::parse(bad).unwrap_err().line, 2, "{bad}");
+    }
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use super::modifier::Modifier;
 use super::standard::is_included;
 use super::{Version, comma_list};
 use crate::real::{Atom, Real, RealError};
@@ -14,12 +15,25 @@ pub(super) struct Definition {
     pub parameters: usize,
     pub qubits: usize,
     pub body: Body,
-    /// The position among the standard gates, if it is one.
-    pub standard: Option<usize>,
+    pub origin: Origin,
+    /// Whether it uses an alias at any depth, so that its text in a result has another global phase.
+    pub has_alias: bool,
     /// How many calls one use expands to, at any depth. Saturates.
     pub calls: u64,
+    /// The same under a modifier, which opens an alias as it was written.
+    calls_if_modified: u64,
     /// The longest chain of definitions that starts here.
     pub depth: u32,
+}
+
+/// Who defined a gate.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Origin {
+    /// It is the standard gate at this position.
+    Standard(usize),
+    /// The maker whose dialect the file is in.
+    Maker,
+    File,
 }
 
 #[derive(Debug)]
@@ -29,6 +43,12 @@ pub(super) enum Body {
     Alias {
         target: Arc<Definition>,
         phase: Real,
+        /// The definition that was found to be so.
+        written: Arc<Definition>,
+    },
+    Modified {
+        modifier: Modifier,
+        target: Arc<Definition>,
     },
     Opaque,
     /// A barrier, on any number of qubits.
@@ -75,25 +95,68 @@ impl Definition {
                 .map(|call| size(&call.target))
                 .fold((0, 0), join),
             Body::Alias { target, .. } => size(target),
+            Body::Modified { modifier, target } => (
+                target.calls_if_modified.saturating_mul(modifier.repeats()),
+                target.depth,
+            ),
             _ => (0, 0),
         };
         let (calls, depth) = join((calls, depth + 1), (1, 0));
+        let has_alias = match &body {
+            Body::Calls(calls) => calls.iter().any(|call| call.target.has_alias),
+            Body::Modified { target, .. } => target.has_alias,
+            body => matches!(body, Body::Alias { .. }),
+        };
+        let calls_if_modified = match &body {
+            Body::Calls(calls) => (calls.iter()).fold(1, |sum, call| {
+                call.target.calls_if_modified.saturating_add(sum)
+            }),
+            Body::Alias { written, .. } => written.calls_if_modified,
+            _ => calls,
+        };
         Definition {
             name: name.to_owned(),
             parameters,
             qubits,
             body,
-            standard: None,
+            origin: Origin::File,
+            has_alias,
+            calls_if_modified,
             calls,
             depth,
         }
     }
 
-    /// A gate that is e^{i·phase} times `target`.
-    pub fn alias(target: &Arc<Definition>, phase: Real) -> Definition {
+    pub fn with_origin(self, origin: Origin) -> Definition {
+        Definition { origin, ..self }
+    }
+
+    /// The position among the standard gates, if it is one.
+    #[inline]
+    pub fn standard(&self) -> Option<usize> {
+        match self.origin {
+            Origin::Standard(position) => Some(position),
+            _ => None,
+        }
+    }
+
+    /// The standard gate for which this is a maker's name, if it is one.
+    pub fn synonym(&self) -> Option<&Definition> {
+        match (&self.body, self.origin) {
+            (Body::Calls(calls), Origin::Maker) => match &calls[..] {
+                [call] if call.arguments.len() == self.parameters => Some(&call.target),
+                _ => None,
+            },
+            _ => None,
+        }
+    }
+
+    /// The gate `written`, which is e^{i·phase} times `target`.
+    pub fn alias(target: &Arc<Definition>, phase: Real, written: &Arc<Definition>) -> Definition {
         let body = Body::Alias {
             target: target.clone(),
             phase,
+            written: written.clone(),
         };
         Definition::new(&target.name, target.parameters, target.qubits, body)
     }
@@ -109,13 +172,13 @@ impl Definition {
     /// Whether an output file may use the gate without defining it.
     pub fn is_included(&self, version: Version) -> bool {
         matches!(self.body, Body::Barrier | Body::GlobalPhase)
-            || (self.standard.is_some() && is_included(&self.name, version))
+            || (self.standard().is_some() && is_included(&self.name, version))
     }
 
     /// The gates that [`Definition::text`] uses and that may need definitions of their own.
     pub fn dependencies(&self) -> impl Iterator<Item = &Arc<Definition>> {
         let calls = match &self.body {
-            Body::Calls(calls) if self.standard.is_none() => &calls[..],
+            Body::Calls(calls) if self.standard().is_none() => &calls[..],
             _ => &[],
         };
         calls.iter().map(|call| call.target.resolved())
@@ -159,7 +222,7 @@ impl Definition {
             let target = call.target.resolved();
             let arguments = call.bound_arguments(arguments)?;
             let qubits: Vec<u32> = call.bound_qubits(qubits);
-            if self.standard.is_some() && !target.is_included(version) {
+            if self.standard().is_some() && !target.is_included(version) {
                 target.write_body(&arguments, &qubits, version, text)?;
             } else if version == Version::Three || !matches!(target.body, Body::GlobalPhase) {
                 text.push_str(&target.call_text(&arguments, &qubit_names(&qubits), version));

@@ -1,15 +1,30 @@
 //! Reads expressions into exact numbers.
 
+use std::borrow::Cow;
 use std::str::FromStr;
+
+use dashu_int::UBig;
 
 use super::lexer::{Cursor, Token};
 use super::limits::MAX_TERMS;
 use super::{QasmError, Result, Version};
 use crate::Angle;
-use crate::real::{Atom, Function, Rational, Real};
+use crate::real::{Atom, Function, MAX_BITS, Rational, Real};
 
-/// Finds the parameter or symbol with a name.
-pub(super) type Names<'n> = &'n dyn Fn(&str) -> Option<Atom>;
+/// Finds the parameter, symbol or constant with a name.
+pub(super) type Names<'n> = &'n dyn Fn(&str) -> Option<Value>;
+
+/// Reads an expression.
+pub(super) fn expression(cursor: &mut Cursor, names: Names) -> Result<Real> {
+    Ok(sum(cursor, names)?.real)
+}
+
+/// Reads an expression whose value is a whole number.
+pub(super) fn whole_number(cursor: &mut Cursor, names: Names) -> Result<i64> {
+    let value = sum(cursor, names)?;
+    let whole = value.real.as_whole().filter(|_| value.is_integer);
+    whole.ok_or_else(|| cursor.error("expected a whole number"))
+}
 
 /// Reads the arguments of a gate call, if it has any.
 pub(super) fn arguments(cursor: &mut Cursor, names: Names) -> Result<Vec<Real>> {
@@ -31,17 +46,31 @@ impl FromStr for Angle {
         let is_symbol = |name: &str| !matches!(name, "pi" | "π") && Function::named(name).is_none();
         let mut cursor = Cursor::new(text);
         let value = sum(&mut cursor, &|name| {
-            is_symbol(name).then(|| Atom::Symbol(name.into()))
-        })?;
+            is_symbol(name).then(|| Atom::Symbol(name.into()).into())
+        })
+        .map_err(|error| cursor.locate(error))?;
         cursor.expect(Token::End, "the end of the angle")?;
         Ok(Angle::new(0, value.real))
     }
 }
 
-struct Value {
-    real: Real,
+#[derive(Clone)]
+pub(super) struct Value {
+    pub real: Real,
     /// Whether OpenQASM 3 would give it an integer type.
-    is_integer: bool,
+    pub is_integer: bool,
+}
+
+impl Value {
+    pub fn is_constant(&self) -> bool {
+        self.real.is_constant()
+    }
+}
+
+impl From<Atom> for Value {
+    fn from(atom: Atom) -> Value {
+        Real::from(atom).into()
+    }
 }
 
 impl From<Real> for Value {
@@ -67,6 +96,11 @@ fn sum(cursor: &mut Cursor, names: Names) -> Result<Value> {
                 "an expression is over the limit of {MAX_TERMS} terms"
             )));
         }
+    }
+    if cursor.version == Version::Three
+        && matches!(cursor.peek(), Token::Other | Token::Logic | Token::Caret)
+    {
+        return Err(cursor.not_flat(format!("`{}` is not supported here", cursor.text())));
     }
     Ok(total)
 }
@@ -125,14 +159,16 @@ fn power(cursor: &mut Cursor, names: Names) -> Result<Value> {
     combine(cursor, Function::Power, base, exponent)
 }
 
-fn combine(cursor: &Cursor, function: Function, left: Value, right: Value) -> Result<Value> {
+fn combine(cursor: &mut Cursor, function: Function, left: Value, right: Value) -> Result<Value> {
     let is_integer = left.is_integer && right.is_integer;
     let real = function
         .apply(&[left.real, right.real])
         .map_err(|error| cursor.error(error))?;
     let is_whole = || real.as_rational().is_some_and(Rational::is_whole);
     if cursor.version == Version::Three && is_integer && !is_whole() {
-        return Err(cursor.error("integer division with a remainder is not supported: write 1.0/2"));
+        return Err(
+            cursor.not_flat("integer division with a remainder is not supported: write 1.0/2")
+        );
     }
     Ok(Value { real, is_integer })
 }
@@ -140,14 +176,21 @@ fn combine(cursor: &Cursor, function: Function, left: Value, right: Value) -> Re
 fn primary(cursor: &mut Cursor, names: Names) -> Result<Value> {
     match cursor.peek() {
         token @ (Token::Integer | Token::Decimal) => {
-            let real = Real::from_literal(cursor.take()).map_err(|error| cursor.error(error))?;
+            let real = Real::from_literal(&plain_digits(cursor.take()))
+                .map_err(|error| cursor.error(error))?;
             Ok(Value {
                 real,
                 is_integer: token == Token::Integer,
             })
         }
         Token::OpenRound => in_brackets(cursor, names),
-        Token::Name => named(cursor, names).map(Value::from),
+        Token::Name => match names(cursor.text()) {
+            Some(value) => {
+                cursor.take();
+                Ok(value)
+            }
+            None => built_in(cursor, names).map(Value::from),
+        },
         _ => Err(cursor.unexpected("a number")),
     }
 }
@@ -159,18 +202,31 @@ fn in_brackets(cursor: &mut Cursor, names: Names) -> Result<Value> {
     Ok(value)
 }
 
-fn named(cursor: &mut Cursor, names: Names) -> Result<Real> {
-    let name = cursor.take();
-    if let Some(atom) = names(name) {
-        return Ok(atom.into());
+/// A literal in base ten and without underscores.
+fn plain_digits(literal: &str) -> Cow<'_, str> {
+    if !literal
+        .bytes()
+        .any(|byte| matches!(byte, b'_' | b'x' | b'X' | b'o' | b'b' | b'B'))
+    {
+        return literal.into();
     }
+    let literal = literal.replace('_', "").to_ascii_lowercase();
+    let whole = (literal.len() <= MAX_BITS).then(|| UBig::from_str_with_radix_prefix(&literal));
+    match whole {
+        Some(Ok((whole, _))) => whole.to_string().into(),
+        _ => literal.into(),
+    }
+}
+
+fn built_in(cursor: &mut Cursor, names: Names) -> Result<Real> {
+    let name = cursor.take();
     let (function, operand) = match (name, cursor.version) {
         ("pi" | "π", _) => return Ok(Atom::Pi.into()),
         ("tau" | "τ", Version::Three) => return Ok(Real::pi_times(2.into())),
         ("euler" | "ℇ", Version::Three) => (Function::Exp, Rational::ONE.into()),
         _ => match Function::named(name) {
             Some(function) => (function, in_brackets(cursor, names)?.real),
-            None => return Err(cursor.error(format!("unknown parameter or function `{name}`"))),
+            None => return Err(cursor.not_flat(format!("unknown parameter or function `{name}`"))),
         },
     };
     function

@@ -8,13 +8,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Version;
-use super::definition::Definition;
+use super::definition::{Body, Definition};
 use super::limits::MAX_GATES;
 use super::lower::LowerError;
-use super::registers::{CLASSICAL, Operand};
+use super::registers::{CLASSICAL, Operand, VARIABLES};
 use super::statement::Statement;
 use crate::{Angle, Gate, Kind, NO_WIRE, Op};
 
@@ -36,6 +36,8 @@ fn apex(number: usize) -> Op {
 pub(super) struct Fences {
     numbers: FxHashMap<String, usize>,
     named: Vec<Arc<Definition>>,
+    /// Whether any statement is on the wire of the classical variables.
+    pub has_variables: bool,
 }
 
 impl Fences {
@@ -48,6 +50,7 @@ impl Fences {
         if gates.len() + 2 * wires.len() > MAX_GATES {
             return Err(LowerError::TooManyGates);
         }
+        self.has_variables |= wires.last() == Some(&VARIABLES);
         let next = self.numbers.len();
         let number = *self.numbers.entry(statement.text).or_insert_with(|| {
             self.named.extend(statement.gates);
@@ -70,21 +73,22 @@ impl Fences {
         &self,
         also: impl Iterator<Item = Arc<Definition>>,
         version: Version,
-    ) -> Result<Vec<String>, String> {
+    ) -> Result<Vec<Arc<Definition>>, String> {
         let mut roots: Vec<_> = self.named.iter().cloned().chain(also).collect();
         roots.sort_by(|a, b| a.name.cmp(&b.name));
         let mut needed = Needed {
             version,
             seen: BTreeMap::new(),
-            texts: Vec::new(),
+            gates: Vec::new(),
         };
         roots.iter().try_for_each(|root| needed.visit(root))?;
-        Ok(needed.texts)
+        Ok(needed.gates)
     }
 
     /// Returns the statements in sorted order and renumbers the fences to match, so that numbers do
-    /// not depend on the order of independent statements. Puts classical bits after the `qubits`.
-    pub fn finish(self, gates: &mut [Gate], qubits: u32) -> Vec<String> {
+    /// not depend on the order of independent statements. Puts the bits after the qubits, and the
+    /// variables last.
+    pub fn finish(self, gates: &mut [Gate], [qubits, bits]: [u32; 2]) -> Vec<String> {
         let mut statements: Vec<(String, usize)> = self.numbers.into_iter().collect();
         statements.sort_unstable();
         let mut renumbered = vec![0; statements.len()];
@@ -100,7 +104,7 @@ impl Fences {
                 .iter_mut()
                 .filter(|wire| (CLASSICAL..NO_WIRE).contains(wire))
             {
-                *wire = *wire - CLASSICAL + qubits;
+                *wire = (*wire - CLASSICAL).min(bits) + qubits;
             }
         }
         statements.into_iter().map(|(text, _)| text).collect()
@@ -109,7 +113,18 @@ impl Fences {
 
 /// The wires of the operands, in order, each once.
 fn distinct_wires(operands: Vec<Operand>) -> Vec<u32> {
-    let mut ranges: Vec<_> = operands.into_iter().map(Operand::wires).collect();
+    let mut ranges = Vec::new();
+    let mut lists = FxHashSet::default();
+    for operand in &operands {
+        match operand {
+            Operand::Wire(wire) => ranges.push(*wire..wire + 1),
+            Operand::Whole { first, size, .. } => ranges.push(*first..first + size),
+            Operand::List(wires) if lists.insert(wires.as_ptr()) => {
+                ranges.extend(wires.iter().map(|&wire| wire..wire + 1));
+            }
+            Operand::List(_) => {}
+        }
+    }
     ranges.sort_unstable_by_key(|range| range.start);
     let mut wires: Vec<u32> = Vec::new();
     for range in ranges {
@@ -122,11 +137,21 @@ fn distinct_wires(operands: Vec<Operand>) -> Vec<u32> {
 struct Needed<'a> {
     version: Version,
     seen: BTreeMap<&'a str, &'a Arc<Definition>>,
-    texts: Vec<String>,
+    gates: Vec<Arc<Definition>>,
 }
 
 impl<'a> Needed<'a> {
     fn visit(&mut self, gate: &'a Arc<Definition>) -> Result<(), String> {
+        if let Body::Modified { target, .. } = &gate.body {
+            return match target.has_alias {
+                false => self.visit(target),
+                true => Err(format!(
+                    "`{}` cannot be kept with a modifier, since the file redefines a standard gate \
+                     that it uses: give that gate another name",
+                    target.name
+                )),
+            };
+        }
         if gate.is_included(self.version) {
             return Ok(());
         }
@@ -142,8 +167,7 @@ impl<'a> Needed<'a> {
         }
         gate.dependencies()
             .try_for_each(|dependency| self.visit(dependency))?;
-        self.texts
-            .push(gate.text(self.version).map_err(|error| error.to_string())?);
+        self.gates.push(gate.clone());
         Ok(())
     }
 }

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Version;
+use super::dialect::Dialect;
 use super::registers::{Form, Holds, Register};
 use crate::Circuit;
 use crate::codec::{DecodeError, Reader, put_bytes, put_varint};
@@ -32,14 +33,27 @@ pub struct WrittenCounts {
 pub struct Frame {
     pub(super) version: Version,
     pub(super) registers: Vec<Register>,
-    /// Parameters of the circuit, then gates that the include file lacks.
+    /// Parameters and constants, then gates that the standard include file lacks.
     pub(super) declarations: Vec<String>,
     /// Sorted and distinct.
     pub(super) statements: Vec<String>,
     pub(super) written: WrittenCounts,
+    pub(super) manner: Manner,
 }
 
-const FORMAT_VERSION: u8 = 1;
+/// How a result is written, beyond what it means.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub(super) struct Manner {
+    pub dialect: Dialect,
+    /// The positions of the declarations that the dialect has built in.
+    pub unwritten: Vec<u32>,
+    /// The names of annotated registers, each with the lines to write before it.
+    pub annotations: Vec<(String, String)>,
+}
+
+/// The format of a frame with the default manner. The other format has the manner at its end.
+const PLAIN_FORMAT: u8 = 1;
+const MANNERED_FORMAT: u8 = 2;
 
 impl Frame {
     /// The frame of an OpenQASM 2 file with one register, `q`, and no fences. Only suits a gate set
@@ -110,7 +124,13 @@ impl Frame {
 
     /// Appends the frame's one encoding.
     pub fn encode(&self, out: &mut Vec<u8>) {
-        out.extend([FORMAT_VERSION, self.version as u8]);
+        let is_plain = self.manner == Manner::default();
+        let format = if is_plain {
+            PLAIN_FORMAT
+        } else {
+            MANNERED_FORMAT
+        };
+        out.extend([format, self.version as u8]);
         put_varint(out, self.registers.len() as u64);
         for register in &self.registers {
             put_bytes(out, register.name.as_bytes());
@@ -130,11 +150,15 @@ impl Frame {
         ] {
             put_varint(out, count);
         }
+        if !is_plain {
+            self.manner.encode(out);
+        }
     }
 
     /// Reads what [`Frame::encode`] wrote.
     pub fn decode(reader: &mut Reader) -> Result<Frame, DecodeError> {
-        if reader.byte()? != FORMAT_VERSION {
+        let format = reader.byte()?;
+        if ![PLAIN_FORMAT, MANNERED_FORMAT].contains(&format) {
             return Err(DecodeError::Invalid("a frame of an unknown version"));
         }
         let version = one_of(reader, [Version::Two, Version::Three])?;
@@ -161,13 +185,47 @@ impl Frame {
             two_qubit,
             wider,
         };
+        let manner = match format {
+            PLAIN_FORMAT => Manner::default(),
+            _ => Manner::decode(reader)?,
+        };
         Ok(Frame {
+            manner,
             version,
             registers,
             declarations,
             statements,
             written,
         })
+    }
+}
+
+impl Manner {
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.push(self.dialect as u8);
+        put_varint(out, self.unwritten.len() as u64);
+        for &position in &self.unwritten {
+            put_varint(out, position.into());
+        }
+        put_varint(out, self.annotations.len() as u64);
+        for (register, lines) in &self.annotations {
+            put_bytes(out, register.as_bytes());
+            put_bytes(out, lines.as_bytes());
+        }
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Manner, DecodeError> {
+        let manner = Manner {
+            dialect: one_of(reader, Dialect::ALL)?,
+            unwritten: list(reader, |reader| reader.u32())?,
+            annotations: list(reader, |reader| {
+                Ok((reader.text()?.to_owned(), reader.text()?.to_owned()))
+            })?,
+        };
+        match manner == Manner::default() {
+            true => Err(DecodeError::Invalid("a default written out")),
+            false => Ok(manner),
+        }
     }
 }
 

@@ -9,12 +9,14 @@ use super::{QasmError, Result, Version};
 #[logos(skip r"[ \t\r\n\f]+")]
 #[logos(skip(r"//[^\r\n]*", allow_greedy = true))]
 #[logos(skip r"/\*([^*]|\*+[^*/])*\*+/")]
+#[logos(subpattern digits = r"[0-9]+(_[0-9]+)*")]
+#[logos(subpattern exponent = r"[eE][+-]?(?&digits)")]
 pub(super) enum Token {
     #[regex(r"[a-zA-Z_\u{80}-\u{10ffff}][a-zA-Z0-9_\u{80}-\u{10ffff}]*")]
     Name,
-    #[regex("[0-9]+")]
+    #[regex("[0-9]+(_[0-9]+)*|0[xX][0-9a-fA-F_]+|0o[0-7_]+|0[bB][01_]+")]
     Integer,
-    #[regex(r"([0-9]+\.[0-9]*|\.[0-9]+)([eE][+-]?[0-9]+)?|[0-9]+[eE][+-]?[0-9]+")]
+    #[regex(r"((?&digits)\.(?&digits)?|\.(?&digits))(?&exponent)?|(?&digits)(?&exponent)")]
     Decimal,
     #[regex(r"\$[0-9]+")]
     HardwareQubit,
@@ -56,6 +58,13 @@ pub(super) enum Token {
     Equals,
     #[regex(r"!=?|<[<=]?|>[>=]?|&&?|\|\|?|~")]
     Logic,
+    #[token("@")]
+    At,
+    #[token(":")]
+    Colon,
+    /// What only a pragma or classical code has.
+    #[regex("[#%.]")]
+    Other,
     /// Text that is no token.
     Unknown,
     End,
@@ -96,12 +105,14 @@ pub(super) fn same_text(a: &str, b: &str) -> bool {
 }
 
 /// A position in a file, with the next token already read.
+#[derive(Clone)]
 pub(super) struct Cursor<'a> {
     lexer: Lexer<'a, Token>,
     token: Token,
     /// Where the last token that was taken ends.
     taken: usize,
     nesting: u32,
+    is_not_flat: bool,
     pub version: Version,
 }
 
@@ -113,6 +124,7 @@ impl<'a> Cursor<'a> {
             token: Token::End,
             taken: 0,
             nesting: 0,
+            is_not_flat: false,
             version: Version::Two,
         };
         cursor.take();
@@ -122,6 +134,39 @@ impl<'a> Cursor<'a> {
     #[inline]
     pub fn peek(&self) -> Token {
         self.token
+    }
+
+    /// The token after the next.
+    pub fn peek_second(&self) -> Token {
+        let mut ahead = self.clone();
+        ahead.take();
+        ahead.token
+    }
+
+    /// Whether the next token shows that the name before it was a variable, though a gate has it too.
+    #[inline]
+    pub fn continues_an_assignment(&self) -> bool {
+        use Token::*;
+        matches!(
+            self.token,
+            Assign | OpenSquare | Plus | Minus | Star | DoubleStar | Slash | Caret | Logic | Other
+        )
+    }
+
+    /// Goes back to the token at `offset`, which begins a statement.
+    pub fn go_back_to(&mut self, offset: usize) {
+        self.lexer = Token::lexer(self.lexer.source());
+        self.lexer.bump(offset);
+        self.take();
+    }
+
+    /// Takes the rest of the line, from the next token on.
+    pub fn take_line(&mut self) -> &'a str {
+        let (start, rest) = (self.start(), self.lexer.remainder());
+        self.lexer
+            .bump(rest.find(['\r', '\n']).unwrap_or(rest.len()));
+        self.take();
+        self.lexer.source()[start..self.taken].trim_end()
     }
 
     /// The text of the next token.
@@ -213,27 +258,38 @@ impl<'a> Cursor<'a> {
         }
     }
 
-    /// Takes `[n]` if it is next. A number too large to hold becomes the largest there is.
+    /// Takes `[n]` if it is next and `n` is plain digits. One too large becomes the largest there is.
     #[inline]
-    pub fn index(&mut self) -> Result<Option<u64>> {
-        if !self.accept(Token::OpenSquare) {
-            return Ok(None);
+    pub fn plain_index(&mut self) -> Option<i64> {
+        if self.token != Token::OpenSquare {
+            return None;
         }
-        let index = self
-            .expect(Token::Integer, "a whole number")?
-            .parse()
-            .unwrap_or(u64::MAX);
-        self.expect(
-            Token::CloseSquare,
-            "`]` (slices and computed indices are not supported)",
-        )?;
-        Ok(Some(index))
+        let rest = self.lexer.remainder().as_bytes();
+        let digits = rest.iter().take_while(|byte| byte.is_ascii_digit()).count();
+        if digits == 0 || rest.get(digits) != Some(&b']') {
+            return None;
+        }
+        let append =
+            |sum: i64, digit: &u8| sum.saturating_mul(10).saturating_add((digit - b'0').into());
+        let index = rest[..digits].iter().fold(0, append);
+        self.lexer.bump(digits + 1);
+        self.take();
+        Some(index)
+    }
+
+    /// Takes a comma if one is next, and says whether an item follows it.
+    #[inline]
+    pub fn accept_separator(&mut self) -> bool {
+        use Token::*;
+        self.accept(Comma)
+            && (self.version == Version::Two
+                || !matches!(self.token, Semicolon | CloseRound | OpenCurly | CloseCurly))
     }
 
     /// Reads one or more items with commas between them.
     pub fn list<T>(&mut self, mut item: impl FnMut(&mut Self) -> Result<T>) -> Result<Vec<T>> {
         let mut items = vec![item(self)?];
-        while self.accept(Token::Comma) {
+        while self.accept_separator() {
             items.push(item(self)?);
         }
         Ok(items)
@@ -266,6 +322,33 @@ impl<'a> Cursor<'a> {
         QasmError::after(&self.lexer.source().as_bytes()[..self.taken], cause)
     }
 
+    /// An error on the line of the next token.
+    #[cold]
+    pub fn refuse(&self, cause: impl ToString) -> QasmError {
+        QasmError::after(&self.lexer.source().as_bytes()[..self.start()], cause)
+    }
+
+    /// Says that the statement cannot be read as gates and fences on known wires. It may still be
+    /// valid, so the error has no line until [`Cursor::locate`] gives it one.
+    pub fn not_flat(&mut self, cause: impl ToString) -> QasmError {
+        self.is_not_flat = true;
+        let cause = cause.to_string();
+        QasmError { line: 0, cause }
+    }
+
+    /// `error`, with a line if it has none.
+    pub fn locate(&self, error: QasmError) -> QasmError {
+        match error.line {
+            0 => self.error(error.cause),
+            _ => error,
+        }
+    }
+
+    /// Whether the last error came from [`Cursor::not_flat`].
+    pub fn was_not_flat(&mut self) -> bool {
+        std::mem::take(&mut self.is_not_flat)
+    }
+
     /// An error that says the next token is not what was `wanted`.
     #[cold]
     pub fn unexpected(&self, wanted: &str) -> QasmError {
@@ -279,7 +362,6 @@ impl<'a> Cursor<'a> {
             .take(SHOWN)
             .flat_map(char::escape_debug)
             .collect();
-        let before = &self.lexer.source().as_bytes()[..self.start()];
-        QasmError::after(before, format!("expected {wanted}, found `{found}`"))
+        self.refuse(format!("expected {wanted}, found `{found}`"))
     }
 }

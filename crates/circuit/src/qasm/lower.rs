@@ -6,6 +6,7 @@ use smallvec::SmallVec;
 
 use super::definition::{Body, Call, Definition};
 use super::limits::{MAX_CALLS_IN_GATE, MAX_GATES};
+use super::modifier::Modified;
 use super::routes::{Route, as_eighths};
 use crate::matrix::Shape;
 use crate::real::{Rational, Real, RealError};
@@ -21,7 +22,7 @@ pub(super) enum LowerError {
     Real(#[from] RealError),
 }
 
-type Wires = SmallVec<[u32; 8]>;
+pub(super) type Wires = SmallVec<[u32; 8]>;
 
 /// What one call lowers to, on wires that are positions among the qubits of the call.
 #[derive(Debug, Clone)]
@@ -29,6 +30,7 @@ pub(super) struct Template {
     pub gates: Vec<Gate>,
     /// What cannot be lowered, each with the number of gates before it.
     pub fences: Vec<(usize, Call)>,
+    fence_wires: usize,
     /// The φ for which the call is e^{iφ} times the template, if that is being tracked.
     pub phase: Option<Real>,
 }
@@ -38,6 +40,7 @@ impl Template {
         Template {
             gates: Vec::new(),
             fences: Vec::new(),
+            fence_wires: 0,
             phase: tracks_phase.then(Real::default),
         }
     }
@@ -54,6 +57,7 @@ impl Template {
         }
         self.gates.clear();
         self.fences.clear();
+        self.fence_wires = 0;
         self.phase = self.phase.take().map(|_| Real::default());
         self.expand(
             gate_set,
@@ -63,7 +67,9 @@ impl Template {
         )?;
         // A library gate stays as written, so that every circuit reads back as itself.
         if !matches!(
-            gate_set.routes().of(gate.resolved()),
+            gate_set
+                .routes()
+                .of(gate.synonym().unwrap_or(gate.resolved())),
             Some(Route::Native(_))
         ) {
             self.drop_zero_rotations(gate_set);
@@ -71,7 +77,7 @@ impl Template {
         Ok(())
     }
 
-    fn expand(
+    pub fn expand(
         &mut self,
         gate_set: &GateSet,
         gate: &Arc<Definition>,
@@ -112,24 +118,34 @@ impl Template {
                     &wires,
                 )
             }),
-            Body::Alias { target, phase } => {
+            Body::Alias { target, phase, .. } => {
                 self.add_phase(|| phase.substitute(arguments))?;
                 self.expand(gate_set, target, arguments, wires)
             }
             Body::GlobalPhase => self.add_phase(|| Ok(arguments[0].clone())),
-            Body::Opaque | Body::Barrier => {
-                let (arguments, qubits) = (arguments.to_vec(), wires.to_vec());
-                self.fences.push((
-                    self.gates.len(),
-                    Call {
-                        target: gate.clone(),
-                        arguments,
-                        qubits,
-                    },
-                ));
-                Ok(())
+            Body::Modified { .. } => Modified {
+                gate,
+                arguments,
+                wires,
+                controls: &[],
+                is_inverted: false,
             }
+            .expand(self, gate_set),
+            Body::Opaque | Body::Barrier => self.push_fence(Call {
+                target: gate.clone(),
+                arguments: arguments.to_vec(),
+                qubits: wires.to_vec(),
+            }),
         }
+    }
+
+    pub fn push_fence(&mut self, call: Call) -> Result<(), LowerError> {
+        self.fence_wires += call.qubits.len();
+        if self.fence_wires > MAX_GATES {
+            return Err(LowerError::TooManyGates);
+        }
+        self.fences.push((self.gates.len(), call));
+        Ok(())
     }
 
     fn push_native(

@@ -2,9 +2,12 @@
 //!
 //! `reader` walks the statements. Gate calls go through `lower`, which expands `definition`s until
 //! only library gates are left; whatever cannot be expanded is a `statement` that `fences` keeps as
-//! text in the `frame`. `writer` puts frame and circuit together again.
+//! text in the `frame`. Loops and classical code are copied `verbatim`, and kept likewise. `writer` puts
+//! frame and circuit together again, in the input's `dialect`.
 
+mod declarations;
 mod definition;
+mod dialect;
 mod equivalence;
 mod expression;
 mod fences;
@@ -12,12 +15,15 @@ mod frame;
 mod lexer;
 pub mod limits;
 mod lower;
+mod modifier;
 mod reader;
 mod registers;
 mod routes;
 mod scope;
 mod standard;
 mod statement;
+mod subscript;
+mod verbatim;
 mod writer;
 
 pub use frame::{Frame, Program, WrittenCounts};
@@ -33,7 +39,7 @@ pub enum Version {
     /// OpenQASM 2.0.
     #[default]
     Two,
-    /// The flat part of OpenQASM 3.
+    /// OpenQASM 3.
     Three,
 }
 

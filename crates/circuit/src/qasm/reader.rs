@@ -6,22 +6,23 @@ use std::sync::Arc;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use smallvec::SmallVec;
 
-use super::definition::{Body, Definition};
-use super::equivalence::phase_over;
+use super::definition::Definition;
+use super::dialect::Dialect;
+use super::expression::Value;
 use super::fences::Fences;
-use super::frame::{Frame, Program, WrittenCounts};
+use super::frame::{Frame, Manner, Program, WrittenCounts};
 use super::lexer::{Cursor, Token, refuse_ambiguous_comments, same_text};
-use super::limits::{MAX_CALLS_IN_FILE, MAX_GATES};
+use super::limits::{MAX_CALLS_IN_FILE, MAX_GATES, MAX_WIRES};
 use super::lower::{LowerError, Template};
 use super::registers::{Holds, Operand, Registers, rounds};
 use super::scope::{Scope, check_qubits};
-use super::standard::{STANDARD, include_file, is_included};
+use super::standard::STANDARD;
 use super::statement::{Statement, StatementReader};
+use super::verbatim::{Copier, Variables};
 use super::{QasmError, Result, Version};
-use crate::real::Atom;
 use crate::{Angle, AngleSum, Circuit, Gate, GateSet};
 
-/// Reads OpenQASM 2, or flat OpenQASM 3, and lowers it to the gates of `gate_set`.
+/// Reads OpenQASM 2, or OpenQASM 3, and lowers it to the gates of `gate_set`.
 pub fn read_qasm(source: &[u8], gate_set: &GateSet) -> Result<Program> {
     Ok(read(source, gate_set, false)?.0)
 }
@@ -40,35 +41,29 @@ fn read(source: &[u8], gate_set: &GateSet, tracks_phase: bool) -> Result<(Progra
     })?;
     refuse_ambiguous_comments(text)?;
     let mut cursor = Cursor::new(text.trim_start_matches('\u{feff}'));
-    cursor.version = header(&mut cursor)?;
-    let slots = (source.len() / BYTES_FOR_EACH_SLOT)
-        .next_power_of_two()
-        .min(MAX_SLOTS);
-    let mut reader = Reader {
-        gate_set,
-        scope: Scope::inside(&STANDARD),
-        registers: Registers::default(),
-        symbols: FxHashMap::default(),
-        declarations: Vec::new(),
-        recent: vec![
-            Recent {
-                hash: 0,
-                head: "",
-                gate: None,
-                template: Template::new(tracks_phase)
-            };
-            slots
-        ],
-        calls_expanded: 0,
-        lowered: Lowered {
-            gates: Circuit::room_for(likely_gates(source)),
-            ..Lowered::default()
-        },
+    let stated = header(&mut cursor)?;
+    let read_as = |version| {
+        let mut assumed_totals = None;
+        loop {
+            let mut cursor = cursor.clone();
+            cursor.version = version;
+            let mut reader = Reader::new(source, version, gate_set, tracks_phase);
+            reader.registers.assumed_totals = assumed_totals;
+            while cursor.peek() != Token::End {
+                reader.statement(&mut cursor)?;
+            }
+            assumed_totals = Some(reader.registers.totals());
+            if reader.registers.assumed_totals.or(assumed_totals) == assumed_totals {
+                return reader.finish(&cursor);
+            }
+        }
     };
-    while cursor.peek() != Token::End {
-        reader.statement(&mut cursor)?;
+    match stated {
+        Some(version) => read_as(version),
+        None => read_as(Version::Two).or_else(|two| {
+            read_as(Version::Three).map_err(|three| if three.line > two.line { three } else { two })
+        }),
     }
-    reader.finish(&cursor)
 }
 
 /// One gate for each statement. Growing to that size would touch twice the memory.
@@ -84,12 +79,12 @@ fn likely_gates(source: &[u8]) -> usize {
         .min(MAX_RESERVED_GATES)
 }
 
-fn header(cursor: &mut Cursor) -> Result<Version> {
+fn header(cursor: &mut Cursor) -> Result<Option<Version>> {
     if cursor.peek() == Token::End {
         return Err(cursor.unexpected("`OPENQASM 2.0;`"));
     }
     if !cursor.accept_word("OPENQASM") {
-        return Ok(Version::Two);
+        return Ok(None);
     }
     let version = match cursor.text() {
         "2" | "2.0" => Version::Two,
@@ -98,7 +93,7 @@ fn header(cursor: &mut Cursor) -> Result<Version> {
     };
     cursor.take();
     cursor.end_statement()?;
-    Ok(version)
+    Ok(Some(version))
 }
 
 const BYTES_FOR_EACH_SLOT: usize = 16;
@@ -125,12 +120,19 @@ struct Lowered {
     written: WrittenCounts,
 }
 
-struct Reader<'a> {
-    gate_set: &'a GateSet,
-    scope: Scope<'a>,
-    registers: Registers<'a>,
-    symbols: FxHashMap<&'a str, Atom>,
-    declarations: Vec<String>,
+pub(super) struct Reader<'a> {
+    pub gate_set: &'a GateSet,
+    /// What the file has included. OpenQASM 3 that includes nothing may be Braket's.
+    pub dialect: Dialect,
+    pub scope: Scope<'a>,
+    pub redefines_a_gate: bool,
+    pub registers: Registers<'a>,
+    /// The annotations of registers, by name.
+    pub annotations: Vec<(String, String)>,
+    /// Parameters of the circuit, and constants.
+    pub symbols: FxHashMap<&'a str, Value>,
+    pub variables: Variables<'a>,
+    pub declarations: Vec<String>,
     /// Indexed by a hash of the head.
     recent: Vec<Recent<'a>>,
     calls_expanded: u64,
@@ -138,7 +140,54 @@ struct Reader<'a> {
 }
 
 impl<'a> Reader<'a> {
+    fn new(source: &[u8], version: Version, gate_set: &'a GateSet, tracks_phase: bool) -> Self {
+        let slots = (source.len() / BYTES_FOR_EACH_SLOT).next_power_of_two();
+        let empty = Recent {
+            hash: 0,
+            head: "",
+            gate: None,
+            template: Template::new(tracks_phase),
+        };
+        let dialect = match version {
+            Version::Two => Dialect::Standard,
+            Version::Three => Dialect::Braket,
+        };
+        Reader {
+            gate_set,
+            dialect,
+            scope: Scope::inside(dialect.gates()),
+            redefines_a_gate: false,
+            registers: Registers::default(),
+            annotations: Vec::new(),
+            symbols: FxHashMap::default(),
+            variables: Variables::default(),
+            declarations: Vec::new(),
+            recent: vec![empty; slots.min(MAX_SLOTS)],
+            calls_expanded: 0,
+            lowered: Lowered {
+                gates: Circuit::room_for(likely_gates(source)),
+                ..Lowered::default()
+            },
+        }
+    }
+
     fn statement(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
+        let start = cursor.start();
+        let Err(error) = self.flat_statement(cursor) else {
+            return Ok(());
+        };
+        let has_classical_code =
+            cursor.version == Version::Three || self.dialect != Dialect::Standard;
+        if !(cursor.was_not_flat() && has_classical_code) {
+            return Err(cursor.locate(error));
+        }
+        cursor.go_back_to(start);
+        self.keep_verbatim(cursor)
+    }
+
+    /// Reads a statement, unless it depends on what is only known when the program runs.
+    #[inline]
+    fn flat_statement(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
         let head = cursor.head();
         let hash = FxBuildHasher.hash_one(head);
         let slot = hash as usize & (self.recent.len() - 1);
@@ -148,12 +197,20 @@ impl<'a> Reader<'a> {
             cursor.take_head(head);
             return self.apply(cursor, slot);
         }
+        if let Some(outcome) = self.declaration(cursor, "") {
+            return outcome;
+        }
         match (cursor.text(), cursor.version) {
             (";", _) => cursor.end_statement(),
-            ("include", _) => include(cursor),
-            ("gate", _) | ("opaque", Version::Two) => self.define(cursor),
-            ("qreg" | "creg", _) | ("qubit" | "bit", Version::Three) => self.declare(cursor),
-            ("input", Version::Three) => self.input(cursor),
+            ("@", Version::Three) => {
+                let mut annotations = String::new();
+                while cursor.peek() == Token::At {
+                    annotations.extend([cursor.take_line(), "\n"]);
+                }
+                let declared = self.declaration(cursor, &annotations);
+                declared.unwrap_or_else(|| Err(cursor.not_flat("an annotated statement")))
+            }
+            ("let", Version::Three) if self.scope.get("let").is_none() => self.alias(cursor),
             ("measure" | "reset" | "barrier" | "if", _) | ("delay", Version::Three) => {
                 self.keep(cursor)
             }
@@ -166,6 +223,27 @@ impl<'a> Reader<'a> {
                 self.apply(cursor, slot)
             }
         }
+    }
+
+    /// Reads a declaration, if one is next. It cannot be copied instead, so its errors are final.
+    #[inline]
+    fn declaration(&mut self, cursor: &mut Cursor<'a>, annotations: &str) -> Option<Result<()>> {
+        let outcome = match (cursor.text(), cursor.version) {
+            ("include", _) => self.include(cursor),
+            ("gate", _) | ("opaque", Version::Two) => self.define(cursor),
+            ("qreg" | "creg", _) | ("qubit" | "bit", Version::Three) => {
+                self.register(cursor, annotations)
+            }
+            ("input", Version::Three) => self.input(cursor, annotations),
+            ("const", Version::Three) => self.constant(cursor, annotations),
+            _ => return None,
+        };
+        cursor.was_not_flat();
+        Some(outcome)
+    }
+
+    pub fn forget_recent_calls(&mut self) {
+        self.recent.iter_mut().for_each(|recent| recent.head = "");
     }
 
     /// Reads the head of a call, and puts its lowering in `slot`.
@@ -207,7 +285,8 @@ impl<'a> Reader<'a> {
         else {
             return Err(cursor.unexpected("a statement"));
         };
-        let operands = self.registers.qubit_list(cursor)?;
+        let symbols = &|name: &str| self.symbols.get(name).cloned();
+        let operands = self.registers.operands_of(gate, cursor, symbols)?;
         let rounds = rounds(cursor, &operands)?;
         let size = (template.gates.len() + template.fences.len()).max(1) * rounds as usize;
         if self
@@ -253,133 +332,71 @@ impl<'a> Reader<'a> {
         pushed.map_err(|error| cursor.error(error))
     }
 
-    fn define(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
-        let (name, mut definition) = self.scope.definition(cursor)?;
-        if let Some(standard) = STANDARD.get(name) {
-            self.recent.iter_mut().for_each(|recent| recent.head = "");
-            // The output must be able to name both this gate and the standard one.
-            if is_included(name, cursor.version) || self.gate_set.kind(name).is_some() {
-                definition.name.push_str("_custom");
-            }
-            let is_gate = !matches!(standard.body, Body::GlobalPhase);
-            let candidate = self.scope.insert(name, definition);
-            if let Some(phase) = is_gate.then(|| phase_over(&candidate, standard)).flatten() {
-                self.scope.insert(name, Definition::alias(standard, phase));
-            }
-        } else {
-            self.scope.insert(name, definition);
-        }
-        Ok(())
+    /// Copies a statement, and makes it a fence.
+    pub fn keep_verbatim(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
+        let statement = self.copy(cursor)?;
+        let Lowered { gates, fences, .. } = &mut self.lowered;
+        (fences.push(statement, gates)).map_err(|error| cursor.error(error))
     }
 
-    fn declare(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
-        let keyword = cursor.take();
-        let holds = if keyword.starts_with('q') {
-            Holds::Qubits
-        } else {
-            Holds::Bits
+    pub fn copy(&mut self, cursor: &mut Cursor<'a>) -> Result<Statement> {
+        let copier = Copier {
+            registers: &mut self.registers,
+            scope: &self.scope,
+            symbols: &|name| self.symbols.get(name).cloned(),
+            variables: &mut self.variables,
+            copy: Statement::default(),
+            is_in_subroutine: false,
         };
-        let (name, size) = if keyword.ends_with("reg") {
-            let name = cursor.expect(Token::Name, "a register name")?;
-            (
-                name,
-                Some(
-                    cursor
-                        .index()?
-                        .ok_or_else(|| cursor.unexpected("a size, such as `[4]`"))?,
-                ),
-            )
-        } else {
-            let size = cursor.index()?;
-            (cursor.expect(Token::Name, "a register name")?, size)
-        };
-        if cursor.peek() == Token::Assign {
-            return Err(cursor.error("a declaration with a value is not supported"));
-        }
-        cursor.end_statement()?;
-        self.registers.declare(cursor, name, holds, size)
-    }
-
-    fn input(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
-        cursor.take();
-        if !cursor.accept_word("float") {
-            return Err(cursor.error(format!(
-                "an `input` of type `{}` is not supported",
-                cursor.text()
-            )));
-        }
-        let width = cursor
-            .index()?
-            .map(|bits| format!("[{bits}]"))
-            .unwrap_or_default();
-        let name = cursor.expect(Token::Name, "a parameter name")?;
-        if matches!(name, "pi" | "π")
-            || self
-                .symbols
-                .insert(name, Atom::Symbol(name.into()))
-                .is_some()
-        {
-            return Err(cursor.error(format!("the name `{name}` is declared twice")));
-        }
-        self.declarations
-            .push(format!("input float{width} {name};"));
-        cursor.end_statement()
+        copier.read(cursor).map_err(|error| cursor.locate(error))
     }
 
     fn finish(self, cursor: &Cursor) -> Result<(Program, Angle)> {
-        let Reader {
-            gate_set,
-            registers,
-            mut declarations,
-            lowered,
-            ..
-        } = self;
         let Lowered {
             mut gates,
             fences,
             phase,
             written,
-        } = lowered;
-        let version = cursor.version;
+        } = self.lowered;
+        let (version, gate_set) = (cursor.version, self.gate_set);
+        let is_brakets = self.scope.needs_just_the_outer_scope() && !self.redefines_a_gate;
+        let dialect = match self.dialect {
+            Dialect::Braket if !is_brakets => Dialect::Standard,
+            dialect => dialect,
+        };
         let native = gate_set
             .kinds()
             .filter_map(|kind| STANDARD.get(gate_set.name(kind)).cloned());
-        declarations.extend(
-            fences
-                .definitions(native, version)
-                .map_err(|error| cursor.error(error))?,
-        );
-        let qubits = registers.count(Holds::Qubits);
-        let statements = fences.finish(&mut gates, qubits);
+        let (mut declarations, mut unwritten) = (self.declarations, Vec::new());
+        for gate in (fences.definitions(native, version)).map_err(|error| cursor.error(error))? {
+            if dialect.knows(&gate) {
+                unwritten.push(declarations.len() as u32);
+            }
+            declarations.push(gate.text(version).map_err(|error| cursor.error(error))?);
+        }
+        let totals = self.registers.totals();
+        let wires = totals[0] + totals[1] + u32::from(fences.has_variables);
+        if wires > MAX_WIRES {
+            let cause = format!("the file is over the limit of {MAX_WIRES} qubits and bits");
+            return Err(cursor.error(cause));
+        }
+        let statements = fences.finish(&mut gates, totals);
         gates.shrink_to_fit();
-        let circuit = Circuit {
-            wires: qubits + registers.count(Holds::Bits),
-            gates,
-        };
+        let circuit = Circuit { wires, gates };
         let frame = Frame {
             version,
-            registers: registers.list,
+            registers: self.registers.list,
             declarations,
             statements,
             written,
+            manner: Manner {
+                dialect,
+                unwritten,
+                annotations: self.annotations,
+            },
         };
         Ok((Program { circuit, frame }, phase.total()))
     }
-}
-
-fn include(cursor: &mut Cursor) -> Result<()> {
-    cursor.take();
-    let quoted = cursor.expect(Token::Quoted, "a file name in quotes")?;
-    let name = &quoted[1..quoted.len() - 1];
-    if ![Version::Two, Version::Three]
-        .map(include_file)
-        .contains(&name)
-    {
-        let cause =
-            format!("including {quoted} is not supported: put its definitions in this file");
-        return Err(cursor.error(cause));
-    }
-    cursor.end_statement()
 }
 
 impl Lowered {

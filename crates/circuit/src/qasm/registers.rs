@@ -1,16 +1,23 @@
 //! Registers, and the operands that name their wires.
 
 use std::fmt::{self, Display};
+use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::Result;
+use super::definition::{Body, Definition};
+use super::expression::Names;
 use super::lexer::{Cursor, Token, same_text};
-use super::limits::MAX_WIRES;
+use super::limits::{MAX_GATES, MAX_WIRES};
+use super::subscript::{Subscript, subscript};
 
 /// Marks a classical bit while a file is read, since the number of qubits is not known yet.
 pub(super) const CLASSICAL: u32 = 1 << 31;
+
+/// The wire that stands for all classical variables. It comes after the last bit.
+pub(super) const VARIABLES: u32 = CLASSICAL | MAX_WIRES;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Holds {
@@ -48,8 +55,8 @@ impl Register {
     }
 }
 
-/// One wire, or a whole register.
-#[derive(Debug, Clone, Copy)]
+/// One wire, a whole register, or any other list of wires.
+#[derive(Debug, Clone)]
 pub(super) enum Operand {
     Wire(u32),
     Whole {
@@ -57,35 +64,41 @@ pub(super) enum Operand {
         first: u32,
         size: u32,
     },
+    List(Arc<[u32]>),
 }
 
 pub(super) type Operands = SmallVec<[Operand; 4]>;
 
 impl Operand {
-    pub fn wires(self) -> std::ops::Range<u32> {
+    /// The number of wires.
+    pub fn size(&self) -> u32 {
         match self {
-            Operand::Wire(wire) => wire..wire + 1,
-            Operand::Whole { first, size, .. } => first..first + size,
+            Operand::Wire(_) => 1,
+            Operand::Whole { size, .. } => *size,
+            Operand::List(wires) => wires.len() as u32,
         }
     }
 
     /// The wire that the `round`th repetition of a statement acts on.
     #[inline]
-    pub fn wire(self, round: u32) -> u32 {
+    pub fn wire(&self, round: u32) -> u32 {
         match self {
-            Operand::Wire(wire) => wire,
+            Operand::Wire(wire) => *wire,
             Operand::Whole { first, .. } => first + round,
+            Operand::List(wires) => wires[round as usize],
         }
+    }
+
+    pub fn wires(&self) -> impl Iterator<Item = u32> {
+        (0..self.size()).map(|round| self.wire(round))
     }
 }
 
 /// How many times a statement on `operands` repeats: once for each wire of its whole registers.
 #[inline]
 pub(super) fn rounds(cursor: &Cursor, operands: &[Operand]) -> Result<u32> {
-    let mut sizes = operands.iter().filter_map(|operand| match operand {
-        Operand::Wire(_) => None,
-        Operand::Whole { size, .. } => Some(*size),
-    });
+    let several = |operand: &&Operand| !matches!(operand, Operand::Wire(_));
+    let mut sizes = operands.iter().filter(several).map(Operand::size);
     let rounds = sizes.next().unwrap_or(1);
     match sizes.all(|size| size == rounds) {
         true => Ok(rounds),
@@ -106,6 +119,11 @@ pub(super) struct Registers<'a> {
     totals: [u32; 2],
     /// The name and the position of the register of the last operand.
     last: (&'a str, u32),
+    aliases: FxHashMap<&'a str, (Holds, Operand)>,
+    /// The wires of all lists so far.
+    listed: usize,
+    /// The numbers of qubits and bits that [`Registers::everything`] has stood for, if it was asked.
+    pub assumed_totals: Option<[u32; 2]>,
 }
 
 const HARDWARE: &str = "$";
@@ -115,10 +133,25 @@ impl<'a> Registers<'a> {
         self.totals[holds as usize]
     }
 
+    pub fn totals(&self) -> [u32; 2] {
+        self.totals
+    }
+
+    /// Every qubit and bit. The file must be read again if more are declared later.
+    pub fn everything(&mut self) -> [Operand; 2] {
+        let [qubits, bits] = *self.assumed_totals.get_or_insert(self.totals);
+        [(0, qubits), (CLASSICAL, bits)].map(|(first, size)| Operand::Whole {
+            register: u32::MAX,
+            first,
+            size,
+        })
+    }
+
     pub fn holds(&self, name: &str) -> Option<Holds> {
         self.by_name
             .get(name)
             .map(|&register| self.list[register as usize].holds)
+            .or_else(|| Some(self.aliases.get(name)?.0))
     }
 
     /// Adds a register of `size` wires, or a single wire if there is no size.
@@ -130,7 +163,7 @@ impl<'a> Registers<'a> {
         size: Option<u64>,
     ) -> Result<()> {
         let register = self.list.len() as u32;
-        if self.by_name.insert(name, register).is_some() {
+        if self.by_name.insert(name, register).is_some() || self.aliases.contains_key(name) {
             return Err(cursor.error(format!("the name `{name}` is declared twice")));
         }
         self.holding[holds as usize].push(register);
@@ -168,7 +201,7 @@ impl<'a> Registers<'a> {
 
     /// Reads an operand that `holds` qubits or bits.
     #[inline]
-    pub fn operand(&mut self, cursor: &mut Cursor, holds: Holds) -> Result<Operand> {
+    pub fn operand(&mut self, cursor: &mut Cursor, holds: Holds, names: Names) -> Result<Operand> {
         if cursor.peek() == Token::HardwareQubit && holds == Holds::Qubits {
             return self.hardware_qubit(cursor);
         }
@@ -178,32 +211,101 @@ impl<'a> Registers<'a> {
             "a classical bit"
         };
         let name = cursor.expect(Token::Name, wanted)?;
-        if !same_text(name, self.last.0) {
-            let unknown = || cursor.error(format!("unknown register `{name}`"));
-            let (&name, &position) = self.by_name.get_key_value(name).ok_or_else(unknown)?;
-            self.last = (name, position);
-        }
-        let position = self.last.1;
-        let (register, first) = (
-            &self.list[position as usize],
-            self.firsts[position as usize],
-        );
-        let size = register.size;
-        if register.holds != holds {
+        let (held, whole) = self.named(cursor, name)?;
+        if held != holds {
             return Err(cursor.error(format!("expected {wanted}, found `{name}`")));
         }
-        match cursor.index()? {
-            Some(index) if index < u64::from(size) => Ok(Operand::Wire(first + index as u32)),
-            Some(index) => Err(cursor.error(format!(
-                "index {index} is out of range: `{name}` has size {size}"
-            ))),
-            None if register.form == Form::Single => Ok(Operand::Wire(first)),
-            None => Ok(Operand::Whole {
-                register: position,
-                first,
-                size,
-            }),
+        match subscript(cursor, names, name, whole.size())? {
+            None => Ok(whole),
+            Some(Subscript::One(position)) => Ok(Operand::Wire(whole.wire(position))),
+            Some(Subscript::Several(positions)) => self.list_of(
+                cursor,
+                positions.iter().map(|&position| whole.wire(position)),
+            ),
         }
+    }
+
+    #[inline]
+    fn named(&mut self, cursor: &mut Cursor, name: &str) -> Result<(Holds, Operand)> {
+        if !same_text(name, self.last.0) {
+            let Some((&name, &position)) = self.by_name.get_key_value(name) else {
+                let alias = self.aliases.get(name).cloned();
+                return alias.ok_or_else(|| cursor.not_flat(format!("unknown register `{name}`")));
+            };
+            self.last = (name, position);
+        }
+        let register = self.last.1;
+        let first = self.firsts[register as usize];
+        let Register {
+            holds, form, size, ..
+        } = self.list[register as usize];
+        Ok(match form {
+            Form::Single => (holds, Operand::Wire(first)),
+            _ => (
+                holds,
+                Operand::Whole {
+                    register,
+                    first,
+                    size,
+                },
+            ),
+        })
+    }
+
+    fn list_of(&mut self, cursor: &Cursor, wires: impl Iterator<Item = u32>) -> Result<Operand> {
+        let wires: Arc<[u32]> = wires.take(MAX_GATES + 1 - self.listed).collect();
+        if self.listed + wires.len() > MAX_GATES {
+            let cause = format!("slices and aliases are over the limit of {MAX_GATES} wires");
+            return Err(cursor.error(cause));
+        }
+        self.listed += wires.len();
+        Ok(Operand::List(wires))
+    }
+
+    /// The wires that the operand at `cursor` can be, whatever values the variables have.
+    pub fn widest_operand(&mut self, mut cursor: Cursor, holds: Holds) -> Result<Operand> {
+        let name = cursor.text();
+        match self.operand(&mut cursor, holds, &|_| None) {
+            Err(_) if cursor.was_not_flat() => Ok(self.named(&mut cursor, name)?.1),
+            operand => operand,
+        }
+    }
+
+    /// Reads what a `let` stands for, from its `=` on: operands joined by `++`, or a set of them.
+    pub fn aliased(&mut self, cursor: &mut Cursor, names: Names) -> Result<(Holds, Operand)> {
+        cursor.expect(Token::Assign, "`=`")?;
+        let is_set = cursor.accept(Token::OpenCurly);
+        let holds = self.holds(cursor.text()).unwrap_or(Holds::Qubits);
+        let mut parts = vec![self.operand(cursor, holds, names)?];
+        while cursor.accept_separator() || cursor.accept(Token::Plus) && cursor.accept(Token::Plus)
+        {
+            parts.push(self.operand(cursor, holds, names)?);
+        }
+        if is_set {
+            cursor.expect(Token::CloseCurly, "`}`")?;
+        }
+        cursor.end_statement()?;
+        match &parts[..] {
+            [only] if !is_set => Ok((holds, only.clone())),
+            _ => Ok((
+                holds,
+                self.list_of(cursor, parts.iter().flat_map(Operand::wires))?,
+            )),
+        }
+    }
+
+    pub fn declare_alias(
+        &mut self,
+        cursor: &Cursor,
+        name: &'a str,
+        holds: Holds,
+        operand: Operand,
+    ) -> Result<()> {
+        if self.holds(name).is_some() {
+            return Err(cursor.error(format!("the name `{name}` is declared twice")));
+        }
+        self.aliases.insert(name, (holds, operand));
+        Ok(())
     }
 
     fn hardware_qubit(&mut self, cursor: &mut Cursor) -> Result<Operand> {
@@ -221,20 +323,41 @@ impl<'a> Registers<'a> {
 
     /// Reads the qubit operands up to the end of a statement, and its semicolon.
     #[inline]
-    pub fn qubit_list(&mut self, cursor: &mut Cursor) -> Result<Operands> {
+    pub fn qubit_list(&mut self, cursor: &mut Cursor, names: Names) -> Result<Operands> {
         let mut operands = Operands::new();
+        if cursor.continues_an_assignment() {
+            return Err(cursor.not_flat(format!("expected a qubit, found `{}`", cursor.text())));
+        }
         let mut more = cursor.peek() != Token::Semicolon;
         while more {
-            operands.push(self.operand(cursor, Holds::Qubits)?);
-            more = cursor.accept(Token::Comma);
+            operands.push(self.operand(cursor, Holds::Qubits, names)?);
+            more = cursor.accept_separator();
         }
         cursor.end_statement()?;
         Ok(operands)
     }
 
+    /// As [`Registers::qubit_list`], for a call of `gate`. A global phase may name any, to no effect.
+    #[inline]
+    pub fn operands_of(
+        &mut self,
+        gate: &Definition,
+        cursor: &mut Cursor,
+        names: Names,
+    ) -> Result<Operands> {
+        let mut operands = self.qubit_list(cursor, names)?;
+        if matches!(gate.body, Body::GlobalPhase) {
+            operands.clear();
+        }
+        Ok(operands)
+    }
+
     /// The operand as a file writes it.
-    pub fn text(&self, operand: Operand) -> String {
-        match operand {
+    pub fn text(&self, operand: &Operand) -> String {
+        match *operand {
+            Operand::List(ref wires) => {
+                super::comma_list(wires.iter().map(|&wire| self.text(&Operand::Wire(wire))))
+            }
             Operand::Whole { register, .. } => self.list[register as usize].name.clone(),
             Operand::Wire(wire) => {
                 let holding = &self.holding[usize::from(wire & CLASSICAL != 0)];

@@ -38,12 +38,13 @@ impl Routes {
         for (&name, kind) in names.iter().zip(0..) {
             routes.set(name, Route::Native(Kind(kind)));
             if let Some(target) = STANDARD.get(name) {
-                reachable.insert(name, Definition::alias(target, Real::default()));
+                reachable.insert(name, Definition::alias(target, Real::default(), target));
             }
         }
         let mut cursor = Cursor::new(definitions);
         while cursor.peek() != Token::End {
-            let (name, definition) = reachable.definition(&mut cursor)?;
+            let (name, definition) = (reachable.definition(&mut cursor, &|_| None))
+                .map_err(|error| cursor.locate(error))?;
             let definition = reachable.insert(name, definition);
             let standard = STANDARD
                 .get(name)
@@ -68,7 +69,7 @@ impl Routes {
     }
 
     fn set(&mut self, name: &str, route: Route) {
-        if let Some(position) = STANDARD.get(name).and_then(|gate| gate.standard) {
+        if let Some(position) = STANDARD.get(name).and_then(|gate| gate.standard()) {
             self.0.resize(self.0.len().max(position + 1), None);
             self.0[position] = Some(route);
         }
@@ -76,7 +77,7 @@ impl Routes {
 
     #[inline]
     pub(super) fn of(&self, gate: &Definition) -> Option<&Route> {
-        self.0.get(gate.standard?)?.as_ref()
+        self.0.get(gate.standard()?)?.as_ref()
     }
 }
 

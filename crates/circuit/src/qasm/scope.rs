@@ -1,6 +1,7 @@
 //! Which gate each name stands for, and the reading of definitions.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -8,6 +9,7 @@ use super::definition::{Body, Call, Definition};
 use super::expression::{Names, arguments};
 use super::lexer::{Cursor, Token};
 use super::limits::MAX_NESTING;
+use super::modifier::Modifier;
 use super::{Result, Version};
 use crate::real::{Atom, Real};
 
@@ -16,14 +18,45 @@ use crate::real::{Atom, Real};
 pub(super) struct Scope<'a> {
     outer: Option<&'a Scope<'a>>,
     gates: FxHashMap<&'a str, Arc<Definition>>,
+    /// Whether a gate of the outer scope itself has been used, and whether one from beyond it has.
+    has_used: [AtomicBool; 2],
 }
 
 impl<'a> Scope<'a> {
     pub fn inside(outer: &'a Scope<'a>) -> Self {
         Self {
             outer: Some(outer),
-            gates: FxHashMap::default(),
+            ..Self::default()
         }
+    }
+
+    pub fn move_inside(&mut self, outer: &'a Scope<'a>) {
+        self.outer = Some(outer);
+    }
+
+    /// As [`Scope::get`], for a gate that the file calls.
+    pub fn used(&self, name: &str) -> Option<&Arc<Definition>> {
+        self.gates.get(name).or_else(|| {
+            let outer = self.outer?;
+            let (gate, distance) = match outer.gates.get(name) {
+                Some(gate) => (gate, 0),
+                None => (outer.outer?.get(name)?, 1),
+            };
+            if !matches!(name, "U" | "gphase" | "barrier") {
+                self.has_used[distance].store(true, Relaxed);
+            }
+            Some(gate)
+        })
+    }
+
+    /// Whether the file needs the outer scope, and nothing beyond it.
+    pub fn needs_just_the_outer_scope(&self) -> bool {
+        self.has_used[0].load(Relaxed) && !self.has_used[1].load(Relaxed)
+    }
+
+    /// Gives `gate` the name `name` here too.
+    pub fn share(&mut self, name: &'a str, gate: &Arc<Definition>) {
+        self.gates.insert(name, gate.clone());
     }
 
     pub fn get(&self, name: &str) -> Option<&Arc<Definition>> {
@@ -50,20 +83,54 @@ impl<'a> Scope<'a> {
 
     /// Reads a gate's name and arguments.
     pub fn head(&self, cursor: &mut Cursor, names: Names) -> Result<(Arc<Definition>, Vec<Real>)> {
-        let name = cursor.expect(Token::Name, "a statement")?;
-        let gate = self
-            .get(name)
-            .ok_or_else(|| cursor.error(unknown(name, cursor.version)))?;
+        let name = cursor.text();
+        let Some(gate) = self.used(name) else {
+            return self.modified_head(cursor, names);
+        };
+        cursor.take();
         let arguments = arguments(cursor, names)?;
         if arguments.len() != gate.parameters {
             let (wanted, given) = (gate.parameters, arguments.len());
-            return Err(cursor.error(format!("`{name}` takes {wanted} angle(s), not {given}")));
+            let cause = format!("`{name}` takes {wanted} angle(s), not {given}");
+            return Err(match cursor.continues_an_assignment() {
+                true => cursor.not_flat(cause),
+                false => cursor.error(cause),
+            });
         }
         Ok((gate.clone(), arguments))
     }
 
+    fn modified_head(
+        &self,
+        cursor: &mut Cursor,
+        names: Names,
+    ) -> Result<(Arc<Definition>, Vec<Real>)> {
+        if cursor.version == Version::Three
+            && let Some(modifier) = Modifier::read(cursor, names)?
+        {
+            let (target, arguments) = cursor.nested(|cursor| self.head(cursor, names))?;
+            return Ok((modifier.apply(target), arguments));
+        }
+        let cause = match (cursor.peek(), cursor.text()) {
+            (_, name @ ("measure" | "reset" | "if" | "for" | "while")) => {
+                format!("`{name}` is not allowed in a gate")
+            }
+            (Token::Name, name) => format!("unknown gate `{name}`"),
+            (Token::At | Token::OpenCurly | Token::Other, text) => {
+                format!("expected a statement, found `{text}`")
+            }
+            _ => return Err(cursor.unexpected("a statement")),
+        };
+        cursor.take();
+        Err(cursor.not_flat(cause))
+    }
+
     /// Reads a `gate` or `opaque` statement, and returns the name with its definition.
-    pub fn definition(&self, cursor: &mut Cursor<'a>) -> Result<(&'a str, Definition)> {
+    pub fn definition(
+        &self,
+        cursor: &mut Cursor<'a>,
+        constants: Names,
+    ) -> Result<(&'a str, Definition)> {
         let is_opaque = cursor.accept_word("opaque");
         if !is_opaque && !cursor.accept_word("gate") {
             return Err(cursor.unexpected("a gate definition"));
@@ -74,11 +141,14 @@ impl<'a> Scope<'a> {
         }
         let parameters =
             cursor.bracketed(|cursor| cursor.expect(Token::Name, "a parameter name"))?;
-        let qubits = cursor.list(|cursor| cursor.expect(Token::Name, "a qubit name"))?;
+        let qubits = match (cursor.peek(), cursor.version) {
+            (Token::OpenCurly, Version::Three) => Vec::new(),
+            _ => cursor.list(|cursor| cursor.expect(Token::Name, "a qubit name"))?,
+        };
         let (parameters, qubits) = (positions(cursor, parameters)?, positions(cursor, qubits)?);
         let body = match is_opaque {
             true => cursor.end_statement().map(|()| Body::Opaque)?,
-            false => Body::Calls(self.body(cursor, &parameters, &qubits)?),
+            false => Body::Calls(self.body(cursor, &parameters, &qubits, constants)?),
         };
         let definition = Definition::new(name, parameters.len(), qubits.len(), body);
         if definition.depth > MAX_NESTING {
@@ -93,8 +163,12 @@ impl<'a> Scope<'a> {
         cursor: &mut Cursor,
         parameters: &Positions,
         qubits: &Positions,
+        constants: Names,
     ) -> Result<Vec<Call>> {
-        let parameter = |name: &str| parameters.get(name).copied().map(Atom::Parameter);
+        let parameter = |name: &str| match parameters.get(name) {
+            Some(&position) => Some(Atom::Parameter(position).into()),
+            None => constants(name),
+        };
         let qubit = |cursor: &mut Cursor| {
             let name = cursor.expect(Token::Name, "a qubit name")?;
             let unknown = || cursor.error(format!("`{name}` is not a qubit of this definition"));
@@ -104,10 +178,13 @@ impl<'a> Scope<'a> {
         let mut calls = Vec::new();
         while !cursor.accept(Token::CloseCurly) {
             let (target, arguments) = self.head(cursor, &parameter)?;
-            let qubits = match target.body {
-                Body::GlobalPhase => Vec::new(),
+            let mut qubits = match cursor.peek() {
+                Token::Semicolon if !matches!(target.body, Body::Barrier) => Vec::new(),
                 _ => cursor.list(qubit)?,
             };
+            if matches!(target.body, Body::GlobalPhase) {
+                qubits.clear();
+            }
             if !matches!(target.body, Body::Barrier) {
                 check_qubits(cursor, &target, &qubits)?;
             }
@@ -151,27 +228,5 @@ pub(super) fn check_qubits(cursor: &Cursor, gate: &Definition, qubits: &[u32]) -
         Ok(())
     } else {
         Err(cursor.error(format!("`{name}` is given one qubit twice")))
-    }
-}
-
-fn unknown(name: &str, version: Version) -> String {
-    let construct = match (name, version) {
-        ("measure" | "reset" | "if", _) => return format!("`{name}` is not allowed in a gate"),
-        (_, Version::Two) => None,
-        ("ctrl" | "negctrl" | "inv" | "pow", _) => Some("gate modifier"),
-        ("for" | "while" | "break" | "continue" | "switch" | "end", _) => Some("control flow"),
-        ("def" | "extern" | "return", _) => Some("subroutine keyword"),
-        ("cal" | "defcal" | "defcalgrammar", _) => Some("calibration keyword"),
-        ("box" | "duration" | "stretch", _) => Some("timing keyword"),
-        ("let", _) => Some("alias keyword"),
-        (
-            "bool" | "int" | "uint" | "float" | "angle" | "complex" | "array" | "const" | "output",
-            _,
-        ) => Some("classical declaration"),
-        _ => None,
-    };
-    match construct {
-        Some(construct) => format!("the {construct} `{name}` is not supported"),
-        None => format!("unknown gate `{name}`"),
     }
 }

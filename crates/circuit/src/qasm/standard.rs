@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use super::definition::{Body, Definition};
+use super::definition::{Body, Definition, Origin};
 use super::lexer::{Cursor, Token};
 use super::scope::Scope;
 use super::{Result, Version};
@@ -13,18 +13,20 @@ pub(super) static STANDARD: LazyLock<Scope<'static>> =
 
 fn read(source: &'static str) -> Result<Scope<'static>> {
     let mut scope = Scope::default();
-    scope.insert("barrier", Definition::new("barrier", 0, 0, Body::Barrier));
-    scope.insert("gphase", Definition::new("gphase", 1, 0, Body::GlobalPhase));
-    let mut cursor = Cursor::new(source);
-    while cursor.peek() != Token::End {
-        let (name, definition) = scope.definition(&mut cursor)?;
+    for (name, angles, body) in [
+        ("barrier", 0, Body::Barrier),
+        ("gphase", 1, Body::GlobalPhase),
+    ] {
+        let origin = Origin::Standard(scope.len());
         scope.insert(
             name,
-            Definition {
-                standard: Some(scope.len()),
-                ..definition
-            },
+            Definition::new(name, angles, 0, body).with_origin(origin),
         );
+    }
+    let mut cursor = Cursor::new(source);
+    while cursor.peek() != Token::End {
+        let (name, definition) = scope.definition(&mut cursor, &|_| None)?;
+        scope.insert(name, definition.with_origin(Origin::Standard(scope.len())));
     }
     scope.retain(|name| !name.starts_with('_'));
     Ok(scope)
@@ -37,15 +39,7 @@ pub(crate) fn standard_signature(name: &str) -> Option<(usize, usize)> {
         .map(|gate| (gate.parameters, gate.qubits))
 }
 
-/// The file that every output includes.
-pub(super) fn include_file(version: Version) -> &'static str {
-    match version {
-        Version::Two => "qelib1.inc",
-        Version::Three => "stdgates.inc",
-    }
-}
-
-/// Whether every reader knows the gate `name` once it has read [`include_file`].
+/// Whether every reader knows the gate `name` once it has read the standard include file.
 pub(super) fn is_included(name: &str, version: Version) -> bool {
     const BOTH: &str = "U CX u1 u2 u3 id x y z h s sdg t tdg rx ry rz cx cy cz ch crz ccx";
     let more = match version {

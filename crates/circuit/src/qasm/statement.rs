@@ -21,23 +21,23 @@ pub(super) struct Statement {
 }
 
 /// An action that, on whole registers, is the same action on each wire in turn.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(super) enum Action {
     Measure { qubit: Operand, bit: Operand },
     Reset(Operand),
 }
 
 impl Action {
-    pub fn operands(self) -> Vec<Operand> {
-        match self {
+    pub fn operands(&self) -> Vec<Operand> {
+        match self.clone() {
             Action::Measure { qubit, bit } => vec![qubit, bit],
             Action::Reset(qubit) => vec![qubit],
         }
     }
 
     /// The part of the action that falls on the `round`th wire of each register.
-    pub fn part(self, round: u32) -> Action {
-        let wire = |operand: Operand| Operand::Wire(operand.wire(round));
+    pub fn part(&self, round: u32) -> Action {
+        let wire = |operand: &Operand| Operand::Wire(operand.wire(round));
         match self {
             Action::Measure { qubit, bit } => Action::Measure {
                 qubit: wire(qubit),
@@ -57,7 +57,7 @@ impl Statement {
         version: Version,
     ) -> Statement {
         let gate = gate.resolved();
-        let names = comma_list(operands.iter().map(|&operand| registers.text(operand)));
+        let names = comma_list(operands.iter().map(|operand| registers.text(operand)));
         let text = gate.call_text(arguments, &names, version);
         Statement {
             text,
@@ -68,7 +68,7 @@ impl Statement {
 
     pub fn action(action: Action, registers: &Registers, version: Version) -> Statement {
         let name = |operand| registers.text(operand);
-        let text = match (action, version) {
+        let text = match (&action, version) {
             (Action::Reset(qubit), _) => format!("reset {};", name(qubit)),
             (Action::Measure { qubit, bit }, Version::Two) => {
                 format!("measure {} -> {};", name(qubit), name(bit))
@@ -103,32 +103,32 @@ impl StatementReader<'_, '_> {
     pub fn action(&mut self, cursor: &mut Cursor) -> Result<Option<Action>> {
         let registers = &mut *self.registers;
         let action = if cursor.accept_word("reset") {
-            Action::Reset(registers.operand(cursor, Holds::Qubits)?)
+            Action::Reset(registers.operand(cursor, Holds::Qubits, self.symbols)?)
         } else if cursor.accept_word("measure") {
-            let qubit = registers.operand(cursor, Holds::Qubits)?;
-            cursor.expect(Token::Arrow, "`->` and a bit for the result")?;
+            let qubit = registers.operand(cursor, Holds::Qubits, self.symbols)?;
+            if !cursor.accept(Token::Arrow) {
+                return Err(cursor.not_flat("expected `->` and a bit for the result"));
+            }
             Action::Measure {
                 qubit,
-                bit: registers.operand(cursor, Holds::Bits)?,
+                bit: registers.operand(cursor, Holds::Bits, self.symbols)?,
             }
         } else if cursor.version == Version::Three
             && registers.holds(cursor.text()) == Some(Holds::Bits)
         {
-            let bit = registers.operand(cursor, Holds::Bits)?;
+            let bit = registers.operand(cursor, Holds::Bits, self.symbols)?;
             if !(cursor.accept(Token::Assign) && cursor.accept_word("measure")) {
-                return Err(
-                    cursor.error("classical assignment is not supported, except of a measurement")
-                );
+                return Err(cursor.not_flat("expected a measurement"));
             }
             Action::Measure {
-                qubit: registers.operand(cursor, Holds::Qubits)?,
+                qubit: registers.operand(cursor, Holds::Qubits, self.symbols)?,
                 bit,
             }
         } else {
             return Ok(None);
         };
-        if let Action::Measure { qubit, bit } = action
-            && qubit.wires().len() != bit.wires().len()
+        if let Action::Measure { qubit, bit } = &action
+            && qubit.size() != bit.size()
         {
             return Err(cursor.error("the numbers of qubits and bits in the measurement differ"));
         }
@@ -139,6 +139,7 @@ impl StatementReader<'_, '_> {
     /// Reads any statement but a declaration.
     pub fn statement(&mut self, cursor: &mut Cursor) -> Result<Statement> {
         if let Some(action) = self.action(cursor)? {
+            refuse_lists(cursor, &action.operands())?;
             return Ok(Statement::action(action, self.registers, cursor.version));
         }
         match (cursor.text(), cursor.version) {
@@ -149,9 +150,10 @@ impl StatementReader<'_, '_> {
         }
     }
 
-    fn call(&mut self, cursor: &mut Cursor) -> Result<Statement> {
+    pub fn call(&mut self, cursor: &mut Cursor) -> Result<Statement> {
         let (gate, arguments) = self.scope.head(cursor, self.symbols)?;
-        let operands = self.registers.qubit_list(cursor)?;
+        let operands = self.registers.operands_of(&gate, cursor, self.symbols)?;
+        refuse_lists(cursor, &operands)?;
         for round in 0..rounds(cursor, &operands)? {
             let qubits: Vec<u32> = operands.iter().map(|operand| operand.wire(round)).collect();
             check_qubits(cursor, &gate, &qubits)?;
@@ -171,13 +173,13 @@ impl StatementReader<'_, '_> {
         if head == "delay" {
             head += &duration(cursor)?;
         }
-        let mut operands = self.registers.qubit_list(cursor)?;
+        let mut operands = self.registers.qubit_list(cursor, self.symbols)?;
         if operands.is_empty() {
             operands = (0..self.registers.count(Holds::Qubits))
                 .map(Operand::Wire)
                 .collect::<Operands>();
         }
-        let names = comma_list(operands.iter().map(|&operand| self.registers.text(operand)));
+        let names = comma_list(operands.iter().map(|operand| self.registers.text(operand)));
         Ok(Statement {
             text: format!("{head} {names};"),
             operands: operands.to_vec(),
@@ -189,14 +191,16 @@ impl StatementReader<'_, '_> {
     fn register_test(&mut self, cursor: &mut Cursor) -> Result<Statement> {
         cursor.take();
         cursor.expect(Token::OpenRound, "`(`")?;
-        let bits = self.registers.operand(cursor, Holds::Bits)?;
-        cursor.expect(Token::Equals, "`==`")?;
+        let bits = self.registers.operand(cursor, Holds::Bits, self.symbols)?;
+        if !cursor.accept(Token::Equals) {
+            return Err(cursor.not_flat("expected `==`"));
+        }
         let value = cursor.expect(Token::Integer, "a whole number")?;
         cursor.expect(Token::CloseRound, "`)`")?;
         if cursor.text() == "if" {
             return Err(cursor.unexpected("a gate, a measurement or a reset"));
         }
-        let text = format!("if({}=={value}) ", self.registers.text(bits));
+        let text = format!("if({}=={value}) ", self.registers.text(&bits));
         let mut statement = Statement {
             text,
             operands: vec![bits],
@@ -238,9 +242,13 @@ impl StatementReader<'_, '_> {
                 (Token::Integer, _) | (_, "true" | "false") => {
                     statement.text.push_str(cursor.take())
                 }
+                _ if self.registers.holds(cursor.text()).is_none() => {
+                    return Err(cursor.not_flat("expected a classical bit"));
+                }
                 _ => {
-                    let bits = self.registers.operand(cursor, Holds::Bits)?;
-                    statement.text.push_str(&self.registers.text(bits));
+                    let bits = self.registers.operand(cursor, Holds::Bits, self.symbols)?;
+                    refuse_lists(cursor, std::slice::from_ref(&bits))?;
+                    statement.text.push_str(&self.registers.text(&bits));
                     statement.operands.push(bits);
                 }
             }
@@ -249,9 +257,10 @@ impl StatementReader<'_, '_> {
             }
             statement.text.extend([" ", cursor.take(), " "]);
         }
-        statement
-            .text
-            .push_str(cursor.expect(Token::CloseRound, "`)`")?);
+        if !cursor.accept(Token::CloseRound) {
+            return Err(cursor.not_flat("expected `)`"));
+        }
+        statement.text.push(')');
         Ok(())
     }
 
@@ -270,18 +279,31 @@ impl StatementReader<'_, '_> {
     }
 }
 
+/// A list of wires has no spelling of its own, so a statement that needs one is copied instead.
+fn refuse_lists(cursor: &mut Cursor, operands: &[Operand]) -> Result<()> {
+    match operands
+        .iter()
+        .any(|operand| matches!(operand, Operand::List(_)))
+    {
+        true => Err(cursor.not_flat("expected a register or one of its wires")),
+        false => Ok(()),
+    }
+}
+
 /// Reads a length of time in square brackets, such as `[160dt]`.
 fn duration(cursor: &mut Cursor) -> Result<String> {
     const WANTED: &str = "a fixed length of time, such as `[160dt]`";
     cursor.expect(Token::OpenSquare, WANTED)?;
     if !matches!(cursor.peek(), Token::Integer | Token::Decimal) {
-        return Err(cursor.unexpected(WANTED));
+        return Err(cursor.not_flat(format!("expected {WANTED}")));
     }
     let amount = cursor.take();
     if !matches!(cursor.text(), "dt" | "ns" | "us" | "µs" | "ms" | "s") {
-        return Err(cursor.unexpected("a unit of time"));
+        return Err(cursor.not_flat("expected a unit of time"));
     }
     let unit = cursor.take();
-    cursor.expect(Token::CloseSquare, "`]`")?;
+    if !cursor.accept(Token::CloseSquare) {
+        return Err(cursor.not_flat("expected `]`"));
+    }
     Ok(format!("[{amount}{unit}]"))
 }

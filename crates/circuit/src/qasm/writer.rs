@@ -8,7 +8,6 @@ use super::Version;
 use super::fences::statement_number;
 use super::frame::Frame;
 use super::registers::{Form, Holds, Register};
-use super::standard::include_file;
 use crate::{Angle, Circuit, Gate, GateSet, Kind};
 
 const CHUNK_BYTES: usize = 1 << 16;
@@ -63,16 +62,22 @@ impl<'a> Writer<'a> {
     fn header(&mut self, circuit: &Circuit) -> io::Result<()> {
         let version = self.frame.version;
         let number = if version == Version::Two { 2 } else { 3 };
-        writeln!(
-            self.text,
-            "OPENQASM {number}.0;\ninclude \"{}\";",
-            include_file(version)
-        )?;
-        for declaration in &self.frame.declarations {
-            writeln!(self.text, "{declaration}")?;
+        writeln!(self.text, "OPENQASM {number}.0;")?;
+        let manner = &self.frame.manner;
+        if let Some(file) = manner.dialect.include_file(version) {
+            writeln!(self.text, "include \"{file}\";")?;
         }
+        for (declaration, position) in self.frame.declarations.iter().zip(0..) {
+            if !manner.unwritten.contains(&position) {
+                writeln!(self.text, "{declaration}")?;
+            }
+        }
+        let annotations: FxHashMap<_, _> = manner.annotations.iter().cloned().collect();
         for register in &self.frame.registers {
             let Register { name, size, .. } = register;
+            if let Some(lines) = annotations.get(name) {
+                self.text.extend_from_slice(lines.as_bytes());
+            }
             let is_quantum = register.holds == Holds::Qubits;
             let (old, new) = if is_quantum {
                 ("qreg", "qubit")
@@ -100,12 +105,20 @@ impl<'a> Writer<'a> {
             return Ok(());
         };
         let highest = self.qubits.len() as u32 - 1;
-        let mentions =
-            |gate: &Gate| gate.op.kind != Kind::PLACEHOLDER && gate.wires.contains(&highest);
+        // A copied statement has the wire of the variables, and may fence qubits that it does not name.
+        let has_copies = self
+            .frame
+            .wire_name(circuit.wires.saturating_sub(1))
+            .is_none();
+        let mentions = |gate: &Gate| {
+            gate.wires.contains(&highest)
+                && (gate.op.kind.is_gate() || gate.op.kind == Kind::FENCE && !has_copies)
+        };
         if circuit.gates.iter().any(mentions) {
             Ok(())
         } else {
-            writeln!(self.text, "id {name};")
+            let identity = self.frame.manner.dialect.spelling("id");
+            writeln!(self.text, "{identity} {name};")
         }
     }
 
@@ -120,8 +133,8 @@ impl<'a> Writer<'a> {
             }
             _ if !self.gate_set.admits(gate) => return None,
             kind => {
-                self.text
-                    .extend_from_slice(self.gate_set.name(kind).as_bytes());
+                let name = self.frame.manner.dialect.spelling(self.gate_set.name(kind));
+                self.text.extend_from_slice(name.as_bytes());
                 if self.gate_set.has_angle(kind) {
                     self.angle(&gate.op.angle);
                 }

@@ -29,14 +29,15 @@ pub(crate) enum Function {
     Arcsin,
     Arccos,
     Arctan,
+    Abs,
 }
 
 impl Function {
     /// Every function, in the order of its code in the byte encoding.
-    pub(super) const ALL: [Function; 12] = {
+    pub(super) const ALL: [Function; 13] = {
         use Function::*;
         [
-            Product, Quotient, Power, Sin, Cos, Tan, Exp, Ln, Sqrt, Arcsin, Arccos, Arctan,
+            Product, Quotient, Power, Sin, Cos, Tan, Exp, Ln, Sqrt, Arcsin, Arccos, Arctan, Abs,
         ]
     };
 
@@ -123,6 +124,7 @@ impl Formula {
             Function::Arcsin => x.asin(),
             Function::Arccos => x.acos(),
             Function::Arctan => x.atan(),
+            Function::Abs => x.abs(),
         }
     }
 }

@@ -110,6 +110,12 @@ impl Real {
         self.terms.is_empty().then_some(&self.rational)
     }
 
+    /// The number, if it is whole and fits.
+    pub fn as_whole(&self) -> Option<i64> {
+        let whole = self.as_rational().filter(|number| number.is_whole())?;
+        i64::try_from(whole.to_big().numerator()).ok()
+    }
+
     /// The coefficient of π, unless it is zero.
     pub fn pi_part(&self) -> Option<&Rational> {
         self.terms

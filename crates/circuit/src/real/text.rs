@@ -57,6 +57,7 @@ impl Function {
             (Function::Ln, Version::Two) => "ln",
             (Function::Ln, Version::Three) => "log",
             (Function::Sqrt, _) => "sqrt",
+            (Function::Abs, _) => "abs",
             (Function::Arcsin, Version::Two) => "asin",
             (Function::Arccos, Version::Two) => "acos",
             (Function::Arctan, Version::Two) => "atan",

@@ -1,0 +1,131 @@
+//! The makers whose tools have gate names and include files of their own.
+
+use std::sync::LazyLock;
+
+use super::Version;
+use super::definition::{Body, Definition, Origin};
+use super::lexer::{Cursor, Token};
+use super::scope::Scope;
+use super::standard::STANDARD;
+
+/// Whose reader a result is written for.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Dialect {
+    /// Any that has `qelib1.inc` or `stdgates.inc`.
+    #[default]
+    Standard,
+    /// Amazon Braket: OpenQASM 3 with no include file.
+    Braket,
+    /// Quantinuum: OpenQASM 2 with `hqslib1.inc`, and classical arithmetic.
+    Quantinuum,
+    /// The same with `hqslib1_dev.inc`.
+    QuantinuumDev,
+}
+
+const BRAKET_STANDARD_NAMES: &str = "U gphase h x y z s t rx ry rz cy cz swap iswap ecr cswap";
+/// The standard gates that `hqslib1.inc` has beyond those of `qelib1.inc`.
+const QUANTINUUM_STANDARD_NAMES: &str =
+    "u p sx sxdg swap cswap crx cry cp cs csdg csx cu rxx rzz rccx rc3x c3x";
+/// The most qubits of Quantinuum's `order` and `group` hints.
+const MAX_HINT_QUBITS: usize = 20;
+
+static BRAKET: LazyLock<Scope<'static>> = LazyLock::new(|| {
+    let mut scope = maker_gates(include_str!("braket.inc"));
+    for name in BRAKET_STANDARD_NAMES.split(' ') {
+        scope.share(name, STANDARD.get(name).expect("it is standard"));
+    }
+    scope
+});
+
+static HINT_NAMES: LazyLock<Vec<(String, usize)>> = LazyLock::new(|| {
+    let sized = |kind| (2..=MAX_HINT_QUBITS).map(move |size| (format!("{kind}{size}"), size));
+    sized("order").chain(sized("group")).collect()
+});
+
+static QUANTINUUM: LazyLock<Scope<'static>> = LazyLock::new(|| {
+    let mut scope = maker_gates(include_str!("quantinuum.inc"));
+    for (name, qubits) in HINT_NAMES.iter() {
+        let hint = Definition::new(name, 0, *qubits, Body::Opaque);
+        scope.insert(name, hint.with_origin(Origin::Maker));
+    }
+    scope
+});
+
+fn maker_gates(source: &'static str) -> Scope<'static> {
+    let mut scope = Scope::inside(&STANDARD);
+    let mut cursor = Cursor::new(source);
+    while cursor.peek() != Token::End {
+        let (name, definition) = (scope.definition(&mut cursor, &|_| None)).expect("it is valid");
+        scope.insert(name, definition.with_origin(Origin::Maker));
+    }
+    scope
+}
+
+impl Dialect {
+    /// Every dialect, in the order of its code in a stored frame.
+    pub const ALL: [Dialect; 4] = [
+        Dialect::Standard,
+        Dialect::Braket,
+        Dialect::Quantinuum,
+        Dialect::QuantinuumDev,
+    ];
+
+    /// The dialect of a file that includes `name`.
+    pub fn including(name: &str, version: Version) -> Option<Dialect> {
+        match (name, version) {
+            ("qelib1.inc" | "stdgates.inc", _) => Some(Dialect::Standard),
+            ("hqslib1.inc", Version::Two) => Some(Dialect::Quantinuum),
+            ("hqslib1_dev.inc", Version::Two) => Some(Dialect::QuantinuumDev),
+            _ => None,
+        }
+    }
+
+    /// The file that a result includes.
+    pub fn include_file(self, version: Version) -> Option<&'static str> {
+        match (self, version) {
+            (Dialect::Standard, Version::Two) => Some("qelib1.inc"),
+            (Dialect::Standard, Version::Three) => Some("stdgates.inc"),
+            (Dialect::Braket, _) => None,
+            (Dialect::Quantinuum, _) => Some("hqslib1.inc"),
+            (Dialect::QuantinuumDev, _) => Some("hqslib1_dev.inc"),
+        }
+    }
+
+    /// The gates that a file may use without defining them.
+    pub fn gates(self) -> &'static Scope<'static> {
+        match self {
+            Dialect::Standard => &STANDARD,
+            Dialect::Braket => &BRAKET,
+            Dialect::Quantinuum | Dialect::QuantinuumDev => &QUANTINUUM,
+        }
+    }
+
+    /// Whether the maker's reader knows `gate`, which a standard reader needs a definition of.
+    pub fn knows(self, gate: &Definition) -> bool {
+        match (self, gate.origin) {
+            (Dialect::Standard, _) | (_, Origin::File) => false,
+            (Dialect::Braket, _) | (_, Origin::Maker) => true,
+            _ => (QUANTINUUM_STANDARD_NAMES.split(' ')).any(|name| name == gate.name),
+        }
+    }
+
+    /// How a result names the library gate `name`.
+    pub fn spelling(self, name: &str) -> &str {
+        match name {
+            _ if self != Dialect::Braket => name,
+            "id" => "i",
+            "sdg" => "si",
+            "tdg" => "ti",
+            "sx" => "v",
+            "sxdg" => "vi",
+            "p" | "u1" => "phaseshift",
+            "cx" => "cnot",
+            "ch" => "ctrl @ h",
+            "cp" | "cu1" => "cphaseshift",
+            "rxx" => "xx",
+            "ryy" => "yy",
+            "rzz" => "zz",
+            _ => name,
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! Files in the dialects of Braket and Quantinuum.
+
+mod common;
+
+use common::{device_gates, read, read_in, written};
+use regraft_circuit::codec::Reader;
+use regraft_circuit::{Frame, GateSet};
+
+fn result(source: &str, gate_set: &GateSet) -> String {
+    let program = read_in(source, gate_set).unwrap();
+    let mut stored = Vec::new();
+    program.frame.encode(&mut stored);
+    assert_eq!(
+        Frame::decode(&mut Reader::new(&stored)),
+        Ok(program.frame.clone())
+    );
+    written(&program, gate_set).trim_end().replace('\n', " ")
+}
+
+#[test]
+fn brakets_files_come_back_in_brakets_names() {
+    let source =
+        "OPENQASM 3.0; qubit[2] q; bit b; cnot q[0], q[1]; v q[0]; if (b) { zz(1) q[0], q[1]; }";
+    let (head, tail) = (
+        "OPENQASM 3.0; qubit[2] q; bit b;",
+        "if (b) { zz(1.0) q[0],q[1]; }",
+    );
+    assert_eq!(
+        result(source, &GateSet::nam()),
+        format!("{head} cnot q[0],q[1]; h q[0]; rz(pi/2) q[0]; h q[0]; {tail}")
+    );
+    assert!(result(source, &device_gates()).ends_with(&format!("v q[0]; {tail}")));
+}
+
+#[test]
+fn a_file_that_braket_could_not_read_gets_the_standard_include() {
+    for body in [
+        "cx q[0], q[1]; if (b) si q[0];",
+        "U(1,2,3) q[0];",
+        "gate v a { h a; } v q[0];",
+    ] {
+        let text = result(
+            &format!("OPENQASM 3; qubit[2] q; bit b; {body}"),
+            &GateSet::nam(),
+        );
+        assert!(text.contains("stdgates.inc"), "{text}");
+    }
+    let included = "OPENQASM 3; include \"stdgates.inc\"; qubit q; v q;";
+    assert!(read(included).unwrap_err().cause.contains("unknown gate"));
+}
+
+#[test]
+fn a_result_with_the_standard_include_matches_an_input_without() {
+    let body = "qubit[2] q; bit b; h q[0]; if (b) { ecr q[0], q[1]; }";
+    let [bare, included] = ["", "include \"stdgates.inc\";"]
+        .map(|include| read(&format!("OPENQASM 3; {include} {body}")).unwrap());
+    assert!(bare.frame.matches(&included.frame) && bare.circuit == included.circuit);
+}
+
+#[test]
+fn quantinuums_files_keep_their_include_and_their_classical_code() {
+    let head = "OPENQASM 2.0; include \"hqslib1.inc\"; qreg q[2]; creg r[2]; creg s[2];";
+    let kept = "s = 3; if(r>=2) RZZ(0.5) q[0],q[1]; r[0] = (r[1] ^ s[0]); if(r[1]==1) s[0] = 1; \
+                if(r==1) sx q[0]; RNGseed(r); s = add(r, s); order2 q[0],q[1]; cu3(1.0,2.0,3.0) q[0],q[1];";
+    assert_eq!(
+        result(&format!("{head} Rz(0.5) q[0]; {kept}"), &GateSet::nam()),
+        format!("{head} rz(0.5) q[0]; {kept}")
+    );
+    let error = read(&format!("{head} mystery(0.5) q[0];")).unwrap_err();
+    assert!(error.cause.contains("unknown gate"), "{error}");
+}
