@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from functools import cache
 from typing import cast
 
-from pytket.circuit import BarrierOp, Circuit, Op, OpType, UnitID
+from pytket.circuit import BarrierOp, Circuit, Op, OpType, UnitID  # type: ignore[attr-defined]
 from pytket.passes import RebaseCustom
 from pytket.predicates import GateSetPredicate
 from pytket.utils.graph import Graph

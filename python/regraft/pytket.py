@@ -5,7 +5,7 @@ from functools import cache, partial
 from itertools import starmap
 from typing import Unpack
 
-from pytket.circuit import BarrierOp, Circuit, Op, OpType, UnitID
+from pytket.circuit import BarrierOp, Circuit, Op, OpType, UnitID  # type: ignore[attr-defined]
 from pytket.passes import BasePass, CustomPass
 from sympy import Expr
 

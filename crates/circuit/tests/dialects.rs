@@ -33,6 +33,12 @@ fn brakets_files_come_back_in_brakets_names() {
 }
 
 #[test]
+fn a_qubit_that_had_a_gate_keeps_one_for_braket() {
+    let text = result("OPENQASM 3.0; qubit[3] q; i q[0]; h q[2];", &GateSet::nam());
+    assert_eq!(text, "OPENQASM 3.0; qubit[3] q; i q[0]; h q[2];");
+}
+
+#[test]
 fn a_file_that_braket_could_not_read_gets_the_standard_include() {
     for body in [
         "cx q[0], q[1]; if (b) si q[0];",

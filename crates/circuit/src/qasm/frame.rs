@@ -47,6 +47,8 @@ pub(super) struct Manner {
     pub dialect: Dialect,
     /// The positions of the declarations that the dialect has built in.
     pub unwritten: Vec<u32>,
+    /// For Braket, whose results leave out a qubit that has no gate: the qubits that had one.
+    pub busy: Vec<u32>,
     /// The names of annotated registers, each with the lines to write before it.
     pub annotations: Vec<(String, String)>,
 }
@@ -203,9 +205,9 @@ impl Frame {
 impl Manner {
     fn encode(&self, out: &mut Vec<u8>) {
         out.push(self.dialect as u8);
-        put_varint(out, self.unwritten.len() as u64);
-        for &position in &self.unwritten {
-            put_varint(out, position.into());
+        for numbers in [&self.unwritten, &self.busy] {
+            put_varint(out, numbers.len() as u64);
+            numbers.iter().for_each(|&n| put_varint(out, n.into()));
         }
         put_varint(out, self.annotations.len() as u64);
         for (register, lines) in &self.annotations {
@@ -218,6 +220,7 @@ impl Manner {
         let manner = Manner {
             dialect: one_of(reader, Dialect::ALL)?,
             unwritten: list(reader, |reader| reader.u32())?,
+            busy: list(reader, |reader| reader.u32())?,
             annotations: list(reader, |reader| {
                 Ok((reader.text()?.to_owned(), reader.text()?.to_owned()))
             })?,

@@ -3,7 +3,7 @@
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use super::definition::Definition;
@@ -136,6 +136,8 @@ pub(super) struct Reader<'a> {
     /// Indexed by a hash of the head.
     recent: Vec<Recent<'a>>,
     calls_expanded: u64,
+    /// The qubits that gates were called on, while the file may be Braket's.
+    busy: FxHashSet<u32>,
     lowered: Lowered,
 }
 
@@ -164,6 +166,7 @@ impl<'a> Reader<'a> {
             declarations: Vec::new(),
             recent: vec![empty; slots.min(MAX_SLOTS)],
             calls_expanded: 0,
+            busy: FxHashSet::default(),
             lowered: Lowered {
                 gates: Circuit::room_for(likely_gates(source)),
                 ..Lowered::default()
@@ -303,6 +306,9 @@ impl<'a> Reader<'a> {
             let wires: SmallVec<[u32; 4]> =
                 operands.iter().map(|operand| operand.wire(round)).collect();
             check_qubits(cursor, gate, &wires)?;
+            if self.dialect == Dialect::Braket {
+                self.busy.extend(&wires);
+            }
             (self
                 .lowered
                 .append(template, &wires, &self.registers, cursor.version))
@@ -364,6 +370,8 @@ impl<'a> Reader<'a> {
             Dialect::Braket if !is_brakets => Dialect::Standard,
             dialect => dialect,
         };
+        let mut busy = Vec::from_iter(self.busy.into_iter().filter(|_| dialect == Dialect::Braket));
+        busy.sort_unstable();
         let native = gate_set
             .kinds()
             .filter_map(|kind| STANDARD.get(gate_set.name(kind)).cloned());
@@ -392,6 +400,7 @@ impl<'a> Reader<'a> {
             manner: Manner {
                 dialect,
                 unwritten,
+                busy,
                 annotations: self.annotations,
             },
         };

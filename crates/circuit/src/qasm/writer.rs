@@ -1,5 +1,6 @@
 //! Writes a circuit inside the frame of the file that it came from.
 
+use std::collections::BTreeSet;
 use std::io::{self, Write};
 
 use rustc_hash::FxHashMap;
@@ -91,7 +92,23 @@ impl<'a> Writer<'a> {
                 (Form::Single, _) => writeln!(self.text, "{new} {name};")?,
             }
         }
+        self.keep_busy(circuit)?;
         self.keep_width(circuit)
+    }
+
+    /// Gives an identity to each qubit that must have a gate, and has none left.
+    fn keep_busy(&mut self, circuit: &Circuit) -> io::Result<()> {
+        let mut idle = BTreeSet::from_iter(&self.frame.manner.busy);
+        for gate in circuit.gates.iter().filter(|gate| gate.op.kind.is_gate()) {
+            if idle.is_empty() {
+                break;
+            }
+            gate.wires().iter().for_each(|wire| _ = idle.remove(wire));
+        }
+        let mut names = idle
+            .iter()
+            .filter_map(|&&wire| self.qubits.get(wire as usize));
+        names.try_for_each(|name| writeln!(self.text, "i {name};"))
     }
 
     /// Hardware qubits are not declared, so a file is only as wide as the highest one it mentions.

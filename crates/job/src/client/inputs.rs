@@ -17,6 +17,9 @@ use crate::files;
 /// A statement such as `cx q[12],q[34];` and its line end.
 const BYTES_PER_GATE: u64 = 19;
 
+/// The endings of the files that a folder stands for.
+const ENDINGS: [&str; 4] = ["qasm", "qasm2", "qasm3", "openqasm"];
+
 /// One OpenQASM file.
 #[derive(Clone, Debug)]
 pub(super) struct InputFile {
@@ -36,9 +39,11 @@ fn files_in(folder: &Path) -> std::io::Result<Vec<PathBuf>> {
             .is_some_and(|name| name.as_encoded_bytes().starts_with(b"."));
         if !hidden
             && !path.is_dir()
-            && path
-                .extension()
-                .is_some_and(|ending| ending.eq_ignore_ascii_case("qasm"))
+            && path.extension().is_some_and(|ending| {
+                ENDINGS
+                    .iter()
+                    .any(|known| ending.eq_ignore_ascii_case(known))
+            })
         {
             files.push(path);
         }
