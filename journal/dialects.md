@@ -38,6 +38,8 @@ Testing against the real tools found what reading their manuals had not:
 
 - Braket leaves a qubit with no gate out of its state vector, even a declared one. When `h; h` cancelled, the result had half the amplitudes. Such a qubit now gets an `i`.
 - `hqslib1.inc` defines `cu3` without the control's phase and `c3sqrtx` with the opposite sign, while pytket writes them with the usual meaning. They stay as fences, which is right for both.
+- Braket's own tools are no oracle for modifiers: `to_unitary` and the simulator disagree on `negctrl @ ctrl @ x`, and the simulator's answer for one of our
+  *inputs* changed (fidelity 0.958) when an idle qubit was added. The test uses the simulator without one.
 - Qiskit's `gate global_phase(p0) { }` and `let a = {..}` are refused by the reference parser. We read them.
 
 ## PyZX

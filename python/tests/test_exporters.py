@@ -31,7 +31,7 @@ def braket_source(circuit: BraketCircuit) -> str:
 
 @LIBRARIES
 def test_every_gate_of_braket_means_what_it_does_there(tmp_path: Path, rules: str | None) -> None:
-    circuit = BraketCircuit().u(0, 1, 2, 3).u(1, 2, 3, 1).u(2, 0.7, 1, 2).h(3).h(3)
+    circuit = BraketCircuit().u(0, 1, 2, 3).u(1, 2, 3, 1).u(2, 0.7, 1, 2)
     circuit.x(2, control=[0, 1], control_state="01").z(1, power=0.5)
     circuit.ry(0, 0.4, control=[2], power=-2).phaseshift(2, 0.9, control=[0, 1])
     for name, kind in inspect.getmembers(gates, inspect.isclass):
@@ -45,6 +45,12 @@ def test_every_gate_of_braket_means_what_it_does_there(tmp_path: Path, rules: st
         for each in [source, optimized(source, tmp_path, rules)]
     )
     assert np.isclose(abs(np.vdot(before, after)), 1, rtol=0, atol=1e-12)
+
+
+def test_braket_still_sees_a_qubit_whose_gates_cancelled(tmp_path: Path) -> None:
+    source = braket_source(BraketCircuit().h(0).h(0).x(1).state_vector())
+    result = LocalSimulator().run(Program(source=optimized(source, tmp_path))).result()
+    assert np.allclose(result.values[0], [0, 1, 0, 0])
 
 
 def test_brakets_pragmas_keep_their_places(tmp_path: Path) -> None:

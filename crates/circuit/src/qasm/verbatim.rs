@@ -260,6 +260,10 @@ impl<'a> Copier<'_, 'a> {
         if !line.trim_start_matches('#').starts_with("pragma") {
             return Err(cursor.error("expected `#pragma`"));
         }
+        if line.split_whitespace().nth(1) == Some("braket") {
+            // Such a file is Braket's even if it calls nothing but `U`.
+            self.scope.used("i");
+        }
         self.touch_everything();
         // Braket's `verbatim` speaks of the box on the next line.
         match cursor.text() {

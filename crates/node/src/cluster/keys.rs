@@ -5,6 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
+use rcgen::KeyUsagePurpose::{CrlSign, DigitalSignature, KeyCertSign};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
@@ -59,6 +60,7 @@ fn key_files() -> Result<Vec<(&'static str, String)>, rcgen::Error> {
         .distinguished_name
         .push(DnType::CommonName, "regraft cluster");
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    params.key_usages = vec![KeyCertSign, CrlSign];
     let authority = CertifiedIssuer::self_signed(params, KeyPair::generate()?)?;
     let mut files = vec![(AUTHORITY_FILE, authority.pem())];
     for (role, uses) in [
@@ -70,6 +72,9 @@ fn key_files() -> Result<Vec<(&'static str, String)>, rcgen::Error> {
             .distinguished_name
             .push(DnType::CommonName, role.certificate_name());
         params.extended_key_usages = uses;
+        params.key_usages = vec![DigitalSignature];
+        params.is_ca = IsCa::ExplicitNoCa;
+        params.use_authority_key_identifier_extension = true;
         let key = KeyPair::generate()?;
         let certificate = params.signed_by(&key, &authority)?;
         files.push((role.file_name(), certificate.pem() + &key.serialize_pem()));
