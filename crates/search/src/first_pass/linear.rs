@@ -7,7 +7,6 @@
 //! level are convex, since a way out of them and back would lead to a higher one.
 
 mod plan;
-mod proof;
 
 use regraft_circuit::{Circuit, Kind};
 use regraft_diff::graph::{Node, Port};
@@ -18,6 +17,8 @@ use super::patience::Patience;
 use super::place::place_costly;
 use super::rules::GadgetRules;
 use super::stage::{Setting, Stage, start_if};
+use crate::budget::Meter;
+use crate::prover::linear;
 use crate::reuse::Placer;
 use crate::shape::Tokened;
 
@@ -172,9 +173,9 @@ impl LinearRegions {
             && 2 * cnots >= MIN_CNOTS_FOR_TWO_WIRES * wires;
         if is_linear_region && (DENSE_PART * cnots >= wires * wires || self.patience.allows()) {
             let (tries, cost) = (placer.meter.tries, placer.draft.cost);
-            let prove = |circuit: &Circuit, tries: &mut u64| {
-                let plan = plan::shorter(circuit, self.leaves_swaps(rules), tries)?;
-                proof::prove(rules, circuit, &plan)
+            let prove = |circuit: &Circuit, meter: &mut Meter<'_>| {
+                let plan = plan::shorter(circuit, self.leaves_swaps(rules), &mut meter.tries)?;
+                meter.proved(linear::prove(rules, circuit, &plan))
             };
             place_costly(rules, &gates, prove, placer);
             let gain = (cost - placer.draft.cost).two_qubit;

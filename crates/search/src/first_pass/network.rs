@@ -13,28 +13,17 @@ mod ahead;
 mod beam;
 mod building;
 mod closing;
-mod fabric;
-mod lemmas;
-mod locals;
-mod moves;
-mod pair;
 mod pauli;
 mod plan;
 mod program;
 mod proof;
 mod region;
-mod residual;
-mod shortcuts;
-mod shuffle;
-mod spokes;
-mod star;
 #[cfg(test)]
 mod tests;
 
 use regraft_diff::graph::Node;
 
 use self::building::Building;
-pub(super) use self::lemmas::NetworkRules;
 use self::pauli::MAX_WIRES;
 use self::plan::{Plan, Planner, Style};
 use self::region::Region;
@@ -44,6 +33,7 @@ use crate::budget::Meter;
 use crate::draft::Draft;
 use crate::effort::SMALL_TILE_GATES;
 use crate::order::last_first;
+use crate::prover::clifford::NetworkRules;
 use crate::reuse::Placer;
 use crate::shape::Tokened;
 

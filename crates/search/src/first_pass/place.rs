@@ -8,6 +8,7 @@ use super::phase_folding::PhaseFolding;
 use super::words::MAX_WORD;
 use super::{PassRules, align, carry, gadget, toffoli};
 use crate::backlog::Finder;
+use crate::budget::Meter;
 use crate::derivation::Derivation;
 use crate::instances::Instance;
 use crate::reuse::Placer;
@@ -151,13 +152,13 @@ fn place(
 pub(super) fn place_costly(
     rules: &PassRules,
     gates: &[Node],
-    prove: impl FnOnce(&Circuit, &mut u64) -> Option<Vec<Step>>,
+    prove: impl FnOnce(&Circuit, &mut Meter<'_>) -> Option<Vec<Step>>,
     placer: &mut Placer<'_, '_>,
 ) -> Vec<Node> {
     let circuit = cut_out(&placer.draft.tile, gates).circuit;
     let library = &placer.draft.library;
     let instances = placer.cache.of_circuit(circuit, |circuit| {
-        let mut steps = prove(circuit, &mut placer.meter.tries)?;
+        let mut steps = prove(circuit, placer.meter)?;
         placer.meter.tries += (steps.len() + gates.len()) as u64 / 2;
         let wins = placer.meter.proved(fold_steps(library, circuit, &steps))?;
         let mut after =

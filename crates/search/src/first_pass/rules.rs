@@ -9,7 +9,6 @@ use super::carry::{FlipRules, PauliRules};
 use super::cz::CzRules;
 use super::fan::TuckRules;
 use super::lanes::LaneRules;
-use super::network::NetworkRules;
 use super::pair::PairRules;
 use super::pieces::Reader;
 use super::shallow::Shallow;
@@ -18,11 +17,12 @@ use super::stack::StackRules;
 use super::syndrome::SyndromeRules;
 use super::words::WordRules;
 use crate::forms::{ByFace, Face, Forms, one, two};
+use crate::prover::clifford::NetworkRules;
 use crate::shape::Tokened;
 use crate::unswap::SwapRules;
 
 /// A quarter turn.
-pub(super) const QUARTER: u64 = 1 << 62;
+pub(crate) const QUARTER: u64 = 1 << 62;
 
 pub(crate) struct PassRules {
     /// Two gates that meet on one wire, the earlier first, change places.
@@ -34,16 +34,16 @@ pub(crate) struct PassRules {
     pub(super) gadgets: Option<GadgetRules>,
     /// `cnot 0 2; cnot 1 2 -> cnot 0 1; cnot 1 2; cnot 0 1`
     pub(super) join: Option<RuleIx>,
-    pub(super) shuttle: Option<ShuttleRules>,
+    pub(crate) shuttle: Option<ShuttleRules>,
     pub(super) reroute: Option<SyndromeRules>,
     pub(super) cz: Option<CzRules>,
     pub(super) pair: Option<PairRules>,
     pub(super) paulis: Option<PauliRules>,
-    pub(super) flips: Option<FlipRules>,
+    pub(crate) flips: Option<FlipRules>,
     pub(super) stack: Option<StackRules>,
     pub(super) lanes: Option<LaneRules>,
     pub(super) braid: Option<BraidRules>,
-    pub(super) network: Option<NetworkRules>,
+    pub(crate) network: Option<NetworkRules>,
     pub(super) tuck: Option<TuckRules>,
     pub(super) spell: Option<SpellRules>,
     pub(super) shallow: Vec<Shallow>,
@@ -55,7 +55,7 @@ pub(crate) struct PassRules {
 /// The rules for moving a rotation on a parity. They fix what the kinds do: `cnot` adds its first
 /// wire to its second, `rz` is a phase that depends on one wire, and a flip inverts a wire.
 #[derive(Clone, Copy)]
-pub(super) struct GadgetRules {
+pub(crate) struct GadgetRules {
     pub cnot: Kind,
     pub rz: Kind,
     /// `cnot 0 1; rz 1 -> cnot 1 0; rz 0; cnot 1 0; cnot 0 1`
@@ -72,7 +72,7 @@ pub(super) struct GadgetRules {
 
 /// The rules for carrying a CNOT along both its wires. Each is by the side of the CNOT that is met.
 #[derive(Clone, Copy)]
-pub(super) struct ShuttleRules {
+pub(crate) struct ShuttleRules {
     pub cnot: Kind,
     /// `cnot 0 2; cnot 1 2 -> cnot 0 1; cnot 1 2; cnot 0 1`, `cnot 0 1; cnot 0 2 -> cnot 1 2; cnot 0 1; cnot 1 2`
     pub launch: [RuleIx; 2],
@@ -151,7 +151,7 @@ impl PassRules {
         self.gadgets.map(|rules| Reader { tile, rules })
     }
 
-    pub(super) fn swap(&self, earlier: Face, later: Face) -> Option<RuleIx> {
+    pub(crate) fn swap(&self, earlier: Face, later: Face) -> Option<RuleIx> {
         *self.swaps.get(earlier)?.get(later)?
     }
 
@@ -160,7 +160,7 @@ impl PassRules {
         self.swap(one, other).is_some() && self.swap(other, one).is_some()
     }
 
-    pub(super) fn merge(&self, earlier: Face, later: Face) -> Option<RuleIx> {
+    pub(crate) fn merge(&self, earlier: Face, later: Face) -> Option<RuleIx> {
         *self.merges.get(earlier)?.get(later)?
     }
 

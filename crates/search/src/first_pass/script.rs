@@ -4,9 +4,9 @@ use regraft_diff::Step;
 use regraft_rules::RuleIx;
 
 /// A gate keeps its name while steps move it about.
-pub(super) type Name = usize;
+pub(crate) type Name = usize;
 
-pub(super) struct Script {
+pub(crate) struct Script {
     /// By name, what the next step must call each gate.
     numbers: Vec<u32>,
     numbered: u32,

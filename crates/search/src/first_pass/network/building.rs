@@ -3,9 +3,9 @@
 use regraft_diff::{MAX_REWRITE_GATES, MAX_REWRITE_STEPS};
 
 use super::SLICE_TRIES;
-use super::lemmas::NetworkRules;
 use super::plan::Plan;
 use super::proof::NetworkProof;
+use crate::prover::clifford::NetworkRules;
 use crate::reuse::Placer;
 
 /// The steps that are written in the time of one try.

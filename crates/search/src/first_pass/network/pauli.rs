@@ -1,30 +1,10 @@
 //! Products of Pauli operators, without their signs, and what entanglers and local Cliffords do to them.
 
 pub(super) use crate::first_pass::bits::ones;
+pub(super) use crate::prover::clifford::Axis;
 
 /// The most wires in a network, so that a set of them fits in a word.
 pub(super) const MAX_WIRES: usize = 64;
-
-/// An axis of one wire. A CNOT keeps `Z` on its first wire and `X` on its second.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Axis {
-    X,
-    Y,
-    Z,
-}
-
-impl Axis {
-    pub const ALL: [Axis; 3] = [Axis::X, Axis::Y, Axis::Z];
-
-    /// The axis on the other side of a local Clifford that keeps `kept` and exchanges the other two.
-    #[inline]
-    pub fn turned(self, kept: Axis) -> Axis {
-        match self == kept {
-            true => self,
-            false => Axis::ALL[3 - self as usize - kept as usize],
-        }
-    }
-}
 
 /// A two-qubit gate that keeps one axis of each of its wires: a CNOT, up to one-qubit gates.
 #[derive(Clone, Copy, Debug)]
@@ -129,7 +109,7 @@ impl Ends {
     }
 
     /// Passes a local Clifford that keeps `kept` and exchanges the other two axes.
-    pub fn rz(&mut self, wire: usize, kept: Axis) {
+    pub fn turn(&mut self, wire: usize, kept: Axis) {
         for column in self.0.iter_mut().map(|columns| &mut columns[wire]) {
             *column = column.times(kept, column.against(kept));
         }

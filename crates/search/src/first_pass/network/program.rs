@@ -1,49 +1,11 @@
 //! What a region computes: rotations about products, and then a Clifford operation.
 
 use super::pauli::{Axis, Ends, Entangler, Product};
+pub(super) use crate::prover::clifford::Sort;
 
 /// In layers, fewer than one rotation in `CLASH_PART` clashes with the one that is a stride later.
 const STRIDES: [usize; 4] = [1, 2, 7, 61];
 const CLASH_PART: usize = 25;
-
-/// What a gate means to a network.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Sort {
-    /// Exchanges `X` and `Z`. This and the next two are the *local Cliffords*.
-    Hadamard,
-    /// A half turn about `X`.
-    Flip,
-    /// So many quarter turns about `Z`.
-    Quarters(u8),
-    /// Any other turn about `Z`.
-    Rotation,
-    Cnot,
-    /// The start or the end of a wire.
-    Edge,
-}
-
-impl Sort {
-    #[inline]
-    pub fn is_local(self) -> bool {
-        matches!(self, Sort::Hadamard | Sort::Flip | Sort::Quarters(_))
-    }
-
-    /// For a local Clifford that exchanges two axes, the third.
-    #[inline]
-    fn kept(self) -> Option<Axis> {
-        match self {
-            Sort::Hadamard => Some(Axis::Y),
-            Sort::Quarters(1 | 3) => Some(Axis::Z),
-            _ => None,
-        }
-    }
-
-    /// The axis on the other side of a local Clifford. Any other gate leaves it as it is.
-    #[inline]
-    pub fn rz(self, axis: Axis) -> Axis {
-        self.kept().map_or(axis, |kept| axis.turned(kept))
-    }
-}
 
 /// A gate on a region's own wires.
 #[derive(Clone, Copy)]
@@ -75,7 +37,7 @@ impl Program {
         {
             let wire = usize::from(wires[0]);
             if let Some(kept) = sort.kept().or((unskews && is_skewed).then_some(Axis::Z)) {
-                ends.rz(wire, kept);
+                ends.turn(wire, kept);
             }
             match sort {
                 Sort::Rotation => rotations.push(ends.z_of(wire)),

@@ -4,9 +4,9 @@ use std::f64::consts::FRAC_PI_2;
 
 use regraft_diff::graph::Node;
 
-use super::lemmas::Cast;
 use super::pauli::MAX_WIRES;
 use super::program::{Sort, Sorted};
+use crate::prover::clifford::Cast;
 use crate::shape::Tokened;
 
 /// A rotation that is within this part of a quarter turn of an odd number of them is skewed.

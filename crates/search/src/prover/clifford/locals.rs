@@ -2,9 +2,9 @@
 
 use super::fabric::{End, Fabric};
 use super::lemmas::Lemma;
-use super::pauli::Axis;
-use super::program::Sort::{self, Flip, Hadamard, Quarters};
 use super::shortcuts::LONGEST;
+use super::sort::Axis;
+use super::sort::Sort::{self, Flip, Hadamard, Quarters};
 
 /// The lemma that makes the start of a word simpler.
 #[inline]
@@ -52,6 +52,21 @@ impl Fabric<'_> {
         }
     }
 
+    /// Shortens the words that the unwritten steps have had a part in.
+    pub fn shorten_new(&mut self) {
+        for wire in 0..self.wires() {
+            let mut end = self.start(wire);
+            while !self.is_ahead(end) {
+                let next = self.beside(end, true);
+                let after = |&at: &End| (at != next).then(|| self.next(at, true));
+                if std::iter::successors(Some(end), after).any(|at| self.is_new(at)) {
+                    self.shorten(end);
+                }
+                end = next;
+            }
+        }
+    }
+
     /// Makes `end` the first port of its CNOT, or the second.
     #[inline]
     pub fn face(&mut self, end: End, axis: Axis) {
@@ -72,6 +87,21 @@ impl Fabric<'_> {
         };
     }
 
+    /// The lemma that takes a local Clifford past the `end` just after it, if there is one.
+    #[inline]
+    pub fn passing(&self, local: End, end: End) -> Option<Lemma> {
+        let (is_rz, is_target) = (self.sort(end) == Sort::Rotation, self.axis(end) == Axis::X);
+        Some(match self.sort(local) {
+            Flip if is_rz => Lemma::FlipPastRz,
+            Flip if is_target => Lemma::FlipPastTarget,
+            Flip => Lemma::FlipPastControl,
+            Quarters(2) if is_target => Lemma::HalfPastTarget,
+            Quarters(_) if is_rz => Lemma::RzPastRz,
+            Quarters(_) if !is_target => Lemma::RzPastControl,
+            _ => return None,
+        })
+    }
+
     /// Leaves at most a Hadamard between two neighbours on a wire. Other local Cliffords go past either.
     pub fn clear(&mut self, [early, late]: [End; 2]) {
         if self.next(early, true) == late {
@@ -86,23 +116,14 @@ impl Fabric<'_> {
             self.apply(Lemma::Twist, &[late]);
         }
         self.shorten(early);
-        let is_rz = self.sort(late) == Sort::Rotation;
-        loop {
-            let last = self.next(late, false);
-            let lemma = match self.sort(last) {
-                Flip if is_rz => Lemma::FlipPastRz,
-                Flip if is_late_target => Lemma::FlipPastTarget,
-                Flip => Lemma::FlipPastControl,
-                Quarters(_)
-                    if is_late_target && !is_early_target && self.next(last, false) == early =>
-                {
-                    break;
-                }
-                Quarters(2) if is_late_target => Lemma::HalfPastTarget,
-                Quarters(_) if is_rz => Lemma::RzPastRz,
-                Quarters(_) if !is_late_target => Lemma::RzPastControl,
-                _ => break,
-            };
+        while let last = self.next(late, false)
+            && let Some(lemma) = self.passing(last, late)
+        {
+            // Past a target it would leave a copy, so it goes past the earlier gate.
+            let is_alone = self.next(last, false) == early;
+            if matches!(lemma, Lemma::HalfPastTarget) && !is_early_target && is_alone {
+                break;
+            }
             self.apply(lemma, &[last, late]);
         }
         let first = self.next(early, true);

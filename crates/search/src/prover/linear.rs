@@ -11,12 +11,15 @@
 use regraft_circuit::Circuit;
 use regraft_diff::Step;
 
-use super::plan::Cnot;
+use super::Unproved;
 use crate::first_pass::PassRules;
 use crate::first_pass::carry::FlipRules;
 use crate::first_pass::rules::ShuttleRules;
 use crate::first_pass::script::{Name, Script};
 use crate::forms::Face;
+
+/// The control and the target.
+type Cnot = [usize; 2];
 
 /// The sides of a CNOT. A flip has only the second.
 const CONTROL: usize = 0;
@@ -41,27 +44,35 @@ struct Matrix<'a> {
 }
 
 /// `plan` lists its CNOTs last first. Any flips come before them.
-pub(super) fn prove(rules: &PassRules, circuit: &Circuit, plan: &[Cnot]) -> Option<Vec<Step>> {
+pub(crate) fn prove(
+    rules: &PassRules,
+    circuit: &Circuit,
+    plan: &[Cnot],
+) -> Result<Vec<Step>, Unproved> {
     let mut matrix = Matrix {
         rules,
-        moves: rules.shuttle?,
-        flips: rules.flips?,
+        moves: rules.shuttle.ok_or(Unproved::LacksRules)?,
+        flips: rules.flips.ok_or(Unproved::LacksRules)?,
         gates: Vec::new(),
         lines: [(); 2].map(|()| vec![Vec::new(); circuit.wires as usize]),
         script: Script::new(circuit.gates.len()),
     };
-    for (number, gate) in (0..).zip(&circuit.gates) {
-        let (&onto, from) = gate.wires().split_last()?;
-        let (from, onto) = (from.first().map(|&from| from as usize), onto as usize);
-        matrix.gates.push(Entry { from, onto });
-        let name = matrix.script.name(Some(number));
-        matrix.absorb(name)?;
-    }
-    plan.iter().try_for_each(|&cnot| matrix.peel(cnot))?;
-    Some(matrix.script.steps)
+    matrix.rebuild(circuit, plan).ok_or(Unproved::Differs)?;
+    Ok(matrix.script.steps)
 }
 
 impl Matrix<'_> {
+    fn rebuild(&mut self, circuit: &Circuit, plan: &[Cnot]) -> Option<()> {
+        for (number, gate) in (0..).zip(&circuit.gates) {
+            let (&onto, from) = gate.wires().split_last()?;
+            let (from, onto) = (from.first().map(|&from| from as usize), onto as usize);
+            self.gates.push(Entry { from, onto });
+            let name = self.script.name(Some(number));
+            self.absorb(name)?;
+        }
+        plan.iter().try_for_each(|&cnot| self.peel(cnot))
+    }
+
     fn name(&mut self, from: Option<usize>, onto: usize) -> Name {
         self.gates.push(Entry { from, onto });
         self.script.name(None)

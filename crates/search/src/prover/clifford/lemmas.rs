@@ -1,12 +1,12 @@
-//! The rules that the proof of a network is made of, recognised in the library by their form.
+//! The rules that the Clifford prover's proofs are made of, recognised in the library by their form.
 
 use regraft_circuit::Kind;
 use regraft_diff::graph::Node;
 use regraft_rules::{AngleExpr, Library, Pattern, RuleIx};
 use strum::VariantArray;
 
-use super::program::Sort;
 use super::shortcuts::Shortcuts;
+use super::sort::Sort;
 use crate::first_pass::rules::{GadgetRules, QUARTER};
 use crate::forms::{Forms, one, two};
 use crate::shape::Tokened;
@@ -14,7 +14,7 @@ use crate::shape::Tokened;
 /// A rule that the proof needs. [`Cast::sides`] spells each out. A *control* is a CNOT's first port,
 /// and a *target* its second.
 #[derive(Clone, Copy, Debug, VariantArray)]
-pub(super) enum Lemma {
+pub(crate) enum Lemma {
     DropZero,
     CancelHadamards,
     CancelFlips,
@@ -60,16 +60,16 @@ pub(super) enum Lemma {
 
 /// The kind of gate that plays each part.
 #[derive(Clone, Copy)]
-pub(super) struct Cast {
+pub(crate) struct Cast {
     pub hadamard: Kind,
-    flip: Kind,
-    rz: Kind,
+    pub flip: Kind,
+    pub rz: Kind,
     pub cnot: Kind,
 }
 
 /// Where a gate of a lemma's right side comes from.
 #[derive(Clone, Copy)]
-pub(super) enum Origin {
+pub(crate) enum Origin {
     New(Sort),
     /// It continues the left side's CNOT at this place, with its ports exchanged or not.
     Cnot(usize, bool),
@@ -80,13 +80,13 @@ pub(super) enum Origin {
 }
 
 /// A gate of a lemma.
-pub(super) struct Part {
+pub(crate) struct Part {
     pub origin: Origin,
     /// For each port, its wire, and whether no gate of that side follows it there.
     pub ports: Vec<(usize, bool)>,
 }
 
-pub(super) struct Script {
+pub(crate) struct Script {
     pub rule: RuleIx,
     /// The wires of each gate of the left side, and whether the right side continues the gate.
     pub left: Vec<(Vec<usize>, bool)>,
@@ -98,17 +98,13 @@ pub(super) struct Script {
 }
 
 pub(crate) struct NetworkRules {
-    pub(super) cast: Cast,
+    pub(crate) cast: Cast,
     scripts: Vec<Script>,
     pub(super) shortcuts: Shortcuts,
 }
 
 impl NetworkRules {
-    pub(in crate::first_pass) fn find(
-        library: &Library,
-        forms: &Forms,
-        kinds: GadgetRules,
-    ) -> Option<Self> {
+    pub(crate) fn find(library: &Library, forms: &Forms, kinds: GadgetRules) -> Option<Self> {
         let cast = Cast {
             hadamard: kinds.hadamard?,
             flip: kinds.flip?.0,
@@ -129,7 +125,7 @@ impl NetworkRules {
     }
 
     #[inline]
-    pub(super) fn script(&self, lemma: Lemma) -> &Script {
+    pub(crate) fn script(&self, lemma: Lemma) -> &Script {
         &self.scripts[lemma as usize]
     }
 }

@@ -1,44 +1,65 @@
 //! Fans of entanglers from one wire, the *hub*, that all keep the same axis there.
 
 use super::fabric::{End, Fabric};
-use super::pauli::{MAX_WIRES, ones};
-use super::program::Sort;
+use super::sort::Sort;
 
 /// At most one entangler to each other wire. They are neighbours on the hub, in any order.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(super) struct Spokes {
-    /// The set of those wires.
-    pub wires: u64,
-    /// For each of them, its entangler's end on the hub.
-    ends: [End; MAX_WIRES],
+    /// The [`bit`] of each of those wires.
+    pub filter: u64,
+    /// Each of them with its entangler's end on the hub, in the order of their bits.
+    ends: Vec<(u32, End)>,
 }
 
-impl Default for Spokes {
-    fn default() -> Self {
-        Self {
-            wires: 0,
-            ends: [End::default(); MAX_WIRES],
-        }
-    }
+/// A bit that one wire in 64 has.
+#[inline]
+pub(super) fn bit(wire: usize) -> u64 {
+    1 << (wire % 64)
 }
 
 impl Spokes {
     #[inline]
-    pub fn get(&self, wire: usize) -> Option<End> {
-        (self.wires >> wire & 1 == 1).then(|| self.ends[wire])
+    fn place(&self, wire: usize) -> Option<usize> {
+        (self.filter & bit(wire) != 0).then_some(())?;
+        let least = (self.filter & (bit(wire) - 1)).count_ones() as usize;
+        (least..self.ends.len()).find(|&at| self.ends[at].0 as usize == wire)
     }
 
+    #[inline]
+    pub fn get(&self, wire: usize) -> Option<End> {
+        Some(self.ends[self.place(wire)?].1)
+    }
+
+    #[inline]
     pub fn any(&self) -> Option<End> {
-        self.get(ones(self.wires).next()?)
+        Some(self.ends.first()?.1)
+    }
+
+    pub fn wires(&self) -> impl Iterator<Item = usize> {
+        self.ends.iter().map(|&(wire, _)| wire as usize)
     }
 
     /// Returns the spoke that it replaces.
     #[inline]
     pub fn set(&mut self, wire: usize, end: Option<End>) -> Option<End> {
-        let old = self.get(wire);
-        self.wires = self.wires & !(1 << wire) | u64::from(end.is_some()) << wire;
-        self.ends[wire] = end.unwrap_or_default();
-        old
+        match (self.place(wire), end) {
+            (Some(at), Some(end)) => Some(std::mem::replace(&mut self.ends[at].1, end)),
+            (Some(at), None) => {
+                let old = self.ends.remove(at).1;
+                let mut beside = self.ends[at.saturating_sub(1)..].iter().take(2);
+                if beside.all(|other| bit(other.0 as usize) != bit(wire)) {
+                    self.filter ^= bit(wire);
+                }
+                Some(old)
+            }
+            (None, end) => {
+                let at = (self.ends).partition_point(|other| bit(other.0 as usize) < bit(wire));
+                self.ends.insert(at, (wire as u32, end?));
+                self.filter |= bit(wire);
+                None
+            }
+        }
     }
 
     /// Follows a swap of two wires that has passed.

@@ -6,8 +6,8 @@
 
 use super::fabric::{End, Fabric};
 use super::lemmas::Lemma;
-use super::pauli::Axis;
-use super::program::Sort;
+use super::sort::Axis;
+use super::sort::Sort;
 
 /// The first ports of three CNOTs in a row that exchange their wires.
 pub(super) type Swap = [End; 3];
@@ -132,7 +132,7 @@ impl Fabric<'_> {
     }
 
     /// Fuses two entanglers that are neighbours on both wires, given by their ends on one, in time order.
-    pub fn fuse(&mut self, ends: [End; 2]) -> Fused {
+    pub(super) fn fuse(&mut self, ends: [End; 2]) -> Fused {
         let mut wires = [ends, ends.map(End::far)];
         let agree = wires.map(|[early, late]| self.agrees(early, late, true));
         if agree == [false, true] {
@@ -168,7 +168,7 @@ impl Fabric<'_> {
         }
         if self.axis(end) == Axis::Z {
             self.face(end, Axis::X);
-            axis = Sort::Hadamard.rz(axis);
+            axis = Sort::Hadamard.carry(axis);
         }
         if axis == Axis::Y {
             self.apply(Lemma::Twist, &[end]);

@@ -1,8 +1,7 @@
 //! A rotation about a product, on its way back through entanglers.
 
 use super::fabric::{End, Fabric};
-use super::pauli::ones;
-use super::spokes::Spokes;
+use super::spokes::{Spokes, bit};
 
 /// A rotation on the hub of two equal fans, one before it and one after.
 pub(super) struct Star {
@@ -18,9 +17,13 @@ impl Star {
         }
     }
 
-    /// The set of its wires.
-    pub fn wires(&self, fabric: &Fabric<'_>) -> u64 {
-        self.fans[0].wires | 1 << fabric.wire(self.rotation)
+    /// The [`bit`] of each of its wires.
+    pub fn filter(&self, fabric: &Fabric<'_>) -> u64 {
+        self.fans[0].filter | bit(fabric.wire(self.rotation))
+    }
+
+    pub fn is_on_one_wire(&self) -> bool {
+        self.fans[0].any().is_none()
     }
 
     /// Takes an entangler that is just before the star past it, and returns the entangler.
@@ -30,7 +33,8 @@ impl Star {
             return entangler;
         };
         let far = fabric.wire(end.far());
-        if let Some(wire) = ones(self.fans[0].wires & !(1 << far)).next() {
+        let other = self.fans[0].wires().find(|&wire| wire != far);
+        if let Some(wire) = other {
             self.move_hub(fabric, wire);
             return self.let_pass(fabric, entangler);
         }
@@ -63,18 +67,19 @@ impl Star {
             .expect("it is the entangler again")
     }
 
-    /// Takes a rotation that is just after the star, and commutes with it, back past it.
-    pub fn let_overtake(&mut self, fabric: &mut Fabric<'_>, rotation: End) {
+    /// Takes a rotation that is just after the star back past it. `None` unless they commute.
+    pub fn let_overtake(&mut self, fabric: &mut Fabric<'_>, rotation: End) -> Option<()> {
         let wire = fabric.wire(rotation);
-        if wire == fabric.wire(self.rotation) {
-            match ones(self.fans[0].wires).next() {
-                Some(spoke) => self.move_hub(fabric, spoke),
-                None => fabric.commute(rotation, false),
-            }
+        let spoke = self.fans[0].wires().next();
+        if let Some(spoke) = spoke.filter(|_| wire == fabric.wire(self.rotation)) {
+            self.move_hub(fabric, spoke);
         }
-        if self.fans[0].get(wire).is_some() {
-            (0..2).for_each(|_| fabric.commute(rotation, false));
+        let is_hub = wire == fabric.wire(self.rotation);
+        for _ in 0..usize::from(is_hub) + 2 * usize::from(self.fans[0].get(wire).is_some()) {
+            (fabric.agrees(rotation, fabric.beside(rotation, false), false)).then_some(())?;
+            fabric.commute(rotation, false);
         }
+        Some(())
     }
 
     /// Takes the end that is just before the rotation past it. The star must have no spokes.

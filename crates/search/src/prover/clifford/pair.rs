@@ -6,8 +6,9 @@
 use std::collections::VecDeque;
 
 use super::fabric::{End, Fabric};
-use super::pauli::{Axis, Entangler};
-use super::program::Sort;
+use super::outline::Entangler;
+use super::sort::Axis;
+use super::sort::Sort;
 
 /// Two neighbouring entanglers that cancel, by their ends on one wire, the earlier first.
 type Pair = [End; 2];
@@ -36,13 +37,13 @@ impl Tip {
     }
 
     /// Moves on to the end of an entangler that keeps `axis`.
-    fn extend(&mut self, end: End, axis: Axis) {
+    pub fn extend(&mut self, end: End, axis: Axis) {
         let other = self.marks[usize::from(self.marks[0].1 == axis)];
         (self.end, self.marks) = (end, [(end, axis), other]);
     }
 
     /// An axis of the plan, as it is seen from a later end.
-    fn seen(&self, fabric: &Fabric<'_>, axis: Axis, from: End) -> Axis {
+    pub fn seen(&self, fabric: &Fabric<'_>, axis: Axis, from: End) -> Axis {
         let seen = |(end, axis): (End, Axis)| {
             let is_start = fabric.sort(end) == Sort::Edge;
             fabric.carried(
@@ -67,7 +68,7 @@ impl Ways {
         tips: &mut [Tip],
         entangler: Entangler,
     ) -> Option<End> {
-        let wires = entangler.wires.map(usize::from);
+        let wires = entangler.wires.map(|wire| wire as usize);
         let places = wires.map(|wire| tips[wire].end);
         let hops = self.hops(fabric, places, wires)?;
         let mut pair = fabric

@@ -3,12 +3,13 @@
 //! A CNOT or a rotation stays the same gate here through all the steps that carry it on. Between
 //! steps the graph may have cycles.
 
+use regraft_diff::Step;
 use regraft_diff::graph::{Node, Port};
 use regraft_rules::RuleIx;
 
 use super::lemmas::{Lemma, NetworkRules, Origin, Script};
-use super::pauli::Axis;
-use super::program::{Sort, Sorted};
+use super::sort::Axis;
+use super::sort::Sort;
 use crate::derivation::{Derivation, Handle, Outcome};
 use crate::shape::Tokened;
 
@@ -18,7 +19,7 @@ const LEMMA_GATES: usize = 7;
 
 /// A port of a gate. A CNOT's ends keep their wires when it is reversed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) struct End(u32);
+pub(crate) struct End(u32);
 
 impl End {
     /// The other end of a CNOT.
@@ -54,17 +55,17 @@ struct Gate {
 struct Edge {
     /// Where it comes from and where it leads.
     ends: [End; 2],
-    wire: u8,
+    wire: u32,
 }
 
-pub(super) struct Fabric<'a> {
+pub(crate) struct Fabric<'a> {
     pub rules: &'a NetworkRules,
     cloth: &'a mut Cloth,
 }
 
 /// What a fabric keeps between two uses.
 #[derive(Default)]
-pub(super) struct Cloth {
+pub(crate) struct Cloth {
     gates: Vec<Gate>,
     /// For each end, the edges before and after it.
     sides: Vec<[u32; 2]>,
@@ -82,7 +83,7 @@ pub(super) struct Cloth {
 
 /// What has been done since the last [`Cloth::write`].
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Unwritten {
+pub(crate) struct Unwritten {
     pub steps: usize,
     /// The gates of the tile that they consume.
     pub consumed: usize,
@@ -91,32 +92,35 @@ pub(super) struct Unwritten {
 }
 
 impl Cloth {
-    /// Also returns the first port of each gate. `gates` are in time order, and stand at `nodes`.
-    pub fn new(wires: usize, gates: &[Sorted], nodes: &[Node]) -> (Self, Vec<End>) {
+    /// Also returns the first port of each gate. `gates` are in time order.
+    pub fn new(
+        wires: usize,
+        gates: impl Iterator<Item = (Sort, [u32; 2], Node)>,
+    ) -> (Self, Vec<End>) {
         let mut cloth = Self::default();
         cloth.starts = (0..wires).map(|_| cloth.make(Sort::Edge)).collect();
         let mut lasts = cloth.starts.clone();
-        let mut append = |cloth: &mut Self, end: End, wire: u8| {
+        let mut append = |cloth: &mut Self, end: End, wire: u32| {
             let edge = cloth.mint(wire);
             cloth.attach(
-                std::mem::replace(&mut lasts[usize::from(wire)], end),
+                std::mem::replace(&mut lasts[wire as usize], end),
                 true,
                 edge,
             );
             cloth.attach(end, false, edge);
             cloth.gates[end.gate()].is_ahead = true;
         };
-        let mut firsts = Vec::with_capacity(gates.len());
-        for (gate, &node) in gates.iter().zip(nodes) {
-            let first = cloth.make(gate.sort);
+        let mut firsts = Vec::new();
+        for (sort, wires, node) in gates {
+            let first = cloth.make(sort);
             cloth.gates[first.gate()].handle = Handle::Standing(node);
-            append(&mut cloth, first, gate.wires[0]);
-            if gate.sort == Sort::Cnot {
-                append(&mut cloth, first.far(), gate.wires[1]);
+            append(&mut cloth, first, wires[0]);
+            if sort == Sort::Cnot {
+                append(&mut cloth, first.far(), wires[1]);
             }
             firsts.push(first);
         }
-        for wire in 0..wires as u8 {
+        for wire in 0..wires as u32 {
             let end = cloth.make(Sort::Edge);
             append(&mut cloth, end, wire);
         }
@@ -129,6 +133,18 @@ impl Cloth {
             consumed: self.consumed.len(),
             gain: self.gain,
         }
+    }
+
+    /// The steps, where the gates stood at the nodes from 0 up to `count`.
+    pub fn into_steps(self, count: u32) -> Vec<Step> {
+        let step = |(rule, anchor, _)| {
+            let anchor = match anchor {
+                Handle::Standing(node) => node.0,
+                Handle::Made(before) => count + before,
+            };
+            Step { rule, anchor }
+        };
+        self.steps.into_iter().map(step).collect()
     }
 
     /// Hands the steps over. [`Cloth::follow`] must come before any more.
@@ -194,7 +210,7 @@ impl Cloth {
     }
 
     #[inline]
-    fn mint(&mut self, wire: u8) -> u32 {
+    fn mint(&mut self, wire: u32) -> u32 {
         let edge = self.spare_edges.pop().unwrap_or_else(|| {
             self.edges.push(Edge::default());
             self.edges.len() as u32 - 1
@@ -218,6 +234,14 @@ impl<'a> Fabric<'a> {
 
     pub fn capacity(&self) -> usize {
         self.cloth.sides.len()
+    }
+
+    pub fn wires(&self) -> usize {
+        self.cloth.starts.len()
+    }
+
+    pub fn steps(&self) -> usize {
+        self.cloth.steps.len()
     }
 
     pub fn start(&self, wire: usize) -> End {
@@ -248,7 +272,7 @@ impl<'a> Fabric<'a> {
     #[inline]
     pub fn wire(&self, end: End) -> usize {
         let edge = self.cloth.sides[end.index()][0];
-        self.cloth.edges[edge as usize].wire.into()
+        self.cloth.edges[edge as usize].wire as usize
     }
 
     /// The end that a CNOT has on `wire`.
@@ -295,7 +319,7 @@ impl<'a> Fabric<'a> {
     pub fn carried(&self, mut axis: Axis, [mut from, to]: [End; 2], forwards: bool) -> Axis {
         while from != to {
             from = self.next(from, forwards);
-            axis = self.sort(from).rz(axis);
+            axis = self.sort(from).carry(axis);
         }
         axis
     }
@@ -318,7 +342,7 @@ impl<'a> Fabric<'a> {
         let anchor = cloth.gates[left[0].gate()].handle;
         (cloth.steps).push((script.rule, anchor, script.right.len() as u8));
         cloth.gain += script.gain;
-        let (mut bounds, mut sum) = ([[u32::MAX; 2]; LEMMA_WIRES], 0);
+        let (mut bounds, mut sum) = ([[u32::MAX; 2]; LEMMA_WIRES], Sort::Quarters(0));
         for (end, (wires, is_kept)) in left.iter().zip(&script.left) {
             let gate = cloth.gates[end.gate()];
             for (end, &wire) in [gate.first, gate.first.far()].into_iter().zip(wires) {
@@ -335,9 +359,11 @@ impl<'a> Fabric<'a> {
             if let Handle::Standing(node) = gate.handle {
                 cloth.consumed.push(node);
             }
-            if let Sort::Quarters(count) = gate.sort {
-                sum += count;
-            }
+            sum = match (sum, gate.sort) {
+                (Sort::Quarters(sum), Sort::Quarters(more)) => Sort::Quarters((sum + more) % 4),
+                (_, Sort::Rotation) => Sort::Rotation,
+                _ => sum,
+            };
             if !is_kept {
                 cloth.gates[end.gate()].sort = Sort::Edge;
                 cloth.spare_gates.push(gate.first);
@@ -347,7 +373,7 @@ impl<'a> Fabric<'a> {
         for (part, first) in script.right.iter().zip(&mut made) {
             *first = match part.origin {
                 Origin::New(sort) => cloth.make(sort),
-                Origin::Sum => cloth.make(Sort::Quarters(sum % 4)),
+                Origin::Sum => cloth.make(sum),
                 Origin::Cnot(at, is_reversed) => {
                     let gate = &mut cloth.gates[left[at].gate()];
                     gate.first.0 ^= u32::from(is_reversed);

@@ -6,8 +6,8 @@
 use super::fabric::{End, Fabric};
 use super::lemmas::Lemma;
 use super::moves::Swap;
-use super::pauli::Axis;
-use super::program::Sort;
+use super::sort::Axis;
+use super::sort::Sort;
 
 #[derive(Default)]
 pub(super) struct Shuffle(Vec<Swap>);

@@ -3,7 +3,7 @@
 use regraft_rules::{AngleExpr, Library, MAX_VARIABLES, Pattern, Rule, RuleIx};
 
 use super::lemmas::{Cast, Script};
-use super::program::Sort;
+use super::sort::Sort;
 use crate::first_pass::rules::QUARTER;
 use crate::forms::{Forms, one, two};
 

@@ -13,8 +13,11 @@
 use super::fabric::{End, Fabric};
 use super::moves::Swap;
 use super::shuffle::Shuffle;
-use super::spokes::Spokes;
+use super::spokes::{Spokes, bit};
 use super::star::Star;
+
+/// The order is pruned whenever more wires than this have joined it.
+const PRUNE_WIRES: usize = 8;
 
 /// A side, as the direction that leads inwards from it.
 type Side = bool;
@@ -22,8 +25,12 @@ pub(super) const EARLY: Side = true;
 pub(super) const LATE: Side = false;
 
 pub(super) struct Residual {
-    /// The wires, the top one first.
+    /// The wires in use, the top one first.
     order: Vec<usize>,
+    /// By wire, whether it is among those.
+    is_listed: Vec<bool>,
+    /// How many wires have joined them since they were last pruned.
+    joined: usize,
     /// By side and hub.
     fans: [Vec<Spokes>; 2],
     pub shuffle: Shuffle,
@@ -32,7 +39,9 @@ pub(super) struct Residual {
 impl Residual {
     pub fn new(wires: usize) -> Self {
         Self {
-            order: (0..wires).collect(),
+            order: Vec::new(),
+            is_listed: vec![false; wires],
+            joined: 0,
             fans: [(); 2].map(|()| vec![Spokes::default(); wires]),
             shuffle: Shuffle::default(),
         }
@@ -42,12 +51,30 @@ impl Residual {
         &mut self.fans[usize::from(side)][hub]
     }
 
+    /// Whether the operation is one of local Cliffords.
+    pub fn is_empty(&mut self) -> bool {
+        self.prune();
+        self.order.is_empty() && self.shuffle.firsts().is_empty()
+    }
+
+    /// Takes the wires that no fan touches out of the order.
+    fn prune(&mut self) {
+        (self.order.iter()).for_each(|&wire| self.is_listed[wire] = false);
+        for &hub in &self.order {
+            for wire in self.fans.iter().flat_map(|fans| fans[hub].wires()) {
+                (self.is_listed[hub], self.is_listed[wire]) = (true, true);
+            }
+        }
+        self.order.retain(|&wire| self.is_listed[wire]);
+        self.joined = 0;
+    }
+
     /// Takes a star that is just after the fans back past them.
     pub fn let_pass(&mut self, fabric: &mut Fabric<'_>, star: &mut Star) {
         let late = self.order.iter().map(|&hub| (LATE, hub));
         for (side, hub) in late.chain(self.order.iter().rev().map(|&hub| (EARLY, hub))) {
             let fan = &mut self.fans[usize::from(side)][hub];
-            if (fan.wires | 1 << hub) & star.wires(fabric) == 0 {
+            if fan.filter == 0 || (fan.filter | bit(hub)) & star.filter(fabric) == 0 {
                 continue;
             }
             for spoke in fan.in_order(fabric, false) {
@@ -60,6 +87,15 @@ impl Residual {
 
     /// Takes in an entangler that is just outside the fans.
     pub fn absorb(&mut self, fabric: &mut Fabric<'_>, entangler: End, side: Side) {
+        if self.joined > PRUNE_WIRES {
+            self.prune();
+        }
+        for wire in [entangler, entangler.far()].map(|end| fabric.wire(end)) {
+            if !std::mem::replace(&mut self.is_listed[wire], true) {
+                self.order.push(wire);
+                self.joined += 1;
+            }
+        }
         let bottom = self.order.len() - 2;
         for level in 0..bottom {
             let mut is_first_try = true;
@@ -90,7 +126,7 @@ impl Residual {
 
     /// Fuses an entangler with those of the lowest two wires.
     fn absorb_at_bottom(&mut self, fabric: &mut Fabric<'_>, entangler: End, side: Side) {
-        let [upper, lower] = *self.order.last_chunk().expect("a entangler has two wires");
+        let [upper, lower] = *self.order.last_chunk().expect("an entangler has two wires");
         let [near, far] = [side, !side].map(|side| self.fan(side, upper).set(lower, None));
         let mut entanglers = [Some(entangler), near, far];
         if side == LATE {
@@ -127,7 +163,7 @@ impl Residual {
         let [a, b] = [swap[0], swap[0].far()].map(|end| fabric.wire(end));
         let fans = &mut self.fans[usize::from(LATE)];
         fans.swap(a, b);
-        fans.iter_mut().for_each(|fan| fan.exchange(a, b));
+        (self.order.iter()).for_each(|&hub| fans[hub].exchange(a, b));
         self.shuffle.add(fabric, swap);
     }
 
@@ -226,7 +262,7 @@ impl Residual {
     /// Takes the fan of the new upper wire outside that of the lower, whose entangler to it changes hubs.
     fn raise(&mut self, fabric: &mut Fabric<'_>, [upper, lower]: [usize; 2], side: Side) {
         let mut between = self.fan(side, lower).set(upper, None);
-        if self.fan(side, upper).wires & self.fan(side, lower).wires != 0 {
+        if self.fan(side, upper).filter & self.fan(side, lower).filter != 0 {
             for spoke in self.fan(side, upper).in_order(fabric, side) {
                 let is_shared = self
                     .fan(side, lower)

@@ -1,0 +1,126 @@
+//! The prover for Clifford gates and rotations about Pauli products.
+//!
+//! It moves through the old circuit and the new one together. The circuit in hand always has four
+//! parts: the new gates so far, the stars of rotations that have been fetched early, the residual
+//! Clifford, and the old gates that are still *ahead*. A gate that both circuits have costs no step
+//! where the residual leaves its wires alone, so a proof's length follows how far the two differ.
+
+mod fabric;
+mod lemmas;
+mod locals;
+mod moves;
+mod outline;
+mod pair;
+mod rebuild;
+mod residual;
+mod schedule;
+mod shortcuts;
+mod shuffle;
+mod sort;
+mod spell;
+mod spokes;
+mod star;
+mod tableau;
+
+use regraft_circuit::Circuit;
+use regraft_diff::Step;
+use regraft_diff::graph::Node;
+
+pub(crate) use self::fabric::{Cloth, End, Fabric, Unwritten};
+pub(crate) use self::lemmas::{Cast, Lemma, NetworkRules};
+pub(crate) use self::outline::{Entangler, Outline};
+pub(crate) use self::rebuild::Rebuild;
+use self::schedule::{Task, schedule};
+pub(crate) use self::sort::{Axis, Sort};
+use super::Unproved;
+
+/// At most `most_steps` steps that give `old` the outline `new`.
+pub(crate) fn prove(
+    rules: &NetworkRules,
+    old: &Circuit,
+    new: &Outline,
+    most_steps: usize,
+) -> Result<Vec<Step>, Unproved> {
+    let tasks = schedule([&Outline::of(rules.cast, old)?, new])?;
+    let sorts = outline::sorts(rules.cast, old)?;
+    let gates = (sorts.iter().zip(&old.gates).zip(0..))
+        .map(|((&sort, gate), at)| (sort, gate.wires, Node(at)));
+    let (mut cloth, firsts) = Cloth::new(old.wires as usize, gates);
+    let parts = firsts
+        .into_iter()
+        .zip(sorts)
+        .filter(|gate| !gate.1.is_local());
+    let mut fabric = Fabric::new(rules, &mut cloth);
+    let mut proof = CliffordProof {
+        rebuild: Rebuild::new(&fabric),
+        ahead: parts.map(|(first, _)| Some(first)).collect(),
+    };
+    for (at, &task) in tasks.iter().enumerate() {
+        proof.perform(&mut fabric, task, &tasks[at + 1..])?;
+        (fabric.steps() <= most_steps)
+            .then_some(())
+            .ok_or(Unproved::TooLong)?;
+    }
+    proof
+        .rebuild
+        .is_done()
+        .then_some(())
+        .ok_or(Unproved::Differs)?;
+    fabric.spell();
+    let steps = cloth.into_steps(old.gates.len() as u32);
+    (steps.len() <= most_steps)
+        .then_some(steps)
+        .ok_or(Unproved::TooLong)
+}
+
+struct CliffordProof {
+    rebuild: Rebuild,
+    /// The parts of the old outline, until they are fetched.
+    ahead: Vec<Option<End>>,
+}
+
+impl CliffordProof {
+    fn perform(
+        &mut self,
+        fabric: &mut Fabric<'_>,
+        task: Task,
+        later: &[Task],
+    ) -> Result<(), Unproved> {
+        match task {
+            Task::Fetch(part) => self.fetch(fabric, part),
+            Task::Rotate(part) => self.rebuild.rotate(fabric, part).ok_or(Unproved::Differs)?,
+            Task::Make(entangler) => self.make(fabric, entangler, later)?,
+            Task::Keep(part, entangler) => {
+                let gate = self.ahead[part].take();
+                if !gate.is_some_and(|gate| self.rebuild.keep(fabric, gate, entangler)) {
+                    self.make(fabric, entangler, later)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn fetch(&mut self, fabric: &mut Fabric<'_>, part: usize) {
+        if let Some(gate) = self.ahead[part].take() {
+            self.rebuild.fetch(fabric, gate, part);
+        }
+    }
+
+    /// While only gates that are ahead join the entangler's wires, it fetches those of `later` tasks.
+    fn make(
+        &mut self,
+        fabric: &mut Fabric<'_>,
+        entangler: Entangler,
+        later: &[Task],
+    ) -> Result<(), Unproved> {
+        let mut parts = later.iter().filter_map(|task| task.fetched());
+        while (self.rebuild.make(fabric, entangler))
+            .or_else(|| self.rebuild.make_by_swaps(fabric, entangler))
+            .is_none()
+        {
+            let part = parts.find(|&part| self.ahead[part].is_some());
+            self.fetch(fabric, part.ok_or(Unproved::Disjoint)?);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,112 @@
+//! The moves that take old gates in and put new ones out. The circuit is equal after each.
+
+use super::fabric::{End, Fabric};
+use super::outline::Entangler;
+use super::pair::{Tip, Ways};
+use super::residual::{EARLY, LATE, Residual};
+use super::sort::Sort;
+use super::star::Star;
+
+pub(crate) struct Rebuild {
+    tips: Vec<Tip>,
+    /// In time order, each with the number of its rotation.
+    stars: Vec<(usize, Star)>,
+    residual: Residual,
+    ways: Ways,
+}
+
+impl Rebuild {
+    /// With every gate ahead.
+    pub fn new(fabric: &Fabric<'_>) -> Self {
+        Self {
+            tips: Vec::from_iter((0..fabric.wires()).map(|wire| Tip::new(fabric.start(wire)))),
+            stars: Vec::new(),
+            residual: Residual::new(fabric.wires()),
+            ways: Ways::default(),
+        }
+    }
+
+    /// Whether the new gates do all that the fetched ones did.
+    pub fn is_done(&mut self) -> bool {
+        self.stars.is_empty() && self.residual.is_empty()
+    }
+
+    /// Takes in an old gate that none ahead comes before. A rotation goes by that `number`.
+    pub fn fetch(&mut self, fabric: &mut Fabric<'_>, gate: End, number: usize) {
+        self.residual.shuffle.let_pass(fabric, gate);
+        if fabric.sort(gate) == Sort::Cnot {
+            self.residual.absorb(fabric, gate, LATE);
+        } else {
+            let mut star = Star::new(gate);
+            self.residual.let_pass(fabric, &mut star);
+            self.stars.push((number, star));
+        }
+    }
+
+    /// Fetches an old CNOT. It becomes the next new gate if it is `entangler` and commutes with all
+    /// in between, and this returns whether it has.
+    pub fn keep(&mut self, fabric: &mut Fabric<'_>, gate: End, entangler: Entangler) -> bool {
+        self.residual.shuffle.let_pass(fabric, gate);
+        let clear_end = |side: usize| {
+            let wire = entangler.wires[side] as usize;
+            let (tip, end) = (self.tips[wire], fabric.end_on(gate, wire)?);
+            let back = std::iter::successors(Some(end), |&at| {
+                (at != tip.end).then(|| fabric.beside(at, false))
+            });
+            let is_clear = back
+                .filter(|&at| at != tip.end)
+                .all(|at| fabric.agrees(end, at, false));
+            (is_clear && tip.seen(fabric, entangler.axes[side], end) == fabric.axis(end))
+                .then_some(end)
+        };
+        let Some(ends) = clear_end(0).zip(clear_end(1)) else {
+            self.residual.absorb(fabric, gate, LATE);
+            return false;
+        };
+        for (side, end) in [ends.0, ends.1].into_iter().enumerate() {
+            let tip = &mut self.tips[entangler.wires[side] as usize];
+            while fabric.beside(end, false) != tip.end {
+                fabric.commute(end, false);
+            }
+            tip.extend(end, entangler.axes[side]);
+        }
+        true
+    }
+
+    /// Puts a rotation among the new gates. `None` unless its star has shrunk to one wire.
+    pub fn rotate(&mut self, fabric: &mut Fabric<'_>, number: usize) -> Option<()> {
+        let place = self.stars.iter().position(|star| star.0 == number)?;
+        let star = self.stars.remove(place).1;
+        star.is_on_one_wire().then_some(())?;
+        for (_, earlier) in self.stars[..place].iter_mut().rev() {
+            earlier.let_overtake(fabric, star.rotation)?;
+        }
+        self.tips[fabric.wire(star.rotation)].end = star.rotation;
+        Some(())
+    }
+
+    /// Adds an entangler to the new gates, and its twin to the residual. `None`, with nothing changed,
+    /// while only gates ahead join its wires.
+    pub fn make(&mut self, fabric: &mut Fabric<'_>, entangler: Entangler) -> Option<()> {
+        let mut twin = self.ways.make(fabric, &mut self.tips, entangler)?;
+        for (_, star) in &mut self.stars {
+            twin = star.let_pass(fabric, twin);
+        }
+        self.residual.absorb(fabric, twin, EARLY);
+        Some(())
+    }
+
+    /// The same where only swaps join the wires. Each lends a pair, which comes out before them all.
+    pub fn make_by_swaps(&mut self, fabric: &mut Fabric<'_>, entangler: Entangler) -> Option<()> {
+        let shuffle = &self.residual.shuffle;
+        let lend = |first: End| {
+            let pair = fabric.insert_pair(first, fabric.axis(first));
+            (pair.iter()).for_each(|&end| shuffle.let_pass(fabric, end));
+            pair
+        };
+        let pairs: Vec<_> = shuffle.firsts().into_iter().map(lend).collect();
+        let made = (!pairs.is_empty()).then(|| self.make(fabric, entangler))?;
+        pairs.into_iter().for_each(|pair| _ = fabric.fuse(pair));
+        made
+    }
+}
