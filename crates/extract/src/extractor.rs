@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use regraft_circuit::{Circuit, Cost};
 use regraft_diff::graph::{Node, prefetch_range};
-use regraft_diff::{DiffId, Placed, Selection, SelectionId, Snapshot, Tile};
+use regraft_diff::{DiffId, GateId, Placed, Selection, SelectionId, Snapshot, Tile};
 use regraft_rules::Library;
 
 use crate::best::{Best, Refusal, by_wire};
@@ -241,6 +241,22 @@ impl Extractor {
         (cut.lease, tile)
     }
 
+    /// Opens a lease on those of `gates` that are in the best graph, as another extractor cut them.
+    /// Also returns how many there are.
+    pub fn adopt(&mut self, gates: impl Iterator<Item = GateId>) -> (LeaseId, usize) {
+        let node = |GateId { diff, index }| {
+            let maker = self.pool.find(diff)?;
+            self.pool.node(GateIx { maker, index })
+        };
+        self.sweep.adopt(gates.filter_map(node))
+    }
+
+    /// Whether the diff has been offered, or is part of the graph that the extractor began with.
+    /// One is forgotten in time, once none of its gates is in the best graph.
+    pub fn knows(&self, diff: DiffId) -> bool {
+        self.pool.find(diff).is_some()
+    }
+
     /// A tile of about `gates` gates from anywhere, under no lease and with no candidates.
     pub fn sample(&mut self, gates: usize) -> Tile {
         let items = self.sweep.sample(&self.best.graph, gates);
@@ -407,7 +423,7 @@ impl Extractor {
         }
         let problem = component.problem(&self.pool);
         let mut solver = Solver::new(&problem, chosen, |wanted| {
-            self.adopt(&component, wanted, seed)
+            self.choose(&component, wanted, seed)
         });
         let exact = solver.solve_exactly();
         if !exact {
@@ -425,7 +441,7 @@ impl Extractor {
 
     /// Makes `wanted` the component's choice. A cycle may run through diffs outside the component,
     /// so `seed` watches it and is solved again, with them.
-    fn adopt(&mut self, component: &Component, wanted: Set, seed: DiffIx) -> Result<(), Cyclic> {
+    fn choose(&mut self, component: &Component, wanted: Set, seed: DiffIx) -> Result<(), Cyclic> {
         self.make(&component.exchange(&self.pool, wanted))
             .map_err(|refusal| match refusal {
                 Refusal::Cycle(cycle) => {

@@ -143,6 +143,19 @@ impl Sweep {
         cut
     }
 
+    /// Opens a lease on `nodes`, and counts its gates.
+    pub fn adopt(&mut self, nodes: impl Iterator<Item = Node>) -> (LeaseId, usize) {
+        let (lease, mut gates) = (self.next_lease(), 0);
+        for node in nodes {
+            self.front.set_lease(node, lease);
+            gates += usize::from(self.front.is_gate(node));
+        }
+        self.passes_left += gates as isize;
+        self.leased_gates += gates;
+        self.open.insert(lease, gates);
+        (lease, gates)
+    }
+
     /// About `gates` gates from anywhere, whoever holds them.
     pub fn sample(&mut self, graph: &Graph, gates: usize) -> Vec<Item> {
         sample::sample(graph, gates, &mut self.rng)

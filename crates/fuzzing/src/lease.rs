@@ -5,8 +5,7 @@ use std::sync::atomic::AtomicBool;
 
 use regraft_circuit::Cost;
 use regraft_diff::{Candidate, Tile};
-use regraft_job::Rate;
-use regraft_job::protocol::{Answer, Ask, Grant, LeaseAsk, Progress, Quote, Tally};
+use regraft_job::protocol::{Answer, Ask, Call, FeedPage, Grant, Offer, Progress};
 use regraft_search::{Budget, Memory, Searcher};
 use regraft_store::{Batch, Wire};
 
@@ -25,34 +24,27 @@ pub fn lease_seeds() -> Vec<Vec<u8>> {
         gates: gates.clone(),
         gain: Cost::new(-1, 3),
     };
-    let grant = Grant {
-        lease: Default::default(),
-        tile: Some(Tile {
-            gates,
-            candidates: vec![candidate],
-        }),
-        whole: true,
-        is_behind: false,
-        lease_ms: 1_000,
-        credits: 100,
-        effort: Default::default(),
-        feed: Batch::of_diffs(&SAMPLE.diffs[..1], |_| false).remove(0),
-        feed_end: Default::default(),
-        quote: Quote {
-            crowd: 1,
-            handovers: 0,
-            rate: Rate::untouched(SAMPLE.chosen.cost()),
-            cost: SAMPLE.chosen.cost(),
-            workers: 1,
-            exhausted: false,
-            is_searched: false,
+    let offer = Offer {
+        grant: Grant::New {
+            lease: Default::default(),
+            tile: Tile {
+                gates,
+                candidates: vec![candidate],
+            },
+            terms: Default::default(),
+            effort: Default::default(),
         },
+        feed: Some(FeedPage {
+            rewrites: Batch::of_diffs(&SAMPLE.diffs[..1], |_| false).remove(0),
+            end: Default::default(),
+        }),
+        quote: Default::default(),
     };
     let asks = [
-        Ask::Lease(LeaseAsk::default()),
-        Ask::Progress(vec![Progress::default()]),
+        Ask::Call(Call::Lease(Box::default())),
+        Ask::Call(Call::Publish(vec![Progress::default()], None)),
     ];
-    let answers = [Answer::Grant(grant.into()), Answer::Tally(Tally::default())];
+    let answers = [Answer::Offer(offer.into()), Answer::Tally(Box::default())];
     asks.iter()
         .map(Wire::to_bytes)
         .chain(answers.iter().map(Wire::to_bytes))
@@ -63,21 +55,20 @@ pub fn lease_seeds() -> Vec<Vec<u8>> {
 pub fn lease(bytes: &[u8]) -> bool {
     let answer = Answer::from_bytes(bytes);
     let accepted = answer.is_ok() | Ask::from_bytes(bytes).is_ok();
-    if let Ok(Answer::Grant(grant)) = answer
-        && let Some(tile) = grant
-            .tile
-            .filter(|tile| tile.gates.circuit.wires <= MAX_SEARCHED_WIRES)
+    if let Ok(Answer::Offer(offer)) = answer
+        && let Grant::New { tile, effort, .. } = offer.grant
+        && tile.gates.circuit.wires <= MAX_SEARCHED_WIRES
     {
         let mut searcher =
             Searcher::new(Arc::new(Memory::new(SAMPLE.checker.library().clone())), 0);
         let budget = Budget {
             until: None,
             tries: Some(100),
-            credits: grant.credits,
+            credits: 100,
             stop: &AtomicBool::new(false),
         };
         for placed in searcher
-            .open(tile, None, grant.effort)
+            .open(tile, None, effort)
             .run(&mut searcher, budget)
             .diffs
         {

@@ -1,15 +1,17 @@
-//! What workers and clients ask of a circuit's steward, and what it answers.
+//! What workers, clients and other replicas ask of a circuit's steward, and what it answers.
 
-use std::collections::BTreeMap;
+mod counts;
+mod term;
 
 use regraft_circuit::Cost;
-use regraft_diff::{DiffId, Tile};
-use regraft_search::{Effort, Harvest, Stages};
+use regraft_diff::{DiffId, GateId, Tile};
+use regraft_node::Bytes;
+use regraft_search::Effort;
 use regraft_store::{Batch, Wire};
 use serde::{Deserialize, Serialize};
 
-use crate::report::GainCounts;
-use crate::steward::Rate;
+pub use self::counts::{Experience, Quote, Rate, Tally, Work};
+pub use self::term::Term;
 
 /// The name under which a node's status counts its search threads.
 pub(crate) const WORKERS_READING: &str = "workers";
@@ -32,23 +34,50 @@ pub struct FeedCursor {
     pub position: u64,
 }
 
-/// A request to a steward.
+/// A request to one of a circuit's replicas. All but the first are answered while a steward is busy.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Ask {
-    /// Answered by [`Answer::Grant`], or by [`Answer::Quote`] if there is no room yet.
-    Lease(LeaseAsk),
-    /// Answered by [`Answer::Pass`].
-    Pass(Passage),
-    /// Answered by [`Answer::Quote`]. Sent once the diffs that it speaks of are saved.
-    Progress(Vec<Progress>),
+    /// For the steward's own turn.
+    Call(Call),
     /// Answered by [`Answer::Quote`].
     Quote,
-    /// Answered by [`Answer::Tally`], by any replica's steward.
+    /// Answered by [`Answer::Tally`], by any replica.
     Tally,
-    /// Answered by [`Answer::Quote`]. The lease's holder is still searching its tile, or saving.
-    Keep(LeaseName),
-    /// Answered by [`Answer::Quote`]. A worker has failed on this circuit, for this reason.
+    /// Answered by [`Answer::Done`]. A worker has failed on this circuit, for this reason.
     Fault(String),
+    /// Answered by [`Answer::Elsewhere`], by any replica.
+    Who {
+        /// The term whose steward has left the asker waiting, if it needs one to go on.
+        overdue: Option<Term>,
+    },
+    /// Answered by [`Answer::Ballast`], by any node.
+    Echo,
+    /// Answered by [`Answer::Vitals`], by any node.
+    Vitals,
+}
+
+/// A request that a [`Steward`](crate::Steward) answers. One that names a lease of an earlier
+/// steward may be answered by [`Answer::Unclaimed`] instead.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Call {
+    /// Answered by [`Answer::Offer`].
+    Lease(Box<LeaseAsk>),
+    /// Reports, before the diffs that they speak of are saved. Answered by [`Answer::Admission`].
+    Publish(Vec<Progress>, Option<Shipment>),
+    /// Answered by [`Answer::Done`] or [`Answer::Revoked`].
+    Beat(Beat),
+    /// Answered by [`Answer::Done`].
+    Claim(Claim),
+    /// Answered by [`Answer::Feed`].
+    Feed(FeedCursor),
+    /// Answered by [`Answer::Holders`].
+    Holders,
+    /// Answered by [`Answer::Ballast`] in its turn among requests for tiles, once so many saved
+    /// `diffs` have been weighed and what came of them is saved.
+    Probe {
+        /// How many diffs the asking replica has.
+        diffs: u64,
+    },
 }
 
 /// Asks for a tile.
@@ -58,25 +87,35 @@ pub struct LeaseAsk {
     pub worker: u64,
     /// The lease that the worker holds on this circuit, and the cost of its tile by now.
     pub held: Option<(LeaseName, Cost)>,
-    /// Whether it has nothing at all to search, and would take a [standby](Grant::is_standby).
+    /// Whether it has nothing at all to search, and would take a [`Grant::Standby`].
     pub wants_standby: bool,
+    /// Whether it would rather wait a turn for room than look elsewhere.
+    pub would_wait: bool,
+    /// The steward that its process last heard from.
+    pub last_steward: Option<u64>,
     /// How many workers are likely to come, for a steward that has not met them yet.
     pub expected_workers: u32,
+    /// What search has learnt about these gates in another group.
+    pub experience: Option<Experience>,
     /// The time until the circuit's search ends.
     pub left_ms: u64,
     /// How much of the feed the worker's process has read. With no cluster it has no use for any.
     pub feed: Option<FeedCursor>,
 }
 
-/// Asks whether a large batch may be saved now.
+/// A batch that waits to be saved.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Passage {
+pub struct Shipment {
     /// As in [`LeaseAsk`].
     pub worker: u64,
     /// The batch's last diff.
     pub last: DiffId,
-    /// What it takes to check and weigh the batch, in small diffs.
+    /// What it takes to check and weigh the batch, in steps of proof.
     pub load: u32,
+    /// The two-qubit gates that its harvests remove for each thousand of their load.
+    pub density: f32,
+    /// How long it has waited already.
+    pub waited_ms: u64,
 }
 
 /// What a worker has done under a lease since its last report.
@@ -84,6 +123,8 @@ pub struct Passage {
 pub struct Progress {
     /// The lease.
     pub lease: LeaseName,
+    /// The last diff that was found. The tile is not free until the extractor has it.
+    pub last_diff: Option<DiffId>,
     /// Whether the tile is given back.
     pub released: bool,
     /// Whether nothing is left to try in the tile.
@@ -96,166 +137,143 @@ pub struct Progress {
     pub work: Work,
 }
 
-/// The work of one worker on one circuit.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Work {
-    /// When it began, in milliseconds after the job was submitted.
-    pub began_ms: u64,
-    /// The processor time spent searching.
-    pub search_s: f64,
-    /// Diffs published.
-    pub diffs: u64,
-    /// Diffs folded into their parents before that.
-    pub folded: u64,
-    /// Diffs that placed a known rewrite.
-    pub reused: u64,
-    /// What each stage has cost and gained.
-    pub stages: Stages,
-    /// A few of the diffs, by which a client tells whether the worker has a part in the result.
-    pub samples: Vec<DiffId>,
-}
-
-impl Work {
-    const MAX_SAMPLES: usize = 4;
-
-    /// The work behind one harvest.
-    pub fn of(harvest: &Harvest, search_s: f64) -> Self {
-        Self {
-            began_ms: 0,
-            search_s,
-            diffs: harvest.diffs.len() as u64,
-            folded: harvest.folded,
-            reused: harvest.reused,
-            stages: harvest.stages.clone(),
-            samples: harvest
-                .diffs
-                .last()
-                .map(|placed| placed.id)
-                .into_iter()
-                .collect(),
-        }
-    }
-
-    /// Adds later work.
-    pub fn add(&mut self, later: &Self) {
-        self.search_s += later.search_s;
-        self.diffs += later.diffs;
-        self.folded += later.folded;
-        self.reused += later.reused;
-        self.stages.add(&later.stages);
-        self.samples.extend(&later.samples);
-        self.samples
-            .drain(..self.samples.len().saturating_sub(Self::MAX_SAMPLES));
-    }
-}
-
-/// A steward's reply.
-#[derive(Debug, Serialize, Deserialize)]
-pub enum Answer {
-    /// A lease.
-    Grant(Box<Grant>),
-    /// Whether the batch may be saved now.
-    Pass(Verdict),
-    /// How the circuit is doing, unless this steward has never extracted it.
-    Quote(Option<Quote>),
-    /// What the steward has counted.
-    Tally(Tally),
-    /// This replica is not extracting: an earlier one is alive, or it does not hold the root yet.
-    Elsewhere,
-}
-
-/// What a steward says of a [`Passage`].
+/// Says that the holder of a lease is still searching its tile, or saving.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub enum Verdict {
-    /// Save it now.
-    Go,
-    /// Ask again later.
-    Wait {
-        /// As in [`Grant::is_behind`].
-        is_behind: bool,
-    },
-}
-
-/// A lease on a tile. It is a hint: safety never rests on it.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Grant {
+pub struct Beat {
     /// The lease.
     pub lease: LeaseName,
-    /// The tile, or `None` if the worker should go on with the one that it holds.
-    pub tile: Option<Tile>,
-    /// Whether the tile is the whole circuit.
-    pub whole: bool,
-    /// Whether the worker must wait for a store that is working off a backlog. One that saves
-    /// nothing at all may be in a partition, and is no reason to rest.
-    pub is_behind: bool,
-    /// How long to search before publishing.
-    pub lease_ms: u64,
-    /// The most diffs to publish.
-    pub credits: u32,
-    /// How hard earlier leases had to try.
-    pub effort: Effort,
+    /// During the tile's first pass, the share of a core that it has had.
+    pub core_share: Option<f32>,
+}
+
+/// Tells a new steward of a lease that an earlier one granted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Claim {
+    /// The lease.
+    pub lease: LeaseName,
+    /// As in [`LeaseAsk`].
+    pub worker: u64,
+    /// Its terms.
+    pub terms: LeaseTerms,
+    /// The gates of the tile, and all that have been made in it, as in [`Claim::pack`].
+    pub gates: Vec<(DiffId, Vec<u32>)>,
+}
+
+impl Claim {
+    /// Lists `gates` by the diff that made them.
+    pub fn pack(mut gates: Vec<GateId>) -> Vec<(DiffId, Vec<u32>)> {
+        gates.sort_unstable();
+        let indexes = |made: &[GateId]| made.iter().map(|gate| gate.index).collect();
+        let makers = gates.chunk_by(|a, b| a.diff == b.diff);
+        makers.map(|made| (made[0].diff, indexes(made))).collect()
+    }
+
+    /// The gates, one by one.
+    pub fn gates(&self) -> impl Iterator<Item = GateId> {
+        let makers = self.gates.iter();
+        makers.flat_map(|&(diff, ref made)| made.iter().map(move |&index| GateId { diff, index }))
+    }
+}
+
+/// A reply.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Answer {
+    /// What to search.
+    Offer(Box<Offer>),
+    /// Whether the batch may be saved now. If not, ask again at once.
+    Admission(bool, Option<Quote>),
+    /// How the circuit is doing, unless this steward has never extracted it.
+    Quote(Option<Quote>),
+    /// What the replica's steward has counted.
+    Tally(Box<Tally>),
+    /// Saved rewrites.
+    Feed(FeedPage),
+    /// The workers that hold a lease.
+    Holders(Vec<u64>),
+    /// The request is carried out.
+    Done,
+    /// Another worker has been given the tile. Nothing more is to be published from it.
+    Revoked,
+    /// Send a [`Claim`] for this lease, and then ask again.
+    Unclaimed(LeaseName),
+    /// About as many bytes as a small tile, to try the link.
+    Ballast(Bytes),
+    /// The share of a core that the node has just spent on all but search.
+    Vitals(f32),
+    /// The latest term that the replica knows of.
+    Elsewhere(Term),
+}
+
+impl Answer {
+    pub(crate) fn ballast() -> Self {
+        Self::Ballast(Bytes::from_static(&[0; 48 << 10]))
+    }
+}
+
+/// The answer to a [`LeaseAsk`].
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Offer {
+    /// What the worker is to do.
+    pub grant: Grant,
     /// Saved rewrites that the worker's process has not been sent.
-    pub feed: Batch,
-    /// Where the feed goes on.
-    pub feed_end: FeedCursor,
+    pub feed: Option<FeedPage>,
     /// How the circuit is doing.
     pub quote: Quote,
 }
 
-impl Grant {
-    /// Whether the worker should give its tile back now, and then ask as one that has none.
-    pub fn is_recall(&self) -> bool {
-        self.tile.is_none() && self.lease_ms == 0
-    }
-
-    /// Whether there was no room, and the tile is only a piece of someone else's. A worker searches
-    /// that if its wait grows long, as in a partition. It publishes nothing, but remembers its wins
-    /// and places them in later tiles.
-    pub fn is_standby(&self) -> bool {
-        self.tile.is_some() && self.lease_ms == 0
-    }
+/// A lease is a hint: safety never rests on it.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Grant {
+    /// Search this tile, and give back any other.
+    New {
+        /// The lease.
+        lease: LeaseName,
+        /// The tile.
+        tile: Tile,
+        /// Its terms.
+        terms: LeaseTerms,
+        /// How hard earlier leases had to try.
+        effort: Effort,
+    },
+    /// Go on with the tile that is held.
+    Extend {
+        /// For how long.
+        search_ms: u64,
+    },
+    /// Give the tile back now, and then ask as one that has none.
+    Recall,
+    /// There is no room, and this is a piece of someone else's tile. A worker searches it if its wait
+    /// grows long, as in a partition. It publishes nothing, but places its wins in later tiles.
+    Standby {
+        /// The piece.
+        tile: Tile,
+    },
+    /// There is no room.
+    Wait,
 }
 
-/// How a circuit is doing.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Quote {
-    /// What search has lately been worth here.
-    pub rate: Rate,
-    /// The cost of the extractor's graph, which a saved selection will soon match.
-    pub cost: Cost,
-    /// How many workers hold a lease.
-    pub workers: u32,
-    /// How many workers the latest lease was cut for.
-    pub crowd: u32,
-    /// How many tiles are waiting for their last diffs.
-    pub handovers: u32,
-    /// Whether nothing is left to try.
-    pub exhausted: bool,
-    /// Whether any search has been reported.
-    pub is_searched: bool,
+/// The terms of a lease.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct LeaseTerms {
+    /// How long to search before asking again.
+    pub search_ms: u64,
+    /// How long the worker may take instead to finish the tile's first pass.
+    pub first_pass_ms: u64,
+    /// The longest that it may stay silent.
+    pub beat_ms: u64,
+    /// Whether the tile is the whole circuit.
+    pub is_whole: bool,
+    /// Whether nobody has searched its gates.
+    pub is_fresh: bool,
 }
 
-/// What one steward has counted since its node started.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Tally {
-    /// The work of each worker.
-    pub workers: BTreeMap<String, Work>,
-    /// Where the gain of the saved diffs went.
-    pub gain: GainCounts,
-    /// The last failure of the steward, or of a worker on its circuit.
-    pub fault: Option<String>,
-}
-
-impl Tally {
-    /// Adds a worker's report.
-    pub fn count(&mut self, progress: &Progress) {
-        let first = || Work {
-            began_ms: progress.work.began_ms,
-            ..Work::default()
-        };
-        let work = self.workers.entry(progress.worker.clone());
-        work.or_insert_with(first).add(&progress.work);
-    }
+/// A part of a steward's feed.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct FeedPage {
+    /// The rewrites.
+    pub rewrites: Batch,
+    /// Where the feed goes on.
+    pub end: FeedCursor,
 }
 
 impl Wire for Ask {}

@@ -1,16 +1,19 @@
 //! A circuit's steward: it extracts, hands out tiles and says what search is worth.
 //!
-//! There is one beside each replica, and the first live one works. Two at once waste a little time
-//! and break nothing. It has no clock and no socket, and nothing that it holds needs saving.
+//! There is one beside each replica, and [one at a time](succession) works. Two at once waste a
+//! little time and break nothing. It has no clock and no socket, and nothing that it holds needs saving.
 
 mod arrivals;
 mod extraction;
 mod feed;
+mod flow;
+mod handover;
 mod leases;
 mod news;
 mod payoff;
+mod requests;
+mod succession;
 mod terms;
-mod turnstile;
 
 use regraft_circuit::Cost;
 use regraft_diff::{Selection, SelectionId};
@@ -20,42 +23,72 @@ use regraft_store::{Batch, Record};
 use self::arrivals::Arrivals;
 use self::extraction::Extraction;
 use self::feed::Feed;
-pub(crate) use self::leases::GRACE_MS;
-use self::leases::Leases;
+use self::flow::Flow;
+use self::handover::Handover;
+use self::leases::{Decision, Lease, Leases};
 pub use self::news::{Lender, News, Reading};
 use self::payoff::Payoff;
-pub use self::payoff::Rate;
-use self::terms::{MIN_TILE_GATES, Terms};
-pub(crate) use self::terms::{MS_PER_WORKER, TRIES_PER_MS, race_tries};
-pub(crate) use self::turnstile::LEAST_WINDOW;
-use self::turnstile::Turnstile;
-use crate::protocol::{FeedCursor, Grant, LeaseAsk, LeaseName, Passage, Progress, Quote, Verdict};
+pub(crate) use self::payoff::untouched_rate;
+use self::requests::Requests;
+pub use self::succession::{Finding, Probe, Succession};
+use self::terms::{MIN_TILE_GATES, Terms, Wants, feed_bytes};
+use crate::pace::turn_ms;
+use crate::protocol::{
+    Experience, FeedCursor, FeedPage, Grant, LeaseAsk, LeaseName, Offer, Progress, Quote, Tally,
+};
 use crate::report::GainCounts;
 
 /// An extractor that nobody has needed for this long gives its memory back.
 const IDLE_MS: u64 = 60_000;
-/// How many times [`MS_PER_WORKER`] room is kept for each worker that is expected.
+/// How often open leases are looked at, with nothing else to do.
+const LOOK_MS: u64 = 250;
+/// For how many turns room is kept for the workers that are expected.
 const GATHERING_TURNS: u64 = 2;
 
-/// See the module. Feed it [`News`], save what it proposes, and pass it workers' requests.
+/// Tells a steward's requests apart. Its caller chooses them.
+pub type Ticket = u64;
+
+/// How much of a circuit has been found to have nothing left, since its cost last fell.
+#[derive(Default)]
+struct Exhaustion {
+    tried_gates: usize,
+    needed_gates: usize,
+}
+
+impl Exhaustion {
+    fn add(&mut self, lease: &Lease) {
+        self.tried_gates += match lease.terms.is_whole {
+            true => self.needed_gates,
+            false => lease.gates,
+        };
+    }
+}
+
+/// See the module. Feed it [`News`], save what it proposes, and pass it requests.
+#[derive(Default)]
 pub struct Steward {
     name: u64,
     extraction: Option<Extraction>,
     read_diffs: u32,
+    /// How many diffs had been read when the last saved selection was made, and the one after it.
+    selected_diffs: (u32, u32),
     last_needed_ms: u64,
+    settled_ms: u64,
     arrivals: Arrivals,
     leases: Leases,
-    turnstile: Turnstile,
+    flow: Flow,
+    requests: Requests,
+    handover: Handover,
     granted: u64,
     first_asked_ms: Option<u64>,
-    /// How many workers the latest lease was cut for.
-    crowd: usize,
     feed: Feed,
     effort: Effort,
     payoff: Option<Payoff>,
     cost: Cost,
-    /// The gates of the tiles that have been exhausted since the cost last fell, and how many it takes.
-    exhausted_gates: (usize, usize),
+    exhaustion: Exhaustion,
+    is_searched: bool,
+    /// The reports that no tally has yet.
+    reports: Vec<Progress>,
     /// What the extractors before the present one have counted.
     earlier_gain: GainCounts,
 }
@@ -65,21 +98,7 @@ impl Steward {
     pub fn new(name: u64) -> Self {
         Self {
             name,
-            extraction: None,
-            read_diffs: 0,
-            last_needed_ms: 0,
-            arrivals: Arrivals::default(),
-            leases: Leases::default(),
-            turnstile: Turnstile::default(),
-            granted: 0,
-            first_asked_ms: None,
-            crowd: 0,
-            feed: Feed::default(),
-            effort: Effort::default(),
-            payoff: None,
-            cost: Cost::default(),
-            exhausted_gates: (0, 0),
-            earlier_gain: GainCounts::default(),
+            ..Self::default()
         }
     }
 
@@ -98,17 +117,18 @@ impl Steward {
         if let Some(start) = news.start {
             self.rest();
             self.extraction = Some(Extraction::new(start, self.name.wrapping_add(self.granted)));
+            self.handover = Handover::new(now_ms);
         }
         let Some(Extraction { extractor, .. }) = &mut self.extraction else {
             return;
         };
-        self.payoff
-            .get_or_insert_with(|| Payoff::new(extractor.cost()));
+        (self.payoff).get_or_insert_with(|| Payoff::new(extractor.cost()));
         for placed in &news.diffs {
             self.feed.count(&placed.rewrite);
             self.arrivals.note(placed.id, now_ms);
         }
         extractor.offer_all(news.diffs);
+        self.is_searched |= news.read > 0;
         self.read_diffs = news.read;
         self.last_needed_ms = now_ms;
         self.note_cost();
@@ -116,43 +136,67 @@ impl Steward {
 
     fn note_cost(&mut self) {
         if let Some(Extraction { extractor, .. }) = &self.extraction {
-            if extractor.cost() != self.cost {
-                self.exhausted_gates.0 = 0;
+            if std::mem::replace(&mut self.cost, extractor.cost()) != self.cost {
+                self.exhaustion.tried_gates = 0;
             }
-            self.cost = extractor.cost();
             if let Some(payoff) = &mut self.payoff {
                 payoff.reach(self.cost);
             }
             // Cuts move, so it takes two rounds of tiles to have tried the seams as well.
-            self.exhausted_gates.1 = 2 * extractor.gate_count();
+            self.exhaustion.needed_gates = 2 * extractor.gate_count();
         }
     }
 
-    /// Lets leases lapse, and returns a selection if it is time for one. Save it, then call
+    /// Frees the tiles and the part of the window whose diffs are in, and lets leases lapse.
+    fn make_room(&mut self, now_ms: u64) {
+        if let Some(Extraction { extractor, .. }) = &mut self.extraction {
+            self.leases.settle(&self.arrivals, now_ms, extractor);
+            let has_arrived = |diff| self.arrivals.contains(diff) || extractor.knows(diff);
+            self.flow.settle(has_arrived, now_ms);
+        }
+        (self.settled_ms, self.requests.may_have_room) = (now_ms, true);
+    }
+
+    /// Makes room for requests, and returns a selection if it is time for one. Save it, then call
     /// [`Steward::settle`]; no other is proposed until then.
     pub fn propose(&mut self, now_ms: u64) -> Option<Selection> {
+        self.make_room(now_ms);
         let extraction = self.extraction.as_mut()?;
-        self.leases
-            .settle(&self.arrivals, now_ms, &mut extraction.extractor);
         let selection = extraction.propose(now_ms);
-        let busy = extraction.saving || !self.leases.is_empty();
+        if selection.is_some() {
+            self.selected_diffs.1 = self.read_diffs;
+        }
+        if extraction.saving || !self.leases.is_empty() {
+            self.last_needed_ms = now_ms;
+        }
         self.note_cost();
-        if !busy && now_ms > self.last_needed_ms + IDLE_MS {
+        if now_ms >= self.last_needed_ms + IDLE_MS {
             self.rest();
         }
         selection
     }
 
     /// Like [`Steward::propose`], but at once.
-    pub fn select(&mut self) -> Option<Selection> {
+    pub fn select(&mut self, now_ms: u64) -> Option<Selection> {
+        self.make_room(now_ms);
         let selection = self.extraction.as_mut()?.select();
         self.note_cost();
         selection
     }
 
-    /// When [`Steward::propose`] will next have a selection, if the extractor is ahead of the last.
-    pub fn next_selection_ms(&self) -> Option<u64> {
-        self.extraction.as_ref()?.next_selection_ms()
+    /// When [`Steward::propose`] and [`Steward::answer`] are next to be called, unless there is news
+    /// or a request before that.
+    pub fn due_ms(&self) -> Option<u64> {
+        let answer_ms = self.answer_due_ms();
+        let extraction = self.extraction.as_ref().map(|extraction| {
+            let look_ms = match self.leases.is_empty() && answer_ms.is_none() {
+                true => self.last_needed_ms + IDLE_MS,
+                false => self.settled_ms + LOOK_MS,
+            };
+            let selection_ms = extraction.next_selection_ms().unwrap_or(u64::MAX);
+            look_ms.min(selection_ms.max(self.settled_ms + 1))
+        });
+        extraction.into_iter().chain(answer_ms).min()
     }
 
     /// Says whether a proposed selection was saved. If not, extraction starts again from the best.
@@ -161,11 +205,22 @@ impl Steward {
             |extraction: &&mut Extraction| extraction.head.is_some_and(|head| head.id == selection);
         if let Some(extraction) = self.extraction.as_mut().filter(current) {
             extraction.saving = false;
-            if !saved {
+            if saved {
+                self.selected_diffs.0 = self.selected_diffs.1;
+            } else {
                 self.rest();
                 self.read_diffs = 0;
             }
         }
+    }
+
+    /// How many diffs have been weighed, with all that came of them saved.
+    fn selected_diffs(&self) -> u64 {
+        let is_ahead = |it: &Extraction| it.saving || it.next_selection_ms().is_some();
+        u64::from(match self.extraction.as_ref().is_some_and(is_ahead) {
+            true => self.selected_diffs.0,
+            false => self.read_diffs,
+        })
     }
 
     /// Whether the steward holds an extractor.
@@ -173,136 +228,170 @@ impl Steward {
         self.extraction.is_some()
     }
 
-    /// Drops the extractor, and with it every lease.
+    /// Drops the extractor, and with it every lease. Their holders will have to claim them.
     pub fn rest(&mut self) {
+        self.name = self.name.wrapping_add(u64::from(!self.leases.is_empty()));
         self.earlier_gain = self.gain();
         self.extraction = None;
-        (self.arrivals, self.leases, self.turnstile) = Default::default();
+        (self.arrivals, self.leases) = Default::default();
         self.feed.clear();
     }
 
-    /// Grants a lease or a standby, unless there is no extractor, or no room yet.
-    pub fn lease(&mut self, ask: &LeaseAsk, now_ms: u64) -> Option<Grant> {
-        let spent_s = self.payoff.as_ref()?.spent_s();
+    /// Like [`Steward::rest`], and forgets every request.
+    pub fn resign(&mut self) {
+        self.rest();
+        (self.flow, self.requests, self.read_diffs) = Default::default();
+    }
+
+    /// What to tell a worker now, unless there is no extractor.
+    pub fn lease(&mut self, ask: &LeaseAsk, now_ms: u64) -> Option<Offer> {
+        let (payoff, extraction) = (self.payoff.as_mut()?, self.extraction.as_mut()?);
+        if let Some(experience) = ask.experience.as_ref().filter(|_| payoff.spent_s() == 0.0) {
+            payoff.inherit(experience.seconds_a_gate * self.cost.gates as f64);
+            self.effort = experience.effort.clone();
+        }
+        if ask.last_steward.is_some_and(|name| name != self.name) {
+            self.handover.begin();
+        }
         // A crowd takes a while to arrive.
-        let gathered_ms = *self.first_asked_ms.get_or_insert(now_ms)
-            + GATHERING_TURNS * MS_PER_WORKER * u64::from(ask.expected_workers);
-        let expected = if spent_s == 0.0 || now_ms < gathered_ms {
-            ask.expected_workers as usize
-        } else {
-            0
+        let expected = ask.expected_workers as usize;
+        let gathered_ms =
+            *self.first_asked_ms.get_or_insert(now_ms) + GATHERING_TURNS * turn_ms(expected);
+        let is_gathering = payoff.spent_s() == 0.0 || now_ms < gathered_ms;
+        let is_flooded = self.flow.backlog_ms() > 0;
+        let least = if is_gathering { expected } else { 0 };
+        let demand = self.leases.demand(ask.worker, least, is_flooded, now_ms);
+        let wants = match ask.experience {
+            Some(_) => Wants::default(),
+            None => extraction.wants(),
         };
-        let is_flooded = self.turnstile.has_queue(now_ms);
-        let demand = self.leases.demand(ask, expected, is_flooded, now_ms);
-        self.crowd = demand.workers;
-        let extraction = self.extraction.as_mut()?;
-        (self.leases).settle(&self.arrivals, now_ms, &mut extraction.extractor);
-        let (wants, extractor) = (extraction.wants(), &mut extraction.extractor);
-        let terms = Terms::new(
-            extractor.gate_count(),
-            self.crowd,
-            spent_s,
-            ask.left_ms,
-            wants,
-        );
-        let fresh = LeaseName {
-            steward: self.name,
-            number: self.granted,
+        let (extractor, leases) = (&mut extraction.extractor, &mut self.leases);
+        let gates = extractor.gate_count();
+        let terms = Terms::new(gates, demand.workers, payoff.age_s(), ask.left_ms, wants);
+        let decision = match self.handover.is_waiting(ask.worker, expected, now_ms) {
+            true => leases.defer(ask, terms),
+            false => leases.decide(ask, (terms, demand), extractor),
         };
-        let (leases, offer) = (&mut self.leases, (terms, demand));
-        let (name, tile, whole, lease_ms) = if !leases.turn_away(ask, offer, extractor, now_ms) {
-            let (name, lease, tile) = leases.grant(fresh, ask, offer, extractor, now_ms);
-            (name, tile, lease.whole, lease.owed_ms)
-        } else if ask.wants_standby {
-            (fresh, Some(extractor.sample(MIN_TILE_GATES)), false, 0)
-        } else {
-            return None;
+        let grant = match decision {
+            Decision::Cut => {
+                let lease = LeaseName {
+                    steward: self.name,
+                    number: self.granted,
+                };
+                self.granted += 1;
+                let (tile, terms) = leases.cut(lease, (ask, terms), extractor, now_ms);
+                let effort = self.effort.clone();
+                Grant::New {
+                    lease,
+                    tile,
+                    terms,
+                    effort,
+                }
+            }
+            Decision::Extend(search_ms) => {
+                leases.extend(ask, search_ms, now_ms);
+                Grant::Extend { search_ms }
+            }
+            Decision::Recall => {
+                leases.supersede(ask, now_ms);
+                leases.turn_away(ask.worker, now_ms);
+                Grant::Recall
+            }
+            Decision::Wait => {
+                leases.turn_away(ask.worker, now_ms);
+                match ask.wants_standby {
+                    true => Grant::Standby {
+                        tile: extractor.sample(MIN_TILE_GATES),
+                    },
+                    false => Grant::Wait,
+                }
+            }
         };
-        self.granted += 1;
         self.last_needed_ms = now_ms;
-        let feed = ask.feed.map_or_else(Vec::new, |cursor| {
-            let read = if cursor.steward == self.name {
-                cursor.position
-            } else {
-                0
-            };
-            self.feed.since(read, terms.feed_bytes)
-        });
-        Some(Grant {
-            is_behind: tile.is_none() && !whole && self.arrivals.are_flowing(now_ms),
-            lease: name,
-            tile,
-            whole,
-            lease_ms,
-            credits: terms.credits,
-            effort: self.effort.clone(),
-            feed: Batch {
-                records: feed.into_iter().map(Record::Rewrite).collect(),
-            },
-            feed_end: FeedCursor {
-                steward: self.name,
-                position: self.feed.end(),
-            },
-            quote: self.quote()?,
+        let cursor = ask
+            .feed
+            .filter(|_| matches!(decision, Decision::Cut | Decision::Extend(_)));
+        Some(Offer {
+            grant,
+            feed: cursor.map(|cursor| self.feed_page(cursor, terms.lease_ms)),
+            quote: self.quote(now_ms)?,
         })
     }
 
-    /// Whether a large batch may be saved now. While a worker waits for that, it keeps its tiles.
-    pub fn pass(&mut self, passage: Passage, now_ms: u64) -> Verdict {
-        self.leases.hold(passage.worker, now_ms);
-        self.turnstile.settle(&self.arrivals, now_ms);
-        if !self.is_working() || self.turnstile.admit(passage, now_ms) {
-            return Verdict::Go;
+    /// What is new in the feed for a worker that asks once in `gap_ms`.
+    fn feed_page(&self, cursor: FeedCursor, gap_ms: u64) -> FeedPage {
+        let read = if cursor.steward == self.name {
+            cursor.position
+        } else {
+            0
+        };
+        let rewrites = self.feed.since(read, feed_bytes(self.leases.crowd, gap_ms));
+        FeedPage {
+            rewrites: Batch {
+                records: rewrites.into_iter().map(Record::Rewrite).collect(),
+            },
+            end: FeedCursor {
+                steward: self.name,
+                position: self.feed.end(),
+            },
         }
-        let is_behind = self.arrivals.are_flowing(now_ms);
-        Verdict::Wait { is_behind }
-    }
-
-    /// Notes that the holder of `lease` is still at work.
-    pub fn keep(&mut self, lease: LeaseName, now_ms: u64) {
-        self.leases.keep(lease, now_ms);
     }
 
     /// Takes a worker's report.
-    pub fn progress(&mut self, progress: &Progress, now_ms: u64) {
-        if let Some(effort) = &progress.effort {
-            self.effort.merge(effort);
+    pub fn progress(&mut self, mut progress: Progress, now_ms: u64) {
+        if let Some(effort) = progress.effort.take() {
+            self.effort.merge(&effort);
+            self.is_searched |= progress.last_diff.is_none();
         }
         if let Some(payoff) = &mut self.payoff {
             payoff.spend(progress.work.search_s);
         }
-        let lease = self.leases.report(progress, now_ms);
-        if let Some(lease) = lease.filter(|_| progress.exhausted && progress.work.diffs == 0) {
-            self.exhausted_gates.0 += if lease.whole {
-                self.exhausted_gates.1
-            } else {
-                lease.gates
-            };
+        let lease = self.leases.report(&progress, now_ms);
+        if let Some(lease) = lease.filter(|_| progress.exhausted && progress.last_diff.is_none()) {
+            self.exhaustion.add(lease);
         }
-        if let Some(extraction) = &mut self.extraction {
-            self.leases
-                .settle(&self.arrivals, now_ms, &mut extraction.extractor);
-        }
+        self.reports.push(progress);
     }
 
     /// How the circuit is doing, once an extractor has seen it.
-    pub fn quote(&self) -> Option<Quote> {
+    pub fn quote(&self, now_ms: u64) -> Option<Quote> {
+        let is_flowing = self.arrivals.are_flowing(now_ms);
+        let backlog_ms = if is_flowing {
+            self.flow.backlog_ms()
+        } else {
+            0
+        };
+        let workers = self.leases.holders().count();
+        // Search that the store has no time for gains nothing yet, so it counts as time spent.
+        let unpaid_ms = self.leases.owed_ms() + backlog_ms * workers as u64;
         Some(Quote {
-            rate: self
-                .payoff
-                .as_ref()?
-                .rate(self.leases.owed_ms() as f64 / 1e3),
-            is_searched: self.payoff.as_ref()?.spent_s() > 0.0,
+            steward: self.name,
+            rate: self.payoff.as_ref()?.rate(unpaid_ms as f64 / 1e3),
             cost: self.cost,
-            crowd: self.crowd as u32,
+            workers: workers as u32,
+            crowd: self.leases.crowd as u32,
             handovers: self.leases.handovers() as u32,
-            workers: self.leases.workers(None) as u32,
-            exhausted: self.exhausted_gates.0 >= self.exhausted_gates.1,
+            backlog_ms,
+            exhausted: self.exhaustion.tried_gates >= self.exhaustion.needed_gates,
+            is_searched: self.is_searched,
         })
     }
 
+    /// Brings `tally` up to date. It must be the same one each time.
+    pub fn count(&mut self, tally: &mut Tally) {
+        for report in self.reports.drain(..) {
+            tally.count(&report);
+        }
+        tally.gain = self.gain();
+        let payoff = self.payoff.as_ref().filter(|_| self.is_searched);
+        tally.experience = payoff.map(|payoff| Experience {
+            effort: self.effort.clone(),
+            seconds_a_gate: payoff.age_s() / self.cost.gates.max(1) as f64,
+        });
+    }
+
     /// Where the gain of the saved diffs has gone.
-    pub fn gain(&self) -> GainCounts {
+    fn gain(&self) -> GainCounts {
         let mut gain = self.earlier_gain;
         if let Some(extraction) = &self.extraction {
             gain += extraction.gain();

@@ -1,94 +1,143 @@
 //! The stewards of one node, and the way in for their requests.
 
 mod host;
+mod probe;
 
 use std::collections::HashMap;
+use std::num::NonZero;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
+use anyhow::Context;
 use parking_lot::Mutex;
-use regraft_node::GroupHandle;
+use regraft_node::{Client, GroupHandle, Reading};
 use regraft_store::{GroupId, Wire};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 
-use self::host::StewardHost;
-use crate::protocol::{Answer, Ask, Quote, Tally};
+use self::host::{Input, Notices, Resources, StewardHost};
+use crate::cpu::SearchClocks;
+use crate::protocol::{Answer, Ask, Quote, Term};
 
 /// Requests beyond this many wait in their connections.
 const MAX_QUEUED_ASKS: usize = 4_096;
-
-type Call = (Ask, oneshot::Sender<Vec<u8>>);
-
-/// What can be read without waking a steward, which may be busy.
-#[derive(Default)]
-struct Notices {
-    quote: Option<Quote>,
-    tally: Tally,
-}
+/// The bounds on the threads that all stewards share. One that builds a large graph keeps its own
+/// for seconds.
+const THREADS: (usize, usize) = (3, 16);
+/// For how long a node measures itself when it is asked how busy it is.
+const VITALS: Duration = Duration::from_millis(250);
 
 #[derive(Clone)]
 struct Mailbox {
-    calls: mpsc::Sender<Call>,
+    inputs: mpsc::Sender<Input>,
     notices: Arc<Mutex<Notices>>,
 }
 
-/// The stewards of one node.
+/// The stewards of one node. One with nothing to do is a task that waits, and has no thread.
 pub(crate) struct Stewards {
     runtime: Handle,
+    resources: Arc<Resources>,
     mailboxes: Mutex<HashMap<GroupId, Mailbox>>,
+    pub search_clocks: SearchClocks,
 }
 
 impl Stewards {
-    pub fn new() -> Self {
-        Self {
+    /// For a process with so many `search_threads`.
+    pub fn new(client: Client, search_threads: usize) -> anyhow::Result<Self> {
+        let cores = match client.cluster() {
+            Some(_) => std::thread::available_parallelism().map_or(1, NonZero::get),
+            None => search_threads,
+        };
+        let threads = rayon::ThreadPoolBuilder::new()
+            .num_threads(cores.clamp(THREADS.0, THREADS.1))
+            .thread_name(|_| "steward".into())
+            .build();
+        Ok(Self {
             runtime: Handle::current(),
+            resources: Arc::new(Resources {
+                client,
+                threads: threads.context("cannot start the extractors' threads")?,
+                takeovers: AtomicU64::new(0),
+            }),
             mailboxes: Mutex::default(),
-        }
+            search_clocks: SearchClocks::default(),
+        })
     }
 
     pub fn start(&self, group: GroupHandle) {
-        let (calls, inbox) = mpsc::channel(MAX_QUEUED_ASKS);
-        let mailbox = Mailbox {
-            calls,
-            notices: Arc::default(),
-        };
-        let (id, host) = (
-            group.id(),
-            StewardHost::new(group, inbox, mailbox.notices.clone()),
-        );
-        self.runtime.spawn(host.attend());
-        self.mailboxes.lock().insert(id, mailbox);
+        let ((inputs, inbox), id) = (mpsc::channel(MAX_QUEUED_ASKS), group.id());
+        let notices = Arc::<Mutex<Notices>>::default();
+        let host = StewardHost::new(group, self.resources.clone(), notices.clone());
+        self.runtime.spawn(host.attend(inbox));
+        (self.mailboxes.lock()).insert(id, Mailbox { inputs, notices });
     }
 
     pub fn stop(&self, group: GroupId) {
         self.mailboxes.lock().remove(&group);
     }
 
-    /// The latest quote of this node's steward for `group`, if it has worked.
-    pub fn quote(&self, group: GroupId) -> Option<Quote> {
-        self.mailboxes.lock().get(&group)?.notices.lock().quote
+    /// If this node's steward is the one for `group`: its latest quote, if it has worked.
+    pub fn quote(&self, group: GroupId) -> Option<Option<Quote>> {
+        let mailboxes = self.mailboxes.lock();
+        let notices = mailboxes.get(&group)?.notices.lock();
+        notices.leads.then_some(notices.quote)
+    }
+
+    pub fn reading(&self) -> Reading {
+        let takeovers = self.resources.takeovers.load(Relaxed) as f64;
+        Reading::counter(
+            "takeovers",
+            "Circuits whose extraction it took over",
+            takeovers,
+        )
     }
 
     /// The encoded answer to an encoded [`Ask`].
     pub async fn answer(&self, group: GroupId, request: &[u8]) -> Vec<u8> {
         let mailbox = self.mailboxes.lock().get(&group).cloned();
-        let answer = async {
-            let (mailbox, ask) = mailbox.zip(Ask::from_bytes(request).ok())?;
-            match ask {
-                Ask::Quote => return Some(Answer::Quote(mailbox.notices.lock().quote).to_bytes()),
-                Ask::Tally => {
-                    return Some(Answer::Tally(mailbox.notices.lock().tally.clone()).to_bytes());
-                }
-                Ask::Fault(cause) => {
-                    mailbox.notices.lock().tally.fault = Some(cause);
-                    return Some(Answer::Quote(None).to_bytes());
-                }
-                Ask::Lease(_) | Ask::Pass(_) | Ask::Progress(_) | Ask::Keep(_) => {}
-            }
-            let (reply, answer) = oneshot::channel();
-            mailbox.calls.send((ask, reply)).await.ok()?;
-            answer.await.ok()
+        let answer = match (Ask::from_bytes(request), mailbox) {
+            (Ok(Ask::Echo), _) => Answer::ballast(),
+            (Ok(Ask::Vitals), _) => Answer::Vitals(self.service_share().await),
+            (Ok(ask), Some(mailbox)) => return mailbox.answer(ask).await,
+            _ => Answer::Elsewhere(Term::default()),
         };
-        answer.await.unwrap_or_else(|| Answer::Elsewhere.to_bytes())
+        answer.to_bytes()
+    }
+
+    async fn service_share(&self) -> f32 {
+        let (began, began_s) = (Instant::now(), self.search_clocks.service_seconds());
+        tokio::time::sleep(VITALS).await;
+        ((self.search_clocks.service_seconds() - began_s) / began.elapsed().as_secs_f64()) as f32
+    }
+}
+
+impl Mailbox {
+    async fn answer(&self, ask: Ask) -> Vec<u8> {
+        let elsewhere = || Answer::Elsewhere(self.notices.lock().term);
+        let answer = match ask {
+            Ask::Call(call) => {
+                let (reply, answer) = oneshot::channel();
+                let _closed = self.inputs.send(Input::Call(call, reply)).await;
+                return answer.await.unwrap_or_else(|_| elsewhere().to_bytes());
+            }
+            Ask::Quote => match &*self.notices.lock() {
+                notices if notices.leads => Answer::Quote(notices.quote),
+                notices => Answer::Elsewhere(notices.term),
+            },
+            Ask::Tally => Answer::Tally(self.notices.lock().tally.clone().into()),
+            Ask::Fault(cause) => {
+                self.notices.lock().tally.fault = Some(cause);
+                Answer::Done
+            }
+            Ask::Who { overdue } => {
+                if let Some(term) = overdue {
+                    let _full = self.inputs.try_send(Input::Overdue(term));
+                }
+                elsewhere()
+            }
+            Ask::Echo | Ask::Vitals => elsewhere(),
+        };
+        answer.to_bytes()
     }
 }

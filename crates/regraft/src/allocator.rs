@@ -14,6 +14,21 @@ const MIDDLING: RangeInclusive<usize> = (10 << 10) + 1..=512 << 10;
 /// See the module.
 pub struct Allocator;
 
+/// Under a limit on address space, keeps the system's allocator from reserving 64 MiB of it for
+/// each thread. Call it before any thread starts.
+pub fn heed_address_limit() {
+    #[cfg(target_env = "gnu")]
+    {
+        use nix::libc::{M_ARENA_MAX, mallopt};
+        use nix::sys::resource::{RLIM_INFINITY, Resource, getrlimit};
+
+        if getrlimit(Resource::RLIMIT_AS).is_ok_and(|(limit, _)| limit != RLIM_INFINITY) {
+            // SAFETY: it only sets a parameter, and no other thread is allocating.
+            unsafe { mallopt(M_ARENA_MAX, 4) };
+        }
+    }
+}
+
 /// Calls a method of the allocator that serves blocks of some size.
 macro_rules! by_size {
     ($size:expr, $($call:tt)*) => {

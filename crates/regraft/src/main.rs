@@ -57,6 +57,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    allocator::heed_address_limit();
     let cli = Cli::parse();
     let filter = EnvFilter::try_from_env("REGRAFT_LOG").unwrap_or_else(|_| EnvFilter::new("warn"));
     tracing_subscriber::fmt()

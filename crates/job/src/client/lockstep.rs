@@ -16,9 +16,13 @@ use super::desk::Desk;
 use super::inputs::InputFile;
 use super::outcome::{Finished, Outcome, Subject, failure};
 use crate::follower::CheckedPage;
-use crate::protocol::{LeaseAsk, Progress, Tally, Work};
+use crate::pace::{TRIES_PER_MS, race_tries};
+use crate::protocol::{Grant, LeaseAsk, LeaseName, Offer, Progress, Tally};
 use crate::report::StopReason;
-use crate::steward::{Steward, TRIES_PER_MS, race_tries};
+use crate::steward::Steward;
+
+/// A lease may publish one diff for each gate of the circuit, and this many more.
+const SPARE_CREDITS: u32 = 64;
 
 pub(super) fn run(session: &Session, inputs: &[InputFile], tries: u64) -> Vec<Outcome> {
     let libraries = Arc::new(Libraries::default());
@@ -42,7 +46,6 @@ fn see_through(
     let mut bench = Bench {
         replica: Replica::in_memory(group, libraries.clone()),
         steward: Steward::new(session.options.seed),
-        tally: Tally::default(),
         spent: 0,
     };
     bench.save(batches)?;
@@ -51,8 +54,9 @@ fn see_through(
     session.standing.workers.fetch_sub(1, Relaxed);
     bench.follow(&mut subject)?;
     let mut finished = subject.write(stopped?, false)?;
-    bench.tally.gain = bench.steward.gain();
-    finished.count(&subject.follower, bench.replica.stats(), vec![bench.tally]);
+    let mut tally = Tally::default();
+    bench.steward.count(&mut tally);
+    finished.count(&subject.follower, bench.replica.stats(), vec![tally]);
     (finished.workers, finished.report.search_seconds) = (Vec::new(), None);
     (finished.report.stages.0.values_mut()).for_each(|work| work.seconds = 0.0);
     Ok(finished)
@@ -61,7 +65,6 @@ fn see_through(
 struct Bench {
     replica: Replica,
     steward: Steward,
-    tally: Tally,
     /// Tries so far.
     spent: u64,
 }
@@ -112,7 +115,7 @@ impl Bench {
         while let Some(news) = self.steward.reading(true).news(&mut self.replica)? {
             self.steward.absorb(news, self.now_ms());
         }
-        while let Some(selection) = self.steward.select() {
+        while let Some(selection) = self.steward.select(self.now_ms()) {
             let id = selection.id();
             self.save(vec![Record::from(selection).into()])?;
             self.steward.settle(id, true);
@@ -133,7 +136,7 @@ impl Bench {
             .iter()
             .for_each(|rewrite| memory.learn(rewrite.clone()));
         let mut searcher = Searcher::new(memory, session.options.seed);
-        let (mut ask, mut open) = (LeaseAsk::default(), None::<TileSearch>);
+        let (mut ask, mut open) = (LeaseAsk::default(), None::<(TileSearch, LeaseName, bool)>);
         self.extract()?;
         let mut checkpoints = Checkpoints::new(
             &session.desk.checkpoints,
@@ -141,55 +144,60 @@ impl Bench {
             Instant::now(),
         );
         while self.spent < tries {
-            let grant = self
+            let Offer { grant, quote, .. } = self
                 .steward
                 .lease(&ask, self.now_ms())
                 .context("the circuit has no extractor")?;
-            if grant.quote.exhausted {
+            if quote.exhausted {
                 return Ok(StopReason::Exhausted);
             } else if standing.interrupted.load(Relaxed) {
                 return Ok(StopReason::Interrupted);
             }
-            if let Some(tile) = grant.tile {
-                let is_opening = grant.whole && self.spent == 0 && repeats(&tile.gates.circuit);
-                let mut search = searcher.open(tile, ledger.coupling().cloned(), grant.effort);
-                if is_opening {
-                    search.allow_race(race_tries(tries));
+            let search_ms = match grant {
+                Grant::New {
+                    lease,
+                    tile,
+                    terms,
+                    effort,
+                } => {
+                    let is_opening =
+                        terms.is_whole && self.spent == 0 && repeats(&tile.gates.circuit);
+                    let mut search = searcher.open(tile, ledger.coupling().cloned(), effort);
+                    if is_opening {
+                        search.allow_race(race_tries(tries));
+                    }
+                    open = Some((search, lease, terms.is_whole));
+                    terms.search_ms
                 }
-                open = Some(search);
-            }
-            let share = Some((grant.lease_ms * TRIES_PER_MS).min(tries - self.spent));
+                Grant::Extend { search_ms } => search_ms,
+                _ => bail!("the only worker was given nothing to search"),
+            };
             let budget = Budget {
                 until: None,
-                tries: share,
-                credits: grant.credits,
+                tries: Some((search_ms * TRIES_PER_MS).min(tries - self.spent)),
+                credits: SPARE_CREDITS.saturating_add(quote.cost.gates as u32),
                 stop: &standing.interrupted,
             };
-            let harvest = open
-                .as_mut()
-                .context("a lease came without a tile")?
-                .run(&mut searcher, budget);
+            let (search, lease, is_whole) = open.as_mut().context("a lease came without a tile")?;
+            let harvest = search.run(&mut searcher, budget);
             self.spent += harvest.tries.max(1);
+            let progress = Progress {
+                lease: *lease,
+                released: !*is_whole,
+                ..Progress::of(&harvest, harvest.tries as f64 / (1e3 * TRIES_PER_MS as f64))
+            };
+            self.steward.progress(progress, self.now_ms());
             self.save(Batch::of_diffs(&harvest.diffs, |_| false))?;
             self.extract()?;
-            let cost = grant.quote.cost - harvest.gain;
-            let work = Work::of(&harvest, harvest.tries as f64 / (1e3 * TRIES_PER_MS as f64));
-            let (exhausted, effort) = (harvest.exhausted, Some(harvest.effort));
-            let progress = Progress {
-                lease: grant.lease,
-                released: !grant.whole,
-                exhausted,
-                effort,
-                work,
-                worker: String::new(),
-            };
-            self.steward.progress(&progress, self.now_ms());
-            self.tally.count(&progress);
-            let now = self.steward.quote().map_or(cost, |quote| quote.cost);
+            let cost = quote.cost - harvest.gain;
+            let now = self
+                .steward
+                .quote(self.now_ms())
+                .map_or(cost, |quote| quote.cost);
             standing
                 .removed
-                .fetch_add((grant.quote.cost - now).two_qubit, Relaxed);
-            ask.held = Some((grant.lease, cost));
+                .fetch_add((quote.cost - now).two_qubit, Relaxed);
+            ask.held = is_whole.then_some((*lease, cost));
             if self.spent < tries && checkpoints.is_due(now, Instant::now(), None) {
                 checkpoints.take(now, || self.checkpoint(subject, &session.desk));
             }

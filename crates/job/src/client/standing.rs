@@ -1,9 +1,12 @@
 //! How a job stands, for a progress display; and the way to stop it early.
 
+use std::collections::{HashMap, HashSet};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
+use regraft_store::GroupId;
 use tokio::sync::Notify;
 
 /// Shared between a running job and whoever started it.
@@ -14,7 +17,10 @@ pub struct Standing {
     pub(super) finished: AtomicUsize,
     pub(super) before: AtomicI64,
     pub(super) removed: AtomicI64,
+    /// Workers that have no steward to count them.
     pub(super) workers: AtomicI64,
+    /// Those that each steward last named. One that has moved may be named twice.
+    pub(super) holders: Mutex<HashMap<GroupId, Vec<u64>>>,
     pub(super) interrupted: AtomicBool,
     /// Why the job cannot go on, if it cannot.
     pub(super) fault: OnceLock<String>,
@@ -32,6 +38,7 @@ impl Standing {
             before: AtomicI64::new(0),
             removed: AtomicI64::new(0),
             workers: AtomicI64::new(0),
+            holders: Mutex::default(),
             interrupted: AtomicBool::new(false),
             fault: OnceLock::new(),
             wake: Notify::new(),
@@ -61,7 +68,8 @@ impl Standing {
 
     /// How many workers hold a tile.
     pub fn workers(&self) -> i64 {
-        self.workers.load(Relaxed)
+        let named: HashSet<u64> = self.holders.lock().values().flatten().copied().collect();
+        self.workers.load(Relaxed) + named.len() as i64
     }
 
     /// Makes the job write its checked best and end.
@@ -89,5 +97,21 @@ impl Standing {
         if !self.interrupted.load(Relaxed) {
             woken.await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_worker_that_two_stewards_name_counts_once() {
+        let standing = Standing::new(Instant::now());
+        let named = [
+            (GroupId([1; 16]), vec![7, 8]),
+            (GroupId([2; 16]), vec![8, 9]),
+        ];
+        standing.holders.lock().extend(named);
+        assert_eq!(standing.workers(), 3);
     }
 }

@@ -234,7 +234,9 @@ impl Job {
         let spec = submitted.map(|(spec, _)| spec);
         let (mut finished, tallies) = self.write(subject, spec.as_ref(), stopped, stale).await?;
         let report = &mut finished.report;
-        is_searched |= report.diffs.chosen > 0 || report.search_seconds > Some(0.0);
+        is_searched |= tallies.iter().any(|tally| tally.experience.is_some());
+        is_searched &= tallies.iter().all(|tally| tally.fault.is_none());
+        is_searched |= report.diffs.chosen > 0;
         report.fault = match stopped {
             StopReason::Interrupted => standing.fault.get().cloned(),
             StopReason::Deadline if !is_searched => {

@@ -19,14 +19,17 @@ use super::checkpoints::Checkpoints;
 use super::desk::Desk;
 use super::outcome::Subject;
 use crate::follower::CheckedPage;
-use crate::protocol::{Answer, Ask, Quote, Tally};
-use crate::service::{ask_node, ask_steward};
+use crate::link::{StewardLink, ask_node};
+use crate::protocol::{Answer, Ask, Call, Quote, Tally};
 
 /// The first pause between looks, and every pause once search has ended.
 const SHORTEST_POLL: Duration = Duration::from_millis(10);
 
 /// How long a steward has to answer once search has ended.
 const QUOTE_PATIENCE: Duration = Duration::from_millis(80);
+
+/// How often a steward is asked who its workers are.
+const ROLL_CALL: Duration = Duration::from_secs(1);
 
 /// How many pages are fetched ahead of the one that the follower is taking.
 const PAGES_AHEAD: usize = 2;
@@ -63,8 +66,11 @@ pub(super) struct Track<'a> {
     subject: &'a mut Subject,
     standing: &'a Standing,
     desk: &'a Desk,
-    /// What this circuit has added to the standing: two-qubit gates as last counted, and workers.
-    shown: (i64, i64),
+    steward: Arc<StewardLink>,
+    /// The two-qubit gates that the standing last counted for this circuit.
+    shown: i64,
+    /// When the steward was last asked who its workers are, and that request.
+    roll_call: (Option<Instant>, JoinSet<Option<Answer>>),
     /// When the last look began, if it left the follower with the best of a majority.
     fresh_from: Option<Instant>,
     /// What the steward's graph last cost. A selection for it is saved, or soon will be.
@@ -86,14 +92,16 @@ impl<'a> Track<'a> {
         standing: &'a Standing,
         desk: &'a Desk,
     ) -> Self {
-        let shown = (subject.follower.cost().two_qubit, 0);
+        let shown = subject.follower.cost().two_qubit;
         Self {
             client,
             spec,
             subject,
             standing,
             desk,
+            steward: Arc::new(StewardLink::new(client, spec)),
             shown,
+            roll_call: Default::default(),
             fresh_from: None,
             promised: None,
             exhausted: false,
@@ -190,7 +198,7 @@ impl<'a> Track<'a> {
                 self.promised = quote.map(|quote| quote.cost);
             }
             let began = Instant::now();
-            self.show_workers(quote.map_or(0, |quote| i64::from(quote.workers)));
+            self.show_workers(quote.is_some_and(|quote| quote.workers > 0));
             self.is_searched |= quote.is_some_and(|quote| quote.is_searched);
             if let Err(cause) = self.look().await {
                 tracing::debug!(group = %self.spec.id, "cannot follow: {cause:#}");
@@ -229,7 +237,7 @@ impl<'a> Track<'a> {
     }
 
     async fn quote(&self) -> Option<Quote> {
-        match ask_steward(self.client, self.spec, &Ask::Quote).await? {
+        match self.steward.ask(&Ask::Quote).await? {
             Answer::Quote(quote) => quote,
             _ => None,
         }
@@ -239,14 +247,21 @@ impl<'a> Track<'a> {
         let cost = self.subject.follower.cost().two_qubit;
         self.standing
             .removed
-            .fetch_add(std::mem::replace(&mut self.shown.0, cost) - cost, Relaxed);
+            .fetch_add(std::mem::replace(&mut self.shown, cost) - cost, Relaxed);
     }
 
-    fn show_workers(&mut self, workers: i64) {
-        self.standing.workers.fetch_add(
-            workers - std::mem::replace(&mut self.shown.1, workers),
-            Relaxed,
-        );
+    fn show_workers(&mut self, has_some: bool) {
+        let (asked, answers) = &mut self.roll_call;
+        if let Some(Ok(Some(Answer::Holders(workers)))) = answers.try_join_next() {
+            self.standing.holders.lock().insert(self.spec.id, workers);
+        }
+        if !has_some {
+            self.standing.holders.lock().remove(&self.spec.id);
+        } else if answers.is_empty() && asked.is_none_or(|at| at.elapsed() >= ROLL_CALL) {
+            let steward = self.steward.clone();
+            answers.spawn(async move { steward.ask(&Ask::Call(Call::Holders)).await });
+            *asked = Some(Instant::now());
+        }
     }
 
     /// Takes in what a dropped look had already checked.
@@ -255,7 +270,7 @@ impl<'a> Track<'a> {
             tracing::warn!(group = %self.spec.id, "a selection was refused: {cause:#}");
         }
         self.show_cost();
-        self.show_workers(0);
+        self.show_workers(false);
     }
 }
 
@@ -281,7 +296,7 @@ pub(super) async fn counters(
         .filter(|group| group.id == spec.id)
         .map(|group| group.stats);
     let tallies = tallies.into_iter().filter_map(|answer| match answer {
-        Some(Answer::Tally(tally)) => Some(tally),
+        Ok(Answer::Tally(tally)) => Some(*tally),
         _ => None,
     });
     (

@@ -19,7 +19,7 @@ const GATES_PER_SELECTION_GAP_MS: usize = 8_000;
 pub(super) struct Extraction {
     pub extractor: Extractor,
     /// Whether it began on the bare root. One that takes over from another is past the opening.
-    is_first: bool,
+    pub is_first: bool,
     /// Whether that root repeats.
     repeats: bool,
     /// The last selection.
@@ -63,7 +63,7 @@ impl Extraction {
 
     pub fn wants(&self) -> Wants {
         Wants {
-            opening: self.repeats,
+            opening: self.is_first && self.repeats,
             first_pass: self.is_first && self.extractor.is_on_first_lap(),
         }
     }

@@ -3,21 +3,32 @@
 //! A worker saves through any replica, and the steward's own may lag behind. So a tile is free only
 //! once its last diff has reached the extractor. Leased any sooner, its work would be done twice.
 
-use std::collections::BTreeMap;
+#[cfg(test)]
+mod tests;
 
+use std::collections::{BTreeMap, BTreeSet};
+
+use regraft_circuit::Cost;
 use regraft_diff::{DiffId, Tile};
 use regraft_extract::{Extractor, LeaseId};
 
 use super::arrivals::Arrivals;
-use super::terms::{MS_PER_WORKER, Terms};
-use crate::protocol::{LeaseAsk, LeaseName, Progress};
+use super::terms::Terms;
+use crate::pace::{beat_ms, lapse_ms, turn_ms};
+use crate::protocol::{Beat, Claim, LeaseAsk, LeaseName, LeaseTerms, Progress};
 
-/// A lease lapses when it is overdue by half its length and this much.
-pub(crate) const GRACE_MS: u64 = 4_000;
 /// How long a worker's last diffs have to be saved, and then to reach the extractor.
 const HANDOVER_MS: u64 = 20_000;
-/// A crowd waits for a first pass, so only this many that are lost are handed out again.
+/// A worker is silent for this much longer while a thousand gates reach it.
+const DELIVERY_MS_A_THOUSAND_GATES: u64 = 5;
+/// How long a worker that found no room is counted on to come back, beyond its turn.
+const RETURN_MS: u64 = 4_000;
+/// A crowd waits for a first pass, so only this many that are lost are handed out again,
 const MAX_TAKEN_BACK: usize = 16;
+/// and of those only so many for being slow: every machine may be.
+const MAX_REVOKED: usize = 3;
+/// The share of a core below which a first pass is better begun again elsewhere.
+const STARVED_SHARE: f32 = 0.12;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Stage {
@@ -32,10 +43,9 @@ pub(super) struct Lease {
     worker: u64,
     tile: LeaseId,
     pub gates: usize,
-    pub whole: bool,
-    is_first_pass: bool,
+    pub terms: LeaseTerms,
     /// The time that has been granted and not yet reported.
-    pub owed_ms: u64,
+    owed_ms: u64,
     lapses_ms: u64,
     stage: Stage,
     /// The last diff that was reported, until the extractor has it or the time given has passed.
@@ -48,8 +58,9 @@ impl Lease {
         self.gates > 2 * terms.tile_gates && terms.tile_gates < extractor.gate_count()
     }
 
-    fn supersede(&mut self, now_ms: u64) {
-        (self.stage, self.lapses_ms) = (Stage::Superseded, now_ms + HANDOVER_MS);
+    fn hear(&mut self, crowd: usize, now_ms: u64) {
+        let until_ms = now_ms + lapse_ms(self.terms.beat_ms, crowd);
+        self.lapses_ms = self.lapses_ms.max(until_ms);
     }
 }
 
@@ -65,12 +76,27 @@ pub(super) struct Demand {
     is_flooded: bool,
 }
 
+/// What a worker that asks is to be told.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Decision {
+    Cut,
+    /// For so many milliseconds.
+    Extend(u64),
+    Recall,
+    Wait,
+}
+
 #[derive(Default)]
 pub(super) struct Leases {
     open: BTreeMap<LeaseName, Lease>,
     /// The workers that found no room, and until when they are counted on to come back.
     turned_away: BTreeMap<u64, u64>,
-    taken_back: usize,
+    /// The leases whose gates have been put back for another worker.
+    taken_back: BTreeSet<LeaseName>,
+    /// The leases of earlier stewards that have been claimed.
+    claimed: BTreeSet<LeaseName>,
+    /// How many workers the latest lease was cut for.
+    pub crowd: usize,
 }
 
 impl Leases {
@@ -78,54 +104,102 @@ impl Leases {
         self.open.is_empty()
     }
 
-    /// How many workers hold a lease, besides the holder of `but`.
-    pub fn workers(&self, but: Option<LeaseName>) -> usize {
-        let held = self
-            .open
-            .iter()
-            .filter(|(_, lease)| lease.stage == Stage::Held);
-        held.filter(|&(&name, _)| Some(name) != but).count()
+    /// The workers that hold a lease.
+    pub fn holders(&self) -> impl Iterator<Item = u64> {
+        let held = self.open.values().filter(|it| it.stage == Stage::Held);
+        held.map(|lease| lease.worker)
+    }
+
+    /// How many tiles are waiting for their last diffs.
+    pub fn handovers(&self) -> usize {
+        self.open.len() - self.holders().count()
+    }
+
+    pub fn owed_ms(&self) -> u64 {
+        self.open.values().map(|lease| lease.owed_ms).sum()
+    }
+
+    pub fn is_claimed(&self, name: LeaseName) -> bool {
+        self.claimed.contains(&name)
     }
 
     /// The demand, if there are at least `expected` workers.
     pub fn demand(
         &mut self,
-        ask: &LeaseAsk,
+        worker: u64,
         expected: usize,
         is_flooded: bool,
         now_ms: u64,
     ) -> Demand {
-        self.turned_away
-            .retain(|&worker, until_ms| worker != ask.worker && *until_ms > now_ms);
-        let served = self.workers(ask.held.map(|(name, _)| name)) + 1;
-        let workers = expected.max(served + self.turned_away.len());
+        (self.turned_away).retain(|&other, until_ms| other != worker && *until_ms > now_ms);
+        let served = self.holders().filter(|&other| other != worker).count() + 1;
+        self.crowd = expected.max(served + self.turned_away.len());
         Demand {
-            workers,
-            unserved: workers - served,
+            workers: self.crowd,
+            unserved: self.crowd - served,
             is_flooded,
         }
     }
 
-    /// Whether a worker that holds nothing must wait, because the others' tiles were cut for an
-    /// opening or a smaller crowd. Their next ones will leave it room.
-    pub fn turn_away(
-        &mut self,
+    /// The open lease that the worker says it holds, and the cost of its tile.
+    fn held(&self, ask: &LeaseAsk) -> Option<(&Lease, Cost)> {
+        let (name, cost) = ask.held?;
+        let lease = self.open.get(&name).filter(|it| it.stage == Stage::Held)?;
+        Some((lease, cost))
+    }
+
+    /// What to say while no tile may be cut.
+    pub fn defer(&self, ask: &LeaseAsk, terms: Terms) -> Decision {
+        match (self.held(ask), ask.held) {
+            (Some(_), _) => Decision::Extend(terms.extension_ms),
+            (None, Some(_)) => Decision::Recall,
+            (None, None) => Decision::Wait,
+        }
+    }
+
+    pub fn decide(
+        &self,
         ask: &LeaseAsk,
         (terms, demand): (Terms, Demand),
         extractor: &Extractor,
-        now_ms: u64,
-    ) -> bool {
-        let holds = ask
-            .held
-            .is_some_and(|(name, _)| self.open.contains_key(&name));
-        let is_exclusive = terms.is_opening || self.keeps_apart(terms, demand, extractor);
-        let has_room = terms.is_first_pass || extractor.has_room(terms.tile_gates);
-        let refused = !holds && is_exclusive && !self.is_empty() && !has_room;
-        if refused {
-            self.turned_away
-                .insert(ask.worker, now_ms + 2 * terms.extension_ms + GRACE_MS);
+    ) -> Decision {
+        let lacks_room =
+            |tiles| !terms.is_first_pass && !extractor.has_room(tiles * terms.tile_gates);
+        let keeps_apart = || self.keeps_apart(terms, demand, extractor);
+        let Some((lease, cost)) = self.held(ask) else {
+            // The others' next tiles will leave it room.
+            let must_wait = lacks_room(1) && (terms.is_opening || keeps_apart());
+            return if must_wait {
+                self.defer(ask, terms)
+            } else {
+                Decision::Cut
+            };
+        };
+        let (best, is_outsize) = (extractor.cost(), lease.is_outsize(terms, extractor));
+        if lease.terms.is_whole {
+            let stays_whole = terms.tile_gates >= extractor.gate_count();
+            return match cost < best {
+                // A worker that is level with the best keeps its own line, and the walk that it is on.
+                _ if stays_whole && cost.two_qubit == best.two_qubit => {
+                    Decision::Extend(terms.lease_ms)
+                }
+                true if is_outsize => Decision::Recall,
+                true if lease.awaited.is_some() => Decision::Extend(terms.extension_ms),
+                _ => Decision::Cut,
+            };
         }
-        refused
+        // Nobody gets a second tile out of the room that others need for their first. And while the
+        // store is slow, tiles come back late, and a new one would overlap them.
+        let is_spoken_for = lacks_room(demand.unserved + 1);
+        let is_late = demand.is_flooded || self.handovers() > 0;
+        if is_spoken_for && is_outsize {
+            Decision::Recall
+        } else if (terms.is_opening && lacks_room(1)) || (is_spoken_for && is_late && keeps_apart())
+        {
+            Decision::Extend(terms.extension_ms)
+        } else {
+            Decision::Cut
+        }
     }
 
     /// Whether tiles must not overlap. They may once the store keeps up, if there are too few gates
@@ -133,44 +207,134 @@ impl Leases {
     fn keeps_apart(&self, terms: Terms, demand: Demand, extractor: &Extractor) -> bool {
         let gates = extractor.gate_count();
         (demand.is_flooded && terms.tile_gates < gates)
-            || self
-                .open
-                .values()
-                .any(|lease| lease.is_outsize(terms, extractor))
-            || (self.workers(None) + 1) * terms.tile_gates * 5 <= gates * 4
+            || (self.open.values()).any(|lease| lease.is_outsize(terms, extractor))
+            || (self.holders().count() + 1) * terms.tile_gates * 5 <= gates * 4
     }
 
-    /// How many tiles are waiting for their last diffs.
-    pub fn handovers(&self) -> usize {
-        self.open.len() - self.workers(None)
+    /// Counts on a worker that found no room to come back.
+    pub fn turn_away(&mut self, worker: u64, now_ms: u64) {
+        (self.turned_away).insert(worker, now_ms + turn_ms(self.crowd) + RETURN_MS);
     }
 
-    pub fn owed_ms(&self) -> u64 {
-        self.open.values().map(|lease| lease.owed_ms).sum()
-    }
-
-    /// Keeps the leases of a worker that is waiting to publish, until it is due to ask again.
-    pub fn hold(&mut self, worker: u64, now_ms: u64) {
-        let until_ms = now_ms + 2 * MS_PER_WORKER * self.open.len() as u64 + GRACE_MS;
-        for lease in self.open.values_mut().filter(|it| it.worker == worker) {
-            lease.lapses_ms = lease.lapses_ms.max(until_ms);
+    pub fn extend(&mut self, ask: &LeaseAsk, search_ms: u64, now_ms: u64) {
+        if let Some(lease) = ask.held.and_then(|(name, _)| self.open.get_mut(&name)) {
+            lease.owed_ms = search_ms;
+            lease.hear(self.crowd, now_ms);
         }
     }
 
-    /// Keeps a lease whose worker has been heard from, and returns it if it is open.
-    pub fn keep(&mut self, name: LeaseName, now_ms: u64) -> Option<&mut Lease> {
-        let lease = self.open.get_mut(&name)?;
-        lease.lapses_ms = lease.lapses_ms.max(now_ms + GRACE_MS);
-        Some(lease)
+    /// Notes that the worker is to give back the lease that it holds.
+    pub fn supersede(&mut self, ask: &LeaseAsk, now_ms: u64) {
+        if let Some(lease) = ask.held.and_then(|(name, _)| self.open.get_mut(&name)) {
+            if lease.stage == Stage::Held {
+                lease.stage = Stage::Superseded;
+            }
+            lease.hear(self.crowd, now_ms);
+        }
+    }
+
+    /// Opens the lease `name`, in place of any that the worker holds.
+    pub fn cut(
+        &mut self,
+        name: LeaseName,
+        (ask, terms): (&LeaseAsk, Terms),
+        extractor: &mut Extractor,
+        now_ms: u64,
+    ) -> (Tile, LeaseTerms) {
+        // The sweep reaches the tile that was just searched last, so it is safe to count it as free.
+        let is_cramped = !terms.is_first_pass && !extractor.has_room(terms.tile_gates);
+        let ends = (self.held(ask)).is_some_and(|(lease, _)| lease.terms.is_whole || is_cramped);
+        let ended = ask.held.filter(|_| ends);
+        if let Some(lease) = ended.and_then(|(name, _)| self.open.remove(&name)) {
+            extractor.release(lease.tile);
+        }
+        self.supersede(ask, now_ms);
+        let granted = LeaseTerms {
+            search_ms: terms.lease_ms,
+            first_pass_ms: terms.first_pass_ms,
+            beat_ms: beat_ms(self.open.len()),
+            is_whole: terms.tile_gates >= extractor.gate_count(),
+            is_fresh: terms.is_fresh,
+        };
+        let (id, tile) = extractor.lease(terms.tile_gates);
+        self.insert(
+            name,
+            ask.worker,
+            (id, tile.gates.ids.len()),
+            granted,
+            now_ms,
+        );
+        (tile, granted)
+    }
+
+    /// Takes on a lease that an earlier steward granted.
+    pub fn adopt(&mut self, claim: &Claim, extractor: &mut Extractor, now_ms: u64) {
+        if self.claimed.insert(claim.lease) {
+            let tile = extractor.adopt(claim.gates());
+            self.insert(claim.lease, claim.worker, tile, claim.terms, now_ms);
+        }
+    }
+
+    fn insert(
+        &mut self,
+        name: LeaseName,
+        worker: u64,
+        (tile, gates): (LeaseId, usize),
+        terms: LeaseTerms,
+        now_ms: u64,
+    ) {
+        let mut lease = Lease {
+            worker,
+            tile,
+            gates,
+            terms,
+            owed_ms: terms.search_ms,
+            lapses_ms: 0,
+            stage: Stage::Held,
+            awaited: None,
+        };
+        lease.hear(
+            self.crowd,
+            now_ms + DELIVERY_MS_A_THOUSAND_GATES * gates as u64 / 1_000,
+        );
+        self.open.insert(name, lease);
+    }
+
+    /// Keeps the leases of a worker whose diffs are waiting for the store.
+    pub fn hold(&mut self, worker: u64, until_ms: u64) {
+        for lease in self.open.values_mut().filter(|it| it.worker == worker) {
+            lease.hear(self.crowd, until_ms);
+            if let Some((_, lost_ms)) = &mut lease.awaited {
+                *lost_ms = until_ms + HANDOVER_MS;
+            }
+        }
+    }
+
+    /// Takes a heartbeat, and tells whether its worker may go on.
+    pub fn beat(&mut self, beat: Beat, extractor: &mut Extractor, now_ms: u64) -> bool {
+        let is_starved = beat.core_share.is_some_and(|share| share < STARVED_SHARE)
+            && self.taken_back.len() < MAX_REVOKED
+            && !self.turned_away.is_empty();
+        match self.open.get_mut(&beat.lease) {
+            Some(lease) if is_starved && lease.terms.is_fresh && lease.awaited.is_none() => {
+                extractor.take_back(lease.tile);
+                self.taken_back.insert(beat.lease);
+                self.open.remove(&beat.lease);
+            }
+            Some(lease) => lease.hear(self.crowd, now_ms),
+            None => {}
+        }
+        // A worker that was only away keeps its work, unless another has begun it again.
+        let is_wanted = !self.open.is_empty() || !self.turned_away.is_empty();
+        !(is_wanted && self.taken_back.contains(&beat.lease))
     }
 
     /// Takes a worker's report, and returns its lease if that is open.
     pub fn report(&mut self, progress: &Progress, now_ms: u64) -> Option<&Lease> {
-        let lease = self.keep(progress.lease, now_ms)?;
-        lease.owed_ms = lease
-            .owed_ms
-            .saturating_sub((progress.work.search_s * 1e3) as u64);
-        if let Some(&last) = progress.work.samples.last() {
+        let lease = self.open.get_mut(&progress.lease)?;
+        lease.hear(self.crowd, now_ms);
+        lease.owed_ms = (lease.owed_ms).saturating_sub((progress.work.search_s * 1e3) as u64);
+        if let Some(last) = progress.last_diff {
             lease.awaited = Some((last, now_ms + HANDOVER_MS));
         }
         if progress.released {
@@ -182,245 +346,20 @@ impl Leases {
     /// Frees the tiles whose diffs are all in, and those whose workers have fallen silent.
     pub fn settle(&mut self, arrivals: &Arrivals, now_ms: u64, extractor: &mut Extractor) {
         let is_over = |_: &LeaseName, lease: &mut Lease| {
-            lease
-                .awaited
-                .take_if(|(diff, until_ms)| *until_ms < now_ms || arrivals.contains(*diff));
+            let is_in = |diff| arrivals.contains(diff) || extractor.knows(diff);
+            (lease.awaited).take_if(|&mut (diff, until_ms)| until_ms < now_ms || is_in(diff));
             lease.awaited.is_none() && (lease.stage == Stage::Returned || lease.lapses_ms < now_ms)
         };
-        for (_, lease) in self.open.extract_if(.., is_over) {
+        let over: Vec<_> = self.open.extract_if(.., is_over).collect();
+        for (name, lease) in over {
             // Its worker has died, or never got the tile. Small tiles would spoil that first pass.
-            let is_lost = lease.is_first_pass && lease.stage == Stage::Held;
-            if is_lost && self.taken_back < MAX_TAKEN_BACK {
-                self.taken_back += 1;
+            let is_lost = lease.terms.is_fresh && lease.stage == Stage::Held;
+            if is_lost && self.taken_back.len() < MAX_TAKEN_BACK {
+                self.taken_back.insert(name);
                 extractor.take_back(lease.tile);
             } else {
                 extractor.release(lease.tile);
             }
-        }
-    }
-
-    /// Extends the lease that the worker holds, or opens the lease `fresh` and returns its tile.
-    pub fn grant(
-        &mut self,
-        fresh: LeaseName,
-        ask: &LeaseAsk,
-        (terms, demand): (Terms, Demand),
-        extractor: &mut Extractor,
-        now_ms: u64,
-    ) -> (LeaseName, &Lease, Option<Tile>) {
-        let (name, mut lease, tile) = match self.renew(ask, (terms, demand), extractor, now_ms) {
-            Some((name, lease)) => (name, lease, None),
-            None => {
-                let whole = terms.tile_gates >= extractor.gate_count();
-                let (id, tile) = extractor.lease(terms.tile_gates);
-                let (gates, owed_ms) = (tile.gates.ids.len(), terms.lease_ms);
-                (
-                    fresh,
-                    Lease {
-                        worker: ask.worker,
-                        tile: id,
-                        gates,
-                        whole,
-                        is_first_pass: terms.is_first_pass,
-                        owed_ms,
-                        lapses_ms: 0,
-                        stage: Stage::Held,
-                        awaited: None,
-                    },
-                    Some(tile),
-                )
-            }
-        };
-        if lease.stage == Stage::Held {
-            lease.lapses_ms = now_ms + lease.owed_ms + lease.owed_ms / 2 + GRACE_MS;
-        }
-        (
-            name,
-            self.open.entry(name).insert_entry(lease).into_mut(),
-            tile,
-        )
-    }
-
-    /// Takes out the lease that the worker holds, if it gets no new tile. One with no time owed is
-    /// recalled.
-    fn renew(
-        &mut self,
-        ask: &LeaseAsk,
-        (terms, demand): (Terms, Demand),
-        extractor: &mut Extractor,
-        now_ms: u64,
-    ) -> Option<(LeaseName, Lease)> {
-        let (name, cost) = ask.held?;
-        let mut lease = self.open.remove(&name)?;
-        let gates = extractor.gate_count();
-        // A worker that is level with the best keeps its own line, and the walk that it is on.
-        let is_level = lease.whole
-            && terms.tile_gates >= gates
-            && cost.two_qubit == extractor.cost().two_qubit;
-        let is_ahead = lease.whole && cost < extractor.cost();
-        // While the store is slow, tiles come back late. A new one would overlap them.
-        let needs_room = !lease.whole && !terms.is_first_pass;
-        let is_cramped = needs_room && !extractor.has_room(terms.tile_gates);
-        // And nobody gets a second tile out of the room that others need for their first.
-        let is_spoken_for =
-            needs_room && !extractor.has_room((demand.unserved + 1) * terms.tile_gates);
-        if (is_ahead || is_spoken_for) && lease.is_outsize(terms, extractor) {
-            lease.supersede(now_ms);
-            lease.owed_ms = 0;
-            return Some((name, lease));
-        }
-        let must_wait = (is_cramped && terms.is_opening)
-            || (is_spoken_for
-                && (demand.is_flooded || self.handovers() > 0)
-                && self.keeps_apart(terms, demand, extractor));
-        if is_level || (is_ahead && lease.awaited.is_some()) || must_wait {
-            lease.owed_ms = if is_level {
-                terms.lease_ms
-            } else {
-                terms.extension_ms
-            };
-            return Some((name, lease));
-        }
-        // The sweep reaches the tile that was just searched last, so it is safe to count it as free.
-        if lease.whole || is_cramped {
-            extractor.release(lease.tile);
-        } else {
-            lease.supersede(now_ms);
-            self.open.insert(name, lease);
-        }
-        None
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use regraft_diff::root_id;
-    use regraft_generate::{Family, Recipe, Shape};
-    use regraft_rules::Library;
-
-    use super::super::terms::Wants;
-    use super::*;
-
-    /// A steward whose store takes in nothing, so that no tile ever comes back.
-    struct Desk {
-        leases: Leases,
-        extractor: Extractor,
-        expected: usize,
-        is_flooded: bool,
-        left_ms: u64,
-        held: BTreeMap<u64, LeaseName>,
-        granted: u64,
-        leased_gates: usize,
-    }
-
-    impl Desk {
-        fn new(gates: usize, expected: usize, is_flooded: bool) -> Self {
-            let recipe = Recipe {
-                family: Family::Mixed,
-                shape: Shape::Balanced,
-                gates,
-                qubits: None,
-                seed: 1,
-            };
-            let (library, circuit) = (Library::builtin(), recipe.build().unwrap());
-            let id = root_id(&circuit, library.id());
-            Self {
-                leases: Leases::default(),
-                extractor: Extractor::of_root(library, &circuit, id, 1),
-                expected,
-                is_flooded,
-                left_ms: 0,
-                held: BTreeMap::new(),
-                granted: 0,
-                leased_gates: 0,
-            }
-        }
-
-        /// Whether the worker gets a new tile.
-        fn ask(&mut self, worker: u64) -> bool {
-            let cost = self.extractor.cost();
-            let ask = LeaseAsk {
-                worker,
-                held: self.held.get(&worker).map(|&name| (name, cost)),
-                ..LeaseAsk::default()
-            };
-            let demand = self.leases.demand(&ask, self.expected, self.is_flooded, 0);
-            let wants = Wants {
-                opening: false,
-                first_pass: self.extractor.is_on_first_lap(),
-            };
-            let terms = Terms::new(
-                self.extractor.gate_count(),
-                demand.workers,
-                0.0,
-                self.left_ms,
-                wants,
-            );
-            if (self.leases).turn_away(&ask, (terms, demand), &self.extractor, 0) {
-                return false;
-            }
-            self.granted += 1;
-            let fresh = LeaseName {
-                steward: 0,
-                number: self.granted,
-            };
-            let (name, _, tile) =
-                (self.leases).grant(fresh, &ask, (terms, demand), &mut self.extractor, 0);
-            self.held.insert(worker, name);
-            self.leased_gates += tile.as_ref().map_or(0, |tile| tile.gates.ids.len());
-            tile.is_some()
-        }
-    }
-
-    #[test]
-    fn early_workers_leave_room_for_those_that_are_expected() {
-        let mut desk = Desk::new(100_000, 40, false);
-        let early = (0..100).filter(|turn| desk.ask(turn % 10)).count();
-        assert!(early > 10, "spare room is used");
-        assert!((10..40).all(|worker| desk.ask(worker)));
-    }
-
-    #[test]
-    fn a_first_pass_is_on_few_tiles_and_nobody_shares_them_until_they_are_back() {
-        let mut desk = Desk::new(100_000, 200, false);
-        desk.left_ms = 1_333;
-        let served = (0..200).filter(|&worker| desk.ask(worker)).count();
-        assert!((3..=4).contains(&served), "{served}");
-        assert!(!(0..200).any(|worker| desk.ask(worker)));
-        assert_eq!(desk.leased_gates, 100_000);
-        assert_eq!(desk.leases.handovers(), served, "all are recalled");
-
-        let returned = Progress {
-            lease: desk.held[&0],
-            released: true,
-            ..Progress::default()
-        };
-        desk.leases.report(&returned, 0);
-        (desk.leases).settle(&Arrivals::default(), 0, &mut desk.extractor);
-        assert!(desk.ask(100));
-    }
-
-    #[test]
-    fn a_slow_first_pass_keeps_its_tile_only_while_its_worker_is_heard() {
-        let mut desk = Desk::new(50_000, 10, false);
-        desk.left_ms = 60_000;
-        assert!(desk.ask(0));
-        for now_ms in (0..=30_000).step_by(1_000) {
-            desk.leases.keep(desk.held[&0], now_ms);
-            (desk.leases).settle(&Arrivals::default(), now_ms + 999, &mut desk.extractor);
-            assert!(!desk.ask(1));
-        }
-        (desk.leases).settle(&Arrivals::default(), 30_001 + GRACE_MS, &mut desk.extractor);
-        assert!(desk.ask(1));
-        assert_eq!(desk.leased_gates, 2 * 50_000, "it is leased whole again");
-    }
-
-    #[test]
-    fn too_large_a_crowd_shares_gates_only_while_the_store_keeps_up() {
-        for is_flooded in [false, true] {
-            let mut desk = Desk::new(20_000, 40, is_flooded);
-            (0..120).for_each(|turn| _ = desk.ask(turn % 40));
-            assert_eq!(desk.leased_gates <= 20_000, is_flooded);
         }
     }
 }

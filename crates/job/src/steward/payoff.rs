@@ -1,7 +1,8 @@
 //! What a core-second on one circuit has lately been worth.
 
 use regraft_circuit::Cost;
-use serde::{Deserialize, Serialize};
+
+use crate::protocol::Rate;
 
 /// Other gates only break ties, but removing them is a sign of two-qubit gains to come.
 const OTHER_GATE_WORTH: f64 = 0.02;
@@ -13,26 +14,9 @@ const ASSUMED_SHARE: f64 = 0.002;
 const YOUNG_SHARE: f64 = 0.1;
 const YOUTH_S_PER_GATE: f64 = 20e-6;
 
-/// A gain, and the core-seconds that it took.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Rate {
-    /// In two-qubit gates.
-    pub gain: f64,
-    /// Time that is leased but not yet reported counts too, so each worker that arrives lowers the
-    /// rate, and a herd does not form.
-    pub seconds: f64,
-}
-
-impl Rate {
-    /// The rate of a circuit that nobody has searched.
-    pub fn untouched(cost: Cost) -> Self {
-        Payoff::new(cost).rate(0.0)
-    }
-
-    /// The gain for each core-second.
-    pub fn per_second(self) -> f64 {
-        self.gain / (self.seconds + 1e-9)
-    }
+/// The rate of a circuit that nobody has searched.
+pub(crate) fn untouched_rate(cost: Cost) -> Rate {
+    Payoff::new(cost).rate(0.0)
 }
 
 /// A circuit's cost against the search time spent on it.
@@ -42,6 +26,8 @@ pub(crate) struct Payoff {
     spent_s: f64,
     cost: f64,
     youth_s: f64,
+    /// The time that its gates have had in another group.
+    inherited_s: f64,
 }
 
 fn worth(cost: Cost) -> f64 {
@@ -53,6 +39,7 @@ impl Payoff {
         Self {
             history: vec![(0.0, worth(cost))],
             spent_s: 0.0,
+            inherited_s: 0.0,
             cost: worth(cost),
             youth_s: YOUTH_S_PER_GATE * (cost.gates as f64 + 1.0),
         }
@@ -60,6 +47,15 @@ impl Payoff {
 
     pub fn spent_s(&self) -> f64 {
         self.spent_s
+    }
+
+    pub fn inherit(&mut self, search_s: f64) {
+        self.inherited_s = search_s.max(0.0);
+    }
+
+    /// The time that its gates have had, here and before.
+    pub fn age_s(&self) -> f64 {
+        self.inherited_s + self.spent_s
     }
 
     /// Notes that the circuit now costs `cost`. Diffs may reach the extractor long after their report.
@@ -85,7 +81,7 @@ impl Payoff {
             .history
             .partition_point(|&(at, _)| at <= self.spent_s / 2.0);
         let (since_s, cost_then) = self.history[later - 1];
-        let assumed = ASSUMED_SHARE + YOUNG_SHARE / (1.0 + self.spent_s / self.youth_s);
+        let assumed = ASSUMED_SHARE + YOUNG_SHARE / (1.0 + self.age_s() / self.youth_s);
         let gain = (cost_then - self.cost).max(0.0) + assumed * self.cost;
         Rate {
             gain,

@@ -1,7 +1,11 @@
-//! How large a tile is, how long its lease lasts, and how much it may publish.
+//! How large a tile is, and how long its lease lasts.
+
+use crate::pace::repeat_ms;
 
 /// Below this a circuit is searched whole, by however many workers there are.
 pub(super) const MIN_TILE_GATES: usize = 1_000;
+/// A crowd gets tiles down to this size, if that keeps them apart.
+const MIN_DISJOINT_GATES: usize = 700;
 /// Bounds a worker's memory, and the size of one message.
 const MAX_TILE_GATES: usize = 520_000;
 /// A worker asks for its next tile while it still holds the last, so some room must stay free.
@@ -9,10 +13,10 @@ const SLACK: f64 = 1.4;
 /// With few workers that is not a whole tile, so room for this many is added.
 const SPARE_TILES: f64 = 1.2;
 const MIN_LEASE_MS: f64 = 150.0;
+/// But a tiny circuit's first lease is no longer than this for each gate, so that in a large batch
+/// every circuit soon has one.
+const FIRST_LEASE_MS_PER_GATE: f64 = 0.5;
 const MAX_LEASE_MS: f64 = 10_000.0;
-/// A worker that must wait asks again after this long for each worker on its circuit, so a busy
-/// steward's load does not grow with the cluster.
-pub(crate) const MS_PER_WORKER: u64 = 10;
 /// A lease lasts this long for each worker. A store that is too slow for that pace gives tiles back
 /// late, and then workers wait for room.
 const LEASE_MS_PER_WORKER: f64 = 3.0;
@@ -36,21 +40,21 @@ const OPENING_SHARE: f64 = 0.5;
 const FIRST_PASS_SHARE: f64 = 0.15;
 /// up to the size at which the search would put some stages off.
 const MAX_FIRST_PASS_GATES: usize = 290_000;
+/// With time for this many first passes there is time for that too, and a circuit is not cut at all.
+const AMPLE_PASSES: usize = 10;
+/// A worker may take this many times its lease to tidy a tile that others have searched,
+const TIDYING_LEASES: u64 = 4;
+/// and this part of the time left for one that nobody has.
+const FRESH_TILE_SHARE: f64 = 0.5;
 /// Leases grow with the time that each worker has spent here, as walks do.
 const LEASE_SHARE_OF_SPENT: f64 = 0.05;
-/// A lease may publish one diff for each gate of its tile, and this many more.
-const SPARE_CREDITS: usize = 64;
 /// What an extractor spends on its feed each second, for all workers together.
 const FEED_BYTES_PER_S: f64 = 2e6;
 const MAX_FEED_BYTES: f64 = 1e6;
-/// About the pace of one core.
-pub(crate) const TRIES_PER_MS: u64 = 2_000;
-/// A race between openings takes at most one part in this many of a circuit's time.
-const RACE_PART: u64 = 7;
 
-/// The tries that a race may take, out of all that one worker will give a circuit.
-pub(crate) fn race_tries(all_tries: u64) -> u64 {
-    all_tries / RACE_PART
+/// How much of the feed goes to one of `workers` that asks once in `gap_ms`.
+pub(super) fn feed_bytes(workers: usize, gap_ms: u64) -> usize {
+    (FEED_BYTES_PER_S * gap_ms as f64 / 1e3 / workers.max(1) as f64).min(MAX_FEED_BYTES) as usize
 }
 
 /// What a circuit may need larger tiles for than a crowd usually gets.
@@ -67,9 +71,10 @@ pub(crate) struct Terms {
     pub tile_gates: usize,
     pub lease_ms: u64,
     pub extension_ms: u64,
-    /// The most diffs that the lease may publish.
-    pub credits: u32,
-    pub feed_bytes: usize,
+    /// The most time for the tile's first pass.
+    pub first_pass_ms: u64,
+    /// Whether nobody has searched the tile's gates.
+    pub is_fresh: bool,
     /// Whether the tile must overlap no other, even if that leaves most workers without one.
     pub is_opening: bool,
     /// Whether the tile is an outsize one of gates that nobody has held, and so needs no room.
@@ -84,9 +89,19 @@ impl Terms {
         let is_young = spent_s * 1e3 < OPENING_MS_PER_GATE / 2.0 * gates as f64;
         let opening = usual.opening(gates, left_ms);
         let first_pass = usual.first_pass(gates, left_ms);
-        (opening.filter(|_| wants.opening && is_young))
+        let terms = (opening.filter(|_| wants.opening && is_young))
             .or(first_pass.filter(|_| wants.first_pass))
-            .unwrap_or(usual)
+            .unwrap_or(usual);
+        let fresh_ms = if wants.first_pass {
+            FRESH_TILE_SHARE * left_ms
+        } else {
+            0.0
+        };
+        Self {
+            first_pass_ms: (TIDYING_LEASES * terms.lease_ms).max(fresh_ms as u64),
+            is_fresh: wants.first_pass,
+            ..terms
+        }
     }
 
     fn opening(self, gates: usize, left_ms: f64) -> Option<Self> {
@@ -102,7 +117,10 @@ impl Terms {
 
     fn first_pass(self, gates: usize, left_ms: f64) -> Option<Self> {
         let in_time = (FIRST_PASS_SHARE * left_ms / FIRST_PASS_MS_PER_GATE) as usize;
-        let tile_gates = in_time.min(gates).min(MAX_FIRST_PASS_GATES);
+        let tile_gates = match gates <= MAX_TILE_GATES.min(in_time / AMPLE_PASSES) {
+            true => gates,
+            false => in_time.min(gates).min(MAX_FIRST_PASS_GATES),
+        };
         Some(Self {
             is_first_pass: true,
             ..self.enlarged(tile_gates, FIRST_PASS_MS_PER_GATE * tile_gates as f64)?
@@ -114,7 +132,6 @@ impl Terms {
         (tile_gates > self.tile_gates).then_some(Self {
             tile_gates,
             lease_ms: lease_ms as u64,
-            credits: (SPARE_CREDITS + tile_gates) as u32,
             ..self
         })
     }
@@ -128,13 +145,16 @@ impl Terms {
         };
         let tile_gates = if gates < 2 * MIN_TILE_GATES {
             gates
+        } else if share < MIN_DISJOINT_GATES {
+            MIN_TILE_GATES
         } else {
-            share.clamp(MIN_TILE_GATES, MAX_TILE_GATES)
+            share.min(MAX_TILE_GATES)
         };
-        let (tile, turn_ms) = (tile_gates as f64, MS_PER_WORKER as f64 * crowd);
+        let tile = tile_gates as f64;
         let is_fresh = spent_s * 1e3 < FIRST_PASS_MS_PER_GATE * gates as f64;
         let lease_ms = if is_fresh {
-            MIN_LEASE_MS.max(FIRST_PASS_MS_PER_GATE * tile)
+            let least_ms = MIN_LEASE_MS.min(FIRST_LEASE_MS_PER_GATE * (tile + 10.0));
+            least_ms.max(FIRST_PASS_MS_PER_GATE * tile)
         } else {
             (MIN_LEASE_MS + LEASE_MS_PER_WORKER * crowd)
                 .max(LEASE_MS_PER_GATE * tile)
@@ -145,9 +165,9 @@ impl Terms {
         Self {
             tile_gates,
             lease_ms: lease_ms as u64,
-            extension_ms: (EXTENSION_SHARE * lease_ms).max(turn_ms).min(MAX_LEASE_MS) as u64,
-            credits: (SPARE_CREDITS + tile_gates) as u32,
-            feed_bytes: (FEED_BYTES_PER_S * lease_ms / 1e3 / crowd).min(MAX_FEED_BYTES) as usize,
+            extension_ms: ((EXTENSION_SHARE * lease_ms) as u64).max(repeat_ms(workers)),
+            first_pass_ms: 0,
+            is_fresh: false,
             is_opening: false,
             is_first_pass: false,
         }

@@ -1,35 +1,68 @@
-//! Runs one steward, with a clock, its replica, and a thread while it has work.
+//! Runs one replica's steward, with a clock, the replica, and a thread for each of its turns. While
+//! another replica's is in office, it watches that one instead.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use regraft_diff::{Selection, SelectionId};
-use regraft_node::{Error, GroupHandle, GroupStatus};
+use regraft_node::{Client, Error, GroupHandle};
 use regraft_store::{Batch, Record, Replica, Stop, Wire};
-use tokio::runtime::Handle;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use super::{Call, Notices};
-use crate::protocol::{Answer, Ask};
-use crate::service::{AFTER_PANIC, panic_text};
-use crate::steward::{Lender, Steward};
+use super::probe::probe;
+use crate::panics::{AFTER_PANIC, survive};
+use crate::protocol::{Call, Quote, Tally, Term};
+use crate::steward::{Finding, Lender, Steward, Succession, Ticket};
 
-const MAX_CALLS_A_ROUND: usize = 64;
-/// How long a steward trusts its last look at whether an earlier replica is alive.
-const LEADERSHIP: Duration = Duration::from_millis(400);
-/// How long after the last saved diff a later replica keeps looking.
-const VIGIL: Duration = Duration::from_secs(10);
-/// How many helpings of news a steward takes before it turns to its requests.
-const MAX_NEWS_ROUNDS: usize = 4;
-/// How long a steward with nothing to do keeps its thread.
-const LINGER: Duration = Duration::from_secs(30);
+const MAX_INPUTS_A_TURN: usize = 1_024;
+/// How many helpings of news a steward takes in one turn, before its answers.
+const NEWS_A_TURN: usize = 2;
+/// How long it goes on answering, before it looks for news again.
+const ANSWERING: Duration = Duration::from_millis(40);
 /// How long a steward with much to read holds up its replica at a time.
 const LOAN: Duration = Duration::from_millis(25);
+/// The graph of a new circuit of so many gates is built before a worker asks for it.
+const EAGER_GATES: i64 = 50_000;
 const RETRY: Duration = Duration::from_millis(200);
+
+/// What all of a node's stewards share.
+pub(super) struct Resources {
+    pub client: Client,
+    pub threads: rayon::ThreadPool,
+    pub takeovers: AtomicU64,
+}
+
+/// Dropping it sends the caller elsewhere.
+type Reply = oneshot::Sender<Vec<u8>>;
+
+pub(super) enum Input {
+    Call(Call, Reply),
+    /// The steward of this term has left a worker waiting.
+    Overdue(Term),
+}
+
+/// What can be read without waking a steward, which may be busy.
+#[derive(Default)]
+pub(super) struct Notices {
+    pub term: Term,
+    pub leads: bool,
+    pub quote: Option<Quote>,
+    pub tally: Tally,
+}
+
+/// The end of something that was done in the background.
+enum Event {
+    /// Whether the selection is saved.
+    Selection(SelectionId, bool),
+    Probed(Finding),
+    /// A takeover is saved, or is not known to be.
+    Claimed,
+}
 
 impl Lender for GroupHandle {
     type Error = Error;
@@ -55,218 +88,231 @@ impl Lender for GroupHandle {
 
 pub(super) struct StewardHost {
     steward: Steward,
+    succession: Succession,
     group: GroupHandle,
-    changes: watch::Receiver<GroupStatus>,
-    inbox: mpsc::Receiver<Call>,
-    /// Those that have been taken from the inbox.
-    calls: Vec<Call>,
-    /// How many diffs the replica had saved when it was last looked at, and since when.
-    last_diff: (u64, Instant),
+    resources: Arc<Resources>,
     notices: Arc<Mutex<Notices>>,
     epoch: Instant,
-    /// Whether this is the first live replica, and when that was last looked at.
-    leads: (bool, Option<Instant>),
-    /// The replica's version when the steward last had all its news.
-    read_version: Option<u64>,
-    /// The saving of the latest selection.
-    saving: JoinSet<(SelectionId, bool)>,
+    /// The calls that the steward has yet to hear, and those that it has yet to answer.
+    calls: Vec<(Call, Reply)>,
+    replies: HashMap<Ticket, Reply>,
+    tickets: Ticket,
+    /// How many of the replica's notes have been read.
+    read_notes: u64,
+    /// The replica's saved diffs and selections when the steward last had all its news.
+    read: Option<(u64, u64)>,
+    /// A selection that a turn has made.
+    proposal: Option<Selection>,
+    background: JoinSet<Event>,
 }
 
 impl StewardHost {
     pub fn new(
         group: GroupHandle,
-        inbox: mpsc::Receiver<Call>,
+        resources: Arc<Resources>,
         notices: Arc<Mutex<Notices>>,
-    ) -> Self {
-        Self {
+    ) -> Box<Self> {
+        let gates = group.status().input_cost.unwrap_or_default().gates as u64;
+        let host = Box::new(Self {
             steward: Steward::new(rand::random()),
-            changes: group.watch(),
+            succession: Succession::new(group.seat().0, group.spec().replicas.len(), gates),
             group,
-            inbox,
-            calls: Vec::new(),
-            last_diff: (0, Instant::now()),
+            resources,
             notices,
             epoch: Instant::now(),
-            leads: (false, None),
-            read_version: None,
-            saving: JoinSet::new(),
-        }
+            calls: Vec::new(),
+            replies: HashMap::new(),
+            tickets: 0,
+            read_notes: 0,
+            read: None,
+            proposal: None,
+            background: JoinSet::new(),
+        });
+        host.notices.lock().leads = host.succession.leads();
+        host
     }
 
-    /// Takes a thread whenever there is a call or a new diff, until the group is closed.
-    pub async fn attend(mut self) {
-        while self.wait_for_work().await {
-            let (runtime, (done, returned)) = (Handle::current(), oneshot::channel());
-            let (hand_over, taken) = oneshot::channel::<Self>();
-            let work = move || {
-                if let Ok(mut host) = taken.blocking_recv() {
-                    let outcome = catch_unwind(AssertUnwindSafe(|| runtime.block_on(host.run())));
-                    let _stopping = done.send((host, outcome));
-                }
-            };
-            let thread = std::thread::Builder::new().name("steward".into());
-            if let Err(cause) = thread.spawn(work) {
-                self = self
-                    .restart(format!("cannot start a thread: {cause}"))
-                    .await;
-                continue;
-            }
-            let _stopping = hand_over.send(self);
-            self = match returned.await {
-                Ok((host, Ok(Ok(())))) => host,
-                Ok((_, Ok(Err(_)))) | Err(_) => return,
-                Ok((host, Err(panic))) => host.restart(panic_text(&*panic)).await,
-            };
-        }
-    }
-
-    /// Posts why the steward has failed, and starts afresh after a pause.
-    async fn restart(self, cause: String) -> Self {
-        tracing::debug!(cause, "an extractor has failed");
-        self.notices.lock().tally.fault = Some(format!("its extractor failed: {cause}"));
-        sleep(AFTER_PANIC).await;
-        Self::new(self.group, self.inbox, self.notices)
-    }
-
-    /// False once the group is closed.
-    async fn wait_for_work(&mut self) -> bool {
-        let seen = self.last_diff.0;
-        tokio::select! {
-            count = self.inbox.recv_many(&mut self.calls, MAX_CALLS_A_ROUND) => count > 0,
-            status = self.changes.wait_for(|status| status.stats.saved != seen) => status.is_ok(),
-        }
-    }
-
-    /// Works until nothing has happened for a while. Fails once the group is closed.
-    async fn run(&mut self) -> Result<(), Error> {
+    /// Works until the group is closed.
+    pub async fn attend(mut self: Box<Self>, mut inbox: mpsc::Receiver<Input>) -> Option<()> {
+        let (mut changes, mut inputs) = (self.group.watch(), Vec::new());
         loop {
-            let saved = self.changes.borrow_and_update().stats.saved;
-            if saved != self.last_diff.0 {
-                self.last_diff = (saved, Instant::now());
+            let stats = changes.borrow_and_update().stats;
+            if stats.notes != self.read_notes {
+                self = self.on_thread(Self::read_term).await?;
             }
-            let vigilant = saved > 0 && self.last_diff.1.elapsed() < VIGIL;
-            let wanted = (self.calls.iter()).any(|(ask, _)| matches!(ask, Ask::Lease(_)));
-            let needed = wanted || vigilant || self.steward.is_working();
-            let behind = needed && self.look_at_leadership().await && self.catch_up(wanted)?;
-            for (ask, reply) in std::mem::take(&mut self.calls) {
-                if !reply.is_closed() {
-                    let answer = self.answer(ask);
-                    self.post();
-                    let _gone = reply.send(answer.to_bytes());
+            let due_ms = if self.succession.leads() {
+                if self.has_work() {
+                    self = self.on_thread(Self::turn).await?;
                 }
-            }
-            self.post();
-            let pause = match self.steward.next_selection_ms() {
-                _ if behind => Some(Duration::ZERO),
-                Some(due_ms) => Some(Duration::from_millis(
-                    due_ms.saturating_sub(self.now_ms()).max(5),
-                )),
-                None => (vigilant || self.steward.is_working()).then_some(LEADERSHIP),
+                if let Some(selection) = self.proposal.take() {
+                    self.background.spawn(save(self.group.clone(), selection));
+                }
+                (self.has_news().then_some(0)).or(self.steward.due_ms())
+            } else {
+                self.calls.clear();
+                self.watch(stats.saved, stats.selections)
             };
+            let pause_ms = due_ms.map(|due_ms| due_ms.saturating_sub(self.now_ms()));
             tokio::select! {
                 biased;
-                count = self.inbox.recv_many(&mut self.calls, MAX_CALLS_A_ROUND) => if count == 0 { return Err(Error::Deleted) },
-                // A later replica wakes on its timer alone while diffs pour in.
-                changed = self.changes.changed(), if self.leads.0 || !vigilant => changed.map_err(|_| Error::Deleted)?,
-                Some(Ok((selection, saved))) = self.saving.join_next() => self.steward.settle(selection, saved),
-                () = sleep(pause.unwrap_or(LINGER)) => if pause.is_none() { return Ok(()) },
+                Some(Ok(event)) = self.background.join_next() => self.conclude(event),
+                count = inbox.recv_many(&mut inputs, MAX_INPUTS_A_TURN) => (count > 0).then_some(())?,
+                changed = changes.changed() => changed.ok()?,
+                () = std::future::ready(()), if pause_ms == Some(0) => {}
+                () = sleep(Duration::from_millis(pause_ms.unwrap_or(0))), if pause_ms.is_some() => {}
+            }
+            for input in inputs.drain(..) {
+                match input {
+                    Input::Call(call, reply) => self.calls.push((call, reply)),
+                    Input::Overdue(term) => self.succession.complain(term, self.now_ms()),
+                }
             }
         }
     }
 
-    fn post(&self) {
-        let mut notices = self.notices.lock();
-        (notices.quote, notices.tally.gain) = (self.steward.quote(), self.steward.gain());
+    /// Does what may block or take long. `None` once the group is closed.
+    async fn on_thread(
+        mut self: Box<Self>,
+        work: fn(&mut Self) -> Result<(), Error>,
+    ) -> Option<Box<Self>> {
+        let ((done, returned), resources) = (oneshot::channel(), self.resources.clone());
+        resources.threads.spawn_fifo(move || {
+            let outcome = survive(|| work(&mut self));
+            let _stopping = done.send((self, outcome));
+        });
+        match returned.await.ok()? {
+            (host, Ok(outcome)) => outcome.is_ok().then_some(host),
+            (host, Err(cause)) => {
+                host.notices.lock().tally.fault = Some(format!("its extractor failed: {cause}"));
+                sleep(AFTER_PANIC).await;
+                let mut fresh = Self::new(host.group, host.resources, host.notices);
+                (fresh.succession, fresh.epoch) = (host.succession, host.epoch);
+                Some(fresh)
+            }
+        }
     }
 
     fn now_ms(&self) -> u64 {
         self.epoch.elapsed().as_millis() as u64
     }
 
-    async fn look_at_leadership(&mut self) -> bool {
-        if self.leads.1.is_none_or(|at| at.elapsed() >= LEADERSHIP) {
-            self.leads = (self.group.is_first_live().await, Some(Instant::now()));
-            if !self.leads.0 && self.steward.is_working() {
-                self.steward.rest();
-                self.saving.abort_all();
-            }
+    fn read_term(&mut self) -> Result<(), Error> {
+        let notes = self.group.with(|replica| replica.notes(0))?;
+        self.read_notes = notes.len() as u64;
+        let seats = self.group.spec().replicas.len();
+        let terms = notes.iter().filter_map(|note| Term::from_note(note));
+        let term = terms.filter(|term| usize::from(term.seat) < seats).max();
+        if term.is_some_and(|term| self.succession.learn(term, self.now_ms())) {
+            let mut notices = self.notices.lock();
+            (notices.term, notices.leads) = (self.succession.term(), self.succession.leads());
+            drop(notices);
+            self.steward.resign();
+            self.replies.clear();
+            self.background = JoinSet::new();
+            self.read = None;
         }
-        self.leads.0
+        Ok(())
     }
 
-    /// Takes some of the replica's news, and tells whether there is more.
-    fn catch_up(&mut self, wanted: bool) -> Result<bool, Error> {
-        let version = Some(self.group.status().version);
-        for _ in 0..MAX_NEWS_ROUNDS {
-            if self.read_version == version && self.steward.is_working() {
+    /// Probes the steward in office if it is time to, and tells when it next will be.
+    fn watch(&mut self, diffs: u64, selections: u64) -> Option<u64> {
+        let now_ms = self.now_ms();
+        self.succession.observe(diffs, selections, now_ms);
+        if let Some(order) = self.succession.probe(now_ms) {
+            let probing = probe(self.resources.client.clone(), self.group.clone(), order);
+            (self.background).spawn(async move { Event::Probed(probing.await) });
+        }
+        self.succession.due_ms()
+    }
+
+    fn conclude(&mut self, event: Event) {
+        match event {
+            Event::Selection(id, saved) => {
+                self.steward.settle(id, saved);
+                self.read.take_if(|_| !saved);
+            }
+            Event::Probed(finding) => {
+                if let Some(term) = self.succession.conclude(finding, self.now_ms()) {
+                    let group = self.group.clone();
+                    tracing::info!(group = %group.id(), ?finding, ?term, "taking over extraction");
+                    self.resources.takeovers.fetch_add(1, Relaxed);
+                    self.background.spawn(async move {
+                        let _unknown = group.save(Record::Note(term.to_note()).into()).await;
+                        Event::Claimed
+                    });
+                }
+            }
+            Event::Claimed => self.succession.end_claim(self.now_ms()),
+        }
+    }
+
+    fn has_news(&self) -> bool {
+        let stats = self.group.status().stats;
+        self.read != Some((stats.saved, stats.selections))
+    }
+
+    fn has_work(&self) -> bool {
+        let is_due = |due_ms| due_ms <= self.now_ms();
+        !self.calls.is_empty() || self.has_news() || self.steward.due_ms().is_some_and(is_due)
+    }
+
+    /// Takes in some news and all calls, and gives some answers.
+    fn turn(&mut self) -> Result<(), Error> {
+        let status = self.group.status();
+        let is_large = status.input_cost.is_some_and(|it| it.gates >= EAGER_GATES);
+        let wanted = (self.read.is_none() && is_large && status.stats.saved == 0)
+            || (self.calls.iter()).any(|(call, _)| matches!(call, Call::Lease(_) | Call::Claim(_)));
+        for _ in 0..NEWS_A_TURN {
+            if !self.has_news() && (self.steward.is_working() || !wanted) {
                 break;
             }
+            let stats = self.group.status().stats;
             let news = self.steward.reading(wanted).news(&mut self.group)?;
-            let more = news.as_ref().is_some_and(|news| news.more);
+            if news.as_ref().is_none_or(|news| !news.more) {
+                self.read = Some((stats.saved, stats.selections));
+            }
             if let Some(news) = news {
                 self.steward.absorb(news, self.now_ms());
             }
-            if !more {
-                self.read_version = version;
-                break;
-            }
-            self.propose();
         }
-        self.propose();
-        Ok(self.read_version != version)
+        let (began, now_ms) = (Instant::now(), self.now_ms());
+        for (call, reply) in self.calls.drain(..).filter(|(_, it)| !it.is_closed()) {
+            self.tickets += 1;
+            self.replies.insert(self.tickets, reply);
+            self.steward.hear(self.tickets, call, now_ms);
+        }
+        self.proposal = self.steward.propose(now_ms);
+        self.post();
+        while began.elapsed() < ANSWERING
+            && let Some((ticket, answer)) = self.steward.answer(self.now_ms())
+        {
+            if let Some((reply, answer)) = self.replies.remove(&ticket).zip(answer) {
+                let _gone = reply.send(answer.to_bytes());
+            }
+        }
+        self.post();
+        Ok(())
     }
 
-    fn propose(&mut self) {
-        if let Some(Ok((selection, saved))) = self.saving.try_join_next() {
-            self.steward.settle(selection, saved);
-        }
-        if let Some(selection) = self.steward.propose(self.now_ms()) {
-            self.saving.abort_all();
-            self.saving.spawn(save(self.group.clone(), selection));
-        }
-    }
-
-    fn answer(&mut self, ask: Ask) -> Answer {
-        match ask {
-            _ if !self.leads.0 => Answer::Elsewhere,
-            Ask::Lease(ask) => {
-                let grant = self.steward.lease(&ask, self.now_ms());
-                match grant {
-                    Some(grant) => Answer::Grant(Box::new(grant)),
-                    None if self.steward.is_working() => Answer::Quote(self.steward.quote()),
-                    None => Answer::Elsewhere,
-                }
-            }
-            Ask::Pass(passage) => Answer::Pass(self.steward.pass(passage, self.now_ms())),
-            Ask::Progress(reports) => {
-                for progress in &reports {
-                    self.steward.progress(progress, self.now_ms());
-                    self.notices.lock().tally.count(progress);
-                }
-                Answer::Quote(self.steward.quote())
-            }
-            Ask::Keep(lease) => {
-                self.steward.keep(lease, self.now_ms());
-                Answer::Quote(self.steward.quote())
-            }
-            Ask::Quote | Ask::Tally | Ask::Fault(_) => Answer::Elsewhere,
-        }
+    fn post(&mut self) {
+        let mut notices = self.notices.lock();
+        notices.quote = self.steward.quote(self.now_ms());
+        self.steward.count(&mut notices.tally);
     }
 }
 
 /// Tries until the selection is saved, or refused for good.
-async fn save(group: GroupHandle, selection: Selection) -> (SelectionId, bool) {
+async fn save(group: GroupHandle, selection: Selection) -> Event {
     let id = selection.id();
     let batch = Batch::from(Record::from(selection));
     loop {
-        let outcome = group.save(batch.clone()).await;
-        let Err(cause) = outcome else {
-            return (id, true);
+        let Err(cause) = group.save(batch.clone()).await else {
+            return Event::Selection(id, true);
         };
         sleep(RETRY).await;
         if cause.is_permanent() {
             tracing::warn!(%cause, group = %group.id(), "a selection was refused");
-            return (id, false);
+            return Event::Selection(id, false);
         }
     }
 }

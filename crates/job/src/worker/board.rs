@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use regraft_node::Catalogue;
+use regraft_node::{Catalogue, Client};
 use regraft_store::{GroupId, Wire};
 
-use super::venue::{OpenJob, Venue};
-use crate::announcement::Announcement;
+use super::circuit::{CircuitHandle, OpenJob};
+use crate::announcement::{Announcement, Part};
 use crate::clock::{JobClock, overdue_reading};
+use crate::protocol::Experience;
 
 /// What has been read of one job.
 struct Posting {
@@ -23,25 +24,53 @@ struct Posting {
     open: Option<Arc<OpenJob>>,
 }
 
+type Circuits = BTreeMap<GroupId, Arc<CircuitHandle>>;
+
+impl Posting {
+    /// Opens the circuits of `part`, or keeps them open until its end.
+    fn open(
+        &mut self,
+        client: &Client,
+        mut part: Part,
+        experience: Option<Experience>,
+        circuits: &mut Circuits,
+    ) {
+        let (clock, end_ms) = (self.clock.clone(), part.end_ms());
+        let job = (self.open).get_or_insert_with(|| OpenJob::new(&part, clock).into());
+        self.end_ms = self.end_ms.max(end_ms);
+        for entry in std::mem::take(&mut part.circuits) {
+            let circuit = circuits.entry(entry.spec.id).or_insert_with(|| {
+                CircuitHandle::new(client, job.clone(), (&part, entry), experience.clone()).into()
+            });
+            circuit.until_ms.fetch_max(end_ms, Relaxed);
+        }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Board {
     jobs: HashMap<String, Posting>,
-    pub venues: BTreeMap<GroupId, Arc<Venue>>,
+    pub circuits: Circuits,
 }
 
 impl Board {
-    pub fn read(&mut self, catalogue: &Catalogue) {
+    pub fn read(&mut self, client: &Client, catalogue: &Catalogue) {
         for (id, job) in catalogue.jobs() {
             let unread = self.jobs.get(id).map_or(0, |posting| posting.read);
             let notes = job.announcements.iter().skip(unread);
             let notes = notes.filter_map(|bytes| Announcement::from_bytes(bytes).ok());
             let notes = notes.chain(job.deleted.then_some(Announcement::Closed));
-            self.take(id, notes).read = job.announcements.len();
+            self.take(client, id, notes).read = job.announcements.len();
         }
-        self.venues.retain(|_, venue| venue.is_open());
+        self.circuits.retain(|_, circuit| circuit.is_open());
     }
 
-    fn take(&mut self, id: &str, notes: impl Iterator<Item = Announcement>) -> &mut Posting {
+    fn take(
+        &mut self,
+        client: &Client,
+        id: &str,
+        notes: impl Iterator<Item = Announcement>,
+    ) -> &mut Posting {
         let posting = self.jobs.entry(id.to_owned()).or_insert_with(|| Posting {
             read: 0,
             clock: Arc::new(JobClock::start()),
@@ -52,16 +81,7 @@ impl Board {
         });
         for note in notes {
             match note {
-                Announcement::Open(part) => {
-                    let (clock, end_ms) = (posting.clock.clone(), part.end_ms());
-                    let job =
-                        (posting.open).get_or_insert_with(|| OpenJob::new(&part, clock).into());
-                    posting.end_ms = posting.end_ms.max(end_ms);
-                    for entry in part.circuits {
-                        let venue = self.venues.entry(entry.spec.id);
-                        venue.or_insert_with(|| Venue::new(job.clone(), entry, end_ms).into());
-                    }
-                }
+                Announcement::Open(part) => posting.open(client, part, None, &mut self.circuits),
                 Announcement::Elapsed(reading_ms) => {
                     posting.clock.hear(reading_ms);
                     posting.saved_ms = posting.saved_ms.max(reading_ms);
@@ -90,10 +110,10 @@ impl Board {
 mod tests {
     use std::time::{SystemTime, UNIX_EPOCH};
 
-    use regraft_node::{GroupSpec, NodeName};
+    use regraft_node::{GroupSpec, Host, NodeName};
 
     use super::*;
-    use crate::announcement::{Entry, Part};
+    use crate::announcement::Entry;
 
     const HOUR_MS: u64 = 3_600_000;
 
@@ -118,9 +138,13 @@ mod tests {
         });
         let readings = readings_ms.iter().copied().map(Announcement::Elapsed);
         let mut board = Board::default();
-        board.take("night", readings.chain([open]));
-        let venue = board.venues.values().next().unwrap();
-        venue.time_left().as_secs().div_ceil(60)
+        board.take(
+            &Host::in_process().client(),
+            "night",
+            readings.chain([open]),
+        );
+        let circuit = board.circuits.values().next().unwrap();
+        circuit.time_left().as_secs().div_ceil(60)
     }
 
     #[test]

@@ -1,61 +1,55 @@
-//! Which circuit a worker searches next. There is no queue and no master: each worker compares what
-//! a few circuits have lately paid for a core-second, and moves when another pays clearly more.
+//! Gets a worker its next tile: [chooses](super::choice) a circuit, and asks its steward.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use regraft_circuit::Cost;
-use regraft_store::Record;
 use tokio::time::{sleep, timeout};
 
-use super::Crew;
+use super::choice::{Prospect, choose};
+use super::circuit::{CircuitHandle, Setting};
+use super::holding::{Holding, call};
 use super::outbox::Delivery;
-use super::venue::{Setting, Venue};
-use crate::protocol::{Answer, Ask, Grant, LeaseAsk, LeaseName};
-use crate::service::ask_steward;
-use crate::steward::{Rate, TRIES_PER_MS, race_tries};
+use super::pool::WorkerPool;
+use crate::link::Need;
+use crate::pace::{TRIES_PER_MS, race_tries, turn_ms};
+use crate::protocol::{Answer, Ask, Call, Grant, LeaseAsk, Offer, Quote};
 
-/// Moving costs a worker its tile, so the other circuit must pay this many times more.
-const INERTIA: f64 = 1.3;
-/// How much a point of the mean cut is worth, against a point of the batch's total.
-const MEAN_CUT_WEIGHT: f64 = 0.1;
-/// A quote older than this says nothing about where to go.
-const QUOTE_LIFE: Duration = Duration::from_secs(12);
-/// The time that a worker is taken to spend on a circuit that it has just asked for.
-const ARRIVAL_S: f64 = 0.3;
-/// A circuit whose diffs have waited this long to be saved gets no more workers until they are.
-const MAX_UNSAVED: Duration = Duration::from_secs(4);
+/// How long a worker waits for the diffs of a whole circuit to be saved, before it asks all the same.
+const SAVING_PATIENCE: Duration = Duration::from_secs(4);
 /// How long to wait for a steward, before trying another circuit.
-const LEASE_TIMEOUT: Duration = Duration::from_secs(15);
+const LEASE_TIMEOUT: Duration = Duration::from_secs(20);
+const QUOTE_PATIENCE: Duration = Duration::from_secs(10);
 const IDLE: Duration = Duration::from_millis(50);
+/// From so many workers on a circuit, those that share a core with a replica let the others take
+/// its first tiles, by coming this much later. The store would starve their first pass.
+const CHOOSY_CROWD: f64 = 12.0;
+const GIVING_WAY: Duration = Duration::from_millis(700);
 
 /// The lease that a worker is leaving.
 pub(super) struct Held {
-    pub venue: Arc<Venue>,
-    pub lease: LeaseName,
+    pub holding: Arc<Holding>,
     pub cost: Cost,
     /// What must be saved before another tile of the same circuit is worth having.
     pub published: Option<Delivery>,
 }
 
-/// A lease, and all that it takes to begin.
+/// A grant, and all that it takes to act on it.
 pub(super) struct Leased {
-    pub venue: Arc<Venue>,
+    pub circuit: Arc<CircuitHandle>,
     pub setting: Setting,
-    pub grant: Box<Grant>,
-    /// What a race between openings may take, if this is the first lease and on the whole circuit.
-    pub race_tries: Option<u64>,
+    pub grant: Grant,
+    pub quote: Quote,
+    /// What a race between openings may take, if the circuit is new.
+    pub race_tries: u64,
     /// The tile's share of the time that the circuit's workers have left, up to all of one's.
     pub stay: Duration,
 }
 
-fn size(venue: &Arc<Venue>) -> f64 {
-    venue.entry.cost.gates as f64 + 1.0
-}
-
-impl Crew {
-    /// Tries until it has a lease, or no circuit is open. A worker that `is_idle` may get a standby.
+impl WorkerPool {
+    /// Tries until it has a grant other than [`Grant::Wait`], or no circuit is open. A worker that
+    /// `is_idle` may get a standby.
     pub(super) async fn next_lease(
         self: &Arc<Self>,
         worker: u64,
@@ -63,201 +57,171 @@ impl Crew {
         is_idle: bool,
     ) -> Option<Leased> {
         if let Some(published) = held.as_mut().and_then(|held| held.published.take()) {
-            let _late = timeout(MAX_UNSAVED, published).await;
+            let _late = timeout(SAVING_PATIENCE, published).await;
         }
-        let mut stranded = false;
+        let mut refusals = 0;
         loop {
-            let venues = self.venues();
-            if !venues.iter().any(|venue| venue.is_open()) {
+            let circuits = self.circuits();
+            if !circuits.iter().any(|circuit| circuit.is_open()) {
                 return None;
             }
-            let Some(venue) = self.choose(
-                &venues,
-                held.as_ref().filter(|_| !stranded).map(|held| &held.venue),
-            ) else {
+            let current = held.as_ref().map(|held| &held.holding.circuit);
+            let Some((circuit, would_wait)) = self.pick(worker, &circuits, current, refusals)
+            else {
                 sleep(IDLE).await;
                 continue;
             };
             let held = held
                 .as_ref()
-                .filter(|held| Arc::ptr_eq(&held.venue, &venue));
-            let leased = timeout(LEASE_TIMEOUT, self.lease(worker, &venue, held, is_idle))
-                .await
-                .ok()
-                .flatten();
-            venue.state.lock().arriving -= 1;
-            if leased.as_ref().is_some_and(|it| !it.grant.is_standby()) {
-                self.sample(&venues);
-            } else {
-                venue.shun();
+                .filter(|held| Arc::ptr_eq(&held.holding.circuit, &circuit));
+            let ask = LeaseAsk {
+                worker,
+                held: held.map(|held| (held.holding.name, held.cost)),
+                // One process alone cannot be cut off.
+                wants_standby: is_idle && self.client.cluster().is_some(),
+                would_wait,
+                ..LeaseAsk::default()
+            };
+            let leased = timeout(LEASE_TIMEOUT, self.lease(&circuit, ask, held)).await;
+            let leased = leased.ok().flatten();
+            circuit.note_outcome(leased.as_ref().map(|leased| &leased.grant));
+            match leased {
+                Some(leased) if !matches!(leased.grant, Grant::Wait) => {
+                    self.sample(&circuits, &circuit);
+                    return Some(leased);
+                }
+                _ => refusals += 1,
             }
-            if leased.is_some() {
-                return leased;
-            }
-            // A worker whose own steward does not answer looks elsewhere, and otherwise waits for it.
-            stranded |= held.is_some();
         }
     }
 
     /// Picks a circuit, and counts the worker as arriving there.
-    fn choose(&self, venues: &[Arc<Venue>], current: Option<&Arc<Venue>>) -> Option<Arc<Venue>> {
-        let is_current =
-            |venue: &Arc<Venue>| current.is_some_and(|current| Arc::ptr_eq(current, venue));
-        let usable: Vec<(&Arc<Venue>, Option<f64>)> = venues
-            .iter()
-            .filter_map(|venue| Some((venue, self.worth(venue, is_current(venue))?)))
-            .collect();
-        let chosen = if usable.iter().any(|(venue, _)| is_current(venue)) {
-            let pull = |&(venue, worth): &(&Arc<Venue>, Option<f64>)| match is_current(venue) {
-                true => worth.map_or(f64::MIN_POSITIVE, |worth| worth * INERTIA),
-                false => worth.unwrap_or(0.0),
-            };
-            usable.iter().max_by(|a, b| pull(a).total_cmp(&pull(b)))
-        } else {
-            // Workers that start together must spread out, and size is all that they know.
-            usable
-                .choose_weighted(&mut rand::rng(), |(venue, _)| size(venue))
-                .ok()
+    fn pick(
+        &self,
+        worker: u64,
+        circuits: &[Arc<CircuitHandle>],
+        current: Option<&Arc<CircuitHandle>>,
+        refusals: u32,
+    ) -> Option<(Arc<CircuitHandle>, bool)> {
+        let prospect = |circuit: &Arc<CircuitHandle>| {
+            // A process always knows how the circuits that it extracts are doing, so each circuit
+            // has workers that will notice if it has had no first pass.
+            let is_stored = circuit.entry.spec.replicas.contains(&self.node);
+            if let Some(quote) = is_stored
+                .then(|| self.stewards.quote(circuit.entry.spec.id))
+                .flatten()
+            {
+                circuit.hear(quote);
+            }
+            circuit.prospect(worker, current.is_some_and(|it| Arc::ptr_eq(it, circuit)))
         };
-        let (venue, _) = chosen?;
-        venue.state.lock().arriving += 1;
-        Some(Arc::clone(venue))
+        let (usable, prospects): (Vec<_>, Vec<Prospect>) = circuits
+            .iter()
+            .filter_map(|circuit| Some((circuit, prospect(circuit)?)))
+            .unzip();
+        let (at, would_wait) = choose(&prospects, refusals, &mut rand::rng())?;
+        usable[at].note_arrival();
+        Some((usable[at].clone(), would_wait))
     }
 
-    /// `None` if the circuit cannot be searched now; else what a second there is worth, if known.
-    fn worth(&self, venue: &Venue, is_current: bool) -> Option<Option<f64>> {
-        // A process always knows how the circuits that it extracts are doing, so each circuit has
-        // workers that will notice if it has had no first pass.
-        if self.is_home(venue) {
-            venue.hear(self.stewards.quote(venue.entry.spec.id));
-        }
-        let state = venue.state.lock();
-        let quote = state
-            .quote
-            .filter(|(_, at)| at.elapsed() < QUOTE_LIFE)
-            .map(|(quote, _)| quote);
-        let shunned = state
-            .shunned_until
-            .is_some_and(|until| Instant::now() < until);
-        let clogged = state
-            .unsaved
-            .first()
-            .is_some_and(|ticket| ticket.sent.elapsed() >= MAX_UNSAVED);
-        let exhausted = quote.flatten().is_some_and(|quote| quote.exhausted);
-        if (shunned && !is_current)
-            || clogged
-            || exhausted
-            || !venue.is_open()
-            || !self.has_outbox_room()
-        {
-            return None;
-        }
-        Some(quote.map(|quote| {
-            let mut rate =
-                quote.map_or_else(|| Rate::untouched(venue.entry.cost), |quote| quote.rate);
-            rate.seconds += ARRIVAL_S * f64::from(state.arriving);
-            let mean_gates = venue.job.gates as f64 / f64::from(venue.job.circuits);
-            rate.per_second()
-                * (1.0 + MEAN_CUT_WEIGHT * mean_gates / (venue.entry.cost.gates as f64 + 1.0))
-        }))
-    }
-
-    fn is_home(&self, venue: &Venue) -> bool {
-        venue.entry.spec.replicas.first() == Some(&self.node)
-    }
-
-    /// Asks, in the background, how one circuit drawn by size and one drawn evenly are doing.
-    fn sample(&self, venues: &[Arc<Venue>]) {
-        let mut rng = rand::rng();
+    /// Asks, in the background, how one circuit drawn by size and one drawn evenly are doing, and
+    /// what has been found in another region of the same input as `own`.
+    fn sample(&self, circuits: &[Arc<CircuitHandle>], own: &Arc<CircuitHandle>) {
+        let rng = &mut rand::rng();
         let drawn = [
-            venues.choose_weighted(&mut rng, size).ok(),
-            venues.choose(&mut rng),
+            circuits.choose_weighted(rng, |it| it.size()).ok(),
+            circuits.choose(rng),
         ];
-        for venue in drawn
-            .into_iter()
-            .flatten()
-            .filter(|venue| venues.len() > 1 && !self.is_home(venue))
-        {
-            let (client, venue) = (self.client.with_patience(QUOTE_LIFE), venue.clone());
-            self.runtime.spawn(async move {
-                if let Some(Answer::Quote(quote)) =
-                    ask_steward(&client, &venue.entry.spec, &Ask::Quote).await
-                {
-                    venue.hear(quote);
+        let is_unknown = |it: &&Arc<CircuitHandle>| {
+            !Arc::ptr_eq(it, own) && self.stewards.quote(it.entry.spec.id).is_none()
+        };
+        for circuit in drawn.into_iter().flatten().filter(is_unknown).cloned() {
+            self.runtime.spawn(timeout(QUOTE_PATIENCE, async move {
+                if let Some(Answer::Quote(quote)) = circuit.link.ask(&Ask::Quote).await {
+                    circuit.hear(quote);
                 }
-            });
+            }));
         }
+        let siblings = circuits
+            .iter()
+            .filter(|it| self.client.cluster().is_some() && it.is_sibling_of(own));
+        if let Some((sibling, setting)) = siblings
+            .choose(rng)
+            .cloned()
+            .zip(own.setting.get().cloned())
+        {
+            self.runtime.spawn(timeout(QUOTE_PATIENCE, async move {
+                let ask = Ask::Call(Call::Feed(sibling.feed_cursor()));
+                if let Some(Answer::Feed(page)) = sibling.link.ask(&ask).await {
+                    sibling.learn(page, &setting);
+                }
+            }));
+        }
+    }
+
+    /// How many workers a circuit would have if they were shared out by size.
+    fn share_of_workers(&self, circuit: &CircuitHandle) -> f64 {
+        let cluster = self.client.cluster();
+        let nodes = cluster.map_or(1, |it| it.members().iter().filter(|it| it.search).count());
+        circuit.share * (nodes * self.threads) as f64
     }
 
     async fn lease(
         &self,
-        worker: u64,
-        venue: &Arc<Venue>,
+        circuit: &Arc<CircuitHandle>,
+        ask: LeaseAsk,
         held: Option<&Held>,
-        is_idle: bool,
     ) -> Option<Leased> {
-        let setting = self.setting(venue).await;
-        let setting = setting
-            .inspect_err(|cause| self.report_fault(venue, &format!("{cause:#}")))
-            .ok()?;
-        let nodes = self.client.cluster().map_or(1, |cluster| {
-            cluster
-                .members()
-                .iter()
-                .filter(|member| member.search)
-                .count()
-        });
-        let share = if venue.job.circuits == 1 {
-            1.0
-        } else {
-            (size(venue) / venue.job.gates as f64).min(1.0)
-        };
-        let workers = share * (nodes * self.threads) as f64;
-        let left_ms = venue.time_left().as_millis() as u64;
-        let ask = Ask::Lease(LeaseAsk {
-            worker,
-            held: held.map(|held| (held.lease, held.cost)),
-            // One process alone cannot be cut off.
-            wants_standby: is_idle && self.client.cluster().is_some(),
-            expected_workers: workers.round() as u32,
-            left_ms,
-            feed: self.client.cluster().map(|_| venue.state.lock().feed),
-        });
-        let mut grant = match ask_steward(&self.client, &venue.entry.spec, &ask).await? {
-            Answer::Grant(grant) => grant,
-            Answer::Quote(quote) => {
-                venue.hear(quote);
-                return None;
-            }
-            _ => return None,
-        };
-        venue.hear(Some(grant.quote));
-        venue.state.lock().feed = grant.feed_end;
-        // The feed holds only saved rewrites, which replicas have checked.
-        for record in grant.feed.records.drain(..) {
-            if let Record::Rewrite(rewrite) = record
-                && !venue.state.lock().saved_rewrites.contains(&rewrite.id())
-            {
-                venue.holds([rewrite.id()]);
-                setting.memory.learn(rewrite);
-            }
+        let workers = self.share_of_workers(circuit);
+        if workers >= CHOOSY_CROWD
+            && circuit.setting.get().is_none()
+            && self.shares_core_with_store()
+        {
+            sleep(GIVING_WAY).await;
         }
-        // A steward that takes over numbers its leases anew.
-        let is_first = grant.lease.number == 0 && grant.quote.cost == venue.entry.cost;
-        // In a large batch a circuit has a worker for only a part of the time.
-        let tries = workers.min(1.0) * left_ms as f64 * TRIES_PER_MS as f64;
-        let gates = match &grant.tile {
-            Some(tile) => tile.gates.ids.len() as i64,
-            None => held.map_or(0, |held| held.cost.gates),
+        let setting = self.setting(circuit).await;
+        let is_fault = |cause: &&anyhow::Error| !cause.is::<regraft_node::Error>();
+        if let Some(cause) = setting.as_ref().err().filter(is_fault) {
+            self.report_fault(circuit, &format!("{cause:#}"));
+        }
+        let (setting, left_ms) = (setting.ok()?, circuit.time_left().as_millis() as u64);
+        let crowd = circuit.crowd().max(workers as usize);
+        let hold_ms = if ask.would_wait { turn_ms(crowd) } else { 0 };
+        let ask = LeaseAsk {
+            last_steward: circuit.last_steward(),
+            expected_workers: workers.round() as u32,
+            experience: circuit.experience.clone(),
+            left_ms,
+            feed: self.client.cluster().map(|_| circuit.feed_cursor()),
+            ..ask
         };
-        let part = gates as f64 / grant.quote.cost.gates.max(1) as f64;
-        let stay_ms = ((workers * part).min(1.0) * left_ms as f64) as u64;
+        let holdings = held
+            .map(|held| std::slice::from_ref(&held.holding))
+            .unwrap_or_default();
+        let need = Need::Work { hold_ms, crowd };
+        let Answer::Offer(offer) = call(circuit, holdings, Call::Lease(ask.into()), need).await?
+        else {
+            return None;
+        };
+        let Offer { grant, feed, quote } = *offer;
+        circuit.hear(Some(quote));
+        feed.into_iter()
+            .for_each(|page| circuit.learn(page, &setting));
+        let gates = match &grant {
+            Grant::New { tile, .. } => tile.gates.ids.len() as i64,
+            _ => held.map_or(0, |held| held.cost.gates),
+        };
+        // In a large batch a circuit has a worker for only a part of the time.
+        let share_of_time = |part: f64| ((workers * part).min(1.0) * left_ms as f64) as u64;
         Some(Leased {
-            race_tries: (is_first && grant.whole).then(|| race_tries(tries as u64)),
-            stay: Duration::from_millis(stay_ms),
-            venue: venue.clone(),
+            race_tries: race_tries(share_of_time(1.0).saturating_mul(TRIES_PER_MS)),
+            stay: Duration::from_millis(share_of_time(
+                gates as f64 / quote.cost.gates.max(1) as f64,
+            )),
+            circuit: circuit.clone(),
             setting,
             grant,
+            quote,
         })
     }
 }

@@ -7,7 +7,7 @@ use anyhow::{Result, bail};
 use fastrand::Rng;
 use regraft_diff::{Selection, SelectionId, Snapshot};
 use regraft_job::Steward;
-use regraft_job::protocol::LeaseAsk;
+use regraft_job::protocol::{Grant, LeaseAsk};
 use regraft_store::{
     Config, GroupId, Libraries, Limits, Message, Output, Record, Refusal, Replica, Request,
     Response, Seat, StartId, Stop, Token, Wire,
@@ -124,12 +124,15 @@ impl Machine {
             expected_workers: 3,
             ..LeaseAsk::default()
         };
-        let grant = self
+        let offer = self
             .process
             .as_mut()?
             .steward
             .lease(&ask, now_ms + self.clock_offset_ms)?;
-        Some(grant.tile?.gates)
+        match offer.grant {
+            Grant::New { tile, .. } => Some(tile.gates),
+            _ => None,
+        }
     }
 
     /// Takes the next half of a turn. A sync takes time, so a crash can fall between the halves.

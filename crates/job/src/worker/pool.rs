@@ -1,12 +1,11 @@
 //! The workers of one process, and what they share.
 
 use std::collections::HashMap;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::Context;
+use parking_lot::Mutex;
 use regraft_check::Checker;
 use regraft_node::{Client, GroupSpec, Host, NodeName, Reading};
 use regraft_rules::Library;
@@ -15,17 +14,14 @@ use regraft_store::{Libraries, Root, Wire};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
-use super::Worker;
 use super::board::Board;
-use super::venue::{Setting, Venue};
+use super::circuit::{CircuitHandle, Setting};
 use crate::announcement::Announcement;
+use crate::cpu::ThreadClock;
 use crate::learned;
-use crate::protocol::{Ask, WORKERS_READING};
-use crate::service::{AFTER_PANIC, ask_steward, panic_text};
+use crate::protocol::{Ask, Term, WORKERS_READING};
 use crate::stewards::Stewards;
 
-/// Workers stop searching while this much waits to be saved.
-const MAX_OUTBOX_BYTES: usize = 256 << 20;
 /// On a node, saving must never wait for a search thread.
 const NODE_NICENESS: i32 = 15;
 /// In a run of its own, enough to let the store and the client keep up, without giving the machine
@@ -42,76 +38,89 @@ fn knowledge(checker: Arc<Checker>) -> Knowledge {
     (checker, memory)
 }
 
+/// What others know of one worker.
+#[derive(Default)]
+pub(super) struct Post {
+    /// That of its tile.
+    pub circuit: Mutex<Option<Arc<CircuitHandle>>>,
+    /// Makes it stop searching, and look at how things stand.
+    pub interrupt: Arc<AtomicBool>,
+}
+
 /// See the module.
-pub(crate) struct Crew {
+pub(crate) struct WorkerPool {
     pub(super) runtime: Handle,
     pub(super) client: Client,
     pub(super) node: NodeName,
     pub(super) stewards: Arc<Stewards>,
     pub(super) threads: usize,
     /// The circuits that are open, or `None` once the node has stopped.
-    venues: watch::Sender<Option<Arc<Vec<Arc<Venue>>>>>,
+    circuits: watch::Sender<Option<Arc<Vec<Arc<CircuitHandle>>>>>,
     libraries: Arc<Libraries>,
     memories: tokio::sync::Mutex<HashMap<[u8; 16], Knowledge>>,
     pub(super) outbox_bytes: AtomicUsize,
     search_us: AtomicU64,
     tries: AtomicU64,
-    diffs: AtomicU64,
+    pub(super) diffs: AtomicU64,
+    posts: Mutex<Vec<Arc<Post>>>,
 }
 
-impl Crew {
-    /// Starts `threads` workers, which take part in every job that `host` hears of.
-    pub fn start(
-        host: &Host,
-        stewards: Arc<Stewards>,
-        threads: usize,
-    ) -> anyhow::Result<Arc<Self>> {
-        let crew = Arc::new(Self {
+impl WorkerPool {
+    /// For `threads` workers. It follows the jobs that `host` hears of.
+    pub(super) fn new(host: &Host, stewards: Arc<Stewards>, threads: usize) -> Arc<Self> {
+        let pool = Arc::new(Self {
             runtime: Handle::current(),
             client: host.client(),
             node: host.name().clone(),
             stewards,
             threads,
-            venues: watch::Sender::new(Some(Arc::default())),
+            circuits: watch::Sender::new(Some(Arc::default())),
             libraries: host.libraries().clone(),
             memories: Default::default(),
             outbox_bytes: AtomicUsize::new(0),
             search_us: AtomicU64::new(0),
             tries: AtomicU64::new(0),
             diffs: AtomicU64::new(0),
+            posts: Mutex::default(),
         });
-        tokio::spawn(crew.clone().follow_catalogue(host.clone()));
-        if threads > 0 && crew.client.cluster().is_some() {
-            tokio::spawn(crew.clone().prepare_builtin());
+        tokio::spawn(pool.clone().follow_catalogue(host.clone()));
+        if threads > 0 && pool.client.cluster().is_some() {
+            tokio::spawn(pool.clone().prepare_builtin());
         }
-        for number in 0..threads {
-            let name = format!("{}/{number}", host.name());
-            let crew = crew.clone();
-            std::thread::Builder::new()
-                .name("search".into())
-                .spawn(move || {
-                    crew.give_way();
-                    loop {
-                        let mut worker = Worker::new(crew.clone(), name.clone());
-                        let Err(panic) = catch_unwind(AssertUnwindSafe(|| worker.run())) else {
-                            return;
-                        };
-                        if let Some(venue) = worker.venue {
-                            crew.report_fault(&venue, &panic_text(&*panic));
-                        }
-                        std::thread::sleep(AFTER_PANIC);
-                    }
-                })
-                .with_context(|| format!("cannot start {threads} search threads"))?;
+        pool
+    }
+
+    /// Takes on the calling thread as a worker.
+    pub(super) fn enlist(&self) -> Arc<Post> {
+        self.give_way();
+        let (post, clock) = (Arc::<Post>::default(), ThreadClock::of_this_thread());
+        self.stewards.search_clocks.0.lock().push(clock);
+        self.posts.lock().push(post.clone());
+        post
+    }
+
+    /// Ends the searches of circuits that have closed.
+    fn interrupt_closed(&self) {
+        for post in self.posts.lock().iter() {
+            if post.circuit.lock().as_ref().is_some_and(|it| !it.is_open()) {
+                post.interrupt.store(true, Relaxed);
+            }
         }
-        Ok(crew)
+    }
+
+    /// Whether a replica of an open circuit may take the core that a worker needs.
+    pub(super) fn shares_core_with_store(&self) -> bool {
+        let is_stored = |it: &Arc<CircuitHandle>| it.entry.spec.replicas.contains(&self.node);
+        self.client.cluster().is_some()
+            && self.threads <= 2
+            && self.circuits().iter().any(is_stored)
     }
 
     /// Tells a circuit's steward why a worker has failed there, for the client to ask.
-    pub(super) fn report_fault(&self, venue: &Venue, cause: &str) {
+    pub(super) fn report_fault(&self, circuit: &Arc<CircuitHandle>, cause: &str) {
         let ask = Ask::Fault(format!("a worker on {} failed: {cause}", self.node));
-        let (client, spec) = (self.client.clone(), venue.entry.spec.clone());
-        (self.runtime).spawn(async move { ask_steward(&client, &spec, &ask).await });
+        let circuit = circuit.clone();
+        (self.runtime).spawn(async move { circuit.link.ask(&ask).await });
     }
 
     /// Lowers the calling thread's priority, if it could hold up the store.
@@ -134,7 +143,8 @@ impl Crew {
     async fn follow_catalogue(self: Arc<Self>, host: Host) {
         let (mut catalogue, mut board) = (self.client.catalogue(), Board::default());
         loop {
-            board.read(&catalogue.borrow_and_update());
+            board.read(&self.client, &catalogue.borrow_and_update());
+            self.interrupt_closed();
             if self.keeps_time() {
                 for (job, reading_ms) in board.overdue_readings() {
                     let (client, note) = (self.client.clone(), Announcement::Elapsed(reading_ms));
@@ -143,8 +153,8 @@ impl Crew {
                     );
                 }
             }
-            self.venues
-                .send_replace(Some(Arc::new(board.venues.values().cloned().collect())));
+            self.circuits
+                .send_replace(Some(Arc::new(board.circuits.values().cloned().collect())));
             tokio::select! {
                 _ = catalogue.changed() => {}
                 () = tokio::time::sleep(SWEEP) => {}
@@ -152,10 +162,11 @@ impl Crew {
             }
         }
         board
-            .venues
+            .circuits
             .values()
-            .for_each(|venue| venue.job.closed.store(true, Relaxed));
-        self.venues.send_replace(None);
+            .for_each(|circuit| circuit.job.closed.store(true, Relaxed));
+        self.interrupt_closed();
+        self.circuits.send_replace(None);
     }
 
     /// Whether this node saves the readings of a job whose client has gone. If the catalogue can
@@ -166,28 +177,24 @@ impl Crew {
     }
 
     /// The circuits that were open a moment ago.
-    pub(super) fn venues(&self) -> Arc<Vec<Arc<Venue>>> {
-        self.venues.borrow().clone().unwrap_or_default()
+    pub(super) fn circuits(&self) -> Arc<Vec<Arc<CircuitHandle>>> {
+        self.circuits.borrow().clone().unwrap_or_default()
     }
 
     /// Waits until some circuit is open. False once the node has stopped.
     pub(super) async fn wait_for_work(&self) -> bool {
-        let mut venues = self.venues.subscribe();
-        let found = venues.wait_for(|venues| {
-            venues
+        let mut circuits = self.circuits.subscribe();
+        let found = circuits.wait_for(|circuits| {
+            circuits
                 .as_ref()
-                .is_none_or(|all| all.iter().any(|venue| venue.is_open()))
+                .is_none_or(|all| all.iter().any(|circuit| circuit.is_open()))
         });
-        found.await.is_ok_and(|venues| venues.is_some())
-    }
-
-    pub(super) fn has_outbox_room(&self) -> bool {
-        self.outbox_bytes.load(Relaxed) < MAX_OUTBOX_BYTES
+        found.await.is_ok_and(|circuits| circuits.is_some())
     }
 
     /// Fetches the library and the coupling of a circuit, the first time that they are needed.
-    pub(super) async fn setting(&self, venue: &Venue) -> anyhow::Result<Setting> {
-        let spec = &venue.entry.spec;
+    pub(super) async fn setting(&self, circuit: &CircuitHandle) -> anyhow::Result<Setting> {
+        let spec = &circuit.entry.spec;
         let fetch = || async {
             let root = self.client.root(spec).await?;
             let coupling = Root::decode_coupling(&self.client.blobs(spec, &root.coupling).await?)?;
@@ -198,8 +205,8 @@ impl Crew {
                 coupling: coupling.map(Arc::new),
             })
         };
-        let setting = venue.setting.get_or_try_init(fetch).await?;
-        self.prime(venue, setting).await;
+        let setting = circuit.setting.get_or_try_init(fetch).await?;
+        self.prime(circuit, setting).await;
         Ok(setting.clone())
     }
 
@@ -233,17 +240,21 @@ impl Crew {
     }
 
     /// Learns the rewrites that the client sent with the job, once, from any group that has them.
-    async fn prime(&self, venue: &Venue, setting: &Setting) {
-        let venues = self.venues();
-        let holders = venues
+    async fn prime(&self, circuit: &CircuitHandle, setting: &Setting) {
+        if circuit.job.primed.load(Relaxed) {
+            return;
+        }
+        let circuits = self.circuits();
+        let holders = circuits
             .iter()
-            .filter(|other| other.entry.has_rewrites && Arc::ptr_eq(&other.job, &venue.job));
+            .filter(|other| other.entry.has_rewrites && Arc::ptr_eq(&other.job, &circuit.job));
         let Some(holder) = rand::seq::IteratorRandom::choose(holders, &mut rand::rng()) else {
             return;
         };
-        if !venue.job.primed.swap(true, Relaxed) {
+        if !circuit.job.primed.swap(true, Relaxed) {
             let client = self.client.with_patience(Duration::from_secs(5));
-            let notes = client.notes(&holder.entry.spec).await.unwrap_or_default();
+            let mut notes = client.notes(&holder.entry.spec).await.unwrap_or_default();
+            notes.retain(|note| Term::from_note(note).is_none());
             let Setting {
                 checker, memory, ..
             } = setting.clone();
@@ -259,10 +270,6 @@ impl Crew {
     pub(super) fn count_search(&self, tries: u64, search_s: f64) {
         self.tries.fetch_add(tries, Relaxed);
         self.search_us.fetch_add((search_s * 1e6) as u64, Relaxed);
-    }
-
-    pub(super) fn count_diffs(&self, diffs: usize) {
-        self.diffs.fetch_add(diffs as u64, Relaxed);
     }
 
     /// Numbers for the node's status and metrics.

@@ -1,0 +1,128 @@
+//! Reaches a circuit's steward, whichever replica that is.
+
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use regraft_node::{Bytes, Client, Error, GroupSpec, NodeName};
+use regraft_store::{GroupId, Wire};
+use tokio::time::{sleep, timeout};
+
+use crate::pace::{OVERDUE_MS, turn_ms};
+use crate::protocol::{Answer, Ask, Term};
+
+/// Asks one node, once.
+pub(crate) async fn ask_node(
+    client: &Client,
+    node: &NodeName,
+    group: GroupId,
+    ask: &Ask,
+) -> Result<Answer, Error> {
+    send(client, node, group, ask.to_bytes().into()).await
+}
+
+async fn send(
+    client: &Client,
+    node: &NodeName,
+    group: GroupId,
+    request: Bytes,
+) -> Result<Answer, Error> {
+    let reply = client.call_service(node, group, request).await?;
+    Answer::from_bytes(&reply).map_err(|_| Error::wrong_answer())
+}
+
+/// How a request bears on the steward's standing.
+#[derive(Clone, Copy)]
+pub(crate) enum Need {
+    /// The asker can do without an answer.
+    Curiosity,
+    /// Work waits for it. The steward may hold the request for `hold_ms`; after that the other
+    /// replicas are told, at a pace that suits a `crowd`.
+    Work { hold_ms: u64, crowd: usize },
+}
+
+/// See the module. It remembers the latest term that it has heard of.
+pub(crate) struct StewardLink {
+    client: Client,
+    spec: GroupSpec,
+    term: Mutex<Term>,
+}
+
+impl StewardLink {
+    pub fn new(client: &Client, spec: &GroupSpec) -> Self {
+        Self {
+            client: client.clone(),
+            spec: spec.clone(),
+            term: Mutex::default(),
+        }
+    }
+
+    /// `None` if no steward can be reached now.
+    pub async fn ask(&self, ask: &Ask) -> Option<Answer> {
+        self.ask_for(ask, Need::Curiosity).await
+    }
+
+    /// Like [`StewardLink::ask`]. It waits for a slow steward until another has taken over.
+    pub async fn ask_for(&self, ask: &Ask, need: Need) -> Option<Answer> {
+        let request = Bytes::from(ask.to_bytes());
+        let (hold_ms, crowd, is_work) = match need {
+            Need::Curiosity => (0, 0, false),
+            Need::Work { hold_ms, crowd } => (hold_ms, crowd, true),
+        };
+        loop {
+            let term = *self.term.lock();
+            let node = self.spec.replicas.get(usize::from(term.seat))?;
+            let overtaken = async {
+                sleep(Duration::from_millis(hold_ms)).await;
+                loop {
+                    let spread_ms = rand::random_range(0..turn_ms(crowd) / 2);
+                    sleep(Duration::from_millis(OVERDUE_MS + spread_ms)).await;
+                    if self.look_for_successor(term, is_work).await {
+                        return;
+                    }
+                }
+            };
+            let answer = tokio::select! {
+                biased;
+                answer = send(&self.client, node, self.spec.id, request.clone()) => answer,
+                () = overtaken => continue,
+            };
+            match answer {
+                Ok(Answer::Elsewhere(later)) => self.learn(later),
+                Ok(answer) => return Some(answer),
+                Err(_) => {}
+            }
+            if !self.look_for_successor(term, is_work).await {
+                return None;
+            }
+        }
+    }
+
+    fn learn(&self, heard: Term) {
+        let mut term = self.term.lock();
+        *term = heard.max(*term);
+    }
+
+    /// Whether there is a later term than `term`. It does not wait long for replicas that are slow.
+    async fn look_for_successor(&self, term: Term, is_work: bool) -> bool {
+        let ask = &Ask::Who {
+            overdue: is_work.then_some(term),
+        };
+        let others = self.spec.seats().filter(|(seat, _)| seat.0 != term.seat);
+        let mut answers: FuturesUnordered<_> = others
+            .map(|(_, node)| ask_node(&self.client, node, self.spec.id, ask))
+            .collect();
+        let inquiry = async {
+            while *self.term.lock() == term
+                && let Some(answer) = answers.next().await
+            {
+                if let Ok(Answer::Elsewhere(heard)) = answer {
+                    self.learn(heard);
+                }
+            }
+        };
+        let _late = timeout(Duration::from_millis(OVERDUE_MS), inquiry).await;
+        *self.term.lock() != term
+    }
+}

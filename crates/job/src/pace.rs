@@ -1,0 +1,44 @@
+//! The speeds and intervals that workers and stewards must agree on.
+
+/// About the pace of one core.
+pub(crate) const TRIES_PER_MS: u64 = 2_000;
+/// A race between openings takes at most one part in this many of a circuit's time.
+const RACE_PART: u64 = 7;
+
+/// What a crowd asks again and again reaches its steward no more often than this.
+const MS_PER_REPEATED_ASK: u64 = 10;
+const LEAST_TURN_MS: u64 = 200;
+const LONGEST_REPEAT_MS: u64 = 10_000;
+const LEAST_BEAT_MS: u64 = 700;
+/// How late a steward's answer is before a worker tells the other replicas.
+pub(crate) const OVERDUE_MS: u64 = 300;
+
+/// The tries that a race may take, out of all that one worker will give a circuit.
+pub(crate) fn race_tries(all_tries: u64) -> u64 {
+    all_tries / RACE_PART
+}
+
+/// The least time between the repeated requests of one of `crowd`.
+pub(crate) fn repeat_ms(crowd: usize) -> u64 {
+    (MS_PER_REPEATED_ASK * crowd as u64).min(LONGEST_REPEAT_MS)
+}
+
+/// How long a steward holds a request that must wait, if `crowd` workers share it.
+pub(crate) fn turn_ms(crowd: usize) -> u64 {
+    LEAST_TURN_MS + repeat_ms(crowd)
+}
+
+/// The longest that one of so many `holders` of leases stays silent.
+pub(crate) fn beat_ms(holders: usize) -> u64 {
+    turn_ms(holders).max(LEAST_BEAT_MS)
+}
+
+/// The silence after which a lease lapses: two beats, and two turns for a steward that is busy.
+pub(crate) fn lapse_ms(beat_ms: u64, crowd: usize) -> u64 {
+    2 * beat_ms + 2 * beat_ms.max(turn_ms(crowd) / 2)
+}
+
+/// The time in which all of `crowd` that hold leases have found a new steward.
+pub(crate) fn gathering_ms(crowd: usize) -> u64 {
+    beat_ms(crowd) + 2 * OVERDUE_MS
+}

@@ -1,0 +1,159 @@
+//! What workers and stewards count.
+
+use std::collections::BTreeMap;
+
+use regraft_circuit::Cost;
+use regraft_diff::DiffId;
+use regraft_search::{Effort, Harvest, Stages};
+use serde::{Deserialize, Serialize};
+
+use super::Progress;
+use crate::report::GainCounts;
+
+/// The work of one worker on one circuit.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Work {
+    /// When it began, in milliseconds after the job was submitted.
+    pub began_ms: u64,
+    /// The processor time spent searching.
+    pub search_s: f64,
+    /// Diffs published.
+    pub diffs: u64,
+    /// Diffs folded into their parents before that.
+    pub folded: u64,
+    /// Diffs that placed a known rewrite.
+    pub reused: u64,
+    /// What each stage has cost and gained.
+    pub stages: Stages,
+    /// A few of the diffs, by which a client tells whether the worker has a part in the result.
+    pub samples: Vec<DiffId>,
+}
+
+impl Progress {
+    /// The report on one harvest, which took `search_s`.
+    pub fn of(harvest: &Harvest, search_s: f64) -> Self {
+        Self {
+            last_diff: harvest.diffs.last().map(|placed| placed.id),
+            exhausted: harvest.exhausted,
+            effort: Some(harvest.effort.clone()),
+            work: Work::of(harvest, search_s),
+            ..Self::default()
+        }
+    }
+}
+
+impl Work {
+    const MAX_SAMPLES: usize = 4;
+
+    fn of(harvest: &Harvest, search_s: f64) -> Self {
+        Self {
+            began_ms: 0,
+            search_s,
+            diffs: harvest.diffs.len() as u64,
+            folded: harvest.folded,
+            reused: harvest.reused,
+            stages: harvest.stages.clone(),
+            samples: harvest
+                .diffs
+                .last()
+                .map(|placed| placed.id)
+                .into_iter()
+                .collect(),
+        }
+    }
+
+    /// Adds later work.
+    pub fn add(&mut self, later: &Self) {
+        self.search_s += later.search_s;
+        self.diffs += later.diffs;
+        self.folded += later.folded;
+        self.reused += later.reused;
+        self.stages.add(&later.stages);
+        self.samples.extend(&later.samples);
+        self.samples
+            .drain(..self.samples.len().saturating_sub(Self::MAX_SAMPLES));
+    }
+}
+
+/// A gain, and the core-seconds that it took.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Rate {
+    /// In two-qubit gates.
+    pub gain: f64,
+    /// Time that is leased but not yet reported counts too, so each worker that arrives lowers the
+    /// rate, and a herd does not form.
+    pub seconds: f64,
+}
+
+impl Rate {
+    /// The gain for each core-second.
+    pub fn per_second(self) -> f64 {
+        self.gain / (self.seconds + 1e-9)
+    }
+}
+
+/// How a circuit is doing.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Quote {
+    /// The steward that says so.
+    pub steward: u64,
+    /// What search has lately been worth here.
+    pub rate: Rate,
+    /// The cost of the extractor's graph, which a saved selection will soon match.
+    pub cost: Cost,
+    /// How many workers hold a lease.
+    pub workers: u32,
+    /// How many workers the latest lease was cut for.
+    pub crowd: u32,
+    /// How many tiles are waiting for their last diffs.
+    pub handovers: u32,
+    /// How long the store will take over the batches that wait for it. Zero if it takes none at
+    /// all, as in a partition, which is no reason to rest.
+    pub backlog_ms: u64,
+    /// Whether nothing is left to try.
+    pub exhausted: bool,
+    /// Whether some search has been reported, and its diffs saved.
+    pub is_searched: bool,
+}
+
+/// What the search of some gates has learnt, for a new group that goes on with them.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Experience {
+    /// How hard it has to try.
+    pub effort: Effort,
+    /// The processor time that each gate has had.
+    pub seconds_a_gate: f64,
+}
+
+impl Experience {
+    /// Takes in that of other gates of the same circuit. Begin with one of them, not the default.
+    pub fn merge(&mut self, other: &Self) {
+        self.effort.merge(&other.effort);
+        self.seconds_a_gate = self.seconds_a_gate.midpoint(other.seconds_a_gate);
+    }
+}
+
+/// What one replica's steward has counted since its node started.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Tally {
+    /// The work of each worker.
+    pub workers: BTreeMap<String, Work>,
+    /// Where the gain of the saved diffs went.
+    pub gain: GainCounts,
+    /// What the search has learnt, once there is some: see [`Quote::is_searched`].
+    pub experience: Option<Experience>,
+    /// The last failure of the steward, or of a worker on its circuit.
+    pub fault: Option<String>,
+}
+
+impl Tally {
+    /// Adds a worker's report.
+    pub fn count(&mut self, progress: &Progress) {
+        let first = || Work {
+            began_ms: progress.work.began_ms,
+            ..Work::default()
+        };
+        let work = self.workers.entry(progress.worker.clone());
+        work.or_insert_with(first).add(&progress.work);
+    }
+}

@@ -1,0 +1,43 @@
+//! A new steward's wait for the holders of its predecessor's leases.
+//!
+//! Until they have all claimed their tiles, any new tile might repeat their work. They search on
+//! meanwhile, so the wait costs only those who have no tile.
+
+use std::collections::BTreeSet;
+
+use crate::pace::gathering_ms;
+
+#[derive(Default)]
+pub(super) struct Handover {
+    /// When the steward's extractor was ready.
+    began_ms: u64,
+    /// The workers that have been heard, once it is known that there was an earlier steward.
+    met: Option<BTreeSet<u64>>,
+}
+
+impl Handover {
+    pub fn new(now_ms: u64) -> Self {
+        Self {
+            began_ms: now_ms,
+            met: None,
+        }
+    }
+
+    /// Notes that a worker has heard from another steward.
+    pub fn begin(&mut self) {
+        self.met.get_or_insert_default();
+    }
+
+    pub fn meet(&mut self, worker: u64) {
+        self.met.get_or_insert_default().insert(worker);
+    }
+
+    /// Whether some of the `expected` workers may still come with a claim. `worker` has none.
+    pub fn is_waiting(&mut self, worker: u64, expected: usize, now_ms: u64) -> bool {
+        now_ms < self.began_ms + gathering_ms(expected)
+            && self.met.as_mut().is_some_and(|met| {
+                met.insert(worker);
+                met.len() < expected
+            })
+    }
+}

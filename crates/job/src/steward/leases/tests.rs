@@ -1,0 +1,163 @@
+use regraft_diff::root_id;
+use regraft_generate::{Family, Recipe, Shape};
+use regraft_rules::Library;
+
+use super::super::terms::Wants;
+use super::*;
+
+/// A steward whose store takes in nothing, so that no tile ever comes back.
+struct Desk {
+    leases: Leases,
+    extractor: Extractor,
+    expected: usize,
+    is_flooded: bool,
+    left_ms: u64,
+    now_ms: u64,
+    held: BTreeMap<u64, LeaseName>,
+    granted: u64,
+    leased_gates: usize,
+}
+
+impl Desk {
+    fn new(gates: usize, expected: usize, is_flooded: bool) -> Self {
+        let recipe = Recipe {
+            family: Family::Mixed,
+            shape: Shape::Balanced,
+            gates,
+            qubits: None,
+            seed: 1,
+        };
+        let (library, circuit) = (Library::builtin(), recipe.build().unwrap());
+        let id = root_id(&circuit, library.id());
+        Self {
+            leases: Leases::default(),
+            extractor: Extractor::of_root(library, &circuit, id, 1),
+            expected,
+            is_flooded,
+            left_ms: 0,
+            now_ms: 0,
+            held: BTreeMap::new(),
+            granted: 0,
+            leased_gates: 0,
+        }
+    }
+
+    /// Whether the worker gets a new tile.
+    fn ask(&mut self, worker: u64) -> bool {
+        let (cost, now_ms) = (self.extractor.cost(), self.now_ms);
+        let ask = LeaseAsk {
+            worker,
+            held: self.held.get(&worker).map(|&name| (name, cost)),
+            ..LeaseAsk::default()
+        };
+        let demand = self
+            .leases
+            .demand(worker, self.expected, self.is_flooded, now_ms);
+        let wants = Wants {
+            opening: false,
+            first_pass: self.extractor.is_on_first_lap(),
+        };
+        let gates = self.extractor.gate_count();
+        let terms = Terms::new(gates, demand.workers, 0.0, self.left_ms, wants);
+        match self.leases.decide(&ask, (terms, demand), &self.extractor) {
+            Decision::Wait => self.leases.turn_away(worker, now_ms),
+            Decision::Extend(search_ms) => self.leases.extend(&ask, search_ms, now_ms),
+            Decision::Recall => self.leases.supersede(&ask, now_ms),
+            Decision::Cut => {
+                self.granted += 1;
+                let name = LeaseName {
+                    steward: 0,
+                    number: self.granted,
+                };
+                let (tile, _) = self
+                    .leases
+                    .cut(name, (&ask, terms), &mut self.extractor, now_ms);
+                self.held.insert(worker, name);
+                self.leased_gates += tile.gates.ids.len();
+                return true;
+            }
+        }
+        false
+    }
+
+    fn beat(&mut self, worker: u64, core_share: f32) -> bool {
+        let beat = Beat {
+            lease: self.held[&worker],
+            core_share: Some(core_share),
+        };
+        self.leases.beat(beat, &mut self.extractor, self.now_ms)
+    }
+
+    fn wait(&mut self, ms: u64) {
+        self.now_ms += ms;
+        (self.leases).settle(&Arrivals::default(), self.now_ms, &mut self.extractor);
+    }
+}
+
+#[test]
+fn early_workers_leave_room_for_those_that_are_expected() {
+    let mut desk = Desk::new(100_000, 40, false);
+    let early = (0..100).filter(|turn| desk.ask(turn % 10)).count();
+    assert!(early > 10, "spare room is used");
+    assert!((10..40).all(|worker| desk.ask(worker)));
+}
+
+#[test]
+fn a_first_pass_is_on_few_tiles_and_nobody_shares_them_until_they_are_back() {
+    let mut desk = Desk::new(100_000, 200, false);
+    desk.left_ms = 1_333;
+    let served = (0..200).filter(|&worker| desk.ask(worker)).count();
+    assert!((3..=4).contains(&served), "{served}");
+    assert!(!(0..200).any(|worker| desk.ask(worker)));
+    assert_eq!(desk.leased_gates, 100_000);
+    assert_eq!(desk.leases.handovers(), served, "all are recalled");
+
+    let returned = Progress {
+        lease: desk.held[&0],
+        released: true,
+        ..Progress::default()
+    };
+    desk.leases.report(&returned, 0);
+    desk.wait(0);
+    assert!(desk.ask(100));
+}
+
+#[test]
+fn a_slow_first_pass_keeps_its_tile_only_while_its_worker_is_heard() {
+    let mut desk = Desk::new(50_000, 10, false);
+    desk.left_ms = 60_000;
+    assert!(desk.ask(0));
+    for _ in 0..=30 {
+        assert!(desk.beat(0, 0.5));
+        desk.wait(1_000);
+        assert!(!desk.ask(1));
+    }
+    desk.wait(3_001);
+    assert!(desk.ask(1));
+    assert_eq!(desk.leased_gates, 2 * 50_000, "it is leased whole again");
+    assert!(!desk.beat(0, 0.5), "its first holder is told");
+}
+
+#[test]
+fn a_starved_first_pass_goes_to_a_worker_that_waits_but_not_for_ever() {
+    let mut desk = Desk::new(50_000, 10, false);
+    desk.left_ms = 60_000;
+    assert!(desk.ask(0));
+    assert!(desk.beat(0, 0.02), "nobody else wants it");
+    for worker in 0..MAX_REVOKED as u64 {
+        assert!(!desk.ask(worker + 1));
+        assert!(!desk.beat(worker, 0.02));
+        assert!(desk.ask(worker + 1));
+    }
+    assert!(!desk.ask(9));
+    assert!(desk.beat(MAX_REVOKED as u64, 0.02));
+}
+
+#[test]
+fn too_large_a_crowd_shares_gates_only_while_the_store_keeps_up() {
+    for is_flooded in [false, true] {
+        let mut desk = Desk::new(20_000, 40, is_flooded);
+        (0..120).for_each(|turn| _ = desk.ask(turn % 40));
+        assert_eq!(desk.leased_gates <= 20_000, is_flooded);
+    }
+}

@@ -1,0 +1,212 @@
+//! When a replica takes over from the steward in office. It has no clock and no socket.
+//!
+//! A steward keeps its office until a later [`Term`] is saved, and never takes it back unasked. The
+//! other replicas look at it only while work waits for it: saved diffs with no selection after
+//! them, or a worker with no answer. One that is late because its machine is hard at work is left
+//! alone, since the next would be as late.
+
+use crate::protocol::Term;
+
+/// How long a steward has to show progress, and how much longer for each thousand gates.
+const PATIENCE_MS: u64 = 500;
+const PATIENCE_MS_A_THOUSAND_GATES: u64 = 1;
+/// A silence is no sign of trouble before this, however small the circuit.
+const LEAST_SILENCE_MS: u64 = 1_500;
+/// How many times as long a steward may be busy and save no selection.
+const BUSY_FACTOR: u64 = 12;
+/// How many times as long a replica waits if it is slow itself.
+const UNFIT_FACTOR: u64 = 3;
+/// The head start that each replica has on the next in line.
+const HEAD_START_MS: u64 = 400;
+const RETRY_MS: u64 = 100;
+
+/// An order to find out how a steward is doing.
+#[derive(Clone, Copy, Debug)]
+pub struct Probe {
+    /// Whose.
+    pub term: Term,
+    /// See [`Call::Probe`](crate::protocol::Call::Probe).
+    pub diffs: u64,
+    /// How long it has to answer.
+    pub patience_ms: u64,
+}
+
+/// What a [`Probe`] found. A replica `is_fit` if it has a quick majority of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Finding {
+    /// It answered in time.
+    Serving,
+    /// It did not, but its node is hard at work.
+    Busy,
+    /// It did not, and its node does little: it is starved, or its link or disk is slow.
+    Slow {
+        /// See the type.
+        is_fit: bool,
+    },
+    /// Its node says nothing, or has no steward to offer.
+    Silent {
+        /// See the type.
+        is_fit: bool,
+    },
+    /// Its machine says that no node is running.
+    Dead,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    /// No work is known to wait.
+    Calm,
+    /// Saved diffs wait for a selection. A probe is due then, unless one comes first.
+    Expecting(u64),
+    /// A probe is due then.
+    Doubting(u64),
+    /// For so many diffs.
+    Probing(u64),
+    /// A takeover is being saved.
+    Claiming,
+}
+
+/// See the module. Tell it what the replica saves, and carry out its probes and takeovers.
+pub struct Succession {
+    seat: u8,
+    seats: usize,
+    gates: u64,
+    term: Term,
+    state: State,
+    /// The replica's saved diffs and selections.
+    counts: (u64, u64),
+    /// How many diffs the steward is known to have dealt with.
+    vouched: u64,
+    /// Since when work has waited with no selection saved.
+    stalled_ms: u64,
+    /// No complaint leads to a probe before this.
+    trusted_until_ms: u64,
+}
+
+impl Succession {
+    /// For the replica in `seat` of so many `seats`, of a circuit of so many `gates`.
+    pub fn new(seat: u8, seats: usize, gates: u64) -> Self {
+        Self {
+            seat,
+            seats,
+            gates,
+            term: Term::default(),
+            state: State::Calm,
+            counts: (0, 0),
+            vouched: 0,
+            stalled_ms: 0,
+            trusted_until_ms: 0,
+        }
+    }
+
+    /// The latest that is known to be saved.
+    pub fn term(&self) -> Term {
+        self.term
+    }
+
+    /// Whether that is this replica's.
+    pub fn leads(&self) -> bool {
+        self.term.seat == self.seat
+    }
+
+    /// Takes a saved term, and tells whether it is a later one. Any probe under way is then void.
+    pub fn learn(&mut self, term: Term, now_ms: u64) -> bool {
+        let is_later = term > self.term;
+        if is_later {
+            (self.term, self.state) = (term, State::Calm);
+            self.trusted_until_ms = now_ms + self.patience_ms();
+        }
+        is_later
+    }
+
+    /// Takes the replica's counts of saved diffs and selections.
+    pub fn observe(&mut self, diffs: u64, selections: u64, now_ms: u64) {
+        let has_selected = std::mem::replace(&mut self.counts, (diffs, selections)).1 != selections;
+        if has_selected {
+            self.stalled_ms = now_ms;
+        }
+        let is_reset = has_selected && matches!(self.state, State::Expecting(_));
+        if is_reset || (self.state == State::Calm && diffs > self.vouched) {
+            self.stalled_ms = now_ms;
+            self.state = State::Expecting(now_ms + self.patience_ms() * (1 + self.place()));
+        }
+    }
+
+    /// Notes that the steward of `term` has left a worker waiting.
+    pub fn complain(&mut self, term: Term, now_ms: u64) {
+        let due_ms = now_ms.max(self.trusted_until_ms) + HEAD_START_MS * self.place();
+        match self.state {
+            _ if term != self.term || self.leads() => {}
+            State::Calm => (self.state, self.stalled_ms) = (State::Doubting(due_ms), now_ms),
+            State::Expecting(sooner_ms) => self.state = State::Doubting(due_ms.min(sooner_ms)),
+            _ => {}
+        }
+    }
+
+    /// When [`Succession::probe`] will have an order.
+    pub fn due_ms(&self) -> Option<u64> {
+        match self.state {
+            State::Expecting(due_ms) | State::Doubting(due_ms) => Some(due_ms),
+            _ => None,
+        }
+    }
+
+    /// The probe to make now, if any. Pass its finding to [`Succession::conclude`].
+    pub fn probe(&mut self, now_ms: u64) -> Option<Probe> {
+        self.due_ms().filter(|&due_ms| due_ms <= now_ms)?;
+        self.state = State::Probing(self.counts.0);
+        Some(Probe {
+            term: self.term,
+            diffs: self.counts.0,
+            // If every machine is slow, each takeover makes the next less likely.
+            patience_ms: self.patience_ms() << self.term.number.min(6),
+        })
+    }
+
+    /// The term to save, if this replica is to take over. Then call [`Succession::end_claim`].
+    pub fn conclude(&mut self, finding: Finding, now_ms: u64) -> Option<Term> {
+        let State::Probing(diffs) = self.state else {
+            return None;
+        };
+        let (patience_ms, head_start_ms) = (self.patience_ms(), HEAD_START_MS * self.place());
+        let silence_ms = patience_ms.max(LEAST_SILENCE_MS) + head_start_ms;
+        let (allowed_ms, retry_ms) = match finding {
+            Finding::Serving => {
+                (self.state, self.vouched) = (State::Calm, diffs);
+                self.trusted_until_ms = now_ms + patience_ms;
+                return None;
+            }
+            Finding::Dead | Finding::Slow { is_fit: true } => (0, 0),
+            Finding::Silent { is_fit: true } => (silence_ms, RETRY_MS),
+            Finding::Silent { is_fit: false } => (UNFIT_FACTOR * silence_ms, RETRY_MS),
+            Finding::Slow { is_fit: false } => (u64::MAX, patience_ms),
+            Finding::Busy => (BUSY_FACTOR * silence_ms, patience_ms + head_start_ms),
+        };
+        if now_ms.saturating_sub(self.stalled_ms) < allowed_ms {
+            self.state = State::Doubting(now_ms + retry_ms);
+            return None;
+        }
+        self.state = State::Claiming;
+        Some(Term {
+            number: self.term.number.saturating_add(1),
+            seat: self.seat,
+        })
+    }
+
+    /// Notes that the attempt to save a takeover is over. If it failed, the steward is probed again.
+    pub fn end_claim(&mut self, now_ms: u64) {
+        if self.state == State::Claiming {
+            self.state = State::Doubting(now_ms + self.patience_ms());
+        }
+    }
+
+    fn patience_ms(&self) -> u64 {
+        PATIENCE_MS + PATIENCE_MS_A_THOUSAND_GATES * self.gates / 1_000
+    }
+
+    /// How many replicas are in line before this one.
+    fn place(&self) -> u64 {
+        ((usize::from(self.seat) + self.seats - 1 - usize::from(self.term.seat)) % self.seats)
+            as u64
+    }
+}

@@ -1,0 +1,62 @@
+//! Finds out how the steward on another replica is doing.
+
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use regraft_node::{Client, Error, GroupHandle};
+use regraft_store::quorum;
+use tokio::time::timeout;
+
+use crate::link::ask_node;
+use crate::protocol::{Answer, Ask, Call};
+use crate::steward::{Finding, Probe};
+
+/// A node that gives this much of a core to all but search is doing what it can.
+const BUSY_SHARE: f32 = 0.2;
+/// How long a node has to say how busy it is.
+const VITALS_PATIENCE: Duration = Duration::from_millis(1_500);
+/// How long other replicas have to answer one that is fit to take over.
+const ECHO_PATIENCE: Duration = Duration::from_millis(300);
+
+pub(super) async fn probe(client: Client, group: GroupHandle, probe: Probe) -> Finding {
+    let node = &group.spec().replicas[usize::from(probe.term.seat)];
+    let ask = async |ask, patience| {
+        let answer = timeout(patience, ask_node(&client, node, group.id(), &ask)).await;
+        answer.unwrap_or(Err(Error::TimedOut))
+    };
+    let call = Ask::Call(Call::Probe { diffs: probe.diffs });
+    let outcome = ask(call, Duration::from_millis(probe.patience_ms)).await;
+    match &outcome {
+        Ok(Answer::Ballast(_)) => return Finding::Serving,
+        Err(Error::Unreachable { cause, .. }) if cause.contains("refused") => return Finding::Dead,
+        _ => {}
+    }
+    let (vitals, is_fit) = tokio::join!(
+        ask(Ask::Vitals, VITALS_PATIENCE),
+        is_fit(&client, &group, probe)
+    );
+    // A replica that is still reading its input has no steward yet. One that is catching up after
+    // a start has none for too long.
+    let is_absent = outcome.is_ok() && probe.diffs > 0;
+    match vitals {
+        Ok(Answer::Vitals(share)) if share >= BUSY_SHARE && !is_absent => Finding::Busy,
+        Ok(_) if outcome.is_err() => Finding::Slow { is_fit },
+        _ => Finding::Silent { is_fit },
+    }
+}
+
+/// Whether this replica and enough others to save answer each other quickly.
+async fn is_fit(client: &Client, group: &GroupHandle, probe: Probe) -> bool {
+    let (spec, began) = (group.spec(), std::time::Instant::now());
+    let others =
+        (spec.seats()).filter(|(seat, _)| ![group.seat().0, probe.term.seat].contains(&seat.0));
+    let echoes: FuturesUnordered<_> = others
+        .map(|(_, node)| ask_node(client, node, spec.id, &Ask::Echo))
+        .collect();
+    let needed = quorum(spec.replicas.len()) - 1;
+    let heard = echoes.filter(|echo| std::future::ready(echo.is_ok()));
+    let heard = timeout(ECHO_PATIENCE, heard.take(needed).count()).await;
+    // A process that was stopped meanwhile finds the echoes before its timer.
+    heard == Ok(needed) && began.elapsed() < ECHO_PATIENCE
+}

@@ -1,0 +1,102 @@
+//! Which circuit a worker asks next. There is no queue and no master: each worker compares what a
+//! few circuits have lately paid for a core-second, and moves when another pays clearly more.
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+/// Moving costs a worker its tile, so the other circuit must pay this many times more.
+const INERTIA: f64 = 1.3;
+/// After so many refusals in a row, a worker waits where it is next refused.
+const MAX_REFUSALS: u32 = 3;
+
+/// What a worker knows of a circuit that it may ask.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Prospect {
+    pub gates: f64,
+    /// What a second there is worth, if that is known.
+    pub worth: Option<f64>,
+    /// Whether it is known that nobody has searched it, or is about to.
+    pub is_untouched: bool,
+    /// Whether it has just had no room.
+    pub is_full: bool,
+    /// Whether the worker holds a lease there.
+    pub is_current: bool,
+}
+
+/// The index of the circuit to ask, and whether to wait there for room.
+pub(super) fn choose(all: &[Prospect], refusals: u32, rng: &mut impl Rng) -> Option<(usize, bool)> {
+    if all.iter().any(|it| it.is_current) {
+        let pull = |it: &Prospect| match (it.is_current, it.is_full) {
+            (true, _) => it
+                .worth
+                .map_or(0.0, |worth| worth * INERTIA)
+                .max(f64::MIN_POSITIVE),
+            (false, false) if refusals < MAX_REFUSALS => it.worth.unwrap_or(0.0),
+            (false, _) => 0.0,
+        };
+        let best = (0..all.len()).max_by(|&a, &b| pull(&all[a]).total_cmp(&pull(&all[b])));
+        return Some((best?, false));
+    }
+    // Workers that start together must spread out, and size is all that they know.
+    let mut draw = |is_among: fn(&Prospect) -> bool| {
+        let among: Vec<usize> = (0..all.len()).filter(|&at| is_among(&all[at])).collect();
+        among
+            .choose_weighted(rng, |&at| all[at].gates)
+            .ok()
+            .copied()
+    };
+    match draw(|it| it.is_untouched && !it.is_full).or_else(|| draw(|it| !it.is_full)) {
+        Some(at) => Some((at, refusals >= MAX_REFUSALS)),
+        None => Some((draw(|_| true)?, true)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PLAIN: Prospect = Prospect {
+        gates: 1e6,
+        worth: Some(10.0),
+        is_untouched: false,
+        is_full: false,
+        is_current: false,
+    };
+
+    #[test]
+    fn a_holder_moves_only_for_clearly_more_and_only_where_there_is_room() {
+        let current = Prospect {
+            is_current: true,
+            ..PLAIN
+        };
+        let choice = |worth, is_full| {
+            let other = Prospect {
+                worth: Some(worth),
+                is_full,
+                ..PLAIN
+            };
+            choose(&[current, other], 0, &mut rand::rng())
+        };
+        assert_eq!(choice(12.0, false), Some((0, false)));
+        assert_eq!(choice(14.0, false), Some((1, false)));
+        assert_eq!(choice(99.0, true), Some((0, false)));
+    }
+
+    #[test]
+    fn an_idle_worker_goes_to_what_is_untouched_and_waits_only_if_all_are_full() {
+        let full = Prospect {
+            is_full: true,
+            ..PLAIN
+        };
+        let untouched = Prospect {
+            gates: 20.0,
+            is_untouched: true,
+            ..PLAIN
+        };
+        let rng = &mut rand::rng();
+        assert_eq!(choose(&[PLAIN, untouched], 0, rng), Some((1, false)));
+        assert_eq!(choose(&[full, PLAIN], 1, rng), Some((1, false)));
+        assert_eq!(choose(&[full], 1, rng), Some((0, true)));
+        assert_eq!(choose(&[], 0, rng), None);
+    }
+}

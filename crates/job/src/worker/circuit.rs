@@ -1,0 +1,282 @@
+//! What the workers of one process know about one circuit.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use regraft_check::Checker;
+use regraft_circuit::Coupling;
+use regraft_diff::RewriteId;
+use regraft_node::Client;
+use regraft_search::Memory;
+use regraft_store::Record;
+use tokio::sync::OnceCell;
+
+use super::choice::Prospect;
+use crate::announcement::{Entry, Part};
+use crate::clock::JobClock;
+use crate::link::StewardLink;
+use crate::pace::turn_ms;
+use crate::protocol::{Experience, FeedCursor, FeedPage, Grant, Quote};
+use crate::steward::untouched_rate;
+
+/// When this many rewrites are known to be saved, they are forgotten, and sent again if needed.
+const MAX_SAVED_REWRITES: usize = 50_000;
+/// How much a point of the mean cut is worth, against a point of the batch's total.
+const MEAN_CUT_WEIGHT: f64 = 0.1;
+/// A quote older than this says nothing about where to go.
+const QUOTE_LIFE: Duration = Duration::from_secs(12);
+/// The time that a worker is taken to spend on a circuit that it has just asked for.
+const ARRIVAL_S: f64 = 0.3;
+/// A worker with so many unsaved harvests of a circuit takes no more of its tiles. That bounds its
+/// memory while the circuit's replicas are away.
+const MAX_UNSAVED: usize = 4;
+
+/// A job that has been announced.
+pub(super) struct OpenJob {
+    pub seed: u64,
+    pub clock: Arc<JobClock>,
+    pub closed: AtomicBool,
+    /// Set once the rewrites that the job starts from have been asked for.
+    pub primed: AtomicBool,
+}
+
+impl OpenJob {
+    pub fn new(part: &Part, clock: Arc<JobClock>) -> Self {
+        Self {
+            seed: part.seed,
+            clock,
+            closed: AtomicBool::new(false),
+            primed: AtomicBool::new(false),
+        }
+    }
+}
+
+/// What it takes to search a circuit's tiles.
+#[derive(Clone)]
+pub(super) struct Setting {
+    pub checker: Arc<Checker>,
+    pub memory: Arc<Memory>,
+    pub coupling: Option<Arc<Coupling>>,
+}
+
+/// A circuit that may be searched.
+pub(super) struct CircuitHandle {
+    pub job: Arc<OpenJob>,
+    pub entry: Entry,
+    pub link: StewardLink,
+    /// Its part of the job's gates.
+    pub share: f64,
+    /// What a gate removed here counts for.
+    weight: f64,
+    /// What search has learnt about its gates in another group.
+    pub experience: Option<Experience>,
+    /// When its search ends, in the job's time.
+    pub until_ms: AtomicU64,
+    pub setting: OnceCell<Setting>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// What its steward last said, and when. An inner `None` means that nobody has searched it.
+    quote: Option<(Option<Quote>, Instant)>,
+    /// The steward that last granted something.
+    steward: Option<u64>,
+    /// How many of this process's workers are asking for a tile.
+    arriving: u32,
+    /// It had no room, which holds until then.
+    full_until: Option<Instant>,
+    /// No steward answered, so nobody asks until then.
+    silent_until: Option<Instant>,
+    /// The worker of each harvest that is not saved yet.
+    unsaved: Vec<u64>,
+    feed: FeedCursor,
+    saved_rewrites: HashSet<RewriteId>,
+}
+
+impl CircuitHandle {
+    /// For one of the circuits of `part`.
+    pub fn new(
+        client: &Client,
+        job: Arc<OpenJob>,
+        (part, entry): (&Part, Entry),
+        experience: Option<Experience>,
+    ) -> Self {
+        let size = entry.cost.gates.max(0) as f64 + 1.0;
+        let mean_gates = part.job_gates as f64 / f64::from(part.job_circuits.max(1));
+        // A job's gates are guessed from the sizes of its files.
+        let is_alone = part.job_circuits <= 1 && !entry.name.contains('/');
+        Self {
+            job,
+            link: StewardLink::new(client, &entry.spec),
+            share: if is_alone {
+                1.0
+            } else {
+                (size / part.job_gates as f64).min(1.0)
+            },
+            weight: 1.0
+                + if entry.name.contains('/') {
+                    0.0
+                } else {
+                    MEAN_CUT_WEIGHT * mean_gates / size
+                },
+            entry,
+            experience,
+            until_ms: AtomicU64::new(part.end_ms()),
+            setting: OnceCell::new(),
+            state: Mutex::default(),
+        }
+    }
+
+    pub fn size(&self) -> f64 {
+        self.entry.cost.gates.max(0) as f64 + 1.0
+    }
+
+    /// Whether both are regions of one input, whose names are the input's, a slash and more.
+    pub fn is_sibling_of(&self, other: &Self) -> bool {
+        let inputs = self
+            .entry
+            .name
+            .split_once('/')
+            .zip(other.entry.name.split_once('/'));
+        inputs.is_some_and(|(ours, theirs)| ours.0 == theirs.0 && ours.1 != theirs.1)
+            && Arc::ptr_eq(&self.job, &other.job)
+    }
+
+    pub fn time_left(&self) -> Duration {
+        Duration::from_millis(
+            self.until_ms
+                .load(Relaxed)
+                .saturating_sub(self.job.clock.now_ms()),
+        )
+    }
+
+    pub fn is_open(&self) -> bool {
+        !self.job.closed.load(Relaxed) && !self.time_left().is_zero()
+    }
+
+    /// Whether it is too late for a diff to reach any result.
+    pub fn is_over(&self, grace: Duration) -> bool {
+        let last_ms = self
+            .until_ms
+            .load(Relaxed)
+            .saturating_add(grace.as_millis() as u64);
+        self.job.clock.now_ms() > last_ms || self.job.closed.load(Relaxed)
+    }
+
+    pub fn hear(&self, quote: Option<Quote>) {
+        self.state.lock().quote = Some((quote, Instant::now()));
+    }
+
+    /// How many workers were here when the steward was last heard, and at least one.
+    pub fn crowd(&self) -> usize {
+        let quote = self.state.lock().quote.and_then(|(quote, _)| quote);
+        quote.map_or(1, |quote| quote.crowd.max(1) as usize)
+    }
+
+    pub fn last_steward(&self) -> Option<u64> {
+        self.state.lock().steward
+    }
+
+    /// How the circuit looks to `worker`, unless it cannot be searched now.
+    pub fn prospect(&self, worker: u64, is_current: bool) -> Option<Prospect> {
+        let (state, now) = (self.state.lock(), Instant::now());
+        let quote = state
+            .quote
+            .filter(|&(_, at)| now < at + QUOTE_LIFE)
+            .map(|(quote, _)| quote);
+        let unsaved = state
+            .unsaved
+            .iter()
+            .filter(|&&other| other == worker)
+            .count();
+        let is_barred = quote.flatten().is_some_and(|quote| quote.exhausted)
+            || state.silent_until > Some(now)
+            || unsaved >= MAX_UNSAVED;
+        let rate =
+            quote.map(|quote| quote.map_or_else(|| untouched_rate(self.entry.cost), |it| it.rate));
+        let rate = rate.map(|mut rate| {
+            rate.seconds += ARRIVAL_S * f64::from(state.arriving);
+            rate
+        });
+        (!is_barred && self.is_open()).then(|| Prospect {
+            gates: self.size(),
+            worth: rate.map(|rate| self.weight * rate.per_second()),
+            is_untouched: rate.is_some_and(|rate| rate.seconds == 0.0),
+            is_full: state.full_until > Some(now),
+            is_current,
+        })
+    }
+
+    /// Notes that a worker is asking for a tile. [`CircuitHandle::note_outcome`] must follow.
+    pub fn note_arrival(&self) {
+        self.state.lock().arriving += 1;
+    }
+
+    /// Takes what the worker got, if any steward answered.
+    pub fn note_outcome(&self, grant: Option<&Grant>) {
+        let turn = Duration::from_millis(turn_ms(self.crowd()));
+        let (mut state, now) = (self.state.lock(), Instant::now());
+        state.arriving -= 1;
+        match grant {
+            None => {
+                return state.silent_until = Some(now + turn.mul_f64(rand::random_range(0.1..0.5)));
+            }
+            Some(Grant::Wait | Grant::Standby { .. } | Grant::Recall) => {
+                state.full_until = Some(now + turn)
+            }
+            Some(Grant::New { .. } | Grant::Extend { .. }) => {}
+        }
+        state.steward = state.quote.and_then(|(quote, _)| Some(quote?.steward));
+    }
+
+    /// Notes a harvest of `worker` that is on its way, until [`CircuitHandle::note_saved`].
+    pub fn note_unsaved(&self, worker: u64) {
+        self.state.lock().unsaved.push(worker);
+    }
+
+    pub fn note_saved(&self, worker: u64) {
+        let unsaved = &mut self.state.lock().unsaved;
+        unsaved.extract_if(.., |other| *other == worker).next();
+    }
+
+    /// Whether all that `worker` has published here is saved.
+    pub fn is_clear(&self, worker: u64) -> bool {
+        !self.state.lock().unsaved.contains(&worker)
+    }
+
+    pub fn feed_cursor(&self) -> FeedCursor {
+        self.state.lock().feed
+    }
+
+    /// Takes a page of this circuit's feed. It holds only saved rewrites, which replicas have checked.
+    pub fn learn(&self, page: FeedPage, setting: &Setting) {
+        self.state.lock().feed = page.end;
+        for record in page.rewrites.records {
+            if let Record::Rewrite(rewrite) = record
+                && !self.state.lock().saved_rewrites.contains(&rewrite.id())
+            {
+                self.holds([rewrite.id()]);
+                setting.memory.learn(rewrite);
+            }
+        }
+    }
+
+    /// Leaves those of `rewrites` that the circuit's group is known to hold.
+    pub fn keep_saved(&self, rewrites: &mut HashSet<RewriteId>) {
+        let saved = &self.state.lock().saved_rewrites;
+        rewrites.retain(|rewrite| saved.contains(rewrite));
+    }
+
+    /// Notes that the circuit's group holds these rewrites, so that diffs can go without them.
+    pub fn holds(&self, rewrites: impl IntoIterator<Item = RewriteId>) {
+        let saved = &mut self.state.lock().saved_rewrites;
+        if saved.len() > MAX_SAVED_REWRITES {
+            saved.clear();
+        }
+        saved.extend(rewrites);
+    }
+}

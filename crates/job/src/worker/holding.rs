@@ -1,0 +1,145 @@
+//! A lease in a worker's hands, until its last harvest is saved: its heartbeat, and its claim on a
+//! steward that has taken over.
+//!
+//! A first pass can take several times its lease, and its diffs longer still. If the lease were
+//! lost meanwhile, other workers would do that work again.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use regraft_diff::{GateId, Placed};
+use tokio::runtime::Handle;
+use tokio::time::sleep_until;
+
+use super::circuit::CircuitHandle;
+use crate::cpu::ThreadClock;
+use crate::link::Need;
+use crate::protocol::{Answer, Ask, Beat, Call, Claim, LeaseName, LeaseTerms};
+
+/// A share of a core is not measured over less than this.
+const LEAST_SAMPLE: Duration = Duration::from_millis(500);
+
+/// See the module.
+pub(super) struct Holding {
+    pub circuit: Arc<CircuitHandle>,
+    pub name: LeaseName,
+    pub terms: LeaseTerms,
+    worker: u64,
+    /// The gates of the tile, and all that its harvests have made.
+    gates: Mutex<Vec<GateId>>,
+    /// When a steward was last told of the lease.
+    told: Mutex<Instant>,
+    /// During the tile's first pass: the search thread's clock, its reading at the start, and when.
+    first_pass: Mutex<Option<(ThreadClock, f64, Instant)>>,
+    is_revoked: AtomicBool,
+}
+
+impl Holding {
+    /// Called by the worker's own thread, whose search `interrupt` ends. It beats until it is dropped.
+    pub fn start(
+        runtime: &Handle,
+        (worker, interrupt): (u64, Arc<AtomicBool>),
+        circuit: Arc<CircuitHandle>,
+        (name, terms): (LeaseName, LeaseTerms),
+        gates: Vec<GateId>,
+    ) -> Arc<Self> {
+        let (clock, now) = (ThreadClock::of_this_thread(), Instant::now());
+        let holding = Arc::new(Self {
+            circuit,
+            name,
+            terms,
+            worker,
+            gates: Mutex::new(gates),
+            told: Mutex::new(now),
+            first_pass: Mutex::new(clock.seconds().map(|seconds| (clock, seconds, now))),
+            is_revoked: AtomicBool::new(false),
+        });
+        runtime.spawn(beat(Arc::downgrade(&holding), interrupt));
+        holding
+    }
+
+    /// Whether another worker has been given the tile.
+    pub fn is_revoked(&self) -> bool {
+        self.is_revoked.load(Relaxed)
+    }
+
+    pub fn note_harvest(&self, diffs: &[Placed]) {
+        self.gates
+            .lock()
+            .extend(diffs.iter().flat_map(Placed::made));
+    }
+
+    pub fn end_first_pass(&self) {
+        *self.first_pass.lock() = None;
+    }
+
+    fn core_share(&self) -> Option<f32> {
+        let (clock, began_s, began) = (*self.first_pass.lock())?;
+        let share = (clock.seconds()? - began_s) / began.elapsed().as_secs_f64();
+        (began.elapsed() >= LEAST_SAMPLE).then_some(share as f32)
+    }
+
+    fn next_beat(&self) -> Instant {
+        *self.told.lock() + Duration::from_millis(self.terms.beat_ms.clamp(1, 60_000))
+    }
+
+    fn claim(&self) -> Ask {
+        Ask::Call(Call::Claim(Claim {
+            lease: self.name,
+            worker: self.worker,
+            terms: self.terms,
+            gates: Claim::pack(self.gates.lock().clone()),
+        }))
+    }
+}
+
+async fn beat(holding: Weak<Holding>, interrupt: Arc<AtomicBool>) -> Option<()> {
+    loop {
+        let due = holding.upgrade()?.next_beat();
+        sleep_until(due.into()).await;
+        let holding = holding
+            .upgrade()
+            .filter(|it| !it.circuit.job.closed.load(Relaxed))?;
+        if holding.next_beat() > due {
+            continue;
+        }
+        let beat = Call::Beat(Beat {
+            lease: holding.name,
+            core_share: holding.core_share(),
+        });
+        let (circuit, holdings) = (&holding.circuit, std::slice::from_ref(&holding));
+        let need = Need::Work {
+            hold_ms: 0,
+            crowd: circuit.crowd(),
+        };
+        if let Some(Answer::Revoked) = call(circuit, holdings, beat, need).await {
+            holding.is_revoked.store(true, Relaxed);
+            interrupt.store(true, Relaxed);
+            return None;
+        }
+    }
+}
+
+/// Makes a call that names the leases of `holdings`, and claims them first if the steward is new.
+pub(super) async fn call(
+    circuit: &CircuitHandle,
+    holdings: &[Arc<Holding>],
+    call: Call,
+    need: Need,
+) -> Option<Answer> {
+    let ask = Ask::Call(call);
+    holdings
+        .iter()
+        .for_each(|it| *it.told.lock() = Instant::now());
+    loop {
+        match circuit.link.ask_for(&ask, need).await? {
+            Answer::Unclaimed(name) => {
+                let holding = holdings.iter().find(|holding| holding.name == name)?;
+                circuit.link.ask_for(&holding.claim(), need).await?;
+            }
+            answer => return Some(answer),
+        }
+    }
+}

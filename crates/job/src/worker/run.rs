@@ -1,0 +1,106 @@
+//! The search of one tile, and what has yet to be published from it.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::{Duration, Instant};
+
+use regraft_circuit::Cost;
+use regraft_search::{Budget, Deadline, Searcher, TileSearch};
+
+use super::circuit::CircuitHandle;
+use super::cycle::Facts;
+use super::holding::Holding;
+use super::outbox::Parcel;
+use crate::cpu::timed;
+use crate::pace::TRIES_PER_MS;
+use crate::protocol::Progress;
+
+/// A search pauses after this many wins, so that a flood of them can be published as it comes.
+const MAX_RUN_WINS: u32 = 16_384;
+/// For how many times its lease a worker may stay on to finish a walk, and the limit of that.
+const GRACE_LEASES: u32 = 2;
+const MAX_GRACE: Duration = Duration::from_secs(3);
+
+pub(super) struct TileRun {
+    pub circuit: Arc<CircuitHandle>,
+    pub search: TileSearch,
+    /// `None` for a standby, and once the tile has been given back.
+    pub holding: Option<Arc<Holding>>,
+    /// What the tile costs with the diffs that have been harvested.
+    pub cost: Cost,
+    /// The length of the latest lease.
+    pub lease: Duration,
+    /// Until when work that needs the tile as it is may go on, whatever the lease.
+    pub stay_end: Instant,
+    /// The processor time since the last harvest, if there has been any search.
+    pub unreported_s: Option<f64>,
+}
+
+impl TileRun {
+    pub fn facts(&mut self, worker: u64) -> Facts {
+        Facts {
+            is_open: self.circuit.is_open(),
+            is_exhausted: self.search.is_exhausted(),
+            has_had_first_pass: self.search.has_had_first_pass(),
+            is_engaged: self.search.is_engaged(),
+            has_raced: self.search.take_has_raced(),
+            two_qubit: (self.cost - self.search.withheld()).two_qubit,
+            is_clear: self.circuit.is_clear(worker),
+        }
+    }
+
+    /// Searches for at most `time`, and returns its tries and the processor time that they took.
+    pub fn search(
+        &mut self,
+        searcher: &mut Searcher,
+        time: Duration,
+        stop: &AtomicBool,
+    ) -> (u64, f64) {
+        let (now, left) = (Instant::now(), self.circuit.time_left());
+        let stay_ms = self.stay_end.saturating_duration_since(now).as_millis();
+        self.search
+            .allow_stay((stay_ms as u64).saturating_mul(TRIES_PER_MS));
+        let grace = MAX_GRACE.min(GRACE_LEASES * self.lease);
+        let budget = Budget {
+            until: Some(Deadline {
+                due: now + left.min(time),
+                latest: now + left.min(time + grace),
+            }),
+            tries: None,
+            credits: MAX_RUN_WINS,
+            stop,
+        };
+        let (tries, search_s) = timed(|| self.search.improve(searcher, budget));
+        *self.unreported_s.get_or_insert(0.0) += search_s;
+        if let Some(holding) = self
+            .holding
+            .as_ref()
+            .filter(|_| self.search.has_had_first_pass())
+        {
+            holding.end_first_pass();
+        }
+        (tries, search_s)
+    }
+
+    /// The diffs to save and their report, unless the tile is under no lease.
+    pub fn harvest(&mut self, searcher: &mut Searcher) -> Option<Parcel> {
+        let holding = self.holding.clone()?;
+        let (mut diffs, mut gain, mut progress) = (Vec::new(), 0, Progress::default());
+        if let Some(search_s) = self.unreported_s.take() {
+            let (harvest, folding_s) = timed(|| self.search.harvest(searcher, u32::MAX));
+            self.cost -= harvest.gain;
+            holding.note_harvest(&harvest.diffs);
+            progress = Progress::of(&harvest, search_s + folding_s);
+            let now_ms = self.circuit.job.clock.now_ms();
+            progress.work.began_ms = now_ms.saturating_sub((search_s * 1e3) as u64);
+            (diffs, gain) = (harvest.diffs, harvest.gain.two_qubit);
+        }
+        progress.lease = holding.name;
+        Some(Parcel {
+            diffs,
+            gain,
+            progress,
+            holding,
+        })
+    }
+}

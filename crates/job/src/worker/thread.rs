@@ -1,0 +1,217 @@
+//! A search thread. It takes the steps that its tile's [`Cycle`] orders.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed, Ordering::SeqCst};
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use regraft_search::{Effort, Memory, Searcher, repeats};
+
+use super::cycle::{Cycle, Step};
+use super::holding::Holding;
+use super::outbox::{Delivery, Outbox};
+use super::pool::{Post, WorkerPool};
+use super::run::TileRun;
+use super::scheduler::{Held, Leased};
+use crate::panics::{AFTER_PANIC, survive};
+use crate::protocol::Grant;
+
+struct Worker {
+    pool: Arc<WorkerPool>,
+    name: String,
+    /// A hash of the name.
+    id: u64,
+    post: Arc<Post>,
+    epoch: Instant,
+    /// For the library of the latest tile.
+    searcher: Option<(Arc<Memory>, Searcher)>,
+    outbox: Outbox,
+}
+
+/// Works until the node stops.
+pub(super) fn work(pool: &Arc<WorkerPool>, name: &str) {
+    let id = u128::from_le_bytes(regraft_diff::content_hash(b'W', name.as_bytes())) as u64;
+    let mut worker = Worker {
+        pool: pool.clone(),
+        name: name.into(),
+        id,
+        post: pool.enlist(),
+        epoch: Instant::now(),
+        searcher: None,
+        outbox: Outbox::new(pool.clone(), id),
+    };
+    while let Err(cause) = survive(|| worker.run()) {
+        worker.searcher = None;
+        if let Some(circuit) = worker.post.circuit.lock().take() {
+            pool.report_fault(&circuit, &cause);
+        }
+        std::thread::sleep(AFTER_PANIC);
+    }
+}
+
+impl Worker {
+    fn run(&mut self) {
+        let pool = self.pool.clone();
+        while pool.runtime.block_on(pool.wait_for_work()) {
+            let mut next = pool.runtime.block_on(pool.next_lease(self.id, None, true));
+            while let Some((run, cycle)) = next.and_then(|leased| self.begin(leased)) {
+                next = self.serve(run, cycle);
+            }
+            *self.post.circuit.lock() = None;
+        }
+    }
+
+    fn now_ms(&self) -> u64 {
+        self.epoch.elapsed().as_millis() as u64
+    }
+
+    /// Opens the tile of a grant, if it has one.
+    fn begin(&mut self, leased: Leased) -> Option<(TileRun, Cycle)> {
+        let Leased {
+            circuit, setting, ..
+        } = leased;
+        let (tile, lease, effort) = match leased.grant {
+            Grant::New {
+                lease,
+                tile,
+                terms,
+                effort,
+            } => (tile, Some((lease, terms)), effort),
+            Grant::Standby { tile } => (tile, None, Effort::default()),
+            Grant::Extend { .. } | Grant::Recall | Grant::Wait => return None,
+        };
+        *self.post.circuit.lock() = Some(circuit.clone());
+        let holding = lease.map(|lease| {
+            let worker = (self.id, self.post.interrupt.clone());
+            Holding::start(
+                &self.pool.runtime,
+                worker,
+                circuit.clone(),
+                lease,
+                tile.gates.ids.clone(),
+            )
+        });
+        self.searcher
+            .take_if(|(memory, _)| !Arc::ptr_eq(memory, &setting.memory));
+        let (_, searcher) = self.searcher.get_or_insert_with(|| {
+            let seed = circuit.job.seed ^ self.id ^ leased.quote.steward;
+            (
+                setting.memory.clone(),
+                Searcher::new(setting.memory.clone(), seed),
+            )
+        });
+        let terms = lease.map(|(_, terms)| terms);
+        let is_opening =
+            terms.is_some_and(|it| it.is_whole && it.is_fresh) && repeats(&tile.gates.circuit);
+        let cost = setting
+            .checker
+            .library()
+            .gate_set()
+            .cost_of(&tile.gates.circuit);
+        let mut search = searcher.open(tile, setting.coupling, effort);
+        search.set_whole(terms.is_some_and(|terms| terms.is_whole));
+        let mut cycle = Cycle::new(terms, self.now_ms());
+        if is_opening {
+            search.allow_race(leased.race_tries);
+            cycle.begin_opening(cost.two_qubit);
+        }
+        let run = TileRun {
+            circuit,
+            search,
+            holding,
+            cost,
+            lease: Duration::from_millis(terms.map_or(0, |terms| terms.search_ms)),
+            stay_end: Instant::now() + leased.stay,
+            unreported_s: None,
+        };
+        Some((run, cycle))
+    }
+
+    /// Works on a tile until another is granted, or no circuit is open.
+    fn serve(&mut self, mut run: TileRun, mut cycle: Cycle) -> Option<Leased> {
+        let ((sender, answers), interrupt) = (mpsc::channel(), self.post.interrupt.clone());
+        let (mut published, mut pause) = (None, Duration::ZERO);
+        loop {
+            interrupt.store(false, SeqCst);
+            let answer = answers.recv_timeout(std::mem::take(&mut pause));
+            if run
+                .holding
+                .take_if(|holding| holding.is_revoked())
+                .is_some()
+            {
+                cycle.revoke();
+            }
+            match answer {
+                Ok(Some(Leased {
+                    grant: Grant::Extend { search_ms },
+                    quote,
+                    stay,
+                    ..
+                })) => {
+                    (run.lease, run.stay_end) =
+                        (Duration::from_millis(search_ms), Instant::now() + stay);
+                    let is_exhausted = run.search.is_exhausted();
+                    cycle.extend(search_ms, quote.backlog_ms > 0, is_exhausted, self.now_ms());
+                }
+                Ok(Some(Leased {
+                    grant: Grant::Recall,
+                    ..
+                })) => cycle.recall(),
+                Ok(next) => {
+                    let stays = next
+                        .as_ref()
+                        .is_some_and(|it| Arc::ptr_eq(&it.circuit, &run.circuit));
+                    if cycle.must_release(stays) {
+                        self.publish(&mut run, true);
+                    }
+                    return next;
+                }
+                Err(_) => {}
+            }
+            match cycle.next(run.facts(self.id), self.now_ms()) {
+                Step::Search(ms) => self.search(&mut run, Duration::from_millis(ms), &interrupt),
+                Step::Wait(ms) => pause = Duration::from_millis(ms),
+                Step::Publish => published = self.publish(&mut run, false),
+                Step::Release => {
+                    self.publish(&mut run, true);
+                    run.holding = None;
+                }
+                Step::Ask => self.ask(&run, published.take(), sender.clone()),
+            }
+        }
+    }
+
+    fn search(&mut self, run: &mut TileRun, time: Duration, stop: &AtomicBool) {
+        if let Some((_, searcher)) = &mut self.searcher {
+            let (tries, search_s) = run.search(searcher, time, stop);
+            self.pool.count_search(tries, search_s);
+        }
+    }
+
+    /// Asks for the next lease, whose arrival interrupts the search.
+    fn ask(
+        &self,
+        run: &TileRun,
+        published: Option<Delivery>,
+        answers: mpsc::Sender<Option<Leased>>,
+    ) {
+        let held = run.holding.clone().map(|holding| Held {
+            published: published.filter(|_| holding.terms.is_whole),
+            holding,
+            cost: run.cost,
+        });
+        let (pool, id, interrupt) = (self.pool.clone(), self.id, self.post.interrupt.clone());
+        self.pool.runtime.spawn(async move {
+            let _gone = answers.send(pool.next_lease(id, held, false).await);
+            interrupt.store(true, SeqCst);
+        });
+    }
+
+    fn publish(&mut self, run: &mut TileRun, released: bool) -> Option<Delivery> {
+        let mut parcel = run.harvest(&mut self.searcher.as_mut()?.1)?;
+        self.pool
+            .diffs
+            .fetch_add(parcel.diffs.len() as u64, Relaxed);
+        (parcel.progress.released, parcel.progress.worker) = (released, self.name.clone());
+        Some(self.outbox.send(parcel))
+    }
+}
