@@ -85,7 +85,11 @@ impl Kinds {
         for kind in gates.kinds() {
             kinds.facts[usize::from(kind.0)] = kinds.complete(gates, kind);
         }
-        for gate in library.rules().iter().flat_map(|rule| &rule.left) {
+        let moves = library
+            .moves()
+            .into_iter()
+            .filter_map(|index| library.rule(index));
+        for gate in moves.flat_map(|rule| &rule.left) {
             let room =
                 kinds[gate.kind].is_rotation && kinds.constants.len() + 1 < usize::from(DETAILS);
             let turns = gate

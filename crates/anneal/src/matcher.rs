@@ -33,10 +33,8 @@ impl Matcher {
         let colours = Colours::new(&library);
         let kinds = Kinds::new(&library, &colours);
         let rise = |rule: &Rule| kinds.energy(&rule.right) - kinds.energy(&rule.left);
-        let mut rules: Vec<_> = (0..)
-            .map(RuleIx)
-            .zip(library.rules())
-            .map(|(index, rule)| (rise(rule), index))
+        let mut rules: Vec<_> = (library.moves().into_iter())
+            .map(|index| (rise(&library.rules()[index.0 as usize]), index))
             .collect();
         // The moves that most tries look for get the first choice of nodes. Long ones can then
         // follow the short.

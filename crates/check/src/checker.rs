@@ -4,10 +4,10 @@ use std::sync::{Arc, OnceLock};
 
 use regraft_circuit::{Angle, Circuit, Kind, NO_WIRE, Op};
 use regraft_diff::{Rewrite, Step};
-use regraft_rules::{AngleExpr, Library, LibraryId, MAX_VARIABLES, Pattern, Rule};
+use regraft_rules::{AngleExpr, Lemma, Library, LibraryId, MAX_VARIABLES, Pattern, Rule, RuleIx};
 use smallvec::SmallVec;
 
-use crate::error::{Invalid, Mismatch};
+use crate::error::{Difference, Invalid, Mismatch};
 use crate::replay::Replay;
 use crate::shape::{Shape, is_connected};
 
@@ -15,7 +15,10 @@ use crate::shape::{Shape, is_connected};
 pub struct Checker {
     library: Arc<Library>,
     /// Each is made when a step first names its rule. Most proofs use a few hundred.
+    /// A lemma has a place only once its own steps have been replayed.
     matchers: Vec<OnceLock<Matcher>>,
+    /// Why the first lemma without a place has none.
+    refusal: Option<Invalid>,
 }
 
 /// The angle of one gate of a rule, in the form that is quickest to work out.
@@ -142,10 +145,40 @@ impl Matcher {
 }
 
 impl Checker {
-    /// A checker of proofs by the rules of `library`.
+    /// A checker of proofs by the listed rules of `library`, and by its lemmas up to the first whose
+    /// steps do not hold.
     pub fn new(library: Arc<Library>) -> Self {
-        let matchers = library.rules().iter().map(|_| OnceLock::new()).collect();
-        Self { library, matchers }
+        let listed = library.listed_rules().iter();
+        let mut checker = Self {
+            matchers: listed.map(|_| OnceLock::new()).collect(),
+            library: library.clone(),
+            refusal: None,
+        };
+        let symbols = symbols();
+        while let Some(lemma) = library.lemma(RuleIx(checker.matchers.len() as u32)) {
+            let sides = library.rules()[checker.matchers.len()].instance(&symbols);
+            checker.refusal = checker.check_lemma(lemma, &sides).err();
+            if checker.refusal.is_some() {
+                break;
+            }
+            checker.matchers.push(OnceLock::new());
+        }
+        checker
+    }
+
+    /// Steps that hold for independent symbols hold for all angles.
+    fn check_lemma(&self, lemma: &Lemma, [left, right]: &[Circuit; 2]) -> Result<(), Invalid> {
+        if lemma.is_definition {
+            return Ok(());
+        }
+        let end = self.run(right, &lemma.steps[1], |_| {})?.circuit();
+        let end = end.ok_or(Invalid::Result(Difference::Cycle))?;
+        (self.run(left, &lemma.steps[0], |_| {})?.compare(&end)).map_err(Invalid::Result)
+    }
+
+    /// The first of the library's lemmas that does not follow from earlier rules, and why.
+    pub fn refused_lemma(&self) -> Option<(usize, &Invalid)> {
+        Some((self.matchers.len(), self.refusal.as_ref()?))
     }
 
     /// The library.
@@ -153,7 +186,7 @@ impl Checker {
         &self.library
     }
 
-    /// Checks that the steps are instances of listed rules and lead from `before` to `after`.
+    /// Checks that the steps are instances of listed rules or of lemmas, and lead from `before` to `after`.
     pub fn check(&self, rewrite: Arc<Rewrite>) -> Result<CheckedRewrite, Invalid> {
         self.replay(rewrite.before(), rewrite.after(), rewrite.steps(), |_| {})?;
         Ok(self.recall(rewrite))
@@ -174,9 +207,9 @@ impl Checker {
         before: &Circuit,
         after: &Circuit,
         steps: &[Step],
-        mut watch: impl FnMut(Matched),
+        watch: impl FnMut(Matched),
     ) -> Result<(), Invalid> {
-        let (rules, gate_set) = (self.library.rules(), self.library.gate_set());
+        let gate_set = self.library.gate_set();
         if !before
             .gates
             .iter()
@@ -188,7 +221,19 @@ impl Checker {
         if !is_connected(before) {
             return Err(Invalid::Sides("does not start from one connected circuit"));
         }
-        let mut replay = Replay::new(before, 4 * steps.len());
+        let replay = self.run(before, steps, watch)?;
+        replay.compare(after).map_err(Invalid::Result)
+    }
+
+    /// Applies `steps` to `circuit`, and shows each to `watch`.
+    #[inline]
+    pub(crate) fn run(
+        &self,
+        circuit: &Circuit,
+        steps: &[Step],
+        mut watch: impl FnMut(Matched),
+    ) -> Result<Replay, Invalid> {
+        let (mut replay, rules) = (Replay::new(circuit, 4 * steps.len()), self.library.rules());
         for (step, &Step { rule, anchor }) in steps.iter().enumerate() {
             let Some(matcher) = self.matchers.get(rule.0 as usize) else {
                 return Err(Invalid::UnlistedRule { step, rule: rule.0 });
@@ -198,8 +243,16 @@ impl Checker {
             apply(&mut replay, rule, matcher, anchor, &mut watch)
                 .map_err(|cause| Invalid::Step { step, cause })?;
         }
-        replay.compare(after).map_err(Invalid::Result)
+        Ok(replay)
     }
+}
+
+/// A symbol for each variable of a rule, under its name.
+pub(crate) fn symbols() -> [Angle; MAX_VARIABLES] {
+    std::array::from_fn(|variable| {
+        let name = AngleExpr::variable(variable).to_string();
+        name.parse().expect("a letter is a symbol")
+    })
 }
 
 #[inline]

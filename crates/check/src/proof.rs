@@ -5,6 +5,7 @@
 mod bridge;
 mod explain;
 mod format;
+mod lemmas;
 mod listing;
 mod rewrites;
 mod splice;
@@ -13,7 +14,7 @@ mod verify;
 mod write;
 
 pub use bridge::{bridge_header, is_proof_file, is_proof_for, proofs_in, verify_file};
-pub use explain::explain;
+pub use explain::{explain, explain_lemma};
 pub use splice::{Numbered, Numbering, Spliced};
 pub use summary::{RuleUse, Summary};
 pub use verify::{Verified, edition_for, verify, verify_circuits};
@@ -30,7 +31,7 @@ pub enum ProofError {
     #[error("the file is not a regraft proof")]
     NotAProof,
     /// The file is of a format that this build cannot read.
-    #[error("the proof is of format version {0}, and this program reads version {VERSION}", VERSION = format::VERSION)]
+    #[error("the proof is of format version {0}, and this program reads versions 2 and 3")]
     Version(u64),
     /// The file cannot be decoded.
     #[error("the proof is damaged: {0}")]
@@ -46,6 +47,17 @@ pub enum ProofError {
     /// The proof names another input.
     #[error("the proof was made for another input")]
     OtherInput,
+    /// The lemmas are malformed, or one is false.
+    #[error("the proof is damaged: {0}")]
+    Lemmas(String),
+    /// A lemma is not proved by its steps.
+    #[error("lemma {number}: {cause}")]
+    Lemma {
+        /// Its number, which follows those of the listed rules.
+        number: usize,
+        /// What is wrong with it.
+        cause: Invalid,
+    },
     /// A rewrite is not proved by its steps.
     #[error("rewrite {number}: {cause}")]
     Rewrite {
@@ -74,4 +86,12 @@ pub enum ProofError {
     /// An explanation was asked of a diff past the last.
     #[error("the proof has {0} diffs, numbered from 0")]
     NoSuchDiff(usize),
+    /// An explanation was asked of a lemma that the proof lacks.
+    #[error("the proof has {count} lemmas, numbered from {first}")]
+    NoSuchLemma {
+        /// How many rules the library lists.
+        first: usize,
+        /// How many lemmas follow them.
+        count: usize,
+    },
 }

@@ -3,7 +3,7 @@
 //! The starting gates are numbered from zero and each replacement numbers its gates next. This
 //! serves both levels of a proof: the steps of a rewrite, and the diffs on the whole input.
 
-use regraft_circuit::{Circuit, Kind, Op};
+use regraft_circuit::{Circuit, Gate, Kind, Op};
 
 use crate::error::{Difference, Mismatch};
 use crate::network::{Network, Port, Slot};
@@ -159,6 +159,16 @@ impl Replay {
         for &slot in &matched[..left] {
             network.release(slot);
         }
+    }
+
+    /// The gates in an order that depends on the graph alone, unless they form a cycle.
+    pub fn circuit(&self) -> Option<Circuit> {
+        let mut circuit = Circuit::new(self.network.ends().count() as u32);
+        let is_acyclic = self.network.sweep(|slot, wires| {
+            let op = self.network.value(slot).op.clone();
+            circuit.gates.push(Gate { op, wires });
+        });
+        is_acyclic.then_some(circuit)
     }
 
     /// Checks that the gates are now those of `circuit`, wire by wire. A circuit is in time order,

@@ -66,6 +66,20 @@ impl GateSet {
         })
     }
 
+    /// The same set, but files are lowered only into the members called `names`, through
+    /// `definitions` as in [`GateSet::new`].
+    pub fn lowering_into(self, names: &[&str], definitions: &str) -> Result<GateSet, GateSetError> {
+        let reached = |kind| Some(self.name(kind)).filter(|name| names.contains(name));
+        let names: Vec<&str> = self
+            .kinds()
+            .map(|kind| reached(kind).unwrap_or(""))
+            .collect();
+        Ok(GateSet {
+            routes: Routes::new(&names, definitions)?,
+            ..self
+        })
+    }
+
     /// The set `h`, `x`, `rz`, `cx`, in that order, in which only `cx` has a cost.
     pub fn nam() -> GateSet {
         GateSet::new(&[("h", 0), ("x", 0), ("rz", 0), ("cx", 1)], "").expect("the set is valid")

@@ -3,6 +3,7 @@
 use regraft_circuit::codec::{DecodeError, Reader, put_signed, put_varint};
 use regraft_circuit::{Angle, Circuit, Cost, Gate, GateSet, Kind, NO_WIRE, Op};
 use regraft_rules::RuleIx;
+pub use regraft_rules::Step;
 
 use crate::id::{RewriteId, content_hash};
 
@@ -13,18 +14,6 @@ pub const MAX_REWRITE_STEPS: usize = 1 << 21;
 
 /// The most bytes that spell the two sides of a new rewrite. Only very long angles come near it.
 const MAX_SIDE_BYTES: usize = 1 << 23;
-
-/// One use of a listed rule.
-///
-/// The gates of `before` are numbered from zero, and each step appends the gates of its rule's
-/// right side. A left side is connected, so one gate decides the whole match.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Step {
-    /// The rule.
-    pub rule: RuleIx,
-    /// The number of the gate that matches the first gate of the rule's left side.
-    pub anchor: u32,
-}
 
 /// Why two circuits and some steps do not have the form of a rewrite.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -9,6 +9,9 @@ use crate::rule::display_side;
 use crate::sound::phase_between;
 use crate::{AngleExpr, MAX_GATES, MAX_WIRES, Pattern, Rule};
 
+/// The gates that the search works in. Rules may name those of them that are only defined.
+pub(crate) const SEARCH_GATES: [&str; 4] = ["h", "x", "rz", "cx"];
+
 /// How a standard gate outside the gate set is written in it.
 #[derive(Clone, Debug)]
 pub struct Definition {
@@ -33,8 +36,9 @@ impl Definition {
 /// A library's gates and definitions. Rules are admitted against it.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Header {
-    /// By kind.
+    /// By kind: the declared gates and then, once a rule names one, the defined [`SEARCH_GATES`].
     pub meanings: Vec<&'static Meaning>,
+    /// Of the declared gates.
     costs: Vec<u32>,
     pub definitions: Vec<Definition>,
 }
@@ -53,8 +57,55 @@ impl Header {
         self.meanings[usize::from(kind.0)]
     }
 
+    /// Whether `kind` is a declared gate, and so one that a result may hold.
+    pub fn is_declared(&self, kind: Kind) -> bool {
+        usize::from(kind.0) < self.costs.len()
+    }
+
+    /// The definitions of [`SEARCH_GATES`], in the order of the kinds that they get.
+    fn nameable(&self) -> impl Iterator<Item = &Definition> {
+        let all = self.definitions.iter();
+        all.filter(|definition| SEARCH_GATES.contains(&definition.name()))
+    }
+
+    /// Gives the defined [`SEARCH_GATES`] kinds, or takes those away.
+    pub fn name_defined_gates(&mut self, are_named: bool) {
+        let defined = self.nameable().filter(|_| are_named);
+        let defined: Vec<_> = defined.map(|definition| definition.meaning).collect();
+        self.meanings.truncate(self.costs.len());
+        self.meanings.extend(defined);
+    }
+
+    /// Keeps the defined gates' kinds only if one of `rules` needs them.
+    pub fn fit(&mut self, rules: &[Rule]) {
+        self.name_defined_gates(!rules.iter().all(|rule| self.is_native(rule)));
+    }
+
+    /// Whether `rule` names only declared gates.
+    pub fn is_native(&self, rule: &Rule) -> bool {
+        rule.gates().all(|gate| self.is_declared(gate.kind))
+    }
+
+    /// For each defined gate that has a kind, the rule that replaces it by its body.
+    pub fn unfoldings(&self) -> impl Iterator<Item = Rule> {
+        self.nameable().filter_map(|definition| {
+            let meaning = definition.meaning;
+            Some(Rule {
+                wires: meaning.arity as u8,
+                left: vec![meaning.pattern(self.kind(meaning.name)?, 0)],
+                right: definition.body.clone(),
+                phase: definition.phase,
+            })
+        })
+    }
+
     /// The meaning of a gate that is neither declared nor defined yet.
     fn fresh(&self, name: &str) -> Result<&'static Meaning, String> {
+        if self.meanings.len() > self.costs.len() {
+            return Err(
+                "`gate` and `define` come before any rule that names a defined gate".into(),
+            );
+        }
         if self.kind(name).is_some() || self.definitions.iter().any(|old| old.name() == name) {
             return Err(format!("gate `{name}` is already declared or defined"));
         }
@@ -104,12 +155,21 @@ impl Header {
         })
     }
 
-    /// The gate set, with the definitions that lower other gates into it.
-    pub fn gate_set(&self) -> Result<GateSet, String> {
-        let names = self.meanings.iter().map(|meaning| meaning.name);
-        let gates: Vec<_> = names.zip(self.costs.iter().copied()).collect();
+    /// The gate set. Files are lowered into its declared gates or, `for_search`, into
+    /// [`SEARCH_GATES`]. A defined gate costs what its body does.
+    pub fn gate_set(&self, for_search: bool) -> Result<GateSet, String> {
+        let names: Vec<_> = self.meanings.iter().map(|meaning| meaning.name).collect();
+        let cost = |gate: &Pattern| self.costs[usize::from(gate.kind.0)];
+        let defined = self.nameable().map(|gate| gate.body.iter().map(cost).sum());
+        let costs = self.costs.iter().copied().chain(defined);
+        let gates: Vec<_> = names.iter().copied().zip(costs).collect();
         let definitions = fmt::from_fn(|f| self.write_qasm_definitions(f)).to_string();
-        GateSet::new(&gates, &definitions).map_err(|error| error.to_string())
+        GateSet::new(&gates, "")
+            .and_then(|set| match for_search {
+                true => set.lowering_into(&SEARCH_GATES, ""),
+                false => set.lowering_into(&names[..self.costs.len()], &definitions),
+            })
+            .map_err(|error| error.to_string())
     }
 
     fn write_qasm_definitions(&self, out: &mut impl Write) -> fmt::Result {

@@ -3,13 +3,14 @@
 use std::fmt;
 use std::io;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use regraft_circuit::GateSet;
 
 use crate::header::Header;
+use crate::lemma::Appendix;
 use crate::text::{self, MAGIC, VERSION};
-use crate::{Definition, Rule, RuleIx};
+use crate::{Definition, Lemma, Rule, RuleIx};
 
 /// The most rules in a library.
 pub const MAX_RULES: usize = 1 << 20;
@@ -65,27 +66,41 @@ impl fmt::Display for LibraryId {
 }
 
 /// A gate set with its costs and definitions, and rules that were all proved true.
+///
+/// After the listed rules it may carry [lemmas](Lemma). Those are true as well, but whether their
+/// steps come down to the listed rules is for the checker to say.
 pub struct Library {
     pub(crate) header: Header,
     gate_set: GateSet,
     rules: Vec<Rule>,
+    pub(crate) appendix: Appendix,
     text: String,
+    /// How much of `text` comes before the appendix, and the hash of that.
+    listed_text: (usize, LibraryId),
     id: LibraryId,
+    /// The rule or lemma for each need, once one has been asked for.
+    pub(crate) needs: OnceLock<Vec<Option<RuleIx>>>,
 }
 
 impl Library {
-    /// Reads a library and proves each of its rules and definitions, for all angles.
+    /// Reads a library and proves each of its rules, lemmas and definitions, for all angles.
     pub fn parse(text: &str) -> Result<Library, LibraryError> {
-        let (header, rules) = text::parse(text, None)?;
-        Self::assemble(header, rules)
+        let (listed, appendix) = Appendix::split(text);
+        let (header, rules) = text::parse(listed, None)?;
+        let library = Self::assemble(header, rules)?;
+        match appendix {
+            "" => Ok(library),
+            _ => library.with_appendix(appendix),
+        }
     }
 
     /// `rules` must have been admitted by `header`.
-    pub(crate) fn assemble(header: Header, rules: Vec<Rule>) -> Result<Library, LibraryError> {
+    pub(crate) fn assemble(mut header: Header, rules: Vec<Rule>) -> Result<Library, LibraryError> {
         if header.meanings.is_empty() {
             return Err(LibraryError::Invalid("the library declares no gate".into()));
         }
-        let gate_set = header.gate_set().map_err(LibraryError::Invalid)?;
+        header.fit(&rules);
+        let gate_set = header.gate_set(false).map_err(LibraryError::Invalid)?;
         let text = fmt::from_fn(|f| {
             writeln!(f, "{MAGIC} {VERSION}")?;
             header.write(&gate_set, f)?;
@@ -99,9 +114,72 @@ impl Library {
             header,
             gate_set,
             rules,
+            appendix: Appendix::default(),
+            listed_text: (text.len(), id),
             text,
             id,
+            needs: OnceLock::new(),
         })
+    }
+
+    /// The listed rules, followed by `lemmas` in the place of any that this library has.
+    pub(crate) fn extend(
+        &self,
+        lemmas: Vec<Rule>,
+        appendix: Appendix,
+    ) -> Result<Library, LibraryError> {
+        let (mut header, mut rules) = (self.header.clone(), self.listed_rules().to_vec());
+        rules.extend(lemmas);
+        match appendix.is_lowered_for_search {
+            true => header.name_defined_gates(true),
+            false => header.fit(&rules),
+        }
+        let gate_set = header.gate_set(appendix.is_lowered_for_search);
+        let gate_set = gate_set.map_err(LibraryError::Invalid)?;
+        let mut text = self.text[..self.listed_text.0].to_owned();
+        appendix.write(&rules[self.listed_rules().len()..], &gate_set, &mut text);
+        Ok(Library {
+            id: LibraryId::of(blake3::Hasher::new().update(text.as_bytes())),
+            header,
+            gate_set,
+            rules,
+            appendix,
+            text,
+            listed_text: self.listed_text,
+            needs: OnceLock::new(),
+        })
+    }
+
+    /// The library as its user lists it, with no lemma.
+    pub fn listed(self: &Arc<Self>) -> Arc<Library> {
+        self.edition(self.listed_id())
+            .expect("a library starts with its listed rules")
+    }
+
+    /// The ID of [`Library::listed`].
+    pub fn listed_id(&self) -> LibraryId {
+        self.listed_text.1
+    }
+
+    /// The rules that are no lemmas. They come first.
+    pub fn listed_rules(&self) -> &[Rule] {
+        &self.rules[..self.rules.len() - self.appendix.lemmas.len()]
+    }
+
+    /// How the rule at `index` was derived, if it is a lemma.
+    pub fn lemma(&self, index: RuleIx) -> Option<&Lemma> {
+        let place = (index.0 as usize).checked_sub(self.listed_rules().len())?;
+        self.appendix.lemmas.get(place)
+    }
+
+    /// The rules and lemmas that walks should try.
+    pub fn moves(&self) -> Vec<RuleIx> {
+        let native = || {
+            let rules = (0..).map(RuleIx).zip(self.listed_rules());
+            let native = rules.filter(|(_, rule)| self.header.is_native(rule));
+            native.map(|(index, _)| index).collect()
+        };
+        self.appendix.moves.clone().unwrap_or_else(native)
     }
 
     /// The canonical text, which [`Library::parse`] reads back to the same library.
@@ -115,16 +193,19 @@ impl Library {
     }
 
     /// The library with this ID, if it is this one or became this one by rules being added at its
-    /// end. Whatever an earlier edition proves, this one proves by the same steps.
+    /// end, or lemmas. Whatever an earlier edition proves, this one proves by the same steps.
     pub fn edition(self: &Arc<Self>, id: LibraryId) -> Option<Arc<Library>> {
         if id == self.id {
             return Some(Arc::clone(self));
         }
-        let mut text = blake3::Hasher::new();
-        let lines = self.text.split_inclusive('\n');
-        let mut ids = lines.map(|line| LibraryId::of(text.update(line.as_bytes())));
-        ids.find(|&other| other == id)?;
-        let rules = self.rules.len().checked_sub(ids.count())?;
+        let mut rules = self.listed_rules().len();
+        if id != self.listed_id() {
+            let mut text = blake3::Hasher::new();
+            let lines = self.text[..self.listed_text.0].split_inclusive('\n');
+            let mut ids = lines.map(|line| LibraryId::of(text.update(line.as_bytes())));
+            ids.find(|&other| other == id)?;
+            rules = rules.checked_sub(ids.count())?;
+        }
         let edition = Self::assemble(self.header.clone(), self.rules[..rules].to_vec());
         edition.ok().map(Arc::new)
     }
@@ -139,12 +220,12 @@ impl Library {
         &self.header.definitions
     }
 
-    /// The rules, by [`RuleIx`].
+    /// The listed rules and then the lemmas, by [`RuleIx`].
     pub fn rules(&self) -> &[Rule] {
         &self.rules
     }
 
-    /// The rule at `index`, if one is listed there.
+    /// The rule or lemma at `index`.
     pub fn rule(&self, index: RuleIx) -> Option<&Rule> {
         self.rules.get(index.0 as usize)
     }

@@ -98,7 +98,7 @@ fn renumberings(order: &Order, sides: &Sides) -> impl Iterator<Item = Sides> {
 ///
 /// An angle such as `-b` or `a+b` becomes a new variable, for which an old one is solved. Fails if
 /// some old variable cannot be expressed in the new ones.
-fn rebind_variables(mut sides: Sides) -> Option<Sides> {
+pub(crate) fn rebind_variables(mut sides: Sides) -> Option<Sides> {
     let mut bound = 0;
     for position in 0..sides[0].len() {
         let angle = sides[0][position].angle;

@@ -13,9 +13,21 @@ pub const MAX_WIRES: usize = 6;
 /// The most gates on one side of a rule.
 pub const MAX_GATES: usize = 32;
 
-/// A rule's place in its library. Proofs name rules by it.
+/// A rule's place in its library, where lemmas follow the listed rules. Proofs name rules by it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RuleIx(pub u32);
+
+/// One use of a rule or a lemma.
+///
+/// The gates of the circuit that the steps start from are numbered from zero, and each step appends
+/// the gates of its rule's right side. A left side is connected, so one gate decides the whole match.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Step {
+    /// The rule.
+    pub rule: RuleIx,
+    /// The number of the gate that matches the first gate of the rule's left side.
+    pub anchor: u32,
+}
 
 /// One gate of a rule.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -97,6 +109,11 @@ impl Rule {
     pub fn variables(&self) -> usize {
         let bound = self.left.iter().filter_map(|gate| gate.angle.as_variable());
         bound.max().map_or(0, |last| last + 1)
+    }
+
+    /// The gates of both sides.
+    pub fn gates(&self) -> impl Iterator<Item = &Pattern> {
+        self.left.iter().chain(&self.right)
     }
 
     /// The left side's cost minus the right side's.

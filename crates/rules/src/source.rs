@@ -16,6 +16,7 @@ struct Builtin {
     recipe: &'static str,
     text: &'static str,
     loaded: OnceLock<Arc<Library>>,
+    with_lemmas: OnceLock<Arc<Library>>,
 }
 
 macro_rules! builtin {
@@ -25,6 +26,7 @@ macro_rules! builtin {
             recipe: include_str!(concat!("../libraries/", $name, ".recipe")),
             text: include_str!(concat!("../libraries/", $name, ".rules")),
             loaded: OnceLock::new(),
+            with_lemmas: OnceLock::new(),
         }
     };
 }
@@ -43,12 +45,17 @@ impl Builtin {
         let load = || Arc::new(Library::parse(self.text).expect("built-in libraries are sound"));
         Arc::clone(self.loaded.get_or_init(load))
     }
+
+    fn library_with_lemmas(&self) -> Arc<Library> {
+        let derive = || Arc::new(self.library().with_lemmas());
+        Arc::clone(self.with_lemmas.get_or_init(derive))
+    }
 }
 
 impl Library {
-    /// The built-in library for `h`, `x`, `rz` and `cx`.
+    /// The built-in library for `h`, `x`, `rz` and `cx`, [with lemmas](Library::with_lemmas).
     pub fn builtin() -> Arc<Library> {
-        BUILTINS[0].library()
+        BUILTINS[0].library_with_lemmas()
     }
 
     /// The names of the built-in libraries, the default first.
@@ -56,20 +63,20 @@ impl Library {
         BUILTINS.iter().map(|builtin| builtin.name)
     }
 
-    /// The built-in library with this name.
+    /// The built-in library with this name, as it is listed.
     pub fn named(name: &str) -> Option<Arc<Library>> {
         Builtin::named(name.as_ref()).map(Builtin::library)
     }
 
     /// The library that a `--rules` argument stands for: the default if there is none, else the
-    /// built-in library of that name, else the file at that path.
+    /// built-in library of that name, else the file at that path. It has no lemmas.
     pub fn resolve(argument: Option<&Path>) -> Result<Arc<Library>, LibraryError> {
         let Some(path) = argument else {
-            return Ok(Self::builtin());
+            return Ok(BUILTINS[0].library());
         };
         match Builtin::named(path) {
             Some(builtin) => Ok(builtin.library()),
-            None => from_file(path, Library::parse).map(Arc::new),
+            None => from_file(path, Library::parse).map(|library| Arc::new(library).listed()),
         }
     }
 }

@@ -4,6 +4,7 @@ use regraft_circuit::list_items;
 
 use crate::expr::{PI, VARIABLE_NAMES};
 use crate::header::Header;
+use crate::normal::Sides;
 use crate::{AngleExpr, LibraryError, MAX_GATES, MAX_RULES, MAX_WIRES, Pattern, Rule};
 
 /// The first line of a library, less its version.
@@ -42,14 +43,14 @@ pub(crate) fn parse<'a>(
             Some(("gate", rest)) => parse_gate(&mut header, rest),
             Some(("define", rest)) => parse_definition(&mut header, rest),
             Some((word @ ("enumerate" | "append"), rest)) => match directives.as_mut() {
-                Some(all) if word == "append" => parse_rule(&header, rest, &mut all.appended),
+                Some(all) if word == "append" => parse_rule(&mut header, rest, &mut all.appended),
                 Some(all) => {
                     all.families.push((number, rest));
                     Ok(())
                 }
                 None => Err("this is a recipe; `regraft rules generate` makes its library".into()),
             },
-            _ => parse_rule(&header, line, &mut rules),
+            _ => parse_rule(&mut header, line, &mut rules),
         }
         .map_err(at(number))?;
     }
@@ -93,7 +94,7 @@ fn parse_definition(header: &mut Header, rest: &str) -> Result<(), String> {
     header.define(name.trim(), parse_side(header, body)?)
 }
 
-fn parse_rule(header: &Header, line: &str, rules: &mut Vec<Rule>) -> Result<(), String> {
+fn parse_rule(header: &mut Header, line: &str, rules: &mut Vec<Rule>) -> Result<(), String> {
     let (left, right) = line.split_once("->").ok_or_else(|| {
         format!(
             "expected `gate`, `define` or a rule with `->` or `<->`, not {}",
@@ -101,8 +102,11 @@ fn parse_rule(header: &Header, line: &str, rules: &mut Vec<Rule>) -> Result<(), 
         )
     })?;
     let both_ways = left.ends_with('<');
-    let left = parse_side(header, left.strip_suffix('<').unwrap_or(left))?;
-    let right = parse_side(header, right)?;
+    let sides = [left.strip_suffix('<').unwrap_or(left), right];
+    let [left, right] = parse_sides(header, sides).or_else(|_| {
+        header.name_defined_gates(true);
+        parse_sides(header, sides)
+    })?;
     let reverse = both_ways.then(|| (right.clone(), left.clone(), ", read from right to left,"));
     for (left, right, direction) in [(left, right, "")].into_iter().chain(reverse) {
         if rules.len() == MAX_RULES {
@@ -115,6 +119,10 @@ fn parse_rule(header: &Header, line: &str, rules: &mut Vec<Rule>) -> Result<(), 
         rules.push(rule);
     }
     Ok(())
+}
+
+pub(crate) fn parse_sides(header: &Header, [left, right]: [&str; 2]) -> Result<Sides, String> {
+    Ok([parse_side(header, left)?, parse_side(header, right)?])
 }
 
 /// Reads `nothing`, or gates with `;` between them.

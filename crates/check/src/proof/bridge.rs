@@ -52,7 +52,7 @@ pub fn proofs_in(file: &[u8]) -> impl Iterator<Item = &[u8]> {
 pub fn is_proof_for(library: &Arc<Library>, input: &Circuit, file: &[u8]) -> bool {
     proofs_in(file).any(|proof| {
         ProofFile::read(proof).map_or(true, |proof| {
-            library.edition(proof.library).is_some() && proof.root == root_id(input, proof.library)
+            library.edition(proof.listed()).is_some() && proof.root == root_id(input, proof.library)
         })
     })
 }

@@ -1,14 +1,17 @@
-//! One diff of a proof, in words.
+//! One diff or one lemma of a proof, in words.
 
 use std::fmt::Write;
+use std::sync::Arc;
 
 use regraft_circuit::{Circuit, Gate, GateSet, Op};
+use regraft_rules::{Library, RuleIx, Step};
 
 use super::ProofError;
 use super::format::{Placement, ProofFile, Stated, total};
+use super::lemmas::checker_for;
 use super::rewrites::Rewrites;
 use super::verify::{Placer, open};
-use crate::checker::{Checker, Matched, wires_of};
+use crate::checker::{Checker, Matched, symbols, wires_of};
 
 /// Describes diff `number` of a proof: where it stands, what it consumes and makes, and each step.
 /// `wire_name` spells a wire of the input. The proof is checked as far as that diff.
@@ -19,7 +22,8 @@ pub fn explain(
     number: usize,
     wire_name: impl Fn(u32) -> String,
 ) -> Result<String, ProofError> {
-    let file = open(checker, input, proof)?;
+    let (file, own) = open(checker, input, proof)?;
+    let checker = own.as_ref().unwrap_or(checker);
     let rewrites = Rewrites::new(checker, input, &file);
     let site = rewrites.prove_during(|| locate(&rewrites, input, &file, number))?;
     let rewrite = site.diff.rewrite as usize;
@@ -29,7 +33,7 @@ pub fn explain(
         .iter()
         .filter(|block| (block.first..block.first + block.count).contains(&rewrite))
     {
-        block.for_each(checker.library(), |position, stated| {
+        block.for_each(checker.library(), &file, |position, stated| {
             if position == rewrite {
                 text = describe(checker, &site, &stated, &wire_name);
             }
@@ -37,6 +41,35 @@ pub fn explain(
         })?;
     }
     Ok(format!("diff {number} of {}: {text}", total(&file.diffs)))
+}
+
+/// Describes lemma `number` of a proof: the steps that lead from its two sides to one circuit.
+pub fn explain_lemma(
+    library: &Arc<Library>,
+    proof: &[u8],
+    number: u32,
+) -> Result<String, ProofError> {
+    let checker = checker_for(library, &ProofFile::read(proof)?)?;
+    let checker = checker.unwrap_or_else(|| Checker::new(library.clone()));
+    let (library, first) = (checker.library(), library.listed_rules().len());
+    let (count, gate_set) = (library.rules().len() - first, library.gate_set());
+    let lemma = library.lemma(RuleIx(number));
+    let lemma = lemma.ok_or(ProofError::NoSuchLemma { first, count })?;
+    let rule = &library.rules()[number as usize];
+    let mut lines = vec![format!("lemma {number}: {}", rule.display(gate_set))];
+    if lemma.is_definition {
+        lines.push("\nis the library's definition of that gate".into());
+    }
+    let show = |gate: &Gate| spell(gate_set, &gate.op, gate.wires().iter().map(u32::to_string));
+    let sides = ["left", "right"].into_iter().zip(rule.instance(&symbols()));
+    for ((name, side), steps) in sides
+        .zip(&lemma.steps)
+        .filter(|(_, steps)| !steps.is_empty())
+    {
+        lines.push(format!("\nsteps from its {name} side"));
+        lines.extend(list_steps(&checker, &side, steps, &show));
+    }
+    Ok(lines.join("\n"))
 }
 
 /// Where a diff is placed.
@@ -125,9 +158,25 @@ fn describe(
     }));
 
     lines.push("\nsteps".into());
+    lines.extend(list_steps(checker, before, stated.steps, &show));
+
+    lines.push("\nmakes".into());
+    lines.extend(after.gates.iter().map(|gate| format!("  {}", show(gate))));
+    lines.extend(after.gates.is_empty().then(|| "  nothing".into()));
+    lines.join("\n")
+}
+
+/// Each step, with the gates that it takes and gives.
+fn list_steps(
+    checker: &Checker,
+    before: &Circuit,
+    all: &[Step],
+    show: &impl Fn(&Gate) -> String,
+) -> Vec<String> {
+    let (library, mut lines) = (checker.library(), Vec::new());
     let mut gates = before.gates.clone();
-    let mut steps = stated.steps.iter().enumerate();
-    let replayed = checker.replay(before, after, stated.steps, |matched| {
+    let mut steps = all.iter().enumerate();
+    let replayed = checker.run(before, all, |matched| {
         let list = |numbers: &mut dyn Iterator<Item = usize>, gates: &[Gate]| {
             let listed: Vec<_> = numbers
                 .map(|number| format!("#{number} {}", show(&gates[number])))
@@ -142,9 +191,10 @@ fn describe(
         let first = gates.len();
         gates.extend(made(&matched, &gates));
         let mut line = format!(
-            "  {position:<5} rule {}: {}",
+            "  {position:<5} {} {}: {}",
+            library.lemma(step.rule).map_or("rule", |_| "lemma"),
             step.rule.0,
-            matched.rule.display(gate_set)
+            matched.rule.display(library.gate_set())
         );
         let taken = list(
             &mut matched.replay.numbers().map(|number| number as usize),
@@ -158,12 +208,8 @@ fn describe(
         .expect("a string takes any text");
         lines.push(line);
     });
-    replayed.expect("the rewrite was checked");
-
-    lines.push("\nmakes".into());
-    lines.extend(after.gates.iter().map(|gate| format!("  {}", show(gate))));
-    lines.extend(after.gates.is_empty().then(|| "  nothing".into()));
-    lines.join("\n")
+    replayed.expect("the steps were checked");
+    lines
 }
 
 /// The gates that a step makes, on the wires of the rewrite whose gates so far are `gates`.

@@ -11,9 +11,12 @@ use regraft_diff::{DiffId, MAX_REWRITE_GATES, MAX_REWRITE_STEPS, Rewrite, Step};
 use regraft_rules::{Library, LibraryId, MAX_RULES, RuleIx};
 
 use super::ProofError;
+use super::lemmas::Lemmas;
 
 pub(super) const MAGIC: &[u8] = b"regraft proof\n";
-pub(super) const VERSION: u64 = 2;
+const VERSION: u64 = 2;
+/// The version of a proof that has a block of lemmas.
+const VERSION_WITH_LEMMAS: u64 = 3;
 
 /// The most bytes that one column may unpack to.
 const MAX_COLUMN_BYTES: u64 = 64 << 20;
@@ -23,6 +26,7 @@ const COMPRESSION_LEVEL: i32 = 3;
 
 const REWRITES: u8 = 1;
 const DIFFS: u8 = 2;
+pub(super) const LEMMAS: u8 = 3;
 const END: u8 = 0;
 
 const OVERSIZED: DecodeError = DecodeError::Invalid("a rewrite over its size limit");
@@ -35,16 +39,24 @@ pub(super) struct Placement {
     pub anchor: u32,
 }
 
-pub(super) fn header(library: LibraryId, root: DiffId) -> Vec<u8> {
+pub(super) fn header(library: &Library, root: DiffId) -> Vec<u8> {
     let mut out = MAGIC.to_vec();
-    put_varint(&mut out, VERSION);
-    out.extend(library.0.iter().chain(&root.0));
+    let has_lemmas = library.id() != library.listed_id();
+    put_varint(
+        &mut out,
+        if has_lemmas {
+            VERSION_WITH_LEMMAS
+        } else {
+            VERSION
+        },
+    );
+    out.extend(library.id().0.iter().chain(&root.0));
     out
 }
 
 pub(super) const TRAILER: [u8; 1] = [END];
 
-fn pack(tag: u8, count: usize, columns: &[Vec<u8>]) -> io::Result<Vec<u8>> {
+pub(super) fn pack(tag: u8, count: usize, columns: &[Vec<u8>]) -> io::Result<Vec<u8>> {
     let mut out = vec![tag];
     put_varint(&mut out, count as u64);
     for column in columns {
@@ -78,7 +90,7 @@ impl<'a, const COLUMNS: usize> Block<'a, COLUMNS> {
         })
     }
 
-    fn unpack(&self) -> Result<[Vec<u8>; COLUMNS], DecodeError> {
+    pub fn unpack(&self) -> Result<[Vec<u8>; COLUMNS], DecodeError> {
         let mut columns = [const { Vec::new() }; COLUMNS];
         for (column, packed) in columns.iter_mut().zip(self.columns) {
             let unpacked = zstd::Decoder::with_buffer(packed)
@@ -110,33 +122,46 @@ pub(super) struct ProofFile<'a> {
     pub root: DiffId,
     pub rewrites: Vec<RewriteBlock<'a>>,
     pub diffs: Vec<DiffBlock<'a>>,
+    pub lemmas: Option<Lemmas>,
 }
 
 impl<'a> ProofFile<'a> {
     pub fn read(bytes: &'a [u8]) -> Result<Self, ProofError> {
         let mut reader = Reader::new(bytes.strip_prefix(MAGIC).ok_or(ProofError::NotAProof)?);
         let version = reader.varint()?;
-        if version != VERSION {
+        if version != VERSION && version != VERSION_WITH_LEMMAS {
             return Err(ProofError::Version(version));
         }
         let (library, root) = (LibraryId(reader.array()?), DiffId(reader.array()?));
-        let (mut rewrites, mut diffs) = (Vec::new(), Vec::new());
+        let (mut rewrites, mut diffs, mut lemmas) = (Vec::new(), Vec::new(), None);
         loop {
             match reader.byte()? {
                 REWRITES => rewrites.push(Block::read(&mut reader, &rewrites)?),
                 DIFFS => diffs.push(Block::read(&mut reader, &diffs)?),
+                LEMMAS if lemmas.is_none() => {
+                    lemmas = Some(Lemmas::read(&Block::read(&mut reader, &[])?)?)
+                }
                 END => break,
                 _ => return Err(DecodeError::Invalid("an unknown kind of block").into()),
             }
         }
         reader.finish()?;
+        if lemmas.is_some() != (version == VERSION_WITH_LEMMAS) {
+            return Err(DecodeError::Invalid("lemmas that do not go with the version").into());
+        }
         Ok(Self {
             bytes: bytes.len(),
             library,
             root,
             rewrites,
             diffs,
+            lemmas,
         })
+    }
+
+    /// The library whose listed rules the proof rests on.
+    pub fn listed(&self) -> LibraryId {
+        (self.lemmas.as_ref()).map_or(self.library, |lemmas| lemmas.listed)
     }
 }
 
@@ -170,7 +195,11 @@ fn gates_made(library: &Library, rule: RuleIx) -> u32 {
 }
 
 /// `rewrites` must have been checked against `library`.
-pub(super) fn pack_rewrites(library: &Library, rewrites: &[&Rewrite]) -> io::Result<Vec<u8>> {
+/// Also returns the rules that they use.
+pub(super) fn pack_rewrites(
+    library: &Library,
+    rewrites: &[&Rewrite],
+) -> io::Result<(Vec<u8>, Vec<usize>)> {
     let mut columns = [const { Vec::new() }; 4];
     let [sides, table, rules, ages] = &mut columns;
     let mut uses = vec![0_u32; library.rules().len()];
@@ -182,7 +211,7 @@ pub(super) fn pack_rewrites(library: &Library, rewrites: &[&Rewrite]) -> io::Res
     used.sort_by_key(|&rule| Reverse(uses[rule]));
     // Each rule's place in the table, and the gates that it makes.
     let mut ranks = vec![(0_u32, 0); uses.len()];
-    for (rule, rank) in used.into_iter().zip(0..) {
+    for (&rule, rank) in used.iter().zip(0..) {
         put_varint(table, rule as u64);
         ranks[rule] = (rank, gates_made(library, RuleIx(rule as u32)));
     }
@@ -197,14 +226,19 @@ pub(super) fn pack_rewrites(library: &Library, rewrites: &[&Rewrite]) -> io::Res
             numbered += made;
         }
     }
-    pack(REWRITES, rewrites.len(), &columns)
+    Ok((pack(REWRITES, rewrites.len(), &columns)?, used))
 }
 
 /// Each rule of a block's table, with the number of gates that it makes.
-fn read_table(library: &Library, column: &[u8]) -> Result<Vec<(RuleIx, u32)>, DecodeError> {
+fn read_table(
+    library: &Library,
+    file: &ProofFile,
+    column: &[u8],
+) -> Result<Vec<(RuleIx, u32)>, DecodeError> {
     let (mut reader, mut table) = (Reader::new(column), Vec::new());
-    while !reader.is_empty() && table.len() < MAX_RULES {
+    while !reader.is_empty() && table.len() < 2 * MAX_RULES {
         let rule = RuleIx(reader.u32()?);
+        let rule = (file.lemmas.as_ref()).map_or(rule, |lemmas| lemmas.renumber(library, rule));
         table.push((rule, gates_made(library, rule)));
     }
     reader.finish().map(|()| table)
@@ -215,10 +249,11 @@ impl RewriteBlock<'_> {
     pub fn for_each(
         &self,
         library: &Library,
+        file: &ProofFile,
         mut take: impl FnMut(usize, Stated) -> Result<(), ProofError>,
     ) -> Result<(), ProofError> {
         let [sides, table, rules, ages] = &self.unpack()?;
-        let table = read_table(library, table)?;
+        let table = read_table(library, file, table)?;
         let mut readers = [sides, rules, ages].map(|column| Reader::new(column));
         let mut steps = Vec::new();
         for number in self.first..self.first + self.count {

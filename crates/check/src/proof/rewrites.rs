@@ -5,10 +5,11 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use regraft_circuit::codec::DecodeError;
 use regraft_circuit::{Angle, AngleSum, Circuit};
-use regraft_rules::AngleExpr;
+use regraft_rules::{AngleExpr, RuleIx};
 
 use super::ProofError;
 use super::format::{MAX_NUMBERED_GATES, ProofFile, RewriteBlock, total};
+use super::lemmas::steps_of;
 use crate::checker::Checker;
 use crate::replay::Replay;
 
@@ -25,6 +26,7 @@ struct Proved {
 /// Hands out the sides of a rewrite only once its steps have been replayed.
 pub(super) struct Rewrites<'a> {
     checker: &'a Checker,
+    file: &'a ProofFile<'a>,
     blocks: &'a [RewriteBlock<'a>],
     proved: Vec<OnceLock<Result<Proved, ProofError>>>,
     /// The first block that no thread has turned to.
@@ -40,6 +42,7 @@ impl<'a> Rewrites<'a> {
     pub fn new(checker: &'a Checker, input: &Circuit, file: &'a ProofFile) -> Self {
         Self {
             checker,
+            file,
             blocks: &file.rewrites,
             proved: file.rewrites.iter().map(|_| OnceLock::new()).collect(),
             next: AtomicUsize::new(0),
@@ -86,7 +89,7 @@ impl<'a> Rewrites<'a> {
 
     fn prove(&self, block: &RewriteBlock) -> Result<Proved, ProofError> {
         let mut proved = Proved::default();
-        block.for_each(self.checker.library(), |number, stated| {
+        block.for_each(self.checker.library(), self.file, |number, stated| {
             let ([before, after], mut phase) = (&stated.sides, Angle::ZERO);
             let replayed = self.checker.replay(before, after, stated.steps, |step| {
                 if step.rule.phase != AngleExpr::ZERO {
@@ -140,7 +143,10 @@ impl<'a> Rewrites<'a> {
     }
 
     pub fn steps(&self) -> u64 {
-        self.all().map(|block| block.steps).sum()
+        let library = self.checker.library();
+        let lemmas =
+            (library.listed_rules().len()..library.rules().len()).map(|at| RuleIx(at as u32));
+        steps_of(library, lemmas) + self.all().map(|block| block.steps).sum::<u64>()
     }
 
     /// The sum of the rewrites' phases, each as often as it was placed.

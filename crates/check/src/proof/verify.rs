@@ -10,6 +10,7 @@ use regraft_rules::Library;
 
 use super::ProofError;
 use super::format::{Placement, ProofFile, decode_sides, total};
+use super::lemmas::checker_for;
 use super::rewrites::Rewrites;
 use crate::checker::Checker;
 use crate::error::Mismatch;
@@ -31,7 +32,7 @@ pub struct Verified {
     pub diffs: u64,
     /// The number of rewrites.
     pub rewrites: u64,
-    /// The steps replayed; each rewrite is replayed once.
+    /// The steps replayed; each rewrite and each lemma is replayed once.
     pub steps: u64,
     /// How many pairs of qubits share a gate in the output and none in the input.
     pub new_pairs: u64,
@@ -59,28 +60,29 @@ pub(super) struct Placer<'a> {
 /// The edition of `library` that a proof names, or else `library` itself.
 pub fn edition_for(library: Arc<Library>, proof: &[u8]) -> Arc<Library> {
     let file = ProofFile::read(proof).ok();
-    let edition = file.and_then(|file| library.edition(file.library));
+    let file = file.filter(|file| file.listed() != library.listed_id());
+    let edition = file.and_then(|file| library.edition(file.listed()));
     edition.unwrap_or(library)
 }
 
-/// Reads a proof, and checks that it is for this library and input.
+/// Reads a proof, and checks that it is for this library and input. Unless `checker` has just the
+/// proof's lemmas, also returns one that has.
 pub(super) fn open<'a>(
     checker: &Checker,
     input: &Circuit,
     proof: &'a [u8],
-) -> Result<ProofFile<'a>, ProofError> {
-    let (file, library) = (ProofFile::read(proof)?, checker.library());
-    if file.library != library.id() {
-        return Err(ProofError::OtherLibrary);
-    }
+) -> Result<(ProofFile<'a>, Option<Checker>), ProofError> {
+    let file = ProofFile::read(proof)?;
+    let own = checker_for(checker.library(), &file)?;
+    let library = own.as_ref().unwrap_or(checker).library();
     let well_formed = input
         .gates
         .iter()
         .all(|gate| gate.op.kind == Kind::FENCE || library.gate_set().admits(gate));
-    if !well_formed || file.root != root_id(input, library.id()) {
+    if !well_formed || file.root != root_id(input, file.library) {
         return Err(ProofError::OtherInput);
     }
-    Ok(file)
+    Ok((file, own))
 }
 
 impl<'a> Placer<'a> {
@@ -193,7 +195,8 @@ pub fn verify_circuits(
     proof: &[u8],
     coupling: Option<&Coupling>,
 ) -> Result<Verified, ProofError> {
-    let file = open(checker, input, proof)?;
+    let (file, own) = open(checker, input, proof)?;
+    let checker = own.as_ref().unwrap_or(checker);
     let rewrites = Rewrites::new(checker, input, &file);
     let placements = rewrites.prove_during(|| {
         let mut placer = Placer::new(input, &rewrites);

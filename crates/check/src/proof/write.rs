@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 use std::sync::Arc;
 
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use rayon::prelude::*;
 use regraft_circuit::Cost;
 use regraft_circuit::codec::{DecodeError, Reader, put_varint};
@@ -11,6 +11,7 @@ use regraft_diff::{DiffId, Rewrite, RewriteId};
 use regraft_rules::Library;
 
 use super::format;
+use super::lemmas::Lemmas;
 use super::listing::Listing;
 use super::splice::{Numbered, Numbering, Spliced};
 use super::summary::{Summary, best_rules};
@@ -61,6 +62,8 @@ struct Written {
     least_gain: Cost,
     /// For each block, and each rewrite in it: a count, then so many such rules and their uses.
     earners: Vec<Box<[u8]>>,
+    /// The rules and lemmas that steps have named.
+    used: HashSet<usize>,
 }
 
 impl Draft {
@@ -78,6 +81,7 @@ impl Draft {
                 steps: 0,
                 least_gain: Cost::ZERO,
                 earners: Vec::new(),
+                used: HashSet::new(),
             },
         }
     }
@@ -147,6 +151,9 @@ impl Draft {
         for block in blocks.collect::<io::Result<Vec<_>>>()? {
             written.emit(&block, &mut out)?;
         }
+        let (lemmas, steps) = Lemmas::pack(&written.library, written.used.drain())?;
+        written.emit(&lemmas, &mut out)?;
+        written.steps += steps;
         written.emit(&format::TRAILER, &mut out)?;
         out.flush()?;
         let mut placements = vec![0; self.listing.rewrites.len()];
@@ -185,7 +192,7 @@ impl Written {
     fn rewrites(&mut self, rewrites: &[Arc<Rewrite>], out: &mut impl Write) -> io::Result<()> {
         let library = &self.library.clone();
         if self.bytes == 0 {
-            self.emit(&format::header(library.id(), self.input), out)?;
+            self.emit(&format::header(library, self.input), out)?;
         }
         let (mut blocks, mut bytes) = (Vec::<Vec<&Rewrite>>::new(), 0);
         for rewrite in rewrites {
@@ -204,7 +211,9 @@ impl Written {
             (format::pack_rewrites(library, block), earners)
         };
         for (block, earners) in blocks.par_iter().map(pack).collect::<Vec<_>>() {
-            self.emit(&block?, out)?;
+            let (block, used) = block?;
+            self.emit(&block, out)?;
+            self.used.extend(used);
             self.earners.push(earners);
         }
         Ok(())

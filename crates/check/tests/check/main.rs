@@ -1,6 +1,7 @@
 //! The checker against a naive model, a simulator, and records that are wrong in every way we know.
 
 mod diffs;
+mod lemmas;
 mod model;
 mod proofs;
 mod random;

@@ -4,7 +4,7 @@ use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use regraft_check::{Checker, ProofError, edition_for, explain, proofs_in};
+use regraft_check::{Checker, ProofError, edition_for, explain, explain_lemma, proofs_in};
 use regraft_rules::Library;
 
 use super::verify::{EXIT_INVALID, complain};
@@ -19,6 +19,9 @@ pub struct Args {
     /// Which diff of the proof, counted from 0
     #[arg(long, value_name = "N", default_value_t = 0)]
     diff: usize,
+    /// Show the steps of this lemma instead, by the number that a diff's steps give it
+    #[arg(long, value_name = "N", conflicts_with = "diff")]
+    lemma: Option<u32>,
     /// The rule library that the job used: a file, or the name of a built-in one
     #[arg(long, value_name = "FILE")]
     rules: Option<PathBuf>,
@@ -31,18 +34,24 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let library = edition_for(library, proof);
     let (input, _) = read_program(&args.input, &library)?;
     let wire_name = |wire| input.frame.wire_name(wire).unwrap_or_default();
-    match explain(
-        &Checker::new(library),
-        &input.circuit,
-        proof,
-        args.diff,
-        wire_name,
-    ) {
+    let text = match args.lemma {
+        Some(number) => explain_lemma(&library, proof, number),
+        None => explain(
+            &Checker::new(library),
+            &input.circuit,
+            proof,
+            args.diff,
+            wire_name,
+        ),
+    };
+    match text {
         Ok(text) => {
             writeln!(std::io::stdout(), "{text}")?;
             Ok(ExitCode::SUCCESS)
         }
-        Err(error @ ProofError::NoSuchDiff(_)) => Err(error.into()),
+        Err(error @ (ProofError::NoSuchDiff(_) | ProofError::NoSuchLemma { .. })) => {
+            Err(error.into())
+        }
         Err(error) => {
             complain(&error);
             Ok(EXIT_INVALID.into())

@@ -79,7 +79,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let options = Options {
         inputs: args.inputs,
         out: args.out.clone(),
-        library: Library::resolve(args.rules.as_deref())?,
+        library: Library::resolve(args.rules.as_deref())?
+            .with_lemmas()
+            .into(),
         place: match &args.cluster {
             Some(path) => Place::Cluster(Box::new(Cluster::load(path)?)),
             None => Place::Here,

@@ -21,7 +21,8 @@ pub(crate) fn generate_with(
     add: impl FnOnce(&mut Collection) -> Result<(), String>,
 ) -> Result<Library, LibraryError> {
     let mut directives = text::Directives::default();
-    let (header, listed) = text::parse(recipe, Some(&mut directives))?;
+    let (mut header, listed) = text::parse(recipe, Some(&mut directives))?;
+    header.fit(&listed);
     let normaliser = Normaliser::over(header);
     let mut collection = Collection::new(&normaliser, listed);
     collection.add_swaps();

@@ -1,0 +1,57 @@
+//! Lemmas, in a library and in a proof.
+
+use std::sync::Arc;
+
+use regraft_check::{Checker, Difference, Invalid};
+use regraft_rules::{Library, sample};
+
+fn refusal(rules: &str, lemmas: &str) -> Option<(usize, Invalid)> {
+    let library = sample::library(rules).with_appendix(&format!("lemmas 1\n{lemmas}\n"));
+    let checker = Checker::new(Arc::new(library.unwrap()));
+    let (number, cause) = checker.refused_lemma()?;
+    Some((number, cause.clone()))
+}
+
+#[test]
+fn the_stored_derivations_hold() {
+    let library = Library::parse(include_str!("../../../rules/libraries/lemmas.rules")).unwrap();
+    assert!(library.rules().len() > 8_000 && library.listed_rules().len() < 25);
+    assert_eq!(Checker::new(Arc::new(library)).refused_lemma(), None);
+}
+
+#[test]
+fn the_lemmas_of_the_built_in_libraries_hold() {
+    for name in Library::builtin_names() {
+        let library = Arc::new(Library::named(name).unwrap().with_lemmas());
+        assert_eq!(Checker::new(library).refused_lemma(), None, "{name}");
+    }
+}
+
+#[test]
+fn a_true_lemma_is_refused_unless_it_follows_from_earlier_rules() {
+    let rules = "h 0; h 0 -> nothing\nrz(0) 0 -> nothing\n";
+    assert_eq!(refusal(rules, "x 0 -> h 0; h 0; x 0 by | 0@0"), None);
+    let differs = Invalid::Result(Difference::Missing);
+    assert_eq!(
+        refusal(rules, "x 0; x 0 -> nothing by |"),
+        Some((2, differs))
+    );
+    let circular = Invalid::UnlistedRule { step: 0, rule: 2 };
+    assert_eq!(
+        refusal(rules, "x 0; x 0 -> nothing by 2@0 |"),
+        Some((2, circular))
+    );
+    // The step would hold only where the variable is zero.
+    let general = "rz(a) 0; rz(-a) 0 -> nothing by 1@0 1@1 |";
+    assert!(matches!(
+        refusal(rules, general),
+        Some((2, Invalid::Step { .. }))
+    ));
+}
+
+#[test]
+fn a_false_lemma_is_refused_when_it_is_read() {
+    let library = sample::library("h 0; h 0 -> nothing\n");
+    let error = library.with_appendix("lemmas 1\nh 0 -> nothing by 0@0 |\n");
+    assert!(error.unwrap_err().to_string().contains("number 1 is false"));
+}

@@ -1,0 +1,137 @@
+//! What the search needs of a library: named equalities, by the stage that uses them.
+
+use std::sync::LazyLock;
+
+use regraft_circuit::{Kind, list_items};
+use rustc_hash::FxHashMap;
+
+use crate::header::{Header, SEARCH_GATES};
+use crate::normal::Sides;
+use crate::{Library, Pattern, Rule, RuleIx, sample, text};
+
+pub(crate) static NEEDS: LazyLock<Needs> = LazyLock::new(|| {
+    Needs::parse(include_str!("../libraries/needs.txt")).unwrap_or_else(|cause| panic!("{cause}"))
+});
+
+#[derive(Default)]
+pub(crate) struct Needs {
+    /// Over [`SEARCH_GATES`], in that order.
+    pub rules: Vec<Rule>,
+    places: FxHashMap<&'static str, usize>,
+    pub stages: Vec<Stage>,
+}
+
+pub(crate) struct Stage {
+    pub name: &'static str,
+    pub title: &'static str,
+    /// Places among the rules, with those of the stages that this one comes after.
+    pub needs: Vec<usize>,
+}
+
+impl Needs {
+    fn parse(text: &'static str) -> Result<Self, String> {
+        let (header, _) = text::parse(sample::HEADER, None).expect("the gates are standard");
+        let mut needs = Self::default();
+        for (line, number) in list_items(text) {
+            let read = needs.read(&header, line.trim());
+            read.map_err(|cause| format!("needs.txt, line {number}: {cause}"))?;
+        }
+        Ok(needs)
+    }
+
+    fn read(&mut self, header: &Header, line: &'static str) -> Result<(), String> {
+        let (name, rest) = line.split_once(": ").ok_or("expected a name and a colon")?;
+        if let Some(heading) = name.strip_prefix("stage ") {
+            let (name, earlier) = heading.split_once(" after ").unwrap_or((heading, ""));
+            let (title, mut needs) = (rest, Vec::new());
+            for earlier in earlier.split_whitespace() {
+                let stage = self.stages.iter().find(|stage| stage.name == earlier);
+                needs.extend(&stage.ok_or("an unknown stage")?.needs);
+            }
+            self.stages.push(Stage { name, title, needs });
+            return Ok(());
+        }
+        if rest != "same" {
+            let sides = rest.split_once("->").ok_or("expected a rule")?;
+            let [left, right] = text::parse_sides(header, sides.into())?;
+            if self.places.insert(name, self.rules.len()).is_some() {
+                return Err("the name is taken".into());
+            }
+            self.rules.push(header.admit(left, right)?);
+        }
+        let place = *self.places.get(name).ok_or("an unknown name")?;
+        let stage = self.stages.last_mut().ok_or("expected a stage")?;
+        stage.needs.push(place);
+        Ok(())
+    }
+}
+
+/// Every need, over the gates of [`sample::HEADER`].
+pub fn needed_rules() -> &'static [Rule] {
+    &NEEDS.rules
+}
+
+/// The kinds that one library has for [`SEARCH_GATES`].
+#[derive(Clone, Copy)]
+pub(crate) struct SearchKinds([Option<Kind>; 4]);
+
+impl SearchKinds {
+    pub fn of(header: &Header) -> Self {
+        Self(SEARCH_GATES.map(|name| header.kind(name)))
+    }
+
+    pub fn are_complete(self) -> bool {
+        !self.0.contains(&None)
+    }
+
+    pub fn contains(self, kind: Kind) -> bool {
+        self.0.contains(&Some(kind))
+    }
+
+    /// Two sides over [`SEARCH_GATES`] in the library's kinds, if it has those.
+    pub fn translate(self, [left, right]: [&[Pattern]; 2]) -> Option<Sides> {
+        let side = |gates: &[Pattern]| -> Option<Vec<Pattern>> {
+            let translate = |gate: &Pattern| {
+                let kind = self.0[usize::from(gate.kind.0)]?;
+                Some(Pattern { kind, ..*gate })
+            };
+            gates.iter().map(translate).collect()
+        };
+        Some([side(left)?, side(right)?])
+    }
+}
+
+impl Library {
+    /// The rule or lemma for the need with this name in `libraries/needs.txt`. It has just the gates
+    /// that are written there, in that order and on those wires.
+    ///
+    /// # Panics
+    ///
+    /// If no need has that name.
+    pub fn need(&self, name: &str) -> Option<RuleIx> {
+        let place = NEEDS.places.get(name);
+        self.met_needs()[*place.unwrap_or_else(|| panic!("no need is called `{name}`"))]
+    }
+
+    /// The rule or lemma for each need.
+    pub(crate) fn met_needs(&self) -> &[Option<RuleIx>] {
+        self.needs.get_or_init(|| {
+            let (kinds, by_sides) = (SearchKinds::of(&self.header), self.by_sides());
+            let find = |need: &Rule| {
+                let [left, right] = kinds.translate([&need.left, &need.right])?;
+                let rule = *by_sides.get(&[&left[..], &right])?;
+                // A gate that is only defined must be spelt out in the result.
+                let is_native = self.header.is_native(&self.rules()[rule.0 as usize]);
+                (is_native || self.is_lowered_for_search()).then_some(rule)
+            };
+            NEEDS.rules.iter().map(find).collect()
+        })
+    }
+
+    /// The first rule or lemma with each pair of sides.
+    pub(crate) fn by_sides(&self) -> FxHashMap<[&[Pattern]; 2], RuleIx> {
+        let rules = self.rules().iter().enumerate().rev();
+        let entries = rules.map(|(at, rule)| ([&rule.left[..], &rule.right], RuleIx(at as u32)));
+        entries.collect()
+    }
+}
