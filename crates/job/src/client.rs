@@ -165,7 +165,7 @@ pub async fn optimize(options: Options, standing: Arc<Standing>) -> anyhow::Resu
             anyhow::bail!("a budget of tries needs a run on one machine")
         }
     };
-    report.library = session.options.library.id().to_string();
+    report.name_library(&session.options.library);
     let earnings = outcome::conclude(&mut report, outcomes, &session.options.out)?;
     if let Some(path) = &session.options.rewrites {
         earnings.save(path, &session.checker, &session.rewrites)?;

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use regraft_check::Summary;
 use regraft_circuit::{Circuit, Cost, Coupling, GateSet, NonClifford, WrittenCounts};
+use regraft_rules::{Library, StageOff};
 use serde::{Deserialize, Serialize};
 
 pub use html::render_html;
@@ -23,6 +24,8 @@ pub struct Report {
     pub job: Option<String>,
     /// The ID of the rule library.
     pub library: String,
+    /// The parts of the search that it could not support.
+    pub stages_off: Vec<StageOff>,
     /// The wall time. Absent from a run on a budget of tries, whose bytes must repeat.
     pub seconds: Option<f64>,
     /// The sums over all circuits.
@@ -35,6 +38,14 @@ pub struct Report {
     pub failures: Vec<Failure>,
     /// What each worker did, as far as the extractors that are still running know.
     pub workers: Vec<WorkerReport>,
+}
+
+impl Report {
+    /// Says which library the job had, and what that turned off.
+    pub(crate) fn name_library(&mut self, library: &Library) {
+        self.library = library.listed_id().to_string();
+        self.stages_off = library.stages_off();
+    }
 }
 
 /// The sums over a batch.

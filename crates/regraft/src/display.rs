@@ -107,7 +107,7 @@ impl Line {
 }
 
 /// A closed standard error must not cost a job its results.
-fn note(text: std::fmt::Arguments<'_>) {
+pub fn note(text: std::fmt::Arguments<'_>) {
     let _closed = writeln!(std::io::stderr(), "{text}");
 }
 

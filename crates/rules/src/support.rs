@@ -4,6 +4,7 @@
 //! *basis*. So only the basis is searched for in a user's rules, and the other derivations are copied.
 
 use std::collections::BTreeSet;
+use std::fmt;
 use std::sync::LazyLock;
 
 use regraft_circuit::GateSet;
@@ -70,6 +71,16 @@ pub struct StageOff {
     pub title: String,
     /// The rules that would turn it on. None does if the library's gates are the cause.
     pub lacks: Vec<String>,
+}
+
+impl fmt::Display for StageOff {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} ({}) ", self.title, self.stage)?;
+        match &self.lacks[..] {
+            [] => write!(f, "cannot work in the library's gates"),
+            lacks => write!(f, "lacks `{}`", lacks.join("`, `")),
+        }
+    }
 }
 
 /// What one library's rules give of the stored ones and of the needs.
@@ -174,8 +185,7 @@ impl<'a> Support<'a> {
         if !is_lowered_for_search && learned.iter().all(|rule| rule.0 < listed) {
             return None;
         }
-        let has_all =
-            10 * learned.len() >= 9 * STORED.moves().len() && std::env::var("KEEP").is_err();
+        let has_all = 10 * learned.len() >= 9 * STORED.moves().len();
         let is_weighed = |rule: &Rule| {
             let is_plain =
                 |gate: &Pattern| self.kinds.contains(gate.kind) && gate.angle.constant << 2 == 0;

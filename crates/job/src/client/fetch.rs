@@ -10,6 +10,7 @@ use futures_util::{StreamExt, stream};
 use regraft_circuit::codec::Reader;
 use regraft_circuit::{Frame, Program};
 use regraft_node::{Client, GroupSpec, Listing};
+use regraft_rules::Library;
 use regraft_store::{Libraries, Root};
 use tokio::task::block_in_place;
 
@@ -67,12 +68,9 @@ pub async fn fetch(client: &Client, job: &str, out: &Path, force: bool) -> anyho
         }
     });
     let fetched: Vec<_> = tasks.buffer_unordered(UNDER_WAY).collect().await;
-    report.library = fetched
-        .iter()
-        .flatten()
-        .map(|(_, library)| library.clone())
-        .next()
-        .unwrap_or_default();
+    if let Some((_, library)) = fetched.iter().flatten().next() {
+        report.name_library(library);
+    }
     report.seconds = Some(started.elapsed().as_secs_f64());
     let outcomes = fetched
         .into_iter()
@@ -126,14 +124,14 @@ fn groups_of(
     Ok((groups, failures))
 }
 
-/// Also returns the ID of the circuit's library.
+/// Also returns the circuit's library.
 async fn fetch_one(
     client: &Client,
     libraries: &Libraries,
     (job, name): (&str, &str),
     spec: &GroupSpec,
     desk: &Desk,
-) -> anyhow::Result<(Finished, String)> {
+) -> anyhow::Result<(Finished, Arc<Library>)> {
     ensure!(
         Path::new(name).file_name().is_some_and(|file| file == name),
         "that is not a file name"
@@ -194,8 +192,5 @@ async fn fetch_one(
     let mut finished = block_in_place(|| subject.write(StopReason::Fetched, stale))?;
     let (stats, tallies) = counters(client, spec, COUNTER_PATIENCE).await;
     finished.count(&subject.follower, stats, tallies);
-    Ok((
-        finished,
-        subject.follower.ledger().library().id().to_string(),
-    ))
+    Ok((finished, subject.follower.ledger().library().clone()))
 }

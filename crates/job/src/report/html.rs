@@ -35,6 +35,7 @@ pub fn render_html(report: &Report) -> String {
                 h1 { (title) }
                 (headline(report))
                 (failures(report))
+                (stages_off(report))
                 @if let Some(chart) = charts::timeline(&report.timeline) {
                     h2 { "Two-qubit gates against time" }
                     (chart)
@@ -49,6 +50,16 @@ pub fn render_html(report: &Report) -> String {
         }
     };
     page.into_string()
+}
+
+fn stages_off(report: &Report) -> Markup {
+    html! {
+        @if !report.stages_off.is_empty() {
+            h2 { "Parts of the search that were off" }
+            p { "The library lacks rules for these. " code { "regraft rules complete" } " adds them." }
+            ul { @for stage in &report.stages_off { li { (stage) } } }
+        }
+    }
 }
 
 fn percent(part: i64, whole: i64) -> String {

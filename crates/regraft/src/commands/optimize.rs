@@ -95,6 +95,14 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         rewrites: args.rewrites,
         force: args.force,
     };
+    let stages_off = options.library.stages_off();
+    if !stages_off.is_empty() {
+        let stages = super::rules::list_stages_off(&stages_off);
+        display::note(format_args!(
+            "warning: the library cannot support the whole search\n{}",
+            stages.trim_end()
+        ));
+    }
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(threads.clamp(2, 8))
         .enable_all()

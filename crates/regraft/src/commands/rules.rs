@@ -1,4 +1,4 @@
-//! `regraft rules`: makes, imports and checks rule libraries.
+//! `regraft rules`: makes, imports, completes and checks rule libraries.
 
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -6,9 +6,9 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use anyhow::Context;
-use regraft_rules::{Library, LibraryError};
+use regraft_rules::{Library, LibraryError, StageOff};
 
-/// Make, import and check rule libraries.
+/// Make, import, complete and check rule libraries.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -33,7 +33,15 @@ enum Action {
         #[arg(long)]
         out: Option<PathBuf>,
     },
-    /// Prove every rule of a library, for all angles
+    /// Write an edition of a library with the fewest added rules that the whole search needs
+    Complete {
+        /// A library file, or the name of a built-in library
+        library: PathBuf,
+        /// A new file for the edition [default: standard output]
+        #[arg(long)]
+        out: Option<PathBuf>,
+    },
+    /// Prove every rule of a library, for all angles, and name the stages that it cannot support
     Check {
         /// A library file, or the name of a built-in library [default: h-x-rz-cx]
         library: Option<PathBuf>,
@@ -57,6 +65,14 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             );
             write(&library, out.as_deref())?;
         }
+        Action::Complete { library, out } => {
+            let (library, added) = Library::resolve(Some(&library))?.completed()?;
+            for rule in &library.rules()[library.rules().len() - added..] {
+                eprintln!("added {}", rule.display(library.gate_set()));
+            }
+            write(&library, out.as_deref())?;
+            eprint!("{}", support(&library.with_lemmas()));
+        }
         Action::Check { library } => return check(library.as_deref()),
     }
     Ok(ExitCode::SUCCESS)
@@ -73,6 +89,7 @@ fn check(argument: Option<&Path>) -> anyhow::Result<ExitCode> {
                 "all true for every angle; proved in {:.0?}",
                 started.elapsed()
             )?;
+            write!(std::io::stdout(), "{}", support(&library.with_lemmas()))?;
             Ok(ExitCode::SUCCESS)
         }
         Err(error @ LibraryError::Unreadable { .. }) => Err(error.into()),
@@ -81,6 +98,47 @@ fn check(argument: Option<&Path>) -> anyhow::Result<ExitCode> {
             Ok(ExitCode::FAILURE)
         }
     }
+}
+
+/// Which stages of the search a library with its lemmas supports, in lines.
+fn support(library: &Library) -> String {
+    let lemmas = library.rules().len() - library.listed_rules().len();
+    match library.stages_off() {
+        stages if stages.is_empty() => {
+            format!("every stage of the search is on, with {lemmas} lemmas\n")
+        }
+        stages => list_stages_off(&stages),
+    }
+}
+
+/// The stages and the rules that they lack, in lines. Each rule is spelt out once.
+pub fn list_stages_off(stages: &[StageOff]) -> String {
+    let (mut text, mut rules) = (String::new(), Vec::new());
+    for StageOff {
+        stage,
+        title,
+        lacks,
+    } in stages
+    {
+        let number = |rule| {
+            let place = rules.iter().position(|&known| known == rule);
+            rules.extend(place.is_none().then_some(rule));
+            format!(" [{}]", place.map_or(rules.len(), |place| place + 1))
+        };
+        text += &match String::from_iter(lacks.iter().map(number)) {
+            none if none.is_empty() => {
+                format!("off: {title} ({stage}), which cannot work in these gates\n")
+            }
+            numbers => format!("off: {title} ({stage}), for want of{numbers}\n"),
+        };
+    }
+    for (rule, number) in rules.iter().zip(1..) {
+        text += &format!("[{number}] {rule}\n");
+    }
+    if !rules.is_empty() {
+        text += "`regraft rules complete` writes an edition with what is needed\n";
+    }
+    text
 }
 
 fn describe(library: &Library) -> String {

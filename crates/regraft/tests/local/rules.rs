@@ -94,3 +94,57 @@ fn files_of_an_earlier_edition_of_the_built_in_library_need_no_option() {
     let warm = desk.run("optimize input.qasm --out out --tries 1000 --rewrites rewrites");
     assert!(warm.status.success() && !stderr(&warm).contains("another rule library"));
 }
+
+/// Gates that only the phase folding of the first pass, or a long walk, takes down to two `cx`.
+const GADGETS: &str = "cx q[0],q[1]; rz(0.1) q[1]; cx q[0],q[1]; cx q[1],q[2]; rz(0.2) q[2]; \
+    cx q[1],q[2]; cx q[1],q[0]; rz(-0.1) q[0]; cx q[1],q[0];";
+
+#[test]
+fn what_a_library_lacks_is_named_and_completing_it_turns_every_stage_on() {
+    let desk = Desk::new();
+    desk.write("few", &format!("{GATES}h 0; h 0 -> nothing\n"));
+    desk.write("a.qasm", &format!("{HEADER}{GADGETS}"));
+    let lacked = "cx 0 1; cx 0 1 -> nothing";
+    let check = String::from_utf8(desk.run("rules check few").stdout).unwrap();
+    let optimize = stderr(&desk.run("optimize a.qasm --out few.out --tries 1000 --rules few"));
+    for text in [check, optimize, desk.read("few.out/report.html")] {
+        assert!(text.contains("(phase_folding)") && text.contains("cx 0 1; cx 0 1 -"));
+    }
+    let stage = &desk.report("few.out")["stages_off"][0];
+    assert!(stage["lacks"].as_array().unwrap().contains(&lacked.into()));
+
+    desk.succeed("rules complete few --out whole");
+    assert!(desk.read("whole").starts_with(&desk.read("few")));
+    assert!(desk.read("whole").lines().count() < 25);
+    desk.succeed("optimize a.qasm --out out --tries 1000 --rules whole --coupling all");
+    assert_eq!(desk.report("out")["stages_off"], serde_json::json!([]));
+    assert_eq!(desk.report("out")["totals"]["two_qubit_after"], 2);
+    desk.succeed("verify a.qasm out/a.qasm out/a.proof --rules whole");
+    desk.succeed("verify a.qasm few.out/a.qasm few.out/a.proof --rules whole");
+    let other = desk.run("verify a.qasm out/a.qasm out/a.proof --rules few");
+    assert_eq!(other.status.code(), Some(1));
+}
+
+#[test]
+fn explain_expands_a_lemma_down_to_listed_rules() {
+    let desk = Desk::new();
+    desk.write("none", GATES);
+    desk.write("a.qasm", &format!("{HEADER}{GADGETS}"));
+    desk.succeed("rules complete none --out basis");
+    desk.succeed("optimize a.qasm --out out --tries 1000 --rules basis --coupling all");
+    let (mut waiting, mut expanded) = (vec!["--diff 0".to_owned()], 0);
+    while let Some(part) = waiting.pop() {
+        let output = desk.run(&format!("explain a.qasm out/a.proof --rules basis {part}"));
+        let text = String::from_utf8(output.stdout).unwrap();
+        assert!(output.status.success() && text.contains("takes"), "{text}");
+        let premise = text
+            .split(" lemma ")
+            .nth(1)
+            .and_then(|rest| rest.split_once(':'));
+        waiting.extend(premise.map(|(number, _)| format!("--lemma {number}")));
+        expanded += waiting.len();
+    }
+    assert!(expanded > 0);
+    let listed = desk.run("explain a.qasm out/a.proof --rules basis --lemma 0");
+    assert_eq!(listed.status.code(), Some(2));
+}

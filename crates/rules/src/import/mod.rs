@@ -94,7 +94,7 @@ impl fmt::Display for ImportReport {
         }
         write!(
             f,
-            "supplied {} small rules that merge, drop, split and commute rotations and other gates",
+            "supplied {} rules that merge, drop, split and commute gates, or that the search needs",
             self.supplied
         )
     }
@@ -133,6 +133,7 @@ pub fn import_quartz(json: &str) -> Result<(Library, ImportReport), LibraryError
             collection.check_size()
         })
     })?;
+    let (library, _) = library.completed()?;
     report.supplied = library.rules().len() - report.imported;
     Ok((library, report))
 }
