@@ -28,7 +28,7 @@ struct Reading {
 }
 
 /// Steps from each side of an equality to one circuit, as readings and their anchors.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Derivation([Vec<(Reading, u32)>; 2]);
 
 /// A library that grows by lemmas.

@@ -80,10 +80,6 @@ impl SearchKinds {
         Self(SEARCH_GATES.map(|name| header.kind(name)))
     }
 
-    pub fn are_complete(self) -> bool {
-        !self.0.contains(&None)
-    }
-
     pub fn contains(self, kind: Kind) -> bool {
         self.0.contains(&Some(kind))
     }

@@ -25,9 +25,6 @@ const TOTAL_BUDGET: usize = 300_000;
 /// Walks do without a listed rule of up to so many gates a side, if they have the learned moves.
 const ENUMERATED_GATES: usize = 6;
 
-/// The gates that are lowered to one `cx`.
-const LIKE_CX: [&str; 5] = ["cx", "cy", "cz", "ch", "ecr"];
-
 static STORED: LazyLock<Stored> = LazyLock::new(|| {
     let (listed, appendix) = Appendix::split(include_str!("../libraries/lemmas.rules"));
     let (header, basis) = text::parse(listed, None).expect("the basis is sound");
@@ -106,7 +103,9 @@ impl<'a> Support<'a> {
         // Cheap searches come first, since what they find may help the others.
         for budget in [BASIS_BUDGET / 20, BASIS_BUDGET] {
             for (place, rule) in STORED.basis.iter().enumerate() {
-                support.stored[place] = support.derive(rule, budget);
+                let is_long = rule.left.len() > ENUMERATED_GATES;
+                support.stored[place] =
+                    support.derive(rule, if is_long { NEED_BUDGET } else { budget });
             }
         }
         for place in STORED.basis.len()..STORED.sides.len() {
@@ -152,61 +151,42 @@ impl<'a> Support<'a> {
             .collect()
     }
 
-    /// Whether the search should work in its own gates though some are only defined: they are enough
-    /// for most moves, and no two-qubit gate costs more for being lowered to them.
-    fn should_lower_for_search(&self, library: &Library) -> bool {
-        let header = &self.deriver.header;
-        let gates = header
-            .gate_set(true)
-            .expect("the search's gates make a set");
-        let Some(cx) = header.kind("cx").filter(|_| self.kinds.are_complete()) else {
-            return false;
-        };
-        let lowers_well = |kind| {
-            let is_like_cx = || LIKE_CX.contains(&gates.name(kind));
-            let cost = gates.cost(kind).two_qubit;
-            gates.arity(kind) == 1 || (is_like_cx() && gates.cost(cx).two_qubit <= cost)
-        };
-        !library.definitions().is_empty()
-            && gates.kinds().any(|kind| !header.is_declared(kind))
-            && gates.kinds().all(lowers_well)
-            && 2 * self.learned_moves().len() > STORED.moves().len()
-    }
-
     /// What walks should try. Training has weighed the small rules on the search's own gates, and
     /// those that it left out only slow walks down.
-    fn moves(&self, library: &Library, is_lowered_for_search: bool) -> Option<Vec<RuleIx>> {
+    fn moves(&self, library: &Library, is_lowered_for_search: bool) -> Vec<RuleIx> {
         let (header, learned) = (&self.deriver.header, self.learned_moves());
         let is_usable = |gate: &Pattern| match is_lowered_for_search {
             true => self.kinds.contains(gate.kind),
             false => header.is_declared(gate.kind),
         };
         let listed = library.listed_rules().len() as u32;
-        if !is_lowered_for_search && learned.iter().all(|rule| rule.0 < listed) {
-            return None;
-        }
-        let has_all = 10 * learned.len() >= 9 * STORED.moves().len();
+        let is_foreign = learned.iter().any(|rule| rule.0 >= listed);
+        let has_all = is_foreign && 10 * learned.len() >= 9 * STORED.moves().len();
         let is_weighed = |rule: &Rule| {
             let is_plain =
                 |gate: &Pattern| self.kinds.contains(gate.kind) && gate.angle.constant << 2 == 0;
             rule.left.len().max(rule.right.len()) <= ENUMERATED_GATES && rule.gates().all(is_plain)
         };
         let rule = |index: &RuleIx| &self.deriver.rules()[index.0 as usize];
-        let own = (0..listed)
-            .map(RuleIx)
-            .filter(|index| !(has_all && is_weighed(rule(index))));
-        let moves = own
-            .chain(learned)
-            .filter(|index| rule(index).gates().all(is_usable));
-        Some(moves.collect())
+        // A long rule of the basis is there only for lemmas.
+        let basis = &self.stored[..STORED.basis.len()];
+        let is_wanted = |index: &RuleIx| {
+            let is_outdone = has_all && is_weighed(rule(index));
+            let is_long = rule(index).left.len() > ENUMERATED_GATES;
+            !(is_outdone || (is_long && basis.contains(&Some(*index))))
+        };
+        let moves = (0..listed).map(RuleIx).filter(is_wanted).chain(learned);
+        moves
+            .filter(|index| rule(index).gates().all(is_usable))
+            .collect()
     }
 
     fn finish(self, library: &Library) -> Library {
-        let is_lowered_for_search = self.should_lower_for_search(library) && false;
+        let is_lowered_for_search = false;
         let appendix = Appendix {
             lemmas: Vec::new(),
             is_lowered_for_search,
-            moves: self.moves(library, is_lowered_for_search),
+            moves: Some(self.moves(library, is_lowered_for_search)),
         };
         let used = self.stored[..STORED.basis.len()].iter().chain(&self.needs);
         self.deriver.finish(used.flatten().copied(), appendix)

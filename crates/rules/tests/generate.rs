@@ -114,3 +114,10 @@ fn released_libraries_are_editions_of_the_built_in_ones() {
         assert_eq!(Library::named(name).unwrap().edition(id).unwrap().id(), id);
     }
 }
+
+#[test]
+fn the_default_library_supports_every_stage_with_stored_derivations() {
+    assert_eq!(Library::builtin().stages_off(), []);
+    let stored = Library::parse(include_str!("../libraries/lemmas.rules")).unwrap();
+    assert_eq!(stored.stages_off(), [], "run the `lemmas` example");
+}
