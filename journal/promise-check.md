@@ -254,3 +254,28 @@ One run of `full` with seed 41, on 16 cores of a shared machine, **held in all 3
 and not rebuilt for the check. The thinnest margin at a deadline was 0.18 s of 15, the slowest failover 2.51 s of 5, and the lowest share 99.5%.
 In `minority-early` a worker went 6.8 s without a try, of the 10 s allowed; a standby's wait is 4 s. The aimed kill of `client-stopped` came after both
 exchanges, and left one `.part` file.
+
+## Faults that the first 38 scenarios missed
+
+All 38 held on a release that lost data in five ways. They harmed nodes, and seldom the client's machine; gave every node a host of its own; and never
+damaged more than two disks. I wrote 26 more from the list of known faults and the manual, and **ran each on b029919 first. All 26 fail there.**
+
+| Question | Chosen | Against the others |
+|---|---|---|
+| How to kill "at any instant" | `strace` holds the client for 0.1 s after each rename, link, unlink and sync, and the recorder kills it at the first, then the second, and so on | Polling every millisecond passed with the gap open. `strace`'s own `when=N` counts for each thread, so one thread's steps can hide another's. |
+| How to lose power without a machine | `--out` is on ext4 in a file, and that file is copied while mounted | A kill loses no page. ext4 flushes at a rename by itself, which would hide a missing sync, so that is turned off. |
+| How to tell "not searched" from "nothing to gain" | Circuits whose one `cx` pair any search cancels | The report's own word is what is under test. |
+| How to see a scrub | Damage the same history on three running nodes, wait, and wipe the other two | A counter shows that it ran, and not that it repaired. |
+
+**My first poison did not poison.** With workers on nodes of their own, b029919 only gained nothing: the replicas could not decode the record, and refused it.
+Nodes stay `recovering` only when the worker shares a process with a replica, so the scenario now has five nodes that do both.
+
+**One scenario was adapted to the manual.** I demanded that a user's circuit beside one of our proofs stay untouched. It cannot be told from a damaged result, and
+the manual says that it gets a new name. The judge now accepts that in this one case, if the bytes and mode survive and the user is told the name.
+
+**What the new scenarios found in the fixes,** both in `client-limits`:
+
+- With 24 open files, 42 of 100 results were not written, where b029919 wrote all. Syncing kept too many files open at once. 359915e bounds that.
+- On a83997b, with 4 GiB of address space, three runs of five aborted on a failed allocation, and with 8 GiB one of five hung. 114 threads had reserved all of the
+  space and used 275 MB of it. With `MALLOC_ARENA_MAX=8` the run exits with 0, so the cause is glibc's reserve for each thread. One earlier run had
+  held, so one pass of this scenario proves little.
