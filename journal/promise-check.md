@@ -279,3 +279,6 @@ the manual says that it gets a new name. The judge now accepts that in this one 
 - On a83997b, with 4 GiB of address space, three runs of five aborted on a failed allocation, and with 8 GiB one of five hung. 114 threads had reserved all of the
   space and used 275 MB of it. With `MALLOC_ARENA_MAX=8` the run exits with 0, so the cause is glibc's reserve for each thread. One earlier run had
   held, so one pass of this scenario proves little.
+
+On a83997b the other 63 scenarios held in one run, at loads of up to 150 on 32 cores. 0a6a659 caps glibc's arenas. There `client-limits` held, and eight more runs
+at 4 and 8 GiB searched every circuit. `quick` and ten more of the new scenarios held there too.
