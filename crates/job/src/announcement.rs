@@ -5,6 +5,8 @@ use regraft_node::{GroupSpec, Job};
 use regraft_store::Wire;
 use serde::{Deserialize, Serialize};
 
+use crate::regions::Round;
+
 /// One note about a job. Notes are stored, so a new format gets a new variant.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Announcement {
@@ -16,6 +18,8 @@ pub(crate) enum Announcement {
     Inputs(Vec<String>),
     /// The [job's time](crate::clock) has reached this many milliseconds.
     Elapsed(u64),
+    /// A circuit is cut into these regions, which may be searched.
+    Round(Box<Round>),
 }
 
 impl Wire for Announcement {}

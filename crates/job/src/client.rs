@@ -6,9 +6,14 @@ mod destination;
 mod faults;
 mod fetch;
 mod inputs;
+mod line;
 mod lockstep;
+mod manuscript;
 mod outcome;
+mod pursuit;
 mod standing;
+mod subject;
+mod submit;
 mod timed;
 mod timetable;
 mod track;
@@ -98,6 +103,8 @@ pub struct Options {
     pub rewrites: Option<PathBuf>,
     /// Whether to replace cheaper results, and files that are no results.
     pub force: bool,
+    /// How many regions to cut each circuit into. By default, as many as pay.
+    pub regions: Option<u32>,
 }
 
 /// What the work on every circuit of one job shares.
@@ -107,7 +114,7 @@ struct Session {
     /// What [`Options::rewrites`] held.
     rewrites: Vec<Arc<Rewrite>>,
     standing: Arc<Standing>,
-    desk: Desk,
+    desk: Arc<Desk>,
 }
 
 /// Runs a job to its end, and writes its results and reports. Needs a multi-threaded runtime.
@@ -123,13 +130,13 @@ pub async fn optimize(options: Options, standing: Arc<Standing>) -> anyhow::Resu
         .map(|path| learned::load(path, &checker))
         .transpose()?;
     let session = Arc::new(Session {
-        desk: Desk::new(
+        desk: Arc::new(Desk::new(
             &options.out,
             inputs.len(),
             options.threads,
             options.rewrites.is_some(),
             options.force,
-        )?,
+        )?),
         options,
         checker,
         rewrites: rewrites.unwrap_or_default(),

@@ -1,11 +1,12 @@
 //! A client's own checked copy of one circuit's best selection. It trusts no replica.
 
+use std::borrow::Cow;
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, bail};
 use rayon::prelude::*;
 use regraft_check::{
-    CheckedRewrite, Checker, Chosen, Ledger, MemoryShelf, PREFETCH_DIFFS, RewriteIx,
+    CheckedRewrite, Checker, Chosen, Ledger, MemoryShelf, PREFETCH_DIFFS,
 };
 use regraft_circuit::{Circuit, Cost, Coupling};
 use regraft_diff::{Rank, Selection};
@@ -34,6 +35,10 @@ impl CheckedPage {
             rewrites: rewrites.collect::<Result<_, _>>()?,
             page,
         })
+    }
+
+    pub fn rewrites(&self) -> &[CheckedRewrite] {
+        &self.rewrites
     }
 }
 
@@ -73,9 +78,30 @@ impl Follower {
         }
     }
 
-    /// Whether the ledger holds whole rewrites, and not just their outlines.
-    pub(crate) fn keeps_steps(&self) -> bool {
-        self.keeps_steps
+    pub(crate) fn root_cost(&self) -> Cost {
+        self.root_cost
+    }
+
+    /// How many of the selections that lead to the best also lead to `rank`, if it is among them.
+    fn depth_of(&self, rank: Option<Rank>) -> Option<usize> {
+        let Some(rank) = rank else { return Some(0) };
+        let depth = usize::try_from(rank.number.0).ok()?;
+        (self.chain.get(depth.checked_sub(1)?)?.rank() == rank).then_some(depth)
+    }
+
+    /// Whether `rank` lies on the way to the best, or may be aimed at.
+    pub(crate) fn can_reach(&self, rank: Option<Rank>) -> bool {
+        better(self.best, rank) == rank || self.depth_of(rank).is_some()
+    }
+
+    /// The graph of a selection on the way to the best.
+    pub(crate) fn chosen_at(&self, rank: Option<Rank>) -> anyhow::Result<Cow<'_, Chosen>> {
+        let depth = self.depth_of(rank).context("a selection was not reached")?;
+        let mut chosen = Cow::Borrowed(self.chosen());
+        if depth < self.chain.len() {
+            (chosen.to_mut()).switch(&self.ledger, self.chain[depth..].iter().rev(), [])?;
+        }
+        Ok(chosen)
     }
 
     /// The checked history.
@@ -113,23 +139,19 @@ impl Follower {
 
     /// Checks one page, and returns the request for the next.
     pub fn take(&mut self, page: Followed) -> anyhow::Result<Option<Follow>> {
-        self.take_checked(CheckedPage::new(self.ledger.checker(), page)?, |_, _| {})
+        self.take_checked(CheckedPage::new(self.ledger.checker(), page)?)
     }
 
-    /// Does the rest of [`Follower::take`], and shows `meet` each rewrite that is new.
+    /// Does the rest of [`Follower::take`].
     pub(crate) fn take_checked(
         &mut self,
         CheckedPage { page, rewrites }: CheckedPage,
-        mut meet: impl FnMut(RewriteIx, &CheckedRewrite),
     ) -> anyhow::Result<Option<Follow>> {
         for rewrite in &rewrites {
-            let added = match self.keeps_steps {
+            match self.keeps_steps {
                 true => self.ledger.add_checked(rewrite)?,
                 false => self.ledger.add_outline(rewrite)?,
             };
-            if added.new {
-                meet(added.ix, rewrite);
-            }
         }
         for records in page.batch.records.chunks(PREFETCH_DIFFS) {
             self.ledger

@@ -16,6 +16,7 @@ mod link;
 mod pace;
 mod panics;
 pub mod protocol;
+pub mod regions;
 pub mod report;
 mod service;
 mod steward;

@@ -173,6 +173,10 @@ pub struct CircuitReport {
     pub search_seconds: Option<f64>,
     /// The time and the gain of each stage of the search.
     pub stages: regraft_search::Stages,
+    /// How many times the circuit was cut into regions, or moved to another group.
+    pub rounds: u32,
+    /// How many regions it had at the end.
+    pub regions: u32,
     /// Why work ended.
     pub stopped: StopReason,
     /// The result is right, but a better one may be saved: too few replicas answered at the end, or

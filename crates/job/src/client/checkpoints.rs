@@ -5,6 +5,10 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use regraft_circuit::Cost;
+use tokio::task::block_in_place;
+
+use super::desk::Desk;
+use super::subject::Subject;
 
 /// The share of the run's cores that checkpoints take, going by what each circuit's last one took.
 /// Proofs grow, so this leaves room under 2%.
@@ -91,6 +95,21 @@ impl Checkpoints {
         let before_us = std::mem::replace(&mut self.took_us, took_us);
         self.budget.round_us.fetch_sub(before_us, Relaxed);
         self.last = (now, cost);
+    }
+}
+
+/// Writes the checkpoints of a search with a deadline, until it is dropped.
+pub(super) async fn keep_writing(subject: Arc<Subject>, desk: Arc<Desk>, search_end: Instant) {
+    let mut checkpoints = Checkpoints::new(&desk.checkpoints, subject.cost(), Instant::now());
+    loop {
+        tokio::time::sleep((desk.checkpoints.gap().max(LEAST_GAP)) / 4).await;
+        let is_due = || checkpoints.is_due(subject.cost(), Instant::now(), Some(search_end));
+        if is_due()
+            && let _core = desk.core().await
+            && is_due()
+        {
+            block_in_place(|| checkpoints.take(subject.cost(), || subject.checkpoint()));
+        }
     }
 }
 

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail, ensure};
+use futures_util::future::{join_all, try_join_all};
 use futures_util::{StreamExt, stream};
 use regraft_circuit::codec::Reader;
-use regraft_circuit::{Frame, Program};
+use regraft_circuit::{Cost, Frame, Program};
 use regraft_node::{Client, GroupSpec, Listing};
 use regraft_rules::Library;
 use regraft_store::{Libraries, Root};
@@ -16,9 +17,13 @@ use tokio::task::block_in_place;
 
 use super::Standing;
 use super::desk::Desk;
-use super::outcome::{Finished, Subject, conclude, failure};
-use super::track::{Track, counters};
+use super::line::Region;
+use super::outcome::{Finished, conclude, failure};
+use super::pursuit::{KnownRoots, fetch_root, last_counts};
+use super::subject::Subject;
+use super::track::{Following, Track};
 use crate::announcement::Announcement;
+use crate::regions::{CircuitBest, Rounds, is_region, read_circuit_best, rejoin};
 use crate::report::{Failure, Report, StopReason};
 
 /// How many circuits are fetched, and held in memory, at once.
@@ -54,11 +59,13 @@ pub async fn fetch(client: &Client, job: &str, out: &Path, force: bool) -> anyho
         false,
         force,
     )?);
+    let mut cut = Rounds::of_all(&client.catalogue().borrow());
     let tasks = stream::iter(groups).map(|(name, spec)| {
         let (client, libraries, desk) = (client.clone(), libraries.clone(), desk.clone());
         let (job, file) = (job.to_owned(), name.clone());
+let rounds = cut.remove(&spec.id).unwrap_or_default();
         let task = tokio::spawn(async move {
-            fetch_one(&client, &libraries, (&job, &file), &spec, &desk).await
+            fetch_one(&client, &libraries, (&job, &file), (&spec, &rounds), &desk).await
         });
         async move {
             let fetched = task.await.unwrap_or_else(|panic| Err(panic.into()));
@@ -69,8 +76,8 @@ pub async fn fetch(client: &Client, job: &str, out: &Path, force: bool) -> anyho
     });
     let fetched: Vec<_> = tasks.buffer_unordered(UNDER_WAY).collect().await;
     if let Some((_, library)) = fetched.iter().flatten().next() {
-        report.name_library(library);
-    }
+report.name_library(library);
+}
     report.seconds = Some(started.elapsed().as_secs_f64());
     let outcomes = fetched
         .into_iter()
@@ -98,12 +105,14 @@ fn groups_of(
                 let saved = part.circuits.into_iter();
                 groups.extend(saved.map(|entry| (entry.name, entry.spec)));
             }
+            Announcement::Round(round) => {
+ expected = round.part.job_circuits as usize; groups.insert(round.home.name, round.home.spec); }
             Announcement::Inputs(part) => names.extend(part),
             Announcement::Closed | Announcement::Elapsed(_) => {}
         }
     }
     // An input is sent once it is announced. Until then its group may be partial, and gets no search.
-    for Listing { name, spec, .. } in &job.circuits {
+    for Listing { name, spec, .. } in job.circuits.iter().filter(|it| !is_region(it)) {
         if !names.contains(name) {
             groups.entry(name.clone()).or_insert_with(|| spec.clone());
         }
@@ -124,19 +133,15 @@ fn groups_of(
     Ok((groups, failures))
 }
 
-/// Also returns the circuit's library.
-async fn fetch_one(
+/// Reads a circuit's input. That of one which was cut at once is joined from its first round, whose
+/// roots are left in `known`.
+async fn subject_of(
     client: &Client,
     libraries: &Libraries,
-    (job, name): (&str, &str),
-    spec: &GroupSpec,
+    (name, spec, rounds): (String, &GroupSpec, &Rounds),
+    known: &mut KnownRoots,
     desk: &Desk,
-) -> anyhow::Result<(Finished, Arc<Library>)> {
-    ensure!(
-        Path::new(name).file_name().is_some_and(|file| file == name),
-        "that is not a file name"
-    );
-    let name = format!("{}.qasm", name.strip_suffix(".qasm").unwrap_or(name));
+) -> anyhow::Result<Subject> {
     let root = client.root(spec).await?;
     let blobs = |ids| client.blobs(spec, ids);
     let (library, circuit, frame, coupling) = tokio::try_join!(
@@ -145,23 +150,29 @@ async fn fetch_one(
         blobs(&root.frame),
         blobs(&root.coupling)
     )?;
-    let mut subject = block_in_place(move || {
-        let program = Program {
-            circuit: Root::decode_circuit(&circuit)?,
-            frame: Frame::decode(&mut Reader::new(&frame))?,
-        };
+    let mut rest = Reader::new(&frame);
+    let frame = Frame::decode(&mut rest)?;
+    let circuit = if rest.is_empty() {
+        block_in_place(|| Root::decode_circuit(&circuit))?
+    } else {
+        let first = rounds.iter().find(|round| round.number() == 1);
+        let first = first.context("its first round is unknown")?;
+        let specs: Vec<_> = first.regions().map(|(spec, _)| spec.clone()).collect();
+        let roots = specs.iter().map(|spec| fetch_root(client.clone(), spec.clone()));
+        let roots = try_join_all(roots.collect::<Vec<_>>()).await?;
+        known.extend(specs.iter().map(|spec| spec.id).zip(roots.clone()));
+        block_in_place(|| rejoin(&mut rest, &roots))?
+    };
+    block_in_place(|| {
         let checker = libraries.checker(&library).map_err(anyhow::Error::msg)?;
-        Subject::new(
-            name,
-            program,
-            checker,
-            Root::decode_coupling(&coupling)?.map(Arc::new),
-            desk,
-        )
-    })?;
-    let began = Instant::now();
-    let standing = Standing::new(began);
-    let mut track = Track::new(client, spec, &mut subject, &standing, desk);
+        let coupling = Root::decode_coupling(&coupling)?.map(Arc::new);
+        Subject::new(name, Program { circuit, frame }, checker, coupling, desk)
+    })
+}
+
+/// Brings `region` to its best. Returns whether that is stale.
+async fn look_at(following: Following, region: Arc<Region>) -> anyhow::Result<bool> {
+    let (began, mut track) = (Instant::now(), Track::new(following, region));
     let mut seen = Err(anyhow!("nothing was read"));
     for _ in 0..LOOKS {
         seen = seen.or(track.look().await);
@@ -172,25 +183,57 @@ async fn fetch_one(
     }
     let stale = !track.is_fresh(began);
     track.finish();
+    seen.map(|()| stale)
+}
+
+/// Also returns the circuit's library.
+async fn fetch_one(
+    client: &Client,
+    libraries: &Libraries,
+    (job, name): (&str, &str),
+    (spec, rounds): (&GroupSpec, &Rounds),
+    desk: &Arc<Desk>,
+) -> anyhow::Result<(Finished, Arc<Library>)> {
+    ensure!(
+        Path::new(name).file_name().is_some_and(|file| file == name),
+        "that is not a file name"
+    );
+    let name = format!("{}.qasm", name.strip_suffix(".qasm").unwrap_or(name));
+    let mut known = KnownRoots::new();
+    let subject = subject_of(client, libraries, (name, spec, rounds), &mut known, desk).await?;
+    subject.whole().spec.get_or_init(|| spec.clone());
+    let following = Following {
+        client: client.clone(),
+        subject: Arc::new(subject),
+        standing: Arc::new(Standing::new(Instant::now())),
+        desk: desk.clone(),
+    };
+    let subject = &following.subject;
+    let CircuitBest { round, mut stale, .. } = read_circuit_best(client, rounds, CircuitBest::default()).await;
+    let mut trouble = Ok(());
+    if let Some(round) = round {
+        let path = rounds.path(round.id()).context("a round's parent is unknown")?;
+        trouble = following.advance(spec, &path, &known).await;
+    }
+    drop(known);
+    let line = subject.line();
+    let look = |region: &Arc<Region>| tokio::spawn(look_at(following.clone(), region.clone()));
+    for looked in join_all(line.regions.iter().map(look)).await {
+        trouble = trouble.and(looked?.map(|is_stale| stale |= is_stale));
+    }
+    stale |= trouble.is_err();
     // Without an answer, the bare input would pass for the best that is saved.
-    if subject.follower.best().is_none() {
-        seen.context("cannot read its best result")?;
+    if subject.cost() == Cost::new(subject.before.two_qubit, subject.before.gates) {
+        trouble.context("cannot read its best result")?;
     }
     if stale {
-        let _may_be_out_of_reach = client
-            .with_patience(COUNTER_PATIENCE)
-            .read_catalogue()
-            .await;
-        let is_deleted = client
-            .catalogue()
-            .borrow()
-            .jobs()
-            .get(job)
-            .is_some_and(|job| job.deleted);
+        let patient = client.with_patience(COUNTER_PATIENCE);
+        let _may_be_out_of_reach = patient.read_catalogue().await;
+        let is_deleted = (client.catalogue().borrow().jobs().get(job)).is_some_and(|it| it.deleted);
         ensure!(!is_deleted, "job {job} was deleted");
     }
-    let mut finished = block_in_place(|| subject.write(StopReason::Fetched, stale))?;
-    let (stats, tallies) = counters(client, spec, COUNTER_PATIENCE).await;
-    finished.count(&subject.follower, stats, tallies);
-    Ok((finished, subject.follower.ledger().library().clone()))
+    let report = block_in_place(|| subject.publish(subject.stage()?, StopReason::Fetched, stale))?;
+    let counters = last_counts(client, &line, COUNTER_PATIENCE).await;
+    let library = subject.original().checker.library().clone();
+    Ok((Finished::new(report, subject, counters, desk)?, library))
 }

@@ -11,7 +11,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use regraft_circuit::{Coupling, read_qasm};
 
 use super::Session;
-use super::outcome::Subject;
+use super::subject::Subject;
 use crate::files;
 
 /// A statement such as `cx q[12],q[34];` and its line end.

@@ -1,37 +1,40 @@
-//! Writes a circuit's checked best and its proof, and gathers the outcomes into the reports.
+//! Gathers what became of each circuit into the reports.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::path::Path;
-use std::sync::Arc;
 
-use anyhow::{anyhow, ensure};
-use regraft_check::{Checker, Draft, Ledger, MemoryShelf};
-use regraft_circuit::{Coupling, Program, write_qasm};
-use regraft_store::{Batch, Follow, GroupId, Input, Stats};
+use anyhow::ensure;
+use regraft_diff::Rank;
+use regraft_store::{GroupId, Stats};
 
 use super::desk::Desk;
-use super::destination::{Destination, Figures, Original, Pair, head, in_the_way};
-use crate::Follower;
-use crate::files::{self, Staged};
-use crate::follower::CheckedPage;
+use super::destination::{head, in_the_way};
+use super::line::Region;
+use super::subject::Subject;
+use crate::files;
 use crate::learned::Earnings;
 use crate::protocol::Tally;
 use crate::report::{
-    CircuitReport, Counts, DiffCounts, Failure, GainCounts, Pairs, REPORT_VERSION, Report,
-    StopReason, Totals, WorkerReport, render_html,
+    CircuitReport, DiffCounts, Failure, GainCounts, REPORT_VERSION, Report, Totals, WorkerReport, render_html,
 };
 
-/// One circuit, from its reading to its writing.
-pub(super) struct Subject {
-    pub name: String,
-    pub destination: Arc<Destination>,
-    pub follower: Follower,
-    pub before: Counts,
-    /// The pairs of qubits that the input uses.
-    pairs: Coupling,
-    /// The proof so far, or why it cannot be written.
-    proof: anyhow::Result<(Draft, Staged)>,
-    waiting_bytes: usize,
+/// What the replicas and stewards of one group have counted.
+#[derive(Clone, Default)]
+pub(super) struct Counters {
+    pub stats: Stats,
+    pub tallies: Vec<Tally>,
+}
+
+/// The sums over a circuit's regions.
+#[derive(Default)]
+pub(super) struct Account {
+    counted: HashSet<Option<GroupId>>,
+    diffs: DiffCounts,
+    gain: GainCounts,
+    search_seconds: Option<f64>,
+    stages: regraft_search::Stages,
+    workers: Vec<WorkerReport>,
+    earnings: Earnings,
 }
 
 /// What one circuit adds to the job's reports.
@@ -54,205 +57,32 @@ pub(super) fn failure(name: &str, error: &anyhow::Error) -> Failure {
     }
 }
 
-impl Subject {
-    pub fn new(
-        name: String,
-        program: Program,
-        checker: Arc<Checker>,
-        coupling: Option<Arc<Coupling>>,
+impl Account {
+    /// Adds a region, unless it has been added. One that a round has ended comes with its `pick`.
+    pub fn add(
+        &mut self,
+        region: &Region,
+        Counters { stats, tallies }: Counters,
+        pick: Option<Option<Rank>>,
         desk: &Desk,
-    ) -> anyhow::Result<Self> {
-        let original = Original {
-            checker,
-            frame: program.frame,
-            circuit: Arc::new(program.circuit),
-            coupling,
-        };
-        let destination = Destination::new(desk.out.clone(), &name, original, desk.force)?;
-        Ok(Self::at(name, Arc::new(destination), desk))
-    }
-
-    /// At the bare input.
-    pub fn at(name: String, destination: Arc<Destination>, desk: &Desk) -> Self {
-        let Original {
-            checker,
-            circuit: root,
-            coupling,
-            ..
-        } = &destination.original;
-        let shelf = MemoryShelf::spilling(desk.spill.clone());
-        let gates = checker.library().gate_set();
-        let (ledger, (before, pairs)) = rayon::join(
-            || Ledger::new(checker.clone(), root.clone(), coupling.clone(), shelf),
-            || (Counts::of(root, gates), Coupling::of_circuit(root)),
-        );
-        let draft = Draft::new(checker.library().clone(), ledger.root_id());
-        Self {
-            name,
-            follower: Follower::of(ledger, desk.keeps_steps),
-            before,
-            pairs,
-            proof: Ok((draft, Staged::new(&destination.proof))),
-            destination,
-            waiting_bytes: desk.waiting_bytes,
+    ) -> anyhow::Result<()> {
+        if !self.counted.insert(region.spec.get().map(|spec| spec.id)) {
+            return Ok(());
         }
-    }
-
-    /// Checks the rest of a page, moves its rewrites on towards the proof file, and returns the
-    /// request for the next page.
-    pub fn take(&mut self, page: CheckedPage) -> anyhow::Result<Option<Follow>> {
-        let (draft, file) = self.proof.as_mut().map_err(|error| anyhow!("{error:#}"))?;
-        let next = (self.follower).take_checked(page, |_, rewrite| draft.add(rewrite))?;
-        if draft.waiting_bytes() >= self.waiting_bytes {
-            match file.append(|out| Ok(draft.flush(out)?)) {
-                Ok(()) => self.destination.keep_up(file),
-                Err(error) => {
-                    tracing::warn!("{error:#}");
-                    self.proof = Err(error);
-                }
-            }
-        }
-        Ok(next)
-    }
-
-    /// The circuit's group, and the records that begin it.
-    pub fn pack(&self, salt: [u8; 16]) -> (GroupId, Vec<Batch>) {
-        let (ledger, mut frame) = (self.follower.ledger(), Vec::new());
-        self.destination.original.frame.encode(&mut frame);
-        let coupling = ledger.coupling().map(Arc::as_ref);
-        Input {
-            library: ledger.library(),
-            circuit: ledger.root(),
-            frame: &frame,
-            coupling,
-        }
-        .pack(salt)
-    }
-
-    /// Stages the best checked graph. Also returns its counts and its new pairs of qubits.
-    fn stage_circuit(&self) -> anyhow::Result<(Staged, Counts, u64)> {
-        let (ledger, mut file) = (
-            self.follower.ledger(),
-            Staged::new(&self.destination.circuit),
-        );
-        let (circuit, gates) = (
-            self.follower.chosen().circuit(ledger),
-            ledger.library().gate_set(),
-        );
-        let frame = &self.destination.original.frame;
-        let is_new = |&(a, b): &(u32, u32)| !self.pairs.allows(a, b);
-        let (written, (after, pairs)) = rayon::join(
-            || file.append(|mut out| Ok(write_qasm(frame, &circuit, gates, &mut out)?)),
-            || {
-                (
-                    Counts::of(&circuit, gates),
-                    Coupling::of_circuit(&circuit).pairs(),
-                )
-            },
-        );
-        written.map(|()| (file, after, pairs.into_iter().filter(is_new).count() as u64))
-    }
-
-    fn stage_with(&self, draft: Draft, mut file: Staged) -> anyhow::Result<Pair> {
-        let (ledger, chosen) = (self.follower.ledger(), self.follower.chosen());
-        let (circuit, proof) = rayon::join(
-            || self.stage_circuit(),
-            || file.append(|out| Ok(draft.finish(ledger, chosen, out)?)),
-        );
-        let ((circuit, after, new_qubit_pairs), proof) = (circuit?, proof?);
-        Ok(Pair {
-            circuit,
-            proof: file,
-            figures: Figures {
-                after,
-                new_qubit_pairs,
-                proof,
-            },
-        })
-    }
-
-    /// Writes the best checked graph so far, with a copy of the proof.
-    pub fn checkpoint(&self) -> anyhow::Result<()> {
-        let (draft, file) = self.proof.as_ref().map_err(|error| anyhow!("{error:#}"))?;
-        let pair = self.stage_with(draft.clone(), file.fork()?)?;
-        // The bridge holds a prefix of the proof, which the copy shares.
-        self.destination.publish(pair).map(drop)
-    }
-
-    /// Stages the best checked graph and ends its proof. No page can be taken after this.
-    pub fn stage(&mut self) -> anyhow::Result<Pair> {
-        let ended = Err(anyhow!("the proof has been written"));
-        let (draft, file) = std::mem::replace(&mut self.proof, ended)?;
-        self.stage_with(draft, file)
-    }
-
-    /// Stages the result and publishes it.
-    pub fn write(&mut self, stopped: StopReason, stale: bool) -> anyhow::Result<Finished> {
-        let pair = self.stage()?;
-        self.publish(pair, stopped, stale)
-    }
-
-    /// Puts a staged result in its place, unless a cheaper one is there.
-    pub fn publish(
-        &self,
-        pair: Pair,
-        stopped: StopReason,
-        stale: bool,
-    ) -> anyhow::Result<Finished> {
-        let own = pair.figures.clone();
-        let earlier = self.destination.publish(pair)?;
-        tracing::debug!(name = self.name, "written");
-        let (kept, chosen) = (earlier.is_some(), own.proof.diffs);
-        let Figures {
-            after,
-            new_qubit_pairs,
-            proof,
-        } = earlier.unwrap_or(own);
-        let report = CircuitReport {
-            name: self.name.clone(),
-            written: self.destination.original.frame.written(),
-            before: self.before,
-            after,
-            coupling: Pairs::of(self.follower.ledger().coupling(), &self.pairs),
-            new_qubit_pairs,
-            diffs: DiffCounts {
-                chosen,
-                ..DiffCounts::default()
-            },
-            gain: GainCounts::default(),
-            proof,
-            search_seconds: None,
-            stages: Default::default(),
-            stopped,
-            stale,
-            kept,
-            fault: None,
-        };
-        Ok(Finished {
-            report,
-            workers: Vec::new(),
-            earnings: match self.follower.keeps_steps() {
-                true => Earnings::of(&self.follower, self.waiting_bytes)?,
-                false => Earnings::default(),
-            },
-        })
-    }
-}
-
-impl Finished {
-    /// Adds what a replica and the stewards have counted.
-    pub fn count(&mut self, follower: &Follower, stats: Stats, tallies: Vec<Tally>) {
-        let diffs = &mut self.report.diffs;
-        (diffs.proposed, diffs.duplicate) = (stats.proposed, stats.duplicate);
-        (diffs.saved, diffs.merged) = (stats.saved, stats.merged);
+        let (diffs, follower) = (&mut self.diffs, region.follower.read());
+        diffs.proposed += stats.proposed;
+        diffs.duplicate += stats.duplicate;
+        diffs.saved += stats.saved;
+        diffs.merged += stats.merged;
         let is_chosen = |id| matches!(follower.ledger().find(id), Ok(Some(diff)) if follower.chosen().contains(diff));
+        let mut gain = GainCounts::default();
         for tally in tallies {
-            self.report.gain += tally.gain;
+            gain += tally.gain;
             for (name, work) in tally.workers {
+self.stages.add(&work.stages);
                 diffs.folded += work.folded;
                 diffs.reused += work.reused;
-                self.report.stages.add(&work.stages);
-                *self.report.search_seconds.get_or_insert(0.0) += work.search_s;
+                *self.search_seconds.get_or_insert(0.0) += work.search_s;
                 self.workers.push(WorkerReport {
                     name,
                     first_tile_seconds: work.began_ms as f64 / 1e3,
@@ -262,6 +92,35 @@ impl Finished {
                 });
             }
         }
+        if let Some(pick) = pick {
+            // What was saved after the pick is lost to the next round.
+            let picked = pick.map_or(0, |pick| (follower.root_cost() - pick.cost).two_qubit);
+            gain.undone += (gain.saved - gain.redone - gain.undone - picked).max(0);
+        }
+        self.gain += gain;
+        if desk.keeps_steps {
+            self.earnings.add(Earnings::of(&follower, desk.waiting_bytes)?);
+        }
+        Ok(())
+    }
+}
+
+impl Finished {
+    /// Completes `report` with the `counters` of each region that `subject` follows.
+    pub fn new(
+        mut report: CircuitReport,
+        subject: &Subject,
+        counters: Vec<Counters>,
+        desk: &Desk,
+    ) -> anyhow::Result<Self> {
+        let mut account = std::mem::take(&mut *subject.account.lock());
+        for (region, counters) in subject.line().regions.iter().zip(counters) {
+            account.add(region, counters, None, desk)?;
+        }
+        report.diffs = DiffCounts { chosen: report.diffs.chosen, ..account.diffs };
+        (report.gain, report.search_seconds) = (account.gain, account.search_seconds);
+report.stages = account.stages;
+        Ok(Self { report, workers: account.workers, earnings: account.earnings })
     }
 }
 

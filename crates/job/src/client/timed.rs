@@ -8,21 +8,25 @@ use anyhow::Context;
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use regraft_node::{Client, GroupSpec};
-use regraft_store::{Libraries, Wire};
-use tokio::sync::{Semaphore, mpsc};
-use tokio::task::spawn_blocking;
-use tokio::time::{sleep, timeout, timeout_at};
+use regraft_store::{GroupId, Libraries, Wire};
+use tokio::sync::{OnceCell, Semaphore, mpsc};
+use tokio::task::{JoinSet, block_in_place, spawn_blocking};
+use tokio::time::{sleep, timeout};
 
 use super::Session;
+use super::checkpoints::keep_writing;
 use super::faults::Inquest;
 use super::inputs::InputFile;
-use super::outcome::{Finished, Outcome, Subject, failure};
+use super::outcome::{Finished, Outcome, failure};
+use super::pursuit::{Ending, KnownRoots, LAST_LOOK, Pursuit, last_counts};
+use super::subject::Subject;
+use super::submit::{Submission, count_workers};
 use super::timetable::Timetable;
-use super::track::{Track, counters};
+use super::track::Following;
 use crate::announcement::{Announcement, Entry, Part};
 use crate::clock::reading_gap;
-use crate::learned;
 use crate::protocol::Tally;
+use crate::regions::{Base, Demand, Plan, Site};
 use crate::report::{Report, Sample, StopReason};
 
 /// How long a cluster has to show that it is there.
@@ -35,8 +39,6 @@ const MAX_PART_CIRCUITS: usize = 256;
 /// So many file names of the greatest length fit into one note.
 const MAX_NOTE_NAMES: usize = 1024;
 const RETRY: Duration = Duration::from_millis(250);
-/// What an interrupted job still spends on the latest selection, and any job on its last words.
-const LAST_LOOK: Duration = Duration::from_secs(1);
 const TIMELINE_SAMPLES: u32 = 400;
 
 struct Job {
@@ -49,6 +51,8 @@ struct Job {
     /// Every field but `until_ms` and `circuits`.
     part: Part,
     inquest: Inquest,
+    /// How many search threads there are.
+    workers: OnceCell<usize>,
     /// Why the last note could not be announced, until one is.
     unannounced: Mutex<Option<String>>,
     readers: Semaphore,
@@ -101,6 +105,7 @@ pub(super) async fn run(
             circuits: Vec::new(),
         },
         inquest: Inquest::default(),
+workers: OnceCell::new(),
         unannounced: Mutex::default(),
         readers: Semaphore::new(session.options.threads),
         uploads: Semaphore::new(UPLOADS),
@@ -171,68 +176,53 @@ impl Job {
     }
 
     async fn run_one(self: &Arc<Self>, input: InputFile, rank: usize) -> anyhow::Result<Finished> {
-        let job = self.clone();
+        let (job, guessed) = (self.clone(), input.gates);
         let subject = spawn_blocking(move || job.read(&input)).await;
         self.readers.add_permits(1);
-        let finished = async { self.see_through(subject??, rank).await }.await;
+        let finished = async { self.see_through(subject??, (rank, guessed)).await }.await;
         self.session.standing.finished.fetch_add(1, Relaxed);
         finished
     }
 
     fn read(&self, input: &InputFile) -> anyhow::Result<Subject> {
         let (subject, took) = input.read(&self.session)?;
-        let gates = subject.follower.ledger().root().gates.len();
+        let gates = subject.original().circuit.gates.len();
         tracing::debug!(name = input.name, gates, ?took, "read");
         self.timetable.note_read(input, gates, took);
         Ok(subject)
     }
 
-    async fn see_through(&self, mut subject: Subject, rank: usize) -> anyhow::Result<Finished> {
-        let (standing, timetable) = (&*self.session.standing, &self.timetable);
-        let (mut symptom, mut is_searched) = (None, false);
+    async fn see_through(&self, subject: Subject, input: (usize, u64)) -> anyhow::Result<Finished> {
+        let (standing, subject) = (&*self.session.standing, Arc::new(subject));
+        let mut symptom = None;
         let submitted = tokio::select! {
             biased;
             () = standing.interruption() => None,
-            () = timetable.cutoff() => None,
-            submitted = self.submit(&subject, rank, &mut symptom) => Some(submitted?),
+            () = self.timetable.cutoff() => None,
+            submitted = self.submit(&subject, input, &mut symptom) => Some(submitted?),
         };
-        let (mut stopped, mut stale) = (
-            StopReason::Deadline,
-            submitted.is_none() && standing.job().is_some(),
-        );
-        if let Some((spec, search_end)) = &submitted {
-            self.session.desk.examine(&subject.destination);
-            let mut track = Track::new(
-                &self.client,
-                spec,
-                &mut subject,
-                standing,
-                &self.session.desk,
-            );
-            if self.local.is_some() {
-                track.write_checkpoints();
-            }
-            let ended = tokio::select! {
-                () = track.follow(*search_end, timetable.poll()) => *search_end,
-                () = timetable.cutoff() => *search_end,
-                () = standing.interruption() => {
-                    let (now, cutoff) = (Instant::now(), timetable.moments().cutoff);
-                    let _late = timeout_at(cutoff.min(now + LAST_LOOK).into(), track.look()).await;
-                    now
+        let Ending { exhausted, stale, mut is_searched, symptom } = match submitted {
+            Some(pursuit) => {
+                let (desk, mut checkpoints) = (&self.session.desk, JoinSet::new());
+                desk.examine(&subject.destination);
+                if self.local.is_some() {
+                    checkpoints.spawn(keep_writing(subject.clone(), desk.clone(), pursuit.search_end));
                 }
-            };
-            if track.exhausted {
-                stopped = StopReason::Exhausted;
+                let ending = pursuit.run().await;
+                checkpoints.shutdown().await;
+                ending
             }
-            stale = !track.exhausted && !track.is_fresh(ended);
-            (symptom, is_searched) = (track.symptom.take(), track.is_searched);
-            track.finish();
-        }
+            None => Ending { stale: standing.job().is_some(), symptom, ..Ending::default() },
+        };
+        let mut stopped = match exhausted {
+            true => StopReason::Exhausted,
+            false => StopReason::Deadline,
+        };
         if stopped == StopReason::Deadline && standing.interrupted.load(Relaxed) {
             stopped = StopReason::Interrupted;
         }
-        let spec = submitted.map(|(spec, _)| spec);
-        let (mut finished, tallies) = self.write(subject, spec.as_ref(), stopped, stale).await?;
+        let spec = subject.whole().spec.get().cloned();
+        let (mut finished, tallies) = self.write(subject, stopped, stale).await?;
         let report = &mut finished.report;
         is_searched |= tallies.iter().any(|tally| tally.experience.is_some());
         is_searched &= tallies.iter().all(|tally| tally.fault.is_none());
@@ -254,30 +244,24 @@ impl Job {
 
     async fn write(
         &self,
-        mut subject: Subject,
-        spec: Option<&GroupSpec>,
+        subject: Arc<Subject>,
         stopped: StopReason,
         stale: bool,
     ) -> anyhow::Result<(Finished, Vec<Tally>)> {
+        let (desk, line) = (self.session.desk.clone(), subject.line());
         let writing = async {
-            let desk = &self.session.desk;
+            let (staging, publishing) = (subject.clone(), subject.clone());
             let core = desk.core().await;
-            let (pair, subject) = spawn_blocking(move || (subject.stage(), subject)).await?;
+            let pair = spawn_blocking(move || staging.stage()).await??;
             let _disk = desk.disk().await;
             drop(core);
-            spawn_blocking(move || anyhow::Ok((subject.publish(pair?, stopped, stale)?, subject)))
-                .await
+            spawn_blocking(move || publishing.publish(pair, stopped, stale)).await?
         };
-        let counting = async {
-            match &spec {
-                Some(spec) => counters(&self.client, spec, self.spare_time()).await,
-                None => Default::default(),
-            }
-        };
-        let (written, (stats, tallies)) = tokio::join!(writing, counting);
-        let (mut finished, subject) = written??;
-        finished.count(&subject.follower, stats, tallies.clone());
-        spawn_blocking(move || drop(subject));
+        let counting = last_counts(&self.client, &line, self.spare_time());
+        let (report, counters) = tokio::join!(writing, counting);
+        let tallies = counters.iter().flat_map(|it| it.tallies.clone()).collect();
+        let finished = block_in_place(|| Finished::new(report?, &subject, counters, &desk))?;
+        spawn_blocking(move || drop((subject, line)));
         Ok((finished, tallies))
     }
 
@@ -291,56 +275,79 @@ impl Job {
         left.min(3 * LAST_LOOK)
     }
 
-    /// Saves the circuit in a group of its own, trying again for as long as that may help.
-    /// `symptom` is left with the last error.
+    /// What a circuit of `gates`, which were `guessed` before it was read, may expect of the job.
+    async fn demand(&self, gates: usize, guessed: u64) -> Demand {
+        let others = self.part.job_gates.saturating_sub(guessed) as f64;
+        let share = (gates as f64 + 1.0) / (gates as f64 + 1.0 + others);
+        let options = &self.session.options;
+        let count = async || count_workers(&self.client).await.unwrap_or(options.threads);
+        let workers = match Demand::may_pay(gates) {
+            true => *self.workers.get_or_init(count).await,
+            false => 0,
+        };
+        Demand {
+            gates,
+            share,
+            workers: (share * workers as f64).round() as usize,
+            nodes: self.client.cluster().map(|it| it.members().len()),
+            regions: options.regions,
+        }
+    }
+
+    /// Saves the circuit that has this `rank` by size, and opens its search. `symptom` is left with
+    /// the last error.
     async fn submit(
         &self,
-        subject: &Subject,
-        rank: usize,
+        subject: &Arc<Subject>,
+        (rank, guessed): (usize, u64),
         symptom: &mut Option<String>,
-    ) -> anyhow::Result<(GroupSpec, Instant)> {
-        let has_rewrites = rank < REWRITE_HOLDERS && !self.session.rewrites.is_empty();
-        let spec = loop {
-            let permit = self.uploads.acquire().await?;
-            let (group, batches) = tokio::task::block_in_place(|| subject.pack(rand::random()));
-            if let Some(local) = &self.local {
-                local.lend(subject.follower.ledger().root(), &batches);
-            }
-            let saved = async {
-                let spec = self.client.found(&self.id, &subject.name, group).await?;
-                self.client.save_input(&spec, batches).await?;
-                for note in learned::to_notes(if has_rewrites {
-                    &self.session.rewrites
-                } else {
-                    &[]
-                }) {
-                    self.client.save_note(&spec, note).await?;
-                }
-                Ok::<_, regraft_node::Error>(spec)
-            };
-            match saved.await {
-                Ok(spec) => break spec,
-                Err(cause) if cause.is_permanent() => {
-                    return Err(cause).context("the cluster refused the circuit");
-                }
-                Err(cause) => {
-                    tracing::warn!(%cause, "cannot save {} yet", subject.name);
-                    *symptom = Some(format!("it could not be saved: {cause}"));
-                }
-            }
-            drop(permit);
-            sleep(RETRY).await;
+    ) -> anyhow::Result<Pursuit<'_>> {
+        let (session, original) = (&self.session, subject.original());
+        let site = Site {
+            client: self.client.clone(),
+            job: self.id.as_str().into(),
+            library: session.options.library.clone(),
+            coupling: original.coupling.clone(),
+            local: self.local.clone(),
         };
-        let search_end = self.timetable.moments().search_end(Instant::now());
-        let cost = subject.follower.cost();
-        let entry = Entry {
+        let rewrites = if rank < REWRITE_HOLDERS { &session.rewrites[..] } else { &[] };
+        let mut submission = Submission { site: &site, subject, rewrites, uploads: &self.uploads, symptom };
+        let mut entry = Entry {
             name: subject.name.clone(),
-            spec: spec.clone(),
-            cost,
-            has_rewrites,
+            spec: GroupSpec { id: GroupId::CATALOGUE, replicas: Vec::new() },
+            cost: subject.cost(),
+            has_rewrites: !rewrites.is_empty(),
         };
-        self.saved.send((entry, search_end))?;
-        Ok((spec, search_end))
+        let demand = self.demand(original.circuit.gates.len(), guessed).await;
+        let end_of_search = || self.timetable.moments().search_end(Instant::now());
+        let job_ms = |moment: Instant| (moment - session.standing.started()).as_millis() as u64;
+        let (mut search_end, now_ms) = (end_of_search(), job_ms(Instant::now()));
+        let (plan, mut known) = (Plan::new(demand, now_ms, job_ms(search_end)), KnownRoots::new());
+        let is_cut = plan.is_some();
+        if let Some(plan) = plan {
+            let home = Base::Home(entry.clone(), self.part.clone(), plan);
+            entry.spec = submission.cut(home, now_ms, &mut known).await?;
+        } else {
+            entry.spec = submission.whole().await?;
+            search_end = end_of_search();
+            self.saved.send((entry.clone(), search_end))?;
+        }
+        subject.whole().spec.get_or_init(|| entry.spec.clone());
+        let plan = Plan::whole(demand.share, job_ms(search_end));
+        Ok(Pursuit {
+            following: Following {
+                client: self.client.clone(),
+                subject: subject.clone(),
+                standing: session.standing.clone(),
+                desk: session.desk.clone(),
+            },
+            site,
+            timetable: &self.timetable,
+            home: Base::Home(entry, self.part.clone(), plan),
+            search_end,
+            known,
+            is_cut,
+        })
     }
 
     /// Tells the nodes of saved circuits, as many in one note as are waiting.

@@ -1,35 +1,45 @@
-//! Keeps one circuit's follower up with the store.
+//! Keeps one region's follower up with the store.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use futures_util::future::join_all;
 use regraft_check::Checker;
 use regraft_circuit::Cost;
-use regraft_node::{Client, GroupSpec};
-use regraft_store::{Follow, Stats};
-use tokio::sync::{mpsc, oneshot};
+use regraft_diff::Rank;
+use regraft_node::{Client, GroupSpec, NodeName};
+use regraft_store::{Follow, GroupId, quorum};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::{JoinSet, block_in_place};
-use tokio::time::{sleep_until, timeout_at};
+use tokio::time::{sleep, sleep_until, timeout_at};
 
 use super::Standing;
-use super::checkpoints::Checkpoints;
 use super::desk::Desk;
-use super::outcome::Subject;
+use super::line::Region;
+use super::outcome::Counters;
+use super::subject::Subject;
+use crate::Follower;
 use crate::follower::CheckedPage;
 use crate::link::{StewardLink, ask_node};
-use crate::protocol::{Answer, Ask, Call, Quote, Tally};
+use crate::protocol::{Answer, Ask, Call, Quote};
+
+/// With this for each running circuit, a client makes some 12,000 requests a second at most.
+const PAUSE_PER_CIRCUIT: Duration = Duration::from_micros(500);
+
+/// A group is lost once so many roll calls in a row, this far apart, have missed most of its replicas.
+const ROLL_CALLS: u32 = 4;
+const ROLL_CALL_GAP: Duration = Duration::from_secs(3);
+
+/// How often a steward is asked who its workers are.
+const HOLDERS_GAP: Duration = Duration::from_secs(1);
 
 /// The first pause between looks, and every pause once search has ended.
 const SHORTEST_POLL: Duration = Duration::from_millis(10);
 
 /// How long a steward has to answer once search has ended.
 const QUOTE_PATIENCE: Duration = Duration::from_millis(80);
-
-/// How often a steward is asked who its workers are.
-const ROLL_CALL: Duration = Duration::from_secs(1);
 
 /// How many pages are fetched ahead of the one that the follower is taking.
 const PAGES_AHEAD: usize = 2;
@@ -59,99 +69,115 @@ async fn fetch_ahead(
     }
 }
 
-/// One saved circuit, and the client's checked copy of it.
-pub(super) struct Track<'a> {
-    client: &'a Client,
-    spec: &'a GroupSpec,
-    subject: &'a mut Subject,
-    standing: &'a Standing,
-    desk: &'a Desk,
-    steward: Arc<StewardLink>,
-    /// The two-qubit gates that the standing last counted for this circuit.
-    shown: i64,
+/// What the tracks of one circuit's regions share.
+#[derive(Clone)]
+pub(super) struct Following {
+    pub client: Client,
+    pub subject: Arc<Subject>,
+    pub standing: Arc<Standing>,
+    pub desk: Arc<Desk>,
+}
+
+impl Following {
+    pub fn show_cost(&self) {
+        (self.standing.removed).fetch_add(self.subject.newly_removed(), Relaxed);
+    }
+
+    /// The least pause between two looks, so that many circuits do not keep the nodes busy.
+    fn least_pause(&self) -> Duration {
+        let (finished, circuits) = self.standing.circuits();
+        PAUSE_PER_CIRCUIT * circuits.saturating_sub(finished) as u32
+    }
+}
+
+/// One saved region, and the client's checked copy of it.
+pub(super) struct Track {
+    following: Following,
+    pub region: Arc<Region>,
+    link: Arc<StewardLink>,
     /// When the steward was last asked who its workers are, and that request.
-    roll_call: (Option<Instant>, JoinSet<Option<Answer>>),
+    holders: (Option<Instant>, JoinSet<Option<Answer>>),
     /// When the last look began, if it left the follower with the best of a majority.
     fresh_from: Option<Instant>,
+    /// Whether a majority has answered since this was last cleared.
+    is_heard: Arc<AtomicBool>,
     /// What the steward's graph last cost. A selection for it is saved, or soon will be.
     promised: Option<Cost>,
     /// Whether nothing is left to try.
     pub exhausted: bool,
     /// Whether a steward has told of any search.
     pub is_searched: bool,
+    /// Whether its group has been out of reach for long.
+    pub is_lost: bool,
     /// What last went wrong in following.
     pub symptom: Option<String>,
-    checkpoints: Option<Checkpoints>,
 }
 
-impl<'a> Track<'a> {
-    pub fn new(
-        client: &'a Client,
-        spec: &'a GroupSpec,
-        subject: &'a mut Subject,
-        standing: &'a Standing,
-        desk: &'a Desk,
-    ) -> Self {
-        let shown = subject.follower.cost().two_qubit;
+impl Track {
+    pub fn new(following: Following, region: Arc<Region>) -> Self {
         Self {
-            client,
-            spec,
-            subject,
-            standing,
-            desk,
-            steward: Arc::new(StewardLink::new(client, spec)),
-            shown,
-            roll_call: Default::default(),
+            link: Arc::new(StewardLink::new(&following.client, region.spec())),
+            following,
+            region,
+            holders: Default::default(),
             fresh_from: None,
+            is_heard: Arc::default(),
             promised: None,
             exhausted: false,
             is_searched: false,
+            is_lost: false,
             symptom: None,
-            checkpoints: None,
         }
     }
 
-    /// Makes [`Track::follow`] write the best so far now and then.
-    pub fn write_checkpoints(&mut self) {
-        let cost = self.subject.follower.cost();
-        self.checkpoints = Some(Checkpoints::new(
-            &self.desk.checkpoints,
-            cost,
-            Instant::now(),
-        ));
-    }
-
-    async fn checkpoint(&mut self, search_end: Instant) {
-        let (subject, cost) = (&*self.subject, self.subject.follower.cost());
-        let is_due = |due: &&mut Checkpoints| due.is_due(cost, Instant::now(), Some(search_end));
-        if let Some(checkpoints) = self.checkpoints.as_mut().filter(is_due) {
-            let _core = self.desk.core().await;
-            if is_due(&checkpoints) {
-                block_in_place(|| checkpoints.take(cost, || subject.checkpoint()));
+    /// Follows until the region has settled or is lost, or `stop` gives a moment. Until then there is
+    /// time for a last look.
+    pub async fn run(
+        mut self,
+        search_end: Instant,
+        longest_poll: Duration,
+        mut stop: watch::Receiver<Option<Instant>>,
+    ) -> Self {
+        let (following, region) = (self.following.clone(), self.region.clone());
+        let is_heard = self.is_heard.clone();
+        let stopped = async { stop.wait_for(Option::is_some).await.ok().and_then(|it| *it) };
+        tokio::select! {
+            () = self.follow(search_end, longest_poll) => {}
+            () = lost(&following, region.spec(), &is_heard, search_end) => self.is_lost = true,
+            until = stopped => if let Some(until) = until.filter(|&until| until > Instant::now()) {
+                let _late = timeout_at(until.into(), self.look()).await;
             }
         }
+        self.finish();
+        self
     }
 
     /// Reads the best selection, and checks the way to it. It may be dropped at any point.
     pub async fn look(&mut self) -> anyhow::Result<()> {
-        let began = Instant::now();
-        let best = self
-            .client
-            .read_best(self.spec, self.subject.follower.best())
-            .await?;
-        if let Some(first) = self.subject.follower.aim(best.rank) {
+        let (began, seen) = (Instant::now(), self.region.best());
+        let best = (self.following.client).read_best(self.region.spec(), seen).await?;
+        self.is_heard.fetch_or(!best.stale, Relaxed);
+        if best.rank != seen {
             self.fresh_from = None;
-            self.catch_up(first).await?;
+            self.reach(best.rank).await?;
         }
         self.fresh_from = (!best.stale).then_some(began);
         Ok(())
     }
 
+    /// Checks the way to `target`, unless that is no better than what is checked.
+    pub async fn reach(&mut self, target: Option<Rank>) -> anyhow::Result<()> {
+        match block_in_place(|| self.region.update(|follower| follower.aim(target))) {
+            Some(first) => self.catch_up(first).await,
+            None => Ok(()),
+        }
+    }
+
     /// Takes every page from `first` on. Fetching, replaying steps and placing diffs overlap.
     async fn catch_up(&mut self, first: Follow) -> anyhow::Result<()> {
         let (sender, mut pages) = mpsc::channel(PAGES_AHEAD);
-        let source = (self.client.clone(), self.spec.clone());
-        let checker = self.subject.follower.ledger().checker().clone();
+        let source = (self.following.client.clone(), self.region.spec().clone());
+        let checker = self.following.subject.original().checker.clone();
         // Dropping the set ends its task.
         let mut fetcher = JoinSet::new();
         fetcher.spawn(fetch_ahead(source, checker, first, sender));
@@ -161,10 +187,10 @@ impl<'a> Track<'a> {
                 .await
                 .context("the pages end too soon")?
                 .await??;
-            let core = self.desk.core().await;
-            let next = block_in_place(|| self.subject.take(page))?;
+            let core = self.following.desk.core().await;
+            let next = block_in_place(|| self.following.subject.take(&self.region, page))?;
             drop(core);
-            self.show_cost();
+            self.following.show_cost();
             if next.is_none() {
                 return Ok(());
             }
@@ -177,15 +203,15 @@ impl<'a> Track<'a> {
     pub fn is_fresh(&self, moment: Instant) -> bool {
         let is_level = self
             .promised
-            .is_none_or(|cost| self.subject.follower.cost().two_qubit <= cost.two_qubit);
+            .is_none_or(|cost| self.region.cost().two_qubit <= cost.two_qubit);
         is_level && self.fresh_from.is_some_and(|from| from >= moment)
     }
 
     /// Follows until the circuit is exhausted, or its search has ended and the result has settled.
-    pub async fn follow(&mut self, search_end: Instant, longest_poll: Duration) {
+    async fn follow(&mut self, search_end: Instant, longest_poll: Duration) {
         // No diff can come for a while, so a spare core builds the graph that they will change.
-        if let Some(_core) = self.desk.spare_core() {
-            block_in_place(|| self.subject.follower.chosen());
+        if let Some(_core) = self.following.desk.spare_core() {
+            block_in_place(|| _ = self.region.follower.read().chosen());
         }
         let mut poll = SHORTEST_POLL;
         loop {
@@ -201,13 +227,13 @@ impl<'a> Track<'a> {
             self.show_workers(quote.is_some_and(|quote| quote.workers > 0));
             self.is_searched |= quote.is_some_and(|quote| quote.is_searched);
             if let Err(cause) = self.look().await {
-                tracing::debug!(group = %self.spec.id, "cannot follow: {cause:#}");
+                tracing::debug!(group = %self.region.spec().id, "cannot follow: {cause:#}");
                 self.symptom = Some(format!("{cause:#}"));
             } else if self.fresh_from.is_none() {
                 self.symptom = Some("too few of its replicas answered".into());
             }
             let level = quote.is_some_and(|quote| {
-                self.is_fresh(began) && self.subject.follower.cost() <= quote.cost
+                self.is_fresh(began) && self.region.cost() <= quote.cost
             });
             self.exhausted = level && quote.is_some_and(|quote| quote.exhausted);
             let deserted = asked >= search_end
@@ -215,7 +241,6 @@ impl<'a> Track<'a> {
             if self.exhausted || (deserted && level) {
                 return;
             }
-            self.checkpoint(search_end).await;
             let now = Instant::now();
             // A look that took long found a flood, and the next one will too.
             poll = if now - began > poll {
@@ -223,12 +248,13 @@ impl<'a> Track<'a> {
             } else {
                 (poll + poll / 4).min(longest_poll)
             };
+            let least = self.following.least_pause();
             let late = SHORTEST_POLL.max(longest_poll / 20);
             sleep_until(
                 if now < search_end {
-                    (now + poll).min(search_end)
+                    (now + poll.max(least)).min(search_end)
                 } else {
-                    now + late
+                    now + late.max(least / 4)
                 }
                 .into(),
             )
@@ -237,41 +263,61 @@ impl<'a> Track<'a> {
     }
 
     async fn quote(&self) -> Option<Quote> {
-        match self.steward.ask(&Ask::Quote).await? {
+        match self.link.ask(&Ask::Quote).await? {
             Answer::Quote(quote) => quote,
             _ => None,
         }
     }
 
-    fn show_cost(&mut self) {
-        let cost = self.subject.follower.cost().two_qubit;
-        self.standing
-            .removed
-            .fetch_add(std::mem::replace(&mut self.shown, cost) - cost, Relaxed);
-    }
-
     fn show_workers(&mut self, has_some: bool) {
-        let (asked, answers) = &mut self.roll_call;
+        let (shown, group) = (&self.following.standing.holders, self.region.spec().id);
+        let (asked, answers) = &mut self.holders;
         if let Some(Ok(Some(Answer::Holders(workers)))) = answers.try_join_next() {
-            self.standing.holders.lock().insert(self.spec.id, workers);
+            shown.lock().insert(group, workers);
         }
         if !has_some {
-            self.standing.holders.lock().remove(&self.spec.id);
-        } else if answers.is_empty() && asked.is_none_or(|at| at.elapsed() >= ROLL_CALL) {
-            let steward = self.steward.clone();
-            answers.spawn(async move { steward.ask(&Ask::Call(Call::Holders)).await });
+            shown.lock().remove(&group);
+        } else if answers.is_empty() && asked.is_none_or(|at| at.elapsed() >= HOLDERS_GAP) {
+            let link = self.link.clone();
+            answers.spawn(async move { link.ask(&Ask::Call(Call::Holders)).await });
             *asked = Some(Instant::now());
         }
     }
 
     /// Takes in what a dropped look had already checked.
-    pub fn finish(mut self) {
-        if let Err(cause) = block_in_place(|| self.subject.follower.move_up()) {
-            tracing::warn!(group = %self.spec.id, "a selection was refused: {cause:#}");
+    pub fn finish(&mut self) {
+        if self.fresh_from.is_none()
+            && let Err(cause) = block_in_place(|| self.region.update(Follower::move_up))
+        {
+            tracing::warn!(group = %self.region.spec().id, "a selection was refused: {cause:#}");
         }
-        self.show_cost();
+        self.following.show_cost();
         self.show_workers(false);
     }
+}
+
+/// Returns once most replicas of `spec` have long been away while the catalogue's were not, if there
+/// is still time to go on elsewhere.
+async fn lost(following: &Following, spec: &GroupSpec, is_heard: &AtomicBool, search_end: Instant) {
+    let client = &following.client.with_patience(ROLL_CALL_GAP);
+    let is_present = async |nodes: &[NodeName], group| {
+        let statuses = join_all(nodes.iter().map(|node| client.group_status(node, group))).await;
+        statuses.iter().flatten().filter(|it| it.ready).count() >= quorum(nodes.len())
+    };
+    let mut missed = 0;
+    while let Some(cluster) = client.cluster()
+        && Instant::now() + 2 * ROLL_CALL_GAP < search_end
+    {
+        sleep(ROLL_CALL_GAP.max(2 * following.least_pause())).await;
+        let is_away = !is_heard.swap(false, Relaxed)
+            && !is_present(&spec.replicas, spec.id).await
+            && is_present(cluster.catalogue_replicas(), GroupId::CATALOGUE).await;
+        missed = if is_away { missed + 1 } else { 0 };
+        if missed == ROLL_CALLS {
+            return;
+        }
+    }
+    std::future::pending().await
 }
 
 /// The counters of the replica that has seen most, and of every steward that answers in time.
@@ -279,30 +325,19 @@ pub(super) async fn counters(
     client: &Client,
     spec: &GroupSpec,
     patience: Duration,
-) -> (Stats, Vec<Tally>) {
-    let client = client.with_patience(patience);
-    let stats = join_all(spec.replicas.iter().map(|node| client.status(node)));
-    let tallies = join_all(
-        spec.replicas
-            .iter()
-            .map(|node| ask_node(&client, node, spec.id, &Ask::Tally)),
+) -> Counters {
+    let (client, nodes) = (&client.with_patience(patience), || spec.replicas.iter());
+    let (statuses, tallies) = tokio::join!(
+        join_all(nodes().map(|node| client.group_status(node, spec.id))),
+        join_all(nodes().map(|node| ask_node(client, node, spec.id, &Ask::Tally))),
     );
-    let (statuses, tallies) = tokio::join!(stats, tallies);
-    let groups = statuses
-        .into_iter()
-        .flatten()
-        .flat_map(|status| status.groups);
-    let stats = groups
-        .filter(|group| group.id == spec.id)
-        .map(|group| group.stats);
+    let stats = statuses.into_iter().flatten().map(|group| group.stats);
     let tallies = tallies.into_iter().filter_map(|answer| match answer {
         Ok(Answer::Tally(tally)) => Some(*tally),
         _ => None,
     });
-    (
-        stats
-            .max_by_key(|stats| (stats.saved, stats.proposed))
-            .unwrap_or_default(),
-        tallies.collect(),
-    )
+    Counters {
+        stats: (stats.max_by_key(|stats| (stats.saved, stats.proposed))).unwrap_or_default(),
+        tallies: tallies.collect(),
+    }
 }

@@ -51,6 +51,9 @@ pub struct Args {
     /// Start from the rewrites in this file, and leave the best ones there for the next run
     #[arg(long, value_name = "FILE")]
     rewrites: Option<PathBuf>,
+    /// Cut each circuit into this many regions; 1 leaves it whole [default: where that pays]
+    #[arg(long, value_name = "N", conflicts_with = "tries", value_parser = clap::value_parser!(u32).range(1..=1024))]
+    regions: Option<u32>,
     /// Replace what is in DIR, even a cheaper result or a file that regraft did not write
     #[arg(long)]
     force: bool,
@@ -94,6 +97,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         coupling: read_coupling(&args.coupling)?,
         rewrites: args.rewrites,
         force: args.force,
+regions: args.regions,
     };
     let stages_off = options.library.stages_off();
     if !stages_off.is_empty() {

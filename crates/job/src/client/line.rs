@@ -1,0 +1,155 @@
+//! The client's checked copy of a circuit's regions, and the check of each change of rounds.
+
+use std::sync::{Arc, LazyLock, OnceLock};
+
+use anyhow::{Context, ensure};
+use parking_lot::{Mutex, RwLock};
+use rayon::prelude::*;
+use regraft_check::{Ledger, MemoryShelf, Numbered, Spliced};
+use regraft_circuit::{Circuit, Cost};
+use regraft_diff::Rank;
+use regraft_node::GroupSpec;
+
+use super::desk::Desk;
+use super::destination::Original;
+use super::manuscript::Manuscript;
+use crate::Follower;
+use crate::regions::{Round, RoundId, Span};
+
+type MakeFollower = Box<dyn FnOnce() -> RwLock<Follower> + Send>;
+
+/// One group's part of a circuit: all of it, unless the circuit is cut.
+pub(super) struct Region {
+    /// Unknown until it is saved.
+    pub spec: OnceLock<GroupSpec>,
+    pub root: Numbered,
+    /// Made when it is first needed. That of a whole circuit which is cut at once never is.
+    pub follower: LazyLock<RwLock<Follower>, MakeFollower>,
+    /// The follower's best and its cost, which can be read while it is busy.
+    reached: Mutex<(Option<Rank>, Cost)>,
+}
+
+impl Region {
+    pub fn new(spec: Option<GroupSpec>, root: Numbered, original: &Original, desk: &Desk) -> Arc<Self> {
+        let (checker, coupling) = (original.checker.clone(), original.coupling.clone());
+        let cost = checker.library().gate_set().cost_of(root.circuit());
+        let (circuit, spill, keeps_steps) = (root.circuit().clone(), desk.spill.clone(), desk.keeps_steps);
+        let follower = move || {
+            let ledger = Ledger::new(checker, circuit, coupling, MemoryShelf::spilling(spill));
+            RwLock::new(Follower::of(ledger, keeps_steps))
+        };
+        Arc::new(Self {
+            spec: spec.map_or_else(OnceLock::new, OnceLock::from),
+            root,
+            follower: LazyLock::new(Box::new(follower)),
+            reached: Mutex::new((None, cost)),
+        })
+    }
+
+    /// The group, which must be known.
+    pub fn spec(&self) -> &GroupSpec {
+        self.spec.get().expect("the region is saved")
+    }
+
+    pub fn best(&self) -> Option<Rank> {
+        self.reached.lock().0
+    }
+
+    pub fn cost(&self) -> Cost {
+        self.reached.lock().1
+    }
+
+    /// Lets `work` move the follower.
+    pub fn update<T>(&self, work: impl FnOnce(&mut Follower) -> T) -> T {
+        let mut follower = self.follower.write();
+        let outcome = work(&mut follower);
+        *self.reached.lock() = (follower.best(), follower.cost());
+        outcome
+    }
+
+    /// Appends the diffs of the selection `pick` to `spliced`, and returns its graph.
+    fn retire(
+        &self,
+        pick: Option<Rank>,
+        (manuscript, spliced): (&Manuscript, &Mutex<Spliced>),
+    ) -> anyhow::Result<Numbered> {
+        if pick.is_none() {
+            return Ok(self.root.clone());
+        }
+        let follower = self.follower.read();
+        let chosen = follower.chosen_at(pick)?;
+        let region = (&self.root, follower.ledger(), &*chosen);
+        let numbering = manuscript.place(region, &mut spliced.lock())?;
+        Ok(numbering.result(follower.ledger(), &chosen))
+    }
+}
+
+/// Regions that, one after another, equal the input.
+pub(super) struct Line {
+    /// The round that lists them, or `None` for the circuit's own group.
+    pub round: Option<(RoundId, Arc<Round>)>,
+    /// The diffs that lead from the input to their roots, if there has been a round.
+    spliced: Option<Spliced>,
+    pub regions: Vec<Arc<Region>>,
+}
+
+impl Line {
+    /// The input as one region.
+    pub fn whole(spec: Option<GroupSpec>, original: &Original, desk: &Desk) -> Self {
+        let root = Numbered::input(original.circuit.clone());
+        Self {
+            round: None,
+            spliced: None,
+            regions: vec![Region::new(spec, root, original, desk)],
+        }
+    }
+
+    pub fn round_id(&self) -> Option<RoundId> {
+        self.round.as_ref().map(|&(id, _)| id)
+    }
+
+    pub fn cost(&self) -> Cost {
+        self.regions.iter().map(|region| region.cost()).sum()
+    }
+
+    /// A copy of the diffs that lead to the regions' roots.
+    pub fn spliced(&self, original: &Original) -> Spliced {
+        let gate_set = original.checker.library().gate_set();
+        (self.spliced.clone()).unwrap_or_else(|| Spliced::new(&original.circuit, gate_set))
+    }
+
+    /// What `round`, which follows this line, does to its regions.
+    pub fn spans(&self, round: &Round) -> anyhow::Result<Vec<Span>> {
+        ensure!(round.picks.len() == self.regions.len(), "a round does not fit its parent");
+        let groups: Vec<_> = self.regions.iter().map(|region| region.spec().id).collect();
+        Ok(round.spans(&groups))
+    }
+
+    /// Checks that the `roots` of the new regions of `round` are what its picks lead to, and returns
+    /// its line. `old` stands for this line's regions, and each must have reached its pick.
+    pub fn next(
+        &self,
+        (id, round): (RoundId, Arc<Round>),
+        (old, roots): (&[Arc<Region>], Vec<Arc<Circuit>>),
+        (original, manuscript, desk): (&Original, &Manuscript, &Desk),
+    ) -> anyhow::Result<Self> {
+        let (spliced, mut roots) = (Mutex::new(self.spliced(original)), roots.into_iter());
+        let mut regions = Vec::new();
+        for span in self.spans(&round)? {
+            let retire = |place: usize| old[place].retire(round.picks[place], (manuscript, &spliced));
+            let results = span.old.clone().map(retire).collect::<Result<Vec<_>, _>>()?;
+            let new = Numbered::recut(&results, roots.by_ref().take(span.new.len()).collect());
+            let new = new.context("a round's regions are not what its picks lead to")?;
+            let entries = round.part.circuits[span.new].par_iter().zip(new);
+            regions.par_extend(entries.map(|(entry, root)| {
+                Region::new(Some(entry.spec.clone()), root, original, desk)
+            }));
+            regions.extend(old.get(span.old.end).cloned());
+        }
+        Ok(Self {
+            round: Some((id, round)),
+            spliced: Some(spliced.into_inner()),
+            regions,
+        })
+    }
+}

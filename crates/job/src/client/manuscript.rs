@@ -1,0 +1,73 @@
+//! A circuit's proof file while it grows. The followers of all its regions write into it.
+
+use std::sync::Arc;
+
+use anyhow::anyhow;
+use parking_lot::Mutex;
+use regraft_check::{CheckedRewrite, Chosen, Draft, Ledger, Numbered, Numbering, Spliced};
+use regraft_diff::root_id;
+
+use super::destination::Destination;
+use crate::files::Staged;
+
+/// See the module.
+pub(super) struct Manuscript {
+    destination: Arc<Destination>,
+    /// The proof so far, or why it cannot be written.
+    proof: Mutex<anyhow::Result<(Draft, Staged)>>,
+    /// How much of its rewrites may wait to be written.
+    waiting_bytes: usize,
+}
+
+impl Manuscript {
+    pub fn new(destination: Arc<Destination>, waiting_bytes: usize) -> Self {
+        let (input, library) = (&destination.original.circuit, destination.original.checker.library());
+        let draft = Draft::new(library.clone(), root_id(input, library.id()));
+        Self {
+            proof: Mutex::new(Ok((draft, Staged::new(&destination.proof)))),
+            destination,
+            waiting_bytes,
+        }
+    }
+
+    /// An error of `write` spoils the proof for good.
+    fn with<T>(&self, write: impl FnOnce(&mut Draft, &mut Staged) -> anyhow::Result<T>) -> anyhow::Result<T> {
+        let mut proof = self.proof.lock();
+        let (draft, file) = proof.as_mut().map_err(|error| anyhow!("{error:#}"))?;
+        write(draft, file).inspect_err(|error| {
+            tracing::warn!("{error:#}");
+            *proof = Err(anyhow!("{error:#}"));
+        })
+    }
+
+    /// Moves `rewrites` on towards the file.
+    pub fn add(&self, rewrites: &[CheckedRewrite]) -> anyhow::Result<()> {
+        self.with(|draft, file| {
+            rewrites.iter().for_each(|rewrite| draft.add(rewrite));
+            if draft.waiting_bytes() >= self.waiting_bytes {
+                file.append(|out| Ok(draft.flush(out)?))?;
+                self.destination.keep_up(file);
+            }
+            Ok(())
+        })
+    }
+
+    /// See [`Draft::place`].
+    pub fn place<'a>(
+        &self,
+        region: (&'a Numbered, &Ledger, &Chosen),
+        spliced: &mut Spliced,
+    ) -> anyhow::Result<Numbering<'a>> {
+        self.with(|draft, file| file.append(|out| Ok(draft.place(region, spliced, out)?)))
+    }
+
+    /// A copy that can be ended, while this one grows on.
+    pub fn fork(&self) -> anyhow::Result<(Draft, Staged)> {
+        self.with(|draft, file| Ok(file.fork().map(|file| (draft.clone(), file))))?
+    }
+
+    /// Takes the proof out, to end it. Nothing can be added after this.
+    pub fn take(&self) -> anyhow::Result<(Draft, Staged)> {
+        std::mem::replace(&mut self.proof.lock(), Err(anyhow!("the proof has been written")))
+    }
+}

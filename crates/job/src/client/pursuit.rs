@@ -1,0 +1,310 @@
+//! Follows one circuit through its rounds, and moves it on when its groups are out of reach.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use futures_util::future::{join_all, try_join_all};
+use regraft_circuit::Circuit;
+use regraft_diff::Rank;
+use regraft_node::{Client, GroupSpec};
+use regraft_store::{GroupId, Root};
+use tokio::sync::watch;
+use tokio::task::{JoinSet, block_in_place, spawn_blocking};
+use tokio::time::{sleep, timeout};
+
+use super::line::{Line, Region};
+use super::timetable::Timetable;
+use super::track::{Following, Track, counters};
+use crate::regions::{Base, Outcome, Recut, Round, RoundFeed, RoundId, Site, coordinate};
+
+/// What an interrupted job still spends on the latest selection.
+pub(super) const LAST_LOOK: Duration = Duration::from_secs(1);
+const CATALOGUE_POLL: Duration = Duration::from_millis(50);
+/// The pause after a round could not be followed.
+const RETRY: Duration = Duration::from_secs(2);
+/// How long moving to new groups may take.
+const MOVING: Duration = Duration::from_secs(15);
+
+/// The roots that need not be fetched, because this client saved them.
+pub(super) type KnownRoots = HashMap<GroupId, Arc<Circuit>>;
+
+/// The root of a group.
+pub(super) async fn fetch_root(client: Client, spec: GroupSpec) -> anyhow::Result<Arc<Circuit>> {
+    let bytes = client.blobs(&spec, &client.root(&spec).await?.circuit).await?;
+    Ok(Arc::new(spawn_blocking(move || Root::decode_circuit(&bytes)).await??))
+}
+
+impl Following {
+    /// Brings the subject to the last round of `path`, or as far as it can.
+    pub async fn advance(
+        &self,
+        home: &GroupSpec,
+        path: &[(RoundId, Arc<Round>)],
+        known: &KnownRoots,
+    ) -> anyhow::Result<()> {
+        let mut line = self.subject.line();
+        let on_path = |id| path.iter().position(|&(step, _)| step == id);
+        let done = match line.round_id().map(on_path) {
+            None => 0,
+            Some(Some(place)) => place + 1,
+            // Two coordinators have forked, and this line has lost.
+            Some(None) => {
+                let whole = || Line::whole(Some(home.clone()), self.subject.original(), &self.desk);
+                line = Arc::new(block_in_place(whole));
+                0
+            }
+        };
+        for step in &path[done..] {
+            line = Arc::new(self.step(&line, step.clone(), known).await?);
+            self.subject.adopt(line.clone());
+            self.show_cost();
+        }
+        Ok(())
+    }
+
+    async fn step(&self, line: &Line, (id, round): (RoundId, Arc<Round>), known: &KnownRoots) -> anyhow::Result<Line> {
+        let (spans, began) = (line.spans(&round)?, Instant::now());
+        let (mut retiring, mut fetching) = (JoinSet::new(), Vec::new());
+        for place in spans.iter().flat_map(|span| span.old.clone()) {
+            let retire = self.clone().retire(line.regions[place].clone(), round.picks[place]);
+            retiring.spawn(async move { anyhow::Ok((place, retire.await?)) });
+        }
+        for entry in spans.iter().flat_map(|span| &round.part.circuits[span.new.clone()]) {
+            fetching.push(async {
+                match known.get(&entry.spec.id) {
+                    Some(root) => Ok(root.clone()),
+                    None => fetch_root(self.client.clone(), entry.spec.clone()).await,
+                }
+            });
+        }
+        let (roots, mut old) = (try_join_all(fetching).await?, line.regions.clone());
+        while let Some(retired) = retiring.join_next().await {
+            let (place, region) = retired??;
+            old[place] = region;
+        }
+        let (subject, number) = (&self.subject, round.number());
+        let tools = (subject.original(), &subject.manuscript, &*self.desk);
+        let next = block_in_place(|| line.next((id, round), (&old, roots), tools))?;
+        tracing::debug!(name = subject.name, number, took = ?began.elapsed(), "a round is checked");
+        Ok(next)
+    }
+
+    /// A follower of `region` that has reached `pick`. It takes the region's last counts too.
+    async fn retire(self, mut region: Arc<Region>, pick: Option<Rank>) -> anyhow::Result<Arc<Region>> {
+        // The first round of a circuit that is cut at once has nothing to follow.
+        if pick.is_none() && region.best().is_none() {
+            return Ok(region);
+        }
+        if !block_in_place(|| region.follower.read().can_reach(pick)) {
+            let (spec, root) = (region.spec().clone(), region.root.clone());
+            region = Region::new(Some(spec), root, self.subject.original(), &self.desk);
+        }
+        Track::new(self.clone(), region.clone()).reach(pick).await?;
+        let counts = counters(&self.client, region.spec(), LAST_LOOK).await;
+        block_in_place(|| self.subject.account.lock().add(&region, counts, Some(pick), &self.desk))?;
+        Ok(region)
+    }
+}
+
+/// How following a circuit ended.
+#[derive(Default)]
+pub(super) struct Ending {
+    pub exhausted: bool,
+    pub stale: bool,
+    pub is_searched: bool,
+    /// What last went wrong.
+    pub symptom: Option<String>,
+}
+
+/// Why the tracks of a line stop.
+enum Turn {
+    /// Each has ended by itself, or time is up.
+    End,
+    Interrupted,
+    NewRound,
+    /// Some region is out of reach.
+    Lost,
+}
+
+/// See the module.
+pub(super) struct Pursuit<'a> {
+    pub following: Following,
+    pub site: Site,
+    pub timetable: &'a Timetable,
+    /// What a first round of this circuit follows.
+    pub home: Base,
+    pub search_end: Instant,
+    pub known: KnownRoots,
+    /// Whether the circuit has rounds.
+    pub is_cut: bool,
+}
+
+impl Pursuit<'_> {
+    /// Follows until the search has ended and the result has settled, or there is no more time.
+    pub async fn run(mut self) -> Ending {
+        let (standing, timetable) = (self.following.standing.clone(), self.timetable);
+        let home = self.following.subject.whole().spec().clone();
+        let (mut feed, mut helpers) = (RoundFeed::new(&self.site.job, home.id), JoinSet::new());
+        let mut ending = Ending::default();
+        loop {
+            if self.is_cut && helpers.is_empty() {
+                helpers.spawn(read_catalogue(self.site.client.clone()));
+                helpers.spawn(coordinate(self.site.clone(), home.clone(), home.replicas.len()));
+            }
+            let caught_up = tokio::select! {
+                biased;
+                caught_up = self.catch_up(&mut feed, &home) => caught_up,
+                () = timetable.cutoff() => return Ending { stale: true, ..ending },
+                () = standing.interruption() => return Ending { stale: true, ..ending },
+            };
+            if let Err(cause) = &caught_up {
+                tracing::warn!("cannot follow {}: {cause:#}", self.following.subject.name);
+            }
+            let line = self.following.subject.line();
+            let (turn, ended, tracks) = self.follow(&line, &mut feed, caught_up.is_ok()).await;
+            ending.is_searched |= tracks.iter().any(|track| track.is_searched);
+            ending.symptom = tracks.iter().find_map(|track| track.symptom.clone());
+            match turn {
+                Turn::NewRound => {}
+                Turn::Lost => {
+                    let lost = |track: &Track| track.is_lost.then(|| track.region.spec().id);
+                    let lost: Vec<_> = tracks.iter().filter_map(lost).collect();
+                    self.is_cut = true;
+                    tokio::select! {
+                        _late = timeout(MOVING, self.move_on(&line, &lost)) => {}
+                        () = timetable.cutoff() => {}
+                        () = standing.interruption() => {}
+                    }
+                }
+                Turn::End | Turn::Interrupted => {
+                    let is_fresh = |track: &Track| track.exhausted || track.is_fresh(ended);
+                    ending.exhausted = tracks.iter().all(|track| track.exhausted);
+                    ending.stale = caught_up.is_err() || !tracks.iter().all(is_fresh);
+                    return ending;
+                }
+            }
+        }
+    }
+
+    /// Brings the subject to the current round.
+    async fn catch_up(&mut self, feed: &mut RoundFeed, home: &GroupSpec) -> anyhow::Result<()> {
+        if self.is_cut {
+            feed.read(&self.site.client.catalogue().borrow());
+        }
+        if let Some(current) = feed.rounds.current_id() {
+            let path = feed.rounds.path(current).context("a round's parent is unknown")?;
+            self.following.advance(home, &path, &self.known).await?;
+            self.known.clear();
+        }
+        Ok(())
+    }
+
+    /// Runs a track for each region of `line`, until there is reason to stop them all. Also returns
+    /// the moment up to which they should be fresh.
+    async fn follow(&self, line: &Line, feed: &mut RoundFeed, is_current: bool) -> (Turn, Instant, Vec<Track>) {
+        let (stop, mut running) = (watch::Sender::new(None), JoinSet::new());
+        for region in &line.regions {
+            let track = Track::new(self.following.clone(), region.clone());
+            running.spawn(track.run(self.search_end, self.timetable.poll(), stop.subscribe()));
+        }
+        let mut catalogue = self.site.client.catalogue();
+        let new_round = async {
+            if !is_current {
+                return sleep(RETRY).await;
+            }
+            if !self.is_cut {
+                return std::future::pending().await;
+            }
+            loop {
+                feed.read(&catalogue.borrow_and_update());
+                if feed.rounds.current_id() != line.round_id() {
+                    return;
+                }
+                let _never_closed = catalogue.changed().await;
+            }
+        };
+        let mut tracks: Vec<Track> = Vec::new();
+        let all_ended = async {
+            while let Some(track) = running.join_next().await {
+                tracks.push(track.expect("a track does not panic"));
+                if tracks.last().is_some_and(|track| track.is_lost) {
+                    return Turn::Lost;
+                }
+            }
+            // Regions that have nothing left to try may have more once their seams have moved.
+            if line.round.as_ref().is_some_and(|(_, round)| round.number() == 1 && !round.is_last()) {
+                tokio::time::sleep_until(self.search_end.into()).await;
+            }
+            Turn::End
+        };
+        let turn = tokio::select! {
+            biased;
+            () = self.timetable.cutoff() => Turn::End,
+            () = self.following.standing.interruption() => Turn::Interrupted,
+            turn = all_ended => turn,
+            () = new_round => Turn::NewRound,
+        };
+        let now = Instant::now();
+        stop.send_replace(Some(match turn {
+            Turn::Interrupted => self.timetable.moments().cutoff.min(now + LAST_LOOK),
+            _ => now,
+        }));
+        tracks.extend(running.join_all().await);
+        (turn, now.min(self.search_end), tracks)
+    }
+
+    /// Saves a round in which the `lost` regions of `line` go on from their checked best.
+    async fn move_on(&mut self, line: &Line, lost: &[GroupId]) {
+        let outcome = |region: &Arc<Region>| {
+            lost.contains(&region.spec().id).then(|| {
+                let follower = region.follower.read();
+                let circuit = Arc::new(follower.chosen().circuit(follower.ledger()));
+                Outcome { pick: follower.best(), circuit }
+            })
+        };
+        let base = (line.round.as_ref()).map_or(self.home.clone(), |(_, round)| Base::Round(round.clone()));
+        let now_ms = self.following.standing.elapsed().as_millis() as u64;
+let times = (now_ms, base.end_ms(now_ms));
+        let recut = block_in_place(|| {
+            let outcomes = line.regions.iter().map(outcome).collect();
+            Recut::new(base, outcomes, self.site.library.gate_set(), times)
+        });
+        let name = &self.following.subject.name;
+        tracing::warn!("a group of {name} is out of reach; it goes on from its checked best");
+        let round = found_regions(&self.site, recut, &mut self.known).await;
+        self.site.announce(round).await;
+    }
+}
+
+/// Saves the new regions of `recut`, and returns its round.
+pub(super) async fn found_regions(site: &Site, recut: Recut, known: &mut KnownRoots) -> Round {
+    let (mut round, mut founding) = (recut.round, JoinSet::new());
+    for (place, root) in recut.roots {
+        let name = round.part.circuits[place].name.clone();
+        let found = site.clone().found_region(name, root.clone());
+        founding.spawn(async move { (place, found.await, root) });
+    }
+    for (place, spec, root) in founding.join_all().await {
+        known.insert(spec.id, root);
+        round.part.circuits[place].spec = spec;
+    }
+    round
+}
+
+async fn read_catalogue(client: Client) {
+    loop {
+        let _tried_again = client.await_catalogue().await;
+        sleep(CATALOGUE_POLL).await;
+    }
+}
+
+/// Takes the last counts of the regions that are being followed.
+pub(super) async fn last_counts(client: &Client, line: &Line, patience: Duration) -> Vec<super::outcome::Counters> {
+    let count = async |region: &Arc<Region>| match region.spec.get() {
+        Some(spec) => counters(client, spec, patience).await,
+        None => Default::default(),
+    };
+    join_all(line.regions.iter().map(count)).await
+}

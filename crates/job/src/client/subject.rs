@@ -1,0 +1,232 @@
+//! One circuit, from its reading to its writing.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rayon::prelude::*;
+use regraft_check::{Checker, Draft};
+use regraft_circuit::{Circuit, Cost, Coupling, Program, write_qasm};
+use regraft_store::{Batch, Follow, GroupId, Input};
+
+use super::desk::Desk;
+use super::destination::{Destination, Figures, Original, Pair};
+use super::line::{Line, Region};
+use super::manuscript::Manuscript;
+use super::outcome::Account;
+use crate::Follower;
+use crate::files::Staged;
+use crate::follower::CheckedPage;
+use crate::report::{CircuitReport, Counts, DiffCounts, GainCounts, Pairs, StopReason};
+
+/// See the module.
+pub(super) struct Subject {
+    pub name: String,
+    pub destination: Arc<Destination>,
+    pub before: Counts,
+    /// The pairs of qubits that the input uses.
+    pairs: Coupling,
+    pub manuscript: Manuscript,
+    lines: Mutex<Lines>,
+    /// What has been counted of its regions.
+    pub account: Mutex<Account>,
+}
+
+struct Lines {
+    followed: Arc<Line>,
+    /// An earlier one, for as long as wins that came too late for the next round make it cheaper.
+    cheaper: Option<Arc<Line>>,
+    /// The two-qubit cost that has been shown.
+    shown: i64,
+}
+
+impl Lines {
+    fn best(&mut self) -> Arc<Line> {
+        self.cheaper.take_if(|line| self.followed.cost() <= line.cost());
+        self.cheaper.as_ref().unwrap_or(&self.followed).clone()
+    }
+}
+
+impl Subject {
+    pub fn new(
+        name: String,
+        program: Program,
+        checker: Arc<Checker>,
+        coupling: Option<Arc<Coupling>>,
+        desk: &Desk,
+    ) -> anyhow::Result<Self> {
+        let original = Original {
+            checker,
+            frame: program.frame,
+            circuit: Arc::new(program.circuit),
+            coupling,
+        };
+        let destination = Destination::new(desk.out.clone(), &name, original, desk.force)?;
+        Ok(Self::at(name, Arc::new(destination), desk))
+    }
+
+    /// At the bare input.
+    pub fn at(name: String, destination: Arc<Destination>, desk: &Desk) -> Self {
+        let Original { checker, circuit, .. } = &destination.original;
+        let gates = checker.library().gate_set();
+        let (manuscript, (before, pairs)) = rayon::join(
+            || Manuscript::new(destination.clone(), desk.waiting_bytes),
+            || rayon::join(|| Counts::of(circuit, gates), || Coupling::of_circuit(circuit)),
+        );
+        let lines = Lines {
+            followed: Arc::new(Line::whole(None, &destination.original, desk)),
+            cheaper: None,
+            shown: before.two_qubit,
+        };
+        Self {
+            name,
+            destination,
+            before,
+            pairs,
+            manuscript,
+            lines: Mutex::new(lines),
+            account: Mutex::default(),
+        }
+    }
+
+    pub fn original(&self) -> &Original {
+        &self.destination.original
+    }
+
+    /// The line that is being followed.
+    pub fn line(&self) -> Arc<Line> {
+        self.lines.lock().followed.clone()
+    }
+
+    /// The only region of a circuit that has had no round.
+    pub fn whole(&self) -> Arc<Region> {
+        self.line().regions[0].clone()
+    }
+
+    /// Follows `line` from now on.
+    pub fn adopt(&self, line: Arc<Line>) {
+        let mut lines = self.lines.lock();
+        lines.cheaper = Some(lines.best()).filter(|best| best.cost() < line.cost());
+        lines.followed = line;
+    }
+
+    /// The cost of the best checked graph. It never rises.
+    pub fn cost(&self) -> Cost {
+        self.lines.lock().best().cost()
+    }
+
+    /// The two-qubit gates that have gone since the last call.
+    pub fn newly_removed(&self) -> i64 {
+        let mut lines = self.lines.lock();
+        let cost = lines.best().cost().two_qubit;
+        std::mem::replace(&mut lines.shown, cost) - cost
+    }
+
+    /// Checks the rest of a page of `region`, moves its rewrites on towards the proof file, and
+    /// returns the request for the next page.
+    pub fn take(&self, region: &Region, page: CheckedPage) -> anyhow::Result<Option<Follow>> {
+        self.manuscript.add(page.rewrites())?;
+        region.update(|follower| follower.take_checked(page))
+    }
+
+    pub fn encoded_frame(&self) -> Vec<u8> {
+        let mut frame = Vec::new();
+        self.original().frame.encode(&mut frame);
+        frame
+    }
+
+    /// The circuit's group, and the records that begin it.
+    pub fn pack(&self, salt: [u8; 16]) -> (GroupId, Vec<Batch>) {
+        let original = self.original();
+        Input {
+            library: original.checker.library(),
+            circuit: &original.circuit,
+            frame: &self.encoded_frame(),
+            coupling: original.coupling.as_deref(),
+        }
+        .pack(salt)
+    }
+
+    /// Stages the graphs of `followers`, one after another. Also returns the counts and the new pairs
+    /// of qubits.
+    fn stage_circuit(&self, followers: &[&Follower]) -> anyhow::Result<(Staged, Counts, u64)> {
+        let graph = |follower: &&Follower| follower.chosen().circuit(follower.ledger());
+        let mut parts: Vec<Circuit> = followers.par_iter().map(graph).collect();
+        let mut circuit = parts.remove(0);
+        (circuit.gates).reserve_exact(parts.iter().map(|part| part.gates.len()).sum());
+        parts.into_iter().for_each(|part| circuit.gates.extend(part.gates));
+        let Original { checker, frame, .. } = self.original();
+        let (gates, mut file) = (checker.library().gate_set(), Staged::new(&self.destination.circuit));
+        let is_new = |&(a, b): &(u32, u32)| !self.pairs.allows(a, b);
+        let (written, (after, pairs)) = rayon::join(
+            || file.append(|mut out| Ok(write_qasm(frame, &circuit, gates, &mut out)?)),
+            || (Counts::of(&circuit, gates), Coupling::of_circuit(&circuit).pairs()),
+        );
+        written.map(|()| (file, after, pairs.into_iter().filter(is_new).count() as u64))
+    }
+
+    /// `proof` is asked for once the followers stand still, so that it holds all their rewrites.
+    fn stage_with(&self, proof: impl FnOnce() -> anyhow::Result<(Draft, Staged)>) -> anyhow::Result<Pair> {
+        let line = self.lines.lock().best();
+        let guards: Vec<_> = line.regions.iter().map(|it| it.follower.read()).collect();
+        let followers: Vec<&Follower> = guards.iter().map(|guard| &**guard).collect();
+        let (mut draft, mut file) = proof()?;
+        // Built here, since a thread that waits in `join` may take up the other half.
+        followers.par_iter().for_each(|follower| _ = follower.chosen());
+        let end = |mut out: &mut dyn std::io::Write| {
+            let mut spliced = line.spliced(self.original());
+            for (region, follower) in line.regions.iter().zip(&followers) {
+                let region = (&region.root, follower.ledger(), follower.chosen());
+                draft.place(region, &mut spliced, &mut out)?;
+            }
+            Ok(draft.end(spliced, out)?)
+        };
+        let (circuit, proof) = rayon::join(|| self.stage_circuit(&followers), || file.append(end));
+        let ((circuit, after, new_qubit_pairs), proof) = (circuit?, proof?);
+        Ok(Pair {
+            circuit,
+            proof: file,
+            figures: Figures { after, new_qubit_pairs, proof },
+        })
+    }
+
+    /// Writes the best checked graph so far, with a copy of the proof.
+    pub fn checkpoint(&self) -> anyhow::Result<()> {
+        let pair = self.stage_with(|| self.manuscript.fork())?;
+        // The bridge holds a prefix of the proof, which the copy shares.
+        self.destination.publish(pair).map(drop)
+    }
+
+    /// Stages the best checked graph and ends its proof. No page can be taken after this.
+    pub fn stage(&self) -> anyhow::Result<Pair> {
+        self.stage_with(|| self.manuscript.take())
+    }
+
+    /// Puts a staged result in its place, unless a cheaper one is there.
+    pub fn publish(&self, pair: Pair, stopped: StopReason, stale: bool) -> anyhow::Result<CircuitReport> {
+        let own = pair.figures.clone();
+        let earlier = self.destination.publish(pair)?;
+        tracing::debug!(name = self.name, "written");
+        let (kept, chosen) = (earlier.is_some(), own.proof.diffs);
+        let Figures { after, new_qubit_pairs, proof } = earlier.unwrap_or(own);
+        let line = self.line();
+        Ok(CircuitReport {
+            name: self.name.clone(),
+            written: self.original().frame.written(),
+            before: self.before,
+            after,
+            coupling: Pairs::of(self.original().coupling.as_ref(), &self.pairs),
+            new_qubit_pairs,
+            diffs: DiffCounts { chosen, ..DiffCounts::default() },
+            gain: GainCounts::default(),
+            proof,
+            search_seconds: None,
+stages: Default::default(),
+            rounds: line.round.as_ref().map_or(0, |(_, round)| round.number()),
+            regions: line.regions.len() as u32,
+            stopped,
+            stale,
+            kept,
+            fault: None,
+        })
+    }
+}

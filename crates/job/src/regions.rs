@@ -1,0 +1,26 @@
+//! A large circuit with many workers is cut into *regions*, and cut anew in *rounds*.
+//!
+//! A region is an ordinary circuit, with its own replicas and steward. A round is one note in the
+//! catalogue. It lists regions that, one after another, equal the input, and says which selections of
+//! its parent's regions they were cut from. Rounds only accumulate and each region's best only
+//! improves, so the circuit's best, which is the least sum over any round, never gets worse.
+
+mod best;
+mod coordinator;
+mod errands;
+mod home;
+mod plan;
+mod recut;
+mod round;
+mod service;
+#[cfg(test)]
+mod simulation;
+
+pub use best::{CircuitBest, read_circuit_best};
+pub(crate) use errands::{Site, coordinate};
+pub(crate) use home::{pack_home, rejoin};
+pub(crate) use plan::{Demand, Plan};
+pub(crate) use recut::{Base, Outcome, Recut};
+pub(crate) use round::{RoundFeed, RoundId, Span};
+pub use round::{Round, Rounds, is_region};
+pub(crate) use service::RegionService;

@@ -1,0 +1,146 @@
+//! Which circuits are cut, into how many regions, and when anew. The figures behind these choices
+//! are in `journal/regions.md`.
+
+use serde::{Deserialize, Serialize};
+
+/// One worker's first pass takes a region of up to this size whole.
+const MAX_REGION_GATES: usize = 290_000;
+/// Smaller regions would be mostly seam.
+const MIN_REGION_GATES: usize = 25_000;
+/// One steward and one replica thread keep up with this many workers with room to spare.
+const WORKERS_PER_REGION: usize = 32;
+/// With fewer, one group keeps up, and seams and pauses are pure loss.
+const MIN_WORKERS: usize = 64;
+/// A larger circuit does not fit a node of 4 GiB with slack, however few its workers.
+const MAX_WHOLE_GATES: usize = 4_000_000;
+
+/// The pause between two rounds: for the last diffs and the saves, for the news to spread, and for
+/// moving and cutting the gates.
+const PAUSE_MS: u64 = 300;
+const CLUSTER_PAUSE_MS: u64 = 1_200;
+const PAUSE_MS_PER_NODE: u64 = 2;
+const PAUSE_GATES_PER_MS: u64 = 2_500;
+/// A search at least this many pauses long has a second round, to mend the first one's seams.
+const PAUSES_FOR_TWO_ROUNDS: u64 = 8;
+/// Further rounds take one part in this many of the time at most.
+const PAUSES_PER_ROUND: u64 = 40;
+const MAX_ROUNDS: u64 = 6;
+/// Gains slow down, so later rounds are longer: the share of time is the share of rounds to this power.
+const LENGTHENING: f64 = 1.5;
+
+/// What is known when a circuit is submitted.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Demand {
+    pub gates: usize,
+    /// Its share of the job's gates, and so many of all search threads.
+    pub share: f64,
+    pub workers: usize,
+    /// The size of the cluster, if there is one.
+    pub nodes: Option<usize>,
+    /// How many regions the user wants.
+    pub regions: Option<u32>,
+}
+
+/// What all rounds of one circuit follow.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Plan {
+    /// As in [`Demand`].
+    pub share: f64,
+    workers: u32,
+    regions: Option<u32>,
+    /// What a change of rounds is expected to take.
+    pub pause_ms: u64,
+    /// When each round ends, in the job's time.
+    ends_ms: Vec<u64>,
+}
+
+impl Demand {
+    /// Whether the number of workers can decide for regions.
+    pub fn may_pay(gates: usize) -> bool {
+        gates >= 4 * MIN_REGION_GATES
+    }
+
+    fn pays(self) -> bool {
+        let is_crowded = self.workers >= MIN_WORKERS && Self::may_pay(self.gates);
+        let is_huge = self.nodes.is_some() && self.gates > MAX_WHOLE_GATES;
+        (self.regions).map_or(is_crowded || is_huge, |regions| regions > 1)
+    }
+}
+
+impl Plan {
+    /// The plan for a search from `now_ms` to `end_ms`, unless the circuit is best left whole.
+    pub fn new(demand: Demand, now_ms: u64, end_ms: u64) -> Option<Self> {
+        let spreading = |nodes| CLUSTER_PAUSE_MS + PAUSE_MS_PER_NODE * nodes as u64;
+        let pause_ms =
+            PAUSE_MS + demand.nodes.map_or(0, spreading) + demand.gates as u64 / PAUSE_GATES_PER_MS;
+        let time_ms = end_ms.saturating_sub(now_ms);
+        let rounds = match time_ms / pause_ms {
+            ..PAUSES_FOR_TWO_ROUNDS => 1,
+            pauses => (1 + pauses / PAUSES_PER_ROUND).clamp(2, MAX_ROUNDS),
+        };
+        let left = |round| 1.0 - (round as f64 / rounds as f64).powf(LENGTHENING);
+        let ends_ms = (1..=rounds).map(|round| end_ms - (left(round) * time_ms as f64) as u64);
+        demand.pays().then(|| Self {
+share: demand.share,
+            workers: demand.workers as u32,
+            regions: demand.regions,
+            pause_ms,
+            ends_ms: ends_ms.collect(),
+        })
+    }
+
+    /// The plan of a circuit that was not cut, and must move to another group.
+    pub fn whole(share: f64, end_ms: u64) -> Self {
+        Self {
+share,
+            workers: 0,
+            regions: Some(1),
+            pause_ms: 0,
+            ends_ms: vec![end_ms],
+        }
+    }
+
+    /// When the whole search ends.
+    pub fn end_ms(&self) -> u64 {
+        self.ends_ms.last().copied().unwrap_or(0)
+    }
+
+    /// When a round that is made at `now_ms` ends, unless too little time is left for one.
+    pub fn next_end_ms(&self, now_ms: u64) -> Option<u64> {
+        let least_ms = now_ms.saturating_add(self.pause_ms.saturating_mul(2));
+        self.ends_ms.iter().copied().find(|&end| end > least_ms)
+    }
+
+    /// How many regions a circuit of `gates` gets. A seam through a first pass spoils it for good,
+    /// so the first round has as few as it can.
+    pub fn regions(&self, gates: usize, is_first: bool) -> usize {
+        let for_workers = (self.workers as usize / WORKERS_PER_REGION).min(gates / MIN_REGION_GATES);
+        let wanted = (gates.div_ceil(MAX_REGION_GATES)).max(if is_first { 1 } else { for_workers });
+        (self.regions.map_or(wanted, |regions| regions as usize)).clamp(1, gates.max(1))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn plan(gates: usize, workers: usize, seconds: u64) -> Option<Plan> {
+        let (nodes, regions) = (Some(400), None);
+        Plan::new(Demand { share: 1.0, gates, workers, nodes, regions }, 0, 1_000 * seconds)
+    }
+
+    #[test]
+    fn only_a_crowd_or_a_huge_circuit_gets_regions() {
+        assert!(plan(2_000_000, 27, 1_200).is_none() && plan(50_000, 400, 90).is_none());
+        assert!(plan(2_000_000, 100, 90).is_some() && plan(20_000_000, 5, 90).is_some());
+    }
+
+    #[test]
+    fn pauses_take_a_small_part_of_any_search() {
+        for (seconds, rounds) in [(15, 1), (90, 2), (960, 6)] {
+            let plan = plan(2_000_000, 400, seconds).unwrap();
+            assert_eq!((plan.ends_ms.len(), plan.end_ms()), (rounds, 1_000 * seconds));
+            assert!(plan.ends_ms.is_sorted() && plan.next_end_ms(plan.end_ms() - 1_000).is_none());
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! Makes a round from what the regions of the last one have become.
+
+use std::sync::Arc;
+
+use regraft_circuit::{Circuit, GateSet};
+use regraft_diff::Rank;
+use regraft_extract::{partition, split};
+use regraft_node::GroupSpec;
+
+use super::{Plan, Round};
+use crate::announcement::{Entry, Part};
+
+/// How far a round's cuts lie from even ones, as a share of a region, so that no two rounds of a
+/// deep circuit have the same seams.
+const SHIFTS: [f64; 6] = [0.0, 0.4, -0.3, 0.2, -0.45, 0.3];
+
+/// What a round follows.
+#[derive(Clone)]
+pub(crate) enum Base {
+    /// A circuit's own group, the job's figures and the plan.
+    Home(Entry, Part, Plan),
+    Round(Arc<Round>),
+}
+
+impl Base {
+    /// When a round ends that is made at `now_ms`, and not because the last has ended.
+    pub fn end_ms(&self, now_ms: u64) -> u64 {
+        match self {
+            Self::Home(.., plan) => plan.next_end_ms(now_ms).unwrap_or(plan.end_ms()),
+            Self::Round(round) => round.part.end_ms(),
+        }
+    }
+}
+
+/// A saved selection of a region, and its graph.
+#[derive(Clone)]
+pub(crate) struct Outcome {
+    pub pick: Option<Rank>,
+    pub circuit: Arc<Circuit>,
+}
+
+/// A round whose new regions have no groups yet.
+pub(crate) struct Recut {
+    pub round: Round,
+    /// The root of each new region, with its place in the round.
+    pub roots: Vec<(usize, Arc<Circuit>)>,
+    /// The region of each gate of the first span, counted within that.
+    pub labels: Vec<u32>,
+}
+
+impl Recut {
+    /// Cuts each run of `outcomes` anew. A region that has none is carried.
+    pub fn new(
+        base: Base,
+        outcomes: Vec<Option<Outcome>>,
+        gate_set: &GateSet,
+        (now_ms, end_ms): (u64, u64),
+    ) -> Self {
+        let mut round = match base {
+            Base::Round(parent) => Round {
+                parent: Some(parent.id()),
+                number: parent.number.saturating_add(1),
+                ..Round::clone(&parent)
+            },
+            Base::Home(home, part, plan) => Round {
+                part: Part { circuits: vec![home.clone()], ..part },
+                home,
+                parent: None,
+                number: 1,
+                made_ms: 0,
+                picks: Vec::new(),
+                plan,
+                experience: Vec::new(),
+            },
+        };
+        round.picks = outcomes.iter().map(|it| it.as_ref()?.pick).collect();
+        (round.made_ms, round.part.until_ms) = (now_ms, round.part.submitted_ms + end_ms);
+        let old = std::mem::take(&mut round.part.circuits);
+        let size = |(entry, outcome): (&Entry, &Option<Outcome>)| {
+            (outcome.as_ref()).map_or(entry.cost.gates as usize, |it| it.circuit.gates.len())
+        };
+        let gates = old.iter().zip(&outcomes).map(size).sum();
+        let (roots, labels) = (Vec::new(), Vec::new());
+        let (mut recut, mut span) = (Self { round, roots, labels }, None::<Arc<Circuit>>);
+        for (entry, outcome) in old.into_iter().zip(outcomes) {
+            match (outcome, &mut span) {
+                (Some(next), Some(span)) => {
+                    (Arc::make_mut(span).gates).extend_from_slice(&next.circuit.gates);
+                }
+                (Some(first), None) => span = Some(first.circuit),
+                (None, _) => {
+                    recut.cut(span.take(), gates, gate_set);
+                    recut.round.part.circuits.push(entry);
+                }
+            }
+        }
+        recut.cut(span, gates, gate_set);
+        // The regions shrink, but their circuit's share of the workers does not.
+        let Round { part, plan, .. } = &mut recut.round;
+        let gates: i64 = part.circuits.iter().map(|entry| entry.cost.gates).sum();
+        part.job_gates = (gates as f64 / plan.share) as u64;
+        recut
+    }
+
+    /// Appends the regions of one span of a circuit that has `all_gates`.
+    fn cut(&mut self, span: Option<Arc<Circuit>>, all_gates: usize, gate_set: &GateSet) {
+        let (Some(span), round) = (span, &mut self.round) else {
+            return;
+        };
+        let (gates, number) = (span.gates.len(), round.number);
+        let all_regions = round.plan.regions(all_gates, number == 1);
+        let count = (all_regions * gates).div_ceil(all_gates.max(1)).max(1);
+        let shift = SHIFTS[(number as usize - 1) % SHIFTS.len()];
+        let end = |region| ((region as f64 + shift) * gates as f64 / count as f64) as usize;
+        let ends: Vec<usize> = (1..count).map(end).chain([gates]).collect();
+        let labels = partition(&span, &ends, round.part.seed ^ u64::from(number) << 20);
+        for root in split(&span, &labels, count) {
+            let place = round.part.circuits.len();
+            round.part.circuits.push(Entry {
+                name: format!("{}/{number}.{place}", round.home.name),
+                spec: GroupSpec { replicas: Vec::new(), ..round.home.spec },
+                cost: gate_set.cost_of(&root),
+                has_rewrites: false,
+            });
+            self.roots.push((place, Arc::new(root)));
+        }
+        if self.labels.is_empty() {
+            self.labels = labels;
+        }
+    }
+}

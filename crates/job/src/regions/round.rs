@@ -1,0 +1,190 @@
+//! The record of one round, and what the rounds of one circuit mean together.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use regraft_circuit::Cost;
+use regraft_diff::Rank;
+use regraft_node::{Catalogue, GroupSpec, Listing};
+use regraft_store::{BlobId, GroupId, Wire};
+use serde::{Deserialize, Serialize};
+
+use super::Plan;
+use crate::announcement::{Announcement, Entry, Part};
+use crate::clock::JobClock;
+
+/// The hash of a round.
+pub(crate) type RoundId = BlobId;
+
+/// One cut of a circuit. It is saved after its regions' roots, and they after its picks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Round {
+    /// The circuit's own group, which stands for the only region before the first round.
+    pub(crate) home: Entry,
+    pub(crate) parent: Option<RoundId>,
+    /// From 1.
+    pub(crate) number: u32,
+    /// When it was made, in the job's time.
+    pub(crate) made_ms: u64,
+    /// For each region of the parent, the selection that it ends at, or `None` for its bare root.
+    /// A region that this round also lists is *carried*: it goes on, and its pick means nothing.
+    pub(crate) picks: Vec<Option<Rank>>,
+    /// The regions in their order, and when their search ends.
+    pub(crate) part: Part,
+    pub(crate) plan: Plan,
+    /// What earlier stewards have learnt about searching the circuit. It is only a hint.
+    pub(crate) experience: Vec<u8>,
+}
+
+impl Wire for Round {}
+
+/// Consecutive regions of a parent, and those that were cut from them.
+#[derive(Debug, PartialEq)]
+pub(crate) struct Span {
+    pub old: Range<usize>,
+    pub new: Range<usize>,
+}
+
+/// Whether a group is a region, and no circuit of its own. No file has a `/` in its name.
+pub fn is_region(listing: &Listing) -> bool {
+    listing.name.contains('/')
+}
+
+impl Round {
+    pub(crate) fn id(&self) -> RoundId {
+        BlobId::of(&self.to_bytes())
+    }
+
+    /// Counted from 1.
+    pub fn number(&self) -> u32 {
+        self.number
+    }
+
+    /// Each region's group, and the cost of its root.
+    pub fn regions(&self) -> impl Iterator<Item = (&GroupSpec, Cost)> {
+        (self.part.circuits.iter()).map(|entry| (&entry.spec, entry.cost))
+    }
+
+    pub(crate) fn is_last(&self) -> bool {
+        self.part.end_ms() >= self.plan.end_ms()
+    }
+
+    /// What lies before, between and after the carried regions, given the groups of the `parent`.
+    pub(crate) fn spans(&self, parent: &[GroupId]) -> Vec<Span> {
+        let (regions, mut spans, mut from) = (&self.part.circuits, Vec::new(), (0, 0));
+        let mut close = |from: (usize, usize), old, new| {
+            spans.push(Span { old: from.0..old, new: from.1..new });
+            (old + 1, new + 1)
+        };
+        for (new, entry) in regions.iter().enumerate() {
+            if let Some(skipped) = parent[from.0..].iter().position(|&id| id == entry.spec.id) {
+                from = close(from, from.0 + skipped, new);
+            }
+        }
+        close(from, parent.len(), regions.len());
+        spans
+    }
+}
+
+/// The rounds of one circuit that have been heard of. Their order of arrival does not matter.
+#[derive(Clone, Default)]
+pub struct Rounds(HashMap<RoundId, Arc<Round>>);
+
+impl Rounds {
+    /// Those of every circuit that has any, by its own group.
+    pub fn of_all(catalogue: &Catalogue) -> HashMap<GroupId, Self> {
+        let mut all: HashMap<GroupId, Self> = HashMap::new();
+        for note in catalogue.jobs().values().flat_map(Announcement::of) {
+            if let Announcement::Round(round) = note {
+                all.entry(round.home.spec.id).or_default().learn(*round);
+            }
+        }
+        all
+    }
+
+    pub(crate) fn learn(&mut self, round: Round) {
+        self.0.insert(round.id(), Arc::new(round));
+    }
+
+    /// All of them, in no order.
+    pub fn iter(&self) -> impl Iterator<Item = &Arc<Round>> {
+        self.0.values()
+    }
+
+    pub(crate) fn current_id(&self) -> Option<RoundId> {
+        let rank = |(&id, round): (&RoundId, &Arc<Round>)| (!round.number, round.made_ms, id);
+        self.0.iter().map(rank).min().map(|(.., id)| id)
+    }
+
+    /// The one that workers search: the latest, and of two that follow one parent the earlier.
+    pub fn current(&self) -> Option<&Arc<Round>> {
+        self.0.get(&self.current_id()?)
+    }
+
+    /// The round whose regions cost least together, and that cost. `best` gives what a region has
+    /// reached, if that is known to be below its root's cost.
+    pub fn best(&self, best: impl Fn(&GroupSpec) -> Option<Cost>) -> Option<(&Arc<Round>, Cost)> {
+        let rank = |(id, round): (&RoundId, &Arc<Round>)| {
+            let costs = round.regions().map(|(spec, root)| best(spec).unwrap_or(root));
+            (costs.sum::<Cost>(), !round.number, *id)
+        };
+        let (cost, _, id) = self.0.iter().map(rank).min()?;
+        Some((&self.0[&id], cost))
+    }
+
+    /// The rounds that lead to `last`, from the first, if all have been heard of.
+    pub(crate) fn path(&self, last: RoundId) -> Option<Vec<(RoundId, Arc<Round>)>> {
+        let (mut path, mut next) = (Vec::new(), Some(last));
+        while let Some(id) = next {
+            let round = self.0.get(&id)?;
+            next = round.parent;
+            path.push((id, round.clone()));
+        }
+        path.reverse();
+        Some(path)
+    }
+}
+
+/// Keeps up with what the catalogue says of one circuit.
+pub(crate) struct RoundFeed {
+    job: String,
+    home: GroupId,
+    /// How many of the job's announcements.
+    read: usize,
+    pub rounds: Rounds,
+    pub clock: JobClock,
+    pub is_closed: bool,
+}
+
+impl RoundFeed {
+    pub fn new(job: &str, home: GroupId) -> Self {
+        Self {
+            job: job.into(),
+            home,
+            read: 0,
+            rounds: Rounds::default(),
+            clock: JobClock::start(),
+            is_closed: false,
+        }
+    }
+
+    pub fn read(&mut self, catalogue: &Catalogue) {
+        let Some(job) = catalogue.jobs().get(&self.job) else {
+            return;
+        };
+        self.is_closed |= job.deleted;
+        let unread = std::mem::replace(&mut self.read, job.announcements.len());
+        for bytes in job.announcements.iter().skip(unread) {
+            match Announcement::from_bytes(bytes) {
+                Ok(Announcement::Round(round)) if round.home.spec.id == self.home => {
+                    self.clock.hear(round.made_ms);
+                    self.rounds.learn(*round);
+                }
+                Ok(Announcement::Elapsed(reading_ms)) => self.clock.hear(reading_ms),
+                Ok(Announcement::Closed) => self.is_closed = true,
+                _ => {}
+            }
+        }
+    }
+}
