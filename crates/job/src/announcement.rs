@@ -2,7 +2,7 @@
 
 use regraft_circuit::Cost;
 use regraft_node::{GroupSpec, Job};
-use regraft_store::Wire;
+use regraft_store::{GroupId, Wire};
 use serde::{Deserialize, Serialize};
 
 use crate::regions::Round;
@@ -25,7 +25,7 @@ pub(crate) enum Announcement {
 impl Wire for Announcement {}
 
 /// Some of a job's circuits. They are announced as they are saved, so that work starts at once.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Part {
     /// When the job was submitted, in milliseconds on its client's clock.
     pub submitted_ms: u64,
@@ -53,6 +53,14 @@ pub(crate) struct Entry {
     pub cost: Cost,
     /// Whether the group's notes hold the rewrites that the job starts from.
     pub has_rewrites: bool,
+}
+
+impl Entry {
+    /// One whose group has yet to be filled in.
+    pub fn unsaved(name: String, cost: Cost) -> Self {
+        let (id, replicas) = (GroupId::CATALOGUE, Vec::new());
+        Self { name, spec: GroupSpec { id, replicas }, cost, has_rewrites: false }
+    }
 }
 
 impl Announcement {

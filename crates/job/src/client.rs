@@ -11,6 +11,8 @@ mod lockstep;
 mod manuscript;
 mod outcome;
 mod pursuit;
+#[cfg(test)]
+mod simulation;
 mod standing;
 mod subject;
 mod submit;
@@ -29,7 +31,7 @@ use regraft_node::{Client, Cluster, Host};
 use regraft_rules::Library;
 
 use self::desk::Desk;
-pub use self::fetch::fetch;
+pub use self::fetch::{fetch, fetch_circuit};
 use self::inputs::InputFile;
 pub use self::standing::Standing;
 use crate::learned;

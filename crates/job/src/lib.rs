@@ -23,7 +23,7 @@ mod steward;
 mod stewards;
 mod worker;
 
-pub use client::{CouplingChoice, Limit, Options, Place, Standing, fetch, optimize};
+pub use client::{CouplingChoice, Limit, Options, Place, Standing, fetch, fetch_circuit, optimize};
 pub use follower::Follower;
 pub use service::serve;
 pub use steward::{Lender, News, Reading, Steward, Ticket};

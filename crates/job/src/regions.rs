@@ -13,10 +13,10 @@ mod plan;
 mod recut;
 mod round;
 mod service;
-#[cfg(test)]
-mod simulation;
 
 pub use best::{CircuitBest, read_circuit_best};
+#[cfg(test)]
+pub(crate) use coordinator::{Coordinator, Errand, Report};
 pub(crate) use errands::{Site, coordinate};
 pub(crate) use home::{pack_home, rejoin};
 pub(crate) use plan::{Demand, Plan};

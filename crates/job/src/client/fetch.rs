@@ -24,7 +24,7 @@ use super::subject::Subject;
 use super::track::{Following, Track};
 use crate::announcement::Announcement;
 use crate::regions::{CircuitBest, Rounds, is_region, read_circuit_best, rejoin};
-use crate::report::{Failure, Report, StopReason};
+use crate::report::{CircuitReport, Failure, Report, StopReason};
 
 /// How many circuits are fetched, and held in memory, at once.
 const UNDER_WAY: usize = 16;
@@ -84,6 +84,14 @@ report.name_library(library);
         .map(|fetched| fetched.map(|(finished, _)| finished));
     conclude(&mut report, outcomes.collect(), out)?;
     Ok(report)
+}
+
+/// Writes the best of the one circuit whose own group is `home` into `out`, under its name.
+pub async fn fetch_circuit(client: &Client, home: &Listing, rounds: &Rounds, out: &Path) -> anyhow::Result<CircuitReport> {
+    let desk = Arc::new(Desk::new(out, 1, rayon::current_num_threads(), false, false)?);
+    let (libraries, names) = (Libraries::default(), (&*home.job, &*home.name));
+    let fetched = fetch_one(client, &libraries, names, (&home.spec, rounds), &desk).await;
+    fetched.map(|(finished, _)| finished.report)
 }
 
 /// The group of each circuit by name, and the inputs that have none.

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use futures_util::future::join_all;
 use parking_lot::Mutex;
-use regraft_node::{Client, GroupSpec};
-use regraft_store::{GroupId, Libraries, Wire};
+use regraft_node::Client;
+use regraft_store::{Libraries, Wire};
 use tokio::sync::{OnceCell, Semaphore, mpsc};
 use tokio::task::{JoinSet, block_in_place, spawn_blocking};
 use tokio::time::{sleep, timeout};
@@ -312,12 +312,8 @@ impl Job {
         };
         let rewrites = if rank < REWRITE_HOLDERS { &session.rewrites[..] } else { &[] };
         let mut submission = Submission { site: &site, subject, rewrites, uploads: &self.uploads, symptom };
-        let mut entry = Entry {
-            name: subject.name.clone(),
-            spec: GroupSpec { id: GroupId::CATALOGUE, replicas: Vec::new() },
-            cost: subject.cost(),
-            has_rewrites: !rewrites.is_empty(),
-        };
+        let mut entry = Entry::unsaved(subject.name.clone(), subject.cost());
+entry.has_rewrites = !rewrites.is_empty();
         let demand = self.demand(original.circuit.gates.len(), guessed).await;
         let end_of_search = || self.timetable.moments().search_end(Instant::now());
         let job_ms = |moment: Instant| (moment - session.standing.started()).as_millis() as u64;

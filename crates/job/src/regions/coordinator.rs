@@ -20,7 +20,7 @@ const PAUSES_FOR_SENIOR: u64 = 2;
 const SENIOR_MS: u64 = 4_000;
 
 /// Something to do. Those that are given together may be done at once, in any order.
-pub(super) enum Errand {
+pub(crate) enum Errand {
     /// Let the region at this place settle, and fetch its best. Report by [`Report::Gathered`].
     Gather(usize, GroupSpec),
     /// Save this root, under this name, in a new group. Report by [`Report::Founded`].
@@ -30,7 +30,7 @@ pub(super) enum Errand {
 }
 
 /// What came of an errand.
-pub(super) enum Report {
+pub(crate) enum Report {
     /// With nothing, if the region is out of reach.
     Gathered(usize, Option<Outcome>, Option<Experience>),
     Founded(usize, GroupSpec),
@@ -44,7 +44,7 @@ enum Stage {
 }
 
 /// See the module.
-pub(super) struct Coordinator {
+pub(crate) struct Coordinator {
     library: Arc<Library>,
     /// The round that it is to follow.
     parent: Option<(RoundId, Arc<Round>)>,

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use regraft_circuit::{Circuit, GateSet};
 use regraft_diff::Rank;
 use regraft_extract::{partition, split};
-use regraft_node::GroupSpec;
 
 use super::{Plan, Round};
 use crate::announcement::{Entry, Part};
@@ -116,12 +115,8 @@ impl Recut {
         let labels = partition(&span, &ends, round.part.seed ^ u64::from(number) << 20);
         for root in split(&span, &labels, count) {
             let place = round.part.circuits.len();
-            round.part.circuits.push(Entry {
-                name: format!("{}/{number}.{place}", round.home.name),
-                spec: GroupSpec { replicas: Vec::new(), ..round.home.spec },
-                cost: gate_set.cost_of(&root),
-                has_rewrites: false,
-            });
+let name = format!("{}/{number}.{place}", round.home.name);
+(round.part.circuits).push(Entry::unsaved(name, gate_set.cost_of(&root)));
             self.roots.push((place, Arc::new(root)));
         }
         if self.labels.is_empty() {

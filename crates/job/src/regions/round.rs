@@ -52,13 +52,19 @@ pub fn is_region(listing: &Listing) -> bool {
 }
 
 impl Round {
-    pub(crate) fn id(&self) -> RoundId {
+    /// Its hash.
+    pub fn id(&self) -> RoundId {
         BlobId::of(&self.to_bytes())
     }
 
     /// Counted from 1.
     pub fn number(&self) -> u32 {
         self.number
+    }
+
+    /// The cost of the circuit's input.
+    pub fn input_cost(&self) -> Cost {
+        self.home.cost
     }
 
     /// Each region's group, and the cost of its root.

@@ -1,6 +1,6 @@
 //! `regraft status`.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io::Write;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -10,7 +10,8 @@ use comfy_table::{Table, presets};
 use futures_util::future::join_all;
 use indicatif::{HumanBytes, HumanCount};
 use regraft_circuit::Cost;
-use regraft_node::{Client, Error, GroupStatus, Listing, Member, NodeName, NodeStatus};
+use regraft_job::regions::{Rounds, is_region};
+use regraft_node::{Catalogue, Client, Error, GroupStatus, Listing, Member, NodeName, NodeStatus};
 use regraft_store::GroupId;
 use serde::Serialize;
 
@@ -70,7 +71,7 @@ struct Load {
     readings: BTreeMap<String, f64>,
 }
 
-#[derive(Serialize)]
+#[derive(Clone, Serialize)]
 struct CircuitRow {
     job: String,
     name: String,
@@ -82,6 +83,9 @@ struct CircuitRow {
     two_qubit_removed_per_second: f64,
     diffs_saved: u64,
     diffs_saved_per_second: f64,
+    /// How many times it has been cut or moved, and the regions that are being searched if so.
+    round: u32,
+    regions: Vec<CircuitRow>,
 }
 
 /// Two samples of one node.
@@ -218,12 +222,7 @@ async fn survey(client: &Client, wait: Option<Duration>) -> anyhow::Result<Overv
         .zip(&samples)
         .filter_map(|(member, samples)| Some((&member.name, samples.as_ref().ok()?)));
     let by_name: HashMap<_, _> = answered.collect();
-    let mut circuits: Vec<_> = client
-        .catalogue()
-        .borrow()
-        .circuits()
-        .map(|listing| circuit_row(listing, &by_name))
-        .collect();
+    let mut circuits = circuit_rows(&client.catalogue().borrow(), &by_name);
     circuits.sort_by(|a, b| (&a.job, &a.name).cmp(&(&b.job, &b.name)));
     Ok(Overview {
         catalogue_error: catalogue.err().map(|error| error.to_string()),
@@ -250,7 +249,36 @@ fn node_row(member: &Member, samples: &Result<Samples, Error>) -> NodeRow {
     }
 }
 
-/// A circuit as its ready replica with the most saved diffs sees it.
+/// One row for each circuit, which sums up its regions if it has any.
+fn circuit_rows(catalogue: &Catalogue, nodes: &HashMap<&NodeName, &Samples>) -> Vec<CircuitRow> {
+    let row = |listing: &Listing| (listing.spec.id, circuit_row(listing, nodes));
+    let (regions, circuits): (Vec<_>, Vec<_>) = catalogue.circuits().partition(|it| is_region(it));
+    let regions: HashMap<_, _> = regions.into_iter().map(row).collect();
+    let cut = Rounds::of_all(catalogue);
+    let sum_up = |(id, mut row): (GroupId, CircuitRow)| {
+        if let Some(rounds) = cut.get(&id)
+            && let Some(current) = rounds.current()
+        {
+            let best = rounds.best(|spec| regions.get(&spec.id)?.best_cost);
+            let at_home = row.best_cost.filter(|_| row.diffs_saved > 0);
+            row.best_cost = best.map(|(_, cost)| cost).into_iter().chain(at_home).min();
+            (row.input_cost, row.round) = (Some(current.input_cost()), current.number());
+            let all = rounds.iter().flat_map(|round| round.regions());
+            for id in all.map(|(spec, _)| spec.id).collect::<HashSet<_>>() {
+                let Some(region) = regions.get(&id) else { continue };
+                row.diffs_saved += region.diffs_saved;
+                row.diffs_saved_per_second += region.diffs_saved_per_second;
+                row.two_qubit_removed_per_second += region.two_qubit_removed_per_second;
+            }
+            let searched = current.regions().filter_map(|(spec, _)| regions.get(&spec.id));
+            row.regions = searched.cloned().collect();
+        }
+        row
+    };
+    circuits.into_iter().map(row).map(sum_up).collect()
+}
+
+/// A group as its ready replica with the most saved diffs sees it.
 fn circuit_row(listing: &Listing, nodes: &HashMap<&NodeName, &Samples>) -> CircuitRow {
     let replica = |status: &NodeStatus| -> Option<GroupStatus> {
         status
@@ -286,6 +314,8 @@ fn circuit_row(listing: &Listing, nodes: &HashMap<&NodeName, &Samples>) -> Circu
         two_qubit_removed_per_second: rate(|group| Some(-group.cost()?.two_qubit as f64)),
         diffs_saved: foremost.map_or(0, |(group, _)| group.stats.saved),
         diffs_saved_per_second: rate(|group| Some(group.stats.saved as f64)),
+round: 0,
+regions: Vec::new(),
     }
 }
 

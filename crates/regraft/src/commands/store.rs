@@ -3,6 +3,7 @@
 mod export;
 mod lines;
 mod read;
+mod rounds;
 mod save;
 
 use std::io::Write;
@@ -183,7 +184,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             .group
             .run(async |client, spec| read::digest(&client, &one.node, spec.id).await),
         Action::Best { group, every } => {
-            group.run(async |client, spec| read::best(&client, &spec, every).await)
+            let is_listed = !group.group.contains('@');
+group.run(async |client, spec| read::best(&client, (&spec, is_listed), every).await)
         }
         Action::Export {
             group,

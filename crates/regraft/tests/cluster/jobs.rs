@@ -9,18 +9,23 @@ use serde_json::Value;
 use crate::harness::{Cluster, eventually, regraft, strings, succeed};
 
 /// `optimize` on one generated circuit, too large to be exhausted before its deadline.
-struct Job<'a> {
+pub struct Job<'a> {
     cluster: &'a Cluster,
-    client: Child,
+    pub client: Child,
 }
 
 impl<'a> Job<'a> {
-    fn start(cluster: &'a Cluster) -> Self {
+    pub fn start(cluster: &'a Cluster) -> Self {
+        Self::start_with(cluster, &["--time", "10m"])
+    }
+
+    pub fn start_with(cluster: &'a Cluster, options: &[&str]) -> Self {
         let input = cluster.path("a.qasm");
         succeed(
             regraft()
                 .args([
                     "generate",
+"--force",
                     "--gates",
                     "50000",
                     "--shape",
@@ -29,7 +34,8 @@ impl<'a> Job<'a> {
                 ])
                 .arg(&input),
         );
-        let mut command = cluster.command(&["optimize", "--time", "10m", "--threads", "2"]);
+        let mut command = cluster.command(&["optimize", "--threads", "2"]);
+command.args(options);
         command.arg(input).arg("--out").arg(cluster.path("out"));
         Self {
             cluster,
@@ -38,7 +44,7 @@ impl<'a> Job<'a> {
     }
 
     /// Waits until the best costs less than `limit` and the input, and returns the circuit's status.
-    fn improves_on(&self, limit: i64) -> Value {
+    pub fn improves_on(&self, limit: i64) -> Value {
         let mut circuit = Value::Null;
         eventually("the best improves", || {
             circuit = self.cluster.status()["circuits"][0].clone();
@@ -49,14 +55,14 @@ impl<'a> Job<'a> {
     }
 
     /// Stops the client as Ctrl-C does.
-    fn interrupt(&mut self) {
+    pub fn interrupt(&mut self) {
         let pid = nix::unistd::Pid::from_raw(self.client.id() as i32);
         nix::sys::signal::kill(pid, nix::sys::signal::Signal::SIGINT).unwrap();
         assert_eq!(self.client.wait().unwrap().code(), Some(130));
     }
 
     /// Verifies the result, and returns its report.
-    fn verified(&self) -> Value {
+    pub fn verified(&self) -> Value {
         let files = ["a.qasm", "out/a.qasm", "out/a.proof"].map(|name| self.cluster.path(name));
         succeed(regraft().arg("verify").args(files));
         let report = std::fs::read(self.cluster.path("out/report.json")).unwrap();
@@ -73,7 +79,7 @@ impl<'a> Job<'a> {
     }
 
     /// Fetches the result, which must be fresh and cost at most what `circuit` showed.
-    fn fetch_at_least(&self, circuit: &Value) {
+    pub fn fetch_at_least(&self, circuit: &Value) {
         let report = self.fetch(circuit, "10s");
         assert!(
             report["after"]["two_qubit"].as_i64().unwrap() <= best(circuit),
@@ -90,7 +96,7 @@ impl Drop for Job<'_> {
     }
 }
 
-fn best(circuit: &Value) -> i64 {
+pub fn best(circuit: &Value) -> i64 {
     circuit["best_cost"]["two_qubit"].as_i64().unwrap()
 }
 

@@ -4,5 +4,6 @@ mod faults;
 mod harness;
 mod jobs;
 mod operations;
+mod regions;
 mod store;
 mod unsearched;

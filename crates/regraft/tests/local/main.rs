@@ -6,6 +6,7 @@ mod harness;
 mod large_angles;
 mod limits;
 mod properties;
+mod regions;
 mod reports;
 mod results;
 mod rules;

@@ -13,16 +13,17 @@ use regraft_node::{Client, GroupSpec};
 use regraft_rules::Library;
 
 use super::read::print_best;
+use super::rounds;
 use crate::arguments::read_program;
 
 #[derive(clap::Args)]
 pub struct Files {
     /// The file that was given to `store create`
-    input: PathBuf,
+    pub input: PathBuf,
     /// A new file for the circuit
-    output: PathBuf,
+    pub output: PathBuf,
     /// A new file for the proof
-    proof: PathBuf,
+    pub proof: PathBuf,
 }
 
 pub async fn export(
@@ -31,6 +32,9 @@ pub async fn export(
     files: &Files,
     library: Arc<Library>,
 ) -> anyhow::Result<()> {
+    if let Some(rounds) = rounds::of(client, group) {
+ return rounds::export(client, (group, &rounds), files, library).await;
+ }
     let Program { circuit, frame } = read_program(&files.input, &library)?.0;
     let mut follower = Follower::new(
         Arc::new(Checker::new(library.clone())),
@@ -56,7 +60,7 @@ pub async fn export(
     print_best(best)
 }
 
-fn write_new(
+pub fn write_new(
     path: &Path,
     write: impl FnOnce(&mut BufWriter<File>) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {

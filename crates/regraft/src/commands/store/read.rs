@@ -5,12 +5,15 @@ use std::time::Duration;
 use anyhow::bail;
 use regraft_circuit::Cost;
 use regraft_diff::DiffId;
+use regraft_job::regions::{CircuitBest, read_circuit_best};
 use regraft_node::{Client, Error, GroupSpec, NodeName};
 use regraft_store::{Best, Digest, GroupId, Refusal, Request, Response};
 use serde_json::{Value, json};
 
 use super::lines::gate_name;
-use super::print;
+use super::{print, rounds};
+
+const CATALOGUE_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Lists the diffs that one start of one replica shows.
 pub async fn contents(client: &Client, node: &NodeName, group: GroupId) -> anyhow::Result<()> {
@@ -73,23 +76,37 @@ fn digest_json(digest: Digest) -> Value {
 }
 
 /// Prints the best once, or at each `interval`, and never worse than it printed before. A watch
-/// goes on while no replica answers.
+/// goes on while no replica answers. If the group `is_listed` in the catalogue, that also tells of
+/// its circuit's rounds.
 pub async fn best(
     client: &Client,
-    group: &GroupSpec,
+    (group, is_listed): (&GroupSpec, bool),
     interval: Option<Duration>,
 ) -> anyhow::Result<()> {
-    let mut seen = None;
+    let (mut seen, mut whole) = (None, CircuitBest::default());
     loop {
-        let best = match client.read_best(group, seen).await {
-            Err(_) if interval.is_some() => Best {
-                rank: seen,
-                stale: true,
-            },
-            read => read?,
-        };
-        seen = best.rank;
-        print_best(best)?;
+        if let Some(rounds) = rounds::of(client, group) {
+            // A round that this client has not heard of could be better.
+            let unheard = client.with_patience(CATALOGUE_PATIENCE).read_catalogue().await;
+            let rounds = rounds::of(client, group).unwrap_or(rounds);
+            whole.regions.extend(seen.take().map(|rank| (group.id, rank)));
+            whole = read_circuit_best(client, &rounds, whole).await;
+            whole.stale |= unheard.is_err();
+            rounds::print_best(&whole)?;
+        } else {
+            let best = match client.read_best(group, seen).await {
+                Err(_) if interval.is_some() => Best {
+                    rank: seen,
+                    stale: true,
+                },
+                read => read?,
+            };
+            seen = best.rank;
+            print_best(best)?;
+            if is_listed && best.stale && interval.is_some() {
+                let _may_have_moved = client.with_patience(CATALOGUE_PATIENCE).read_catalogue().await;
+            }
+        }
         let Some(interval) = interval else {
             return Ok(());
         };

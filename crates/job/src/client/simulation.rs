@@ -1,0 +1,247 @@
+//! A seeded simulation of rounds. Coordinators are killed between any two saves, run side by side on
+//! old views of the catalogue, and get old or no answers from regions, while workers go on saving
+//! in any region. The store, the client and `fetch` are the real ones.
+
+use std::collections::{BTreeMap, HashSet};
+use std::sync::Arc;
+use std::time::Instant;
+
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{RngExt, SeedableRng};
+use regraft_check::{Checker, verify_file};
+use regraft_circuit::{Circuit, Cost, Program, read_qasm};
+use regraft_diff::{GateId, Placed, Selection, Step, fold_steps, root_id};
+use regraft_node::{GroupSpec, Host};
+use regraft_rules::{RuleIx, sample};
+use regraft_store::{Batch, GroupId, Record};
+use tokio::sync::Semaphore;
+
+use super::desk::Desk;
+use super::pursuit::KnownRoots;
+use super::subject::Subject;
+use super::submit::Submission;
+use super::track::{Following, Track};
+use super::{Standing, fetch};
+use crate::announcement::{Entry, Part};
+use crate::regions::{
+    Base, Coordinator, Demand, Errand, Outcome, Plan, Report, Rounds, Site, read_circuit_best,
+};
+use crate::report::StopReason;
+
+const END_MS: u64 = 80_000;
+const STEPS: u64 = 250;
+
+/// A region, and each of its selections with the gates that it has removed.
+struct Group {
+    spec: GroupSpec,
+    root: Arc<Circuit>,
+    selections: Vec<(Selection, HashSet<u32>)>,
+}
+
+/// A coordinator, what it has heard, and what it has yet to do.
+struct Actor(Coordinator, Vec<Errand>);
+
+struct World {
+    site: Site,
+    home: GroupSpec,
+    /// By their names and the order of their founding, since IDs are not seeded.
+    groups: BTreeMap<(String, usize), Group>,
+    rng: StdRng,
+}
+
+/// Nested pairs of gates, of which each round can cancel the innermost.
+fn nests(rng: &mut StdRng) -> String {
+    let mut text = "OPENQASM 2.0;\ninclude \"qelib1.inc\";\nqreg q[4];\n".to_owned();
+    for _ in 0..12 {
+        let mut gate = |_| {
+            let (control, step) = (rng.random_range(0..4), rng.random_range(1..4));
+            format!("cx q[{control}],q[{}];\n", (control + step) % 4)
+        };
+        let half: Vec<String> = (0..4).map(&mut gate).collect();
+        text.extend(half.iter().chain(half.iter().rev()).cloned());
+        text += if rng.random_bool(0.3) { "barrier q;\n" } else { "h q[0];\n" };
+    }
+    text
+}
+
+impl World {
+    fn rounds(&self) -> Rounds {
+        let mut all = Rounds::of_all(&self.site.client.catalogue().borrow());
+        all.remove(&self.home.id).unwrap()
+    }
+
+    fn add(&mut self, name: String, spec: GroupSpec, root: Arc<Circuit>) {
+        let (key, selections) = ((name, self.groups.len()), Vec::new());
+        self.groups.insert(key, Group { spec, root, selections });
+    }
+
+    /// Cancels one more pair in some region, mostly on top of its latest selection.
+    async fn search(&mut self) {
+        let (rng, library) = (&mut self.rng, &self.site.library);
+        let group = self.groups.values_mut().choose(rng).unwrap();
+        let parent = match rng.random_bool(0.8) {
+            true => group.selections.last(),
+            false => group.selections.choose(rng),
+        };
+        let mut gone = parent.map_or_else(HashSet::new, |(_, gone)| gone.clone());
+        let win = |anchor| {
+            let step = Step { rule: RuleIx(0), anchor };
+            let win = fold_steps(library, &group.root, &[step]).ok()?.pop()?;
+            (win.consumed.iter().all(|gate| !gone.contains(gate))).then_some(win)
+        };
+        let Some(win) = (0..group.root.gates.len() as u32).filter_map(win).choose(rng) else {
+            return;
+        };
+        gone.extend(&win.consumed);
+        let diff = root_id(&group.root, library.id());
+        let consumed = win.consumed.iter().map(|&index| GateId { diff, index });
+        let placed = Placed::new(Arc::new(win.rewrite), consumed.collect(), Vec::new());
+        let cost = library.gate_set().cost_of(&group.root) - Cost::new(gone.len() as i64, gone.len() as i64);
+        let parent = parent.map(|(parent, _)| (parent.id(), parent.number));
+        let selection = Selection::adding(parent, vec![placed.id], cost);
+        let mut batches = Batch::of_diffs(&[placed], |_| false);
+        batches.push(Record::from(selection.clone()).into());
+        for batch in batches {
+            self.site.client.save(&group.spec, batch).await.unwrap();
+        }
+        group.selections.push((selection, gone));
+    }
+
+    /// Any state that a replica of the region could show.
+    fn outcome(&mut self, id: GroupId) -> Outcome {
+        let group = self.groups.values().find(|it| it.spec.id == id).unwrap();
+        let shown = match self.rng.random_bool(0.6) {
+            true => (group.selections.iter()).min_by_key(|(selection, _)| selection.cost),
+            false => (group.selections).get(self.rng.random_range(0..=group.selections.len())),
+        };
+        let is_left = |at: &u32| shown.is_none_or(|(_, gone)| !gone.contains(at));
+        let left = (0..).zip(&group.root.gates).filter(|(at, _)| is_left(at));
+        let gates = left.map(|(_, gate)| gate.clone()).collect();
+        Outcome {
+            pick: shown.map(|(selection, _)| selection.rank()),
+            circuit: Arc::new(Circuit { wires: group.root.wires, gates }),
+        }
+    }
+
+    /// Lets `actor` do one of its errands.
+    async fn act(&mut self, Actor(coordinator, errands): &mut Actor, now_ms: u64, has_faults: bool) {
+        if (!has_faults || self.rng.random_bool(0.15)) && coordinator.hear(&self.rounds()) {
+            errands.clear();
+        }
+        errands.extend(coordinator.poll(now_ms, 0));
+        if errands.is_empty() {
+            return;
+        }
+        match errands.swap_remove(self.rng.random_range(0..errands.len())) {
+            Errand::Gather(place, spec) => {
+                let answers = !has_faults || self.rng.random_bool(0.8);
+                let outcome = answers.then(|| self.outcome(spec.id));
+                coordinator.report(Report::Gathered(place, outcome, None));
+            }
+            Errand::Found(place, name, root) => {
+                let spec = self.site.found(&name, &root, &[]).await.unwrap();
+                self.add(name, spec.clone(), root);
+                coordinator.report(Report::Founded(place, spec));
+            }
+            Errand::Announce(round) => self.site.announce(*round).await,
+        }
+    }
+}
+
+/// Returns how many rounds lost to another of their number.
+async fn run(seed: u64) -> usize {
+    let (mut rng, folder) = (StdRng::seed_from_u64(seed), tempfile::tempdir().unwrap());
+    let (host, library) = (Host::in_process(), sample::library("cx 0 1; cx 0 1 -> nothing\n"));
+    let (client, checker) = (host.client(), Arc::new(Checker::new(library.clone())));
+    let input = read_qasm(nests(&mut rng).as_bytes(), library.gate_set()).unwrap();
+    let desk = Arc::new(Desk::new(folder.path(), 1, 2, false, false).unwrap());
+    let subject = Subject::new("a.qasm".into(), input.clone(), checker.clone(), None, &desk);
+    let subject = Arc::new(subject.unwrap());
+    let site = Site {
+        client: client.clone(),
+        job: "job".into(),
+        library: library.clone(),
+        coupling: None,
+        local: None,
+    };
+    let (gates, regions) = (input.circuit.gates.len(), Some(rng.random_range(2..5)));
+    let demand = Demand { gates, share: 1.0, workers: 1, nodes: None, regions };
+    let (name, cost) = (subject.name.clone(), subject.cost());
+    let base = Base::Home(
+        Entry::unsaved(name, cost),
+        Part { job_circuits: 1, ..Part::default() },
+        Plan::new(demand, 0, END_MS).unwrap(),
+    );
+    let mut submission = Submission {
+        site: &site,
+        subject: &subject,
+        rewrites: &[],
+        uploads: &Semaphore::new(1),
+        symptom: &mut None,
+    };
+    let mut known = KnownRoots::new();
+    let home = submission.cut(base, 0, &mut known).await.unwrap();
+    subject.whole().spec.get_or_init(|| home.clone());
+    let mut world = World { site, home, groups: BTreeMap::new(), rng };
+    for entry in &world.rounds().current().unwrap().part.circuits {
+        world.add(entry.name.clone(), entry.spec.clone(), known[&entry.spec.id].clone());
+    }
+    let following = Following {
+        client: client.clone(),
+        subject: subject.clone(),
+        standing: Arc::new(Standing::new(Instant::now())),
+        desk,
+    };
+
+    let newcomer = || Actor(Coordinator::new(library.clone()), Vec::new());
+    let (mut actors, mut saved, mut checked) = ([newcomer(), newcomer()], cost, cost);
+    for step in 0..STEPS {
+        match world.rng.random_range(0..100) {
+            ..3 => actors[world.rng.random_range(0..2)] = newcomer(),
+            3..8 => {
+                let rounds = world.rounds();
+                let path = rounds.path(rounds.current_id().unwrap()).unwrap();
+                following.advance(&world.home, &path, &KnownRoots::new()).await.unwrap();
+                for region in &subject.line().regions {
+                    Track::new(following.clone(), region.clone()).look().await.unwrap();
+                }
+            }
+            8..30 => world.search().await,
+            turn => world.act(&mut actors[turn % 2], step * END_MS / STEPS, true).await,
+        }
+        let best = read_circuit_best(&client, &world.rounds(), Default::default()).await;
+        let is_monotone = best.cost <= saved && subject.cost() <= checked;
+        (saved, checked) = (best.cost, subject.cost());
+        assert!(is_monotone && saved <= checked, "seed {seed}, step {step}");
+    }
+    let mut survivor = newcomer();
+    for _ in 0..20 {
+        world.act(&mut survivor, END_MS - 1, false).await;
+    }
+    let rounds = world.rounds();
+    assert!(rounds.current().unwrap().is_last(), "seed {seed}");
+
+    let verified_cost = || {
+        let [circuit, proof] = ["a.qasm", "a.proof"].map(|it| std::fs::read(folder.path().join(it)).unwrap());
+        let output: Program = read_qasm(&circuit, library.gate_set()).unwrap();
+        verify_file(&checker, &input, &output, &proof, None).unwrap().after
+    };
+    (subject.publish(subject.stage().unwrap(), StopReason::Deadline, false)).unwrap();
+    assert_eq!(verified_cost(), checked, "seed {seed}");
+    let fetched = fetch(&client, "job", folder.path(), true).await.unwrap();
+    assert!(fetched.failures.is_empty() && !fetched.circuits[0].stale, "seed {seed}");
+    assert!(verified_cost() == saved && saved < cost, "seed {seed}");
+    host.shut_down();
+    rounds.iter().count() - rounds.current().unwrap().number() as usize
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn whatever_coordinators_do_the_best_never_gets_worse_and_has_a_proof() {
+    let seeds = std::env::var("REGRAFT_SEEDS").map_or(40, |seeds| seeds.parse().unwrap());
+    let mut forks = 0;
+    for seed in 0..seeds {
+        forks += run(seed).await;
+    }
+    assert!(forks as u64 >= seeds / 2);
+}

@@ -1,0 +1,69 @@
+//! Circuits that are cut into regions, or must move, while nodes or their client die.
+
+use nix::sys::signal::Signal::SIGSTOP;
+use serde_json::Value;
+
+use crate::harness::{Cluster, eventually, exchange, regraft, strings, succeed};
+use crate::jobs::{Job, best};
+
+fn in_round(cluster: &Cluster, round: u64) -> Value {
+    let mut circuit = Value::Null;
+    eventually("the next round", || {
+        circuit = cluster.status()["circuits"][0].take();
+        circuit["round"].as_u64() >= Some(round)
+    });
+    circuit
+}
+
+#[test]
+fn rounds_go_on_without_the_client_and_the_first_two_coordinators() {
+    let cluster = Cluster::searching(5);
+    let mut job = Job::start_with(&cluster, &["--time", "45s", "--regions", "3"]);
+    let first = job.improves_on(i64::MAX);
+    job.client.kill().unwrap();
+    assert_eq!(first["regions"].as_array().unwrap().len(), 3);
+    let replicas = strings(&first["replicas"]);
+    cluster.kill(replicas[0]);
+    cluster.signal(replicas[1], SIGSTOP);
+
+    let second = in_round(&cluster, 2);
+    assert!(best(&second) <= best(&first));
+    let circuit = job.improves_on(best(&second));
+    job.fetch_at_least(&circuit);
+
+    let group = circuit["group"].as_str().unwrap();
+    let read = exchange(&mut cluster.command(&["store", "best", group]), &[]).remove(0);
+    assert!(read["cost"]["two_qubit"].as_i64().unwrap() <= best(&circuit));
+    let files = ["a.qasm", "b.qasm", "b.proof"].map(|name| cluster.path(name));
+    succeed(cluster.command(&["store", "export", group]).args(&files));
+    succeed(regraft().arg("verify").args(&files));
+}
+
+#[test]
+fn a_circuit_whose_group_is_lost_goes_on_in_another() {
+    let cluster = Cluster::searching(12);
+    let spare = |circuit: &Value| {
+        let file = std::fs::read_to_string(cluster.path("cluster.toml")).unwrap();
+        let catalogue = regraft_node::Cluster::load(&cluster.path("cluster.toml")).expect(&file);
+        let mut replicas: Vec<String> = serde_json::from_value(circuit["replicas"].clone()).unwrap();
+        let holds = |node: &String| catalogue.catalogue_replicas().iter().any(|it| it.as_str() == node);
+        replicas.sort_by_key(holds);
+        replicas.truncate(3);
+        (!replicas.iter().all(holds)).then_some(replicas)
+    };
+    // The catalogue must keep its majority, so a group on its very nodes will not do.
+    let (mut job, circuit, doomed) = loop {
+        let job = Job::start(&cluster);
+        let circuit = job.improves_on(i64::MAX);
+        match spare(&circuit) {
+            Some(doomed) => break (job, circuit, doomed),
+            None => succeed(&mut cluster.command(&["cluster", "delete", circuit["job"].as_str().unwrap()])),
+        };
+    };
+    doomed.iter().for_each(|node| cluster.kill(node));
+    let moved = in_round(&cluster, 1);
+    job.improves_on(best(&moved).min(best(&circuit)));
+    job.interrupt();
+    let report = job.verified();
+    assert!(report["rounds"] == 1 && report["after"]["two_qubit"].as_i64() < Some(best(&circuit)));
+}
