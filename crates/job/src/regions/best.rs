@@ -31,8 +31,8 @@ pub async fn read_circuit_best(client: &Client, rounds: &Rounds, seen: CircuitBe
     let specs = (regions.map(|(spec, _)| spec)).chain(home.map(|home| &home.spec));
     let specs: HashMap<GroupId, &GroupSpec> = specs.map(|spec| (spec.id, spec)).collect();
     let (mut regions, mut stale) = (seen.regions, false);
-    let read = |spec: &&GroupSpec| client.read_best(spec, regions.get(&spec.id).copied());
-    let reads = join_all(specs.values().map(read)).await;
+    let reads = specs.iter().map(|(id, spec)| client.read_best(spec, regions.get(id).copied()));
+    let reads = join_all(reads.collect::<Vec<_>>()).await;
     for (&id, best) in specs.keys().zip(reads) {
         stale |= best.as_ref().map_or(true, |best| best.stale);
         regions.extend(best.ok().and_then(|best| Some((id, best.rank?))));

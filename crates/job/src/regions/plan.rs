@@ -5,6 +5,11 @@ use serde::{Deserialize, Serialize};
 
 /// One worker's first pass takes a region of up to this size whole.
 const MAX_REGION_GATES: usize = 290_000;
+/// Up to this size, a circuit that repeats opens as one tile, which a first round must not prevent.
+const MAX_OPENING_GATES: usize = 520_000;
+/// A first round that cuts more edges than this for each gate would part gates from those that undo
+/// them. Tiles reach across such edges, and regions cannot.
+const MAX_FIRST_CUT: f64 = 0.012;
 /// Smaller regions would be mostly seam.
 const MIN_REGION_GATES: usize = 25_000;
 /// One steward and one replica thread keep up with this many workers with room to spare.
@@ -115,8 +120,18 @@ share,
     /// so the first round has as few as it can.
     pub fn regions(&self, gates: usize, is_first: bool) -> usize {
         let for_workers = (self.workers as usize / WORKERS_PER_REGION).min(gates / MIN_REGION_GATES);
-        let wanted = (gates.div_ceil(MAX_REGION_GATES)).max(if is_first { 1 } else { for_workers });
+        let wanted = match is_first {
+            true if gates <= MAX_OPENING_GATES => 1,
+            true => gates.div_ceil(MAX_REGION_GATES),
+            false => gates.div_ceil(MAX_REGION_GATES).max(for_workers),
+        };
         (self.regions.map_or(wanted, |regions| regions as usize)).clamp(1, gates.max(1))
+    }
+
+    /// Whether a first round should rather leave the circuit whole than cut so many edges.
+    pub fn refuses_first_cut(&self, gates: usize, cut_edges: usize) -> bool {
+        let is_free = self.regions.is_none() && gates <= MAX_WHOLE_GATES;
+        is_free && cut_edges as f64 > MAX_FIRST_CUT * gates as f64
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use regraft_circuit::{Circuit, GateSet};
 use regraft_diff::Rank;
-use regraft_extract::{partition, split};
+use regraft_extract::{cut_edges, partition, split};
 
 use super::{Plan, Round};
 use crate::announcement::{Entry, Part};
@@ -108,11 +108,17 @@ impl Recut {
         };
         let (gates, number) = (span.gates.len(), round.number);
         let all_regions = round.plan.regions(all_gates, number == 1);
-        let count = (all_regions * gates).div_ceil(all_gates.max(1)).max(1);
+        let mut count = (all_regions * gates).div_ceil(all_gates.max(1)).max(1);
         let shift = SHIFTS[(number as usize - 1) % SHIFTS.len()];
         let end = |region| ((region as f64 + shift) * gates as f64 / count as f64) as usize;
         let ends: Vec<usize> = (1..count).map(end).chain([gates]).collect();
-        let labels = partition(&span, &ends, round.part.seed ^ u64::from(number) << 20);
+        let mut labels = partition(&span, &ends, round.part.seed ^ u64::from(number) << 20);
+        let cut_edges = cut_edges(&span, &labels);
+        tracing::debug!(gates, count, cut_edges, "a span is cut");
+        if number == 1 && round.plan.refuses_first_cut(gates, cut_edges) {
+            labels.fill(0);
+            count = 1;
+        }
         for root in split(&span, &labels, count) {
             let place = round.part.circuits.len();
 let name = format!("{}/{number}.{place}", round.home.name);

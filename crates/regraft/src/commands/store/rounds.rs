@@ -31,7 +31,7 @@ pub fn print_best(best: &CircuitBest) -> anyhow::Result<()> {
         })
     });
     print(&json!({
-        "selection": best.round.as_ref().map(|round| round.id().to_string()),
+        "selection": best.round.as_ref().map(|round| format!("{:032x}", u128::from_be_bytes(round.id().0))),
         "number": best.round.as_ref().map_or(0, |round| round.number()),
         "cost": best.cost,
         "stale": best.stale,
