@@ -168,7 +168,7 @@ fn run_night(folder: &Path) -> Option<Report> {
     fs::write(&input, INPUT).expect("the folder can be written");
     let options = Options {
         force: false,
-regions: None,
+        regions: None,
         inputs: vec![input],
         out: folder.join("out"),
         library: SAMPLE.checker.library().clone(),

@@ -59,7 +59,12 @@ impl Entry {
     /// One whose group has yet to be filled in.
     pub fn unsaved(name: String, cost: Cost) -> Self {
         let (id, replicas) = (GroupId::CATALOGUE, Vec::new());
-        Self { name, spec: GroupSpec { id, replicas }, cost, has_rewrites: false }
+        Self {
+            name,
+            spec: GroupSpec { id, replicas },
+            cost,
+            has_rewrites: false,
+        }
     }
 }
 

@@ -5,9 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, bail};
 use rayon::prelude::*;
-use regraft_check::{
-    CheckedRewrite, Checker, Chosen, Ledger, MemoryShelf, PREFETCH_DIFFS,
-};
+use regraft_check::{CheckedRewrite, Checker, Chosen, Ledger, MemoryShelf, PREFETCH_DIFFS};
 use regraft_circuit::{Circuit, Cost, Coupling};
 use regraft_diff::{Rank, Selection};
 use regraft_store::{Follow, Followed, Record, better};

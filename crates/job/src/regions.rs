@@ -21,6 +21,6 @@ pub(crate) use errands::{Site, coordinate};
 pub(crate) use home::{pack_home, rejoin};
 pub(crate) use plan::{Demand, Plan};
 pub(crate) use recut::{Base, Outcome, Recut};
-pub(crate) use round::{RoundFeed, RoundId, Span};
 pub use round::{Round, Rounds, is_region};
+pub(crate) use round::{RoundFeed, RoundId, Span};
 pub(crate) use service::RegionService;

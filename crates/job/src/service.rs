@@ -5,6 +5,7 @@ use std::sync::Arc;
 use regraft_node::{BoxFuture, Bytes, GroupHandle, Host, Reading, Service};
 use regraft_store::GroupId;
 
+use crate::regions::RegionService;
 use crate::stewards::Stewards;
 use crate::worker::{self, WorkerPool};
 
@@ -13,26 +14,38 @@ use crate::worker::{self, WorkerPool};
 pub fn serve(host: &Host, threads: usize) -> anyhow::Result<()> {
     let stewards = Arc::new(Stewards::new(host.client(), threads)?);
     let workers = worker::start(host, stewards.clone(), threads)?;
-    host.set_service(Arc::new(JobService { stewards, workers }));
+    host.set_service(Arc::new(JobService {
+        regions: RegionService::start(host),
+        stewards,
+        workers,
+    }));
     Ok(())
 }
 
 struct JobService {
+    regions: RegionService,
     stewards: Arc<Stewards>,
     workers: Arc<WorkerPool>,
 }
 
 impl Service for JobService {
     fn group_ready(&self, group: GroupHandle) {
+        self.regions.add(&group);
         self.stewards.start(group);
     }
 
     fn group_deleted(&self, group: GroupId) {
+        self.regions.remove(group);
         self.stewards.stop(group);
     }
 
     fn call(self: Arc<Self>, group: GroupId, request: Bytes) -> BoxFuture<'static, Bytes> {
-        Box::pin(async move { self.stewards.answer(group, &request).await.into() })
+        Box::pin(async move {
+            match self.regions.answer(group, &request).await {
+                Some(reply) => reply.into(),
+                None => self.stewards.answer(group, &request).await.into(),
+            }
+        })
     }
 
     fn readings(&self) -> Vec<Reading> {

@@ -63,7 +63,7 @@ pub async fn fetch(client: &Client, job: &str, out: &Path, force: bool) -> anyho
     let tasks = stream::iter(groups).map(|(name, spec)| {
         let (client, libraries, desk) = (client.clone(), libraries.clone(), desk.clone());
         let (job, file) = (job.to_owned(), name.clone());
-let rounds = cut.remove(&spec.id).unwrap_or_default();
+        let rounds = cut.remove(&spec.id).unwrap_or_default();
         let task = tokio::spawn(async move {
             fetch_one(&client, &libraries, (&job, &file), (&spec, &rounds), &desk).await
         });
@@ -76,8 +76,8 @@ let rounds = cut.remove(&spec.id).unwrap_or_default();
     });
     let fetched: Vec<_> = tasks.buffer_unordered(UNDER_WAY).collect().await;
     if let Some((_, library)) = fetched.iter().flatten().next() {
-report.name_library(library);
-}
+        report.name_library(library);
+    }
     report.seconds = Some(started.elapsed().as_secs_f64());
     let outcomes = fetched
         .into_iter()
@@ -87,8 +87,19 @@ report.name_library(library);
 }
 
 /// Writes the best of the one circuit whose own group is `home` into `out`, under its name.
-pub async fn fetch_circuit(client: &Client, home: &Listing, rounds: &Rounds, out: &Path) -> anyhow::Result<CircuitReport> {
-    let desk = Arc::new(Desk::new(out, 1, rayon::current_num_threads(), false, false)?);
+pub async fn fetch_circuit(
+    client: &Client,
+    home: &Listing,
+    rounds: &Rounds,
+    out: &Path,
+) -> anyhow::Result<CircuitReport> {
+    let desk = Arc::new(Desk::new(
+        out,
+        1,
+        rayon::current_num_threads(),
+        false,
+        false,
+    )?);
     let (libraries, names) = (Libraries::default(), (&*home.job, &*home.name));
     let fetched = fetch_one(client, &libraries, names, (&home.spec, rounds), &desk).await;
     fetched.map(|(finished, _)| finished.report)
@@ -114,7 +125,9 @@ fn groups_of(
                 groups.extend(saved.map(|entry| (entry.name, entry.spec)));
             }
             Announcement::Round(round) => {
- expected = round.part.job_circuits as usize; groups.insert(round.home.name, round.home.spec); }
+                expected = round.part.job_circuits as usize;
+                groups.insert(round.home.name, round.home.spec);
+            }
             Announcement::Inputs(part) => names.extend(part),
             Announcement::Closed | Announcement::Elapsed(_) => {}
         }
@@ -166,7 +179,9 @@ async fn subject_of(
         let first = rounds.iter().find(|round| round.number() == 1);
         let first = first.context("its first round is unknown")?;
         let specs: Vec<_> = first.regions().map(|(spec, _)| spec.clone()).collect();
-        let roots = specs.iter().map(|spec| fetch_root(client.clone(), spec.clone()));
+        let roots = specs
+            .iter()
+            .map(|spec| fetch_root(client.clone(), spec.clone()));
         let roots = try_join_all(roots.collect::<Vec<_>>()).await?;
         known.extend(specs.iter().map(|spec| spec.id).zip(roots.clone()));
         block_in_place(|| rejoin(&mut rest, &roots))?
@@ -217,10 +232,14 @@ async fn fetch_one(
         desk: desk.clone(),
     };
     let subject = &following.subject;
-    let CircuitBest { round, mut stale, .. } = read_circuit_best(client, rounds, CircuitBest::default()).await;
+    let CircuitBest {
+        round, mut stale, ..
+    } = read_circuit_best(client, rounds, CircuitBest::default()).await;
     let mut trouble = Ok(());
     if let Some(round) = round {
-        let path = rounds.path(round.id()).context("a round's parent is unknown")?;
+        let path = rounds
+            .path(round.id())
+            .context("a round's parent is unknown")?;
         trouble = following.advance(spec, &path, &known).await;
     }
     drop(known);

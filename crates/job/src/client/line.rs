@@ -30,10 +30,16 @@ pub(super) struct Region {
 }
 
 impl Region {
-    pub fn new(spec: Option<GroupSpec>, root: Numbered, original: &Original, desk: &Desk) -> Arc<Self> {
+    pub fn new(
+        spec: Option<GroupSpec>,
+        root: Numbered,
+        original: &Original,
+        desk: &Desk,
+    ) -> Arc<Self> {
         let (checker, coupling) = (original.checker.clone(), original.coupling.clone());
         let cost = checker.library().gate_set().cost_of(root.circuit());
-        let (circuit, spill, keeps_steps) = (root.circuit().clone(), desk.spill.clone(), desk.keeps_steps);
+        let (circuit, spill, keeps_steps) =
+            (root.circuit().clone(), desk.spill.clone(), desk.keeps_steps);
         let follower = move || {
             let ledger = Ledger::new(checker, circuit, coupling, MemoryShelf::spilling(spill));
             RwLock::new(Follower::of(ledger, keeps_steps))
@@ -120,7 +126,10 @@ impl Line {
 
     /// What `round`, which follows this line, does to its regions.
     pub fn spans(&self, round: &Round) -> anyhow::Result<Vec<Span>> {
-        ensure!(round.picks.len() == self.regions.len(), "a round does not fit its parent");
+        ensure!(
+            round.picks.len() == self.regions.len(),
+            "a round does not fit its parent"
+        );
         let groups: Vec<_> = self.regions.iter().map(|region| region.spec().id).collect();
         Ok(round.spans(&groups))
     }
@@ -136,14 +145,21 @@ impl Line {
         let (spliced, mut roots) = (Mutex::new(self.spliced(original)), roots.into_iter());
         let mut regions = Vec::new();
         for span in self.spans(&round)? {
-            let retire = |place: usize| old[place].retire(round.picks[place], (manuscript, &spliced));
-            let results = span.old.clone().map(retire).collect::<Result<Vec<_>, _>>()?;
+            let retire =
+                |place: usize| old[place].retire(round.picks[place], (manuscript, &spliced));
+            let results = span
+                .old
+                .clone()
+                .map(retire)
+                .collect::<Result<Vec<_>, _>>()?;
             let new = Numbered::recut(&results, roots.by_ref().take(span.new.len()).collect());
             let new = new.context("a round's regions are not what its picks lead to")?;
             let entries = round.part.circuits[span.new].par_iter().zip(new);
-            regions.par_extend(entries.map(|(entry, root)| {
-                Region::new(Some(entry.spec.clone()), root, original, desk)
-            }));
+            regions.par_extend(
+                entries.map(|(entry, root)| {
+                    Region::new(Some(entry.spec.clone()), root, original, desk)
+                }),
+            );
             regions.extend(old.get(span.old.end).cloned());
         }
         Ok(Self {

@@ -14,7 +14,8 @@ use super::Session;
 use super::checkpoints::Checkpoints;
 use super::desk::Desk;
 use super::inputs::InputFile;
-use super::outcome::{Finished, Outcome, Subject, failure};
+use super::outcome::{Counters, Finished, Outcome, failure};
+use super::subject::Subject;
 use crate::follower::CheckedPage;
 use crate::pace::{TRIES_PER_MS, race_tries};
 use crate::protocol::{Grant, LeaseAsk, LeaseName, Offer, Progress, Tally};
@@ -39,7 +40,7 @@ pub(super) fn run(session: &Session, inputs: &[InputFile], tries: u64) -> Vec<Ou
 fn see_through(
     session: &Session,
     libraries: &Arc<Libraries>,
-    mut subject: Subject,
+    subject: Subject,
     tries: u64,
 ) -> anyhow::Result<Finished> {
     let (group, batches) = subject.pack([0; 16]);
@@ -52,11 +53,17 @@ fn see_through(
     session.standing.workers.fetch_add(1, Relaxed);
     let stopped = bench.search(session, &subject, tries);
     session.standing.workers.fetch_sub(1, Relaxed);
-    bench.follow(&mut subject)?;
-    let mut finished = subject.write(stopped?, false)?;
+    bench.follow(&subject)?;
+    let report = subject.publish(subject.stage()?, stopped?, false)?;
     let mut tally = Tally::default();
     bench.steward.count(&mut tally);
-    finished.count(&subject.follower, bench.replica.stats(), vec![tally]);
+    let (stats, tallies) = (bench.replica.stats(), vec![tally]);
+    let mut finished = Finished::new(
+        report,
+        &subject,
+        vec![Counters { stats, tallies }],
+        &session.desk,
+    )?;
     (finished.workers, finished.report.search_seconds) = (Vec::new(), None);
     (finished.report.stages.0.values_mut()).for_each(|work| work.seconds = 0.0);
     Ok(finished)
@@ -92,22 +99,23 @@ impl Bench {
     }
 
     /// Brings `subject` to the best selection.
-    fn follow(&mut self, subject: &mut Subject) -> anyhow::Result<()> {
-        let mut next = subject.follower.aim(self.replica.best());
+    fn follow(&mut self, subject: &Subject) -> anyhow::Result<()> {
+        let (whole, best) = (subject.whole(), self.replica.best());
+        let mut next = whole.update(|follower| follower.aim(best));
         while let Some(follow) = next {
             let Response::Followed(page) = self.request(Request::Follow(follow))? else {
                 bail!("the replica gave the wrong kind of answer");
             };
-            next = subject.take(CheckedPage::new(subject.follower.ledger().checker(), page)?)?;
+            next = subject.take(&whole, CheckedPage::new(&subject.original().checker, page)?)?;
         }
         Ok(())
     }
 
     /// Writes the best so far through a subject of its own, so that the clock changes no final byte.
     fn checkpoint(&mut self, subject: &Subject, desk: &Desk) -> anyhow::Result<()> {
-        let mut early = Subject::at(subject.name.clone(), subject.destination.clone(), desk);
-        self.follow(&mut early)?;
-        early.destination.clone().publish(early.stage()?).map(drop)
+        let early = Subject::at(subject.name.clone(), subject.destination.clone(), desk);
+        self.follow(&early)?;
+        early.destination.publish(early.stage()?).map(drop)
     }
 
     /// Lets the steward weigh every saved diff, and saves every selection that comes of it.
@@ -129,8 +137,8 @@ impl Bench {
         subject: &Subject,
         tries: u64,
     ) -> anyhow::Result<StopReason> {
-        let (ledger, standing) = (subject.follower.ledger(), &session.standing);
-        let memory = Arc::new(Memory::new(ledger.library().clone()));
+        let (original, standing) = (subject.original(), &session.standing);
+        let memory = Arc::new(Memory::new(original.checker.library().clone()));
         session
             .rewrites
             .iter()
@@ -138,11 +146,8 @@ impl Bench {
         let mut searcher = Searcher::new(memory, session.options.seed);
         let (mut ask, mut open) = (LeaseAsk::default(), None::<(TileSearch, LeaseName, bool)>);
         self.extract()?;
-        let mut checkpoints = Checkpoints::new(
-            &session.desk.checkpoints,
-            subject.follower.cost(),
-            Instant::now(),
-        );
+        let mut checkpoints =
+            Checkpoints::new(&session.desk.checkpoints, subject.cost(), Instant::now());
         while self.spent < tries {
             let Offer { grant, quote, .. } = self
                 .steward
@@ -162,7 +167,7 @@ impl Bench {
                 } => {
                     let is_opening =
                         terms.is_whole && self.spent == 0 && repeats(&tile.gates.circuit);
-                    let mut search = searcher.open(tile, ledger.coupling().cloned(), effort);
+                    let mut search = searcher.open(tile, original.coupling.clone(), effort);
                     if is_opening {
                         search.allow_race(race_tries(tries));
                     }

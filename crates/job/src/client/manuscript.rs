@@ -21,7 +21,10 @@ pub(super) struct Manuscript {
 
 impl Manuscript {
     pub fn new(destination: Arc<Destination>, waiting_bytes: usize) -> Self {
-        let (input, library) = (&destination.original.circuit, destination.original.checker.library());
+        let (input, library) = (
+            &destination.original.circuit,
+            destination.original.checker.library(),
+        );
         let draft = Draft::new(library.clone(), root_id(input, library.id()));
         Self {
             proof: Mutex::new(Ok((draft, Staged::new(&destination.proof)))),
@@ -31,7 +34,10 @@ impl Manuscript {
     }
 
     /// An error of `write` spoils the proof for good.
-    fn with<T>(&self, write: impl FnOnce(&mut Draft, &mut Staged) -> anyhow::Result<T>) -> anyhow::Result<T> {
+    fn with<T>(
+        &self,
+        write: impl FnOnce(&mut Draft, &mut Staged) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
         let mut proof = self.proof.lock();
         let (draft, file) = proof.as_mut().map_err(|error| anyhow!("{error:#}"))?;
         write(draft, file).inspect_err(|error| {
@@ -68,6 +74,9 @@ impl Manuscript {
 
     /// Takes the proof out, to end it. Nothing can be added after this.
     pub fn take(&self) -> anyhow::Result<(Draft, Staged)> {
-        std::mem::replace(&mut self.proof.lock(), Err(anyhow!("the proof has been written")))
+        std::mem::replace(
+            &mut self.proof.lock(),
+            Err(anyhow!("the proof has been written")),
+        )
     }
 }

@@ -15,7 +15,8 @@ use crate::files;
 use crate::learned::Earnings;
 use crate::protocol::Tally;
 use crate::report::{
-    CircuitReport, DiffCounts, Failure, GainCounts, REPORT_VERSION, Report, Totals, WorkerReport, render_html,
+    CircuitReport, DiffCounts, Failure, GainCounts, REPORT_VERSION, Report, Totals, WorkerReport,
+    render_html,
 };
 
 /// What the replicas and stewards of one group have counted.
@@ -79,7 +80,7 @@ impl Account {
         for tally in tallies {
             gain += tally.gain;
             for (name, work) in tally.workers {
-self.stages.add(&work.stages);
+                self.stages.add(&work.stages);
                 diffs.folded += work.folded;
                 diffs.reused += work.reused;
                 *self.search_seconds.get_or_insert(0.0) += work.search_s;
@@ -99,7 +100,8 @@ self.stages.add(&work.stages);
         }
         self.gain += gain;
         if desk.keeps_steps {
-            self.earnings.add(Earnings::of(&follower, desk.waiting_bytes)?);
+            self.earnings
+                .add(Earnings::of(&follower, desk.waiting_bytes)?);
         }
         Ok(())
     }
@@ -117,10 +119,17 @@ impl Finished {
         for (region, counters) in subject.line().regions.iter().zip(counters) {
             account.add(region, counters, None, desk)?;
         }
-        report.diffs = DiffCounts { chosen: report.diffs.chosen, ..account.diffs };
+        report.diffs = DiffCounts {
+            chosen: report.diffs.chosen,
+            ..account.diffs
+        };
         (report.gain, report.search_seconds) = (account.gain, account.search_seconds);
-report.stages = account.stages;
-        Ok(Self { report, workers: account.workers, earnings: account.earnings })
+        report.stages = account.stages;
+        Ok(Self {
+            report,
+            workers: account.workers,
+            earnings: account.earnings,
+        })
     }
 }
 

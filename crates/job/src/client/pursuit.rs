@@ -32,8 +32,12 @@ pub(super) type KnownRoots = HashMap<GroupId, Arc<Circuit>>;
 
 /// The root of a group.
 pub(super) async fn fetch_root(client: Client, spec: GroupSpec) -> anyhow::Result<Arc<Circuit>> {
-    let bytes = client.blobs(&spec, &client.root(&spec).await?.circuit).await?;
-    Ok(Arc::new(spawn_blocking(move || Root::decode_circuit(&bytes)).await??))
+    let bytes = client
+        .blobs(&spec, &client.root(&spec).await?.circuit)
+        .await?;
+    Ok(Arc::new(
+        spawn_blocking(move || Root::decode_circuit(&bytes)).await??,
+    ))
 }
 
 impl Following {
@@ -64,14 +68,24 @@ impl Following {
         Ok(())
     }
 
-    async fn step(&self, line: &Line, (id, round): (RoundId, Arc<Round>), known: &KnownRoots) -> anyhow::Result<Line> {
+    async fn step(
+        &self,
+        line: &Line,
+        (id, round): (RoundId, Arc<Round>),
+        known: &KnownRoots,
+    ) -> anyhow::Result<Line> {
         let (spans, began) = (line.spans(&round)?, Instant::now());
         let (mut retiring, mut fetching) = (JoinSet::new(), Vec::new());
         for place in spans.iter().flat_map(|span| span.old.clone()) {
-            let retire = self.clone().retire(line.regions[place].clone(), round.picks[place]);
+            let retire = self
+                .clone()
+                .retire(line.regions[place].clone(), round.picks[place]);
             retiring.spawn(async move { anyhow::Ok((place, retire.await?)) });
         }
-        for entry in spans.iter().flat_map(|span| &round.part.circuits[span.new.clone()]) {
+        for entry in spans
+            .iter()
+            .flat_map(|span| &round.part.circuits[span.new.clone()])
+        {
             fetching.push(async {
                 match known.get(&entry.spec.id) {
                     Some(root) => Ok(root.clone()),
@@ -92,7 +106,11 @@ impl Following {
     }
 
     /// A follower of `region` that has reached `pick`. It takes the region's last counts too.
-    async fn retire(self, mut region: Arc<Region>, pick: Option<Rank>) -> anyhow::Result<Arc<Region>> {
+    async fn retire(
+        self,
+        mut region: Arc<Region>,
+        pick: Option<Rank>,
+    ) -> anyhow::Result<Arc<Region>> {
         // The first round of a circuit that is cut at once has nothing to follow.
         if pick.is_none() && region.best().is_none() {
             return Ok(region);
@@ -103,7 +121,12 @@ impl Following {
         }
         Track::new(self.clone(), region.clone()).reach(pick).await?;
         let counts = counters(&self.client, region.spec(), LAST_LOOK).await;
-        block_in_place(|| self.subject.account.lock().add(&region, counts, Some(pick), &self.desk))?;
+        block_in_place(|| {
+            self.subject
+                .account
+                .lock()
+                .add(&region, counts, Some(pick), &self.desk)
+        })?;
         Ok(region)
     }
 }
@@ -151,7 +174,11 @@ impl Pursuit<'_> {
         loop {
             if self.is_cut && helpers.is_empty() {
                 helpers.spawn(read_catalogue(self.site.client.clone()));
-                helpers.spawn(coordinate(self.site.clone(), home.clone(), home.replicas.len()));
+                helpers.spawn(coordinate(
+                    self.site.clone(),
+                    home.clone(),
+                    home.replicas.len(),
+                ));
             }
             let caught_up = tokio::select! {
                 biased;
@@ -194,7 +221,10 @@ impl Pursuit<'_> {
             feed.read(&self.site.client.catalogue().borrow());
         }
         if let Some(current) = feed.rounds.current_id() {
-            let path = feed.rounds.path(current).context("a round's parent is unknown")?;
+            let path = feed
+                .rounds
+                .path(current)
+                .context("a round's parent is unknown")?;
             self.following.advance(home, &path, &self.known).await?;
             self.known.clear();
         }
@@ -203,7 +233,12 @@ impl Pursuit<'_> {
 
     /// Runs a track for each region of `line`, until there is reason to stop them all. Also returns
     /// the moment up to which they should be fresh.
-    async fn follow(&self, line: &Line, feed: &mut RoundFeed, is_current: bool) -> (Turn, Instant, Vec<Track>) {
+    async fn follow(
+        &self,
+        line: &Line,
+        feed: &mut RoundFeed,
+        is_current: bool,
+    ) -> (Turn, Instant, Vec<Track>) {
         let (stop, mut running) = (watch::Sender::new(None), JoinSet::new());
         for region in &line.regions {
             let track = Track::new(self.following.clone(), region.clone());
@@ -234,7 +269,11 @@ impl Pursuit<'_> {
                 }
             }
             // Regions that have nothing left to try may have more once their seams have moved.
-            if line.round.as_ref().is_some_and(|(_, round)| round.number() == 1 && !round.is_last()) {
+            if line
+                .round
+                .as_ref()
+                .is_some_and(|(_, round)| round.number() == 1 && !round.is_last())
+            {
                 tokio::time::sleep_until(self.search_end.into()).await;
             }
             Turn::End
@@ -261,12 +300,16 @@ impl Pursuit<'_> {
             lost.contains(&region.spec().id).then(|| {
                 let follower = region.follower.read();
                 let circuit = Arc::new(follower.chosen().circuit(follower.ledger()));
-                Outcome { pick: follower.best(), circuit }
+                Outcome {
+                    pick: follower.best(),
+                    circuit,
+                }
             })
         };
-        let base = (line.round.as_ref()).map_or(self.home.clone(), |(_, round)| Base::Round(round.clone()));
+        let base = (line.round.as_ref())
+            .map_or(self.home.clone(), |(_, round)| Base::Round(round.clone()));
         let now_ms = self.following.standing.elapsed().as_millis() as u64;
-let times = (now_ms, base.end_ms(now_ms));
+        let times = (now_ms, base.end_ms(now_ms));
         let recut = block_in_place(|| {
             let outcomes = line.regions.iter().map(outcome).collect();
             Recut::new(base, outcomes, self.site.library.gate_set(), times)
@@ -301,7 +344,11 @@ async fn read_catalogue(client: Client) {
 }
 
 /// Takes the last counts of the regions that are being followed.
-pub(super) async fn last_counts(client: &Client, line: &Line, patience: Duration) -> Vec<super::outcome::Counters> {
+pub(super) async fn last_counts(
+    client: &Client,
+    line: &Line,
+    patience: Duration,
+) -> Vec<super::outcome::Counters> {
     let count = async |region: &Arc<Region>| match region.spec.get() {
         Some(spec) => counters(client, spec, patience).await,
         None => Default::default(),

@@ -60,7 +60,11 @@ fn nests(rng: &mut StdRng) -> String {
         };
         let half: Vec<String> = (0..4).map(&mut gate).collect();
         text.extend(half.iter().chain(half.iter().rev()).cloned());
-        text += if rng.random_bool(0.3) { "barrier q;\n" } else { "h q[0];\n" };
+        text += if rng.random_bool(0.3) {
+            "barrier q;\n"
+        } else {
+            "h q[0];\n"
+        };
     }
     text
 }
@@ -73,7 +77,14 @@ impl World {
 
     fn add(&mut self, name: String, spec: GroupSpec, root: Arc<Circuit>) {
         let (key, selections) = ((name, self.groups.len()), Vec::new());
-        self.groups.insert(key, Group { spec, root, selections });
+        self.groups.insert(
+            key,
+            Group {
+                spec,
+                root,
+                selections,
+            },
+        );
     }
 
     /// Cancels one more pair in some region, mostly on top of its latest selection.
@@ -86,18 +97,25 @@ impl World {
         };
         let mut gone = parent.map_or_else(HashSet::new, |(_, gone)| gone.clone());
         let win = |anchor| {
-            let step = Step { rule: RuleIx(0), anchor };
+            let step = Step {
+                rule: RuleIx(0),
+                anchor,
+            };
             let win = fold_steps(library, &group.root, &[step]).ok()?.pop()?;
             (win.consumed.iter().all(|gate| !gone.contains(gate))).then_some(win)
         };
-        let Some(win) = (0..group.root.gates.len() as u32).filter_map(win).choose(rng) else {
+        let Some(win) = (0..group.root.gates.len() as u32)
+            .filter_map(win)
+            .choose(rng)
+        else {
             return;
         };
         gone.extend(&win.consumed);
         let diff = root_id(&group.root, library.id());
         let consumed = win.consumed.iter().map(|&index| GateId { diff, index });
         let placed = Placed::new(Arc::new(win.rewrite), consumed.collect(), Vec::new());
-        let cost = library.gate_set().cost_of(&group.root) - Cost::new(gone.len() as i64, gone.len() as i64);
+        let cost = library.gate_set().cost_of(&group.root)
+            - Cost::new(gone.len() as i64, gone.len() as i64);
         let parent = parent.map(|(parent, _)| (parent.id(), parent.number));
         let selection = Selection::adding(parent, vec![placed.id], cost);
         let mut batches = Batch::of_diffs(&[placed], |_| false);
@@ -120,12 +138,20 @@ impl World {
         let gates = left.map(|(_, gate)| gate.clone()).collect();
         Outcome {
             pick: shown.map(|(selection, _)| selection.rank()),
-            circuit: Arc::new(Circuit { wires: group.root.wires, gates }),
+            circuit: Arc::new(Circuit {
+                wires: group.root.wires,
+                gates,
+            }),
         }
     }
 
     /// Lets `actor` do one of its errands.
-    async fn act(&mut self, Actor(coordinator, errands): &mut Actor, now_ms: u64, has_faults: bool) {
+    async fn act(
+        &mut self,
+        Actor(coordinator, errands): &mut Actor,
+        now_ms: u64,
+        has_faults: bool,
+    ) {
         if (!has_faults || self.rng.random_bool(0.15)) && coordinator.hear(&self.rounds()) {
             errands.clear();
         }
@@ -152,7 +178,10 @@ impl World {
 /// Returns how many rounds lost to another of their number.
 async fn run(seed: u64) -> usize {
     let (mut rng, folder) = (StdRng::seed_from_u64(seed), tempfile::tempdir().unwrap());
-    let (host, library) = (Host::in_process(), sample::library("cx 0 1; cx 0 1 -> nothing\n"));
+    let (host, library) = (
+        Host::in_process(),
+        sample::library("cx 0 1; cx 0 1 -> nothing\n"),
+    );
     let (client, checker) = (host.client(), Arc::new(Checker::new(library.clone())));
     let input = read_qasm(nests(&mut rng).as_bytes(), library.gate_set()).unwrap();
     let desk = Arc::new(Desk::new(folder.path(), 1, 2, false, false).unwrap());
@@ -166,11 +195,20 @@ async fn run(seed: u64) -> usize {
         local: None,
     };
     let (gates, regions) = (input.circuit.gates.len(), Some(rng.random_range(2..5)));
-    let demand = Demand { gates, share: 1.0, workers: 1, nodes: None, regions };
+    let demand = Demand {
+        gates,
+        share: 1.0,
+        workers: 1,
+        nodes: None,
+        regions,
+    };
     let (name, cost) = (subject.name.clone(), subject.cost());
     let base = Base::Home(
         Entry::unsaved(name, cost),
-        Part { job_circuits: 1, ..Part::default() },
+        Part {
+            job_circuits: 1,
+            ..Part::default()
+        },
         Plan::new(demand, 0, END_MS).unwrap(),
     );
     let mut submission = Submission {
@@ -183,9 +221,18 @@ async fn run(seed: u64) -> usize {
     let mut known = KnownRoots::new();
     let home = submission.cut(base, 0, &mut known).await.unwrap();
     subject.whole().spec.get_or_init(|| home.clone());
-    let mut world = World { site, home, groups: BTreeMap::new(), rng };
+    let mut world = World {
+        site,
+        home,
+        groups: BTreeMap::new(),
+        rng,
+    };
     for entry in &world.rounds().current().unwrap().part.circuits {
-        world.add(entry.name.clone(), entry.spec.clone(), known[&entry.spec.id].clone());
+        world.add(
+            entry.name.clone(),
+            entry.spec.clone(),
+            known[&entry.spec.id].clone(),
+        );
     }
     let following = Following {
         client: client.clone(),
@@ -202,13 +249,23 @@ async fn run(seed: u64) -> usize {
             3..8 => {
                 let rounds = world.rounds();
                 let path = rounds.path(rounds.current_id().unwrap()).unwrap();
-                following.advance(&world.home, &path, &KnownRoots::new()).await.unwrap();
+                following
+                    .advance(&world.home, &path, &KnownRoots::new())
+                    .await
+                    .unwrap();
                 for region in &subject.line().regions {
-                    Track::new(following.clone(), region.clone()).look().await.unwrap();
+                    Track::new(following.clone(), region.clone())
+                        .look()
+                        .await
+                        .unwrap();
                 }
             }
             8..30 => world.search().await,
-            turn => world.act(&mut actors[turn % 2], step * END_MS / STEPS, true).await,
+            turn => {
+                world
+                    .act(&mut actors[turn % 2], step * END_MS / STEPS, true)
+                    .await
+            }
         }
         let best = read_circuit_best(&client, &world.rounds(), Default::default()).await;
         let is_monotone = best.cost <= saved && subject.cost() <= checked;
@@ -223,14 +280,20 @@ async fn run(seed: u64) -> usize {
     assert!(rounds.current().unwrap().is_last(), "seed {seed}");
 
     let verified_cost = || {
-        let [circuit, proof] = ["a.qasm", "a.proof"].map(|it| std::fs::read(folder.path().join(it)).unwrap());
+        let [circuit, proof] =
+            ["a.qasm", "a.proof"].map(|it| std::fs::read(folder.path().join(it)).unwrap());
         let output: Program = read_qasm(&circuit, library.gate_set()).unwrap();
-        verify_file(&checker, &input, &output, &proof, None).unwrap().after
+        verify_file(&checker, &input, &output, &proof, None)
+            .unwrap()
+            .after
     };
     (subject.publish(subject.stage().unwrap(), StopReason::Deadline, false)).unwrap();
     assert_eq!(verified_cost(), checked, "seed {seed}");
     let fetched = fetch(&client, "job", folder.path(), true).await.unwrap();
-    assert!(fetched.failures.is_empty() && !fetched.circuits[0].stale, "seed {seed}");
+    assert!(
+        fetched.failures.is_empty() && !fetched.circuits[0].stale,
+        "seed {seed}"
+    );
     assert!(verified_cost() == saved && saved < cost, "seed {seed}");
     host.shut_down();
     rounds.iter().count() - rounds.current().unwrap().number() as usize

@@ -41,7 +41,8 @@ struct Lines {
 
 impl Lines {
     fn best(&mut self) -> Arc<Line> {
-        self.cheaper.take_if(|line| self.followed.cost() <= line.cost());
+        self.cheaper
+            .take_if(|line| self.followed.cost() <= line.cost());
         self.cheaper.as_ref().unwrap_or(&self.followed).clone()
     }
 }
@@ -66,11 +67,18 @@ impl Subject {
 
     /// At the bare input.
     pub fn at(name: String, destination: Arc<Destination>, desk: &Desk) -> Self {
-        let Original { checker, circuit, .. } = &destination.original;
+        let Original {
+            checker, circuit, ..
+        } = &destination.original;
         let gates = checker.library().gate_set();
         let (manuscript, (before, pairs)) = rayon::join(
             || Manuscript::new(destination.clone(), desk.waiting_bytes),
-            || rayon::join(|| Counts::of(circuit, gates), || Coupling::of_circuit(circuit)),
+            || {
+                rayon::join(
+                    || Counts::of(circuit, gates),
+                    || Coupling::of_circuit(circuit),
+                )
+            },
         );
         let lines = Lines {
             followed: Arc::new(Line::whole(None, &destination.original, desk)),
@@ -153,25 +161,40 @@ impl Subject {
         let mut parts: Vec<Circuit> = followers.par_iter().map(graph).collect();
         let mut circuit = parts.remove(0);
         (circuit.gates).reserve_exact(parts.iter().map(|part| part.gates.len()).sum());
-        parts.into_iter().for_each(|part| circuit.gates.extend(part.gates));
+        parts
+            .into_iter()
+            .for_each(|part| circuit.gates.extend(part.gates));
         let Original { checker, frame, .. } = self.original();
-        let (gates, mut file) = (checker.library().gate_set(), Staged::new(&self.destination.circuit));
+        let (gates, mut file) = (
+            checker.library().gate_set(),
+            Staged::new(&self.destination.circuit),
+        );
         let is_new = |&(a, b): &(u32, u32)| !self.pairs.allows(a, b);
         let (written, (after, pairs)) = rayon::join(
             || file.append(|mut out| Ok(write_qasm(frame, &circuit, gates, &mut out)?)),
-            || (Counts::of(&circuit, gates), Coupling::of_circuit(&circuit).pairs()),
+            || {
+                (
+                    Counts::of(&circuit, gates),
+                    Coupling::of_circuit(&circuit).pairs(),
+                )
+            },
         );
         written.map(|()| (file, after, pairs.into_iter().filter(is_new).count() as u64))
     }
 
     /// `proof` is asked for once the followers stand still, so that it holds all their rewrites.
-    fn stage_with(&self, proof: impl FnOnce() -> anyhow::Result<(Draft, Staged)>) -> anyhow::Result<Pair> {
+    fn stage_with(
+        &self,
+        proof: impl FnOnce() -> anyhow::Result<(Draft, Staged)>,
+    ) -> anyhow::Result<Pair> {
         let line = self.lines.lock().best();
         let guards: Vec<_> = line.regions.iter().map(|it| it.follower.read()).collect();
         let followers: Vec<&Follower> = guards.iter().map(|guard| &**guard).collect();
         let (mut draft, mut file) = proof()?;
         // Built here, since a thread that waits in `join` may take up the other half.
-        followers.par_iter().for_each(|follower| _ = follower.chosen());
+        followers
+            .par_iter()
+            .for_each(|follower| _ = follower.chosen());
         let end = |mut out: &mut dyn std::io::Write| {
             let mut spliced = line.spliced(self.original());
             for (region, follower) in line.regions.iter().zip(&followers) {
@@ -185,7 +208,11 @@ impl Subject {
         Ok(Pair {
             circuit,
             proof: file,
-            figures: Figures { after, new_qubit_pairs, proof },
+            figures: Figures {
+                after,
+                new_qubit_pairs,
+                proof,
+            },
         })
     }
 
@@ -202,12 +229,21 @@ impl Subject {
     }
 
     /// Puts a staged result in its place, unless a cheaper one is there.
-    pub fn publish(&self, pair: Pair, stopped: StopReason, stale: bool) -> anyhow::Result<CircuitReport> {
+    pub fn publish(
+        &self,
+        pair: Pair,
+        stopped: StopReason,
+        stale: bool,
+    ) -> anyhow::Result<CircuitReport> {
         let own = pair.figures.clone();
         let earlier = self.destination.publish(pair)?;
         tracing::debug!(name = self.name, "written");
         let (kept, chosen) = (earlier.is_some(), own.proof.diffs);
-        let Figures { after, new_qubit_pairs, proof } = earlier.unwrap_or(own);
+        let Figures {
+            after,
+            new_qubit_pairs,
+            proof,
+        } = earlier.unwrap_or(own);
         let line = self.line();
         Ok(CircuitReport {
             name: self.name.clone(),
@@ -216,11 +252,14 @@ impl Subject {
             after,
             coupling: Pairs::of(self.original().coupling.as_ref(), &self.pairs),
             new_qubit_pairs,
-            diffs: DiffCounts { chosen, ..DiffCounts::default() },
+            diffs: DiffCounts {
+                chosen,
+                ..DiffCounts::default()
+            },
             gain: GainCounts::default(),
             proof,
             search_seconds: None,
-stages: Default::default(),
+            stages: Default::default(),
             rounds: line.round.as_ref().map_or(0, |(_, round)| round.number()),
             regions: line.regions.len() as u32,
             stopped,

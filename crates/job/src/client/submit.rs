@@ -30,7 +30,10 @@ pub(super) async fn count_workers(client: &Client) -> Option<usize> {
     let searching: Vec<_> = cluster.members().iter().filter(|it| it.search).collect();
     let sample: Vec<_> = searching.sample(&mut rand::rng(), SAMPLED_NODES).collect();
     let statuses = join_all(sample.iter().map(|member| client.status(&member.name))).await;
-    let readings = statuses.iter().flatten().flat_map(|status| &status.readings);
+    let readings = statuses
+        .iter()
+        .flatten()
+        .flat_map(|status| &status.readings);
     let threads = readings.filter(|reading| reading.name == WORKERS_READING);
     let threads: Vec<f64> = threads.map(|reading| reading.value).collect();
     let mean = threads.iter().sum::<f64>() / threads.len() as f64;
@@ -51,14 +54,25 @@ pub(super) struct Submission<'a> {
 impl Submission<'_> {
     /// Saves the circuit in a group of its own.
     pub async fn whole(&mut self) -> anyhow::Result<GroupSpec> {
-        let (input, frame) = (&self.subject.original().circuit, self.subject.encoded_frame());
+        let (input, frame) = (
+            &self.subject.original().circuit,
+            self.subject.encoded_frame(),
+        );
         self.save(input, &frame, self.rewrites).await
     }
 
     /// Saves and announces the first round after `home`, and returns the circuit's own group.
-    pub async fn cut(&mut self, home: Base, now_ms: u64, known: &mut KnownRoots) -> anyhow::Result<GroupSpec> {
+    pub async fn cut(
+        &mut self,
+        home: Base,
+        now_ms: u64,
+        known: &mut KnownRoots,
+    ) -> anyhow::Result<GroupSpec> {
         let (site, input) = (self.site, &self.subject.original().circuit);
-        let outcomes = vec![Some(Outcome { pick: None, circuit: input.clone() })];
+        let outcomes = vec![Some(Outcome {
+            pick: None,
+            circuit: input.clone(),
+        })];
         let times = (now_ms, home.end_ms(now_ms));
         let mut frame = self.subject.encoded_frame();
         let recut = block_in_place(|| {
@@ -79,13 +93,20 @@ impl Submission<'_> {
     }
 
     /// Tries again for as long as that may help.
-    async fn save(&mut self, root: &Arc<Circuit>, frame: &[u8], rewrites: &[Arc<Rewrite>]) -> anyhow::Result<GroupSpec> {
+    async fn save(
+        &mut self,
+        root: &Arc<Circuit>,
+        frame: &[u8],
+        rewrites: &[Arc<Rewrite>],
+    ) -> anyhow::Result<GroupSpec> {
         let (site, name) = (self.site, &self.subject.name);
         loop {
             let permit = self.uploads.acquire().await?;
             let saved = async {
                 let spec = site.found(name, root, frame).await?;
-                save_rewrites(&site.client, &spec, rewrites).await.map(|()| spec)
+                save_rewrites(&site.client, &spec, rewrites)
+                    .await
+                    .map(|()| spec)
             };
             match saved.await {
                 Ok(spec) => return Ok(spec),
@@ -103,7 +124,11 @@ impl Submission<'_> {
     }
 }
 
-async fn save_rewrites(client: &Client, spec: &GroupSpec, rewrites: &[Arc<Rewrite>]) -> Result<(), Error> {
+async fn save_rewrites(
+    client: &Client,
+    spec: &GroupSpec,
+    rewrites: &[Arc<Rewrite>],
+) -> Result<(), Error> {
     for note in learned::to_notes(rewrites) {
         client.save_note(spec, note).await?;
     }

@@ -105,7 +105,7 @@ pub(super) async fn run(
             circuits: Vec::new(),
         },
         inquest: Inquest::default(),
-workers: OnceCell::new(),
+        workers: OnceCell::new(),
         unannounced: Mutex::default(),
         readers: Semaphore::new(session.options.threads),
         uploads: Semaphore::new(UPLOADS),
@@ -201,18 +201,31 @@ impl Job {
             () = self.timetable.cutoff() => None,
             submitted = self.submit(&subject, input, &mut symptom) => Some(submitted?),
         };
-        let Ending { exhausted, stale, mut is_searched, symptom } = match submitted {
+        let Ending {
+            exhausted,
+            stale,
+            mut is_searched,
+            symptom,
+        } = match submitted {
             Some(pursuit) => {
                 let (desk, mut checkpoints) = (&self.session.desk, JoinSet::new());
                 desk.examine(&subject.destination);
                 if self.local.is_some() {
-                    checkpoints.spawn(keep_writing(subject.clone(), desk.clone(), pursuit.search_end));
+                    checkpoints.spawn(keep_writing(
+                        subject.clone(),
+                        desk.clone(),
+                        pursuit.search_end,
+                    ));
                 }
                 let ending = pursuit.run().await;
                 checkpoints.shutdown().await;
                 ending
             }
-            None => Ending { stale: standing.job().is_some(), symptom, ..Ending::default() },
+            None => Ending {
+                stale: standing.job().is_some(),
+                symptom,
+                ..Ending::default()
+            },
         };
         let mut stopped = match exhausted {
             true => StopReason::Exhausted,
@@ -310,15 +323,28 @@ impl Job {
             coupling: original.coupling.clone(),
             local: self.local.clone(),
         };
-        let rewrites = if rank < REWRITE_HOLDERS { &session.rewrites[..] } else { &[] };
-        let mut submission = Submission { site: &site, subject, rewrites, uploads: &self.uploads, symptom };
+        let rewrites = if rank < REWRITE_HOLDERS {
+            &session.rewrites[..]
+        } else {
+            &[]
+        };
+        let mut submission = Submission {
+            site: &site,
+            subject,
+            rewrites,
+            uploads: &self.uploads,
+            symptom,
+        };
         let mut entry = Entry::unsaved(subject.name.clone(), subject.cost());
-entry.has_rewrites = !rewrites.is_empty();
+        entry.has_rewrites = !rewrites.is_empty();
         let demand = self.demand(original.circuit.gates.len(), guessed).await;
         let end_of_search = || self.timetable.moments().search_end(Instant::now());
         let job_ms = |moment: Instant| (moment - session.standing.started()).as_millis() as u64;
         let (mut search_end, now_ms) = (end_of_search(), job_ms(Instant::now()));
-        let (plan, mut known) = (Plan::new(demand, now_ms, job_ms(search_end)), KnownRoots::new());
+        let (plan, mut known) = (
+            Plan::new(demand, now_ms, job_ms(search_end)),
+            KnownRoots::new(),
+        );
         let is_cut = plan.is_some();
         if let Some(plan) = plan {
             let home = Base::Home(entry.clone(), self.part.clone(), plan);

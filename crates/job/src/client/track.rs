@@ -155,7 +155,9 @@ impl Track {
     /// Reads the best selection, and checks the way to it. It may be dropped at any point.
     pub async fn look(&mut self) -> anyhow::Result<()> {
         let (began, seen) = (Instant::now(), self.region.best());
-        let best = (self.following.client).read_best(self.region.spec(), seen).await?;
+        let best = (self.following.client)
+            .read_best(self.region.spec(), seen)
+            .await?;
         self.is_heard.fetch_or(!best.stale, Relaxed);
         if best.rank != seen {
             self.fresh_from = None;
@@ -232,9 +234,8 @@ impl Track {
             } else if self.fresh_from.is_none() {
                 self.symptom = Some("too few of its replicas answered".into());
             }
-            let level = quote.is_some_and(|quote| {
-                self.is_fresh(began) && self.region.cost() <= quote.cost
-            });
+            let level =
+                quote.is_some_and(|quote| self.is_fresh(began) && self.region.cost() <= quote.cost);
             self.exhausted = level && quote.is_some_and(|quote| quote.exhausted);
             let deserted = asked >= search_end
                 && quote.is_some_and(|quote| quote.workers + quote.handovers == 0);
@@ -321,11 +322,7 @@ async fn lost(following: &Following, spec: &GroupSpec, is_heard: &AtomicBool, se
 }
 
 /// The counters of the replica that has seen most, and of every steward that answers in time.
-pub(super) async fn counters(
-    client: &Client,
-    spec: &GroupSpec,
-    patience: Duration,
-) -> Counters {
+pub(super) async fn counters(client: &Client, spec: &GroupSpec, patience: Duration) -> Counters {
     let (client, nodes) = (&client.with_patience(patience), || spec.replicas.iter());
     let (statuses, tallies) = tokio::join!(
         join_all(nodes().map(|node| client.group_status(node, spec.id))),

@@ -31,7 +31,9 @@ pub async fn read_circuit_best(client: &Client, rounds: &Rounds, seen: CircuitBe
     let specs = (regions.map(|(spec, _)| spec)).chain(home.map(|home| &home.spec));
     let specs: HashMap<GroupId, &GroupSpec> = specs.map(|spec| (spec.id, spec)).collect();
     let (mut regions, mut stale) = (seen.regions, false);
-    let reads = specs.iter().map(|(id, spec)| client.read_best(spec, regions.get(id).copied()));
+    let reads = specs
+        .iter()
+        .map(|(id, spec)| client.read_best(spec, regions.get(id).copied()));
     let reads = join_all(reads.collect::<Vec<_>>()).await;
     for (&id, best) in specs.keys().zip(reads) {
         stale |= best.as_ref().map_or(true, |best| best.stale);
@@ -39,7 +41,9 @@ pub async fn read_circuit_best(client: &Client, rounds: &Rounds, seen: CircuitBe
     }
     let reached = |spec: &GroupSpec| regions.get(&spec.id).map(|rank| rank.cost);
     let at_home = home.and_then(|home| reached(&home.spec));
-    let best = rounds.best(reached).filter(|&(_, cost)| at_home.is_none_or(|home| cost <= home));
+    let best = rounds
+        .best(reached)
+        .filter(|&(_, cost)| at_home.is_none_or(|home| cost <= home));
     CircuitBest {
         round: best.map(|(round, _)| round.clone()),
         cost: (best.map(|(_, cost)| cost).or(at_home)).unwrap_or_default(),

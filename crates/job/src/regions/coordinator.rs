@@ -19,6 +19,8 @@ use regraft_store::Wire;
 const PAUSES_FOR_SENIOR: u64 = 2;
 const SENIOR_MS: u64 = 4_000;
 
+impl Wire for Experience {}
+
 /// Something to do. Those that are given together may be done at once, in any order.
 pub(crate) enum Errand {
     /// Let the region at this place settle, and fetch its best. Report by [`Report::Gathered`].
@@ -77,7 +79,8 @@ impl Coordinator {
     /// When it will act if so many coordinators before it are alive, unless it has begun or never will.
     pub fn due_ms(&self, seniors: usize) -> Option<u64> {
         let (_, parent) = self.parent.as_ref()?;
-        let turn_ms = (parent.plan.pause_ms.saturating_mul(PAUSES_FOR_SENIOR)).saturating_add(SENIOR_MS);
+        let turn_ms =
+            (parent.plan.pause_ms.saturating_mul(PAUSES_FOR_SENIOR)).saturating_add(SENIOR_MS);
         let due_ms = (parent.part.end_ms()).saturating_add(turn_ms.saturating_mul(seniors as u64));
         (matches!(self.stage, Stage::Waiting) && !parent.is_last()).then_some(due_ms)
     }
@@ -119,8 +122,9 @@ impl Coordinator {
             Stage::Gathering(outcomes, experience) => {
                 let times = (now_ms, end_ms.unwrap_or(parent.plan.end_ms()));
                 let gate_set = self.library.gate_set();
-                let Recut { mut round, roots, .. } =
-                    Recut::new(Base::Round(parent), outcomes, gate_set, times);
+                let Recut {
+                    mut round, roots, ..
+                } = Recut::new(Base::Round(parent), outcomes, gate_set, times);
                 round.experience = experience.map_or(round.experience, |it| it.to_bytes());
                 let name = |place: usize| round.part.circuits[place].name.clone();
                 let found = |(place, root)| Errand::Found(place, name(place), root);

@@ -49,7 +49,12 @@ pub(crate) struct Site {
 
 impl Site {
     /// Saves `root` in a new group. After an error, the group is not used again.
-    pub async fn found(&self, name: &str, root: &Arc<Circuit>, frame: &[u8]) -> Result<GroupSpec, Error> {
+    pub async fn found(
+        &self,
+        name: &str,
+        root: &Arc<Circuit>,
+        frame: &[u8],
+    ) -> Result<GroupSpec, Error> {
         let input = Input {
             library: &self.library,
             circuit: root,
@@ -101,7 +106,11 @@ impl Site {
                     timeout(GATHERING, self.outcome(&spec)),
                     timeout(PROBE, experience(&link))
                 );
-                Some(Report::Gathered(place, outcome.ok().flatten(), experience.ok().flatten()))
+                Some(Report::Gathered(
+                    place,
+                    outcome.ok().flatten(),
+                    experience.ok().flatten(),
+                ))
             }
             Errand::Found(place, name, root) => {
                 Some(Report::Founded(place, self.found_region(name, root).await))
@@ -170,7 +179,8 @@ pub(crate) async fn coordinate(site: Site, home: GroupSpec, seniors: usize) {
         if coordinator.hear(&feed.rounds) {
             errands = JoinSet::new();
         }
-        let is_over = |round: &Arc<Round>| round.is_last() || feed.clock.now_ms() >= round.plan.end_ms();
+        let is_over =
+            |round: &Arc<Round>| round.is_last() || feed.clock.now_ms() >= round.plan.end_ms();
         if feed.is_closed || feed.rounds.current().is_some_and(is_over) {
             return;
         }

@@ -27,7 +27,9 @@ pub(crate) fn rejoin(runs: &mut Reader, roots: &[Arc<Circuit>]) -> anyhow::Resul
     let mut gates = Circuit::room_for(total);
     while gates.len() < total {
         let (region, length) = (runs.u32()? as usize, runs.u32()? as usize);
-        let run = left.get_mut(region).and_then(|left| left.split_off(..length));
+        let run = left
+            .get_mut(region)
+            .and_then(|left| left.split_off(..length));
         gates.extend_from_slice(run.context("its regions are not of its input")?);
     }
     Ok(Circuit { wires, gates })

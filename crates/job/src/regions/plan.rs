@@ -86,7 +86,7 @@ impl Plan {
         let left = |round| 1.0 - (round as f64 / rounds as f64).powf(LENGTHENING);
         let ends_ms = (1..=rounds).map(|round| end_ms - (left(round) * time_ms as f64) as u64);
         demand.pays().then(|| Self {
-share: demand.share,
+            share: demand.share,
             workers: demand.workers as u32,
             regions: demand.regions,
             pause_ms,
@@ -97,7 +97,7 @@ share: demand.share,
     /// The plan of a circuit that was not cut, and must move to another group.
     pub fn whole(share: f64, end_ms: u64) -> Self {
         Self {
-share,
+            share,
             workers: 0,
             regions: Some(1),
             pause_ms: 0,
@@ -119,7 +119,8 @@ share,
     /// How many regions a circuit of `gates` gets. A seam through a first pass spoils it for good,
     /// so the first round has as few as it can.
     pub fn regions(&self, gates: usize, is_first: bool) -> usize {
-        let for_workers = (self.workers as usize / WORKERS_PER_REGION).min(gates / MIN_REGION_GATES);
+        let for_workers =
+            (self.workers as usize / WORKERS_PER_REGION).min(gates / MIN_REGION_GATES);
         let wanted = match is_first {
             true if gates <= MAX_OPENING_GATES => 1,
             true => gates.div_ceil(MAX_REGION_GATES),
@@ -141,7 +142,17 @@ mod tests {
 
     fn plan(gates: usize, workers: usize, seconds: u64) -> Option<Plan> {
         let (nodes, regions) = (Some(400), None);
-        Plan::new(Demand { share: 1.0, gates, workers, nodes, regions }, 0, 1_000 * seconds)
+        Plan::new(
+            Demand {
+                share: 1.0,
+                gates,
+                workers,
+                nodes,
+                regions,
+            },
+            0,
+            1_000 * seconds,
+        )
     }
 
     #[test]
@@ -154,7 +165,10 @@ mod tests {
     fn pauses_take_a_small_part_of_any_search() {
         for (seconds, rounds) in [(15, 1), (90, 2), (960, 6)] {
             let plan = plan(2_000_000, 400, seconds).unwrap();
-            assert_eq!((plan.ends_ms.len(), plan.end_ms()), (rounds, 1_000 * seconds));
+            assert_eq!(
+                (plan.ends_ms.len(), plan.end_ms()),
+                (rounds, 1_000 * seconds)
+            );
             assert!(plan.ends_ms.is_sorted() && plan.next_end_ms(plan.end_ms() - 1_000).is_none());
         }
     }

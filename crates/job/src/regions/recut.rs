@@ -62,7 +62,10 @@ impl Recut {
                 ..Round::clone(&parent)
             },
             Base::Home(home, part, plan) => Round {
-                part: Part { circuits: vec![home.clone()], ..part },
+                part: Part {
+                    circuits: vec![home.clone()],
+                    ..part
+                },
                 home,
                 parent: None,
                 number: 1,
@@ -80,7 +83,14 @@ impl Recut {
         };
         let gates = old.iter().zip(&outcomes).map(size).sum();
         let (roots, labels) = (Vec::new(), Vec::new());
-        let (mut recut, mut span) = (Self { round, roots, labels }, None::<Arc<Circuit>>);
+        let (mut recut, mut span) = (
+            Self {
+                round,
+                roots,
+                labels,
+            },
+            None::<Arc<Circuit>>,
+        );
         for (entry, outcome) in old.into_iter().zip(outcomes) {
             match (outcome, &mut span) {
                 (Some(next), Some(span)) => {
@@ -121,8 +131,8 @@ impl Recut {
         }
         for root in split(&span, &labels, count) {
             let place = round.part.circuits.len();
-let name = format!("{}/{number}.{place}", round.home.name);
-(round.part.circuits).push(Entry::unsaved(name, gate_set.cost_of(&root)));
+            let name = format!("{}/{number}.{place}", round.home.name);
+            (round.part.circuits).push(Entry::unsaved(name, gate_set.cost_of(&root)));
             self.roots.push((place, Arc::new(root)));
         }
         if self.labels.is_empty() {

@@ -1,6 +1,6 @@
 //! The record of one round, and what the rounds of one circuit mean together.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -80,7 +80,10 @@ impl Round {
     pub(crate) fn spans(&self, parent: &[GroupId]) -> Vec<Span> {
         let (regions, mut spans, mut from) = (&self.part.circuits, Vec::new(), (0, 0));
         let mut close = |from: (usize, usize), old, new| {
-            spans.push(Span { old: from.0..old, new: from.1..new });
+            spans.push(Span {
+                old: from.0..old,
+                new: from.1..new,
+            });
             (old + 1, new + 1)
         };
         for (new, entry) in regions.iter().enumerate() {
@@ -128,11 +131,21 @@ impl Rounds {
         self.0.get(&self.current_id()?)
     }
 
+    /// The groups that the current round has left behind, some of them more than once.
+    pub(crate) fn superseded(&self) -> impl Iterator<Item = GroupId> {
+        let groups = |round: &Arc<Round>| Vec::from_iter(round.regions().map(|(spec, _)| spec.id));
+        let current: HashSet<_> = self.current().into_iter().flat_map(groups).collect();
+        let home = self.current().map(|round| round.home.spec.id);
+        (self.iter().flat_map(groups).chain(home)).filter(move |group| !current.contains(group))
+    }
+
     /// The round whose regions cost least together, and that cost. `best` gives what a region has
     /// reached, if that is known to be below its root's cost.
     pub fn best(&self, best: impl Fn(&GroupSpec) -> Option<Cost>) -> Option<(&Arc<Round>, Cost)> {
         let rank = |(id, round): (&RoundId, &Arc<Round>)| {
-            let costs = round.regions().map(|(spec, root)| best(spec).unwrap_or(root));
+            let costs = round
+                .regions()
+                .map(|(spec, root)| best(spec).unwrap_or(root));
             (costs.sum::<Cost>(), !round.number, *id)
         };
         let (cost, _, id) = self.0.iter().map(rank).min()?;

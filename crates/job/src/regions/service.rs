@@ -27,7 +27,11 @@ struct Reply(Option<Rank>, Bytes);
 impl Wire for Reply {}
 
 /// What the replica of `group` on `node` has become, if it answers.
-pub(super) async fn ask_outcome(client: &Client, node: &NodeName, group: GroupId) -> Option<Outcome> {
+pub(super) async fn ask_outcome(
+    client: &Client,
+    node: &NodeName,
+    group: GroupId,
+) -> Option<Outcome> {
     let reply = client.call_service(node, group, ASK_OUTCOME.into()).await;
     let Reply(pick, bytes) = Reply::from_bytes(&reply.ok()?).ok()?;
     let circuit = Arc::new(block_in_place(|| Root::decode_circuit(&bytes)).ok()?);
@@ -62,7 +66,9 @@ impl RegionService {
 }
 
 fn reply(group: &GroupHandle) -> Option<Vec<u8>> {
-    let (pick, sketch) = group.with(|replica| Ok((replica.best(), replica.sketch()?))).ok()?;
+    let (pick, sketch) = group
+        .with(|replica| Ok((replica.best(), replica.sketch()?)))
+        .ok()?;
     let (mut circuit, mut bytes) = (sketch?.into_circuit(), Vec::new());
     (circuit.gates).retain(|gate| gate.op.kind != Kind::PLACEHOLDER);
     circuit.encode(&mut bytes);

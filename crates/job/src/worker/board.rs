@@ -11,6 +11,7 @@ use super::circuit::{CircuitHandle, OpenJob};
 use crate::announcement::{Announcement, Part};
 use crate::clock::{JobClock, overdue_reading};
 use crate::protocol::Experience;
+use crate::regions::Rounds;
 
 /// What has been read of one job.
 struct Posting {
@@ -22,6 +23,8 @@ struct Posting {
     end_ms: u64,
     is_closed: bool,
     open: Option<Arc<OpenJob>>,
+    /// Those of each circuit that has any.
+    rounds: HashMap<GroupId, Rounds>,
 }
 
 type Circuits = BTreeMap<GroupId, Arc<CircuitHandle>>;
@@ -43,6 +46,21 @@ impl Posting {
                 CircuitHandle::new(client, job.clone(), (&part, entry), experience.clone()).into()
             });
             circuit.until_ms.fetch_max(end_ms, Relaxed);
+        }
+    }
+
+    /// Leaves open just the current round of each circuit that has rounds.
+    fn open_rounds(&mut self, client: &Client, circuits: &mut Circuits) {
+        let mut current = Vec::new();
+        for rounds in self.rounds.values() {
+            for circuit in rounds.superseded().filter_map(|group| circuits.get(&group)) {
+                circuit.until_ms.fetch_min(self.clock.now_ms(), Relaxed);
+            }
+            current.extend(rounds.current().cloned());
+        }
+        for round in current {
+            let experience = Experience::from_bytes(&round.experience).ok();
+            self.open(client, round.part.clone(), experience, circuits);
         }
     }
 }
@@ -78,17 +96,28 @@ impl Board {
             end_ms: 0,
             is_closed: false,
             open: None,
+            rounds: HashMap::new(),
         });
+        let mut has_news = false;
         for note in notes {
+            has_news |= matches!(note, Announcement::Open(_) | Announcement::Round(_));
             match note {
                 Announcement::Open(part) => posting.open(client, part, None, &mut self.circuits),
                 Announcement::Elapsed(reading_ms) => {
                     posting.clock.hear(reading_ms);
                     posting.saved_ms = posting.saved_ms.max(reading_ms);
                 }
+                Announcement::Round(round) => {
+                    posting.clock.hear(round.made_ms);
+                    posting.end_ms = posting.end_ms.max(round.plan.end_ms());
+                    (posting.rounds.entry(round.home.spec.id).or_default()).learn(*round);
+                }
                 Announcement::Closed => posting.is_closed = true,
                 Announcement::Inputs(_) => {}
             }
+        }
+        if has_news {
+            posting.open_rounds(client, &mut self.circuits);
         }
         if let Some(job) = posting.open.as_ref().filter(|_| posting.is_closed) {
             job.closed.store(true, Relaxed);

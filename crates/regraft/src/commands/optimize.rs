@@ -97,7 +97,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         coupling: read_coupling(&args.coupling)?,
         rewrites: args.rewrites,
         force: args.force,
-regions: args.regions,
+        regions: args.regions,
     };
     let stages_off = options.library.stages_off();
     if !stages_off.is_empty() {

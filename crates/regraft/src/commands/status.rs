@@ -265,12 +265,16 @@ fn circuit_rows(catalogue: &Catalogue, nodes: &HashMap<&NodeName, &Samples>) -> 
             (row.input_cost, row.round) = (Some(current.input_cost()), current.number());
             let all = rounds.iter().flat_map(|round| round.regions());
             for id in all.map(|(spec, _)| spec.id).collect::<HashSet<_>>() {
-                let Some(region) = regions.get(&id) else { continue };
+                let Some(region) = regions.get(&id) else {
+                    continue;
+                };
                 row.diffs_saved += region.diffs_saved;
                 row.diffs_saved_per_second += region.diffs_saved_per_second;
                 row.two_qubit_removed_per_second += region.two_qubit_removed_per_second;
             }
-            let searched = current.regions().filter_map(|(spec, _)| regions.get(&spec.id));
+            let searched = current
+                .regions()
+                .filter_map(|(spec, _)| regions.get(&spec.id));
             row.regions = searched.cloned().collect();
         }
         row
@@ -314,8 +318,8 @@ fn circuit_row(listing: &Listing, nodes: &HashMap<&NodeName, &Samples>) -> Circu
         two_qubit_removed_per_second: rate(|group| Some(-group.cost()?.two_qubit as f64)),
         diffs_saved: foremost.map_or(0, |(group, _)| group.stats.saved),
         diffs_saved_per_second: rate(|group| Some(group.stats.saved as f64)),
-round: 0,
-regions: Vec::new(),
+        round: 0,
+        regions: Vec::new(),
     }
 }
 

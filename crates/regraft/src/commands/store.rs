@@ -185,7 +185,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             .run(async |client, spec| read::digest(&client, &one.node, spec.id).await),
         Action::Best { group, every } => {
             let is_listed = !group.group.contains('@');
-group.run(async |client, spec| read::best(&client, (&spec, is_listed), every).await)
+            group.run(async |client, spec| read::best(&client, (&spec, is_listed), every).await)
         }
         Action::Export {
             group,

@@ -25,7 +25,7 @@ impl<'a> Job<'a> {
             regraft()
                 .args([
                     "generate",
-"--force",
+                    "--force",
                     "--gates",
                     "50000",
                     "--shape",
@@ -35,7 +35,7 @@ impl<'a> Job<'a> {
                 .arg(&input),
         );
         let mut command = cluster.command(&["optimize", "--threads", "2"]);
-command.args(options);
+        command.args(options);
         command.arg(input).arg("--out").arg(cluster.path("out"));
         Self {
             cluster,

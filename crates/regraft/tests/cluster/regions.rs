@@ -45,8 +45,14 @@ fn a_circuit_whose_group_is_lost_goes_on_in_another() {
     let spare = |circuit: &Value| {
         let file = std::fs::read_to_string(cluster.path("cluster.toml")).unwrap();
         let catalogue = regraft_node::Cluster::load(&cluster.path("cluster.toml")).expect(&file);
-        let mut replicas: Vec<String> = serde_json::from_value(circuit["replicas"].clone()).unwrap();
-        let holds = |node: &String| catalogue.catalogue_replicas().iter().any(|it| it.as_str() == node);
+        let mut replicas: Vec<String> =
+            serde_json::from_value(circuit["replicas"].clone()).unwrap();
+        let holds = |node: &String| {
+            catalogue
+                .catalogue_replicas()
+                .iter()
+                .any(|it| it.as_str() == node)
+        };
         replicas.sort_by_key(holds);
         replicas.truncate(3);
         (!replicas.iter().all(holds)).then_some(replicas)
@@ -57,7 +63,11 @@ fn a_circuit_whose_group_is_lost_goes_on_in_another() {
         let circuit = job.improves_on(i64::MAX);
         match spare(&circuit) {
             Some(doomed) => break (job, circuit, doomed),
-            None => succeed(&mut cluster.command(&["cluster", "delete", circuit["job"].as_str().unwrap()])),
+            None => succeed(&mut cluster.command(&[
+                "cluster",
+                "delete",
+                circuit["job"].as_str().unwrap(),
+            ])),
         };
     };
     doomed.iter().for_each(|node| cluster.kill(node));

@@ -8,24 +8,48 @@ fn regions_keep_fences_and_couplings_and_have_one_proof_through_their_rounds() {
     desk.write("in/empty.qasm", "OPENQASM 2.0;\nqreg q[1];\n");
     desk.succeed("generate --gates 6000 --family routed --out in/routed.qasm");
     desk.succeed("generate --gates 6000 --qubits 12 --out in/fenced.qasm");
-    let text = desk.read("in/fenced.qasm").replacen("qreg", "creg c[1];\nqreg", 1);
-    let fences = ["barrier q;\n", "measure q[3] -> c[0];\n", "if(c==1) x q[5];\n"];
-    let fence = |line: usize| if line % 40 == 39 { fences[line % 3] } else { "" };
+    let text = desk
+        .read("in/fenced.qasm")
+        .replacen("qreg", "creg c[1];\nqreg", 1);
+    let fences = [
+        "barrier q;\n",
+        "measure q[3] -> c[0];\n",
+        "if(c==1) x q[5];\n",
+    ];
+    let fence = |line: usize| {
+        if line % 40 == 39 {
+            fences[line % 3]
+        } else {
+            ""
+        }
+    };
     let lines = text.lines().enumerate();
-    let fenced: String = lines.map(|(at, line)| format!("{line}\n{}", fence(at))).collect();
+    let fenced: String = lines
+        .map(|(at, line)| format!("{line}\n{}", fence(at)))
+        .collect();
     desk.write("in/fenced.qasm", &fenced);
 
     desk.succeed("optimize in --out out --time 8s --threads 4 --regions 5 --rewrites learnt");
     let report = desk.report("out");
     desk.succeed("verify in/empty.qasm out/empty.qasm out/empty.proof");
     for (name, coupling, circuit) in [("fenced", "all", 1), ("routed", "input", 2)] {
-        desk.succeed(&format!("verify in/{name}.qasm out/{name}.qasm out/{name}.proof --coupling {coupling}"));
+        desk.succeed(&format!(
+            "verify in/{name}.qasm out/{name}.qasm out/{name}.proof --coupling {coupling}"
+        ));
         let circuit = &report["circuits"][circuit];
-        assert!(circuit["rounds"] == 2 && circuit["regions"] == 5, "{circuit}");
+        assert!(
+            circuit["rounds"] == 2 && circuit["regions"] == 5,
+            "{circuit}"
+        );
         assert!(circuit["after"]["two_qubit"].as_i64() < circuit["before"]["two_qubit"].as_i64());
     }
     let timeline = report["timeline"].as_array().unwrap().iter();
-    let counts: Vec<_> = timeline.map(|sample| sample["two_qubit"].as_i64()).collect();
+    let counts: Vec<_> = timeline
+        .map(|sample| sample["two_qubit"].as_i64())
+        .collect();
     assert!(counts.is_sorted_by(|earlier, later| earlier >= later));
-    assert_eq!(counts.last(), Some(&report["totals"]["two_qubit_after"].as_i64()));
+    assert_eq!(
+        counts.last(),
+        Some(&report["totals"]["two_qubit_after"].as_i64())
+    );
 }

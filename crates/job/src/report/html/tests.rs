@@ -28,8 +28,8 @@ fn circuit(name: &str, rule: &str, before: i64, after: i64) -> CircuitReport {
         stopped: StopReason::Deadline,
         stale: false,
         kept: false,
-rounds: 0,
-regions: 1,
+        rounds: 0,
+        regions: 1,
         fault: None,
         proof: Summary {
             gain_by_position: vec![before - after, 0],

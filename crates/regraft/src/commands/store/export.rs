@@ -33,8 +33,8 @@ pub async fn export(
     library: Arc<Library>,
 ) -> anyhow::Result<()> {
     if let Some(rounds) = rounds::of(client, group) {
- return rounds::export(client, (group, &rounds), files, library).await;
- }
+        return rounds::export(client, (group, &rounds), files, library).await;
+    }
     let Program { circuit, frame } = read_program(&files.input, &library)?.0;
     let mut follower = Follower::new(
         Arc::new(Checker::new(library.clone())),

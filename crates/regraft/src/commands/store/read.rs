@@ -87,9 +87,14 @@ pub async fn best(
     loop {
         if let Some(rounds) = rounds::of(client, group) {
             // A round that this client has not heard of could be better.
-            let unheard = client.with_patience(CATALOGUE_PATIENCE).read_catalogue().await;
+            let unheard = client
+                .with_patience(CATALOGUE_PATIENCE)
+                .read_catalogue()
+                .await;
             let rounds = rounds::of(client, group).unwrap_or(rounds);
-            whole.regions.extend(seen.take().map(|rank| (group.id, rank)));
+            whole
+                .regions
+                .extend(seen.take().map(|rank| (group.id, rank)));
             whole = read_circuit_best(client, &rounds, whole).await;
             whole.stale |= unheard.is_err();
             rounds::print_best(&whole)?;
@@ -104,7 +109,10 @@ pub async fn best(
             seen = best.rank;
             print_best(best)?;
             if is_listed && best.stale && interval.is_some() {
-                let _may_have_moved = client.with_patience(CATALOGUE_PATIENCE).read_catalogue().await;
+                let _may_have_moved = client
+                    .with_patience(CATALOGUE_PATIENCE)
+                    .read_catalogue()
+                    .await;
             }
         }
         let Some(interval) = interval else {

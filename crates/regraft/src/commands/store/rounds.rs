@@ -46,7 +46,9 @@ pub async fn export(
     library: Arc<Library>,
 ) -> anyhow::Result<()> {
     let input = read_program(&files.input, &library)?.0.circuit;
-    let home = (client.catalogue().borrow().circuits()).find(|it| it.spec.id == group.id).cloned();
+    let home = (client.catalogue().borrow().circuits())
+        .find(|it| it.spec.id == group.id)
+        .cloned();
     let home = home.context("it is not in the catalogue")?;
     let beside = std::path::absolute(&files.output)?.with_file_name("");
     let folder = tempfile::tempdir_in(beside)?;
@@ -59,7 +61,9 @@ pub async fn export(
         "the best selection does not follow from this input and library"
     );
     for (from, to) in [(circuit, &files.output), (proof, &files.proof)] {
-        write_new(to, |file| Ok(std::io::copy(&mut File::open(from)?, file).map(drop)?))?;
+        write_new(to, |file| {
+            Ok(std::io::copy(&mut File::open(from)?, file).map(drop)?)
+        })?;
     }
     // The search may have gone on between the two reads.
     (best.cost.two_qubit, best.cost.gates) = (report.after.two_qubit, report.after.gates);
