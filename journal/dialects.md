@@ -28,6 +28,8 @@ so it would not have read back as the same circuit. Such a file is read twice.
 Lowering a control call by call is exact but costs about six times the `cx` for each level. So we use a standard gate where there is one, open one control, and keep the rest
 as fences. A control turns a global phase into a real one, which showed two traps. Editions of the language disagree on the phase of `U`, so `ctrl @ U` stays a fence.
 And a file's own `x`, recognised as the standard one up to a phase, must be opened as it was written.
+400,000 mutated files, each read, written and read again, found a third trap that our tests had not: a result that keeps `ctrl(2) @ rzz` also defines `rzz`, and that
+definition was then opened on the way back in. A definition with exactly the standard phase now counts as the standard gate under modifiers too.
 
 ## Dialects
 

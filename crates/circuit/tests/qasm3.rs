@@ -246,6 +246,20 @@ fn a_modified_gate_with_no_exact_lowering_stays() {
 }
 
 #[test]
+fn a_kept_modifier_reads_back_although_the_result_defines_its_gate() {
+    for call in [
+        "pow(0.5) @ ecr q[0],q[1];",
+        "ctrl(2) @ rzz(1.0) q[0],q[1],q[2],q[3];",
+        "ctrl(1) @ u(1.0,2.0,3.0) q[0],q[1];",
+    ] {
+        for body in [call.to_owned(), format!("box {{ {call} }}")] {
+            let text = lowered(&body);
+            assert!(text.starts_with("gate ") && text.ends_with(&body), "{text}");
+        }
+    }
+}
+
+#[test]
 fn mistakes_and_limits_are_named() {
     for (body, cause) in [
         ("for int i in [0:3] { h r[i]; }", "unknown name `r`"),

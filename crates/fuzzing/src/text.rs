@@ -24,6 +24,9 @@ pub fn qasm_seeds() -> Vec<Vec<u8>> {
     vec![
         include_bytes!("../seeds/two.qasm").into(),
         include_bytes!("../seeds/three.qasm").into(),
+        include_bytes!("../seeds/blocks.qasm").into(),
+        include_bytes!("../seeds/braket.qasm").into(),
+        include_bytes!("../seeds/quantinuum.qasm").into(),
     ]
 }
 

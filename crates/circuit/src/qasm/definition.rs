@@ -16,8 +16,10 @@ pub(super) struct Definition {
     pub qubits: usize,
     pub body: Body,
     pub origin: Origin,
-    /// Whether it uses an alias at any depth, so that its text in a result has another global phase.
-    pub has_alias: bool,
+    /// Whether it uses `U`, `u2` or `u3`, to which editions of the language give different phases.
+    pub has_disputed_phase: bool,
+    /// Whether its text in a result may have another global phase, because of an alias in it.
+    pub hides_a_phase: bool,
     /// How many calls one use expands to, at any depth. Saturates.
     pub calls: u64,
     /// The same under a modifier, which opens an alias as it was written.
@@ -102,16 +104,27 @@ impl Definition {
             _ => (0, 0),
         };
         let (calls, depth) = join((calls, depth + 1), (1, 0));
-        let has_alias = match &body {
-            Body::Calls(calls) => calls.iter().any(|call| call.target.has_alias),
-            Body::Modified { target, .. } => target.has_alias,
-            body => matches!(body, Body::Alias { .. }),
+        let any_part = |has: fn(&Definition) -> bool| match &body {
+            Body::Calls(calls) => calls.iter().any(|call| has(&call.target)),
+            Body::Modified { target, .. }
+            | Body::Alias {
+                written: target, ..
+            } => has(target),
+            _ => false,
+        };
+        let has_disputed_phase =
+            matches!(name, "U" | "u2" | "u3") || any_part(|part| part.has_disputed_phase);
+        let hides_a_phase = match &body {
+            Body::Alias { target, phase, .. } => {
+                !phase.is_zero() || has_disputed_phase != target.has_disputed_phase
+            }
+            _ => any_part(|part| part.hides_a_phase),
         };
         let calls_if_modified = match &body {
             Body::Calls(calls) => (calls.iter()).fold(1, |sum, call| {
                 call.target.calls_if_modified.saturating_add(sum)
             }),
-            Body::Alias { written, .. } => written.calls_if_modified,
+            Body::Alias { written, .. } => written.calls_if_modified.max(calls),
             _ => calls,
         };
         Definition {
@@ -120,7 +133,8 @@ impl Definition {
             qubits,
             body,
             origin: Origin::File,
-            has_alias,
+            has_disputed_phase,
+            hides_a_phase,
             calls_if_modified,
             calls,
             depth,

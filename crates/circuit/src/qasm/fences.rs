@@ -11,7 +11,8 @@ use std::sync::Arc;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Version;
-use super::definition::{Body, Definition};
+use super::definition::{Body, Definition, Origin};
+use super::dialect::Dialect;
 use super::limits::MAX_GATES;
 use super::lower::LowerError;
 use super::registers::{CLASSICAL, Operand, VARIABLES};
@@ -73,11 +74,13 @@ impl Fences {
         &self,
         also: impl Iterator<Item = Arc<Definition>>,
         version: Version,
+        dialect: Dialect,
     ) -> Result<Vec<Arc<Definition>>, String> {
         let mut roots: Vec<_> = self.named.iter().cloned().chain(also).collect();
         roots.sort_by(|a, b| a.name.cmp(&b.name));
         let mut needed = Needed {
             version,
+            dialect,
             seen: BTreeMap::new(),
             gates: Vec::new(),
         };
@@ -136,6 +139,7 @@ fn distinct_wires(operands: Vec<Operand>) -> Vec<u32> {
 
 struct Needed<'a> {
     version: Version,
+    dialect: Dialect,
     seen: BTreeMap<&'a str, &'a Arc<Definition>>,
     gates: Vec<Arc<Definition>>,
 }
@@ -143,14 +147,17 @@ struct Needed<'a> {
 impl<'a> Needed<'a> {
     fn visit(&mut self, gate: &'a Arc<Definition>) -> Result<(), String> {
         if let Body::Modified { target, .. } = &gate.body {
-            return match target.has_alias {
-                false => self.visit(target),
-                true => Err(format!(
-                    "`{}` cannot be kept with a modifier, since the file redefines a standard gate \
-                     that it uses: give that gate another name",
-                    target.name
-                )),
+            let cause = if target.hides_a_phase {
+                "the file redefines a standard gate that it uses: give that gate another name"
+            } else if target.origin == Origin::Maker && self.dialect == Dialect::Standard {
+                "it is Braket's, and the file has gates that Braket lacks"
+            } else {
+                return self.visit(target.resolved());
             };
+            let name = &target.name;
+            return Err(format!(
+                "`{name}` cannot be kept with a modifier, since {cause}"
+            ));
         }
         if gate.is_included(self.version) {
             return Ok(());

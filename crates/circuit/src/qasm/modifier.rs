@@ -32,9 +32,6 @@ const CONTROLLED: [&[&str]; 14] = [
     &["swap", "cswap"],
 ];
 
-/// Editions of the language give these different global phases, which a control would show.
-const DISPUTED_PHASE: [&str; 4] = ["U", "u", "u2", "u3"];
-
 #[derive(Debug, Clone)]
 pub(super) enum Modifier {
     Control {
@@ -143,11 +140,13 @@ impl Modified<'_> {
         }
         let may_open = match gate.origin {
             Origin::File => true,
-            _ => controls == 0 || controls == 1 && !DISPUTED_PHASE.contains(&gate.name.as_str()),
+            _ => controls == 0 || controls == 1 && !gate.has_disputed_phase,
         };
         match &gate.body {
-            Body::Alias { written, .. } => Modified {
-                gate: written,
+            Body::Alias {
+                target, written, ..
+            } => Modified {
+                gate: if gate.hides_a_phase { written } else { target },
                 ..*self
             }
             .expand(template, gate_set),

@@ -376,7 +376,9 @@ impl<'a> Reader<'a> {
             .kinds()
             .filter_map(|kind| STANDARD.get(gate_set.name(kind)).cloned());
         let (mut declarations, mut unwritten) = (self.declarations, Vec::new());
-        for gate in (fences.definitions(native, version)).map_err(|error| cursor.error(error))? {
+        for gate in
+            (fences.definitions(native, version, dialect)).map_err(|error| cursor.error(error))?
+        {
             if dialect.knows(&gate) {
                 unwritten.push(declarations.len() as u32);
             }

@@ -265,10 +265,13 @@ impl<'a> Copier<'_, 'a> {
             self.scope.used("i");
         }
         self.touch_everything();
-        // Braket's `verbatim` speaks of the box on the next line.
-        match cursor.text() {
-            "box" => self.statement(cursor),
-            _ => Ok(()),
+        match (
+            line.split_whitespace().skip(1).eq(["braket", "verbatim"]),
+            cursor.text(),
+        ) {
+            (true, "box") => self.statement(cursor),
+            (true, _) => Err(cursor.unexpected("the `box` that is to be verbatim")),
+            (false, _) => Ok(()),
         }
     }
 

@@ -131,7 +131,7 @@ impl<'a> Writer<'a> {
             gate.wires.contains(&highest)
                 && (gate.op.kind.is_gate() || gate.op.kind == Kind::FENCE && !has_copies)
         };
-        if circuit.gates.iter().any(mentions) {
+        if circuit.gates.iter().any(mentions) || self.frame.manner.busy.last() == Some(&highest) {
             Ok(())
         } else {
             let identity = self.frame.manner.dialect.spelling("id");

@@ -1,0 +1,11 @@
+OPENQASM 2.0;
+include "hqslib1.inc";
+qreg q[2];
+creg r[2];
+creg s[2];
+Rxxyyzz(0.1*pi,0.2,0.3) q[0],q[1];
+measure q[0] -> r[0];
+s = (r + s);
+if(r>=2) ZZ q[0],q[1];
+if(r[1]==1) s[0] = f(r);
+order2 q[0],q[1];
