@@ -265,6 +265,10 @@ impl Steward {
             Some(_) => Wants::default(),
             None => extraction.wants(),
         };
+        let wants = Wants {
+            routing: self.effort.wants_large_tiles(),
+            ..wants
+        };
         let (extractor, leases) = (&mut extraction.extractor, &mut self.leases);
         let gates = extractor.gate_count();
         let terms = Terms::new(gates, demand.workers, payoff.age_s(), ask.left_ms, wants);
@@ -341,6 +345,7 @@ impl Steward {
     pub fn progress(&mut self, mut progress: Progress, now_ms: u64) {
         if let Some(effort) = progress.effort.take() {
             self.effort.merge(&effort);
+            (self.effort).merge_routing(&effort, self.cost.gates as usize);
             self.is_searched |= progress.last_diff.is_none();
         }
         if let Some(payoff) = &mut self.payoff {

@@ -6,6 +6,7 @@
 
 mod groups;
 mod public;
+mod trail;
 
 use std::hash::BuildHasher;
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use regraft_rules::Library;
 use rustc_hash::FxBuildHasher;
 
 pub(crate) use self::public::Public;
+pub(crate) use self::trail::Trail;
 use crate::instances::Instances;
 use crate::window::cut_out;
 

@@ -12,6 +12,7 @@ use regraft_circuit::Cost;
 use serde::{Deserialize, Serialize};
 
 use self::lesson::Lesson;
+use crate::routing::Schedule;
 use crate::window::Outline;
 
 /// One setting of a walk. All but the last are base-two logarithms.
@@ -111,6 +112,8 @@ pub struct Effort {
     usual_worth: f32,
     /// Roughly the tries that each gate has had.
     age: f32,
+    /// How far routing has come, if the circuit has a coupling.
+    pub(crate) routing: Schedule,
     /// Roughly the steps of proof that each gate has earned and not used.
     spare_steps: f32,
     /// The tries since the last gain.
@@ -127,6 +130,7 @@ impl Default for Effort {
             centre: DIALS.map(|dial| dial.start),
             usual_worth: 1.0,
             age: 0.0,
+            routing: Schedule::default(),
             spare_steps: 0.0,
             stalled: 0,
             centre_lessons: Default::default(),
@@ -164,6 +168,7 @@ impl Effort {
         Effort {
             centre_lessons: std::mem::take(&mut self.centre_lessons),
             worth_lesson: std::mem::take(&mut self.worth_lesson),
+            routing: self.routing.report(),
             ..*self
         }
     }
@@ -187,6 +192,16 @@ impl Effort {
         self.spare_steps = self.spare_steps.midpoint(other.spare_steps);
         self.stalled = other.stalled;
         self.keep_in_bounds();
+    }
+
+    /// Takes in how far another lease has routed a circuit of so many `gates`.
+    pub fn merge_routing(&mut self, other: &Effort, gates: usize) {
+        self.routing.merge(&other.routing, gates, self.age);
+    }
+
+    /// Whether the circuit is due to be routed anew, which small tiles cannot do well.
+    pub fn wants_large_tiles(&self) -> bool {
+        self.routing.is_in_use && self.routing.is_due(self.age)
     }
 
     pub(crate) fn plan(&self, rng: &mut impl Rng) -> Plan {

@@ -19,6 +19,7 @@ mod order;
 mod prover;
 mod repetition;
 mod reuse;
+mod routing;
 mod search;
 mod shape;
 mod sites;

@@ -12,6 +12,7 @@ use regraft_rules::Library;
 
 use crate::first_pass::PassRules;
 use crate::index::{Index, Known};
+use crate::routing::RoutingRules;
 
 /// When the known rewrites take more than this, the less useful half is forgotten.
 const MAX_INDEX_BYTES: usize = 256 << 20;
@@ -26,6 +27,7 @@ pub struct Memory {
     pub(crate) library: Arc<Library>,
     pub(crate) matcher: Arc<Matcher>,
     pub(crate) pass_rules: Arc<PassRules>,
+    pub(crate) routing_rules: Option<Arc<RoutingRules>>,
     pub(crate) index: RwLock<Index>,
     /// Rewrites that are not in the index yet, because it was being read.
     unfiled: Mutex<Vec<Arc<Known>>>,
@@ -44,7 +46,10 @@ impl Memory {
     /// Knows no rewrite yet.
     pub fn new(library: Arc<Library>) -> Self {
         let (matcher, pass_rules) = (Matcher::new(library.clone()), PassRules::new(&library));
-        Self::of(library, Arc::new(matcher), Arc::new(pass_rules))
+        Self {
+            routing_rules: RoutingRules::find(&library).map(Arc::new),
+            ..Self::of(library, Arc::new(matcher), Arc::new(pass_rules))
+        }
     }
 
     /// Another for the same library, which knows no rewrite and shares none with this one.
@@ -60,6 +65,7 @@ impl Memory {
         Self {
             matcher,
             pass_rules,
+            routing_rules: None,
             library,
             index: RwLock::default(),
             unfiled: Mutex::default(),

@@ -1,7 +1,9 @@
 //! The search of one tile, from the first pass to long walks.
 
 mod candidates;
+mod laps;
 mod race;
+mod trial;
 mod walk;
 
 use std::sync::Arc;
@@ -15,7 +17,9 @@ use regraft_diff::graph::Node;
 use regraft_diff::{Placed, Tile};
 
 use self::candidates::Alternative;
+use self::laps::Laps;
 use self::race::Race;
+pub(crate) use self::trial::Trial;
 use crate::budget::{Budget, Meter};
 use crate::draft::Draft;
 use crate::effort::{Effort, SMALL_TILE_GATES};
@@ -55,7 +59,7 @@ pub struct Searcher {
     memory: Arc<Memory>,
     annealer: Annealer,
     instances: Instances,
-    rng: SmallRng,
+    pub(crate) rng: SmallRng,
 }
 
 /// Diffs to publish, and the work done since the last harvest.
@@ -88,6 +92,7 @@ pub struct TileSearch {
     has_had_first_pass: bool,
     is_whole: bool,
     race: Option<Race>,
+    laps: Option<Laps>,
     /// Whether a race has taken time since [`TileSearch::take_has_raced`].
     has_raced: bool,
     /// The tries that may still go to walks before tidying goes on.
@@ -141,6 +146,7 @@ impl Searcher {
         TileSearch {
             alternatives,
             heard,
+            laps: draft.is_coupled().then(Laps::default),
             ..TileSearch::new(draft, effort)
         }
     }
@@ -157,6 +163,7 @@ impl TileSearch {
             has_had_first_pass: false,
             is_whole: false,
             race: None,
+            laps: None,
             has_raced: false,
             until_tidying: 0,
             round: (0, 0),
@@ -186,7 +193,8 @@ impl TileSearch {
 
     /// Whether the worker should stay: the tile is being rebuilt as a whole, or is about to be.
     pub fn is_engaged(&self) -> bool {
-        self.draft.is_engaged && self.draft.stay > 0
+        let is_routing = self.laps.as_ref().is_some_and(Laps::claims_stay);
+        (self.draft.is_engaged || is_routing) && self.draft.stay > 0
     }
 
     /// Whether any of the search since the last call has gone to a race.
@@ -204,19 +212,7 @@ impl TileSearch {
             meter: Meter::new(budget),
         };
         while !run.tile.tally.exhausted && !run.meter.is_spent() {
-            let (cost, tries, began) = (run.tile.draft.cost, run.meter.tries, Instant::now());
-            let stage = run.advance();
-            let gain = (cost - run.tile.draft.cost).two_qubit;
-            let work = StageWork {
-                seconds: began.elapsed().as_secs_f64(),
-                tries: run.meter.tries - tries,
-                gain,
-                unproved: std::mem::take(&mut run.meter.unproved),
-            };
-            run.tile.tally.stages.note(stage, work);
-            run.tile.effort.account(gain, 0, cost.gates);
-            run.tile.round.0 += run.meter.tries - tries;
-            run.tile.round.1 += gain;
+            run.advance_and_account();
         }
         let tries = run.meter.tries;
         self.tally.tries += tries;
@@ -299,9 +295,29 @@ impl<'b> Run<'_, 'b> {
         }
     }
 
-    /// Does the next piece of work: a race or tidying when one is due, or else a walk. Returns the name of its stage.
+    /// Does the next piece of work, and notes what it has cost and gained.
+    fn advance_and_account(&mut self) {
+        let (cost, tries, began) = (self.tile.draft.cost, self.meter.tries, Instant::now());
+        let stage = self.advance();
+        let gain = (cost - self.tile.draft.cost).two_qubit;
+        let work = StageWork {
+            seconds: began.elapsed().as_secs_f64(),
+            tries: self.meter.tries - tries,
+            gain,
+            unproved: std::mem::take(&mut self.meter.unproved),
+        };
+        self.tile.tally.stages.note(stage, work);
+        self.tile.effort.account(gain, 0, cost.gates);
+        self.tile.round.0 += self.meter.tries - tries;
+        self.tile.round.1 += gain;
+    }
+
+    /// Does the next piece of work: routing, a race or tidying when one is due, or else a walk.
+    /// Returns the name of its stage.
     fn advance(&mut self) -> &'static str {
-        if let Some(race) = self.tile.race.take_if(|_| self.tile.has_had_first_pass) {
+        if self.route().is_some() {
+            "routing"
+        } else if let Some(race) = self.tile.race.take_if(|_| self.tile.has_had_first_pass) {
             self.tile.race = self.race(race);
             "races"
         } else if self.tile.until_tidying == 0 {

@@ -12,12 +12,13 @@ use std::collections::VecDeque;
 
 use regraft_circuit::Kind;
 use regraft_diff::graph::{Node, Port};
+use regraft_rules::RuleIx;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use self::permutation::Permutation;
+pub(crate) use self::permutation::{Permutation, Recorder};
 pub(crate) use self::rules::SwapRules;
 use crate::budget::Meter;
-use crate::derivation::{Derivation, Outcome};
+use crate::derivation::{Derivation, Handle, Outcome};
 use crate::draft::Draft;
 use crate::instances::Instances;
 use crate::shape::Tokened;
@@ -45,7 +46,7 @@ enum Piece {
 pub(crate) struct Unswap {
     /// The pieces yet to take, last first.
     waiting: Vec<Piece>,
-    carried: Permutation,
+    carried: Permutation<Handle>,
     /// The latest batch, while there is no credit to place the rest of it.
     unplaced: Option<Outcome>,
 }
@@ -117,7 +118,8 @@ impl Unswap {
         };
         outcome.place(draft, meter)?;
         if outcome.is_placed() {
-            self.carried.rename(|gate| outcome.standing(gate))?;
+            self.carried
+                .rename(|gate| outcome.standing(gate).map(Handle::Standing))?;
         } else {
             self.unplaced = Some(outcome);
         }
@@ -136,6 +138,53 @@ impl Unswap {
             self.carried.take(rules, piece, &mut proof);
         }
         proof.fold(&draft.library, &mut Instances::default(), meter)
+    }
+}
+
+impl Permutation<Handle> {
+    /// Takes what comes next after the swaps, and returns the number of CNOTs that this removes.
+    fn take(&mut self, rules: &SwapRules, piece: Piece, proof: &mut Derivation<'_>) -> i64 {
+        let (Piece::Gate(node) | Piece::Pair(node) | Piece::Swap(node)) = piece;
+        let graph = &proof.tile.graph;
+        let (kind, wires) = (graph.op(node).kind, graph.wires(node));
+        match piece {
+            Piece::Gate(_) if (0..wires.len()).all(|side| rules.pass(kind, side).is_some()) => {
+                let mut passed = 0;
+                for (side, &wire) in wires.iter().enumerate() {
+                    passed += self.pass(rules.pass(kind, side), wire, proof);
+                }
+                proof.consume((passed > 0).then_some(node));
+                0
+            }
+            Piece::Gate(_) => {
+                wires.iter().for_each(|&wire| self.strand(wire));
+                0
+            }
+            Piece::Pair(_) => {
+                let pair = proof.run(Handle::Standing(node), 2);
+                let [_, swap, _, _] = proof.apply(rules.complete, pair);
+                self.pass(rules.pass(kind, 0), wires[1], proof);
+                self.pass(rules.pass(kind, 1), wires[0], proof);
+                self.absorb(rules, swap, [wires[0], wires[1]], proof) - 2
+            }
+            Piece::Swap(_) => {
+                self.absorb(rules, Handle::Standing(node), [wires[0], wires[1]], proof)
+            }
+        }
+    }
+}
+
+impl Recorder<Handle> for Derivation<'_> {
+    fn step<const N: usize>(&mut self, rule: RuleIx, anchor: Handle) -> [Handle; N] {
+        self.apply(rule, anchor)
+    }
+
+    fn run(&mut self, first: Handle, cnots: usize) -> Handle {
+        if let Handle::Standing(node) = first {
+            let rest = self.tile.along(Port::new(node, 0), true).map(Port::node);
+            self.consume(std::iter::once(node).chain(rest).take(cnots));
+        }
+        first
     }
 }
 

@@ -65,6 +65,7 @@ impl Extraction {
         Wants {
             opening: self.is_first && self.repeats,
             first_pass: self.is_first && self.extractor.is_on_first_lap(),
+            routing: false,
         }
     }
 

@@ -46,6 +46,8 @@ const AMPLE_PASSES: usize = 10;
 const TIDYING_LEASES: u64 = 4;
 /// and this part of the time left for one that nobody has.
 const FRESH_TILE_SHARE: f64 = 0.5;
+/// A tile that is routed anew must restore its permutation, which a smaller one gains too little for.
+const ROUTING_TILE_GATES: usize = 20_000;
 /// Leases grow with the time that each worker has spent here, as walks do.
 const LEASE_SHARE_OF_SPENT: f64 = 0.05;
 /// What an extractor spends on its feed each second, for all workers together.
@@ -63,6 +65,7 @@ pub(crate) struct Wants {
     pub opening: bool,
     /// Only while some gates have had none.
     pub first_pass: bool,
+    pub routing: bool,
 }
 
 /// The terms of one lease.
@@ -86,6 +89,8 @@ impl Terms {
     /// may search for `left_ms` more.
     pub fn new(gates: usize, workers: usize, spent_s: f64, left_ms: u64, wants: Wants) -> Self {
         let (usual, left_ms) = (Self::usual(gates, workers, spent_s), left_ms as f64);
+        let routing = usual.enlarged(gates.min(ROUTING_TILE_GATES), usual.lease_ms as f64);
+        let usual = routing.filter(|_| wants.routing).unwrap_or(usual);
         let is_young = spent_s * 1e3 < OPENING_MS_PER_GATE / 2.0 * gates as f64;
         let opening = usual.opening(gates, left_ms);
         let first_pass = usual.first_pass(gates, left_ms);
@@ -200,6 +205,7 @@ mod tests {
         let wants = Wants {
             opening: true,
             first_pass: false,
+            routing: false,
         };
         let tile = |spent_s, left_ms| Terms::new(200_000, 32, spent_s, left_ms, wants).tile_gates;
         assert_eq!(tile(0.0, 60_000), 200_000);
@@ -213,6 +219,7 @@ mod tests {
         let wants = Wants {
             opening: false,
             first_pass: true,
+            routing: false,
         };
         let tile = |left_ms| Terms::new(200_000, 32, 0.0, left_ms, wants).tile_gates;
         assert_eq!([10_000, 4_000, 1_000].map(tile), [200_000, 120_000, 30_000]);

@@ -149,6 +149,7 @@ impl Worker {
                 })) => {
                     (run.lease, run.stay_end) =
                         (Duration::from_millis(search_ms), Instant::now() + stay);
+                    run.search.renew();
                     let is_exhausted = run.search.is_exhausted();
                     cycle.extend(search_ms, quote.backlog_ms > 0, is_exhausted, self.now_ms());
                 }

@@ -4,11 +4,26 @@
 //! two, and swaps stand in the order of their owners. They so form random recursive trees: a gate
 //! passes about two swaps, and a new swap finds its place or its twin in about log(wires) steps.
 
-use regraft_diff::graph::{Node, Port};
 use regraft_rules::RuleIx;
 
-use super::{Piece, SwapRules};
-use crate::derivation::{Derivation, Handle};
+use super::SwapRules;
+
+/// What takes the steps.
+pub(crate) trait Recorder<G> {
+    /// Adds a step whose rule makes `N` gates, and returns them.
+    fn step<const N: usize>(&mut self, rule: RuleIx, anchor: G) -> [G; N];
+
+    /// The same for a step that takes a gate back past a swap. Returns the swap's first CNOT.
+    fn pass(&mut self, rule: RuleIx, swap: G) -> G {
+        let [_, first, _, _] = self.step(rule, swap);
+        first
+    }
+
+    /// Notes that the next step consumes `cnots` gates in a row from `first`, and returns that one.
+    fn run(&mut self, first: G, _cnots: usize) -> G {
+        first
+    }
+}
 
 /// A bound above every rank.
 const END: u64 = u64::MAX;
@@ -20,20 +35,20 @@ fn rank(wire: u32) -> u64 {
 }
 
 #[derive(Clone, Copy)]
-struct Swap {
+struct Swap<G> {
     /// The wire that does not own it, which the first CNOT changes.
     partner: u32,
-    first: Handle,
+    first: G,
 }
 
-pub(super) struct Permutation {
+pub(crate) struct Permutation<G> {
     /// The swap that each wire owns, which is the first on that wire.
-    owned: Vec<Option<Swap>>,
+    owned: Vec<Option<Swap<G>>>,
     /// The owners of the other swaps on each wire, in time order.
     visitors: Vec<Vec<u32>>,
 }
 
-impl Permutation {
+impl<G: Copy> Permutation<G> {
     pub fn new(wires: u32) -> Self {
         Self {
             owned: vec![None; wires as usize],
@@ -42,42 +57,21 @@ impl Permutation {
     }
 
     /// Follows the swaps to where their gates stand once a derivation is placed.
-    pub fn rename(&mut self, standing: impl Fn(Handle) -> Option<Node>) -> Option<()> {
+    pub fn rename(&mut self, standing: impl Fn(G) -> Option<G>) -> Option<()> {
         for swap in self.owned.iter_mut().flatten() {
-            swap.first = Handle::Standing(standing(swap.first)?);
+            swap.first = standing(swap.first)?;
         }
         Some(())
     }
 
-    /// Takes what comes next after the swaps, and returns the number of CNOTs that this removes.
-    pub fn take(&mut self, rules: &SwapRules, piece: Piece, proof: &mut Derivation<'_>) -> i64 {
-        let (Piece::Gate(node) | Piece::Pair(node) | Piece::Swap(node)) = piece;
-        let graph = &proof.tile.graph;
-        let (kind, wires) = (graph.op(node).kind, graph.wires(node));
-        match piece {
-            Piece::Gate(_) if (0..wires.len()).all(|side| rules.pass(kind, side).is_some()) => {
-                let mut passed = 0;
-                for (side, &wire) in wires.iter().enumerate() {
-                    passed += self.pass(rules.pass(kind, side), wire, proof);
-                }
-                proof.consume((passed > 0).then_some(node));
-                0
-            }
-            Piece::Gate(_) => {
-                wires.iter().for_each(|&wire| self.strand(wire));
-                0
-            }
-            Piece::Pair(_) => {
-                let pair = run(proof, Handle::Standing(node), 2);
-                let [_, swap, _, _] = proof.apply(rules.complete, pair);
-                self.pass(rules.pass(kind, 0), wires[1], proof);
-                self.pass(rules.pass(kind, 1), wires[0], proof);
-                self.absorb(rules, swap, [wires[0], wires[1]], proof) - 2
-            }
-            Piece::Swap(_) => {
-                self.absorb(rules, Handle::Standing(node), [wires[0], wires[1]], proof)
-            }
-        }
+    /// The first CNOT of each swap and the wires of that CNOT, in time order.
+    pub fn swaps(&self) -> Vec<(G, [u32; 2])> {
+        let owned = (0..).zip(&self.owned);
+        let swap =
+            |(owner, swap): (u32, &Option<Swap<G>>)| swap.map(|it| (it.first, [owner, it.partner]));
+        let mut swaps: Vec<_> = owned.filter_map(swap).collect();
+        swaps.sort_unstable_by_key(|&(_, [owner, _])| rank(owner));
+        swaps
     }
 
     /// How many of the swaps that visit `wire` have owners of a rank below `bound`.
@@ -87,11 +81,11 @@ impl Permutation {
 
     /// Moves one side of a gate back through the swaps, and returns how many it passed. The sides
     /// of a gate move one after the other, since only the last graph of a proof must be acyclic.
-    fn pass(
+    pub fn pass(
         &mut self,
         rules: Option<[RuleIx; 2]>,
         mut wire: u32,
-        proof: &mut Derivation<'_>,
+        proof: &mut impl Recorder<G>,
     ) -> usize {
         let Some(rules) = rules else { return 0 };
         let (mut bound, mut passed) = (END, 0);
@@ -101,8 +95,8 @@ impl Permutation {
             let Some(swap) = &mut self.owned[owner as usize] else {
                 return passed;
             };
-            let anchor = run(proof, swap.first, 3);
-            [_, swap.first, _, _] = proof.apply(rules[usize::from(owner != wire)], anchor);
+            let anchor = proof.run(swap.first, 3);
+            swap.first = proof.pass(rules[usize::from(owner != wire)], anchor);
             passed += 1;
             if owner != wire {
                 return passed;
@@ -112,7 +106,7 @@ impl Permutation {
     }
 
     /// Leaves behind the swaps on `wire`, and those that must come before them.
-    fn strand(&mut self, mut wire: u32) {
+    pub fn strand(&mut self, mut wire: u32) {
         let mut bound = END;
         loop {
             let earlier = self.visits_before(wire, bound);
@@ -129,18 +123,18 @@ impl Permutation {
 
     /// Moves a new last swap back to a free place, or to a twin that cancels it. Returns the number
     /// of CNOTs removed.
-    fn absorb(
+    pub fn absorb(
         &mut self,
         rules: &SwapRules,
-        mut first: Handle,
+        mut first: G,
         [mut owner, mut partner]: [u32; 2],
-        proof: &mut Derivation<'_>,
+        proof: &mut impl Recorder<G>,
     ) -> i64 {
         let mut bound = END;
         loop {
             if rank(owner) < rank(partner) {
-                let anchor = run(proof, first, 3);
-                [first, _, _] = proof.apply(rules.mirror, anchor);
+                let anchor = proof.run(first, 3);
+                [first, _, _] = proof.step(rules.mirror, anchor);
                 (owner, partner) = (partner, owner);
             }
             first = self.overtake(rules, first, [owner, partner], bound, proof);
@@ -150,15 +144,15 @@ impl Permutation {
                 self.visitors[partner as usize].insert(place, owner);
                 return 0;
             };
-            run(proof, first, 3);
-            let anchor = run(proof, held.first, 3);
+            proof.run(first, 3);
+            let anchor = proof.run(held.first, 3);
             if held.partner == partner {
-                proof.apply::<0>(rules.cancel, anchor);
+                proof.step::<0>(rules.cancel, anchor);
                 self.owned[owner as usize] = None;
                 self.visitors[partner as usize].remove(place);
                 return 6;
             }
-            [first, _, _, held.first, _, _] = proof.apply(rules.descend, anchor);
+            [first, _, _, held.first, _, _] = proof.step(rules.descend, anchor);
             (owner, bound) = (held.partner, rank(owner));
         }
     }
@@ -167,11 +161,11 @@ impl Permutation {
     fn overtake(
         &mut self,
         rules: &SwapRules,
-        mut first: Handle,
+        mut first: G,
         wires: [u32; 2],
         bound: u64,
-        proof: &mut Derivation<'_>,
-    ) -> Handle {
+        proof: &mut impl Recorder<G>,
+    ) -> G {
         let floor = rank(wires[0]) + 1;
         let between =
             |this: &Self, wire| this.visits_before(wire, floor)..this.visits_before(wire, bound);
@@ -189,22 +183,13 @@ impl Permutation {
             let Some(swap) = &mut self.owned[owner as usize] else {
                 continue;
             };
-            run(proof, first, 3);
-            let anchor = run(proof, swap.first, 3);
-            [first, _, _, swap.first, _, _] = proof.apply(rules.overtake[side], anchor);
+            proof.run(first, 3);
+            let anchor = proof.run(swap.first, 3);
+            [first, _, _, swap.first, _, _] = proof.step(rules.overtake[side], anchor);
             swap.partner = wires[1 - side];
             let place = self.visits_before(wires[1 - side], floor);
             self.visitors[wires[1 - side] as usize].insert(place, owner);
         }
         first
     }
-}
-
-/// Notes that the next step consumes `cnots` gates in a row from `first`, and returns that one.
-fn run(proof: &mut Derivation<'_>, first: Handle, cnots: usize) -> Handle {
-    if let Handle::Standing(node) = first {
-        let rest = proof.tile.along(Port::new(node, 0), true).map(Port::node);
-        proof.consume(std::iter::once(node).chain(rest).take(cnots));
-    }
-    first
 }

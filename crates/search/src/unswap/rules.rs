@@ -7,19 +7,19 @@ use crate::forms::{ByFace, Forms, one, two};
 
 /// Here `swap 0 1` stands for `cnot 0 1; cnot 1 0; cnot 0 1`.
 pub(crate) struct SwapRules {
-    pub(super) cnot: Kind,
+    pub cnot: Kind,
     /// `swap 0 1; gate -> gate; swap 0 1`, by the gate's kind and side, for each side of the swap.
     passes: ByFace<Option<[RuleIx; 2]>>,
     /// `swap 0 1; swap 1 2 -> swap 1 2; swap 0 2`, and the same with `swap 2 1`.
-    pub(super) overtake: [RuleIx; 2],
+    pub overtake: [RuleIx; 2],
     /// `swap 0 1; swap 0 2 -> swap 1 2; swap 0 1`
-    pub(super) descend: RuleIx,
+    pub descend: RuleIx,
     /// `swap 0 1; swap 0 1 -> nothing`
-    pub(super) cancel: RuleIx,
+    pub cancel: RuleIx,
     /// `swap 0 1 -> swap 1 0`
-    pub(super) mirror: RuleIx,
+    pub mirror: RuleIx,
     /// `cnot 0 1; cnot 1 0 -> cnot 1 0; swap 0 1`
-    pub(super) complete: RuleIx,
+    pub complete: RuleIx,
 }
 
 impl SwapRules {
@@ -68,7 +68,7 @@ impl SwapRules {
         rules.pass(cnot, 0).and(rules.pass(cnot, 1)).map(|_| rules)
     }
 
-    pub(super) fn pass(&self, kind: Kind, side: usize) -> Option<[RuleIx; 2]> {
+    pub fn pass(&self, kind: Kind, side: usize) -> Option<[RuleIx; 2]> {
         *self.passes.get((kind, side))?
     }
 }

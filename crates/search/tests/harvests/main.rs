@@ -9,6 +9,7 @@ mod linear_regions;
 mod networks;
 mod openings;
 mod pairs;
+mod routing;
 mod shares;
 mod stacks;
 mod swaps;

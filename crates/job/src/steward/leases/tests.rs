@@ -56,6 +56,7 @@ impl Desk {
         let wants = Wants {
             opening: false,
             first_pass: self.extractor.is_on_first_lap(),
+            routing: false,
         };
         let gates = self.extractor.gate_count();
         let terms = Terms::new(gates, demand.workers, 0.0, self.left_ms, wants);

@@ -1,0 +1,255 @@
+//! Beam search over partial routings. Each layer holds the most promising of those that have done
+//! the same number of interactions.
+
+mod expand;
+mod history;
+mod outlook;
+mod state;
+
+use std::sync::Arc;
+
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use rustc_hash::FxHashSet;
+
+use self::expand::{Approach, Brood};
+use self::history::History;
+use self::outlook::{Forecast, UNIT};
+use self::state::{State, StateMut, Summary};
+use crate::tokens::swap_tokens;
+use crate::{Device, MERGED_SWAP_COST, Move, Route, SWAP_COST, Site, Task};
+
+/// The most interactions that a routing tries next.
+const CHOICES: usize = 4;
+/// How much the pull of the goals counts at the start. It grows to one at the end, since until then
+/// other swaps will move the qubits anyway.
+const LEAST_HOMING: f64 = 0.05;
+/// The fewest and most tries at the closing swaps.
+const CLOSINGS: [usize; 2] = [2, 64];
+
+/// A routing in progress.
+pub struct Beam {
+    device: Arc<Device>,
+    task: Arc<Task>,
+    width: usize,
+    forecast: Forecast,
+    /// The layer, best first.
+    summaries: Vec<Summary>,
+    /// The states of the layer, and room for those of the next.
+    tables: [Vec<u16>; 2],
+    words: usize,
+    done: usize,
+    history: History,
+    brood: Brood,
+    seen: FxHashSet<u64>,
+    rng: SmallRng,
+}
+
+impl Beam {
+    /// A search that keeps `width` routings. Its time is in proportion to that.
+    pub fn new(device: Arc<Device>, task: Arc<Task>, width: usize, seed: u64) -> Self {
+        let words = State::words(device.sites(), task.interactions.len());
+        let mut table = vec![0; words];
+        State::write_start(&mut table, device.sites());
+        Self {
+            forecast: Forecast::new(&task),
+            summaries: vec![Summary {
+                trail: history::START,
+                ..Summary::default()
+            }],
+            tables: [table, Vec::new()],
+            device,
+            task,
+            width: width.max(1),
+            words,
+            done: 0,
+            history: History::default(),
+            brood: Brood::default(),
+            seen: FxHashSet::default(),
+            rng: SmallRng::seed_from_u64(seed),
+        }
+    }
+
+    /// The swaps that have been weighed, as a measure of the time taken.
+    pub fn work(&self) -> u64 {
+        self.brood.work
+    }
+
+    /// Makes one more layer, or returns the route once every interaction is done.
+    pub fn advance(&mut self) -> Option<Route> {
+        if self.done == self.task.interactions.len() {
+            return Some(self.finish());
+        }
+        self.done += 1;
+        self.expand();
+        self.select();
+        None
+    }
+
+    fn expand(&mut self) {
+        let (brood, sites) = (&mut self.brood, self.device.sites());
+        brood.children.clear();
+        brood.ranking.clear();
+        brood.moves.clear();
+        brood.cutoff = i32::MAX;
+        let share = self.done as f64 / self.task.interactions.len() as f64;
+        let homing = LEAST_HOMING + (1.0 - LEAST_HOMING) * share * share;
+        brood.homing = (f64::from(UNIT) * homing) as i32;
+        let (mut layout, mut path, mut choices) = (Vec::new(), Vec::new(), Vec::new());
+        for (parent, summary) in self.summaries.iter().enumerate() {
+            let words = &self.tables[0][parent * self.words..][..self.words];
+            let state = State::new(words, sites);
+            choose(
+                &self.device,
+                &self.task,
+                &self.forecast,
+                (state, summary),
+                &mut choices,
+            );
+            layout.clear();
+            layout.extend_from_slice(&words[..2 * sites]);
+            let (site_of, qubit_at) = layout.split_at_mut(sites);
+            let mut approach = Approach {
+                device: &self.device,
+                task: &self.task,
+                forecast: &mut self.forecast,
+                brood,
+                state,
+                parent: parent as u32,
+                site_of,
+                qubit_at,
+                path: &mut path,
+            };
+            choices
+                .iter()
+                .for_each(|&(_, at)| approach.run(summary, at));
+            if brood.ranking.len() > 3 * self.width {
+                Self::cull(brood, &mut self.seen, self.width);
+            }
+        }
+    }
+
+    /// Keeps the best `width` children that differ, in order.
+    fn cull(brood: &mut Brood, seen: &mut FxHashSet<u64>, width: usize) {
+        brood
+            .ranking
+            .sort_unstable_by_key(|&(score, at)| i64::from(score) << 32 | i64::from(at));
+        seen.clear();
+        brood.ranking.retain(|&(_, at)| {
+            let child = &brood.children[at as usize];
+            seen.len() < width && seen.insert(child.layout_hash ^ child.done_hash)
+        });
+        if let Some(&(score, _)) = brood.ranking.get(width - 1) {
+            brood.cutoff = score;
+        }
+    }
+
+    fn select(&mut self) {
+        Self::cull(&mut self.brood, &mut self.seen, self.width);
+        let ([old, new], sites) = (&mut self.tables, self.device.sites());
+        new.clear();
+        let mut summaries = Vec::with_capacity(self.brood.ranking.len());
+        for &(_, at) in &self.brood.ranking {
+            let child = &self.brood.children[at as usize];
+            let Summary {
+                mut first,
+                mut trail,
+                ..
+            } = self.summaries[child.parent as usize];
+            new.extend_from_slice(&old[child.parent as usize * self.words..][..self.words]);
+            let words = &mut new[summaries.len() * self.words..];
+            let mut state = StateMut { words, sites };
+            for &next in &self.brood.moves[child.moves.start as usize..child.moves.end as usize] {
+                let qubits = |at: u32| self.task.interactions[at as usize].qubits;
+                match next {
+                    Move::Swap(a, b) => state.swap(a, b),
+                    Move::Interact(at) => state.interact(at, qubits(at), None),
+                    Move::Bridge(at, middle) => state.interact(at, qubits(at), Some(middle)),
+                }
+                trail = self.history.push(trail, next);
+            }
+            while State::new(state.words, sites).has_done(first) {
+                first += 1;
+            }
+            summaries.push(Summary {
+                cost: child.cost,
+                outlook: child.outlook,
+                layout_hash: child.layout_hash,
+                done_hash: child.done_hash,
+                first,
+                trail,
+            });
+        }
+        self.brood.work += summaries.len() as u64;
+        self.summaries = summaries;
+        self.tables.swap(0, 1);
+        (self.history).prune(self.summaries.iter_mut().map(|it| &mut it.trail));
+    }
+
+    /// Brings the qubits of the best routings to their goals, and returns the cheapest.
+    fn finish(&mut self) -> Route {
+        let ending = |attempt: usize| {
+            let at = attempt % self.summaries.len();
+            let mut words = self.tables[0][at * self.words..][..self.words].to_vec();
+            let sites = self.device.sites();
+            let goal = |&qubit: &u16| self.task.goals[usize::from(qubit)];
+            let goals: Vec<Site> = State::new(&words, sites)
+                .qubit_at
+                .iter()
+                .map(goal)
+                .collect();
+            let swaps = swap_tokens(&self.device, &goals, &mut self.rng);
+            let mut cost = self.summaries[at].cost;
+            for &[a, b] in &swaps {
+                let merges = State::new(&words, sites).merges(a, b);
+                cost += if merges { MERGED_SWAP_COST } else { SWAP_COST };
+                StateMut {
+                    words: &mut words,
+                    sites,
+                }
+                .swap(a, b);
+            }
+            self.brood.work += ((swaps.len() + 8) * sites / 16) as u64;
+            (cost, at, swaps)
+        };
+        let attempts = (0..self.width.clamp(CLOSINGS[0], CLOSINGS[1])).map(ending);
+        let (cost, at, swaps) = attempts.min().expect("there is an attempt");
+        let mut moves = self.history.moves(self.summaries[at].trail);
+        moves.extend(swaps.into_iter().map(|[a, b]| Move::Swap(a, b)));
+        Route {
+            moves,
+            cnots: self.task.cnots() + cost,
+        }
+    }
+}
+
+/// Leaves in `choices` the interactions to try next, each with the distance between its qubits: the
+/// nearest of those that commute with the first that has not been done.
+fn choose(
+    device: &Device,
+    task: &Task,
+    forecast: &Forecast,
+    (state, summary): (State<'_>, &Summary),
+    choices: &mut Vec<(u16, u32)>,
+) {
+    choices.clear();
+    let focus = &task.interactions[summary.first as usize];
+    let runs = focus
+        .qubits
+        .into_iter()
+        .flat_map(|qubit| forecast.run(state, qubit));
+    for at in runs.filter(|&at| !state.has_done(at)) {
+        let it = &task.interactions[at as usize];
+        let [a, b] = it.qubits.map(usize::from);
+        if u32::from(state.counts[a]) >= it.runs[0].start
+            && u32::from(state.counts[b]) >= it.runs[1].start
+        {
+            choices.push((device.distance(state.site_of[a], state.site_of[b]), at));
+        }
+    }
+    choices.sort_unstable();
+    choices.dedup();
+    let farthest = choices[0].0 + 1;
+    choices.truncate(CHOICES);
+    choices.retain(|&(distance, _)| distance <= farthest);
+}

@@ -1,0 +1,243 @@
+//! The look-ahead: what a layout is likely to cost from here on.
+//!
+//! Each interaction to come pulls its qubits together, the less the more interactions stand before
+//! it on either qubit. Each qubit is also pulled to its goal, the more the nearer it is to its end.
+
+use std::ops::{Add, Sub};
+
+use super::state::State;
+use crate::{Device, Qubit, Site, Task};
+
+/// A CNOT, in the units of an outlook.
+pub(super) const UNIT: i32 = 1 << 10;
+/// The CNOTs that each pair between its qubits counts for, in an interaction that is next.
+const PULL: f64 = 2.0;
+/// The same between a qubit that is done and its goal. A closing swap moves two qubits.
+const HOMEWARD_PULL: f64 = 1.8;
+/// The interactions over which pulls fade, and the most that may stand before one that pulls.
+const FADING: f64 = 5.0;
+const HORIZON: u32 = 48;
+const CACHE_SLOTS: usize = 1 << 10;
+
+/// Weighted sums of distances.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Outlook {
+    /// Between the qubits of interactions.
+    pub apart: i32,
+    /// From qubits to their goals.
+    pub astray: i32,
+}
+
+impl Add for Outlook {
+    type Output = Self;
+    fn add(self, other: Self) -> Self {
+        Self {
+            apart: self.apart + other.apart,
+            astray: self.astray + other.astray,
+        }
+    }
+}
+
+impl Sub for Outlook {
+    type Output = Self;
+    fn sub(self, other: Self) -> Self {
+        Self {
+            apart: self.apart - other.apart,
+            astray: self.astray - other.astray,
+        }
+    }
+}
+
+/// An interaction, as one of its qubits sees it.
+#[derive(Clone, Copy)]
+struct Entry {
+    interaction: u32,
+    partner: Qubit,
+    /// Where its run starts on this qubit, and on the partner.
+    starts: [u16; 2],
+    /// Less than a unit in a long run, whose order is the router's to choose.
+    scale: u16,
+}
+
+/// What has been done: a state, and perhaps one more interaction.
+#[derive(Clone, Copy)]
+pub(super) struct Progress<'a> {
+    pub state: State<'a>,
+    pub hash: u64,
+    pub extra: Option<(u32, [Qubit; 2])>,
+}
+
+impl Progress<'_> {
+    #[inline]
+    fn count(&self, qubit: Qubit) -> u16 {
+        let is_in_extra = self
+            .extra
+            .is_some_and(|(_, [a, b])| a == qubit || b == qubit);
+        self.state.counts[usize::from(qubit)] + u16::from(is_in_extra)
+    }
+}
+
+/// The pulls on one qubit, which all states that have done the same share.
+#[derive(Default)]
+pub(super) struct Pulls {
+    key: u64,
+    partners: Vec<(Qubit, i32)>,
+    goal: Site,
+    homeward: i32,
+}
+
+impl Pulls {
+    /// What the qubit's move adds, if it changes places with `other`.
+    #[inline]
+    pub fn of_move(
+        &self,
+        device: &Device,
+        site_of: &[Site],
+        [from, to]: [Site; 2],
+        other: Qubit,
+    ) -> Outlook {
+        let (from, to) = (device.distances(from), device.distances(to));
+        let change =
+            |site: Site| i32::from(to[usize::from(site)]) - i32::from(from[usize::from(site)]);
+        let mut apart = 0;
+        for &(partner, weight) in &self.partners {
+            apart += i32::from(partner != other) * weight * change(site_of[usize::from(partner)]);
+        }
+        Outlook {
+            apart,
+            astray: self.homeward * change(self.goal),
+        }
+    }
+
+    /// The qubit's part of the outlook, but for its interactions with `except`.
+    pub fn at(&self, device: &Device, site_of: &[Site], qubit: Qubit, except: Qubit) -> Outlook {
+        let row = device.distances(site_of[usize::from(qubit)]);
+        let distance = |site: Site| i32::from(row[usize::from(site)]);
+        let mut apart = 0;
+        for &(partner, weight) in &self.partners {
+            apart += i32::from(partner != except)
+                * weight
+                * (distance(site_of[usize::from(partner)]) - 1);
+        }
+        Outlook {
+            apart,
+            astray: self.homeward * distance(self.goal),
+        }
+    }
+}
+
+pub(super) struct Forecast {
+    lanes: Vec<Vec<Entry>>,
+    goals: Vec<Site>,
+    /// An interaction's weight, by how many stand before it on both its qubits.
+    weights: Vec<i32>,
+    /// The pull to its goal on a qubit, by how many interactions it has left.
+    homeward: Vec<i32>,
+    cache: Vec<Pulls>,
+}
+
+impl Forecast {
+    pub fn new(task: &Task) -> Self {
+        let mut lanes = vec![Vec::new(); task.goals.len()];
+        for (interaction, it) in (0..).zip(&task.interactions) {
+            let choices = it.runs[0].len().max(it.runs[1].len()) as f64;
+            for side in 0..2 {
+                lanes[usize::from(it.qubits[side])].push(Entry {
+                    interaction,
+                    partner: it.qubits[1 - side],
+                    starts: [side, 1 - side].map(|side| it.runs[side].start as u16),
+                    scale: (f64::from(UNIT) / choices.sqrt()) as u16,
+                });
+            }
+        }
+        let weight =
+            |rank| (f64::from(UNIT) * PULL / (1.0 + f64::from(rank) / FADING).powi(2)) as i32;
+        let homeward =
+            |left| (f64::from(UNIT) * HOMEWARD_PULL / (1.0 + left as f64 / FADING)) as i32;
+        Self {
+            weights: (0..HORIZON).map(weight).collect(),
+            homeward: (0..=lanes.iter().map(Vec::len).max().unwrap_or(0))
+                .map(homeward)
+                .collect(),
+            lanes,
+            goals: task.goals.clone(),
+            cache: std::iter::repeat_with(Pulls::default)
+                .take(CACHE_SLOTS)
+                .collect(),
+        }
+    }
+
+    /// The interactions of the run that `qubit` is in.
+    pub fn run(&self, state: State<'_>, qubit: Qubit) -> impl Iterator<Item = u32> {
+        let lane = &self.lanes[usize::from(qubit)];
+        let next = lane.get(usize::from(state.counts[usize::from(qubit)]));
+        let start = next.map_or(lane.len(), |entry| entry.starts[0].into());
+        let is_in_run = move |entry: &&Entry| usize::from(entry.starts[0]) == start;
+        lane[start..]
+            .iter()
+            .take_while(is_in_run)
+            .map(|entry| entry.interaction)
+    }
+
+    #[inline]
+    pub fn pulls(&mut self, progress: &Progress<'_>, qubit: Qubit) -> &Pulls {
+        let key = progress.hash.wrapping_add(u64::from(qubit) + 1);
+        let slot = key as usize % CACHE_SLOTS;
+        if self.cache[slot].key != key {
+            self.cache[slot].key = key;
+            self.fill(slot, progress, qubit);
+        }
+        &self.cache[slot]
+    }
+
+    fn fill(&mut self, slot: usize, progress: &Progress<'_>, qubit: Qubit) {
+        let (pulls, lane) = (&mut self.cache[slot], &self.lanes[usize::from(qubit)]);
+        let count = progress.count(qubit);
+        pulls.goal = self.goals[usize::from(qubit)];
+        pulls.homeward = self.homeward[lane.len() - usize::from(count)];
+        pulls.partners.clear();
+        let Some(next) = lane.get(usize::from(count)) else {
+            return;
+        };
+        let extra = progress.extra.map(|(interaction, _)| interaction);
+        for entry in &lane[usize::from(next.starts[0])..] {
+            let ahead = usize::from(entry.starts[0].saturating_sub(count));
+            if ahead >= self.weights.len() {
+                break;
+            }
+            if ahead == 0
+                && (progress.state.has_done(entry.interaction) || extra == Some(entry.interaction))
+            {
+                continue;
+            }
+            let rank =
+                ahead + usize::from(entry.starts[1].saturating_sub(progress.count(entry.partner)));
+            let Some(weight) = self.weights.get(rank) else {
+                continue;
+            };
+            let weight = weight * i32::from(entry.scale) / UNIT;
+            match pulls
+                .partners
+                .iter_mut()
+                .rev()
+                .take(8)
+                .find(|it| it.0 == entry.partner)
+            {
+                Some((_, sum)) => *sum += weight,
+                None => pulls.partners.push((entry.partner, weight)),
+            }
+        }
+    }
+
+    /// The part of the outlook that depends on how far two qubits have come.
+    pub fn around(
+        &mut self,
+        device: &Device,
+        progress: &Progress<'_>,
+        [a, b]: [Qubit; 2],
+    ) -> Outlook {
+        let site_of = progress.state.site_of;
+        self.pulls(progress, a).at(device, site_of, a, a)
+            + self.pulls(progress, b).at(device, site_of, b, a)
+    }
+}

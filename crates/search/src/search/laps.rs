@@ -1,0 +1,62 @@
+//! Starting and ending the laps that route a tile anew.
+
+use super::{Run, Tidying, TileSearch};
+use crate::routing::Lap;
+
+/// The routing of a coupled tile that is no trial.
+#[derive(Default)]
+pub(super) struct Laps {
+    current: Option<Box<Lap>>,
+    has_lapped: bool,
+    /// Whether the current lap began straight after another, and no lease has been renewed since.
+    /// The worker is then free to go, or one tile would hold it from lap to lap.
+    is_unclaimed: bool,
+}
+
+impl Laps {
+    pub fn claims_stay(&self) -> bool {
+        self.current.is_some() && !self.is_unclaimed
+    }
+}
+
+impl TileSearch {
+    /// Says that the tile's lease has been renewed, so that what has begun may [engage](Self::is_engaged) it.
+    pub fn renew(&mut self) {
+        self.laps
+            .iter_mut()
+            .for_each(|laps| laps.is_unclaimed = false);
+    }
+}
+
+impl Run<'_, '_> {
+    /// Takes the lap that is under way or due a little further. `None` if there is none.
+    pub(super) fn route(&mut self) -> Option<()> {
+        let TileSearch {
+            draft,
+            effort,
+            laps,
+            is_whole,
+            ..
+        } = self.tile;
+        let (laps, age) = (laps.as_mut()?, effort.age());
+        let Some(lap) = &mut laps.current else {
+            // The first pass aligns swaps and shortens words, so that a region holds more.
+            let is_ready = self.tile.has_had_first_pass || !effort.routing.is_first();
+            (is_ready && !draft.is_engaged && (*is_whole || !laps.has_lapped)).then_some(())?;
+            let rules = self.searcher.memory.routing_rules.as_ref()?;
+            effort.routing.is_in_use = true;
+            let stay = draft.stay as f32 / draft.cost.gates.max(1) as f32;
+            let tries_a_gate = effort.routing.tries_a_gate(stay, age)?;
+            laps.current = Some(Box::new(Lap::new(rules.clone(), draft, tries_a_gate)));
+            laps.is_unclaimed = laps.has_lapped;
+            return Some(());
+        };
+        if lap.advance(draft, self.searcher, &mut self.meter).is_none() {
+            let gain = [lap.cnots - draft.cost.two_qubit, lap.cnots];
+            effort.routing.note(draft.cost.gates, gain, *is_whole, age);
+            (laps.current, laps.has_lapped) = (None, true);
+            (self.tile.tidying, self.tile.until_tidying) = (Some(Tidying::default()), 0);
+        }
+        Some(())
+    }
+}

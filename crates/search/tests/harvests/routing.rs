@@ -1,0 +1,140 @@
+//! Routed circuits are unrouted, optimised and routed again. The ledger refuses any diff that
+//! leaves the coupling.
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use regraft_circuit::{Circuit, Coupling, Gate, Kind, Op};
+use regraft_rules::Library;
+use regraft_search::Searcher;
+
+use crate::circuits::{circuit, cx, disguised, gadget, h, random, rz, x};
+use crate::judge::{Judge, memory, tries};
+
+/// Routes on a grid so many `columns` wide, by walking each control to its target.
+fn routed(logical: &Circuit, columns: u32) -> (Circuit, Coupling) {
+    let mut site_of: Vec<u32> = (0..logical.wires).collect();
+    let mut gates = Vec::new();
+    for gate in &logical.gates {
+        while let &[control, target] = gate.wires() {
+            let [from, to] = [control, target].map(|qubit| site_of[qubit as usize]);
+            let next = match (
+                to / columns < from / columns,
+                (to % columns).cmp(&(from % columns)),
+            ) {
+                (true, _) => from - columns,
+                (_, std::cmp::Ordering::Less) => from - 1,
+                (_, std::cmp::Ordering::Greater) => from + 1,
+                _ => from + columns,
+            };
+            if next == to {
+                break;
+            }
+            let other = site_of.iter().position(|&site| site == next).unwrap();
+            site_of.swap(control as usize, other);
+            gates.extend([cx(from, next), cx(next, from), cx(from, next)]);
+        }
+        gates.push(gate.map_wires(|qubit| site_of[qubit as usize]));
+    }
+    let across = (1..logical.wires)
+        .filter(|site| site % columns != 0)
+        .map(|site| (site - 1, site));
+    let down = (columns..logical.wires).map(|site| (site - columns, site));
+    (circuit(gates), across.chain(down).collect())
+}
+
+/// The judge after the first lap, and what that lap alone has removed.
+fn lapped((input, coupling): (Circuit, Coupling), seed: u64) -> (Judge, i64) {
+    let mut judge = Judge::with(Library::builtin(), input, Some(coupling));
+    let mut searcher = Searcher::new(memory(), seed);
+    let (mut search, mut gain) = (judge.open(&mut searcher), 0);
+    loop {
+        let harvest = search.run(&mut searcher, tries(2000));
+        judge.take(&harvest);
+        gain += harvest.stages.0.get("routing").map_or(0, |work| work.gain);
+        assert!(harvest.stages.0.values().all(|work| work.unproved == 0));
+        if harvest.exhausted || harvest.stages.0.contains_key("walks") {
+            return (judge, gain);
+        }
+    }
+}
+
+/// Runs of CNOTs and gadgets that commute, in both frames, with whatever may stand inside a run.
+fn commuting(wires: u32, runs: usize, seed: u64) -> Circuit {
+    let (mut rng, mut gates) = (SmallRng::seed_from_u64(seed), Vec::new());
+    for _ in 0..runs {
+        let hub = rng.random_range(0..wires);
+        for _ in 0..6 {
+            let (other, angle) = ((hub + rng.random_range(1..wires)) % wires, rng.random());
+            match rng.random_range(0..6) {
+                0 => gates.extend([cx(hub, other), rz(angle, hub)]),
+                1 => gates.extend([h(hub), cx(other, hub), h(hub)]),
+                2 => gates.extend([h(hub), x(hub), cx(other, hub), h(hub)]),
+                3 => gates.extend(gadget(angle, hub, other)),
+                4 => gates.extend(gadget(angle, other, hub)),
+                _ => gates.extend([cx(hub, other), h(other)]),
+            }
+        }
+        gates.push(h(hub));
+    }
+    circuit(gates)
+}
+
+#[test]
+fn lines_and_grids_come_back_equal_and_with_fewer_swaps() {
+    for seed in 0..24 {
+        let (wires, columns) = (6 + seed as u32 % 4, 1 + seed as u32 % 3);
+        let logical = match seed % 2 {
+            0 => random(wires, 300, seed),
+            _ => commuting(wires, 25, seed),
+        };
+        let (input, coupling) = routed(&logical, columns);
+        let cnots = input.gates.iter().filter(|gate| gate.arity() == 2).count() as i64;
+        let (judge, gain) = lapped((input, coupling), seed);
+        assert!(gain > cnots / 10, "seed {seed}: {gain} of {cnots}");
+        judge.assert_equal_to_input();
+    }
+}
+
+#[test]
+fn swaps_are_found_however_they_are_spelt() {
+    for seed in 0..4 {
+        let (input, coupling) = routed(&commuting(8, 30, seed), 2);
+        let cnots = input.gates.iter().filter(|gate| gate.arity() == 2).count() as i64;
+        let (judge, gain) = lapped((disguised(&input, seed), coupling), seed);
+        assert!(gain > cnots / 5, "seed {seed}: {gain} of {cnots}");
+        judge.assert_equal_to_input();
+    }
+}
+
+#[test]
+fn qubits_that_only_swaps_touch_are_brought_back() {
+    let spread = commuting(4, 40, 1)
+        .gates
+        .into_iter()
+        .map(|gate| gate.map_wires(|qubit| [0, 2, 6, 8][qubit as usize]));
+    let (judge, gain) = lapped(routed(&circuit(spread), 3), 1);
+    assert!(gain > 0);
+    judge.assert_equal_to_input();
+}
+
+#[test]
+fn regions_end_at_fences() {
+    let (mut input, coupling) = routed(&commuting(12, 200, 2), 3);
+    let cnots = input.gates.iter().filter(|gate| gate.arity() == 2).count() as i64;
+    for (at, wire) in (0..input.gates.len()).step_by(700).zip((0..12).cycle()) {
+        input
+            .gates
+            .insert(at, Gate::one(Op::plain(Kind::FENCE), wire));
+    }
+    let (_, gain) = lapped((input, coupling), 2);
+    assert!(gain > cnots / 5, "{gain} of {cnots}");
+}
+
+#[test]
+fn a_tile_larger_than_a_rewrite_is_routed_in_regions() {
+    let (input, coupling) = routed(&commuting(36, 500, 3), 6);
+    assert!(input.gates.len() > 2 * regraft_diff::MAX_REWRITE_GATES);
+    let cnots = input.gates.iter().filter(|gate| gate.arity() == 2).count() as i64;
+    let (_, gain) = lapped((input, coupling), 3);
+    assert!(gain > cnots / 4, "{gain} of {cnots}");
+}
