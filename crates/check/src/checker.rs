@@ -233,17 +233,28 @@ impl Checker {
         steps: &[Step],
         mut watch: impl FnMut(Matched),
     ) -> Result<Replay, Invalid> {
-        let (mut replay, rules) = (Replay::new(circuit, 4 * steps.len()), self.library.rules());
-        for (step, &Step { rule, anchor }) in steps.iter().enumerate() {
-            let Some(matcher) = self.matchers.get(rule.0 as usize) else {
-                return Err(Invalid::UnlistedRule { step, rule: rule.0 });
-            };
-            let rule = &rules[rule.0 as usize];
-            let matcher = matcher.get_or_init(|| Matcher::new(rule));
-            apply(&mut replay, rule, matcher, anchor, &mut watch)
-                .map_err(|cause| Invalid::Step { step, cause })?;
+        let mut replay = Replay::new(circuit, 4 * steps.len());
+        for (position, &step) in steps.iter().enumerate() {
+            self.step(&mut replay, position, step, &mut watch)?;
         }
         Ok(replay)
+    }
+
+    /// Applies one step, whose position `step` is for errors to name.
+    #[inline(always)]
+    pub(crate) fn step(
+        &self,
+        replay: &mut Replay,
+        step: usize,
+        Step { rule, anchor }: Step,
+        watch: &mut impl FnMut(Matched),
+    ) -> Result<(), Invalid> {
+        let Some(matcher) = self.matchers.get(rule.0 as usize) else {
+            return Err(Invalid::UnlistedRule { step, rule: rule.0 });
+        };
+        let rule = &self.library.rules()[rule.0 as usize];
+        let matcher = matcher.get_or_init(|| Matcher::new(rule));
+        apply(replay, rule, matcher, anchor, watch).map_err(|cause| Invalid::Step { step, cause })
     }
 }
 

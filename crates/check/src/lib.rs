@@ -30,7 +30,7 @@ pub use error::{CheckError, Difference, Invalid, Mismatch};
 pub use ledger::{Added, Boundary, DiffIx, EdgeId, Ledger, PREFETCH_DIFFS, RewriteIx};
 pub use proof::{
     Draft, Numbered, Numbering, ProofError, RuleUse, Spliced, Summary, Verified, bridge_header,
-    edition_for, explain, explain_lemma, is_proof_file, is_proof_for, proofs_in, verify,
-    verify_circuits, verify_file, write_proof,
+    edition_for, explain, explain_lemma, is_proof_file, is_proof_for, lowering_for, proofs_in,
+    verify, verify_circuits, verify_file, write_proof,
 };
 pub use shelf::{Key, MemoryShelf, Shelf, Spill, Table};

@@ -8,6 +8,7 @@ mod format;
 mod lemmas;
 mod listing;
 mod rewrites;
+mod spelling;
 mod splice;
 mod summary;
 mod verify;
@@ -17,7 +18,7 @@ pub use bridge::{bridge_header, is_proof_file, is_proof_for, proofs_in, verify_f
 pub use explain::{explain, explain_lemma};
 pub use splice::{Numbered, Numbering, Spliced};
 pub use summary::{RuleUse, Summary};
-pub use verify::{Verified, edition_for, verify, verify_circuits};
+pub use verify::{Verified, edition_for, lowering_for, verify, verify_circuits};
 pub use write::{Draft, write_proof};
 
 use regraft_circuit::codec::DecodeError;
@@ -74,6 +75,9 @@ pub enum ProofError {
         /// What differs.
         cause: Mismatch,
     },
+    /// A step that spells the result in the library's gates does not hold.
+    #[error("in the spelling, {0}")]
+    Spelling(Invalid),
     /// The diffs lead somewhere else than the output.
     #[error("the proof does not lead to the output: {0}")]
     Output(Difference),

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, anyhow};
-use regraft_circuit::{Angle, Coupling, Program, read_qasm_with_phase};
+use regraft_circuit::{Angle, Coupling, GateSet, Program, read_qasm_with_phase};
 use regraft_job::CouplingChoice;
 use regraft_rules::Library;
 
@@ -28,7 +28,12 @@ pub fn read_file(path: &Path) -> anyhow::Result<Vec<u8>> {
 
 /// A lowered file, and the phase `p` for which `file = exp(i * p) * circuit`.
 pub fn read_program(path: &Path, library: &Library) -> anyhow::Result<(Program, Angle)> {
-    read_qasm_with_phase(&read_file(path)?, library.gate_set())
+    read_into(path, library.gate_set())
+}
+
+/// The same for one gate set.
+pub fn read_into(path: &Path, gates: &GateSet) -> anyhow::Result<(Program, Angle)> {
+    read_qasm_with_phase(&read_file(path)?, gates)
         .map_err(|error| anyhow!("{}: {error}", path.display()))
 }
 

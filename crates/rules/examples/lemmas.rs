@@ -22,7 +22,7 @@ struct Args {
     /// Derive every lemma anew, as a changed basis requires. Otherwise those there are kept.
     #[arg(long)]
     afresh: bool,
-    /// Add the needs that cannot be derived to the basis, and to the built-in library as a new edition.
+    /// Add the needs that cannot be derived to the basis, and to the built-in libraries as new editions.
     #[arg(long)]
     list: bool,
     /// The most circuits that the search for a need meets. One for a move meets a tenth.
@@ -65,7 +65,7 @@ fn derive<'a>(deriver: &mut Deriver, mut goals: Vec<(&'a Rule, usize)>) -> Vec<(
 fn store(stored: &Library, args: &Args, is_afresh: bool) -> Result<(Library, Vec<String>)> {
     let builtin = Library::resolve(None)?;
     let (mut deriver, moves) = (Deriver::new(stored), &builtin.rules()[..MOVES]);
-    let needs = || needed_rules().iter().map(|rule| (rule, args.budget));
+    let needs = || needed_rules().map(|rule| (rule, args.budget));
     let mut goals = Vec::from_iter(needs());
     match is_afresh {
         true => goals.extend(moves.iter().map(|rule| (rule, args.budget / 10))),
@@ -75,7 +75,7 @@ fn store(stored: &Library, args: &Args, is_afresh: bool) -> Result<(Library, Vec
     left.retain(|&(_, budget)| budget == args.budget);
     let find = |rule: &Rule| deriver.find(&sides(rule));
     let moves = moves.iter().filter_map(find).collect();
-    let library = deriver.library_with(needed_rules().iter().filter_map(find), moves);
+    let library = deriver.library_with(needed_rules().filter_map(find), moves);
     let mut lacking = Vec::new();
     while let Some(&(rule, _)) = left.first() {
         lacking.push(rule.display(stored.gate_set()).to_string());
@@ -92,7 +92,7 @@ fn store(stored: &Library, args: &Args, is_afresh: bool) -> Result<(Library, Vec
 
 fn main() -> Result<()> {
     let args = Args::parse();
-    let path = |name| {
+    let path = |name: &str| {
         Path::new(env!("CARGO_MANIFEST_DIR"))
             .join("libraries")
             .join(name)
@@ -102,8 +102,11 @@ fn main() -> Result<()> {
     if args.list && !lacking.is_empty() {
         let lines =
             |start| String::from_iter(lacking.iter().map(|rule| format!("{start}{rule}\n")));
-        for (name, start) in [("h-x-rz-cx.recipe", "append "), ("h-x-rz-cx.rules", "")] {
-            fs::write(path(name), fs::read_to_string(path(name))? + &lines(start))?;
+        for library in Library::builtin_names() {
+            for (kind, start) in [("recipe", "append "), ("rules", "")] {
+                let path = path(&format!("{library}.{kind}"));
+                fs::write(&path, fs::read_to_string(&path)? + &lines(start))?;
+            }
         }
         print!("{}", lines("listed: "));
         let basis = std::sync::Arc::new(stored).listed().text().to_owned() + &lines("");

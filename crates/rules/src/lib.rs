@@ -16,6 +16,7 @@ mod rule;
 pub mod sample;
 mod sound;
 mod source;
+mod spell;
 mod support;
 mod text;
 

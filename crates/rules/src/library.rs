@@ -72,6 +72,7 @@ impl fmt::Display for LibraryId {
 pub struct Library {
     pub(crate) header: Header,
     gate_set: GateSet,
+    result_gates: GateSet,
     rules: Vec<Rule>,
     pub(crate) appendix: Appendix,
     text: String,
@@ -112,6 +113,7 @@ impl Library {
         let id = LibraryId::of(blake3::Hasher::new().update(text.as_bytes()));
         Ok(Library {
             header,
+            result_gates: gate_set.clone(),
             gate_set,
             rules,
             appendix: Appendix::default(),
@@ -142,6 +144,7 @@ impl Library {
             id: LibraryId::of(blake3::Hasher::new().update(text.as_bytes())),
             header,
             gate_set,
+            result_gates: self.result_gates.clone(),
             rules,
             appendix,
             text,
@@ -213,6 +216,12 @@ impl Library {
     /// The gates, their costs, and how other gates are lowered into them.
     pub fn gate_set(&self) -> &GateSet {
         &self.gate_set
+    }
+
+    /// The gate set by which a result is read: one that lowers into the declared gates, even if
+    /// inputs are [lowered for the search](Library::is_lowered_for_search).
+    pub fn result_gates(&self) -> &GateSet {
+        &self.result_gates
     }
 
     /// The library's own definitions of gates outside its gate set.

@@ -2,12 +2,16 @@
 
 use std::sync::LazyLock;
 
+use itertools::Itertools;
 use regraft_circuit::{Kind, list_items};
 use rustc_hash::FxHashMap;
 
 use crate::header::{Header, SEARCH_GATES};
 use crate::normal::Sides;
-use crate::{Library, Pattern, Rule, RuleIx, sample, text};
+use crate::{Library, Pattern, Rule, RuleIx, text};
+
+/// The gates that only the spelling's needs name. Their kinds follow those of [`SEARCH_GATES`].
+const SPELLING_GATES: [&str; 3] = ["sx", "cz", "ecr"];
 
 pub(crate) static NEEDS: LazyLock<Needs> = LazyLock::new(|| {
     Needs::parse(include_str!("../libraries/needs.txt")).unwrap_or_else(|cause| panic!("{cause}"))
@@ -15,10 +19,12 @@ pub(crate) static NEEDS: LazyLock<Needs> = LazyLock::new(|| {
 
 #[derive(Default)]
 pub(crate) struct Needs {
-    /// Over [`SEARCH_GATES`], in that order.
+    /// Over [`SEARCH_GATES`] and [`SPELLING_GATES`], in that order.
     pub rules: Vec<Rule>,
     places: FxHashMap<&'static str, usize>,
     pub stages: Vec<Stage>,
+    /// The places of the rules that shorten a spelling, each of which helps by itself.
+    pub spelling: Vec<usize>,
 }
 
 pub(crate) struct Stage {
@@ -30,12 +36,19 @@ pub(crate) struct Stage {
 
 impl Needs {
     fn parse(text: &'static str) -> Result<Self, String> {
-        let (header, _) = text::parse(sample::HEADER, None).expect("the gates are standard");
+        let mut header = Header::default();
+        for name in SEARCH_GATES.iter().chain(&SPELLING_GATES) {
+            header.declare(name, 0)?;
+        }
         let mut needs = Self::default();
         for (line, number) in list_items(text) {
             let read = needs.read(&header, line.trim());
             read.map_err(|cause| format!("needs.txt, line {number}: {cause}"))?;
         }
+        let spelling = needs
+            .stages
+            .extract_if(.., |stage| stage.name == "spelling");
+        needs.spelling = spelling.flat_map(|stage| stage.needs).collect();
         Ok(needs)
     }
 
@@ -66,29 +79,42 @@ impl Needs {
     }
 }
 
-/// Every need, over the gates of [`sample::HEADER`].
-pub fn needed_rules() -> &'static [Rule] {
-    &NEEDS.rules
+/// The needs of every stage, over the gates of [`crate::sample::HEADER`].
+pub fn needed_rules() -> impl Iterator<Item = &'static Rule> {
+    let places = NEEDS.stages.iter().flat_map(|stage| &stage.needs);
+    places.sorted().dedup().map(|&place| &NEEDS.rules[place])
 }
 
-/// The kinds that one library has for [`SEARCH_GATES`].
+/// The kinds that one library has for [`SEARCH_GATES`] and [`SPELLING_GATES`].
 #[derive(Clone, Copy)]
-pub(crate) struct SearchKinds([Option<Kind>; 4]);
+pub(crate) struct SearchKinds {
+    search: [Option<Kind>; 4],
+    spelling: [Option<Kind>; 3],
+}
 
 impl SearchKinds {
     pub fn of(header: &Header) -> Self {
-        Self(SEARCH_GATES.map(|name| header.kind(name)))
+        Self {
+            search: SEARCH_GATES.map(|name| header.kind(name)),
+            spelling: SPELLING_GATES.map(|name| header.kind(name)),
+        }
     }
 
+    pub fn are_complete(self) -> bool {
+        !self.search.contains(&None)
+    }
+
+    /// Whether the search works in this kind.
     pub fn contains(self, kind: Kind) -> bool {
-        self.0.contains(&Some(kind))
+        self.search.contains(&Some(kind))
     }
 
-    /// Two sides over [`SEARCH_GATES`] in the library's kinds, if it has those.
+    /// Two sides of a need in the library's kinds, if it has those.
     pub fn translate(self, [left, right]: [&[Pattern]; 2]) -> Option<Sides> {
         let side = |gates: &[Pattern]| -> Option<Vec<Pattern>> {
             let translate = |gate: &Pattern| {
-                let kind = self.0[usize::from(gate.kind.0)]?;
+                let mut kinds = self.search.into_iter().chain(self.spelling);
+                let kind = kinds.nth(gate.kind.0.into())??;
                 Some(Pattern { kind, ..*gate })
             };
             gates.iter().map(translate).collect()

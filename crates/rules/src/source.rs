@@ -32,7 +32,11 @@ macro_rules! builtin {
 }
 
 /// The default comes first.
-static BUILTINS: [Builtin; 2] = [builtin!("h-x-rz-cx"), builtin!("rz-sx-x-cz")];
+static BUILTINS: [Builtin; 3] = [
+    builtin!("h-x-rz-cx"),
+    builtin!("rz-sx-x-cz"),
+    builtin!("rz-sx-x-ecr"),
+];
 
 impl Builtin {
     fn named(name: &Path) -> Option<&'static Self> {

@@ -25,6 +25,9 @@ const TOTAL_BUDGET: usize = 300_000;
 /// Walks do without a listed rule of up to so many gates a side, if they have the learned moves.
 const ENUMERATED_GATES: usize = 6;
 
+/// The gates that are lowered to one `cx`.
+const LIKE_CX: [&str; 5] = ["cx", "cy", "cz", "ch", "ecr"];
+
 static STORED: LazyLock<Stored> = LazyLock::new(|| {
     let (listed, appendix) = Appendix::split(include_str!("../libraries/lemmas.rules"));
     let (header, basis) = text::parse(listed, None).expect("the basis is sound");
@@ -151,6 +154,26 @@ impl<'a> Support<'a> {
             .collect()
     }
 
+    /// Whether the search should work in its own gates though some are only defined: they are enough
+    /// for most moves, and no two-qubit gate costs more for being lowered to them.
+    fn should_lower_for_search(&self) -> bool {
+        let header = &self.deriver.header;
+        let gates = header
+            .gate_set(true)
+            .expect("the search's gates make a set");
+        let Some(cx) = header.kind("cx").filter(|_| self.kinds.are_complete()) else {
+            return false;
+        };
+        let lowers_well = |kind| {
+            let is_like_cx = || LIKE_CX.contains(&gates.name(kind));
+            let cost = gates.cost(kind).two_qubit;
+            gates.arity(kind) == 1 || (is_like_cx() && gates.cost(cx).two_qubit <= cost)
+        };
+        gates.kinds().any(|kind| !header.is_declared(kind))
+            && gates.kinds().all(lowers_well)
+            && 2 * self.learned_moves().len() > STORED.moves().len()
+    }
+
     /// What walks should try. Training has weighed the small rules on the search's own gates, and
     /// those that it left out only slow walks down.
     fn moves(&self, library: &Library, is_lowered_for_search: bool) -> Vec<RuleIx> {
@@ -182,14 +205,21 @@ impl<'a> Support<'a> {
     }
 
     fn finish(self, library: &Library) -> Library {
-        let is_lowered_for_search = false;
+        let is_lowered_for_search = self.should_lower_for_search();
         let appendix = Appendix {
             lemmas: Vec::new(),
             is_lowered_for_search,
             moves: Some(self.moves(library, is_lowered_for_search)),
         };
         let used = self.stored[..STORED.basis.len()].iter().chain(&self.needs);
-        self.deriver.finish(used.flatten().copied(), appendix)
+        let unfoldings = self
+            .deriver
+            .header
+            .unfoldings()
+            .filter(|_| is_lowered_for_search);
+        let unfoldings = unfoldings.filter_map(|rule| self.deriver.find(&[rule.left, rule.right]));
+        self.deriver
+            .finish(used.flatten().copied().chain(unfoldings), appendix)
     }
 }
 
@@ -289,7 +319,8 @@ impl Library {
         let lacking = |library: &Library| {
             let support = Support::new(library);
             let basis = STORED.basis.iter().zip(&support.stored);
-            let all = basis.chain(NEEDS.rules.iter().zip(&support.needs));
+            let needs = NEEDS.stages.iter().flat_map(|stage| &stage.needs);
+            let all = basis.chain(needs.map(|&need| (&NEEDS.rules[need], &support.needs[need])));
             all.filter(|(_, own)| own.is_none())
                 .find_map(|(rule, _)| translate(rule))
         };

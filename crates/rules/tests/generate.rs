@@ -116,8 +116,10 @@ fn released_libraries_are_editions_of_the_built_in_ones() {
 }
 
 #[test]
-fn the_default_library_supports_every_stage_with_stored_derivations() {
-    assert_eq!(Library::builtin().stages_off(), []);
+fn the_built_in_libraries_support_every_stage_with_stored_derivations() {
+    for name in Library::builtin_names() {
+        assert_eq!(Library::named(name).unwrap().with_lemmas().stages_off(), []);
+    }
     let stored = Library::parse(include_str!("../libraries/lemmas.rules")).unwrap();
     assert_eq!(stored.stages_off(), [], "run the `lemmas` example");
 }

@@ -27,6 +27,7 @@ const COMPRESSION_LEVEL: i32 = 3;
 const REWRITES: u8 = 1;
 const DIFFS: u8 = 2;
 pub(super) const LEMMAS: u8 = 3;
+pub(super) const SPELLING: u8 = 4;
 const END: u8 = 0;
 
 const OVERSIZED: DecodeError = DecodeError::Invalid("a rewrite over its size limit");
@@ -123,6 +124,8 @@ pub(super) struct ProofFile<'a> {
     pub rewrites: Vec<RewriteBlock<'a>>,
     pub diffs: Vec<DiffBlock<'a>>,
     pub lemmas: Option<Lemmas>,
+    /// Columns: rules; anchors.
+    pub spelling: Vec<Block<'a, 2>>,
 }
 
 impl<'a> ProofFile<'a> {
@@ -134,12 +137,16 @@ impl<'a> ProofFile<'a> {
         }
         let (library, root) = (LibraryId(reader.array()?), DiffId(reader.array()?));
         let (mut rewrites, mut diffs, mut lemmas) = (Vec::new(), Vec::new(), None);
+        let mut spelling = Vec::new();
         loop {
             match reader.byte()? {
                 REWRITES => rewrites.push(Block::read(&mut reader, &rewrites)?),
                 DIFFS => diffs.push(Block::read(&mut reader, &diffs)?),
                 LEMMAS if lemmas.is_none() => {
                     lemmas = Some(Lemmas::read(&Block::read(&mut reader, &[])?)?)
+                }
+                SPELLING if version == VERSION_WITH_LEMMAS => {
+                    spelling.push(Block::read(&mut reader, &spelling)?)
                 }
                 END => break,
                 _ => return Err(DecodeError::Invalid("an unknown kind of block").into()),
@@ -156,7 +163,14 @@ impl<'a> ProofFile<'a> {
             rewrites,
             diffs,
             lemmas,
+            spelling,
         })
+    }
+
+    /// The place in `library`, which has just the proof's lemmas, of the rule that steps name so.
+    #[inline]
+    pub fn renumber(&self, library: &Library, rule: RuleIx) -> RuleIx {
+        (self.lemmas.as_ref()).map_or(rule, |lemmas| lemmas.renumber(library, rule))
     }
 
     /// The library whose listed rules the proof rests on.
@@ -237,8 +251,7 @@ fn read_table(
 ) -> Result<Vec<(RuleIx, u32)>, DecodeError> {
     let (mut reader, mut table) = (Reader::new(column), Vec::new());
     while !reader.is_empty() && table.len() < 2 * MAX_RULES {
-        let rule = RuleIx(reader.u32()?);
-        let rule = (file.lemmas.as_ref()).map_or(rule, |lemmas| lemmas.renumber(library, rule));
+        let rule = file.renumber(library, RuleIx(reader.u32()?));
         table.push((rule, gates_made(library, rule)));
     }
     reader.finish().map(|()| table)

@@ -16,7 +16,7 @@ pub(super) struct Lemmas {
     /// The number by which rewrites name each. The job's library may have had more lemmas.
     numbers: Vec<RuleIx>,
     /// An appendix to that library.
-    text: String,
+    pub text: String,
 }
 
 impl Lemmas {

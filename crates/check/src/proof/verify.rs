@@ -12,6 +12,7 @@ use super::ProofError;
 use super::format::{Placement, ProofFile, decode_sides, total};
 use super::lemmas::checker_for;
 use super::rewrites::Rewrites;
+use super::spelling;
 use crate::checker::Checker;
 use crate::error::Mismatch;
 use crate::replay::Replay;
@@ -63,6 +64,15 @@ pub fn edition_for(library: Arc<Library>, proof: &[u8]) -> Arc<Library> {
     let file = file.filter(|file| file.listed() != library.listed_id());
     let edition = file.and_then(|file| library.edition(file.listed()));
     edition.unwrap_or(library)
+}
+
+/// The library into whose gate set the input of a proof is lowered. That is `library`, which must be
+/// the proof's edition, unless the proof was found in gates that it only defines.
+pub fn lowering_for(library: &Arc<Library>, proof: &[u8]) -> Arc<Library> {
+    let file = (!library.definitions().is_empty()).then(|| ProofFile::read(proof).ok());
+    let lemmas = file.flatten().and_then(|file| file.lemmas);
+    let own = lemmas.and_then(|lemmas| library.with_appendix(&lemmas.text).ok());
+    own.map_or_else(|| library.clone(), Arc::new)
 }
 
 /// Reads a proof, and checks that it is for this library and input. Unless `checker` has just the
@@ -198,13 +208,14 @@ pub fn verify_circuits(
     let (file, own) = open(checker, input, proof)?;
     let checker = own.as_ref().unwrap_or(checker);
     let rewrites = Rewrites::new(checker, input, &file);
-    let placements = rewrites.prove_during(|| {
+    let (placements, spelling_phase) = rewrites.prove_during(|| {
         let mut placer = Placer::new(input, &rewrites);
         for block in &file.diffs {
             block.for_each(|number, diff| placer.place(number, diff, |_| {}))?;
         }
+        let phase = spelling::replay(checker, (&file, &rewrites), &mut placer.replay)?;
         placer.replay.compare(output).map_err(ProofError::Output)?;
-        Ok(placer.placements)
+        Ok((placer.placements, phase))
     })?;
     if let Some((a, b)) =
         coupling.and_then(|coupling| pairs(output).find(|&(a, b)| !coupling.allows(a, b)))
@@ -214,12 +225,12 @@ pub fn verify_circuits(
     let mut seen: HashSet<_> = pairs(input).collect();
     let gate_set = checker.library().gate_set();
     Ok(Verified {
-        before: gate_set.cost_of(input),
+        before: spelling::spelt_cost(checker.library(), input),
         after: gate_set.cost_of(output),
         diffs: total(&file.diffs) as u64,
         rewrites: rewrites.count() as u64,
-        steps: rewrites.steps(),
+        steps: rewrites.steps() + total(&file.spelling) as u64,
         new_pairs: pairs(output).filter(|&pair| seen.insert(pair)).count() as u64,
-        phase: rewrites.phase(&placements),
+        phase: &rewrites.phase(&placements) + &spelling_phase,
     })
 }

@@ -5,14 +5,15 @@ use std::sync::Arc;
 
 use hashbrown::{HashMap, HashSet};
 use rayon::prelude::*;
-use regraft_circuit::Cost;
 use regraft_circuit::codec::{DecodeError, Reader, put_varint};
+use regraft_circuit::{Circuit, Cost};
 use regraft_diff::{DiffId, Rewrite, RewriteId};
 use regraft_rules::Library;
 
 use super::format;
 use super::lemmas::Lemmas;
 use super::listing::Listing;
+use super::spelling::spell;
 use super::splice::{Numbered, Numbering, Spliced};
 use super::summary::{Summary, best_rules};
 use crate::checker::CheckedRewrite;
@@ -141,6 +142,25 @@ impl Draft {
         let numbering = self.listing.diffs((root, ledger, chosen), spliced, list)?;
         self.written.rewrites(&late, &mut out)?;
         Ok(numbering)
+    }
+
+    /// If the search worked in gates that the library only defines, spells the `circuit` that the diffs
+    /// lead to in the declared ones, and writes the steps. The result is then the circuit to hand out.
+    pub fn spell(
+        &mut self,
+        circuit: impl FnOnce() -> Circuit,
+        mut out: impl Write,
+    ) -> io::Result<Option<Circuit>> {
+        let written = &mut self.written;
+        if !written.library.is_lowered_for_search() {
+            return Ok(None);
+        }
+        let spelt = spell(&written.library, &circuit())?;
+        written.rewrites(&[], &mut out)?;
+        written.emit(&spelt.blocks, &mut out)?;
+        written.used.extend(spelt.used);
+        written.steps += spelt.steps;
+        Ok(Some(spelt.circuit))
     }
 
     /// Writes the diffs, which this draft must have placed, and the proof's end.

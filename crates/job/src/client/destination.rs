@@ -184,7 +184,7 @@ impl Destination {
         if !regraft_check::is_proof_for(checker.library(), &self.original.circuit, &proof) {
             return Ok(Earlier::Replaceable);
         }
-        let gates = checker.library().gate_set();
+        let gates = checker.library().result_gates();
         let Ok(output) = read_qasm(&read(&self.circuit)?, gates) else {
             return Ok(Earlier::Unproved);
         };

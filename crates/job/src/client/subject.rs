@@ -75,7 +75,7 @@ impl Subject {
             || Manuscript::new(destination.clone(), desk.waiting_bytes),
             || {
                 rayon::join(
-                    || Counts::of(circuit, gates),
+                    || Counts::of(&checker.library().spelt(circuit), gates),
                     || Coupling::of_circuit(circuit),
                 )
             },
@@ -154,9 +154,8 @@ impl Subject {
         .pack(salt)
     }
 
-    /// Stages the graphs of `followers`, one after another. Also returns the counts and the new pairs
-    /// of qubits.
-    fn stage_circuit(&self, followers: &[&Follower]) -> anyhow::Result<(Staged, Counts, u64)> {
+    /// The graphs of `followers`, one after another.
+    fn joined(followers: &[&Follower]) -> Circuit {
         let graph = |follower: &&Follower| follower.chosen().circuit(follower.ledger());
         let mut parts: Vec<Circuit> = followers.par_iter().map(graph).collect();
         let mut circuit = parts.remove(0);
@@ -164,6 +163,11 @@ impl Subject {
         parts
             .into_iter()
             .for_each(|part| circuit.gates.extend(part.gates));
+        circuit
+    }
+
+    /// Stages the result. Also returns the counts and the new pairs of qubits.
+    fn stage_circuit(&self, circuit: Circuit) -> anyhow::Result<(Staged, Counts, u64)> {
         let Original { checker, frame, .. } = self.original();
         let (gates, mut file) = (
             checker.library().gate_set(),
@@ -195,6 +199,8 @@ impl Subject {
         followers
             .par_iter()
             .for_each(|follower| _ = follower.chosen());
+        let joined = || Self::joined(&followers);
+        let spelt = file.append(|out| Ok(draft.spell(joined, out)?))?;
         let end = |mut out: &mut dyn std::io::Write| {
             let mut spliced = line.spliced(self.original());
             for (region, follower) in line.regions.iter().zip(&followers) {
@@ -203,7 +209,10 @@ impl Subject {
             }
             Ok(draft.end(spliced, out)?)
         };
-        let (circuit, proof) = rayon::join(|| self.stage_circuit(&followers), || file.append(end));
+        let (circuit, proof) = rayon::join(
+            || self.stage_circuit(spelt.unwrap_or_else(joined)),
+            || file.append(end),
+        );
         let ((circuit, after, new_qubit_pairs), proof) = (circuit?, proof?);
         Ok(Pair {
             circuit,

@@ -4,7 +4,9 @@ use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use regraft_check::{Checker, ProofError, edition_for, explain, explain_lemma, proofs_in};
+use regraft_check::{
+    Checker, ProofError, edition_for, explain, explain_lemma, lowering_for, proofs_in,
+};
 use regraft_rules::Library;
 
 use super::verify::{EXIT_INVALID, complain};
@@ -32,7 +34,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let file = read_file(&args.proof)?;
     let proof = proofs_in(&file).next().unwrap_or_default();
     let library = edition_for(library, proof);
-    let (input, _) = read_program(&args.input, &library)?;
+    let (input, _) = read_program(&args.input, &lowering_for(&library, proof))?;
     let wire_name = |wire| input.frame.wire_name(wire).unwrap_or_default();
     let text = match args.lemma {
         Some(number) => explain_lemma(&library, proof, number),

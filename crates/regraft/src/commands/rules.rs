@@ -143,7 +143,14 @@ pub fn list_stages_off(stages: &[StageOff]) -> String {
 
 fn describe(library: &Library) -> String {
     let gates = library.gate_set();
-    let names: Vec<_> = gates.kinds().map(|kind| gates.name(kind)).collect();
+    let is_declared = |name: &&str| {
+        library
+            .definitions()
+            .iter()
+            .all(|gate| gate.name() != *name)
+    };
+    let names = gates.kinds().map(|kind| gates.name(kind));
+    let names: Vec<_> = names.filter(is_declared).collect();
     let (rules, definitions) = (library.rules().len(), library.definitions().len());
     let (id, names) = (library.id(), names.join(", "));
     format!("library {id}: {rules} rules and {definitions} definitions over {names}")

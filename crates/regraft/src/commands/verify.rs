@@ -4,13 +4,13 @@ use std::io::Write;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::Arc;
 
-use regraft_check::{Checker, ProofError, Verified, edition_for, verify_file};
-use regraft_circuit::Angle;
+use regraft_check::{Checker, ProofError, Verified, edition_for, lowering_for, proofs_in, verify};
 use regraft_rules::Library;
 use serde_json::json;
 
-use crate::arguments::{read_coupling, read_file, read_program};
+use crate::arguments::{read_coupling, read_file, read_into, read_program};
 
 /// The exit code for a proof that does not hold.
 pub const EXIT_INVALID: u8 = 1;
@@ -45,30 +45,40 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         .install(|| check(&args))
 }
 
-fn check(args: &Args) -> anyhow::Result<ExitCode> {
-    let library = Library::resolve(args.rules.as_deref())?;
-    let proof = read_file(&args.proof)?;
-    let library = edition_for(library, &proof);
+/// The verdict on one proof, with the phase between the two files in place of that between their
+/// lowered circuits.
+fn judge(
+    args: &Args,
+    library: &Arc<Library>,
+    proof: &[u8],
+) -> anyhow::Result<Result<Verified, ProofError>> {
+    let library = edition_for(library.clone(), proof);
     let (input, output) = rayon::join(
-        || read_program(&args.input, &library),
-        || read_program(&args.output, &library),
+        || read_program(&args.input, &lowering_for(&library, proof)),
+        || read_into(&args.output, library.result_gates()),
     );
     let ((input, input_phase), (output, output_phase)) = (input?, output?);
     let coupling = read_coupling(&args.coupling)?.for_input(&input);
-    let verdict = verify_file(
-        &Checker::new(library),
-        &input,
-        &output,
-        &proof,
-        coupling.as_deref(),
-    );
+    let checker = Checker::new(library);
+    let verdict = verify(&checker, &input, &output, proof, coupling.as_deref());
+    Ok(verdict.map(|verified| Verified {
+        phase: &(&input_phase + &verified.phase) - &output_phase,
+        ..verified
+    }))
+}
+
+fn check(args: &Args) -> anyhow::Result<ExitCode> {
+    let library = Library::resolve(args.rules.as_deref())?;
+    let file = read_file(&args.proof)?;
+    // Each proof of a bridge may lower the input in its own way. If none holds, the latest says why.
+    let mut verdicts = proofs_in(&file).map(|proof| judge(args, &library, proof));
+    let latest = verdicts.next().expect("a file is at least one proof")?;
+    let verdict =
+        latest.or_else(|error| verdicts.find_map(|earlier| earlier.ok()?.ok()).ok_or(error));
 
     let mut out = std::io::stdout().lock();
     match &verdict {
-        Ok(verified) if args.json => {
-            let phase = &(&input_phase + &verified.phase) - &output_phase;
-            writeln!(out, "{:#}", as_json(verified, &phase))?;
-        }
+        Ok(verified) if args.json => writeln!(out, "{:#}", as_json(verified))?,
         Ok(Verified {
             before,
             after,
@@ -106,7 +116,8 @@ pub fn complain(error: &ProofError) {
     eprintln!("invalid: {error}{advice}");
 }
 
-fn as_json(verified: &Verified, phase: &Angle) -> serde_json::Value {
+fn as_json(verified: &Verified) -> serde_json::Value {
+    let phase = &verified.phase;
     json!({
         "valid": true,
         "before": verified.before,

@@ -80,7 +80,7 @@ fn assert_equal_and_cheaper(desk: &Desk, rules: &str) {
 
 #[test]
 fn random_circuits_keep_their_meaning_under_each_library() {
-    for rules in ["", "--rules rz-sx-x-cz"] {
+    for rules in ["", "--rules rz-sx-x-cz", "--rules rz-sx-x-ecr"] {
         let desk = Desk::new();
         (0..24).for_each(|seed| desk.write(&format!("in/{seed}.qasm"), &random_circuit(seed)));
         desk.succeed(&format!("optimize in --out out --tries 200000 {rules}"));

@@ -148,3 +148,29 @@ fn explain_expands_a_lemma_down_to_listed_rules() {
     let listed = desk.run("explain a.qasm out/a.proof --rules basis --lemma 0");
     assert_eq!(listed.status.code(), Some(2));
 }
+
+#[test]
+fn a_result_is_spelt_in_the_declared_gates() {
+    let body = format!("h q[0]; x q[1]; {GADGETS} measure q[2] -> c[0]; sx q[2]; cz q[2],q[3];");
+    for (rules, pair) in [("rz-sx-x-cz", "cz"), ("rz-sx-x-ecr", "ecr")] {
+        let desk = Desk::new();
+        desk.write("a.qasm", &format!("{HEADER}{body}"));
+        desk.succeed(&format!(
+            "optimize a.qasm --out out --tries 1000 --rules {rules}"
+        ));
+        let text = desk.read("out/a.qasm");
+        let gates = text.split_once("creg c[2];\n").unwrap().1.lines();
+        let names = Vec::from_iter(gates.filter_map(|line| line.split([' ', '(']).next()));
+        assert!(
+            names
+                .iter()
+                .all(|name| ["rz", "sx", "x", "measure", pair].contains(name))
+        );
+        assert_eq!(names.iter().filter(|&&name| name == pair).count(), 3);
+        let verify = format!("verify a.qasm out/a.qasm out/a.proof --rules {rules}");
+        desk.succeed(&verify);
+        desk.succeed(&format!("explain a.qasm out/a.proof --rules {rules}"));
+        desk.write("out/a.qasm", &text.replacen("\nsx q", "\nx q", 1));
+        assert_eq!(desk.run(&verify).status.code(), Some(1));
+    }
+}

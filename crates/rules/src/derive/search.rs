@@ -33,6 +33,7 @@ struct State {
 
 struct Search<'a> {
     deriver: &'a Deriver<'a>,
+    may_climb: bool,
     states: Vec<State>,
     /// By the hash of its gates. Two that meet are compared in full.
     seen: FxHashMap<u64, usize>,
@@ -44,15 +45,31 @@ struct Search<'a> {
     meeting: Option<[usize; 2]>,
 }
 
-/// The moves that lead from each side to one circuit.
+/// The moves that lead from each side to one circuit. Where a library has thousands of rules, most
+/// of them climb. So the first search takes none that adds weight, and goes much deeper for it.
 pub(super) fn meet(
     deriver: &Deriver,
     index: &Index,
     sides: &Sides,
     budget: &mut usize,
 ) -> Option<[Vec<Move>; 2]> {
+    let mut level = budget.div_ceil(2);
+    *budget -= level;
+    let paths = meet_by(deriver, index, sides, false, &mut level);
+    *budget += level;
+    paths.or_else(|| meet_by(deriver, index, sides, true, budget))
+}
+
+fn meet_by(
+    deriver: &Deriver,
+    index: &Index,
+    sides: &Sides,
+    may_climb: bool,
+    budget: &mut usize,
+) -> Option<[Vec<Move>; 2]> {
     let mut search = Search {
         deriver,
+        may_climb,
         states: Vec::new(),
         seen: FxHashMap::default(),
         open: Default::default(),
@@ -88,6 +105,9 @@ impl Search<'_> {
         let (ancestors, mut count) = (commutation.ancestors(&gates), 0);
         index.matches(commutation, (&gates, &ancestors), |reading, matched| {
             let [left, right] = deriver.sides(reading);
+            if !self.may_climb && self.weight(right) > self.weight(left) {
+                return;
+            }
             let growth = right.len().saturating_sub(left.len());
             let is_unfolding = left.len() == 1 && !deriver.header.is_declared(left[0].kind);
             let is_short =

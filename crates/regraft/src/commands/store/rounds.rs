@@ -4,7 +4,7 @@ use std::fs::File;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use regraft_check::is_proof_for;
+use regraft_check::{is_proof_for, lowering_for};
 use regraft_job::fetch_circuit;
 use regraft_job::regions::{CircuitBest, Rounds, read_circuit_best};
 use regraft_node::{Client, GroupSpec};
@@ -45,7 +45,6 @@ pub async fn export(
     files: &Files,
     library: Arc<Library>,
 ) -> anyhow::Result<()> {
-    let input = read_program(&files.input, &library)?.0.circuit;
     let home = (client.catalogue().borrow().circuits())
         .find(|it| it.spec.id == group.id)
         .cloned();
@@ -56,8 +55,10 @@ pub async fn export(
     let report = fetch_circuit(client, &home, rounds, folder.path()).await?;
     let circuit = folder.path().join(&report.name);
     let proof = circuit.with_extension("proof");
+    let bytes = read_file(&proof)?;
+    let (input, _) = read_program(&files.input, &lowering_for(&library, &bytes))?;
     ensure!(
-        is_proof_for(&library, &input, &read_file(&proof)?),
+        is_proof_for(&library, &input.circuit, &bytes),
         "the best selection does not follow from this input and library"
     );
     for (from, to) in [(circuit, &files.output), (proof, &files.proof)] {
