@@ -93,6 +93,7 @@ fn group_readings(group: &GroupStatus) -> impl Iterator<Item = Reading> {
         Reading::counter("selections_saved", "Saved selections.", stats.selections as f64),
         Reading::counter("batches_invalid", "Batches refused as invalid.", stats.invalid as f64),
         Reading::counter("batches_pushed_back", "Batches refused for overload.", stats.pushed_back as f64),
+        Reading::gauge("replica_stale", "Whether it has gone on without a peer.", u8::from(group.stale).into()),
         Reading::gauge("waiting_bytes", "Records that wait for a parent.", stats.waiting_bytes as f64),
         Reading::gauge("unsaved_bytes", "Log not yet known to be saved.", stats.unsaved_bytes as f64),
         Reading::gauge("disk_bytes", "Log and index on disk.", stats.disk_bytes as f64),

@@ -37,6 +37,18 @@ pub enum Error {
         /// What went wrong.
         cause: String,
     },
+    /// The request failed, or has only a stale answer, while some of the group's nodes are down.
+    #[error("{cause}; start or replace {}", list(.nodes))]
+    Absent {
+        /// Those nodes.
+        nodes: Vec<NodeName>,
+        /// What went wrong.
+        cause: String,
+    },
+}
+
+fn list(nodes: &[NodeName]) -> String {
+    Vec::from_iter(nodes.iter().map(NodeName::as_str)).join(", ")
 }
 
 impl Error {
@@ -46,6 +58,21 @@ impl Error {
             self,
             Self::Refused(Refusal::Invalid(_)) | Self::Deleted | Self::Protocol(_)
         )
+    }
+
+    /// The same error, naming the `nodes` that are down if they may be to blame.
+    pub(crate) fn blaming(self, nodes: Vec<NodeName>) -> Self {
+        match self {
+            Self::Refused(Refusal::Unknown | Refusal::NoQuorum)
+            | Self::Unreachable { .. }
+            | Self::TimedOut
+                if !nodes.is_empty() =>
+            {
+                let cause = self.to_string();
+                Self::Absent { nodes, cause }
+            }
+            other => other,
+        }
     }
 
     /// The error for a response that does not fit its request.
@@ -65,8 +92,6 @@ pub(crate) enum Call {
     /// Waits a while for the catalogue to have notes after the cursor, and then is
     /// [`Request::Notes`]. Answered by [`Answer::Store`].
     AwaitCatalogue(Option<Cursor>),
-    /// Answered by [`Answer::Serving`].
-    Serving(GroupId),
     /// Answered by [`Answer::Service`].
     Service(GroupId, Bytes),
     /// Answered by [`Answer::Status`].
@@ -80,8 +105,6 @@ pub(crate) enum Answer {
     Start(StartId),
     /// Never [`Response::Refused`], which becomes an [`Error`].
     Store(Response),
-    /// Whether the replica has caught up and holds the saved root.
-    Serving(bool),
     Service(Bytes),
     Status(NodeStatus),
     GroupStatus(GroupStatus),

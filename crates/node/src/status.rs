@@ -26,7 +26,7 @@ pub struct NodeStatus {
     pub received_bytes: u64,
     /// Whether it has read the catalogue since it started.
     pub joined: bool,
-    /// Its replicas, the catalogue's included.
+    /// Its replicas, the catalogue's included, in order of ID.
     pub groups: Vec<GroupStatus>,
     /// Its replicas that have stopped, and why. They are not among `groups`.
     pub stopped: BTreeMap<GroupId, String>,
@@ -35,9 +35,20 @@ pub struct NodeStatus {
 }
 
 impl NodeStatus {
-    /// Whether the node has read the catalogue and all of its running replicas have caught up.
+    /// Whether the node has read the catalogue and all of its running replicas answer.
     pub fn is_ready(&self) -> bool {
         self.joined && self.groups.iter().all(|group| group.ready)
+    }
+
+    /// Whether it is ready, and none of its replicas is [stale](GroupStatus::stale).
+    pub fn is_caught_up(&self) -> bool {
+        self.is_ready() && self.groups.iter().all(|group| !group.stale)
+    }
+
+    /// Its replica of `id`.
+    pub fn group(&self, id: GroupId) -> Option<&GroupStatus> {
+        let place = self.groups.binary_search_by_key(&id, |group| group.id);
+        place.ok().map(|place| &self.groups[place])
     }
 
     /// The figures that the operating system keeps for this process.
@@ -63,8 +74,10 @@ impl NodeStatus {
 pub struct GroupStatus {
     /// Its group.
     pub id: GroupId,
-    /// Whether it has caught up and answers clients.
+    /// Whether it answers clients.
     pub ready: bool,
+    /// Whether it does so without having caught up, for want of one peer.
+    pub stale: bool,
     /// Grows whenever it knows more to be saved.
     pub version: u64,
     /// The cost of the input, once that is saved.
@@ -80,6 +93,7 @@ impl GroupStatus {
         Self {
             id,
             ready: false,
+            stale: false,
             version: 0,
             input_cost: None,
             best: None,

@@ -8,6 +8,7 @@ const TWO_DISKS_LOST: Bounds = Bounds {
     blackout: false,
     late_statuses: 0,
     quick: true,
+    impatient: false,
     #[cfg(debug_assertions)]
     bug: None,
 };
@@ -37,6 +38,16 @@ fn all_five_may_restart_with_two_disks_lost() {
         .assert_properties();
 }
 
+#[test]
+fn four_may_go_on_without_the_fifth() {
+    let bounds = Bounds {
+        impatient: true,
+        ..TWO_DISKS_LOST
+    };
+    let checker = bounds.checker().threads(4).spawn_dfs();
+    checker.join().assert_properties();
+}
+
 #[cfg(debug_assertions)]
 #[test]
 fn each_rule_is_needed() {
@@ -47,9 +58,11 @@ fn each_rule_is_needed() {
         Bug::SkipCatchUp,
         Bug::KeepOldAcknowledgements,
         Bug::CopyFromAnyThree,
+        Bug::TrustFourOfFive,
     ] {
         let checker = Bounds {
             bug: Some(bug),
+            impatient: bug == Bug::TrustFourOfFive,
             ..TWO_DISKS_LOST
         }
         .checker();

@@ -11,6 +11,7 @@ fn four_hundred_seeds_keep_every_promise() {
     // The runs must have had something to get wrong.
     assert!(mean(|run| run.diffs) >= 50 && mean(|run| run.selections) >= 5);
     assert!(mean(|run| run.resumed) >= 10);
+    assert!(tallies.iter().filter(|run| run.stale_listings > 0).count() >= 20);
     assert!(mean(|run| run.lost_disks) >= 3 && mean(|run| run.stale_reads) >= 1);
     assert!(mean(|run| run.forgeries_refused) >= 3 && mean(|run| run.merge_results) >= 10);
 }
@@ -50,6 +51,11 @@ mod planted {
     #[test]
     fn skipping_catch_up_is_caught() {
         is_caught(Bug::SkipCatchUp, "promise 1");
+    }
+
+    #[test]
+    fn trusting_four_of_five_is_caught() {
+        is_caught(Bug::TrustFourOfFive, "promise 1");
     }
 
     #[test]

@@ -42,6 +42,8 @@ pub struct Limits {
     pub retry_ms: u64,
     /// The longest wait between two questions to a peer that is behind or silent.
     pub max_retry_ms: u64,
+    /// How long a start waits to catch up, before it goes on without one peer if it can.
+    pub absence_ms: u64,
     /// How often a group in which all agree speaks, so that a wiped node learns of it.
     pub heartbeat_ms: u64,
     /// How long the history is unused before the replica [sleeps](crate::Replica::sleep), if ever.
@@ -59,6 +61,7 @@ impl Default for Limits {
             wait_ms: 2_000,
             retry_ms: 40,
             max_retry_ms: 4_000,
+            absence_ms: 3_000,
             heartbeat_ms: 120_000,
             sleep_ms: None,
         }

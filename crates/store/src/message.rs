@@ -5,8 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
+use crate::BlobId;
 use crate::vector::{EntryId, Stream, Vector};
-use crate::{BlobId, Seat};
 
 /// A message between two replicas of one group. Any may be lost, late or repeated.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -16,12 +16,6 @@ pub struct Message {
 }
 
 impl Message {
-    /// The sender's seat, if the message says that it has caught up.
-    pub fn caught_up_sender(&self) -> Option<Seat> {
-        matches!(&self.body, Body::Status { status, .. } if status.caught_up)
-            .then_some(self.from.seat)
-    }
-
     /// About how many bytes the message takes.
     pub fn weight(&self) -> usize {
         size_of::<Self>()
@@ -57,6 +51,8 @@ pub struct Status {
     /// The entries and starts on its disk.
     pub synced: Vector,
     /// Until this is true, `synced` is something to copy from and not an acknowledgement.
+    pub acknowledges: bool,
+    /// Whether `synced` has all that an earlier start on this seat has helped to save.
     pub caught_up: bool,
     /// Whether the disk holds more entries, which wait for one that damage has taken.
     pub stranded: bool,

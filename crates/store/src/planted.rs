@@ -19,6 +19,8 @@ pub enum Bug {
     KeepOldAcknowledgements,
     /// Catch up from any three peers, caught up or not.
     CopyFromAnyThree,
+    /// Count as caught up on going on without one peer.
+    TrustFourOfFive,
 }
 
 #[cfg(debug_assertions)]

@@ -30,7 +30,7 @@ pub enum Request {
     /// Answered by [`Response::Blob`].
     Blob(BlobId),
     /// Answered by [`Response::Notes`] once all that the replica holds is saved. The notes of a
-    /// majority of replicas include every note that was saved before they were asked.
+    /// majority of replicas, none stale, include every note that was saved before they were asked.
     Notes(Option<Cursor>),
     /// Answered by [`Response::Followed`].
     Follow(Follow),
@@ -38,7 +38,7 @@ pub enum Request {
     Contents(Option<Cursor>),
     /// Answered by [`Response::Merges`].
     Merges,
-    /// Answered by [`Response::Digest`].
+    /// Answered by [`Response::Digest`] or [`Response::StaleDigest`].
     Digest,
     /// Answered by [`Response::Notes`] at once, with those that the replica knows to be saved.
     SavedNotes(Option<Cursor>),
@@ -80,6 +80,8 @@ pub enum Response {
     Digest(Digest),
     /// The request was not carried out.
     Refused(Refusal),
+    /// The digest of a replica that [may lack saved records](crate::Replica::is_stale).
+    StaleDigest(Digest),
 }
 
 /// Why a request was not carried out. Some records of a refused batch may be saved all the same.
@@ -140,6 +142,8 @@ pub struct Page<T> {
     pub next: Cursor,
     /// Whether more items are ready now.
     pub more: bool,
+    /// Whether the replica [may lack saved records](crate::Replica::is_stale).
+    pub stale: bool,
 }
 
 /// A saved diff in a listing.
@@ -199,6 +203,8 @@ pub struct Merges {
     pub edges: Vec<Merge>,
     /// Whether later edges were left out to keep the reply small.
     pub truncated: bool,
+    /// Whether the replica [may lack saved records](crate::Replica::is_stale).
+    pub stale: bool,
 }
 
 /// The best diffs that end on one edge, and the best that begin on it.

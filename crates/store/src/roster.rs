@@ -2,6 +2,7 @@
 //!
 //! Every promise about lost disks rests on this file, and the model check runs it as it stands.
 
+use crate::machines::SAVED_COPIES;
 use crate::message::Status;
 use crate::planted::Bug;
 use crate::vector::{EntryId, Stream, Vector};
@@ -14,6 +15,8 @@ pub struct Roster {
     machines: Machines,
     held: Vector,
     own: Status,
+    /// Whether it has waited long enough for its last peer.
+    is_impatient: bool,
     /// By seat. This replica's own place stays empty.
     peers: Vec<Option<Heard>>,
 }
@@ -39,6 +42,7 @@ impl Roster {
         });
         let own = Status {
             synced: Vector::default(),
+            acknowledges: Bug::SkipCatchUp.is_planted(),
             caught_up: Bug::SkipCatchUp.is_planted(),
             stranded: false,
         };
@@ -47,6 +51,7 @@ impl Roster {
             machines,
             held,
             own,
+            is_impatient: false,
             peers: vec![None; machines.size()],
         }
     }
@@ -89,11 +94,20 @@ impl Roster {
 
     /// Declares that this start is older than every record of the group.
     pub fn found(&mut self) {
-        (self.own.caught_up, self.own.stranded) = (true, false);
+        (self.own.acknowledges, self.own.caught_up) = (true, true);
+        self.own.stranded = false;
         self.peers
             .iter_mut()
             .flatten()
             .for_each(|heard| heard.target = None);
+    }
+
+    /// Lets the replica acknowledge once it has copied from all peers but one. What it then
+    /// acknowledges is truly on its disk. But it may lack what only that peer still has, so until it
+    /// has caught up, its reads are stale and no peer may rely on copying from it.
+    pub fn stop_waiting(&mut self) {
+        self.is_impatient = true;
+        self.try_to_catch_up();
     }
 
     /// Takes a peer's status, however old. Returns the starts that are news, for the log.
@@ -114,6 +128,7 @@ impl Roster {
             }),
         };
         heard.status.synced.join(&status.synced);
+        heard.status.acknowledges |= status.acknowledges;
         heard.status.caught_up |= status.caught_up;
         heard.status.stranded &= status.stranded;
         let outranks =
@@ -147,10 +162,10 @@ impl Roster {
         let holders: Vec<Seat> = [(self.me.seat, &self.own)]
             .into_iter()
             .chain(peers)
-            .filter(|(_, status)| status.caught_up && status.synced.covers(entries))
+            .filter(|(_, status)| status.acknowledges && status.synced.covers(entries))
             .map(|(seat, _)| seat)
             .collect();
-        (self.own.caught_up && self.machines.are_enough_to_save(&holders)).then_some(holders)
+        (self.own.acknowledges && self.machines.are_enough_to_save(&holders)).then_some(holders)
     }
 
     /// The peers whose word still counts. A status that does not list some start of its own seat
@@ -181,6 +196,11 @@ impl Roster {
         let size = self.peers.len();
         if trusted > size - quorum(size) || copied == size - 1 {
             self.found();
+        } else if self.is_impatient && size > SAVED_COPIES && copied == size - 2 {
+            self.own.acknowledges = true;
+            if Bug::TrustFourOfFive.is_planted() {
+                self.found();
+            }
         }
     }
 }

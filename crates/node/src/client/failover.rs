@@ -71,7 +71,13 @@ impl Client {
             }
         };
         let outcome = timeout(self.patience, rounds).await;
-        outcome.unwrap_or(Err(last))
+        outcome.unwrap_or_else(|_| Err(last.blaming(self.absent(group))))
+    }
+
+    /// The nodes of `group` that were down when this client last tried them.
+    pub fn absent(&self, group: &GroupSpec) -> Vec<NodeName> {
+        let is_down = |node: &&NodeName| self.health(node) == Health::Down;
+        group.replicas.iter().filter(is_down).cloned().collect()
     }
 
     /// Asks each replica at most once. `None` if all failed in a way that may pass.

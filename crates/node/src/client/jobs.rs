@@ -1,6 +1,7 @@
 //! The client's work on the catalogue: founding groups, and announcing, reading and deleting jobs.
 
 use std::collections::{BTreeSet, HashMap};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::StreamExt;
@@ -8,7 +9,7 @@ use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use regraft_store::{Cursor, GroupId, Machines, Refusal, Request, Response, StartId, Wire, quorum};
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Client;
 use super::failover::Backoff;
@@ -18,6 +19,11 @@ use crate::{Catalogue, Error, GroupSpec, Listing, NodeName};
 
 /// How often a new group's dead nodes are swapped for the next in line.
 const PLACEMENT_ROUNDS: usize = 6;
+/// The least time for which a new group waits for a node that is slower than its majority.
+const LEAST_GRACE: Duration = Duration::from_millis(150);
+
+/// The notes of some replicas, and whether saved ones may be missing.
+type Notes = (Vec<Vec<u8>>, bool);
 
 impl Client {
     /// Places the new group `id` on live storing nodes, lists it in the catalogue as the circuit
@@ -35,13 +41,17 @@ impl Client {
         self.save_entry(Entry::Circuit(listing.clone())).await?;
         let call = Call::Found(listing, starts);
         let found = || async {
-            let calls = spec
-                .replicas
-                .iter()
-                .map(|node| self.call(node, call.clone()));
-            majority(join_all(calls).await)
+            // Each is a task, so that a node which is not waited for is told all the same.
+            let tell = |node: &NodeName| {
+                let (client, node, call) = (self.clone(), node.clone(), call.clone());
+                let task = tokio::spawn(async move { client.call(&node, call).await });
+                async { task.await.unwrap_or(Err(Error::TimedOut)) }
+            };
+            let needed = quorum(spec.replicas.len());
+            majority(without_stragglers(spec.replicas.iter().map(tell), needed).await)
         };
-        self.persist(found).await?;
+        let outcome = self.persist(found).await;
+        outcome.map_err(|error| error.blaming(self.absent(&spec)))?;
         Ok(spec)
     }
 
@@ -71,16 +81,23 @@ impl Client {
         let spec = &self.shared.catalogue_spec;
         let glean = |node| async move {
             let notes = self.notes_at(node, spec.id, Request::SavedNotes).await;
-            self.learn(notes.unwrap_or_default());
+            self.learn(notes.unwrap_or_default().0);
         };
         let gleaning = async {
             sleep(self.patience / 2).await;
             join_all(spec.replicas.iter().map(glean)).await;
             std::future::pending().await
         };
-        tokio::select! {
-            notes = self.notes(spec) => notes.map(|notes| self.learn(notes)),
+        let (notes, stale) = tokio::select! {
+            notes = self.read_notes(spec) => notes?,
             never = gleaning => never,
+        };
+        self.learn(notes);
+        let (nodes, cause) = (self.absent(spec), "what was read of it may be stale".into());
+        match stale {
+            true if nodes.is_empty() => Err(Refusal::Unknown.into()),
+            true => Err(Error::Absent { nodes, cause }),
+            false => Ok(()),
         }
     }
 
@@ -101,28 +118,37 @@ impl Client {
         }
     }
 
-    /// Every note that was saved in `group` before now, read from a majority, in byte order.
+    /// The notes of a majority of `group`, in byte order. They are all that were saved before now,
+    /// unless the group has gone on without one of its replicas.
     pub async fn notes(&self, group: &GroupSpec) -> Result<Vec<Vec<u8>>, Error> {
+        self.read_notes(group).await.map(|(notes, _)| notes)
+    }
+
+    async fn read_notes(&self, group: &GroupSpec) -> Result<Notes, Error> {
         let read = || async {
             let mut lists: FuturesUnordered<_> = group
                 .replicas
                 .iter()
                 .map(|node| self.notes_at(node, group.id, Request::Notes))
                 .collect();
-            let (mut notes, mut needed) = (BTreeSet::new(), quorum(group.replicas.len()));
-            let mut last = Refusal::NoQuorum.into();
-            while needed > 0 {
-                match lists.next().await.ok_or_else(|| Error::clone(&last))? {
-                    Ok(list) => {
+            let (mut notes, needed) = (BTreeSet::new(), quorum(group.replicas.len()));
+            let (mut answers, mut fresh, mut last) = (0, 0, Refusal::NoQuorum.into());
+            while fresh < needed
+                && let Some(outcome) = lists.next().await
+            {
+                match outcome {
+                    Ok((list, stale)) => {
                         notes.extend(list);
-                        needed -= 1;
+                        (answers, fresh) = (answers + 1, fresh + usize::from(!stale));
                     }
                     Err(error) => last = error,
                 }
             }
-            Ok(notes.into_iter().collect())
+            let notes = (notes.into_iter().collect(), fresh < needed);
+            (answers >= needed).then_some(notes).ok_or(last)
         };
-        self.persist(read).await
+        let outcome = self.persist(read).await;
+        outcome.map_err(|error| error.blaming(self.absent(group)))
     }
 
     async fn notes_at(
@@ -130,7 +156,7 @@ impl Client {
         node: &NodeName,
         group: GroupId,
         request: fn(Option<Cursor>) -> Request,
-    ) -> Result<Vec<Vec<u8>>, Error> {
+    ) -> Result<Notes, Error> {
         let (mut notes, mut cursor) = (Vec::new(), None);
         loop {
             let Response::Notes(page) = self.ask(node, group, request(cursor)).await? else {
@@ -139,7 +165,7 @@ impl Client {
             notes.extend(page.items.into_iter().map(|note| note.into_vec()));
             cursor = Some(page.next);
             if !page.more {
-                return Ok(notes);
+                return Ok((notes, page.stale));
             }
         }
     }
@@ -176,17 +202,22 @@ impl Client {
                 replicas =
                     cluster.replicas(&id.0, |node| starts.get(node).is_none_or(Result::is_ok));
             }
-            let unasked = replicas.iter().filter(|node| !starts.contains_key(*node));
-            let answers =
-                join_all(unasked.map(|node| async { (node.clone(), self.start_of(node).await) }))
-                    .await;
-            if answers.is_empty() {
+            let (asked, unasked): (Vec<_>, Vec<_>) =
+                replicas.iter().partition(|node| starts.contains_key(*node));
+            if unasked.is_empty() {
                 break;
             }
-            starts.extend(answers);
+            let live = asked.iter().filter(|node| starts[**node].is_ok()).count();
+            let needed = quorum(replicas.len()).saturating_sub(live);
+            let questions = unasked.iter().map(|node| self.start_of(node));
+            let answers = without_stragglers(questions, needed).await;
+            starts.extend(unasked.into_iter().cloned().zip(answers));
         }
-        let live = majority(replicas.iter().map(|node| starts[node].clone()).collect())?;
-        Ok((GroupSpec { id, replicas }, live))
+        let spec = GroupSpec { id, replicas };
+        let answer = |node| starts.get(node).cloned().unwrap_or(Err(Error::TimedOut));
+        let live = majority(spec.replicas.iter().map(answer).collect());
+        let live = live.map_err(|error| error.blaming(self.absent(&spec)))?;
+        Ok((spec, live))
     }
 
     /// The machines that these nodes are on.
@@ -218,6 +249,32 @@ impl Client {
         };
         let outcome = timeout(self.patience, attempts).await;
         outcome.unwrap_or(Err(last))
+    }
+}
+
+/// The outcomes of `calls`, in order. Once `needed` have succeeded, the others get a few times as
+/// long again, and then count as timed out.
+async fn without_stragglers<T>(
+    calls: impl Iterator<Item = impl Future<Output = Result<T, Error>>>,
+    mut needed: usize,
+) -> Vec<Result<T, Error>> {
+    let (began, mut deadline) = (Instant::now(), None);
+    let numbered = (calls.enumerate()).map(|(place, call)| async move { (place, call.await) });
+    let mut calls: FuturesUnordered<_> = numbered.collect();
+    let mut outcomes: Vec<_> = (0..calls.len()).map(|_| Err(Error::TimedOut)).collect();
+    loop {
+        if needed == 0 && deadline.is_none() {
+            deadline = Some(Instant::now() + LEAST_GRACE.max(3 * began.elapsed()));
+        }
+        let next = match deadline {
+            Some(deadline) => timeout_at(deadline, calls.next()).await.ok().flatten(),
+            None => calls.next().await,
+        };
+        let Some((place, outcome)) = next else {
+            return outcomes;
+        };
+        needed = needed.saturating_sub(outcome.is_ok().into());
+        outcomes[place] = outcome;
     }
 }
 

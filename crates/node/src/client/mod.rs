@@ -141,6 +141,7 @@ impl Client {
             }
             heard = heard.or(response.map(drop));
         }
+        let heard = heard.map_err(|error| error.blaming(self.absent(group)));
         heard.map(|()| read.best())
     }
 

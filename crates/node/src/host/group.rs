@@ -4,8 +4,6 @@ use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
 use parking_lot::{Mutex, MutexGuard};
 use regraft_store::{
     Batch, GroupId, Message, Output, Proofs, Prover, Receipt, Replica, Request, Response, Seat,
@@ -17,7 +15,7 @@ use super::inbox::{Inbox, Input};
 use super::pool::{self, Alarm};
 use super::running::Opening;
 use super::{Host, assistants};
-use crate::protocol::{Answer, Call, PeerMessage};
+use crate::protocol::PeerMessage;
 use crate::transport::Link;
 use crate::{Error, GroupSpec, GroupStatus, Listing};
 
@@ -29,11 +27,6 @@ const CROWDED_ROUND: usize = 6;
 /// The least time from the start of such a round to the next. Each costs a sync and eight packets,
 /// however little it holds.
 const CROWDED_PACE: Duration = Duration::from_millis(6);
-
-/// For how long a peer's acknowledgement shows that it is live.
-const SIGN_OF_LIFE: Duration = Duration::from_millis(700);
-/// How long each earlier replica has to say that it is live, before the next is asked as well.
-const HEAD_START: Duration = Duration::from_millis(200);
 
 /// One of this node's replicas.
 #[derive(Clone)]
@@ -52,8 +45,6 @@ struct Shared {
     /// The replica's, within reach while that is busy.
     prover: OnceLock<Prover>,
     status: watch::Receiver<GroupStatus>,
-    /// When a replica in an earlier seat last acknowledged something.
-    senior_heard: Mutex<Option<Instant>>,
 }
 
 impl GroupHandle {
@@ -82,7 +73,6 @@ impl GroupHandle {
             replica,
             prover: OnceLock::new(),
             status,
-            senior_heard: Mutex::new(None),
         }));
         let driver = Driver {
             group: group.clone(),
@@ -155,33 +145,8 @@ impl GroupHandle {
         }
     }
 
-    /// Tells whether no replica in an earlier seat is reachable and
-    /// [serving](GroupStatus::is_serving). It asks them unless one has just been heard. A silent
-    /// one may delay the answer once, by 1.5 s.
-    pub async fn is_first_live(&self) -> bool {
-        let heard = *self.0.senior_heard.lock();
-        if heard.is_some_and(|at| at.elapsed() < SIGN_OF_LIFE) {
-            return false;
-        }
-        let client = &self.0.host.client();
-        let ask = |(seat, node): (Seat, _)| async move {
-            tokio::time::sleep(HEAD_START * u32::from(seat.0)).await;
-            let answer = client.call(node, Call::Serving(self.id())).await;
-            matches!(answer, Ok(Answer::Serving(true)))
-        };
-        let earlier = self.spec().seats().take(self.seat().index());
-        let answers: FuturesUnordered<_> = earlier.map(ask).collect();
-        !answers.any(std::future::ready).await
-    }
-
     /// Queues a peer's message. The peer sends again whatever a full inbox loses.
     pub(super) fn hear(&self, message: Message) {
-        if message
-            .caught_up_sender()
-            .is_some_and(|seat| seat < self.seat())
-        {
-            *self.0.senior_heard.lock() = Some(Instant::now());
-        }
         let proofs = Proofs::of_message(&message);
         let _ = self.queue(Input::Message(message), proofs);
     }
@@ -388,6 +353,7 @@ impl Driver {
         let new = GroupStatus {
             id: old.id,
             ready: replica.is_ready(),
+            stale: replica.is_stale(),
             version: replica.version(),
             input_cost: replica.input_cost(),
             best: replica.best(),

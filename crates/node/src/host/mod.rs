@@ -230,7 +230,6 @@ impl Host {
                 self.request(GroupId::CATALOGUE, Request::Notes(cursor))
                     .await
             }
-            Call::Serving(group) => Ok(Answer::Serving(self.group(group)?.status().is_serving())),
             Call::Service(group, request) => {
                 let service = self.service().ok_or(Refusal::Unknown)?;
                 let serving = self.group(group).ok().filter(|at| at.status().is_serving());

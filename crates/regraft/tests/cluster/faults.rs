@@ -154,3 +154,42 @@ fn the_scrub_repairs_a_running_nodes_log_from_peers() {
     eventually("what was lost is copied", || used() > before + before / 4);
     group.expect_contents(&["node0"], &saved);
 }
+
+#[test]
+fn four_go_on_after_a_power_cut_that_the_fifth_does_not_survive() {
+    let cluster = Cluster::new(5);
+    let group = cluster.create_pairs(20);
+    let mut saved = group.save(&group.cancellations(0..10));
+    assert!(cluster.down().status.success());
+    let _nodes = ["node0", "node1", "node2", "node3"].map(|node| cluster.run(node));
+    eventually("the four are ready", || {
+        let status = cluster.command(&["status", "--json"]).output().unwrap();
+        let status = String::from_utf8(status.stdout).unwrap();
+        status.matches(r#""state": "ready""#).count() == 4
+    });
+    saved.extend(group.save(&group.cancellations(10..20)));
+    assert_eq!(group.best()["stale"], true);
+    let digest = group.store("digest", &["--node", "node1"], &[]);
+    assert_eq!(digest[0]["stale"], true);
+    let advice = "start or replace node4: without it reads are stale in the catalogue and 1 circuit";
+    assert_eq!(cluster.status()["advice"], json!([advice]));
+    assert_eq!(cluster.create_pairs(2).best()["stale"], false);
+
+    std::fs::remove_dir_all(cluster.path("node4/data")).unwrap();
+    let _fifth = cluster.run("node4");
+    eventually("reads are fresh", || group.best()["stale"] == false);
+    group.expect_contents(&group.replicas(), &saved);
+}
+
+#[test]
+fn an_error_names_the_machines_to_start() {
+    let cluster = Cluster::new(5);
+    let group = cluster.create_pairs(2);
+    let dead = ["node1", "node2", "node4"];
+    dead.iter().for_each(|node| cluster.kill(node));
+    let refused = group.store("save", &["--timeout", "3s"], &group.cancellations(0..1));
+    let error = refused[0]["error"].as_str().unwrap();
+    let (_, named) = error.split_once("start or replace").unwrap();
+    assert!(dead.iter().all(|node| named.contains(node)));
+    assert!(!named.contains("node0"));
+}

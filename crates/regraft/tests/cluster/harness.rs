@@ -50,6 +50,15 @@ pub fn exchange(command: &mut Command, input: &[Value]) -> Vec<Value> {
     lines
 }
 
+/// A node that is killed when this is dropped.
+pub struct Node(std::process::Child);
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
 /// Nodes that are stopped when this is dropped.
 pub struct Cluster {
     dir: tempfile::TempDir,
@@ -90,6 +99,13 @@ impl Cluster {
                 ])
                 .arg(self.dir.path()),
         );
+    }
+
+    /// Starts one node that is down, and no other.
+    pub fn run(&self, node: &str) -> Node {
+        let mut command = self.command(&["node", "--threads", "0", "--name", node]);
+        let data = self.path(node).join("data");
+        Node(command.arg("--data").arg(data).spawn().unwrap())
     }
 
     pub fn down(&self) -> Output {

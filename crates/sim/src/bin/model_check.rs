@@ -21,6 +21,9 @@ struct Args {
     /// Leave out most states.
     #[arg(long)]
     quick: bool,
+    /// Let replicas go on without one peer.
+    #[arg(long)]
+    impatient: bool,
 }
 
 fn main() -> std::io::Result<()> {
@@ -28,7 +31,7 @@ fn main() -> std::io::Result<()> {
     let mut bounds = Bounds::default();
     (bounds.restarts, bounds.blackout, bounds.late_statuses) =
         (args.restarts, args.blackout, args.late);
-    bounds.quick = args.quick;
+    (bounds.quick, bounds.impatient) = (args.quick, args.impatient);
     let began = Instant::now();
     let threads = std::thread::available_parallelism()?.get();
     let checker = bounds.checker().threads(threads).spawn_dfs().join();

@@ -40,6 +40,7 @@ fn main() -> ExitCode {
     total("selections saved", |tally| tally.selections);
     total("reads of the best", |tally| tally.reads);
     total("of them stale", |tally| tally.stale_reads);
+    total("stale listings", |tally| tally.stale_listings);
     total("invalid batches refused", |tally| tally.forgeries_refused);
     total("counts of the copies on disk", |tally| tally.copy_counts);
     let slowest = passed

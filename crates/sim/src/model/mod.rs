@@ -47,6 +47,8 @@ pub struct Bounds {
     /// Leaves out most states, for a run of seconds: a single restart always wipes, replicas always
     /// catch up one after another, and a blackout comes only after the save.
     pub quick: bool,
+    /// Whether replicas go on as soon as they have copied from all peers but one, whatever their disks.
+    pub impatient: bool,
     /// The bug to give the replicas.
     #[cfg(debug_assertions)]
     pub bug: Option<regraft_store::planted::Bug>,
@@ -131,6 +133,10 @@ impl State {
         self.rosters[seat].status().caught_up
     }
 
+    fn acknowledges(&self, seat: usize) -> bool {
+        self.rosters[seat].status().acknowledges
+    }
+
     fn status(&self, seat: usize) -> (Stream, Status) {
         (self.rosters[seat].me(), self.rosters[seat].status().clone())
     }
@@ -147,7 +153,7 @@ impl State {
         }
     }
 
-    fn restart(&mut self, seat: usize, fate: Fate) {
+    fn restart(&mut self, seat: usize, fate: Fate, bounds: &Bounds) {
         let old = &self.rosters[seat];
         let me = Stream {
             start: StartId(old.me().start.0 + 1),
@@ -159,6 +165,9 @@ impl State {
             Fate::RolledBack => founding(),
         };
         self.rosters[seat] = roster(me, held, false);
+        if bounds.impatient {
+            self.rosters[seat].stop_waiting();
+        }
         self.lost[seat] |= fate != Fate::Kept;
         self.losses += u8::from(fate != Fate::Kept);
     }
@@ -177,7 +186,7 @@ impl State {
         if self.holds(peer) {
             self.hold(asker);
         }
-        self.turn = (!self.is_caught_up(asker)).then_some(asker);
+        self.turn = (!self.acknowledges(asker)).then_some(asker);
     }
 
     /// Lets the decider decide, and forgets what can no longer matter.
@@ -254,7 +263,7 @@ impl Model for Bounds {
                         .map(|peer| Action::Ask(seat, peer)),
                 );
             }
-            if state.is_caught_up(seat) && !state.saved {
+            if state.acknowledges(seat) && !state.saved {
                 actions.push(Action::Acknowledge(seat));
                 actions.extend(
                     (state.late_left > 0 && seat != DECIDER)
@@ -307,7 +316,7 @@ impl Model for Bounds {
                 next.hear(DECIDER, &status);
             }
             Action::Restart(seat, fate) => {
-                next.restart(seat, fate);
+                next.restart(seat, fate, self);
                 next.restarts_left -= 1;
             }
             Action::Blackout(wiped) => {
@@ -319,6 +328,7 @@ impl Model for Bounds {
                         } else {
                             Fate::Kept
                         },
+                        self,
                     );
                 }
                 (next.blackout_left, next.turn) = (false, None);
@@ -343,6 +353,15 @@ impl Model for Bounds {
             Property::always(
                 "a fresh read finds a saved selection",
                 |_, state: &State| !state.read_is_wrong(),
+            ),
+            Property::sometimes(
+                "four go on without the fifth",
+                |bounds: &Self, state: &State| {
+                    let is_stale =
+                        |&seat: &usize| state.acknowledges(seat) && !state.is_caught_up(seat);
+                    !bounds.impatient
+                        || (state.saved && (0..REPLICAS).filter(is_stale).count() >= 2)
+                },
             ),
             Property::sometimes(
                 "all catch up after two disks are lost",

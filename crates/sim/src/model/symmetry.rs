@@ -30,7 +30,8 @@ impl Sketch {
             starts[head.stream.seat.index()] |= 1 << head.stream.start.0;
         }
         let flags = u8::from(status.caught_up) | u8::from(status.synced.holds(RECORD)) << 1;
-        Self(starts, flags | (from.start.0 as u8) << 2)
+        let flags = flags | u8::from(status.acknowledges) << 2;
+        Self(starts, flags | (from.start.0 as u8) << 3)
     }
 
     fn under(self, order: &Order) -> u64 {

@@ -360,6 +360,8 @@ impl World {
                         },
                     );
                 } else {
+                    self.tally.stale_listings += u64::from(page.stale);
+                    let known = if page.stale { 0 } else { known };
                     self.history.note_listing(&listed, known)?;
                 }
             }

@@ -20,6 +20,8 @@ pub enum Fault {
     PowerLoss,
     PowerLossInAWrite,
     PowerLossEverywhere,
+    /// A power loss that lasts.
+    Absence,
     FullDisk,
     FailedSync,
     Wipe,
@@ -33,7 +35,7 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Self; 17] = [
+    pub const ALL: [Self; 18] = [
         Self::Weather,
         Self::CutOneWay,
         Self::Partition,
@@ -43,6 +45,7 @@ impl Fault {
         Self::PowerLoss,
         Self::PowerLossInAWrite,
         Self::PowerLossEverywhere,
+        Self::Absence,
         Self::FullDisk,
         Self::FailedSync,
         Self::Wipe,
@@ -72,7 +75,10 @@ impl World {
             if self.random.u64(..500) == 0 {
                 machine.backups.push(machine.disk.image());
             }
-            if machine.process.is_none() && self.random.u64(..self.climate.repair_ms) == 0 {
+            if machine.process.is_none()
+                && machine.away_until_ms <= self.now_ms
+                && self.random.u64(..self.climate.repair_ms) == 0
+            {
                 if self.random.bool() {
                     machine.disk.arm(None);
                 }
@@ -88,15 +94,13 @@ impl World {
             return;
         }
         self.random.shuffle(&mut holders);
+        // Either two are wiped, or they look intact while the last holder stays away.
+        let (loss, rest) = [
+            (Fault::Wipe, Fault::PowerLoss),
+            (Fault::RollBack, Fault::Absence),
+        ][self.random.usize(..2)];
         for (place, seat) in holders.into_iter().enumerate() {
-            self.inflict(
-                if place < MAX_LOST_DISKS {
-                    Fault::Wipe
-                } else {
-                    Fault::PowerLoss
-                },
-                seat,
-            );
+            self.inflict(if place < MAX_LOST_DISKS { loss } else { rest }, seat);
         }
     }
 
@@ -139,6 +143,10 @@ impl World {
             Fault::ClockJump => machine.clock_offset_ms = random.u64(..100_000),
             Fault::Kill => machine.kill(),
             Fault::PowerLoss => machine.lose_power(random),
+            Fault::Absence => {
+                machine.lose_power(random);
+                machine.away_until_ms = self.now_ms + random.u64(..1_500);
+            }
             Fault::PowerLossInAWrite => machine.disk.arm(Some((Failure::Power, random.u32(..8)))),
             Fault::PowerLossEverywhere => self
                 .machines

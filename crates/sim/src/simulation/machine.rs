@@ -79,6 +79,7 @@ pub struct Machine {
     pub flipped: bool,
     pub inbox: Vec<(Host, Packet)>,
     pub busy_until_ms: u64,
+    pub away_until_ms: u64,
     pub clock_offset_ms: u64,
     pub extracts: bool,
 }
@@ -168,7 +169,7 @@ impl Machine {
             self.halt(stop, random)?;
             return Ok(Vec::new());
         }
-        self.lost &= self.rotten || !process.replica.is_ready();
+        self.lost &= self.rotten || !process.replica.is_ready() || process.replica.is_stale();
         let outputs = process.replica.take_outputs();
         outputs
             .into_iter()

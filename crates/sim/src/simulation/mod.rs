@@ -54,6 +54,8 @@ pub struct Tally {
     pub reads: u64,
     /// Those that were marked stale.
     pub stale_reads: u64,
+    /// Listings by a replica that had gone on without a peer.
+    pub stale_listings: u64,
     /// Invalid batches that were refused.
     pub forgeries_refused: u64,
     /// Counts of every saved record's copies on disk.
@@ -92,6 +94,7 @@ impl Climate {
                 cache_bytes: 1 << random.u8(8..16),
                 page_bytes: 1 << random.u8(9..16),
                 wait_ms: 300,
+                absence_ms: 10 << random.u8(..6),
                 max_retry_ms: 1_000,
                 ..Limits::default()
             },

@@ -161,7 +161,8 @@ impl World {
     pub(super) fn has_converged(&self) -> bool {
         let view = |seat: usize| {
             let replica = &self.machines[seat].process.as_ref()?.replica;
-            let rests = replica.is_ready() && replica.stats().unsaved_bytes == 0;
+            let rests =
+                replica.is_ready() && !replica.is_stale() && replica.stats().unsaved_bytes == 0;
             rests.then(|| (replica.version(), replica.best()))
         };
         let Some((_, best)) =

@@ -2,7 +2,9 @@
 
 use fastrand::Rng;
 use regraft_sim::simulation::{Failure, SimDisk, config};
-use regraft_store::{Disk, GroupId, Limits, Record, Refusal, Replica, Request, Stop, Token};
+use regraft_store::{
+    Disk, GroupId, Limits, Record, Refusal, Replica, Request, Response, Stop, Token,
+};
 
 use crate::{Group, five, load};
 
@@ -70,6 +72,34 @@ fn all_five_restart_with_one_disk_wiped_and_one_rolled_back() {
     group.start(2);
     assert_eq!(group.agreed().diffs, 8);
     group.save(1, writer.batch(8)).unwrap();
+}
+
+#[test]
+fn four_go_on_without_the_fifth_and_mark_their_reads_until_it_is_back() {
+    let load = load();
+    let (mut group, mut writer) = (five(&load), load.writer(0));
+    let backups = [0, 1].map(|seat| group.disks[seat].image());
+    group.cut_off = vec![2, 3];
+    group.save(0, writer.batch(8)).unwrap();
+    group.cut_power(4);
+    for (seat, backup) in backups.into_iter().enumerate() {
+        group.disks[seat] = SimDisk::with_image(backup);
+        group.start(seat);
+    }
+    group.cut_off.clear();
+    group.wait(group.limits.absence_ms + 500);
+    let other = group.save(0, load.writer(1).batch(5)).unwrap().new_diffs;
+    let is_settled = |group: &mut Group, seat| matches!(group.ask(seat, Request::Best), Ok(Response::Best(answer)) if answer.settled);
+    let settled = [0, 1, 2, 3].map(|seat| is_settled(&mut group, seat));
+    assert_eq!(settled, [false, false, true, true]);
+    let digest = group.ask(1, Request::Digest);
+    assert!(
+        matches!(digest, Ok(Response::StaleDigest(digest)) if digest.diffs == u64::from(other))
+    );
+
+    group.start(4);
+    assert_eq!(group.agreed().diffs, 8 + u64::from(other));
+    assert!((0..5).all(|seat| is_settled(&mut group, seat)));
 }
 
 #[test]

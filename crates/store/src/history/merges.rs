@@ -92,6 +92,7 @@ impl MergeScan {
                 })
                 .collect(),
             truncated: self.truncated,
+            stale: false,
         }
     }
 }

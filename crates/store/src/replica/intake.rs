@@ -105,7 +105,7 @@ impl Replica {
 
     fn turn_away(&self, batch: &Batch) -> Option<Refusal> {
         let lanes = 1 + usize::from(batch.is_urgent());
-        if !self.roster.status().caught_up {
+        if !self.roster.status().acknowledges {
             Some(Refusal::Unknown)
         } else if self.unsaved_bytes() >= self.limits.unsaved_bytes * lanes as u64
             || self.saving.waiting() >= self.limits.waiting_requests * lanes

@@ -141,6 +141,10 @@ pub struct Replica {
     /// The part of the history that is known to be saved.
     saved: Mark,
     ready: bool,
+    /// Whether `saved` is from after catching up. If not, a ready replica's reads are stale.
+    fresh: bool,
+    /// Whether it is yet to [stop waiting](Roster::stop_waiting). With an empty disk it never does.
+    may_stop_waiting: bool,
     /// The replica's own clock, which never goes back, and the caller's at the last tick.
     now_ms: u64,
     caller_ms: Option<u64>,
@@ -173,8 +177,10 @@ impl Replica {
             !log.held().lists(me),
             "a group is opened once under each start ID"
         );
+        let may_stop_waiting = log.held().heads().next().is_some();
         log.append(&Event::Start(me));
         Ok(Self {
+            may_stop_waiting,
             counts,
             ..Self::new(config, history, Some(log))
         })
@@ -220,6 +226,8 @@ impl Replica {
             merging: None,
             saved: Mark::default(),
             ready: false,
+            fresh: false,
+            may_stop_waiting: false,
             now_ms: 0,
             caller_ms: None,
             quiet_since: (0, 0),
@@ -258,6 +266,7 @@ impl Replica {
         self.attempt(|replica| {
             replica.expire_admissions();
             replica.expire_waiters();
+            replica.stop_waiting_if_due();
             replica.prompt_peers();
             replica.rest_if_idle();
             replica.sleep_if_unused();
@@ -273,6 +282,7 @@ impl Replica {
             self.saving.due_ms(),
             self.peers_due_ms(),
             self.sleep_due_ms(),
+            self.impatience_due_ms(),
             merging,
         ];
         let due_ms = timers.into_iter().flatten().min();
@@ -313,7 +323,13 @@ impl Replica {
         &self.history.prover
     }
 
-    /// Whether the replica has caught up and answers clients.
+    /// Whether the replica answers clients but has not caught up, for want of one peer. It may then
+    /// lack saved records, and marks its reads.
+    pub fn is_stale(&self) -> bool {
+        self.is_ready() && !self.fresh
+    }
+
+    /// Whether the replica answers clients.
     pub fn is_ready(&self) -> bool {
         self.ready && self.stopped.is_none()
     }
@@ -360,7 +376,7 @@ impl Replica {
     fn found(&mut self, token: Token, starts: &[StartId]) {
         if !self.roster.status().caught_up && starts.contains(&self.roster.me().start) {
             self.roster.found();
-            self.ready = true;
+            (self.ready, self.fresh) = (true, true);
             self.announce();
         }
         if self.roster.status().caught_up {

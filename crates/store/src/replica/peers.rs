@@ -157,12 +157,35 @@ impl Replica {
         Ok(())
     }
 
+    /// Whether the replica acknowledges, and whether it has caught up.
+    pub(super) fn standing(&self) -> (bool, bool) {
+        let status = self.roster.status();
+        (status.acknowledges, status.caught_up)
+    }
+
+    /// When the replica stops waiting for its last peer, if it is to.
+    pub(super) fn impatience_due_ms(&self) -> Option<u64> {
+        let waits = self.may_stop_waiting && !self.roster.status().caught_up;
+        waits.then_some(self.limits.absence_ms)
+    }
+
+    pub(super) fn stop_waiting_if_due(&mut self) {
+        if self
+            .impatience_due_ms()
+            .is_some_and(|due| due <= self.now_ms)
+        {
+            self.may_stop_waiting = false;
+            self.roster.stop_waiting();
+            self.announce();
+        }
+    }
+
     fn hear_status(&mut self, from: Stream, status: &Status) -> Result<(), Stop> {
-        let was_caught_up = self.roster.status().caught_up;
+        let before = self.standing();
         for start in self.roster.hear(from, status) {
             self.append(&Event::Start(start));
         }
-        if self.roster.status().caught_up != was_caught_up {
+        if self.standing() != before {
             self.announce();
         }
         self.settle()
@@ -303,9 +326,11 @@ impl Replica {
 
     fn question_due_ms(&self, seat: Seat) -> u64 {
         let peer = &self.peers.list[seat.index()];
-        let level = self.roster.is_level_with(seat);
+        // A peer that comes back asks for itself, so many old groups need not keep calling a dead one.
+        let is_given_up =
+            self.is_asleep() && self.ready && peer.patience_ms == self.limits.max_retry_ms;
         peer.told_ms
-            + if level {
+            + if is_given_up || self.roster.is_level_with(seat) {
                 self.limits.heartbeat_ms
             } else {
                 peer.patience_ms

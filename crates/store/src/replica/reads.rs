@@ -18,6 +18,7 @@ const MAX_MERGE_READERS: usize = 64;
 pub(super) struct Merging {
     scan: MergeScan,
     readers: Vec<Token>,
+    stale: bool,
 }
 
 impl Replica {
@@ -121,6 +122,9 @@ impl Replica {
         let (held, saved) = (self.history.mark, self.saved);
         let response = match request {
             _ if !self.ready => None,
+            Request::Best if !self.fresh => Some(self.best_answer(false)),
+            Request::Notes(cursor) if !self.fresh => Some(self.notes_page(cursor)?),
+            Request::Digest if !self.fresh => Some(Response::StaleDigest(saved.digest)),
             Request::Best if held.best == saved.best => Some(self.best_answer(true)),
             Request::Notes(cursor) if held.notes == saved.notes => Some(self.notes_page(cursor)?),
             Request::SavedNotes(cursor) => Some(self.notes_page(cursor)?),
@@ -225,6 +229,7 @@ impl Replica {
             items,
             next: Cursor { start, position },
             more: position < count,
+            stale: !self.fresh,
         })
     }
 
@@ -241,6 +246,7 @@ impl Replica {
             self.merging = Some(Merging {
                 scan,
                 readers: vec![token],
+                stale: !self.fresh,
             });
             self.advance_merging()?;
         } else {
@@ -251,8 +257,9 @@ impl Replica {
 
     pub(super) fn advance_merging(&mut self) -> Result<(), Stop> {
         if let (Some(merging), Some(rooted)) = (&mut self.merging, &self.history.rooted)
-            && let Some(merges) = merging.scan.advance(&rooted.ledger)?
+            && let Some(mut merges) = merging.scan.advance(&rooted.ledger)?
         {
+            merges.stale = merging.stale;
             for token in self
                 .merging
                 .take()

@@ -16,6 +16,8 @@ struct Commit {
     entries: Vector,
     mark: Mark,
     log_size: u64,
+    /// Whether the replica had caught up.
+    caught_up: bool,
 }
 
 /// A reply that is due once all that the replica now holds is saved.
@@ -40,8 +42,8 @@ pub(super) struct Saving {
     saved_log_size: u64,
     /// Who acknowledged the last saved commit.
     holders: Vec<Seat>,
-    /// Whether a commit has been made since catching up.
-    begun: bool,
+    /// Whether the replica had caught up at the last commit, if there has been one.
+    last_caught_up: Option<bool>,
 }
 
 impl Saving {
@@ -88,14 +90,17 @@ impl Replica {
             self.roster.synced(self.has_stranded());
             self.announce();
         }
-        if self.roster.status().caught_up && (news || !self.saving.begun) {
-            self.saving.begun = true;
+        let (acknowledges, caught_up) = self.standing();
+        if acknowledges
+            && (self.saving.last_caught_up.replace(caught_up) != Some(caught_up) || news)
+        {
             self.saving.commits.truncate(MAX_COMMITS - 1);
             let (entries, log_size) = (self.roster.held().clone(), self.log_size());
             self.saving.commits.push_back(Commit {
                 entries,
                 mark: self.history.mark,
                 log_size,
+                caught_up,
             });
         }
         self.settle()
@@ -109,6 +114,7 @@ impl Replica {
             self.saved = commit.mark;
             self.saving.saved_log_size = commit.log_size;
             self.saving.holders = holders;
+            self.fresh = commit.caught_up;
             self.saving.commits.pop_front();
             self.ready = true;
         }
