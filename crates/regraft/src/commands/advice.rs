@@ -22,7 +22,9 @@ pub fn machines_to_start<'a>(
 ) -> Vec<String> {
     let mut harms: BTreeMap<&NodeName, Harm> = BTreeMap::new();
     for GroupSpec { id, replicas } in groups {
-        let running = replicas.iter().filter_map(|name| nodes.get(name)?.group(*id));
+        let running = replicas
+            .iter()
+            .filter_map(|name| nodes.get(name)?.group(*id));
         let ready: Vec<_> = running.filter(|replica| replica.ready).collect();
         let stuck = ready.len() < regraft_store::SAVED_COPIES.min(replicas.len());
         if stuck || ready.iter().any(|replica| replica.stale) {

@@ -150,10 +150,10 @@ fn warn_if_few_replicas(cluster: &Cluster) {
 }
 
 async fn delete(client: &Client, job: &str) -> anyhow::Result<()> {
-    client
-        .read_catalogue()
-        .await
-        .context("cannot read the catalogue")?;
+    let whole = client.read_catalogue().await;
+    if !client.catalogue().borrow().jobs().contains_key(job) {
+        whole.context("cannot read the catalogue")?;
+    }
     ensure!(
         client.catalogue().borrow().jobs().contains_key(job),
         "the cluster has no job {job:?}"

@@ -1,5 +1,6 @@
 //! One module for each subcommand.
 
+mod advice;
 pub mod cluster;
 pub mod explain;
 pub mod fetch;

@@ -11,10 +11,11 @@ use futures_util::future::join_all;
 use indicatif::{HumanBytes, HumanCount};
 use regraft_circuit::Cost;
 use regraft_job::regions::{Rounds, is_region};
-use regraft_node::{Catalogue, Client, Error, GroupStatus, Listing, Member, NodeName, NodeStatus};
+use regraft_node::{Catalogue, Client, Error, GroupSpec, GroupStatus, Listing, Member, NodeName, NodeStatus};
 use regraft_store::GroupId;
 use serde::Serialize;
 
+use super::advice::machines_to_start;
 use super::cluster::Target;
 
 /// The time between the two samples from which rates are worked out.
@@ -39,6 +40,8 @@ pub struct Args {
 struct Overview {
     /// Why the list of circuits may be incomplete.
     catalogue_error: Option<String>,
+    /// Which machines to start or replace, and why.
+    advice: Vec<String>,
     nodes: Vec<NodeRow>,
     circuits: Vec<CircuitRow>,
 }
@@ -193,7 +196,7 @@ async fn until_ready(client: &Client, node: &NodeName) {
     while !client
         .status(node)
         .await
-        .is_ok_and(|status| status.is_ready())
+        .is_ok_and(|status| status.is_caught_up())
     {
         tokio::time::sleep(SAMPLE_GAP / 4).await;
     }
@@ -224,7 +227,22 @@ async fn survey(client: &Client, wait: Option<Duration>) -> anyhow::Result<Overv
     let by_name: HashMap<_, _> = answered.collect();
     let mut circuits = circuit_rows(&client.catalogue().borrow(), &by_name);
     circuits.sort_by(|a, b| (&a.job, &a.name).cmp(&(&b.job, &b.name)));
+    let specs = Vec::from_iter(
+        client
+            .catalogue()
+            .borrow()
+            .circuits()
+            .map(|at| at.spec.clone()),
+    );
+    let own = GroupSpec {
+        id: GroupId::CATALOGUE,
+        replicas: cluster.catalogue_replicas().to_vec(),
+    };
+    let latest = by_name
+        .iter()
+        .map(|(&name, samples)| (name, &samples.after));
     Ok(Overview {
+        advice: machines_to_start(specs.iter().chain([&own]), &latest.collect()),
         catalogue_error: catalogue.err().map(|error| error.to_string()),
         nodes: members
             .iter()
@@ -286,9 +304,8 @@ fn circuit_rows(catalogue: &Catalogue, nodes: &HashMap<&NodeName, &Samples>) -> 
 fn circuit_row(listing: &Listing, nodes: &HashMap<&NodeName, &Samples>) -> CircuitRow {
     let replica = |status: &NodeStatus| -> Option<GroupStatus> {
         status
-            .groups
-            .iter()
-            .find(|group| group.id == listing.spec.id && group.ready)
+            .group(listing.spec.id)
+            .filter(|group| group.ready)
             .copied()
     };
     let holders = listing
@@ -337,10 +354,11 @@ fn render(overview: &Overview) -> String {
     ];
     let mut parts = vec![table(&header, overview.nodes.iter().map(node_cells))];
     if let Some(error) = &overview.catalogue_error {
-        parts.push(format!("cannot read the catalogue: {error}"));
+        parts.push(format!("cannot read the catalogue in full: {error}"));
     } else if overview.circuits.is_empty() {
         parts.push("no jobs".into());
-    } else {
+    }
+    if !overview.circuits.is_empty() {
         let header = [
             "JOB",
             "CIRCUIT",
@@ -354,6 +372,7 @@ fn render(overview: &Overview) -> String {
         ];
         parts.push(table(&header, overview.circuits.iter().map(circuit_cells)));
     }
+    parts.extend(overview.advice.iter().cloned());
     parts.extend(overview.nodes.iter().filter_map(stopped_replicas));
     parts.join("\n\n")
 }

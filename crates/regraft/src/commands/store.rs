@@ -255,7 +255,7 @@ fn gates(path: &Path, library: &Library) -> anyhow::Result<()> {
 
 /// The line that says why the cluster did not carry out a request.
 fn failure(error: &regraft_node::Error) -> Value {
-    use regraft_node::Error::{Deleted, Protocol, Refused, Stopped, TimedOut, Unreachable};
+    use regraft_node::Error::{Absent, Deleted, Protocol, Refused, Stopped, TimedOut, Unreachable};
     use regraft_store::Refusal;
 
     let status = match error {
@@ -265,6 +265,7 @@ fn failure(error: &regraft_node::Error) -> Value {
         Refused(Refusal::Unknown | Refusal::NoQuorum)
         | Unreachable { .. }
         | Stopped { .. }
+        | Absent { .. }
         | TimedOut => "unknown",
         Deleted => "deleted",
     };

@@ -171,7 +171,8 @@ fn four_go_on_after_a_power_cut_that_the_fifth_does_not_survive() {
     assert_eq!(group.best()["stale"], true);
     let digest = group.store("digest", &["--node", "node1"], &[]);
     assert_eq!(digest[0]["stale"], true);
-    let advice = "start or replace node4: without it reads are stale in the catalogue and 1 circuit";
+    let advice =
+        "start or replace node4: without it reads are stale in the catalogue and 1 circuit";
     assert_eq!(cluster.status()["advice"], json!([advice]));
     assert_eq!(cluster.create_pairs(2).best()["stale"], false);
 

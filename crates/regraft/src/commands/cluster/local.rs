@@ -280,7 +280,7 @@ async fn start_all(client: &Client, cluster: &mut Cluster, dir: &Path) -> anyhow
         let statuses = join_all(waiting.iter().map(|node| client.status(&node.folder.name))).await;
         let mut ready = statuses
             .into_iter()
-            .map(|status| status.is_ok_and(|status| status.is_ready()));
+            .map(|status| status.is_ok_and(|status| status.is_caught_up()));
         started += waiting
             .extract_if(.., |_| ready.next() == Some(true))
             .filter(|node| node.attempts > 0)

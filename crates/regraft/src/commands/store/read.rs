@@ -23,15 +23,17 @@ pub async fn contents(client: &Client, node: &NodeName, group: GroupId) -> anyho
         else {
             bail!(Error::wrong_answer());
         };
-        if cursor
-            .replace(page.next)
-            .is_some_and(|earlier| earlier.start != page.next.start)
+        let earlier = cursor.replace(page.next);
+        // An empty list has no line to mark as stale.
+        if earlier.is_some_and(|earlier| earlier.start != page.next.start)
+            || (page.stale && page.next.position == 0)
         {
             bail!(Error::Refused(Refusal::Unknown));
         }
         for diff in page.items {
             let parents: Vec<_> = diff.parents.iter().map(DiffId::to_string).collect();
-            print(&json!({"id": diff.id.to_string(), "parents": parents}))?;
+            let line = json!({"id": diff.id.to_string(), "parents": parents});
+            print(&marked(line, page.stale))?;
         }
         if !page.more {
             return Ok(());
@@ -51,19 +53,28 @@ pub async fn merges(client: &Client, node: &NodeName, group: GroupId) -> anyhow:
     };
     let edges = merges.edges.iter();
     let edges = edges.map(|merge| json!({"edge": gate_name(merge.edge), "before": side(&merge.before), "after": side(&merge.after)}));
-    print(&json!({
+    let line = json!({
         "digest": digest_json(merges.digest),
         "selection": merges.selection.map(|id| id.to_string()),
         "edges": edges.collect::<Value>(),
         "truncated": merges.truncated,
-    }))
+    });
+    print(&marked(line, merges.stale))
 }
 
 pub async fn digest(client: &Client, node: &NodeName, group: GroupId) -> anyhow::Result<()> {
-    let Response::Digest(digest) = client.ask(node, group, Request::Digest).await? else {
-        bail!(Error::wrong_answer());
-    };
-    print(&digest_json(digest))
+    match client.ask(node, group, Request::Digest).await? {
+        Response::Digest(digest) => print(&digest_json(digest)),
+        Response::StaleDigest(digest) => print(&marked(digest_json(digest), true)),
+        _ => bail!(Error::wrong_answer()),
+    }
+}
+
+fn marked(mut line: Value, stale: bool) -> Value {
+    if stale {
+        line["stale"] = true.into();
+    }
+    line
 }
 
 fn digest_json(digest: Digest) -> Value {
