@@ -16,6 +16,7 @@ use tokio::sync::watch;
 
 use super::board::Board;
 use super::circuit::{CircuitHandle, Setting};
+use super::scheduler::put_largest_first;
 use crate::announcement::Announcement;
 use crate::cpu::ThreadClock;
 use crate::learned;
@@ -29,6 +30,8 @@ const NODE_NICENESS: i32 = 15;
 const LOCAL_NICENESS: i32 = 4;
 /// How often circuits whose time is over are forgotten.
 const SWEEP: Duration = Duration::from_secs(2);
+/// Each reading of the catalogue goes over all open circuits, so it is followed by this pause for each.
+const READING_PER_CIRCUIT: Duration = Duration::from_micros(2);
 
 /// A library, and the rewrites that this process has met for it.
 type Knowledge = (Arc<Checker>, Arc<Memory>);
@@ -153,8 +156,13 @@ impl WorkerPool {
                     );
                 }
             }
-            self.circuits
-                .send_replace(Some(Arc::new(board.circuits.values().cloned().collect())));
+            let mut circuits = Vec::from_iter(board.circuits.values().cloned());
+            put_largest_first(&mut circuits);
+            let pause = READING_PER_CIRCUIT * circuits.len() as u32;
+            self.circuits.send_replace(Some(Arc::new(circuits)));
+            if pause >= Duration::from_millis(1) {
+                tokio::time::sleep(pause).await;
+            }
             tokio::select! {
                 _ = catalogue.changed() => {}
                 () = tokio::time::sleep(SWEEP) => {}

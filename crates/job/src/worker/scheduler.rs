@@ -1,5 +1,6 @@
 //! Gets a worker its next tile: [chooses](super::choice) a circuit, and asks its steward.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,6 +27,34 @@ const IDLE: Duration = Duration::from_millis(50);
 /// its first tiles, by coming this much later. The store would starve their first pass.
 const CHOOSY_CROWD: f64 = 12.0;
 const GIVING_WAY: Duration = Duration::from_millis(700);
+
+/// Of more than twice this many circuits, a worker compares this many of the largest and as many others.
+const SHORTLIST: usize = 256;
+
+/// Orders `circuits` as [`shortlist`] needs them.
+pub(super) fn put_largest_first(circuits: &mut [Arc<CircuitHandle>]) {
+    if circuits.len() > 2 * SHORTLIST {
+        circuits.select_nth_unstable_by(SHORTLIST, |a, b| b.size().total_cmp(&a.size()));
+    }
+}
+
+/// The circuits to choose among: few enough that a lease costs the same in a batch of any size.
+fn shortlist<'a>(
+    circuits: &'a [Arc<CircuitHandle>],
+    current: Option<&Arc<CircuitHandle>>,
+) -> Cow<'a, [Arc<CircuitHandle>]> {
+    if circuits.len() <= 2 * SHORTLIST {
+        return circuits.into();
+    }
+    let (largest, others) = circuits.split_at(SHORTLIST);
+    let stretch = others
+        .iter()
+        .cycle()
+        .skip(rand::random_range(0..others.len()));
+    let is_new = |it: &&Arc<CircuitHandle>| current.is_none_or(|held| !Arc::ptr_eq(it, held));
+    let new = largest.iter().chain(stretch.take(SHORTLIST)).filter(is_new);
+    new.chain(current).cloned().collect()
+}
 
 /// The lease that a worker is leaving.
 pub(super) struct Held {
@@ -66,6 +95,7 @@ impl WorkerPool {
                 return None;
             }
             let current = held.as_ref().map(|held| &held.holding.circuit);
+            let circuits = shortlist(&circuits, current);
             let Some((circuit, would_wait)) = self.pick(worker, &circuits, current, refusals)
             else {
                 sleep(IDLE).await;
