@@ -24,7 +24,7 @@ const SECTOR_BYTES: u64 = 4096;
 
 /// The files of one replica.
 pub trait Disk: Send {
-    /// Opens the file `name`, which is empty if it is new. Its name survives a power loss.
+    /// Opens the file `name`, which is empty if it is new. Its name is safe from its first sync on.
     fn open(&mut self, name: &str) -> io::Result<Box<dyn File>>;
 
     /// Makes an empty file that need not outlive its handle.
@@ -71,9 +71,6 @@ impl Folder {
     pub fn open(path: impl Into<PathBuf>) -> io::Result<Self> {
         let path = std::path::absolute(path.into())?;
         fs::create_dir_all(&path)?;
-        if let Some(parent) = path.parent() {
-            fs::File::open(parent)?.sync_all()?;
-        }
         Ok(Self(path))
     }
 }
@@ -87,7 +84,6 @@ impl Disk for Folder {
             .create(true)
             .truncate(false)
             .open(&path)?;
-        fs::File::open(&self.0)?.sync_all()?;
         let size = file.metadata()?.len();
         Ok(FolderFile::boxed(file, Some(path), size))
     }
@@ -103,6 +99,8 @@ struct FolderFile {
     file: OnceLock<Arc<fs::File>>,
     /// `None` if it has no name, and so must stay open.
     path: Option<PathBuf>,
+    /// Whether its folder, and the folder's own name, have been synced.
+    is_anchored: bool,
     size: u64,
     /// The size at the last sync or write-back.
     flushed: u64,
@@ -117,6 +115,7 @@ impl FolderFile {
         Box::new(Self {
             file: Arc::new(file).into(),
             path,
+            is_anchored: false,
             size,
             flushed: size,
             padded: 0,
@@ -155,7 +154,8 @@ impl FolderFile {
     /// Writes zeros ahead of the contents. A sync that only overwrites them changes no size and
     /// allocates no block, so it need not wait for the file system's journal.
     fn pad(&mut self) -> io::Result<()> {
-        let zeros = vec![0; MAX_PADDING_BYTES.min(self.size / 8) as usize];
+        let end = (self.size + self.size / 8).next_multiple_of(SECTOR_BYTES);
+        let zeros = vec![0; MAX_PADDING_BYTES.min(end - self.size) as usize];
         self.padded = self.size + zeros.len() as u64;
         self.file()?.write_all_at(&zeros, self.size)
     }
@@ -203,7 +203,15 @@ impl File for FolderFile {
         if news > 0 && self.size > self.padded && self.sync_bytes < SMALL_SYNC_BYTES {
             self.pad()?;
         }
-        self.file()?.sync_data()
+        self.file()?.sync_data()?;
+        // After the file, so that one commit of the file system's journal serves all three.
+        if let Some(path) = self.path.as_ref().filter(|_| !self.is_anchored) {
+            for folder in path.ancestors().skip(1).take(2) {
+                fs::File::open(folder)?.sync_all()?;
+            }
+            self.is_anchored = true;
+        }
+        Ok(())
     }
 
     fn write_back(&mut self) {

@@ -45,6 +45,7 @@ impl DataFolder {
         let groups = path.join("groups");
         Folder::open(&groups)?;
         let libraries = Box::new(Folder::open(path.join("libraries"))?);
+        File::open(path)?.sync_all()?;
         File::open(path.join(".."))?.sync_all()?;
         Ok(Self {
             groups,
