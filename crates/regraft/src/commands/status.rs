@@ -11,7 +11,9 @@ use futures_util::future::join_all;
 use indicatif::{HumanBytes, HumanCount};
 use regraft_circuit::Cost;
 use regraft_job::regions::{Rounds, is_region};
-use regraft_node::{Catalogue, Client, Error, GroupSpec, GroupStatus, Listing, Member, NodeName, NodeStatus};
+use regraft_node::{
+    Catalogue, Client, Error, GroupSpec, GroupStatus, Listing, Member, NodeName, NodeStatus,
+};
 use regraft_store::GroupId;
 use serde::Serialize;
 

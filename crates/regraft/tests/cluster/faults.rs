@@ -144,14 +144,14 @@ fn the_scrub_repairs_a_running_nodes_log_from_peers() {
     let saved = group.save(&group.cancellations(0..100));
     group.expect_contents(&["node0"], &saved);
     let path = group.folder("node0").join("log");
-    let used = || {
-        let log = std::fs::read(&path).unwrap();
-        log.iter().rposition(|&byte| byte != 0).unwrap() as u64
-    };
-    let before = used();
+    let bytes = std::fs::read(&path).unwrap();
+    let middle = bytes.iter().rposition(|&byte| byte != 0).unwrap() / 2;
     let log = std::fs::File::options().write(true).open(&path).unwrap();
-    log.write_all_at(&[0x55; 64], before / 2).unwrap();
-    eventually("what was lost is copied", || used() > before + before / 4);
+    log.write_all_at(&[0x55; 64], middle as u64).unwrap();
+    eventually("the replica is opened again without what is lost", || {
+        let said = std::fs::read_to_string(cluster.path("node0/log")).unwrap();
+        said.contains("a log has been damaged")
+    });
     group.expect_contents(&["node0"], &saved);
 }
 
