@@ -3,6 +3,7 @@
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use rayon::{ThreadPool, ThreadPoolBuilder};
@@ -42,6 +43,9 @@ pub(super) struct Desk {
     pub waiting_bytes: usize,
     /// Whether rewrites will be wanted again once they are in their proofs.
     pub keeps_steps: bool,
+    /// What a sync takes in `out`, and how many results wait for theirs at once.
+    pub sync_time: Duration,
+    pub syncs_at_once: usize,
     cores: Semaphore,
     syncs: Semaphore,
     /// Verifies earlier results, one at a time, on threads that new results do not wait for.
@@ -62,17 +66,31 @@ impl Desk {
         }
         let file = tempfile::tempfile_in(out).and_then(|file| {
             file.write_all_at(&[0; PROBE_BYTES], 0)?;
-            file.set_len(0).map(|()| file)
+            file.set_len(0)?;
+            // The quickest of a few, since one may have waited for another program's writes.
+            let time_sync = |turn: u64| {
+                let began = Instant::now();
+                (file.write_all_at(&[0], turn * PROBE_BYTES as u64))
+                    .and_then(|()| file.sync_all())
+                    .map(|()| began.elapsed())
+            };
+            let times: std::io::Result<Vec<_>> = (0..3).map(time_sync).collect();
+            file.set_len(0)?;
+            Ok((times?.into_iter().min().unwrap_or_default(), file))
         });
-        let file = file.with_context(|| format!("cannot write in {}", out.display()))?;
+        let (sync_time, file) =
+            file.with_context(|| format!("cannot write in {}", out.display()))?;
         let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let syncs_at_once = (files / FILE_LIMIT_PER_SYNC).clamp(1, SYNCS) as usize;
         let share = WAITING_BYTES / circuits.max(1);
         Ok(Self {
             out: Folder::new(out),
             force,
             checkpoints: Budget::new(cores),
             examiner: Arc::default(),
-            syncs: Semaphore::new((files / FILE_LIMIT_PER_SYNC).clamp(1, SYNCS) as usize),
+            syncs: Semaphore::new(syncs_at_once),
+            sync_time,
+            syncs_at_once,
             spill: Arc::new(Spill::new(LEDGER_BYTES, file)),
             waiting_bytes: share.clamp(LEAST_SHARE_BYTES, MOST_SHARE_BYTES),
             keeps_steps,

@@ -160,7 +160,7 @@ impl World {
             return;
         }
         match errands.swap_remove(self.rng.random_range(0..errands.len())) {
-            Errand::Gather(place, spec) => {
+            Errand::Gather(place, Entry { spec, .. }) => {
                 let answers = !has_faults || self.rng.random_bool(0.8);
                 let outcome = answers.then(|| self.outcome(spec.id));
                 coordinator.report(Report::Gathered(place, outcome, None));

@@ -18,6 +18,21 @@ use crate::files::Staged;
 use crate::follower::CheckedPage;
 use crate::report::{CircuitReport, Counts, DiffCounts, GainCounts, Pairs, StopReason};
 
+/// For fewer gates, waking another thread takes longer than the work.
+const PARALLEL_GATES: usize = 10_000;
+
+/// Does both, side by side if they are on enough `gates`.
+fn join<A: Send, B: Send>(
+    gates: usize,
+    a: impl FnOnce() -> A + Send,
+    b: impl FnOnce() -> B + Send,
+) -> (A, B) {
+    match gates < PARALLEL_GATES {
+        true => (a(), b()),
+        false => rayon::join(a, b),
+    }
+}
+
 /// See the module.
 pub(super) struct Subject {
     pub name: String,
@@ -71,10 +86,13 @@ impl Subject {
             checker, circuit, ..
         } = &destination.original;
         let gates = checker.library().gate_set();
-        let (manuscript, (before, pairs)) = rayon::join(
+        let size = circuit.gates.len();
+        let (manuscript, (before, pairs)) = join(
+            size,
             || Manuscript::new(destination.clone(), desk.waiting_bytes),
             || {
-                rayon::join(
+                join(
+                    size,
                     || Counts::of(&checker.library().spelt(circuit), gates),
                     || Coupling::of_circuit(circuit),
                 )
@@ -174,7 +192,9 @@ impl Subject {
             Staged::new(&self.destination.circuit),
         );
         let is_new = |&(a, b): &(u32, u32)| !self.pairs.allows(a, b);
-        let (written, (after, pairs)) = rayon::join(
+        let size = circuit.gates.len();
+        let (written, (after, pairs)) = join(
+            size,
             || file.append(|mut out| Ok(write_qasm(frame, &circuit, gates, &mut out)?)),
             || {
                 (
@@ -209,7 +229,9 @@ impl Subject {
             }
             Ok(draft.end(spliced, out)?)
         };
-        let (circuit, proof) = rayon::join(
+        let size = self.original().circuit.gates.len();
+        let (circuit, proof) = join(
+            size,
             || self.stage_circuit(spelt.unwrap_or_else(joined)),
             || file.append(end),
         );

@@ -95,7 +95,8 @@ pub(super) async fn run(
             session.options.threads,
             clustered,
             session.options.rewrites.is_some(),
-        ),
+        )
+        .with_syncs(session.desk.sync_time, session.desk.syncs_at_once),
         part: Part {
             submitted_ms: 0,
             until_ms: 0,

@@ -6,6 +6,7 @@
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use tokio::sync::OnceCell;
 
 use super::inputs::InputFile;
 
@@ -23,8 +24,16 @@ const WRITE_SHARE: f64 = 0.007;
 const DRAIN_SHARE: f64 = 0.006;
 /// Ranking and reading back rewrites for the next run.
 const LEARN_SHARE: f64 = 0.007;
-/// Syncing one result, when many are synced at once.
-const SYNC_S: f64 = 1e-3;
+/// Making and naming the files of one result on one core. Few cores can do so in one folder at once.
+const WRITE_S_PER_CIRCUIT: f64 = 2e-3;
+const MOST_WRITERS: usize = 4;
+/// The last look at one group.
+const DRAIN_S_PER_CIRCUIT: f64 = 150e-6;
+/// The syncs that one result waits for, and that the reports do.
+const SYNCS_PER_RESULT: f64 = 6.0;
+const SYNCS_FOR_REPORTS: f64 = 4.0;
+/// Reading that takes longer than this has been waiting for a core, which says little about writing.
+const MOST_READ_S_PER_GATE: f64 = 5e-6;
 const LEAST_S: f64 = 0.03;
 /// A cluster's last steps also wait for disks and the network.
 const CLUSTER_S: f64 = 0.3;
@@ -85,6 +94,8 @@ pub(super) struct Timetable {
     cores: usize,
     cluster_s: f64,
     sync_s: f64,
+    circuits: f64,
+    is_cut_off: OnceCell<()>,
     write_share: f64,
     guessed: Load,
     read: Mutex<Read>,
@@ -108,7 +119,9 @@ impl Timetable {
             time,
             cores,
             cluster_s: if clustered { CLUSTER_S } else { 0.0 },
-            sync_s: SYNC_S * inputs.len() as f64,
+            sync_s: 0.0,
+            circuits: inputs.len() as f64,
+            is_cut_off: OnceCell::new(),
             write_share: WRITE_SHARE + if learns { LEARN_SHARE } else { 0.0 },
             guessed,
             read: Mutex::default(),
@@ -120,7 +133,8 @@ impl Timetable {
         let mut read = self.read.lock();
         read.guessed += input.gates as f64;
         read.gates.add(gates as f64);
-        read.seconds.add(took.as_secs_f64());
+        read.seconds
+            .add(took.as_secs_f64().min(MOST_READ_S_PER_GATE * gates as f64));
     }
 
     /// How long writing all results on `cores` may take, apart from what grows with the job's time.
@@ -144,10 +158,13 @@ impl Timetable {
     pub fn moments(&self) -> Moments {
         let (seconds, writing_s) = (self.time.as_secs_f64(), self.writing_s(self.cores));
         let write_s = LEAST_S + self.cluster_s / 2.0 + self.write_share * seconds + writing_s;
-        let write_s = write_s + self.sync_s.min(MOST_MEASURED_SHARE * seconds);
+        let files_s =
+            self.sync_s + WRITE_S_PER_CIRCUIT * self.circuits / self.cores.min(MOST_WRITERS) as f64;
+        let write_s = write_s + files_s.min(MOST_MEASURED_SHARE * seconds);
         let drain_s = LEAST_S
             + self.cluster_s
             + DRAIN_SHARE * seconds
+            + (DRAIN_S_PER_CIRCUIT * self.circuits).min(MOST_MEASURED_SHARE * seconds)
             + self.writing_s(DRAIN_SPREAD * self.cores);
         let at = |seconds: f64| self.started + Duration::from_secs_f64(seconds.max(0.0));
         Moments {
@@ -157,11 +174,21 @@ impl Timetable {
         }
     }
 
-    /// Waits for [`Moments::cutoff`].
+    /// Waits for [`Moments::cutoff`]. One waiter watches the clock for all.
     pub async fn cutoff(&self) {
-        while let Some(left) = self.moments().cutoff.checked_duration_since(Instant::now()) {
-            tokio::time::sleep(left.min(RECHECK)).await;
-        }
+        let watch = async || {
+            while let Some(left) = self.moments().cutoff.checked_duration_since(Instant::now()) {
+                tokio::time::sleep(left.min(RECHECK)).await;
+            }
+        };
+        self.is_cut_off.get_or_init(watch).await;
+    }
+
+    /// Keeps time back for a disk on which a sync takes `one`, and so many results wait `at_once`.
+    pub fn with_syncs(mut self, one: Duration, at_once: usize) -> Self {
+        let turns = (self.circuits / at_once as f64).ceil();
+        self.sync_s = one.as_secs_f64() * (SYNCS_PER_RESULT * turns + SYNCS_FOR_REPORTS);
+        self
     }
 
     /// How often to look for a better selection.

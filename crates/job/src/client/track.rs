@@ -25,8 +25,8 @@ use crate::follower::CheckedPage;
 use crate::link::{StewardLink, ask_node};
 use crate::protocol::{Answer, Ask, Call, Quote};
 
-/// With this for each running circuit, a client makes some 12,000 requests a second at most.
-const PAUSE_PER_CIRCUIT: Duration = Duration::from_micros(500);
+/// With this for each running circuit, a client makes some 6,000 requests a second at most.
+const PAUSE_PER_CIRCUIT: Duration = Duration::from_millis(1);
 
 /// A group is lost once so many roll calls in a row, this far apart, have missed most of its replicas.
 const ROLL_CALLS: u32 = 4;
@@ -216,6 +216,13 @@ impl Track {
             block_in_place(|| _ = self.region.follower.read().chosen());
         }
         let mut poll = SHORTEST_POLL;
+        // In a large batch, others are still being saved, and this one has had no search yet.
+        sleep_until(
+            search_end
+                .min(Instant::now() + self.following.least_pause())
+                .into(),
+        )
+        .await;
         loop {
             let asked = Instant::now();
             // A silent steward must not use up the time for the last read, which does not need it.
@@ -255,7 +262,7 @@ impl Track {
                 if now < search_end {
                     (now + poll.max(least)).min(search_end)
                 } else {
-                    now + late.max(least / 4)
+                    now + late.max(least / 16)
                 }
                 .into(),
             )

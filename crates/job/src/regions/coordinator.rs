@@ -12,6 +12,7 @@ use regraft_node::GroupSpec;
 use regraft_rules::Library;
 
 use super::{Base, Outcome, Recut, Round, RoundId, Rounds};
+use crate::announcement::Entry;
 use crate::protocol::Experience;
 use regraft_store::Wire;
 
@@ -24,7 +25,7 @@ impl Wire for Experience {}
 /// Something to do. Those that are given together may be done at once, in any order.
 pub(crate) enum Errand {
     /// Let the region at this place settle, and fetch its best. Report by [`Report::Gathered`].
-    Gather(usize, GroupSpec),
+    Gather(usize, Entry),
     /// Save this root, under this name, in a new group. Report by [`Report::Founded`].
     Found(usize, String, Arc<Circuit>),
     /// Save the round in the catalogue, and report nothing: it comes back among the rounds.
@@ -117,7 +118,7 @@ impl Coordinator {
                 self.stage = Stage::Gathering(vec![None; regions.len()], None);
                 // With no time for a new cut, every region is carried to the end.
                 let worth = regions.iter().enumerate().filter(|_| end_ms.is_some());
-                (worth.map(|(place, entry)| Errand::Gather(place, entry.spec.clone()))).collect()
+                (worth.map(|(place, entry)| Errand::Gather(place, entry.clone()))).collect()
             }
             Stage::Gathering(outcomes, experience) => {
                 let times = (now_ms, end_ms.unwrap_or(parent.plan.end_ms()));

@@ -1,12 +1,12 @@
 //! Does what a [`Coordinator`] asks for, on a node or in a client.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
-use regraft_circuit::{Circuit, Coupling};
+use regraft_circuit::{Circuit, Cost, Coupling};
 use regraft_node::{Client, Error, GroupSpec, NodeName};
 use regraft_rules::Library;
 use regraft_store::{Input, Libraries, Wire, better};
@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 use super::coordinator::{Coordinator, Errand, Report};
 use super::service::ask_outcome;
 use super::{Outcome, Round, RoundFeed};
-use crate::announcement::Announcement;
+use crate::announcement::{Announcement, Entry};
 use crate::link::StewardLink;
 use crate::protocol::{Answer, Ask, Experience};
 
@@ -99,9 +99,11 @@ impl Site {
 
     pub(super) async fn run(self, errand: Errand) -> Option<Report> {
         match errand {
-            Errand::Gather(place, spec) => {
+            Errand::Gather(place, Entry { spec, cost, .. }) => {
+                let began = Instant::now();
                 let link = StewardLink::new(&self.client, &spec);
-                let _late = timeout(SETTLING, self.settle(&spec, &link)).await;
+                let _late = timeout(SETTLING, self.settle(&spec, cost, &link)).await;
+                tracing::debug!(place, took = ?began.elapsed(), "a region has settled");
                 let (outcome, experience) = tokio::join!(
                     timeout(GATHERING, self.outcome(&spec)),
                     timeout(PROBE, experience(&link))
@@ -123,11 +125,11 @@ impl Site {
     }
 
     /// Returns once a region's workers have gone, and all that they found is in its best.
-    async fn settle(&self, spec: &GroupSpec, link: &StewardLink) {
+    async fn settle(&self, spec: &GroupSpec, root_cost: Cost, link: &StewardLink) {
         while let Some(Answer::Quote(Some(quote))) = link.ask(&Ask::Quote).await {
             if quote.workers + quote.handovers == 0
                 && let Ok(best) = self.client.read_best(spec, None).await
-                && (best.rank).map_or(!quote.is_searched, |rank| rank.cost <= quote.cost)
+                && (best.rank).map_or(root_cost, |rank| rank.cost) <= quote.cost
             {
                 return;
             }
