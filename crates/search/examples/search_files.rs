@@ -18,6 +18,8 @@ use regraft_search::{Budget, Effort, Harvest, Memory, Searcher, StageWork, Stage
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+const TRIES_A_SECOND: f64 = 2e6;
+
 #[derive(Parser)]
 struct Args {
     /// OpenQASM files, each searched on a thread of its own with a fresh memory.
@@ -107,13 +109,17 @@ fn search(file: &Path, library: &Arc<Library>, args: &Args) -> Result<String> {
         early_steps = totals.steps;
         let left = || began + args.seconds * share - thread_seconds();
         while !search.is_exhausted() && left() > 0.01 {
-            let until = Some((Instant::now() + Duration::from_secs_f64(left().max(0.0))).into());
+            let until =
+                Some((Instant::now() + Duration::from_secs_f64(left().clamp(0.0, 0.5))).into());
             let budget = Budget {
                 until,
                 tries: None,
                 credits: u32::MAX,
                 stop: &AtomicBool::new(false),
             };
+            // As a worker would that has the file to itself.
+            let stay = (began + args.seconds - thread_seconds()) * TRIES_A_SECOND;
+            search.allow_stay(stay as u64);
             search.improve(&mut searcher, budget);
         }
         totals.add(&search.harvest(&mut searcher, args.credits));

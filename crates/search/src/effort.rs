@@ -5,6 +5,7 @@
 //! centre climbs to where the gain for each try is highest, and follows that place as it moves.
 
 mod lesson;
+mod yields;
 
 use rand::{Rng, RngExt};
 use rand_distr::StandardNormal;
@@ -12,6 +13,8 @@ use regraft_circuit::Cost;
 use serde::{Deserialize, Serialize};
 
 use self::lesson::Lesson;
+pub(crate) use self::yields::Method;
+use self::yields::Yields;
 use crate::routing::Schedule;
 use crate::window::Outline;
 
@@ -62,6 +65,11 @@ pub(crate) const SMALL_TILE_GATES: i64 = 1000;
 const DEAR_STEPS: f32 = 4000.0;
 /// No tile is given up sooner than this many tries after its last gain.
 const LEAST_STALL: u64 = 200_000;
+
+/// The least and the most gates for a far scout. Its result may have more, and must fit in one rewrite.
+const FAR_GATES: [u32; 2] = [1_000, 9_000];
+/// The steps that its proof should stay within.
+const FAR_STEPS: usize = regraft_diff::MAX_REWRITE_STEPS / 3;
 
 const GATES: usize = 0;
 const TRIES_A_GATE: usize = 1;
@@ -122,6 +130,12 @@ pub struct Effort {
     centre_lessons: [Lesson; 4],
     /// and to the usual worth.
     worth_lesson: Lesson,
+    /// What walks and the scout have been gaining.
+    pub(crate) yields: Yields,
+    /// How far through a tile the next far scout starts, as a share.
+    pub(crate) cursor: f32,
+    /// The most gates that it takes.
+    far_gates: u32,
 }
 
 impl Default for Effort {
@@ -135,6 +149,9 @@ impl Default for Effort {
             stalled: 0,
             centre_lessons: Default::default(),
             worth_lesson: Lesson::default(),
+            yields: Yields::default(),
+            cursor: 0.0,
+            far_gates: FAR_GATES[1],
         }
     }
 }
@@ -191,6 +208,13 @@ impl Effort {
         self.age = self.age.midpoint(other.age);
         self.spare_steps = self.spare_steps.midpoint(other.spare_steps);
         self.stalled = other.stalled;
+        self.far_gates = other.far_gates;
+        self.yields.merge(&other.yields);
+        self.cursor = if (0.0..1.0).contains(&other.cursor) {
+            other.cursor
+        } else {
+            0.0
+        };
         self.keep_in_bounds();
     }
 
@@ -221,6 +245,26 @@ impl Effort {
             self.centre_lessons[TRIES_A_GATE].shift(&mut self.centre[TRIES_A_GATE], CREEP);
         }
         self.keep_in_bounds();
+    }
+
+    /// Notes what a trek has gained in a tile of `gates`.
+    pub(crate) fn record_scouting(&mut self, method: Method, gain: i64, tries: u64, gates: i64) {
+        self.yields.record(method, gain, tries, gates);
+        self.stalled = if gain > 0 {
+            0
+        } else {
+            self.stalled.saturating_add(tries)
+        };
+    }
+
+    pub(crate) fn far_gates(&self) -> usize {
+        self.far_gates.clamp(FAR_GATES[0], FAR_GATES[1]) as usize
+    }
+
+    /// Notes that a far scout's proof on so many `gates` has taken at least so many `steps`.
+    pub(crate) fn note_far_proof(&mut self, gates: usize, steps: usize) {
+        let fitting = gates * FAR_STEPS / steps.max(1);
+        self.far_gates = fitting.min(5 * self.far_gates() / 4) as u32;
     }
 
     fn keep_in_bounds(&mut self) {
@@ -275,8 +319,9 @@ impl Effort {
         gain * places.sqrt() / (1.0 + steps as f32 / (dear * gain * places))
     }
 
+    /// The tries that each gate has had, by walks and by the scout.
     pub(crate) fn age(&self) -> f32 {
-        self.age
+        self.age.max(self.yields.age)
     }
 
     /// Whether so much has failed that more is not worth trying on a tile of this cost.

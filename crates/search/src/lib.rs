@@ -16,6 +16,7 @@ mod index;
 mod instances;
 mod memory;
 mod order;
+mod periods;
 mod prover;
 mod repetition;
 mod reuse;

@@ -6,8 +6,8 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use regraft_circuit::Circuit;
-use regraft_diff::fold_steps;
 use regraft_diff::graph::Node;
+use regraft_diff::{Rewrite, fold_steps};
 use rustc_hash::{FxHashSet, FxHasher};
 
 use crate::backlog::Finder;
@@ -16,7 +16,7 @@ use crate::draft::Draft;
 use crate::index::Known;
 use crate::instances::Instances;
 use crate::memory::Memory;
-use crate::shape::Shape;
+use crate::shape::{Shape, Tokened};
 
 /// About this many links are followed in the time of one try.
 const LINKS_A_TRY: u64 = 16;
@@ -44,6 +44,13 @@ pub(crate) struct Places {
 impl Places {
     pub fn len(&self) -> usize {
         self.anchors.len()
+    }
+
+    /// The gates at each, in the order of the circuit that was looked for.
+    pub fn gates(&self, tile: &Tokened) -> impl Iterator<Item = Vec<Node>> {
+        self.anchors
+            .iter()
+            .filter_map(|&anchor| self.shape.gates_at(tile, anchor))
     }
 }
 
@@ -126,21 +133,20 @@ impl Placer<'_, '_> {
         nodes
     }
 
-    /// Places `known` at `anchor`, replaying its steps if the angles there are not its own.
     fn place(&mut self, known: &Known, shape: &Shape, anchor: Node) -> Option<Vec<Node>> {
-        let mut matched = Vec::new();
-        shape
-            .fits(&self.draft.tile, anchor, &mut matched)
-            .then_some(())?;
-        let nodes = shape.in_circuit_order(&mut matched)?;
-        let (graph, before) = (&self.draft.tile.graph, known.rewrite.before());
+        let nodes = shape.gates_at(&self.draft.tile, anchor)?;
+        (self.place_like(&known.rewrite, &nodes)).inspect(|_| known.count_placements(1))
+    }
+
+    /// Places `rewrite` on gates of its shape, replaying its steps if their angles are not its own.
+    pub fn place_like(&mut self, rewrite: &Arc<Rewrite>, nodes: &[Node]) -> Option<Vec<Node>> {
+        let (graph, before) = (&self.draft.tile.graph, rewrite.before());
         let ops = nodes.iter().map(|&node| graph.op(node));
-        let made = if ops.clone().eq(before.gates.iter().map(|gate| &gate.op)) {
-            self.draft
-                .place(&known.rewrite, &nodes, Finder::Walk, self.meter)
+        if ops.clone().eq(before.gates.iter().map(|gate| &gate.op)) {
+            self.draft.place(rewrite, nodes, Finder::Walk, self.meter)
         } else {
             let mut hasher = FxHasher::default();
-            known.rewrite.id().hash(&mut hasher);
+            rewrite.id().hash(&mut hasher);
             ops.clone().for_each(|op| op.hash(&mut hasher));
             let instance = self.cache.only(hasher.finish(), || {
                 let mut circuit = before.clone();
@@ -149,16 +155,15 @@ impl Placer<'_, '_> {
                     .iter_mut()
                     .zip(ops)
                     .for_each(|(gate, op)| gate.op = op.clone());
-                self.meter.tries += (nodes.len() + known.rewrite.steps().len() / 2) as u64;
-                fold_steps(&self.draft.library, &circuit, known.rewrite.steps()).ok()
+                self.meter.tries += (nodes.len() + rewrite.steps().len() / 2) as u64;
+                fold_steps(&self.draft.library, &circuit, rewrite.steps()).ok()
             })?;
             self.draft.place(
                 &instance.rewrite,
-                &instance.consumed(&nodes)?,
+                &instance.consumed(nodes)?,
                 Finder::Walk,
                 self.meter,
             )
-        };
-        made.inspect(|_| known.count_placements(1))
+        }
     }
 }

@@ -3,6 +3,8 @@
 mod candidates;
 mod laps;
 mod race;
+mod regions;
+mod scouting;
 mod trial;
 mod walk;
 
@@ -15,10 +17,12 @@ use regraft_anneal::Annealer;
 use regraft_circuit::{Cost, Coupling};
 use regraft_diff::graph::Node;
 use regraft_diff::{Placed, Tile};
+use regraft_scout::Scout;
 
 use self::candidates::Alternative;
 use self::laps::Laps;
 use self::race::Race;
+use self::scouting::Scouting;
 pub(crate) use self::trial::Trial;
 use crate::budget::{Budget, Meter};
 use crate::draft::Draft;
@@ -58,6 +62,7 @@ const SLOW_TILE_GATES: i64 = 30_000;
 pub struct Searcher {
     memory: Arc<Memory>,
     annealer: Annealer,
+    scout: Scout,
     instances: Instances,
     pub(crate) rng: SmallRng,
 }
@@ -93,6 +98,8 @@ pub struct TileSearch {
     is_whole: bool,
     race: Option<Race>,
     laps: Option<Laps>,
+    /// The trek under way, if any.
+    scouting: Option<Scouting>,
     /// Whether a race has taken time since [`TileSearch::take_has_raced`].
     has_raced: bool,
     /// The tries that may still go to walks before tidying goes on.
@@ -125,6 +132,7 @@ impl Searcher {
         let mut rng = SmallRng::seed_from_u64(seed);
         Self {
             annealer: Annealer::new(memory.matcher.clone(), rng.random()),
+            scout: Scout::new(seed),
             memory,
             instances: Instances::default(),
             rng,
@@ -164,6 +172,7 @@ impl TileSearch {
             is_whole: false,
             race: None,
             laps: None,
+            scouting: None,
             has_raced: false,
             until_tidying: 0,
             round: (0, 0),
@@ -194,7 +203,7 @@ impl TileSearch {
     /// Whether the worker should stay: the tile is being rebuilt as a whole, or is about to be.
     pub fn is_engaged(&self) -> bool {
         let is_routing = self.laps.as_ref().is_some_and(Laps::claims_stay);
-        (self.draft.is_engaged || is_routing) && self.draft.stay > 0
+        (self.draft.is_engaged || is_routing || self.scouting.is_some()) && self.draft.stay > 0
     }
 
     /// Whether any of the search since the last call has gone to a race.
@@ -312,10 +321,13 @@ impl<'b> Run<'_, 'b> {
         self.tile.round.1 += gain;
     }
 
-    /// Does the next piece of work: routing, a race or tidying when one is due, or else a walk.
+    /// Does the next piece of work: a trek that is under way, routing, a race or tidying when one is
+    /// due, or else a walk or the start of a trek.
     /// Returns the name of its stage.
     fn advance(&mut self) -> &'static str {
-        if self.route().is_some() {
+        if let Some(scouting) = self.tile.scouting.take() {
+            self.scout(scouting)
+        } else if self.route().is_some() {
             "routing"
         } else if let Some(race) = self.tile.race.take_if(|_| self.tile.has_had_first_pass) {
             self.tile.race = self.race(race);
@@ -337,7 +349,7 @@ impl<'b> Run<'_, 'b> {
             let tries = self.meter.tries;
             match self.tile.alternatives.pop() {
                 Some(alternative) => self.try_alternative(alternative),
-                None => self.try_window(),
+                None => self.walk_or_scout(),
             }
             self.tile.until_tidying = self
                 .tile

@@ -250,9 +250,11 @@ impl Shape {
             && self.links.iter().all(|link| link.follow(circuit, matched))
     }
 
-    /// The matched gates in the order of the circuit that the shape was made from. `None` if one
-    /// gate was reached as two.
-    pub fn in_circuit_order(&self, matched: &mut [Node]) -> Option<Vec<Node>> {
+    /// The gates that it fits at `anchor`, in the order of the circuit that it was made from. `None`
+    /// also if one gate is reached as two.
+    pub fn gates_at(&self, circuit: &Tokened, anchor: Node) -> Option<Vec<Node>> {
+        let mut matched = Vec::new();
+        self.fits(circuit, anchor, &mut matched).then_some(())?;
         let mut ordered = matched.to_vec();
         for (&place, &node) in self.places.iter().zip(matched.iter()) {
             ordered[usize::from(place)] = node;

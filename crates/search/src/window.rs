@@ -29,7 +29,7 @@ const SPLITTING_PENALTY: f32 = 6.0;
 pub(crate) struct Cutting {
     pub circuit: Circuit,
     /// The first and last port of each wire.
-    ends: Vec<(Port, Port)>,
+    pub ends: Vec<(Port, Port)>,
 }
 
 /// `nodes` must be in time order.
@@ -135,6 +135,22 @@ impl Growth<'_> {
 impl Window {
     /// Grows a window from `anchor`, nearest gates first.
     pub fn grow(tile: &Tokened, anchor: Node, outline: Outline, rng: &mut impl Rng) -> Window {
+        let (mut nodes, inside) = Self::growth(tile, anchor, outline, rng);
+        tile.graph.sort(&mut nodes);
+        Window {
+            cutting: cut_out(tile, &nodes),
+            nodes,
+            inside,
+        }
+    }
+
+    /// Its gates in the order in which it takes them, and as a set.
+    pub fn growth(
+        tile: &Tokened,
+        anchor: Node,
+        outline: Outline,
+        rng: &mut impl Rng,
+    ) -> (Vec<Node>, FxHashSet<Node>) {
         let mut growth = Growth {
             tile,
             narrowness: outline.narrowness,
@@ -157,12 +173,7 @@ impl Window {
                 nodes.push(node);
             }
         }
-        tile.graph.sort(&mut nodes);
-        Window {
-            cutting: cut_out(tile, &nodes),
-            nodes,
-            inside: growth.inside,
-        }
+        (nodes, growth.inside)
     }
 }
 

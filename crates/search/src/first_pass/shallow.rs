@@ -114,8 +114,6 @@ impl Shallow {
     pub(super) fn at(&self, tile: &Tokened, node: Node) -> Option<Vec<Node>> {
         // Most gates fail at once, and need no list.
         (tile.token(node) == self.shape.first).then_some(())?;
-        let mut matched = Vec::new();
-        self.shape.fits(tile, node, &mut matched).then_some(())?;
-        self.shape.in_circuit_order(&mut matched)
+        self.shape.gates_at(tile, node)
     }
 }

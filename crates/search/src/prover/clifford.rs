@@ -28,7 +28,7 @@ use regraft_diff::graph::Node;
 
 pub(crate) use self::fabric::{Cloth, End, Fabric, Unwritten};
 pub(crate) use self::lemmas::{Cast, Lemma, NetworkRules};
-pub(crate) use self::outline::{Entangler, Outline};
+pub(crate) use self::outline::{Entangler, Outline, Part};
 pub(crate) use self::rebuild::Rebuild;
 use self::schedule::{Task, schedule};
 pub(crate) use self::sort::{Axis, Sort};

@@ -10,6 +10,7 @@ mod networks;
 mod openings;
 mod pairs;
 mod routing;
+mod scouting;
 mod shares;
 mod stacks;
 mod swaps;

@@ -1,0 +1,208 @@
+//! The Pauli frames of three wires, and the entanglers that lead from one to another.
+//!
+//! Up to local Cliffords, a Clifford operation on three wires is a *frame*: for each wire, the three
+//! Pauli products that lie on it alone. There are 6,720, and each has 27 neighbours.
+
+use std::array::from_fn;
+use std::sync::LazyLock;
+
+use rustc_hash::FxHashMap;
+
+/// `X`, `Z` or `Y` as 1, 2 or 3, so that the product of two is their exclusive or.
+pub(crate) type Axis = u8;
+/// A product of axes on three wires, two bits for each.
+pub(crate) type Product = u8;
+
+/// The two wires of each pair.
+pub(crate) const PAIRS: [[usize; 2]; 3] = [[0, 1], [0, 2], [1, 2]];
+pub(crate) const ENTANGLERS: u8 = 27;
+/// The most entanglers in a path.
+pub(crate) const MAX_PATH: usize = 6;
+
+/// A local Clifford without its signs, as the image of each axis.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Local(u8);
+
+impl Local {
+    pub const IDENTITY: Self = Self::new(1, 2);
+
+    /// The one that takes the axes 1 and 2 to these.
+    #[inline]
+    pub const fn new(first: Axis, second: Axis) -> Self {
+        Self(first << 2 | second << 4 | (first ^ second) << 6)
+    }
+
+    #[inline]
+    pub fn of(self, axis: Axis) -> Axis {
+        self.0 >> (2 * axis) & 3
+    }
+
+    #[inline]
+    pub fn then(self, next: Self) -> Self {
+        Self::new(next.of(self.of(1)), next.of(self.of(2)))
+    }
+
+    #[inline]
+    pub fn inverse(self) -> Self {
+        Self(1 << (2 * self.of(1)) | 2 << (2 * self.of(2)) | 3 << (2 * self.of(3)))
+    }
+}
+
+/// The number of the entangler that keeps these axes on a pair of wires.
+#[inline]
+pub(crate) fn entangler(pair: usize, [first, second]: [Axis; 2]) -> u8 {
+    9 * pair as u8 + 3 * (first - 1) + second - 1
+}
+
+/// The wires and axes of an entangler.
+#[inline]
+pub(crate) fn ends(entangler: u8) -> [(usize, Axis); 2] {
+    let [first, second] = PAIRS[usize::from(entangler / 9)];
+    [(first, entangler / 3 % 3 + 1), (second, entangler % 3 + 1)]
+}
+
+pub(crate) fn commute(one: Product, other: Product) -> bool {
+    let exchanged = (other & 0b01_0101) << 1 | other >> 1 & 0b01_0101;
+    (one & exchanged).count_ones().is_multiple_of(2)
+}
+
+/// For each wire and axis, the product that lies there.
+#[derive(Clone, Copy)]
+pub(crate) struct Frame(pub [[Product; 4]; 3]);
+
+impl Frame {
+    pub const START: Self = Self([[0, 1, 2, 3], [0, 4, 8, 12], [0, 16, 32, 48]]);
+
+    #[inline]
+    pub fn after(mut self, entangler: u8) -> Self {
+        let [(one, a), (other, b)] = ends(entangler);
+        let kept = [self.0[one][usize::from(a)], self.0[other][usize::from(b)]];
+        for (wire, axis, factor) in [(one, a, kept[1]), (other, b, kept[0])] {
+            (1..4).for_each(|at| self.0[wire][at] ^= factor);
+            self.0[wire][usize::from(axis)] ^= factor;
+        }
+        self
+    }
+
+    /// The wire and axis on which a product lies alone.
+    pub fn find(&self, product: Product) -> Option<(usize, Axis)> {
+        let place = (self.0.as_flattened().iter()).position(|&other| other == product)?;
+        Some((place / 4, place as Axis % 4))
+    }
+}
+
+/// How to get to each frame. A frame has a number, as it is seen from where a path has come to.
+pub(crate) struct Atlas {
+    /// The same frame as it is seen one entangler later.
+    pub steps: Vec<[u16; ENTANGLERS as usize]>,
+    /// The same for a product.
+    pub carried: [[Product; 64]; ENTANGLERS as usize],
+    /// For a product, the entanglers after which it lies on one wire.
+    pub hosting: [u32; 64],
+    /// Without and with leave to end on permuted wires.
+    pub ways: [Vec<Ways>; 2],
+}
+
+/// The ways to one frame.
+#[derive(Clone)]
+pub(crate) struct Ways {
+    /// By `n`, the entanglers after which `n` more can reach it.
+    pub toward: [u32; MAX_PATH],
+    /// For a product, the fewest entanglers that reach it by way of a frame that hosts the product.
+    /// Every frame hosts the product 0.
+    pub lengths: [u8; 64],
+}
+
+#[inline]
+pub(crate) fn is_on_one_wire(product: Product) -> bool {
+    0x0001_0001_0001_111f_u64 >> (product & 63) & 1 == 1
+}
+
+pub(crate) static ATLAS: LazyLock<Atlas> = LazyLock::new(Atlas::new);
+
+impl Atlas {
+    fn new() -> Self {
+        let start = [[1, 2], [4, 8], [16, 32]];
+        let (mut frames, mut steps) = (vec![start], Vec::new());
+        let mut numbers = FxHashMap::from_iter([(start, 0)]);
+        while let Some(&frame) = frames.get(steps.len()) {
+            steps.push(std::array::from_fn(|entangler| {
+                let next = frame.map(|plane| plane_after(plane, entangler as u8));
+                *numbers.entry(next).or_insert_with(|| {
+                    frames.push(next);
+                    frames.len() as u16 - 1
+                })
+            }));
+        }
+        let is_permuted = |at: &usize| frames[*at].iter().all(|plane| start.contains(plane));
+        let goals = [vec![0], (0..frames.len()).filter(is_permuted).collect()];
+        let carried: [[Product; 64]; 27] =
+            from_fn(|entangler| from_fn(|product| carry(product as u8, entangler as u8)));
+        let hosting = from_fn(|product| set(|at| is_on_one_wire(carried[at][product])));
+        let ways = goals.map(|goals| {
+            let lengths = lengths(&steps, &carried, &goals);
+            let ways = |(nexts, &own): (&[u16; 27], _)| Ways {
+                toward: from_fn(|most| {
+                    set(|at| usize::from(lengths[usize::from(nexts[at])][0]) <= most)
+                }),
+                lengths: own,
+            };
+            steps.iter().zip(&lengths).map(ways).collect()
+        });
+        Self {
+            steps,
+            carried,
+            hosting,
+            ways,
+        }
+    }
+}
+
+/// The entanglers that pass a test, as bits.
+fn set(test: impl Fn(usize) -> bool) -> u32 {
+    (0..27).map(|at| u32::from(test(at)) << at).sum()
+}
+
+/// A product on the other side of an entangler.
+fn carry(product: Product, entangler: u8) -> Product {
+    let [p, q] = ends(entangler).map(|(wire, axis)| axis << (2 * wire));
+    let gained = |kept, other| if commute(product, kept) { 0 } else { other };
+    product ^ gained(p, q) ^ gained(q, p)
+}
+
+/// The products of one wire, by the least two, on the other side of an entangler.
+fn plane_after(plane: [Product; 2], entangler: u8) -> [Product; 2] {
+    let [a, b] = plane.map(|product| carry(product, entangler));
+    let mut all = [a, b, a ^ b];
+    all.sort_unstable();
+    [all[0], all[1]]
+}
+
+/// See [`Ways::lengths`]. A search outwards from the `goals`.
+fn lengths(steps: &[[u16; 27]], carried: &[[Product; 64]; 27], goals: &[usize]) -> Vec<[u8; 64]> {
+    let mut lengths = vec![[u8::MAX; 64]; steps.len()];
+    let mut reached = Vec::from_iter(goals.iter().map(|&goal| (goal, 0)));
+    for length in 0.. {
+        let mut fresh = Vec::new();
+        for (frame, product) in reached {
+            let hosted = (1..64).filter(|&at| product == 0 && is_on_one_wire(at));
+            for product in hosted.chain([product]) {
+                if lengths[frame][usize::from(product)] > length {
+                    lengths[frame][usize::from(product)] = length;
+                    fresh.push((frame, usize::from(product)));
+                }
+            }
+        }
+        if fresh.is_empty() {
+            break;
+        }
+        let nexts = |&(frame, product): &(usize, usize)| {
+            (steps[frame].iter().zip(carried))
+                .map(move |(&next, row)| (usize::from(next), row[product]))
+        };
+        let is_new =
+            |&(frame, product): &(usize, u8)| lengths[frame][usize::from(product)] > length;
+        reached = fresh.iter().flat_map(nexts).filter(is_new).collect();
+    }
+    lengths
+}

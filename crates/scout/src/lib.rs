@@ -1,0 +1,26 @@
+//! A search that keeps no proof, and so is free of rules and of one-qubit Clifford gates.
+//!
+//! It sees a circuit as entanglers and rotations about Pauli products. Its one move takes a few
+//! entanglers on three wires and draws another path between the same two Pauli frames. Where wires
+//! are free, the path may end with them permuted, and the permutation is undone once, at the end.
+//! Only the result of a whole [`Trek`] is proved, by a prover that needs just the two circuits.
+//!
+//! | Part | Modules |
+//! |---|---|
+//! | Other ways to write a block | `frames`, `question`, `paths`, `answers` |
+//! | The circuit and its moves | `web`, `block`, `shuffle`, `permutation` |
+//! | Annealing | `trek` |
+
+mod answers;
+mod block;
+mod frames;
+mod paths;
+mod permutation;
+mod question;
+mod region;
+mod shuffle;
+mod trek;
+mod web;
+
+pub use region::{Part, Region, Stretch};
+pub use trek::{Course, Scout, Trek};

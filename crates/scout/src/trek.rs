@@ -1,0 +1,227 @@
+//! One annealing of one region.
+
+use rand::rngs::SmallRng;
+use rand::{Rng, RngExt, SeedableRng};
+
+use crate::answers::Answers;
+use crate::block::Block;
+use crate::frames::PAIRS;
+use crate::permutation::Permutation;
+use crate::question::Way;
+use crate::region::{Part, Region};
+use crate::web::{PortIx, Web};
+
+/// The entanglers in a block, each as likely. A longer one takes far longer to answer.
+const LENGTHS: [usize; 16] = [3, 3, 3, 3, 3, 3, 3, 3, 3, 4, 4, 4, 4, 4, 4, 5];
+/// Of 256 steps, those that only move one entangler.
+const SHUFFLES: u64 = 130;
+/// The ways of a block that are tried before it is left as it is.
+const ATTEMPTS: usize = 2;
+/// How hard a level move is held back for each change of axis that it adds. Most level moves lead
+/// to circuits in which little commutes, and so away from any gain.
+const TURN_STRAIN: f32 = 0.3;
+/// The share of a trek after which it adds no entangler, but to undo its permutation.
+const COLD_FROM: f32 = 0.85;
+/// The shares between which it undoes its permutation,
+const SORTING: [f32; 2] = [0.75, 0.96];
+/// the price in entanglers of a wire that misses its end, at first and at last,
+const PRICES: [f32; 2] = [0.5, 1.8];
+/// how hard each entangler's worth holds a move back,
+const PRICE_STRAIN: f32 = 3.5;
+/// and of 32 blocks, those that look for a way to bring a wire home by one more entangler.
+const CLOSINGS: u64 = 4;
+/// The steps for each entangler between two spreadings of the times.
+const STEPS_A_ROUND: usize = 16;
+/// The frames that a search for paths visits in the time of one step.
+const VISITS_A_STEP: u64 = 8;
+
+/// One thread's means of scouting.
+pub struct Scout {
+    answers: Answers,
+    rng: SmallRng,
+}
+
+impl Scout {
+    /// Knows no block yet.
+    pub fn new(seed: u64) -> Self {
+        Self {
+            answers: Answers::default(),
+            rng: SmallRng::seed_from_u64(seed),
+        }
+    }
+}
+
+/// The settings of one trek.
+#[derive(Clone, Copy, Debug)]
+pub struct Course {
+    /// Its length. A step takes about half a microsecond.
+    pub steps: u64,
+    /// The share of the first steps that add an entangler.
+    pub heat: f32,
+    /// Whether wires may be permuted on the way.
+    pub may_permute: bool,
+    /// Whether blocks of CNOTs alone are to stay so.
+    pub is_plain: bool,
+}
+
+/// What becomes of a way that permutes wires.
+enum Phase {
+    /// It costs nothing.
+    Free,
+    /// Each wire that misses its own end has a price, in entanglers.
+    Sorting(Permutation, f32),
+    /// There is none.
+    Fixed,
+}
+
+/// A region under search.
+pub struct Trek {
+    web: Web,
+    course: Course,
+    is_open: Vec<bool>,
+    neighbours: Option<Vec<Vec<u32>>>,
+    phase: Phase,
+    /// The share of steps that add an entangler now.
+    heat: f32,
+    steps: u64,
+}
+
+impl Trek {
+    /// Starts from the region as it is.
+    pub fn new(region: &Region, course: Course) -> Self {
+        let web = region.web();
+        let is_free = course.may_permute && region.neighbours.is_none();
+        Self {
+            is_open: (0..web.wires()).map(|wire| web.is_open(wire)).collect(),
+            neighbours: region.neighbours.clone(),
+            phase: if is_free { Phase::Free } else { Phase::Fixed },
+            heat: course.heat,
+            steps: 0,
+            course,
+            web,
+        }
+    }
+
+    /// Whether it has come to its end.
+    pub fn is_over(&self) -> bool {
+        self.steps >= self.course.steps || self.web.cost() == 0
+    }
+
+    /// The number of entanglers, without the swaps that it may owe until it is over.
+    pub fn cost(&self) -> usize {
+        self.web.cost()
+    }
+
+    /// The region as it has become, in time order.
+    pub fn finish(mut self) -> Vec<Part> {
+        Permutation::of(&mut self.web).close(&mut self.web);
+        self.web.parts()
+    }
+
+    /// Goes through what is left of its course in at most so many `steps`.
+    pub fn hurry(&mut self, steps: u64) {
+        let left = self.course.steps.saturating_sub(self.steps);
+        if left > steps {
+            self.steps = (self.steps as f64 * steps as f64 / left as f64) as u64;
+            self.course.steps = self.steps + steps + 1;
+        }
+    }
+
+    /// Goes on for one round, and returns the steps that this has taken.
+    pub fn advance(&mut self, scout: &mut Scout) -> u64 {
+        let progress = self.steps as f32 / self.course.steps as f32;
+        self.heat = self.course.heat * (1.0 - progress / COLD_FROM).max(0.0);
+        let sorted = (progress - SORTING[0]) / (SORTING[1] - SORTING[0]);
+        let price = PRICES[0] + (PRICES[1] - PRICES[0]) * sorted;
+        self.phase = match std::mem::replace(&mut self.phase, Phase::Fixed) {
+            Phase::Free if sorted < 0.0 => Phase::Free,
+            Phase::Free => Phase::Sorting(Permutation::of(&mut self.web), price),
+            Phase::Sorting(permutation, _) if sorted < 1.0 => Phase::Sorting(permutation, price),
+            Phase::Sorting(permutation, _) => {
+                permutation.close(&mut self.web);
+                Phase::Fixed
+            }
+            Phase::Fixed => Phase::Fixed,
+        };
+        self.web.set_times(&self.web.order());
+        let (count, visits) = (
+            (STEPS_A_ROUND * self.web.cost()) as u64,
+            scout.answers.visits,
+        );
+        let count = count.min(1 + self.course.steps / 64);
+        (0..count).for_each(|_| _ = self.step(scout));
+        let steps = count + (scout.answers.visits - visits) / VISITS_A_STEP;
+        self.steps += steps;
+        steps
+    }
+
+    /// Moves one entangler, or writes one block in another way.
+    #[inline]
+    fn step(&mut self, Scout { answers, rng }: &mut Scout) -> Option<()> {
+        let (web, lots) = (&mut self.web, rng.next_u64());
+        (web.cost() > 0).then_some(())?;
+        let seed = web.entanglers + (((lots >> 40) * 2 * web.cost() as u64) >> 24) as PortIx;
+        if lots & 255 < SHUFFLES {
+            return web.shuffle(seed, rng);
+        }
+        let is_sorting = matches!(self.phase, Phase::Sorting(..));
+        let is_closing = is_sorting && (lots >> 8 & 31) < CLOSINGS;
+        let is_uphill = is_closing || f32::from((lots >> 16) as u16) < 65536.0 * self.heat;
+        let length = match LENGTHS[lots as usize >> 32 & 15] {
+            _ if is_closing => 1 + (lots >> 32 & 1) as usize,
+            length if is_uphill => length.min(3),
+            length => length,
+        };
+        let mut block = Block::read(web, seed, length, (lots >> 36 & 7 | 8).trailing_zeros());
+        (block.entanglers.len() >= 2 || is_closing).then_some(())?;
+        let (labels, width) = (block.labels(web), block.width());
+        let are_near = |[one, other]: [usize; 2]| {
+            (self.neighbours.as_ref()).is_none_or(|all| all[one].contains(&(other as u32)))
+        };
+        let is_allowed = |&pair: &usize| {
+            PAIRS[pair][1] < width && are_near(PAIRS[pair].map(|wire| labels[wire]))
+        };
+        let question = &mut block.question;
+        question.pairs = (0..3).filter(is_allowed).map(|pair| 1 << pair).sum();
+        question.may_permute = match self.phase {
+            Phase::Free => true,
+            Phase::Sorting(..) => is_closing || lots >> 13 & 1 == 1,
+            Phase::Fixed => false,
+        } && labels[..width].iter().all(|&wire| self.is_open[wire]);
+        (question.is_uphill, question.is_plain) = (is_uphill, self.course.is_plain);
+        let ways = answers.ways(question, rng);
+        (!ways.is_empty()).then_some(())?;
+        let borders = block.borders(web);
+        let (way, times) = (0..ATTEMPTS).find_map(|_| {
+            let way: &Way = &ways[rng.random_range(0..ways.len())];
+            let rise = i32::from(way.count) - i32::from(block.question.count);
+            let exits = way.exits.map(|exit| usize::from(exit.0));
+            let swaps = match &mut self.phase {
+                Phase::Sorting(permutation, price) if exits != [0, 1, 2] => {
+                    *price * permutation.rise(&labels[..width], exits) as f32
+                }
+                _ => 0.0,
+            };
+            let strain = match rise {
+                _ if is_closing && swaps >= 0.0 => return None,
+                _ if is_closing => PRICE_STRAIN * (1.0 + swaps),
+                _ if swaps != 0.0 => PRICE_STRAIN * (rise.min(0) as f32 + swaps),
+                0 => TURN_STRAIN * block.turns(&borders, way) as f32,
+                _ => 0.0,
+            };
+            (strain <= 0.0 || rng.random::<f32>() < (-strain).exp()).then_some(())?;
+            (self.neighbours.is_none() || block.guest_pairs(web, way).all(are_near))
+                .then_some(())?;
+            Some((way, block.schedule(web, way, rng.next_u64())?))
+        })?;
+        block.write(web, &borders, way, &times);
+        if let Phase::Sorting(permutation, _) = &mut self.phase {
+            for (wire, exit) in way.exits.iter().enumerate() {
+                if usize::from(exit.0) != wire {
+                    permutation.follow(web, 2 * labels[wire] as PortIx);
+                }
+            }
+        }
+        Some(())
+    }
+}

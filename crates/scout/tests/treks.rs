@@ -1,0 +1,152 @@
+//! Every trek must keep each rotation's product, their order where it matters, and the last frame.
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use regraft_scout::{Course, Part, Region, Scout, Stretch, Trek};
+
+/// A Pauli product on up to 32 wires, two bits for each.
+type Product = u64;
+
+fn commute(one: Product, other: Product) -> bool {
+    const LOW: u64 = 0x5555_5555_5555_5555;
+    let exchanged = (other & LOW) << 1 | other >> 1 & LOW;
+    (one & exchanged).count_ones().is_multiple_of(2)
+}
+
+/// The rotations in layers of those that could come first, and the products that each wire ends with.
+fn meaning(parts: &[Part], wires: usize) -> (Vec<(usize, Product)>, Vec<[Product; 4]>) {
+    let mut frames = Vec::from_iter((0..wires).map(|wire| [0, 1, 2, 3].map(|it| it << (2 * wire))));
+    let mut rotations: Vec<(usize, Product)> = Vec::new();
+    for &part in parts {
+        match part {
+            Part::Rotation(wire, axis) => {
+                let product = frames[wire as usize][usize::from(axis)];
+                let clashing = rotations.iter().filter(|it| !commute(it.1, product));
+                rotations.push((clashing.map(|it| it.0 + 1).max().unwrap_or(0), product));
+            }
+            Part::Entangler(wires, axes) => {
+                let ends = [0, 1].map(|side| (wires[side] as usize, usize::from(axes[side])));
+                let kept = ends.map(|(wire, axis)| frames[wire][axis]);
+                for ((wire, axis), factor) in ends.into_iter().zip([kept[1], kept[0]]) {
+                    (1..4)
+                        .filter(|&it| it != axis)
+                        .for_each(|it| frames[wire][it] ^= factor);
+                }
+            }
+        }
+    }
+    rotations.sort_unstable();
+    frames.iter_mut().for_each(|frame| frame.sort_unstable());
+    (rotations, frames)
+}
+
+fn region(wires: usize, parts: &[Part]) -> Region {
+    Region {
+        wires: vec![Stretch::default(); wires],
+        parts: (0..).step_by(2).zip(parts.iter().copied()).collect(),
+        neighbours: None,
+    }
+}
+
+/// Its entanglers join wires that are at most `reach` apart.
+fn random(wires: u32, reach: u32, count: usize, rng: &mut SmallRng) -> Vec<Part> {
+    let (rotations, axes) = (rng.random_range(0.0..0.5), rng.random_range(2..=3));
+    let part = |_| {
+        let (wire, [a, b]) = (
+            rng.random_range(1..wires),
+            [(); 2].map(|()| rng.random_range(1..=axes)),
+        );
+        match rng.random_bool(rotations) {
+            true => Part::Rotation(wire, a),
+            false => Part::Entangler([wire, wire - rng.random_range(1..=reach.min(wire))], [a, b]),
+        }
+    };
+    (0..count).map(part).collect()
+}
+
+fn cost(parts: &[Part]) -> usize {
+    parts
+        .iter()
+        .filter(|part| matches!(part, Part::Entangler(..)))
+        .count()
+}
+
+fn trek(region: &Region, course: Course, scout: &mut Scout) -> Vec<Part> {
+    let mut trek = Trek::new(region, course);
+    while !trek.is_over() {
+        trek.advance(scout);
+    }
+    trek.finish()
+}
+
+fn course(seed: u64) -> Course {
+    Course {
+        steps: 30_000,
+        heat: 0.03,
+        may_permute: seed & 1 == 0,
+        is_plain: seed & 2 == 0,
+    }
+}
+
+#[test]
+fn random_regions_keep_their_meaning_and_lose_a_fifth() {
+    let (mut scout, mut costs) = (Scout::new(1), [0; 2]);
+    for seed in 0..60 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let wires = rng.random_range(2..9);
+        let old = random(wires, wires, rng.random_range(0..100), &mut rng);
+        let new = trek(&region(wires as usize, &old), course(seed), &mut scout);
+        assert_eq!(meaning(&old, 9), meaning(&new, 9), "seed {seed}");
+        costs = [costs[0] + cost(&old), costs[1] + cost(&new)];
+    }
+    assert!(5 * costs[1] < 4 * costs[0], "{costs:?}");
+}
+
+#[test]
+fn a_trek_that_is_cut_short_still_undoes_its_permutation() {
+    let old = random(6, 6, 200, &mut SmallRng::seed_from_u64(1));
+    let (mut trek, mut scout) = (Trek::new(&region(6, &old), course(0)), Scout::new(2));
+    (0..10).for_each(|_| _ = trek.advance(&mut scout));
+    assert!(!trek.is_over());
+    assert_eq!(meaning(&old, 6), meaning(&trek.finish(), 6));
+}
+
+#[test]
+fn entanglers_join_only_neighbours() {
+    let mut scout = Scout::new(3);
+    for seed in 0..12 {
+        let old = random(6, 1, 120, &mut SmallRng::seed_from_u64(seed));
+        let line = (0..6_u32).map(|wire| vec![wire.wrapping_sub(1), wire + 1]);
+        let region = Region {
+            neighbours: Some(line.collect()),
+            ..region(6, &old)
+        };
+        let new = trek(&region, course(seed), &mut scout);
+        assert_eq!(meaning(&old, 6), meaning(&new, 6));
+        assert!(cost(&new) < cost(&old));
+        let is_far = |part: &Part| matches!(part, Part::Entangler([a, b], _) if a.abs_diff(*b) > 1);
+        assert!(!new.iter().any(is_far), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_stretch_that_ends_stays_before_one_that_begins() {
+    let mut scout = Scout::new(4);
+    for seed in 0..12 {
+        // The wire 3 becomes the wire 4 halfway, as if a measurement stood there.
+        let mut old = random(4, 3, 80, &mut SmallRng::seed_from_u64(seed));
+        for part in &mut old[40..] {
+            let (Part::Rotation(wire, _) | Part::Entangler([wire, _], _)) = part;
+            *wire += u32::from(*wire == 3);
+        }
+        let mut region = region(5, &old);
+        (region.wires[3].before, region.wires[4].after) = (Some(79), Some(79));
+        let new = trek(&region, course(seed), &mut scout);
+        assert_eq!(meaning(&old, 5), meaning(&new, 5));
+        let on = |wire| move |part: &Part| matches!(part, Part::Entangler(wires, _) if wires.contains(&wire));
+        assert!(
+            new.iter().rposition(on(3)) < new.iter().position(on(4)),
+            "seed {seed}"
+        );
+    }
+}

@@ -1,0 +1,114 @@
+//! Choosing what the scout goes over: a region, and the copies of it that share the result.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use rand::RngExt;
+use regraft_diff::graph::Node;
+use rustc_hash::FxHashSet;
+
+use super::Run;
+use crate::effort::Method;
+use crate::periods::Copies;
+use crate::prover::clifford::Cast;
+use crate::shape::Tokened;
+use crate::window::{Outline, Window};
+
+/// The least and the most gates in a near region.
+const NEAR_GATES: [f32; 2] = [150.0, 900.0];
+
+/// A trek gains about as the logarithm of its steps for each CNOT does, between these two.
+pub(super) const LENGTHS: [f32; 2] = [30.0, 30_000.0];
+/// A region with this many gates for each wire gains half as much as it would without borders.
+const BORDER_GATES: f32 = 40.0;
+
+impl Run<'_, '_> {
+    /// A region of at most `most_gates`, and then its copies, gate for gate. They pool the `length` that
+    /// each would have had, so it is as large as gains most by that.
+    pub(super) fn regions(
+        &mut self,
+        method: Method,
+        cast: Cast,
+        most_gates: usize,
+        length: f32,
+    ) -> Option<Vec<Vec<Node>>> {
+        let region = match method {
+            Method::FarScout => self.slice(cast, most_gates)?,
+            _ => self.window(cast, most_gates)?,
+        };
+        let copies = Copies::find(&mut self.placer(), &region);
+        let graph = &self.tile.draft.tile.graph;
+        let mut qubits = FxHashSet::<u32>::default();
+        let widths = Vec::from_iter(region.iter().map(|&node| {
+            qubits.extend(graph.wires(node));
+            qubits.len() as f32
+        }));
+        let worth = |&(gates, count): &(usize, usize)| {
+            let pooled = (length * count as f32).min(LENGTHS[1].max(length));
+            (pooled / LENGTHS[0]).ln() * gates as f32
+                / (gates as f32 + BORDER_GATES * widths[gates - 1])
+        };
+        let sizes = copies.sizes().into_iter();
+        let (size, _) = sizes.max_by(|a, b| worth(a).total_cmp(&worth(b)))?;
+        Some(copies.of_size(size))
+    }
+
+    /// A window, as it has grown.
+    fn window(&mut self, cast: Cast, most_gates: usize) -> Option<Vec<Node>> {
+        let (anchor, rng) = (self.anchor()?, &mut self.searcher.rng);
+        let [least, most] = NEAR_GATES.map(f32::ln);
+        let outline = Outline {
+            gates: most_gates.min(rng.random_range(least..most).exp() as usize),
+            narrowness: rng.random_range(1.0..6.0),
+        };
+        let draft = &self.tile.draft;
+        let mut nodes = Window::growth(&draft.tile, anchor, outline, rng).0;
+        let known = nodes
+            .iter()
+            .take_while(|&&node| cast.sort(&draft.tile, node).is_some());
+        nodes.truncate(known.count());
+        (!nodes.is_empty()).then_some(nodes)
+    }
+
+    /// The gates around one point in time, the nearest first. Slice after slice goes through the tile.
+    fn slice(&mut self, cast: Cast, most_gates: usize) -> Option<Vec<Node>> {
+        let tile = &self.tile.draft.tile;
+        let is_known = |&node: &Node| cast.sort(tile, node).is_some();
+        let mut all = Vec::from_iter(tile.graph.nodes().filter(is_known));
+        self.meter.tries += all.len() as u64 / 16;
+        let last = all.len().checked_sub(1)?;
+        let size = self
+            .searcher
+            .rng
+            .random_range(3 * most_gates / 4..=most_gates);
+        let cursor = &mut self.tile.effort.cursor;
+        let middle = ((*cursor * all.len() as f32) as usize).min(last);
+        let anchor = *all
+            .select_nth_unstable_by_key(middle, |&node| (tile.graph.label(node), node))
+            .1;
+        let nodes = around(tile, anchor, size, is_known);
+        // Less than all of a small tile, so that its next slice has another middle.
+        *cursor = (*cursor + (nodes.len() as f32 / all.len() as f32).min(0.618)).fract();
+        Some(nodes)
+    }
+}
+
+/// Up to `size` gates that hang together, whose labels are nearest to the anchor's.
+fn around(
+    tile: &Tokened,
+    anchor: Node,
+    size: usize,
+    is_known: impl Fn(&Node) -> bool,
+) -> Vec<Node> {
+    let (mut nodes, mut seen) = (Vec::new(), FxHashSet::from_iter([anchor]));
+    let mut frontier = BinaryHeap::from([Reverse((0, anchor))]);
+    while let Some(Reverse((_, node))) = frontier.pop().filter(|_| nodes.len() < size.max(1)) {
+        nodes.push(node);
+        let nexts = tile
+            .neighbours(node)
+            .filter(|next| is_known(next) && seen.insert(*next));
+        let distance = |next| tile.graph.label(next).abs_diff(tile.graph.label(anchor));
+        frontier.extend(nexts.map(|next| Reverse((distance(next), next))));
+    }
+    nodes
+}

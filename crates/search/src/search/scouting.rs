@@ -1,0 +1,289 @@
+//! Sending the scout over a region, and proving what it comes back with.
+
+use std::sync::Arc;
+
+use rand::RngExt;
+use regraft_circuit::{Circuit, Cost};
+use regraft_diff::graph::{Node, Port};
+use regraft_diff::{MAX_REWRITE_STEPS, Rewrite, Win};
+use regraft_scout::{Course, Part, Region, Stretch, Trek};
+
+use super::Run;
+use super::regions::LENGTHS;
+use crate::draft::Draft;
+use crate::effort::Method;
+use crate::prover::clifford::{self, Axis, Cast, Entangler, Outline};
+use crate::window::{Cutting, cut_out};
+
+/// The tries that a step of the scout takes as long as.
+const TRIES_A_STEP: f32 = 1.5;
+/// The share of the worker's stay that a trek may plan for, and that at which it hurries.
+const STAY_SHARES: [f32; 2] = [0.5, 0.8];
+/// A trek wears its gates, and those that it makes, as so many windows do.
+const WEAR: u32 = 8;
+/// The fewest steps for each CNOT, with which the proof takes about as long.
+const LEAST_LENGTH: f32 = 200.0;
+/// A trek of up to so many steps for each CNOT has no time to go uphill.
+const COLD_LENGTH: f32 = 400.0;
+const HEAT_A_DOUBLING: f32 = 0.012;
+const MOST_HEAT: f32 = 0.06;
+/// The shares of treks that permute wires, and that keep to CNOTs. Each pays on most circuits.
+const PERMUTING: f64 = 0.8;
+const PLAIN: f64 = 0.85;
+/// The most steps of proof that a CNOT is worth.
+const STEPS_A_GAIN: usize = 30_000;
+
+/// The scout's axes, from 1.
+const AXES: [Axis; 3] = [Axis::X, Axis::Z, Axis::Y];
+
+/// One use of the scout. Nothing else may change the tile until it is over.
+pub(super) struct Scouting {
+    method: Method,
+    /// The tile's cost when it began, and the tries that it has taken since.
+    cost: Cost,
+    tries: u64,
+    task: Task,
+}
+
+enum Task {
+    Trekking(Box<Trekking>),
+    /// Each win with the gates of the copies that it has yet to go to.
+    Placing(Vec<(Arc<Rewrite>, Vec<Vec<Node>>)>),
+}
+
+struct Trekking {
+    trek: Trek,
+    /// The region in time order, and then its copies.
+    copies: Vec<Vec<Node>>,
+    circuit: Circuit,
+}
+
+impl Run<'_, '_> {
+    /// Walks one window or begins a trek, whichever is due.
+    pub(super) fn walk_or_scout(&mut self) {
+        let (tile, tries) = (&*self.tile, self.meter.tries);
+        let cost = tile.draft.cost;
+        let method =
+            match self.searcher.memory.pass_rules.network.is_some() && !tile.draft.is_engaged {
+                true => tile
+                    .effort
+                    .yields
+                    .choose(cost.gates, &mut self.searcher.rng),
+                false => Method::Walk,
+            };
+        match method {
+            Method::Walk => self.try_window(),
+            _ => self.tile.scouting = self.begin_scouting(method),
+        }
+        let gain = (cost - self.tile.draft.cost).two_qubit;
+        self.meter.tries += 1;
+        (self.tile.effort.yields).record(method, gain, self.meter.tries - tries, cost.gates);
+    }
+
+    /// `None` if the region that it draws has nothing to scout.
+    fn begin_scouting(&mut self, method: Method) -> Option<Scouting> {
+        let cast = self.searcher.memory.pass_rules.network.as_ref()?.cast;
+        let cost = self.tile.draft.cost;
+        let gates_a_cnot = cost.gates as f32 / cost.two_qubit.max(1) as f32;
+        let most_steps = match self.tile.draft.stay {
+            0 => self.meter.longest_walk() as f32,
+            stay => STAY_SHARES[0] * stay as f32,
+        } / TRIES_A_STEP;
+        let age = self.tile.effort.yields.age * gates_a_cnot / TRIES_A_STEP;
+        let length = age.max(LEAST_LENGTH);
+        let most_gates = (most_steps / LEAST_LENGTH * gates_a_cnot) as usize;
+        let mut copies = self.regions(
+            method,
+            cast,
+            most_gates.min(self.tile.effort.far_gates()),
+            length,
+        )?;
+        let draft = &mut self.tile.draft;
+        (copies.iter().flatten()).for_each(|node| draft.wear[node.index()] += WEAR);
+        let mut order = Vec::from_iter(0..copies[0].len());
+        order.sort_unstable_by_key(|&at| draft.tile.graph.label(copies[0][at]));
+        for gates in &mut copies {
+            *gates = order.iter().map(|&at| gates[at]).collect();
+        }
+        self.meter.tries += 2 * order.len() as u64;
+        let cutting = cut_out(&draft.tile, &copies[0]);
+        let region = region(draft, cast, &copies[0], &cutting)?;
+        let cnots = draft.library.gate_set().cost_of(&cutting.circuit).two_qubit as usize;
+        (cnots >= 2).then_some(())?;
+        let pooled = (length * copies.len() as f32).min(LENGTHS[1].max(length));
+        let length = pooled.min(most_steps / cnots as f32);
+        let rng = &mut self.searcher.rng;
+        let heat = HEAT_A_DOUBLING * (length / COLD_LENGTH).log2();
+        let course = Course {
+            steps: (length * cnots as f32) as u64,
+            heat: heat.clamp(0.0, MOST_HEAT) * rng.random_range(0.3..1.3),
+            may_permute: rng.random_bool(PERMUTING),
+            is_plain: rng.random_bool(PLAIN),
+        };
+        let trekking = Trekking {
+            trek: Trek::new(&region, course),
+            copies,
+            circuit: cutting.circuit,
+        };
+        let task = Task::Trekking(Box::new(trekking));
+        Some(Scouting {
+            method,
+            cost,
+            tries: 0,
+            task,
+        })
+    }
+
+    /// Takes the scouting a little further, and returns the name of its stage.
+    pub(super) fn scout(&mut self, scouting: Scouting) -> &'static str {
+        let (method, cost, before) = (scouting.method, scouting.cost, self.meter.tries);
+        let task = match scouting.task {
+            Task::Trekking(trekking) if trekking.trek.is_over() => self.prove(*trekking, method),
+            Task::Trekking(mut trekking) => {
+                let stay = self.tile.draft.stay;
+                if stay > 0 {
+                    trekking
+                        .trek
+                        .hurry((STAY_SHARES[1] * stay as f32 / TRIES_A_STEP) as u64);
+                }
+                let steps = trekking.trek.advance(&mut self.searcher.scout);
+                self.meter.tries += (steps as f32 * TRIES_A_STEP) as u64;
+                Some(Task::Trekking(trekking))
+            }
+            Task::Placing(wins) => self.place_next(wins),
+        };
+        let tries = scouting.tries + self.meter.tries - before;
+        if task.is_none() {
+            let gain = (cost - self.tile.draft.cost).two_qubit;
+            (self.tile.effort).record_scouting(method, gain, tries, cost.gates);
+            self.tile.until_tidying = self.tile.until_tidying.saturating_sub(tries);
+        }
+        self.tile.scouting = task.map(|task| Scouting {
+            method,
+            cost,
+            tries,
+            task,
+        });
+        match method {
+            Method::FarScout => "far_scout",
+            _ => "near_scout",
+        }
+    }
+
+    /// `None` unless the trek has gained, and has a proof that is worth its length.
+    fn prove(&mut self, trekking: Trekking, method: Method) -> Option<Task> {
+        let Trekking {
+            trek,
+            copies,
+            circuit,
+        } = trekking;
+        let (parts, library) = (trek.finish(), self.tile.draft.library.clone());
+        let left = parts
+            .iter()
+            .filter(|part| matches!(part, Part::Entangler(..)))
+            .count();
+        let cnots = library.gate_set().cost_of(&circuit).two_qubit as usize;
+        let gain = cnots.checked_sub(left).filter(|&gain| gain > 0)?;
+        let outline = Outline {
+            wires: circuit.wires as usize,
+            parts: parts.into_iter().map(for_prover).collect(),
+        };
+        let rules = self.searcher.memory.pass_rules.network.as_ref()?;
+        let most_steps = MAX_REWRITE_STEPS.min(STEPS_A_GAIN * gain * copies.len().isqrt());
+        let steps = clifford::prove(rules, &circuit, &outline, most_steps);
+        let count = steps.as_ref().map_or(most_steps, Vec::len);
+        if method == Method::FarScout {
+            self.tile.effort.note_far_proof(circuit.gates.len(), count);
+        }
+        let mut wins = self.placer().gainful(&circuit, steps)?;
+        wins.retain(|win| win.rewrite.gain(library.gate_set()).two_qubit > 0);
+        let placed = |win: Win| {
+            let consumed =
+                |gates: &Vec<Node>| win.consumed.iter().map(|&at| gates[at as usize]).collect();
+            let places = copies.iter().rev().map(consumed).collect();
+            (Arc::new(win.rewrite), places)
+        };
+        Some(Task::Placing(wins.into_iter().map(placed).collect()))
+    }
+
+    /// Places a win on one copy. After the last it remembers the win, and tries its other places.
+    fn place_next(&mut self, mut wins: Vec<(Arc<Rewrite>, Vec<Vec<Node>>)>) -> Option<Task> {
+        let (rewrite, places) = wins.last_mut()?;
+        if let Some(gates) = places.pop() {
+            let wear = &self.tile.draft.wear;
+            let mean =
+                gates.iter().map(|node| wear[node.index()]).sum::<u32>() / gates.len() as u32;
+            for node in self
+                .placer()
+                .place_like(rewrite, &gates)
+                .unwrap_or_default()
+            {
+                self.tile.draft.wear[node.index()] = mean;
+            }
+        } else if let Some(known) = self.searcher.memory.remember(wins.pop()?.0) {
+            known.count_placements(1);
+            if let Some(places) = self.placer().places(known.rewrite.before()) {
+                self.reusing(|placer| _ = placer.spread(&known, &places));
+            }
+        }
+        Some(Task::Placing(wins))
+    }
+}
+
+/// What the scout needs to know of `nodes`, which are in the order of their labels.
+fn region(draft: &Draft, cast: Cast, nodes: &[Node], cutting: &Cutting) -> Option<Region> {
+    let (tile, circuit) = (&draft.tile, &cutting.circuit);
+    let label = |node: &Node| tile.graph.label(*node);
+    // A path between two of its gates stays within their labels.
+    let span = label(nodes.first()?)..=label(nodes.last()?);
+    let bound = |port: Port, forwards| {
+        let outside = tile.beside(port, forwards)?.node();
+        Some(label(&outside)).filter(|label| span.start() < label && label < span.end())
+    };
+    let stretch = |&(first, last): &(Port, Port)| Stretch {
+        after: bound(first, false),
+        before: bound(last, true),
+    };
+    let times = nodes
+        .iter()
+        .filter(|&&node| cast.sort(tile, node).is_some_and(|sort| !sort.is_local()));
+    let parts = Outline::of(cast, circuit)
+        .ok()?
+        .parts
+        .into_iter()
+        .map(for_scout);
+    let neighbours = draft.allowed_pairs(circuit, nodes).map(|pairs| {
+        let near =
+            |wire| Vec::from_iter((0..circuit.wires).filter(|&other| pairs.allows(wire, other)));
+        (0..circuit.wires).map(near).collect()
+    });
+    Some(Region {
+        wires: cutting.ends.iter().map(stretch).collect(),
+        parts: times.map(label).zip(parts).collect(),
+        neighbours,
+    })
+}
+
+fn for_scout(part: clifford::Part) -> Part {
+    let number = |axis: Axis| {
+        (1..)
+            .zip(AXES)
+            .find_map(|(at, it)| (it == axis).then_some(at))
+            .expect("all are listed")
+    };
+    match part {
+        clifford::Part::Entangler(it) => Part::Entangler(it.wires, it.axes.map(number)),
+        clifford::Part::Rotation(wire, axis) => Part::Rotation(wire, number(axis)),
+    }
+}
+
+fn for_prover(part: Part) -> clifford::Part {
+    let axis = |number: u8| AXES[usize::from(number - 1)];
+    match part {
+        Part::Entangler(wires, axes) => clifford::Part::Entangler(Entangler {
+            wires,
+            axes: axes.map(axis),
+        }),
+        Part::Rotation(wire, number) => clifford::Part::Rotation(wire, axis(number)),
+    }
+}

@@ -1,0 +1,72 @@
+//! The scout's results are proved, on any number of wires, and go to every period of a circuit.
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use regraft_circuit::{Circuit, Coupling, Gate, Kind, Op};
+use regraft_rules::Library;
+use regraft_search::Searcher;
+
+use crate::circuits::{circuit, gadget, h, rz};
+use crate::judge::{Judge, memory, tries};
+
+/// Rounds of QAOA, each with angles of its own, on a ring with these longer edges too.
+fn qaoa(wires: u32, spans: &[u32], rounds: usize) -> Circuit {
+    let (mut rng, mut gates) = (SmallRng::seed_from_u64(1), Vec::new());
+    for _ in 0..rounds {
+        let [phase, mixing]: [u64; 2] = rng.random();
+        for (&span, wire) in spans
+            .iter()
+            .flat_map(|span| (0..wires).map(move |it| (span, it)))
+        {
+            gates.extend(gadget(phase, wire, (wire + span) % wires));
+        }
+        gates.extend((0..wires).flat_map(|wire| [h(wire), rz(mixing, wire), h(wire)]));
+    }
+    circuit(gates)
+}
+
+/// What the scout has gained in a lease on which the worker may stay.
+fn scouted(judge: &mut Judge, budget: u64) -> i64 {
+    let mut searcher = Searcher::new(memory(), 1);
+    let mut search = judge.open(&mut searcher);
+    search.allow_stay(budget / 4);
+    let harvest = search.run(&mut searcher, tries(budget));
+    judge.take(&harvest);
+    let stages = harvest.stages.0;
+    assert_eq!(
+        stages.values().map(|work| work.gain).sum::<i64>(),
+        harvest.gain.two_qubit
+    );
+    let scouts = stages.iter().filter(|(name, _)| name.ends_with("scout"));
+    scouts.map(|(_, work)| work.gain).sum()
+}
+
+#[test]
+fn the_scout_gains_on_layers_of_phases_and_they_come_back_equal() {
+    let mut judge = Judge::new(qaoa(12, &[1, 2, 5], 12));
+    assert!(scouted(&mut judge, 3_000_000) >= 5);
+    judge.assert_equal_to_input();
+}
+
+#[test]
+fn it_gains_on_more_wires_than_a_word_has_bits() {
+    let mut judge = Judge::new(qaoa(90, &[1, 9], 3));
+    assert!(scouted(&mut judge, 4_000_000) >= 5);
+}
+
+#[test]
+fn it_keeps_to_a_coupling_and_to_fences() {
+    let mut input = qaoa(10, &[1, 2, 3], 8);
+    let pairs = input.gates.iter().filter_map(|gate| match *gate.wires() {
+        [a, b] => Some((a, b)),
+        _ => None,
+    });
+    let coupling: Coupling = pairs.collect();
+    for (wire, place) in [(2, 900), (7, 500), (3, 200)] {
+        input
+            .gates
+            .insert(place, Gate::one(Op::plain(Kind::FENCE), wire));
+    }
+    let mut judge = Judge::with(Library::builtin(), input, Some(coupling));
+    assert!(scouted(&mut judge, 4_000_000) >= 1);
+}
