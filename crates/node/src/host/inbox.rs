@@ -175,8 +175,10 @@ impl Inbox {
 
     /// Does `act`, which must be brief, once there is an input or the inbox is closed.
     pub fn when_stirred(&self, act: impl FnOnce() + Send + 'static) {
-        let lanes = self.lanes.lock();
+        let mut lanes = self.lanes.lock();
         if is_idle(&lanes) {
+            // Gives back the queues' memory.
+            *lanes = Some(Default::default());
             *self.stirred.lock() = Some(Box::new(act));
         } else {
             drop(lanes);

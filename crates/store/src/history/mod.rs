@@ -122,7 +122,8 @@ pub(crate) struct History {
     diffs: Option<Stack>,
     /// Where the log ended at the last checkpoint.
     checkpoint_offset: u64,
-    pub rooted: Option<Rooted>,
+    /// Boxed, since a node may have tens of thousands of sleeping histories.
+    pub rooted: Option<Box<Rooted>>,
     /// While it sleeps, the size of the index that it has left on disk.
     asleep: Option<u64>,
     pub mark: Mark,
@@ -166,7 +167,7 @@ impl History {
     /// Forgets all but the mark, if the root has come. Nothing may be added or read until it has
     /// been cleared and filled again.
     pub fn sleep(&mut self) {
-        if let Some(Rooted { ledger, .. }) = &self.rooted {
+        if let Some(Rooted { ledger, .. }) = self.rooted.as_deref() {
             let kept = (self.mark, Some(ledger.shelf().lasting_bytes()));
             self.clear();
             (self.mark, self.asleep) = kept;
@@ -206,7 +207,7 @@ impl History {
 
     /// Makes the checks of the first [`PREFETCH_DIFFS`] of `records` quicker.
     pub fn prefetch(&self, records: &[Record]) {
-        let Some(Rooted { ledger, .. }) = &self.rooted else {
+        let Some(Rooted { ledger, .. }) = self.rooted.as_deref() else {
             return;
         };
         let diffs = || {
@@ -226,7 +227,9 @@ impl History {
     }
 
     fn rooted(&mut self) -> Result<&mut Rooted, Fault> {
-        self.rooted.as_mut().ok_or(Fault::Missing(RecordId::Root))
+        self.rooted
+            .as_deref_mut()
+            .ok_or(Fault::Missing(RecordId::Root))
     }
 
     fn add_root(&mut self, root: &Root) -> Result<Outcome, Fault> {
@@ -275,7 +278,7 @@ impl History {
         let shelf = DiskShelf::new(diffs, Stack::new(&self.scratch, cache_bytes));
         self.prover.begin(&checker);
         let ledger = Ledger::new(checker, circuit.clone(), coupling.clone(), shelf);
-        self.rooted = Some(Rooted {
+        self.rooted = Some(Box::new(Rooted {
             selections: Selections::new(&ledger, Stack::new(&self.scratch, cache_bytes / 8)),
             origin: Origin {
                 root: root.clone(),
@@ -285,7 +288,7 @@ impl History {
                 coupling,
             },
             ledger,
-        });
+        }));
         self.mark.input_cost = self.rooted.as_ref().map(|at| at.selections.root_cost);
         Ok(Outcome::New(Some(RecordId::Root)))
     }

@@ -103,14 +103,14 @@ impl Replica {
     fn rooted(&self) -> Option<&Rooted> {
         self.history
             .rooted
-            .as_ref()
+            .as_deref()
             .filter(|_| self.saved.input_cost.is_some())
     }
 
     fn rooted_mut(&mut self) -> Option<&mut Rooted> {
         self.history
             .rooted
-            .as_mut()
+            .as_deref_mut()
             .filter(|_| self.saved.input_cost.is_some())
     }
 
