@@ -6,6 +6,7 @@ mod braid;
 pub(crate) mod carry;
 mod cnots;
 mod cz;
+mod entanglers;
 mod fan;
 mod gadget;
 mod lanes;
@@ -46,6 +47,8 @@ const BATCH_GATES: usize = 256;
 /// The stages in their order, each with its name in the report. Swaps and Toffolis are taken while
 /// they are whole, and what rebuilds stretches of CNOTs comes once rotations have left them.
 const STAGES: &[(&str, Start)] = &[
+    ("entanglers", entanglers::start),
+    ("entanglers", entanglers::shorten),
     ("swaps", swaps::align),
     ("swaps", swaps::take_out),
     ("swaps", swaps::shorten),

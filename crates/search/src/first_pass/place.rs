@@ -139,7 +139,7 @@ pub(super) fn carry(rules: &PassRules, node: Node, placer: &mut Placer<'_, '_>) 
 
 /// Places what `prove`'s steps make of `gates`, which are in time order, and returns the gates made.
 /// If they leave a gate that does nothing, that is dropped too.
-fn place(
+pub(super) fn place(
     rules: &PassRules,
     gates: &[Node],
     prove: impl FnOnce(&Circuit) -> Option<Vec<Step>>,

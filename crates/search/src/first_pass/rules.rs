@@ -7,6 +7,7 @@ use super::align::AlignRules;
 use super::braid::BraidRules;
 use super::carry::{FlipRules, PauliRules};
 use super::cz::CzRules;
+use super::entanglers::HalvingRules;
 use super::fan::TuckRules;
 use super::lanes::LaneRules;
 use super::pair::PairRules;
@@ -46,6 +47,7 @@ pub(crate) struct PassRules {
     pub(crate) network: Option<NetworkRules>,
     pub(super) tuck: Option<TuckRules>,
     pub(super) spell: Option<SpellRules>,
+    pub(super) halving: Option<HalvingRules>,
     pub(super) shallow: Vec<Shallow>,
     pub(super) words: Option<WordRules>,
     pub(super) align: Option<AlignRules>,
@@ -118,6 +120,7 @@ impl PassRules {
             network: gadgets.and_then(|kinds| NetworkRules::find(library, &forms, kinds)),
             tuck: gadgets.and_then(|kinds| TuckRules::find(&forms, kinds)),
             spell: gadgets.and_then(|kinds| SpellRules::find(&forms, kinds)),
+            halving: HalvingRules::find(library),
             shallow: gadgets.map_or_else(Vec::new, |kinds| Shallow::find(&forms, kinds)),
             words: WordRules::find(library, &forms),
             align: gadgets.and_then(|kinds| AlignRules::find(library, &forms, kinds)),

@@ -50,6 +50,8 @@ impl Setting<'_> {
 pub(crate) struct Notes {
     /// The tile's cost when the pass began.
     pub began: Option<Cost>,
+    /// Whether Clifford gadgets have been halved.
+    pub has_halved: bool,
     /// Whether swaps have been aligned.
     pub has_aligned: bool,
     /// Whether linear regions have left swaps to be taken out.

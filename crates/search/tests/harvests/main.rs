@@ -12,6 +12,7 @@ mod pairs;
 mod routing;
 mod scouting;
 mod shares;
+mod spellings;
 mod stacks;
 mod swaps;
 mod syndromes;

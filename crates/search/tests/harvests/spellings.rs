@@ -1,0 +1,61 @@
+//! A circuit loses as much in another gate set as in `cx`.
+
+use regraft_circuit::{Circuit, Gate};
+
+use crate::circuits::{circuit, cx, gadget, h, rz, toffoli};
+use crate::judge::Judge;
+
+const QUARTER: u64 = 1 << 62;
+
+fn rx(turns: u64, wire: u32) -> [Gate; 3] {
+    [h(wire), rz(turns, wire), h(wire)]
+}
+
+/// Toffolis that undo each other around a dense layer of phases.
+fn plain() -> Circuit {
+    let ladder = |wire: u32| toffoli(2 * wire, 2 * wire + 1, 2 * wire + 2);
+    let pairs = (0..13).flat_map(|b| (0..b).map(move |a| (a, b)));
+    let layer = pairs.flat_map(|(a, b)| gadget(u64::from(1 + a + 13 * b) << 50, a, b));
+    let (compute, uncompute) = ((0..6).flat_map(ladder), (0..6).rev().flat_map(ladder));
+    circuit(
+        compute
+            .chain([rz(1 << 55, 12)])
+            .chain(uncompute)
+            .chain(layer),
+    )
+}
+
+fn respelt(plain: &Circuit, spell: impl Fn(u32, u32) -> Vec<Gate>) -> Circuit {
+    circuit(plain.gates.iter().flat_map(|gate| match *gate.wires() {
+        [control, target] => spell(control, target),
+        _ => vec![gate.clone()],
+    }))
+}
+
+fn left_by_first_pass(circuit: Circuit) -> i64 {
+    let mut judge = Judge::new(circuit);
+    judge.first_pass_alone();
+    judge.assert_equal_to_input();
+    judge.cost().two_qubit
+}
+
+#[test]
+fn rxx_and_rzz_are_taken_as_one_cnot() {
+    let back = QUARTER.wrapping_neg();
+    let in_rxx = |c, t| {
+        let rxx = [&[cx(c, t)][..], &rx(QUARTER, c), &[cx(c, t)]].concat();
+        [&[h(c)][..], &rxx, &rx(back, c), &rx(back, t), &[h(c)]].concat()
+    };
+    let in_rzz = |c, t| {
+        [
+            &[h(t)][..],
+            &gadget(back, c, t),
+            &[rz(QUARTER, c), rz(QUARTER, t), h(t)],
+        ]
+        .concat()
+    };
+    let usual = left_by_first_pass(plain());
+    assert!(usual < 180, "{usual}");
+    assert!(left_by_first_pass(respelt(&plain(), in_rxx)) <= usual);
+    assert!(left_by_first_pass(respelt(&plain(), in_rzz)) <= usual);
+}
