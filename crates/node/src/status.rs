@@ -52,7 +52,7 @@ impl NodeStatus {
     }
 
     /// The figures that the operating system keeps for this process.
-    pub(crate) fn of_process() -> Self {
+    pub fn of_process() -> Self {
         use nix::sys::resource::{UsageWho, getrusage};
         use nix::sys::time::TimeValLike;
 

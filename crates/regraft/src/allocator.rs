@@ -29,6 +29,17 @@ pub fn heed_address_limit() {
     }
 }
 
+/// Gives freed memory back to the system. Both allocators otherwise do so only as they are used,
+/// which an idle process does not.
+pub fn give_back() {
+    // SAFETY: neither call touches a block that is in use, and both may run beside other threads.
+    unsafe {
+        libmimalloc_sys::mi_collect(true);
+        #[cfg(target_env = "gnu")]
+        nix::libc::malloc_trim(0);
+    }
+}
+
 /// Calls a method of the allocator that serves blocks of some size.
 macro_rules! by_size {
     ($size:expr, $($call:tt)*) => {

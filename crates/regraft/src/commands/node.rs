@@ -2,9 +2,10 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::bail;
-use regraft_node::{Cluster, Host, NodeName};
+use regraft_node::{Cluster, Host, NodeName, NodeStatus};
 use tokio::signal::unix::{SignalKind, signal};
 
 #[derive(clap::Args)]
@@ -40,6 +41,20 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     outcome
 }
 
+/// Gives back freed memory whenever the node has been nearly idle. A busy one would soon need it again.
+async fn give_back_memory() {
+    const GAP: Duration = Duration::from_secs(10);
+    const IDLE_CORES: f64 = 0.1;
+
+    loop {
+        let before = NodeStatus::of_process().cpu_seconds;
+        tokio::time::sleep(GAP).await;
+        if NodeStatus::of_process().cpu_seconds - before < IDLE_CORES * GAP.as_secs_f64() {
+            crate::allocator::give_back();
+        }
+    }
+}
+
 async fn serve(args: &Args, cluster: &Cluster, cores: usize) -> anyhow::Result<ExitCode> {
     let mut terminate = signal(SignalKind::terminate())?;
     let host = Host::start(cluster, &args.name, &args.data)?;
@@ -54,6 +69,8 @@ async fn serve(args: &Args, cluster: &Cluster, cores: usize) -> anyhow::Result<E
         "node {} is running with {threads} search threads",
         args.name
     );
+
+    tokio::spawn(give_back_memory());
 
     // Nothing is flushed on the way out: whatever was acknowledged is on disk already.
     tokio::select! {
