@@ -57,7 +57,7 @@ impl Depot {
     pub fn scrub(&mut self) -> io::Result<()> {
         for (id, blob) in self.blobs.clone() {
             let mut file = self.file(id)?;
-            file.uncache(0..file.size());
+            file.refresh(0..file.size());
             if Frame::read(&*file, &mut 0)?.is_none_or(|frame| frame.payload() != &*blob) {
                 write(&mut *file, &blob)?;
             }

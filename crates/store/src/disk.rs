@@ -55,8 +55,8 @@ pub trait File: Send + Sync {
     /// A later [`File::sync`] may then miss a failure.
     fn write_back(&mut self) {}
 
-    /// Asks that the next read of `span` come from the disk, and not from a copy in memory.
-    fn uncache(&self, _span: Range<u64>) {}
+    /// Asks that any copy of `span` in memory be replaced from the disk, in the background.
+    fn refresh(&self, _span: Range<u64>) {}
 
     /// Says that the file will not be used soon, so that it need not stay open.
     fn rest(&mut self) {}
@@ -77,6 +77,7 @@ impl Folder {
 
 impl Disk for Folder {
     fn open(&mut self, name: &str) -> io::Result<Box<dyn File>> {
+        fs::create_dir_all(&self.0)?;
         let path = self.0.join(name);
         let file = fs::File::options()
             .read(true)
@@ -224,12 +225,16 @@ impl File for FolderFile {
     }
 
     #[cfg(target_os = "linux")]
-    fn uncache(&self, span: Range<u64>) {
+    fn refresh(&self, span: Range<u64>) {
+        use rustix::fs::{Advice, fadvise};
+
         // The last pages are spared: an append would have to read them back.
         let end = span.end.min(self.size.saturating_sub(2 * SECTOR_BYTES));
         let length = std::num::NonZero::new(end.saturating_sub(span.start));
         if let (Some(_), Ok(file)) = (length, self.file()) {
-            let _ = rustix::fs::fadvise(file, span.start, length, rustix::fs::Advice::DontNeed);
+            for advice in [Advice::DontNeed, Advice::WillNeed] {
+                let _ = fadvise(file, span.start, length, advice);
+            }
         }
     }
 

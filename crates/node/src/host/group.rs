@@ -254,6 +254,10 @@ impl Driver {
             let replica = shared.host.open_replica(&self.group, self.opening)?;
             shared.prover.get_or_init(|| replica.prover().clone());
             *shared.replica.lock() = Some(replica);
+            if self.opening == Opening::Asleep {
+                // Its place in the background is for reading logs, and others wait for it.
+                return Ok(self.pause());
+            }
         }
         let mut linger = Duration::ZERO;
         loop {
@@ -279,10 +283,15 @@ impl Driver {
             }
             linger = LINGER * u32::from(has_room && self.due.is_some());
         }
+        Ok(self.pause())
+    }
+
+    fn pause(&mut self) -> Pause {
+        let shared = self.group.0.clone();
         shared.replica.lock().iter_mut().for_each(Replica::rest);
         let wake = move || _ = shared.inbox.push(Input::Woken);
         self.alarm = self.due.map(|due| pool::set_alarm(due, wake));
-        Ok(Pause::Idle)
+        Pause::Idle
     }
 
     fn round(&mut self, inputs: Vec<Input>) -> Result<(), Stop> {

@@ -274,13 +274,17 @@ impl Log {
         let mut at = std::mem::take(&mut self.scrubbed);
         self.skip_gap(&mut at);
         let span = at.offset..written.min(at.offset + bytes);
-        self.file.uncache(span.clone());
+        if span.start == 0 {
+            self.file.refresh(span.clone());
+        }
         while at.offset < span.end {
             self.mended_frame(&mut at)?;
             self.skip_gap(&mut at);
         }
         if at.offset < written {
             self.scrubbed = at;
+            // Ahead of time, so that the replica does not wait for the disk.
+            self.file.refresh(at.offset..at.offset + bytes);
         }
         Ok(at.offset < written)
     }
