@@ -18,7 +18,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use self::host::{Input, Notices, Resources, StewardHost};
 use crate::cpu::SearchClocks;
-use crate::protocol::{Answer, Ask, Quote, Term};
+use crate::protocol::{Answer, Ask, Call, Quote, Term};
 
 /// Requests beyond this many wait in their connections.
 const MAX_QUEUED_ASKS: usize = 4_096;
@@ -27,6 +27,10 @@ const MAX_QUEUED_ASKS: usize = 4_096;
 const THREADS: (usize, usize) = (3, 16);
 /// For how long a node measures itself when it is asked how busy it is.
 const VITALS: Duration = Duration::from_millis(250);
+
+/// A starved process runs in bursts, within one of which it is as quick as any. So a test of its
+/// speed is answered after this.
+const BURST: Duration = Duration::from_millis(30);
 
 #[derive(Clone)]
 struct Mailbox {
@@ -96,7 +100,11 @@ impl Stewards {
     /// The encoded answer to an encoded [`Ask`].
     pub async fn answer(&self, group: GroupId, request: &[u8]) -> Vec<u8> {
         let mailbox = self.mailboxes.lock().get(&group).cloned();
-        let answer = match (Ask::from_bytes(request), mailbox) {
+        let ask = Ask::from_bytes(request);
+        if let Ok(Ask::Echo | Ask::Call(Call::Probe { .. })) = ask {
+            tokio::time::sleep(BURST).await;
+        }
+        let answer = match (ask, mailbox) {
             (Ok(Ask::Echo), _) => Answer::ballast(),
             (Ok(Ask::Vitals), _) => Answer::Vitals(self.service_share().await),
             (Ok(ask), Some(mailbox)) => return mailbox.answer(ask).await,

@@ -105,18 +105,20 @@ impl Steward {
         }
     }
 
-    /// The next answer that is ready; the cheap ones come first. An inner `None` means that this
-    /// steward cannot serve.
+    /// The next answer that needs no tile, and so no news. An inner `None` means that this steward
+    /// cannot serve.
+    pub fn quick_answer(&mut self, now_ms: u64) -> Option<(Ticket, Option<Answer>)> {
+        self.requests.ready.pop_front().or_else(|| {
+            let (ticket, admitted) = self.flow.next(now_ms)?;
+            Some((ticket, Some(Answer::Admission(admitted, self.quote(now_ms)))))
+        })
+    }
+
+    /// The next answer of any kind, the quick ones first.
     pub fn answer(&mut self, now_ms: u64) -> Option<(Ticket, Option<Answer>)> {
         loop {
-            if let Some(ready) = self.requests.ready.pop_front() {
-                return Some(ready);
-            }
-            if let Some((ticket, admitted)) = self.flow.next(now_ms) {
-                return Some((
-                    ticket,
-                    Some(Answer::Admission(admitted, self.quote(now_ms))),
-                ));
+            if let Some(quick) = self.quick_answer(now_ms) {
+                return Some(quick);
             }
             let (selected, requests) = (self.selected_diffs(), &mut self.requests);
             let is_over = |&mut (_, diffs, until_ms): &mut (Ticket, u64, u64)| {

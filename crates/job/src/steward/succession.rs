@@ -8,7 +8,7 @@
 use crate::protocol::Term;
 
 /// How long a steward has to show progress, and how much longer for each thousand gates.
-const PATIENCE_MS: u64 = 500;
+const PATIENCE_MS: u64 = 350;
 const PATIENCE_MS_A_THOUSAND_GATES: u64 = 1;
 /// A silence is no sign of trouble before this, however small the circuit.
 const LEAST_SILENCE_MS: u64 = 1_500;

@@ -16,7 +16,7 @@ use tokio::time::sleep;
 
 use super::probe::probe;
 use crate::panics::{AFTER_PANIC, survive};
-use crate::protocol::{Call, Quote, Tally, Term};
+use crate::protocol::{Answer, Call, Quote, Tally, Term};
 use crate::steward::{Finding, Lender, Steward, Succession, Ticket};
 
 const MAX_INPUTS_A_TURN: usize = 1_024;
@@ -232,6 +232,7 @@ impl StewardHost {
                 self.read.take_if(|_| !saved);
             }
             Event::Probed(finding) => {
+                tracing::trace!(group = %self.group.id(), ?finding);
                 if let Some(term) = self.succession.conclude(finding, self.now_ms()) {
                     let group = self.group.clone();
                     tracing::info!(group = %group.id(), ?finding, ?term, "taking over extraction");
@@ -262,6 +263,10 @@ impl StewardHost {
         let is_large = status.input_cost.is_some_and(|it| it.gates >= EAGER_GATES);
         let wanted = (self.read.is_none() && is_large && status.stats.saved == 0)
             || (self.calls.iter()).any(|(call, _)| matches!(call, Call::Lease(_) | Call::Claim(_)));
+        if self.steward.is_working() {
+            self.hear_calls();
+            self.send(Steward::quick_answer);
+        }
         for _ in 0..NEWS_A_TURN {
             if !self.has_news() && (self.steward.is_working() || !wanted) {
                 break;
@@ -275,23 +280,32 @@ impl StewardHost {
                 self.steward.absorb(news, self.now_ms());
             }
         }
-        let (began, now_ms) = (Instant::now(), self.now_ms());
+        self.hear_calls();
+        self.proposal = self.steward.propose(self.now_ms());
+        self.post();
+        self.send(Steward::answer);
+        self.post();
+        Ok(())
+    }
+
+    fn hear_calls(&mut self) {
+        let now_ms = self.now_ms();
         for (call, reply) in self.calls.drain(..).filter(|(_, it)| !it.is_closed()) {
             self.tickets += 1;
             self.replies.insert(self.tickets, reply);
             self.steward.hear(self.tickets, call, now_ms);
         }
-        self.proposal = self.steward.propose(now_ms);
-        self.post();
+    }
+
+    fn send(&mut self, next: fn(&mut Steward, u64) -> Option<(Ticket, Option<Answer>)>) {
+        let (began, epoch) = (Instant::now(), self.epoch);
         while began.elapsed() < ANSWERING
-            && let Some((ticket, answer)) = self.steward.answer(self.now_ms())
+            && let Some((ticket, answer)) = next(&mut self.steward, epoch.elapsed().as_millis() as u64)
         {
             if let Some((reply, answer)) = self.replies.remove(&ticket).zip(answer) {
                 let _gone = reply.send(answer.to_bytes());
             }
         }
-        self.post();
-        Ok(())
     }
 
     fn post(&mut self) {

@@ -15,7 +15,7 @@ use crate::steward::{Finding, Probe};
 /// A node that gives this much of a core to all but search is doing what it can.
 const BUSY_SHARE: f32 = 0.2;
 /// How long a node has to say how busy it is.
-const VITALS_PATIENCE: Duration = Duration::from_millis(1_500);
+const VITALS_PATIENCE: Duration = Duration::from_millis(1_200);
 /// How long other replicas have to answer one that is fit to take over.
 const ECHO_PATIENCE: Duration = Duration::from_millis(300);
 

@@ -28,6 +28,9 @@ const RETRY: Duration = Duration::from_millis(250);
 /// A small diff costs a replica about as much as this many steps of a new rewrite.
 const STEPS_A_DIFF: usize = 200;
 
+/// Each batch waits for the steward and then for the store, so a large harvest goes in few.
+const SHIPMENT_WEIGHT: usize = 6 << 20;
+
 /// Ends once a harvest is saved, or given up.
 pub(super) type Delivery = oneshot::Receiver<()>;
 
@@ -70,8 +73,23 @@ fn weight(diffs: &[Placed]) -> usize {
     size_of::<Queued>() + diffs.iter().map(weight).sum::<usize>()
 }
 
+fn joined(batches: Vec<Batch>) -> Vec<Batch> {
+    let (mut joined, mut weight) = (Vec::<Batch>::new(), 0);
+    for mut batch in batches {
+        weight += batch.weight();
+        match joined.last_mut().filter(|_| weight <= SHIPMENT_WEIGHT) {
+            Some(last) => last.records.append(&mut batch.records),
+            None => {
+                weight = batch.weight();
+                joined.push(batch);
+            }
+        }
+    }
+    joined
+}
+
 /// See [`Shipment::load`].
-pub(crate) fn load(batch: &Batch) -> u32 {
+fn load(batch: &Batch) -> u32 {
     let load = |record: &Record| match record {
         Record::Rewrite(rewrite) => STEPS_A_DIFF + rewrite.steps().len(),
         _ => STEPS_A_DIFF,
@@ -123,7 +141,7 @@ impl Courier {
             let diffs = || parcels().flat_map(|parcel| &parcel.diffs);
             let mut saved: HashSet<RewriteId> = diffs().map(|placed| placed.diff.rewrite).collect();
             self.circuit.keep_saved(&mut saved);
-            let batches = Batch::of_diffs(diffs(), |rewrite| saved.contains(&rewrite));
+            let batches = joined(Batch::of_diffs(diffs(), |rewrite| saved.contains(&rewrite)));
             let outcome = self
                 .deliver(batches, parcels().map(|parcel| parcel.gain).sum())
                 .await;
@@ -168,7 +186,9 @@ impl Courier {
                     density,
                     waited_ms: 0,
                 });
+            let began = Instant::now();
             self.publish(shipment).await;
+            let admitted = began.elapsed();
             let (client, circuit) = (&self.outbox.pool.client, &self.circuit);
             while let Err(cause) = client.save(&circuit.entry.spec, batch.clone()).await {
                 if cause.is_permanent() || circuit.is_over(GRACE) {
@@ -176,6 +196,8 @@ impl Courier {
                 }
                 sleep(RETRY).await;
             }
+            let (diffs, saved) = (batch.records.len(), began.elapsed());
+            tracing::trace!(circuit = circuit.entry.name, diffs, ?admitted, ?saved);
             circuit.holds(batch.records.iter().filter_map(|record| match record {
                 Record::Rewrite(rewrite) => Some(rewrite.id()),
                 _ => None,

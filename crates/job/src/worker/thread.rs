@@ -168,7 +168,9 @@ impl Worker {
                 }
                 Err(_) => {}
             }
-            match cycle.next(run.facts(self.id), self.now_ms()) {
+            let step = cycle.next(run.facts(self.id), self.now_ms());
+            tracing::trace!(circuit = run.circuit.entry.name, ?step, gates = run.cost.gates);
+            match step {
                 Step::Search(ms) => self.search(&mut run, Duration::from_millis(ms), &interrupt),
                 Step::Wait(ms) => pause = Duration::from_millis(ms),
                 Step::Publish => published = self.publish(&mut run, false),
