@@ -9,6 +9,8 @@ mod announcement;
 mod client;
 mod clock;
 mod cpu;
+#[cfg(test)]
+mod crowd;
 mod files;
 mod follower;
 mod learned;
@@ -26,4 +28,4 @@ mod worker;
 pub use client::{CouplingChoice, Limit, Options, Place, Standing, fetch, fetch_circuit, optimize};
 pub use follower::Follower;
 pub use service::serve;
-pub use steward::{Lender, News, Reading, Steward, Ticket};
+pub use steward::{Lender, News, Reading, Reply, Steward, Ticket};

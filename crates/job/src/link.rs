@@ -5,12 +5,17 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
+use rand::seq::IteratorRandom;
 use regraft_node::{Bytes, Client, Error, GroupSpec, NodeName};
 use regraft_store::{GroupId, Wire};
 use tokio::time::{sleep, timeout};
 
 use crate::pace::{OVERDUE_MS, turn_ms};
 use crate::protocol::{Answer, Ask, Term};
+
+/// A crowd shares so many questions about a successor, but each member asks one replica at least.
+/// A new connection is dear just when the steward is late.
+const INQUIRIES: usize = 32;
 
 /// Asks one node, once.
 pub(crate) async fn ask_node(
@@ -66,35 +71,36 @@ impl StewardLink {
     /// Like [`StewardLink::ask`]. It waits for a slow steward until another has taken over.
     pub async fn ask_for(&self, ask: &Ask, need: Need) -> Option<Answer> {
         let request = Bytes::from(ask.to_bytes());
-        let (hold_ms, crowd, is_work) = match need {
-            Need::Curiosity => (0, 0, false),
-            Need::Work { hold_ms, crowd } => (hold_ms, crowd, true),
-        };
         loop {
             let term = *self.term.lock();
             let node = self.spec.replicas.get(usize::from(term.seat))?;
-            let overtaken = async {
-                sleep(Duration::from_millis(hold_ms)).await;
-                loop {
-                    let spread_ms = rand::random_range(0..turn_ms(crowd) / 2);
-                    sleep(Duration::from_millis(OVERDUE_MS + spread_ms)).await;
-                    if self.look_for_successor(term, is_work).await {
-                        return;
-                    }
-                }
-            };
             let answer = tokio::select! {
                 biased;
                 answer = send(&self.client, node, self.spec.id, request.clone()) => answer,
-                () = overtaken => continue,
+                () = self.overtaken(term, need) => continue,
             };
             match answer {
                 Ok(Answer::Elsewhere(later)) => self.learn(later),
                 Ok(answer) => return Some(answer),
                 Err(_) => {}
             }
-            if !self.look_for_successor(term, is_work).await {
+            if !self.look_for_successor(term, need).await {
                 return None;
+            }
+        }
+    }
+
+    /// Returns once a later term than `term` is known. Only work is worth the looking.
+    async fn overtaken(&self, term: Term, need: Need) {
+        let Need::Work { hold_ms, crowd } = need else {
+            return std::future::pending().await;
+        };
+        sleep(Duration::from_millis(hold_ms)).await;
+        loop {
+            let spread_ms = rand::random_range(0..turn_ms(crowd));
+            sleep(Duration::from_millis(OVERDUE_MS + spread_ms)).await;
+            if self.look_for_successor(term, need).await {
+                return;
             }
         }
     }
@@ -105,12 +111,16 @@ impl StewardLink {
     }
 
     /// Whether there is a later term than `term`. It does not wait long for replicas that are slow.
-    async fn look_for_successor(&self, term: Term, is_work: bool) -> bool {
+    async fn look_for_successor(&self, term: Term, need: Need) -> bool {
+        let (is_work, asked) = match need {
+            Need::Work { crowd, .. } => (true, INQUIRIES.div_ceil(crowd.max(1))),
+            Need::Curiosity => (false, INQUIRIES),
+        };
         let ask = &Ask::Who {
             overdue: is_work.then_some(term),
         };
         let others = self.spec.seats().filter(|(seat, _)| seat.0 != term.seat);
-        let mut answers: FuturesUnordered<_> = others
+        let mut answers: FuturesUnordered<_> = (others.sample(&mut rand::rng(), asked).into_iter())
             .map(|(_, node)| ask_node(&self.client, node, self.spec.id, ask))
             .collect();
         let inquiry = async {

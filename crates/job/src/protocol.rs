@@ -91,6 +91,8 @@ pub struct LeaseAsk {
     pub wants_standby: bool,
     /// Whether it would rather wait a turn for room than look elsewhere.
     pub would_wait: bool,
+    /// Whether some of its harvests of this circuit are still on their way.
+    pub has_unsaved: bool,
     /// The steward that its process last heard from.
     pub last_steward: Option<u64>,
     /// How many workers are likely to come, for a steward that has not met them yet.

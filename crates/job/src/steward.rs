@@ -29,6 +29,7 @@ use self::leases::{Decision, Lease, Leases};
 pub use self::news::{Lender, News, Reading};
 use self::payoff::Payoff;
 pub(crate) use self::payoff::untouched_rate;
+pub use self::requests::Reply;
 use self::requests::Requests;
 pub use self::succession::{Finding, Probe, Succession};
 use self::terms::{MIN_TILE_GATES, Terms, Wants, feed_bytes};
@@ -272,7 +273,7 @@ impl Steward {
         let (extractor, leases) = (&mut extraction.extractor, &mut self.leases);
         let gates = extractor.gate_count();
         let terms = Terms::new(gates, demand.workers, payoff.age_s(), ask.left_ms, wants);
-        let decision = match self.handover.is_waiting(ask.worker, expected, now_ms) {
+        let decision = match self.handover.is_waiting(ask, now_ms) {
             true => leases.defer(ask, terms),
             false => leases.decide(ask, (terms, demand), extractor),
         };

@@ -16,6 +16,8 @@ use std::sync::Arc;
 use anyhow::Context;
 use regraft_node::Host;
 
+#[cfg(test)]
+pub(crate) use self::outbox::load;
 pub(crate) use self::pool::WorkerPool;
 use crate::stewards::Stewards;
 

@@ -28,6 +28,10 @@ impl Inquest {
         if let Some(fault) = tallies.iter().find_map(|tally| tally.fault.clone()) {
             return Some(fault);
         }
+        // The runtime queues work for which it cannot start a thread, and tells nobody.
+        if let Err(cause) = std::thread::Builder::new().spawn(|| ()) {
+            return Some(format!("cannot start a thread: {cause}"));
+        }
         let Some(cluster) = client.cluster() else {
             return symptom;
         };

@@ -6,12 +6,13 @@
 use std::collections::BTreeSet;
 
 use crate::pace::gathering_ms;
+use crate::protocol::LeaseAsk;
 
 #[derive(Default)]
 pub(super) struct Handover {
     /// When the steward's extractor was ready.
     began_ms: u64,
-    /// The workers that have been heard, once it is known that there was an earlier steward.
+    /// The workers that have nothing more to claim, once it is known that there was an earlier steward.
     met: Option<BTreeSet<u64>>,
 }
 
@@ -28,15 +29,12 @@ impl Handover {
         self.met.get_or_insert_default();
     }
 
-    pub fn meet(&mut self, worker: u64) {
-        self.met.get_or_insert_default().insert(worker);
-    }
-
-    /// Whether some of the `expected` workers may still come with a claim. `worker` has none.
-    pub fn is_waiting(&mut self, worker: u64, expected: usize, now_ms: u64) -> bool {
+    /// Whether some worker may still come with a claim. The lease that `ask` names has been claimed.
+    pub fn is_waiting(&mut self, ask: &LeaseAsk, now_ms: u64) -> bool {
+        let expected = ask.expected_workers as usize;
         now_ms < self.began_ms + gathering_ms(expected)
             && self.met.as_mut().is_some_and(|met| {
-                met.insert(worker);
+                met.extend((!ask.has_unsaved).then_some(ask.worker));
                 met.len() < expected
             })
     }

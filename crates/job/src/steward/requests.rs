@@ -9,6 +9,9 @@ use super::{Steward, Ticket};
 use crate::pace::turn_ms;
 use crate::protocol::{Answer, Call, Grant, LeaseAsk, LeaseName, Progress, Shipment};
 
+/// A request's ticket and its answer. With none, this steward cannot serve it.
+pub type Reply = (Ticket, Option<Answer>);
+
 /// The longest that a probe is held.
 const PROBE_MS: u64 = 60_000;
 
@@ -20,8 +23,7 @@ enum Queued {
 
 #[derive(Default)]
 pub(super) struct Requests {
-    /// With no answer, the caller is to look elsewhere.
-    ready: VecDeque<(Ticket, Option<Answer>)>,
+    ready: VecDeque<Reply>,
     queued: VecDeque<(Ticket, Queued)>,
     /// Workers that wait for room, oldest first, each until some time.
     parked: VecDeque<(Ticket, Box<LeaseAsk>, u64)>,
@@ -71,7 +73,6 @@ impl Steward {
                 };
                 extraction.is_first = false;
                 self.leases.adopt(&claim, &mut extraction.extractor, now_ms);
-                self.handover.meet(claim.worker);
                 Answer::Done
             }
             (_, Call::Feed(cursor)) => {
@@ -105,17 +106,19 @@ impl Steward {
         }
     }
 
-    /// The next answer that needs no tile, and so no news. An inner `None` means that this steward
-    /// cannot serve.
-    pub fn quick_answer(&mut self, now_ms: u64) -> Option<(Ticket, Option<Answer>)> {
+    /// The next answer that needs no tile, and so no news.
+    pub fn quick_answer(&mut self, now_ms: u64) -> Option<Reply> {
         self.requests.ready.pop_front().or_else(|| {
             let (ticket, admitted) = self.flow.next(now_ms)?;
-            Some((ticket, Some(Answer::Admission(admitted, self.quote(now_ms)))))
+            Some((
+                ticket,
+                Some(Answer::Admission(admitted, self.quote(now_ms))),
+            ))
         })
     }
 
     /// The next answer of any kind, the quick ones first.
-    pub fn answer(&mut self, now_ms: u64) -> Option<(Ticket, Option<Answer>)> {
+    pub fn answer(&mut self, now_ms: u64) -> Option<Reply> {
         loop {
             if let Some(quick) = self.quick_answer(now_ms) {
                 return Some(quick);

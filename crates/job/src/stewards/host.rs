@@ -16,8 +16,8 @@ use tokio::time::sleep;
 
 use super::probe::probe;
 use crate::panics::{AFTER_PANIC, survive};
-use crate::protocol::{Answer, Call, Quote, Tally, Term};
-use crate::steward::{Finding, Lender, Steward, Succession, Ticket};
+use crate::protocol::{Call, Quote, Tally, Term};
+use crate::steward::{Finding, Lender, Reply, Steward, Succession, Ticket};
 
 const MAX_INPUTS_A_TURN: usize = 1_024;
 /// How many helpings of news a steward takes in one turn, before its answers.
@@ -38,10 +38,10 @@ pub(super) struct Resources {
 }
 
 /// Dropping it sends the caller elsewhere.
-type Reply = oneshot::Sender<Vec<u8>>;
+type Caller = oneshot::Sender<Vec<u8>>;
 
 pub(super) enum Input {
-    Call(Call, Reply),
+    Call(Call, Caller),
     /// The steward of this term has left a worker waiting.
     Overdue(Term),
 }
@@ -94,8 +94,8 @@ pub(super) struct StewardHost {
     notices: Arc<Mutex<Notices>>,
     epoch: Instant,
     /// The calls that the steward has yet to hear, and those that it has yet to answer.
-    calls: Vec<(Call, Reply)>,
-    replies: HashMap<Ticket, Reply>,
+    calls: Vec<(Call, Caller)>,
+    replies: HashMap<Ticket, Caller>,
     tickets: Ticket,
     /// How many of the replica's notes have been read.
     read_notes: u64,
@@ -297,10 +297,11 @@ impl StewardHost {
         }
     }
 
-    fn send(&mut self, next: fn(&mut Steward, u64) -> Option<(Ticket, Option<Answer>)>) {
+    fn send(&mut self, next: fn(&mut Steward, u64) -> Option<Reply>) {
         let (began, epoch) = (Instant::now(), self.epoch);
         while began.elapsed() < ANSWERING
-            && let Some((ticket, answer)) = next(&mut self.steward, epoch.elapsed().as_millis() as u64)
+            && let Some((ticket, answer)) =
+                next(&mut self.steward, epoch.elapsed().as_millis() as u64)
         {
             if let Some((reply, answer)) = self.replies.remove(&ticket).zip(answer) {
                 let _gone = reply.send(answer.to_bytes());

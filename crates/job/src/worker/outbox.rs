@@ -89,7 +89,7 @@ fn joined(batches: Vec<Batch>) -> Vec<Batch> {
 }
 
 /// See [`Shipment::load`].
-fn load(batch: &Batch) -> u32 {
+pub(crate) fn load(batch: &Batch) -> u32 {
     let load = |record: &Record| match record {
         Record::Rewrite(rewrite) => STEPS_A_DIFF + rewrite.steps().len(),
         _ => STEPS_A_DIFF,

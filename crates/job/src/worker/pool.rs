@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use regraft_check::Checker;
@@ -66,6 +66,8 @@ pub(crate) struct WorkerPool {
     tries: AtomicU64,
     pub(super) diffs: AtomicU64,
     posts: Mutex<Vec<Arc<Post>>>,
+    /// When other circuits were last sampled.
+    pub(super) sampled: Mutex<Instant>,
 }
 
 impl WorkerPool {
@@ -85,6 +87,7 @@ impl WorkerPool {
             tries: AtomicU64::new(0),
             diffs: AtomicU64::new(0),
             posts: Mutex::default(),
+            sampled: Mutex::new(Instant::now()),
         });
         tokio::spawn(pool.clone().follow_catalogue(host.clone()));
         if threads > 0 && pool.client.cluster().is_some() {
@@ -109,14 +112,6 @@ impl WorkerPool {
                 post.interrupt.store(true, Relaxed);
             }
         }
-    }
-
-    /// Whether a replica of an open circuit may take the core that a worker needs.
-    pub(super) fn shares_core_with_store(&self) -> bool {
-        let is_stored = |it: &Arc<CircuitHandle>| it.entry.spec.replicas.contains(&self.node);
-        self.client.cluster().is_some()
-            && self.threads <= 2
-            && self.circuits().iter().any(is_stored)
     }
 
     /// Tells a circuit's steward why a worker has failed there, for the client to ask.

@@ -32,6 +32,8 @@ pub(super) struct TileRun {
     pub lease: Duration,
     /// Until when work that needs the tile as it is may go on, whatever the lease.
     pub stay_end: Instant,
+    /// When the tile came, in the job's time.
+    pub began_ms: u64,
     /// The processor time since the last harvest, if there has been any search.
     pub unreported_s: Option<f64>,
 }
@@ -91,11 +93,9 @@ impl TileRun {
             self.cost -= harvest.gain;
             holding.note_harvest(&harvest.diffs);
             progress = Progress::of(&harvest, search_s + folding_s);
-            let now_ms = self.circuit.job.clock.now_ms();
-            progress.work.began_ms = now_ms.saturating_sub((search_s * 1e3) as u64);
             (diffs, gain) = (harvest.diffs, harvest.gain.two_qubit);
         }
-        progress.lease = holding.name;
+        (progress.lease, progress.work.began_ms) = (holding.name, self.began_ms);
         Some(Parcel {
             diffs,
             gain,

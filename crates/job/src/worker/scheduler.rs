@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rand::seq::{IndexedRandom, IteratorRandom};
 use regraft_circuit::Cost;
@@ -23,10 +23,19 @@ const SAVING_PATIENCE: Duration = Duration::from_secs(4);
 const LEASE_TIMEOUT: Duration = Duration::from_secs(20);
 const QUOTE_PATIENCE: Duration = Duration::from_secs(10);
 const IDLE: Duration = Duration::from_millis(50);
-/// From so many workers on a circuit, those that share a core with a replica let the others take
-/// its first tiles, by coming this much later. The store would starve their first pass.
-const CHOOSY_CROWD: f64 = 12.0;
+/// From so many workers on, a circuit of a cluster has a crowd.
+const CROWD: f64 = 12.0;
+/// Those of a crowd that share a core with a replica let the others take its first tiles, by coming
+/// this much later. The store would starve their first pass.
 const GIVING_WAY: Duration = Duration::from_millis(700);
+/// How long one of a crowd waits for room before it looks elsewhere. A first pass is over sooner,
+/// and every other circuit that it asked would cost new connections.
+const LOYALTY: Duration = Duration::from_secs(10);
+/// A process samples other circuits once in this time for each worker that a circuit has on average,
+/// so that a steward's load does not grow with the cluster,
+const SAMPLING_A_WORKER: Duration = Duration::from_millis(60);
+/// and no more often than this.
+const LEAST_SAMPLING: Duration = Duration::from_millis(300);
 
 /// Of more than twice this many circuits, a worker compares this many of the largest and as many others.
 const SHORTLIST: usize = 256;
@@ -56,6 +65,14 @@ fn shortlist<'a>(
     new.chain(current).cloned().collect()
 }
 
+/// What a worker has while it asks for a tile.
+pub(super) enum Standpoint {
+    Idle,
+    /// A standby of this circuit.
+    Waiting(Arc<CircuitHandle>),
+    Holding(Held),
+}
+
 /// The lease that a worker is leaving.
 pub(super) struct Held {
     pub holding: Arc<Holding>,
@@ -77,14 +94,18 @@ pub(super) struct Leased {
 }
 
 impl WorkerPool {
-    /// Tries until it has a grant other than [`Grant::Wait`], or no circuit is open. A worker that
-    /// `is_idle` may get a standby.
+    /// Tries until it has a grant other than [`Grant::Wait`], or no circuit is open.
     pub(super) async fn next_lease(
         self: &Arc<Self>,
         worker: u64,
-        mut held: Option<Held>,
-        is_idle: bool,
+        from: Standpoint,
     ) -> Option<Leased> {
+        let (is_idle, began) = (matches!(from, Standpoint::Idle), Instant::now());
+        let (mut held, mut home) = match from {
+            Standpoint::Idle => (None, None),
+            Standpoint::Waiting(circuit) => (None, Some(circuit)),
+            Standpoint::Holding(held) => (Some(held), None),
+        };
         if let Some(published) = held.as_mut().and_then(|held| held.published.take()) {
             let _late = timeout(SAVING_PATIENCE, published).await;
         }
@@ -96,11 +117,14 @@ impl WorkerPool {
             }
             let current = held.as_ref().map(|held| &held.holding.circuit);
             let circuits = shortlist(&circuits, current);
-            let Some((circuit, would_wait)) = self.pick(worker, &circuits, current, refusals)
+            home.take_if(|home| began.elapsed() > LOYALTY || !self.is_worth_a_wait(worker, home));
+            let pick = || self.pick(worker, &circuits, current, refusals);
+            let Some((circuit, would_wait)) = home.clone().map(|home| (home, true)).or_else(pick)
             else {
                 sleep(IDLE).await;
                 continue;
             };
+            circuit.note_arrival();
             let held = held
                 .as_ref()
                 .filter(|held| Arc::ptr_eq(&held.holding.circuit, &circuit));
@@ -125,7 +149,15 @@ impl WorkerPool {
         }
     }
 
-    /// Picks a circuit, and counts the worker as arriving there.
+    /// Whether `circuit` has a crowd, and no more than its share.
+    fn is_worth_a_wait(&self, worker: u64, circuit: &CircuitHandle) -> bool {
+        let share = self.share_of_workers(circuit);
+        self.client.cluster().is_some()
+            && share >= CROWD
+            && circuit.crowd() as f64 <= 1.5 * share
+            && circuit.prospect(worker, false).is_some()
+    }
+
     fn pick(
         &self,
         worker: u64,
@@ -150,13 +182,20 @@ impl WorkerPool {
             .filter_map(|circuit| Some((circuit, prospect(circuit)?)))
             .unzip();
         let (at, would_wait) = choose(&prospects, refusals, &mut rand::rng())?;
-        usable[at].note_arrival();
         Some((usable[at].clone(), would_wait))
     }
 
     /// Asks, in the background, how one circuit drawn by size and one drawn evenly are doing, and
     /// what has been found in another region of the same input as `own`.
     fn sample(&self, circuits: &[Arc<CircuitHandle>], own: &Arc<CircuitHandle>) {
+        let mean_crowd = (self.all_workers() / circuits.len().max(1)) as u32;
+        let mut sampled = self.sampled.lock();
+        if sampled.elapsed()
+            < LEAST_SAMPLING.max(SAMPLING_A_WORKER * mean_crowd) / self.threads as u32
+        {
+            return;
+        }
+        *sampled = Instant::now();
         let rng = &mut rand::rng();
         let drawn = [
             circuits.choose_weighted(rng, |it| it.size()).ok(),
@@ -189,11 +228,25 @@ impl WorkerPool {
         }
     }
 
-    /// How many workers a circuit would have if they were shared out by size.
-    fn share_of_workers(&self, circuit: &CircuitHandle) -> f64 {
+    /// As if every node that searches had as many as this one.
+    fn all_workers(&self) -> usize {
         let cluster = self.client.cluster();
         let nodes = cluster.map_or(1, |it| it.members().iter().filter(|it| it.search).count());
-        circuit.share * (nodes * self.threads) as f64
+        nodes * self.threads
+    }
+
+    /// How many workers a circuit would have if they were shared out by size.
+    fn share_of_workers(&self, circuit: &CircuitHandle) -> f64 {
+        circuit.share * self.all_workers() as f64
+    }
+
+    /// Whether a replica of an open circuit may take this worker's core, and most workers have none.
+    fn shares_core_with_store(&self) -> bool {
+        let circuits = self.circuits();
+        let replicas = || circuits.iter().flat_map(|it| &it.entry.spec.replicas);
+        self.threads <= 2
+            && 2 * replicas().count() * self.threads <= self.all_workers()
+            && replicas().any(|node| *node == self.node)
     }
 
     async fn lease(
@@ -203,10 +256,7 @@ impl WorkerPool {
         held: Option<&Held>,
     ) -> Option<Leased> {
         let workers = self.share_of_workers(circuit);
-        if workers >= CHOOSY_CROWD
-            && circuit.setting.get().is_none()
-            && self.shares_core_with_store()
-        {
+        if workers >= CROWD && circuit.setting.get().is_none() && self.shares_core_with_store() {
             sleep(GIVING_WAY).await;
         }
         let setting = self.setting(circuit).await;
@@ -218,6 +268,7 @@ impl WorkerPool {
         let crowd = circuit.crowd().max(workers as usize);
         let hold_ms = if ask.would_wait { turn_ms(crowd) } else { 0 };
         let ask = LeaseAsk {
+            has_unsaved: !circuit.is_clear(ask.worker),
             last_steward: circuit.last_steward(),
             expected_workers: workers.round() as u32,
             experience: circuit.experience.clone(),

@@ -11,7 +11,7 @@ use super::holding::Holding;
 use super::outbox::{Delivery, Outbox};
 use super::pool::{Post, WorkerPool};
 use super::run::TileRun;
-use super::scheduler::{Held, Leased};
+use super::scheduler::{Held, Leased, Standpoint};
 use crate::panics::{AFTER_PANIC, survive};
 use crate::protocol::Grant;
 
@@ -52,7 +52,9 @@ impl Worker {
     fn run(&mut self) {
         let pool = self.pool.clone();
         while pool.runtime.block_on(pool.wait_for_work()) {
-            let mut next = pool.runtime.block_on(pool.next_lease(self.id, None, true));
+            let mut next = pool
+                .runtime
+                .block_on(pool.next_lease(self.id, Standpoint::Idle));
             while let Some((run, cycle)) = next.and_then(|leased| self.begin(leased)) {
                 next = self.serve(run, cycle);
             }
@@ -115,6 +117,7 @@ impl Worker {
             cycle.begin_opening(cost.two_qubit);
         }
         let run = TileRun {
+            began_ms: circuit.job.clock.now_ms(),
             circuit,
             search,
             holding,
@@ -169,7 +172,11 @@ impl Worker {
                 Err(_) => {}
             }
             let step = cycle.next(run.facts(self.id), self.now_ms());
-            tracing::trace!(circuit = run.circuit.entry.name, ?step, gates = run.cost.gates);
+            tracing::trace!(
+                circuit = run.circuit.entry.name,
+                ?step,
+                gates = run.cost.gates
+            );
             match step {
                 Step::Search(ms) => self.search(&mut run, Duration::from_millis(ms), &interrupt),
                 Step::Wait(ms) => pause = Duration::from_millis(ms),
@@ -202,9 +209,13 @@ impl Worker {
             holding,
             cost: run.cost,
         });
+        let from = held.map_or_else(
+            || Standpoint::Waiting(run.circuit.clone()),
+            Standpoint::Holding,
+        );
         let (pool, id, interrupt) = (self.pool.clone(), self.id, self.post.interrupt.clone());
         self.pool.runtime.spawn(async move {
-            let _gone = answers.send(pool.next_lease(id, held, false).await);
+            let _gone = answers.send(pool.next_lease(id, from).await);
             interrupt.store(true, SeqCst);
         });
     }
