@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::lemma::Appendix;
 use crate::needs::{NEEDS, SearchKinds};
 use crate::normal::Sides;
-use crate::{Deriver, Lemma, Library, LibraryError, Pattern, Rule, RuleIx, text};
+use crate::{Derivation, Deriver, Lemma, Library, LibraryError, Pattern, Rule, RuleIx, text};
 
 /// The most circuits that the search for one rule of the basis meets, the most for a need whose
 /// derivation is not stored or rests on a missing rule, and the most for a whole library. One takes
@@ -94,7 +94,8 @@ struct Support<'a> {
 }
 
 impl<'a> Support<'a> {
-    fn new(library: &'a Library) -> Self {
+    /// As far as the basis.
+    fn of_basis(library: &'a Library) -> Self {
         let deriver = Deriver::new(library);
         let mut support = Self {
             kinds: SearchKinds::of(&deriver.header),
@@ -106,11 +107,14 @@ impl<'a> Support<'a> {
         // Cheap searches come first, since what they find may help the others.
         for budget in [BASIS_BUDGET / 20, BASIS_BUDGET] {
             for (place, rule) in STORED.basis.iter().enumerate() {
-                let is_long = rule.left.len() > ENUMERATED_GATES;
-                support.stored[place] =
-                    support.derive(rule, if is_long { NEED_BUDGET } else { budget });
+                support.stored[place] = support.derive_basis(rule, budget);
             }
         }
+        support
+    }
+
+    fn new(library: &'a Library) -> Self {
+        let mut support = Self::of_basis(library);
         for place in STORED.basis.len()..STORED.sides.len() {
             support.stored[place] = support.copy(place);
         }
@@ -119,6 +123,12 @@ impl<'a> Support<'a> {
             .map(|need| support.derive(need, NEED_BUDGET))
             .collect();
         support
+    }
+
+    /// A long rule of the basis follows from no small ones, so it is hardly searched for.
+    fn derive_basis(&mut self, rule: &Rule, most: usize) -> Option<RuleIx> {
+        let is_long = rule.left.len() > ENUMERATED_GATES;
+        self.derive(rule, if is_long { NEED_BUDGET } else { most })
     }
 
     fn derive(&mut self, rule: &Rule, most: usize) -> Option<RuleIx> {
@@ -315,24 +325,37 @@ impl Library {
             let [left, right] = kinds.translate([&rule.left, &rule.right])?;
             header.admit(left, right).ok()
         };
-        // Each rule that is added may make later ones follow.
-        let lacking = |library: &Library| {
-            let support = Support::new(library);
-            let basis = STORED.basis.iter().zip(&support.stored);
-            let needs = NEEDS.stages.iter().flat_map(|stage| &stage.needs);
-            let all = basis.chain(needs.map(|&need| (&NEEDS.rules[need], &support.needs[need])));
-            all.filter(|(_, own)| own.is_none())
-                .find_map(|(rule, _)| translate(rule))
-        };
-        let mut added = Vec::new();
-        while let Some(rule) = lacking(&with(&added)?) {
-            added.push(rule);
+        // Each rule that is added may make later ones follow, and earlier ones too.
+        let (mut support, mut added) = (Support::of_basis(self), Vec::new());
+        for rule in &STORED.basis {
+            support.budget = TOTAL_BUDGET;
+            if support.derive_basis(rule, BASIS_BUDGET).is_none()
+                && let Some(rule) = translate(rule)
+            {
+                (support.deriver).add(
+                    [rule.left.clone(), rule.right.clone()],
+                    Derivation::default(),
+                );
+                added.push(rule);
+            }
         }
-        for place in (0..added.len().saturating_sub(1)).rev() {
+        let lacking = |library: &Library| {
+            let support = Support::of_basis(library);
+            let own = STORED.basis.iter().zip(support.stored);
+            Vec::from_iter(
+                own.filter(|(_, own)| own.is_none())
+                    .filter_map(|(rule, _)| translate(rule)),
+            )
+        };
+        for place in (0..added.len()).rev().skip(1) {
             let fewer = [&added[..place], &added[place + 1..]].concat();
-            if lacking(&with(&fewer)?).is_none() {
+            if lacking(&with(&fewer)?).is_empty() {
                 added = fewer;
             }
+        }
+        // A load searches in another order, and must find the rest.
+        while let Some(rule) = lacking(&with(&added)?).into_iter().next() {
+            added.push(rule);
         }
         Ok((with(&added)?, added.len()))
     }

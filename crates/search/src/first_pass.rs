@@ -8,6 +8,7 @@ mod cnots;
 mod cz;
 mod entanglers;
 mod fan;
+mod frames;
 mod gadget;
 mod lanes;
 mod linear;
@@ -49,6 +50,7 @@ const BATCH_GATES: usize = 256;
 const STAGES: &[(&str, Start)] = &[
     ("entanglers", entanglers::start),
     ("entanglers", entanglers::shorten),
+    ("frames", frames::start),
     ("swaps", swaps::align),
     ("swaps", swaps::take_out),
     ("swaps", swaps::shorten),

@@ -56,7 +56,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             write(&library, out.as_deref())?;
         }
         Action::Import { file, out } => {
-            let (library, report) = regraft_rules::from_file(&file, regraft_rules::import_quartz)?;
+            let (library, mut report) =
+                regraft_rules::from_file(&file, regraft_rules::import_quartz)?;
+            let (library, added) = library.completed()?;
+            report.supplied += added;
             eprintln!("{report}");
             anyhow::ensure!(
                 report.imported > 0,

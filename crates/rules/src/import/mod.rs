@@ -133,7 +133,6 @@ pub fn import_quartz(json: &str) -> Result<(Library, ImportReport), LibraryError
             collection.check_size()
         })
     })?;
-    let (library, _) = library.completed()?;
     report.supplied = library.rules().len() - report.imported;
     Ok((library, report))
 }

@@ -135,18 +135,18 @@ impl AlignRules {
 
 /// CNOTs on two wires, as steps have left them.
 #[derive(Clone)]
-struct Chain<'a> {
+pub(super) struct Chain<'a> {
     shortener: &'a WordRules,
     /// The number and the wires of each.
     cnots: Vec<(u32, [u32; 2])>,
     /// What stands on each wire before each CNOT, and after the last.
     words: Vec<[Word; 2]>,
-    steps: Vec<Step>,
+    pub steps: Vec<Step>,
     numbers: RangeFrom<u32>,
 }
 
 impl<'a> Chain<'a> {
-    fn new(shortener: &'a WordRules, circuit: &Circuit) -> Self {
+    pub fn new(shortener: &'a WordRules, circuit: &Circuit) -> Self {
         let (mut cnots, mut words) = (Vec::new(), vec![<[Word; 2]>::default()]);
         for (gate, number) in circuit.gates.iter().zip(0..) {
             if let &[wire] = gate.wires() {
@@ -175,7 +175,7 @@ impl<'a> Chain<'a> {
     }
 
     /// Uses a rule on the CNOT at `at`, and shortens the words around it.
-    fn apply(&mut self, at: usize, (ix, rule): &(RuleIx, Rule)) -> Option<()> {
+    pub fn apply(&mut self, at: usize, (ix, rule): &(RuleIx, Rule)) -> Option<()> {
         let (mut anchor, wires) = self.cnots[at];
         let own = rule.left.last()?.wires;
         let wire_of = |wire: u8| wires[usize::from(wire != own[0])];

@@ -9,6 +9,7 @@ use super::carry::{FlipRules, PauliRules};
 use super::cz::CzRules;
 use super::entanglers::HalvingRules;
 use super::fan::TuckRules;
+use super::frames::FrameRules;
 use super::lanes::LaneRules;
 use super::pair::PairRules;
 use super::pieces::Reader;
@@ -48,6 +49,7 @@ pub(crate) struct PassRules {
     pub(super) tuck: Option<TuckRules>,
     pub(super) spell: Option<SpellRules>,
     pub(super) halving: Option<HalvingRules>,
+    pub(super) frames: Option<FrameRules>,
     pub(super) shallow: Vec<Shallow>,
     pub(super) words: Option<WordRules>,
     pub(super) align: Option<AlignRules>,
@@ -121,6 +123,7 @@ impl PassRules {
             tuck: gadgets.and_then(|kinds| TuckRules::find(&forms, kinds)),
             spell: gadgets.and_then(|kinds| SpellRules::find(&forms, kinds)),
             halving: HalvingRules::find(library),
+            frames: FrameRules::find(library),
             shallow: gadgets.map_or_else(Vec::new, |kinds| Shallow::find(&forms, kinds)),
             words: WordRules::find(library, &forms),
             align: gadgets.and_then(|kinds| AlignRules::find(library, &forms, kinds)),
@@ -204,6 +207,12 @@ impl GadgetRules {
                 })
             })
     }
+}
+
+/// The rule or lemma for a need, with its gates.
+pub(super) fn named(library: &Library, name: &str) -> Option<(RuleIx, Rule)> {
+    let index = library.need(name)?;
+    Some((index, library.rule(index)?.clone()))
 }
 
 /// Whether each angle on the left is a variable of its own.

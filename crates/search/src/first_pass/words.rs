@@ -10,12 +10,24 @@ use regraft_diff::Step;
 use regraft_diff::graph::{Node, Port};
 use regraft_rules::{AngleExpr, Library, Pattern, Rule, RuleIx};
 
-use super::rules::QUARTER;
+use super::rules::{QUARTER, named};
 use crate::forms::{Forms, one};
 use crate::shape::Tokened;
 
 /// The most one-qubit gates in a row that are respelt together.
 pub(super) const MAX_WORD: usize = 32;
+
+const SHORTENINGS: [&str; 9] = [
+    "drop_zero",
+    "cancel_h",
+    "cancel_x",
+    "merge_rz",
+    "x_past_rz",
+    "x_past_h",
+    "h_z_h",
+    "h_s_h",
+    "h_sdg_h",
+];
 
 /// One-qubit gates in a row, each with the number by which steps name it.
 pub(super) type Word = Vec<(Op, u32)>;
@@ -77,6 +89,19 @@ impl WordRules {
         Some(Self {
             hadamard,
             shortenings: with_involution.or_else(with_root)?,
+        })
+    }
+
+    /// With rules that leave no flip in a word with an `h`, so that equal words come out alike.
+    pub(super) fn absorbing_flips(library: &Library) -> Option<Self> {
+        let more = ["h_past_x", "h_rz_past_x", "z_past_rx"];
+        let rules = SHORTENINGS
+            .iter()
+            .chain(&more)
+            .map(|name| named(library, name));
+        Some(Self {
+            hadamard: library.gate_set().kind("h")?,
+            shortenings: rules.collect::<Option<_>>()?,
         })
     }
 

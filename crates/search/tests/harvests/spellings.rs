@@ -59,3 +59,17 @@ fn rxx_and_rzz_are_taken_as_one_cnot() {
     assert!(left_by_first_pass(respelt(&plain(), in_rxx)) <= usual);
     assert!(left_by_first_pass(respelt(&plain(), in_rzz)) <= usual);
 }
+
+#[test]
+fn reversed_and_twisted_cnots_are_put_right() {
+    let framed = |c: u32, t: u32| {
+        let [p, q] = [c + 2 * t, 3 * c + t].map(|count| u64::from(count % 4) * QUARTER);
+        let twist = |p, q| [&[rz(p, c)][..], &rx(q, t)].concat();
+        let core = match c < t {
+            true => vec![h(c), h(t), cx(t, c), h(c), h(t)],
+            false => vec![cx(c, t)],
+        };
+        [twist(p, q), core, twist(p.wrapping_neg(), q.wrapping_neg())].concat()
+    };
+    assert!(left_by_first_pass(respelt(&plain(), framed)) <= left_by_first_pass(plain()));
+}

@@ -1,0 +1,168 @@
+//! Taking off the local Cliffords that a compiler has put around the CNOTs.
+//!
+//! A device's gate has a direction, and compilers move quarter turns through it. The circuit is then
+//! the same but for a *frame* at each CNOT: whether it is reversed, and by how many quarter turns each
+//! port is twisted about its own axis. The frames that leave the fewest one-qubit gates nearly always
+//! give back the circuit that was compiled, which the later stages know.
+
+mod gaps;
+mod plan;
+
+use regraft_circuit::{Circuit, Kind};
+use regraft_diff::graph::{Node, Port};
+use regraft_diff::{Step, fold_steps};
+use regraft_rules::{Library, Rule, RuleIx};
+use rustc_hash::FxHashMap;
+
+use self::gaps::Gaps;
+use super::PassRules;
+use super::align::Chain;
+use super::stage::{Setting, Stage, start_if};
+use super::words::{MAX_WORD, WordRules};
+use crate::backlog::Finder;
+use crate::instances::Instance;
+use crate::reuse::Placer;
+use crate::shape::Tokened;
+use crate::window::cut_out;
+
+/// The most rewrites that are kept for their like to come again.
+const MAX_KNOWN: usize = 1 << 14;
+
+/// What is done to one CNOT.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+struct Frame {
+    is_reversed: bool,
+    /// By the side that each port has before the reversal.
+    twists: [u8; 2],
+}
+
+pub(crate) struct FrameRules {
+    /// `h`, `x`, `rz` and `cx`.
+    kinds: [Kind; 4],
+    words: WordRules,
+    reverse: (RuleIx, Rule),
+    /// By side, for one to three quarter turns.
+    twists: [[(RuleIx, Rule); 3]; 2],
+}
+
+impl FrameRules {
+    pub(super) fn find(library: &Library) -> Option<Self> {
+        let rule = |name| super::rules::named(library, name);
+        let twists =
+            |[one, two, three]: [&'static str; 3]| Some([rule(one)?, rule(two)?, rule(three)?]);
+        let [h, x, rz, cx] = ["h", "x", "rz", "cx"].map(|name| library.gate_set().kind(name));
+        Some(Self {
+            kinds: [h?, x?, rz?, cx?],
+            words: WordRules::absorbing_flips(library)?,
+            reverse: rule("reverse_cx")?,
+            twists: [
+                twists(["twist_control", "twist_control_twice", "twist_control_back"])?,
+                twists(["twist_target", "twist_target_twice", "twist_target_back"])?,
+            ],
+        })
+    }
+
+    /// The steps that give a CNOT its frame, and shorten the words before it.
+    fn prove(&self, circuit: &Circuit, frame: Frame) -> Option<Vec<Step>> {
+        let mut chain = Chain::new(&self.words, circuit);
+        if frame.is_reversed {
+            chain.apply(0, &self.reverse)?;
+        }
+        for (side, turns) in frame
+            .twists
+            .into_iter()
+            .enumerate()
+            .filter(|&(_, turns)| turns > 0)
+        {
+            let twists = &self.twists[side ^ usize::from(frame.is_reversed)];
+            chain.apply(0, &twists[usize::from(turns) - 1])?;
+        }
+        Some(chain.steps)
+    }
+}
+
+pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
+    start_if(at.rules.frames.is_some(), || Reading(Gaps::default()))
+}
+
+struct Reading(Gaps);
+
+impl Stage for Reading {
+    fn take(
+        &mut self,
+        rules: &PassRules,
+        placer: &mut Placer<'_, '_>,
+        node: Node,
+        _: &mut Vec<Node>,
+    ) {
+        if let Some(rules) = &rules.frames {
+            self.0.read(rules, &placer.draft.tile, node);
+        }
+    }
+
+    fn finish(mut self: Box<Self>, at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
+        self.0.close(at.rules.frames.as_ref()?);
+        let frames = plan::frames(&self.0)?;
+        Some(Box::new(Framing {
+            frames: self.0.cnots.into_iter().zip(frames).collect(),
+            known: FxHashMap::default(),
+        }))
+    }
+}
+
+struct Framing {
+    frames: FxHashMap<Node, Frame>,
+    known: FxHashMap<(Circuit, Frame), Vec<Instance>>,
+}
+
+impl Stage for Framing {
+    fn take(
+        &mut self,
+        rules: &PassRules,
+        placer: &mut Placer<'_, '_>,
+        node: Node,
+        _: &mut Vec<Node>,
+    ) {
+        let Placer { draft, meter, .. } = placer;
+        let Some((rules, frame)) = rules.frames.as_ref().zip(self.frames.remove(&node)) else {
+            return;
+        };
+        if draft.tile.token(node).kind() != rules.kinds[3] {
+            return;
+        }
+        let gates = with_words_before(&draft.tile, node);
+        if self.known.len() == MAX_KNOWN {
+            self.known.clear();
+        }
+        let key = (cut_out(&draft.tile, &gates).circuit, frame);
+        let wins = self.known.entry(key).or_insert_with_key(|(circuit, _)| {
+            let steps = rules.prove(circuit, frame).unwrap_or_default();
+            meter.tries += steps.len() as u64;
+            let wins = meter.proved(fold_steps(&draft.library, circuit, &steps));
+            wins.into_iter().flatten().map(Instance::from).collect()
+        });
+        for win in wins {
+            if let Some(consumed) = win.consumed(&gates) {
+                draft.place(&win.rewrite, &consumed, Finder::Pass, meter);
+            }
+        }
+    }
+}
+
+/// The one-qubit gates just before a CNOT, and the CNOT, in time order.
+fn with_words_before(tile: &Tokened, cnot: Node) -> Vec<Node> {
+    let is_single =
+        |at: &Node| tile.token(*at).kind().is_gate() && tile.graph.wires(*at).len() == 1;
+    let word = |port| {
+        tile.along(port, false)
+            .take(MAX_WORD)
+            .map(Port::node)
+            .take_while(is_single)
+    };
+    let mut gates: Vec<Node> = [cnot]
+        .into_iter()
+        .chain(tile.ports(cnot).flat_map(word))
+        .collect();
+    gates.reverse();
+    gates
+}

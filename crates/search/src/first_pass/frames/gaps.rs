@@ -1,0 +1,221 @@
+//! The words between the CNOTs of each wire, and what each would weigh between any two frames.
+
+use regraft_circuit::{Angle, Op};
+use regraft_diff::graph::Node;
+use rustc_hash::FxHashMap;
+
+use super::FrameRules;
+use crate::first_pass::toffoli::EIGHTH;
+use crate::first_pass::words::Word;
+use crate::shape::Tokened;
+
+/// The weight of a rotation or a flip. An `h` weighs half as much again.
+pub(super) const GATE: i32 = 16;
+/// A word that is longer once it is shortened stays as it is.
+const MAX_LETTERS: usize = 7;
+
+/// A word, in four bits for each gate, the last lowest. Zero is no gate.
+type Letters = u128;
+const H: Letters = 1;
+const X: Letters = 2;
+/// Rotations by so many more eighths of a turn follow, and then the rotation by any other angle.
+const RZ: Letters = 3;
+const OTHER_RZ: Letters = RZ + 8;
+
+/// What a gap weighs, by the states of the ports before and after it. A state is four times whether
+/// the CNOT is reversed, plus the port's twist.
+pub(super) struct Weights {
+    pub by_states: [[i16; 8]; 8],
+    /// The least over all twists, by whether each CNOT is reversed.
+    pub by_reversals: [[i32; 2]; 2],
+}
+
+/// What lies on one side of a port.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Gap {
+    /// Its place among the weights.
+    pub weights: u32,
+    /// The port at its other end: twice the CNOT's place, plus the side.
+    pub far: Option<u32>,
+}
+
+/// What has been read on a wire since its last port.
+#[derive(Clone, Copy, Default)]
+struct Open {
+    port: Option<u32>,
+    letters: Letters,
+}
+
+#[derive(Default)]
+pub(super) struct Gaps {
+    /// In time order.
+    pub cnots: Vec<Node>,
+    /// By port: the gap before it, and the gap after.
+    pub gaps: Vec<[Gap; 2]>,
+    pub weights: Vec<Weights>,
+    /// By a word and the sides of the ports around it, its weights, unless it is too long.
+    known: FxHashMap<(Letters, [Option<u8>; 2]), Option<u32>>,
+    open: Vec<Open>,
+}
+
+impl Gaps {
+    /// Takes the next gate in time order.
+    pub fn read(&mut self, rules: &FrameRules, tile: &Tokened, node: Node) {
+        if tile.graph.is_placeholder(node) {
+            return;
+        }
+        self.open
+            .resize(tile.graph.wire_count() as usize, Open::default());
+        let (op, wires) = (tile.graph.op(node), tile.graph.wires(node));
+        if let Some(letter) = letter(rules, op)
+            && let letters = &mut self.open[wires[0] as usize].letters
+            && letters.leading_zeros() >= 4
+        {
+            *letters = *letters << 4 | letter;
+            return;
+        }
+        let first = (op.kind == rules.kinds[3]).then(|| {
+            self.cnots.push(node);
+            self.gaps.extend([[Gap::default(); 2]; 2]);
+            self.gaps.len() as u32 - 2
+        });
+        for (side, &wire) in (0..).zip(wires) {
+            self.end_gap(rules, wire as usize, first.map(|first| first + side));
+        }
+    }
+
+    pub fn close(&mut self, rules: &FrameRules) {
+        (0..self.open.len()).for_each(|wire| self.end_gap(rules, wire, None));
+    }
+
+    fn end_gap(&mut self, rules: &FrameRules, wire: usize, port: Option<u32>) {
+        let open = std::mem::replace(&mut self.open[wire], Open { port, letters: 0 });
+        if open.port.or(port).is_some()
+            && self.link(rules, open.letters, [open.port, port]).is_none()
+        {
+            self.link(rules, 0, [open.port, None]);
+            self.link(rules, 0, [None, port]);
+        }
+    }
+
+    fn link(
+        &mut self,
+        rules: &FrameRules,
+        letters: Letters,
+        ports: [Option<u32>; 2],
+    ) -> Option<()> {
+        let weights = self.weigh(rules, letters, ports.map(|port| Some(port? as u8 % 2)))?;
+        for (end, port) in ports.into_iter().enumerate() {
+            if let Some(port) = port {
+                let far = ports[1 - end];
+                self.gaps[port as usize][1 - end] = Gap { weights, far };
+            }
+        }
+        Some(())
+    }
+
+    fn weigh(
+        &mut self,
+        rules: &FrameRules,
+        letters: Letters,
+        sides: [Option<u8>; 2],
+    ) -> Option<u32> {
+        if let Some(&known) = self.known.get(&(letters, sides)) {
+            return known;
+        }
+        let word = shortened(rules, spelt(rules, letters));
+        let short = (word.iter()).fold(0, |all, op| {
+            all << 4 | letter(rules, op).unwrap_or(OTHER_RZ)
+        });
+        let place = match word.len() {
+            length if length > MAX_LETTERS => None,
+            _ if short < letters => self.weigh(rules, short, sides),
+            _ => {
+                self.weights.push(weights(rules, &word, sides));
+                Some(self.weights.len() as u32 - 1)
+            }
+        };
+        self.known.insert((letters, sides), place);
+        place
+    }
+}
+
+fn letter(rules: &FrameRules, op: &Op) -> Option<Letters> {
+    let eighths = op.angle.as_turns().filter(|turns| turns % EIGHTH == 0);
+    let rotation = eighths.map_or(OTHER_RZ, |turns| RZ + Letters::from(turns / EIGHTH));
+    let place = rules.kinds.iter().position(|&kind| kind == op.kind)?;
+    [H, X, rotation].get(place).copied()
+}
+
+fn spelt(rules: &FrameRules, letters: Letters) -> Vec<Op> {
+    let [h, x, rz, _] = rules.kinds;
+    let op = |place: u32| match letters >> (4 * place) & 15 {
+        0 => None,
+        H => Some(Op::plain(h)),
+        X => Some(Op::plain(x)),
+        // Two of these never cancel.
+        OTHER_RZ => Some(Op::new(rz, Angle::from_turns(1 << place))),
+        letter => Some(Op::new(
+            rz,
+            Angle::from_turns((letter - RZ) as u64 * EIGHTH),
+        )),
+    };
+    (0..Letters::BITS / 4).rev().filter_map(op).collect()
+}
+
+fn shortened(rules: &FrameRules, ops: Vec<Op>) -> Vec<Op> {
+    let mut word: Word = ops.into_iter().zip(0..).collect();
+    rules
+        .words
+        .shorten_word(&mut word, &mut Vec::new(), &mut (0..));
+    word.into_iter().map(|(op, _)| op).collect()
+}
+
+fn weights(rules: &FrameRules, word: &[Op], sides: [Option<u8>; 2]) -> Weights {
+    let by_states = std::array::from_fn(|early| {
+        std::array::from_fn(|late| {
+            let [_, first] = made(rules, sides[0], early);
+            let [last, _] = made(rules, sides[1], late);
+            let word = shortened(rules, [&first[..], word, &last].concat());
+            word.iter().map(|op| weight(rules, op)).sum::<i32>() as i16
+        })
+    });
+    let least = |early: usize, late: usize| {
+        let rows = by_states.iter().skip(4 * early).take(4);
+        let all = rows.flat_map(|row: &[i16; 8]| &row[4 * late..][..4]);
+        all.min().map_or(0, |&least| least.into())
+    };
+    Weights {
+        by_reversals: [0, 1].map(|early| [0, 1].map(|late| least(early, late))),
+        by_states,
+    }
+}
+
+/// The gates that a state puts before a port, and after it.
+fn made(rules: &FrameRules, side: Option<u8>, state: usize) -> [Vec<Op>; 2] {
+    let Some(side) = side else {
+        return Default::default();
+    };
+    let h = Vec::from_iter((state >= 4).then(|| Op::plain(rules.kinds[0])));
+    let twist = (state % 4)
+        .checked_sub(1)
+        .map(|turns| &rules.twists[usize::from(side) ^ (state / 4)][turns]);
+    let gates = twist.map_or(&[][..], |(_, rule)| &rule.right);
+    let mut parts = gates.split(|gate| gate.arity() == 2);
+    let [before, after] = [(); 2].map(|()| {
+        let part = parts.next().unwrap_or_default();
+        Vec::from_iter(part.iter().map(|gate| gate.gate(&[]).op))
+    });
+    [[&h[..], &before].concat(), [after, h].concat()]
+}
+
+/// Among equals, the angles of a Toffoli are preferred, in their usual signs: it has more of `tdg`
+/// between its CNOTs than of `t`.
+fn weight(rules: &FrameRules, op: &Op) -> i32 {
+    match letter(rules, op).map(|letter| letter.wrapping_sub(RZ)) {
+        _ if op.kind == rules.kinds[0] => GATE + GATE / 2,
+        Some(3 | 5) => GATE + 3,
+        Some(1) => GATE + 1,
+        _ => GATE,
+    }
+}
