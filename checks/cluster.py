@@ -92,7 +92,11 @@ class Cluster:
         self.kill(*self._running)
 
     def pause(self, *nodes: str) -> None:
+        """Returns once they stand still. On a busy machine threads run on for a moment."""
         self._signal(nodes, signal.SIGSTOP)
+        for process in (self._running[node] for node in nodes):
+            if process.poll() is None:
+                os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
 
     def resume(self, *nodes: str) -> None:
         self._signal(nodes, signal.SIGCONT)
