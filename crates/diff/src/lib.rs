@@ -17,6 +17,9 @@ pub use diff::{Diff, MAX_PLACEHOLDERS, Placed};
 pub use fold::{Win, fold, fold_steps};
 pub use id::{DiffId, GateId, RewriteId, SelectionId, content_hash, root_id};
 pub use replay::ReplayError;
-pub use rewrite::{MAX_REWRITE_GATES, MAX_REWRITE_STEPS, Rewrite, RewriteError, Step};
+pub use rewrite::{
+    MAX_REWRITE_GATES, MAX_REWRITE_STEPS, MAX_REWRITE_WIRES, Rewrite, RewriteError, Step,
+    USUAL_REWRITE_GATES,
+};
 pub use selection::{MAX_SELECTION_DIFFS, Rank, Selection};
 pub use tile::{Candidate, Snapshot, Tile};

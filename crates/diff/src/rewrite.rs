@@ -8,7 +8,11 @@ pub use regraft_rules::Step;
 use crate::id::{RewriteId, content_hash};
 
 /// The most gates on either side of a rewrite.
-pub const MAX_REWRITE_GATES: usize = 1 << 14;
+pub const MAX_REWRITE_GATES: usize = 1 << 16;
+/// What a proof keeps to if it can be placed in parts, so that no one diff holds up a replica.
+pub const USUAL_REWRITE_GATES: usize = 1 << 14;
+/// The most wires of a rewrite.
+pub const MAX_REWRITE_WIRES: usize = 1 << 15;
 /// The most steps in the proof of one rewrite.
 pub const MAX_REWRITE_STEPS: usize = 1 << 21;
 
@@ -19,7 +23,9 @@ const MAX_SIDE_BYTES: usize = 1 << 23;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RewriteError {
     /// A size cap is passed.
-    #[error("a rewrite has at most {MAX_REWRITE_GATES} gates a side and {MAX_REWRITE_STEPS} steps")]
+    #[error(
+        "a rewrite has at most {MAX_REWRITE_GATES} gates a side, {MAX_REWRITE_WIRES} wires and {MAX_REWRITE_STEPS} steps"
+    )]
     TooLarge,
     /// The sides differ in their wires, or a wire consumes nothing.
     #[error("both sides of a rewrite have the same wires, and the first uses every one")]
@@ -81,7 +87,7 @@ impl Rewrite {
         side_bytes: usize,
     ) -> Result<Self, RewriteError> {
         if before.gates.len().max(after.gates.len()) > MAX_REWRITE_GATES
-            || before.wires as usize > 2 * MAX_REWRITE_GATES
+            || before.wires as usize > MAX_REWRITE_WIRES
             || steps.len() > MAX_REWRITE_STEPS
         {
             return Err(RewriteError::TooLarge);

@@ -135,6 +135,17 @@ impl Library {
         self.met_needs()[*place.unwrap_or_else(|| panic!("no need is called `{name}`"))]
     }
 
+    /// Whether every need of the stage with this name in `libraries/needs.txt` is met.
+    pub fn has_stage(&self, name: &str) -> bool {
+        let stage = NEEDS.stages.iter().find(|stage| stage.name == name);
+        stage.is_some_and(|stage| {
+            stage
+                .needs
+                .iter()
+                .all(|&need| self.met_needs()[need].is_some())
+        })
+    }
+
     /// The rule or lemma for each need.
     pub(crate) fn met_needs(&self) -> &[Option<RuleIx>] {
         self.needs.get_or_init(|| {

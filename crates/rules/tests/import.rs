@@ -99,7 +99,7 @@ fn another_gate_set_gets_definitions() {
         .map(|definition| definition.name())
         .collect();
     assert_eq!(defined, ["h", "x", "cx"]);
-    assert!(library.gate_set().kind("cx").is_none());
+    assert!(!library.text().contains("gate cx"));
 }
 
 #[test]

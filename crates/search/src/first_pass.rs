@@ -12,6 +12,7 @@ mod frames;
 mod gadget;
 mod lanes;
 mod linear;
+mod mirror;
 mod network;
 mod pair;
 mod parity_network;
@@ -55,6 +56,7 @@ const STAGES: &[(&str, Start)] = &[
     ("swaps", swaps::take_out),
     ("swaps", swaps::shorten),
     ("swaps", swaps::align_gadgets),
+    ("mirrors", mirror::start),
     ("carrying", peephole::first),
     ("stacks", stack::start),
     ("toffoli_pairs", pair::start),

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use regraft_diff::graph::Node;
-use regraft_diff::{MAX_REWRITE_GATES, Win};
+use regraft_diff::{USUAL_REWRITE_GATES, Win};
 use rustc_hash::FxHashSet;
 
 use self::attempt::{Attempt, Ending};
@@ -31,7 +31,7 @@ use crate::instances::Instance;
 /// The most qubits in a region.
 const REGION_QUBITS: usize = 400;
 /// The most gates. On the way its proof adds up to five for each qubit.
-const REGION_GATES: usize = MAX_REWRITE_GATES - 5 * (REGION_QUBITS + 2);
+const REGION_GATES: usize = USUAL_REWRITE_GATES - 5 * (REGION_QUBITS + 2);
 /// Besides the closing swaps, the next region takes one part in this many of a result again. Those
 /// gates were routed for the old permutation, and not for what follows.
 const TAIL_PART: usize = 7;

@@ -24,7 +24,7 @@ use crate::instances::Instances;
 use crate::shape::Tokened;
 
 /// The gates of the tile that one derivation may consume: a quarter of what a rewrite holds.
-const BATCH_GATES: usize = regraft_diff::MAX_REWRITE_GATES / 4;
+const BATCH_GATES: usize = regraft_diff::USUAL_REWRITE_GATES / 4;
 /// The most steps that removing one two-qubit gate is worth.
 const STEPS_A_GAIN: i64 = 200;
 /// The rehearsal is worth its time if one gate in this many stands before an opposed CNOT.

@@ -59,9 +59,11 @@ impl OpTable {
     }
 }
 
-/// The bits of a record's first word that hold the operation; the other two hold `is_last`.
-const OP_BITS: u32 = 30;
+/// The bits of a record's first word that hold the operation; the next two hold `is_last`, and the
+/// last two the seventeenth bit of each `prev`.
+const OP_BITS: u32 = 28;
 const NONE: u16 = u16::MAX;
+const NO_PORT: u32 = (1 << 17) - 1;
 const HEADER_BYTES: usize = 28;
 const RECORD_BYTES: usize = 12;
 
@@ -76,9 +78,8 @@ impl Record {
     }
 
     #[inline]
-    fn half(&self, offset: usize) -> Option<u32> {
-        let half = u16::from_le_bytes([self.0[offset], self.0[offset + 1]]);
-        (half != NONE).then_some(half.into())
+    fn half(&self, offset: usize) -> u16 {
+        u16::from_le_bytes([self.0[offset], self.0[offset + 1]])
     }
 
     #[inline]
@@ -88,14 +89,14 @@ impl Record {
 
     #[inline]
     pub fn wires(&self) -> [u32; 2] {
-        let wire = |offset| self.half(offset).unwrap_or(NO_WIRE);
-        [wire(4), wire(6)]
+        [self.half(4), self.half(6)].map(|half| if half == NONE { NO_WIRE } else { half.into() })
     }
 
     /// The port (twice a gate's position, plus 0 or 1) that leads into `port`, unless it is first.
     #[inline]
     pub fn prev(&self, port: usize) -> Option<u32> {
-        self.half(8 + 2 * port)
+        let top = self.head() >> (OP_BITS + 2 + port as u32) & 1;
+        Some(top << 16 | u32::from(self.half(8 + 2 * port))).filter(|&prev| prev != NO_PORT)
     }
 
     /// Whether `port` is the last on its wire.
@@ -176,8 +177,9 @@ impl<'a> Outline<'a> {
     }
 }
 
-// A wire, and a port that has another after it, must fit in a record's 16 bits.
-const _: () = assert!(2 * regraft_diff::MAX_REWRITE_GATES < NONE as usize);
+// A wire must fit in 16 bits, and a port that has another after it in 17.
+const _: () = assert!(regraft_diff::MAX_REWRITE_WIRES <= NONE as usize);
+const _: () = assert!(2 * (regraft_diff::MAX_REWRITE_GATES - 1) <= NO_PORT as usize);
 
 fn write_records(circuit: &Circuit, ops: &mut OpTable, out: &mut Vec<u8>) -> Result<(), Invalid> {
     let (prev, last) = chain(circuit);
@@ -185,9 +187,10 @@ fn write_records(circuit: &Circuit, ops: &mut OpTable, out: &mut Vec<u8>) -> Res
     out.resize(start + RECORD_BYTES * prev.len(), 0);
     let records = out[start..].as_chunks_mut::<RECORD_BYTES>().0;
     for ((record, gate), prev) in records.iter_mut().zip(&circuit.gates).zip(prev) {
-        // `NO_WIRE` and `FIRST` are all ones, so they narrow to `NONE`.
+        // `NO_WIRE` and `FIRST` are all ones, so they narrow to `NONE` and `NO_PORT`.
         let halves = [gate.wires[0], gate.wires[1], prev[0], prev[1]];
-        record[..4].copy_from_slice(&ops.number(&gate.op)?.to_le_bytes());
+        let tops = (prev[0] >> 16 & 1) | (prev[1] >> 16 & 1) << 1;
+        record[..4].copy_from_slice(&(ops.number(&gate.op)? | tops << (OP_BITS + 2)).to_le_bytes());
         record[4..].copy_from_slice(
             halves
                 .map(|word| (word as u16).to_le_bytes())

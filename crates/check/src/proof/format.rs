@@ -192,7 +192,7 @@ pub(super) fn decode_sides(reader: &mut Reader) -> Result<[Circuit; 2], DecodeEr
     let mut side = || {
         // Looked at first, so that an oversized side is refused before it is built.
         let mut sizes = reader.clone();
-        if sizes.u32()? as usize > 2 * MAX_REWRITE_GATES
+        if sizes.u32()? as usize > regraft_diff::MAX_REWRITE_WIRES
             || sizes.u32()? as usize > MAX_REWRITE_GATES
         {
             return Err(OVERSIZED);

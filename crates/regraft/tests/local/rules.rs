@@ -115,7 +115,7 @@ fn what_a_library_lacks_is_named_and_completing_it_turns_every_stage_on() {
 
     desk.succeed("rules complete few --out whole");
     assert!(desk.read("whole").starts_with(&desk.read("few")));
-    assert!(desk.read("whole").lines().count() < 25);
+    assert!(desk.read("whole").lines().count() < 40);
     desk.succeed("optimize a.qasm --out out --tries 1000 --rules whole --coupling all");
     assert_eq!(desk.report("out")["stages_off"], serde_json::json!([]));
     assert_eq!(desk.report("out")["totals"]["two_qubit_after"], 2);

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use regraft_circuit::Cost;
-use regraft_diff::{MAX_REWRITE_GATES, MAX_REWRITE_STEPS};
+use regraft_diff::{MAX_REWRITE_STEPS, USUAL_REWRITE_GATES};
 
 use super::{Finder, Pending};
 
@@ -36,7 +36,7 @@ const LEVELS: [Limits; 4] = [
     },
     Limits {
         links: 1024,
-        gates: MAX_REWRITE_GATES,
+        gates: USUAL_REWRITE_GATES,
         folds_walks: true,
     },
 ];

@@ -10,7 +10,7 @@
 mod plan;
 mod proof;
 
-use regraft_diff::MAX_REWRITE_GATES;
+use regraft_diff::USUAL_REWRITE_GATES;
 use regraft_diff::graph::Node;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -24,7 +24,7 @@ use crate::instances::Instances;
 use crate::reuse::Placer;
 
 /// The most edges in a parity network, which is one rewrite.
-const MAX_EDGES: usize = MAX_REWRITE_GATES / 3;
+const MAX_EDGES: usize = USUAL_REWRITE_GATES / 3;
 /// The most pairs of edges that share a wire. The proof takes a step or two for each.
 const MAX_PAIRS: usize = 1 << 20;
 /// The most such pairs that removing one CNOT is worth.

@@ -6,6 +6,7 @@ mod fans;
 mod judge;
 mod layers;
 mod linear_regions;
+mod mirrors;
 mod networks;
 mod openings;
 mod pairs;

@@ -133,7 +133,7 @@ fn regions_end_at_fences() {
 #[test]
 fn a_tile_larger_than_a_rewrite_is_routed_in_regions() {
     let (input, coupling) = routed(&commuting(36, 500, 3), 6);
-    assert!(input.gates.len() > 2 * regraft_diff::MAX_REWRITE_GATES);
+    assert!(input.gates.len() > 2 * regraft_diff::USUAL_REWRITE_GATES);
     let cnots = input.gates.iter().filter(|gate| gate.arity() == 2).count() as i64;
     let (_, gain) = lapped((input, coupling), 3);
     assert!(gain > cnots / 4, "{gain} of {cnots}");

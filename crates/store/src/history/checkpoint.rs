@@ -13,7 +13,7 @@ use crate::Wire;
 use crate::log::{Log, Position};
 
 /// The index holds the checker's own entries, which another build may spell otherwise.
-const FORMAT: &str = concat!("regraft index 1 ", env!("CARGO_PKG_VERSION"));
+const FORMAT: &str = concat!("regraft index 2 ", env!("CARGO_PKG_VERSION"));
 
 /// Says that the diffs before it in the index are exactly those of the log up to `log`.
 #[derive(Serialize, Deserialize)]

@@ -1,6 +1,6 @@
 //! Proving a plan and placing the steps, in instalments that each fit one rewrite.
 
-use regraft_diff::{MAX_REWRITE_GATES, MAX_REWRITE_STEPS};
+use regraft_diff::{MAX_REWRITE_STEPS, USUAL_REWRITE_GATES};
 
 use super::SLICE_TRIES;
 use super::plan::Plan;
@@ -101,7 +101,7 @@ impl Building {
 
     fn is_full(&self) -> bool {
         let unwritten = self.proof.unwritten();
-        let is_wide = unwritten.consumed > MAX_REWRITE_GATES / 3;
+        let is_wide = unwritten.consumed > USUAL_REWRITE_GATES / 3;
         unwritten.steps > MAX_REWRITE_STEPS * 3 / 4
             || is_wide && self.unplaced - self.proof.left() > FEW_TAKEN
     }

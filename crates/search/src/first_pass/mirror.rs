@@ -1,0 +1,224 @@
+//! Compute, use, uncompute: dropping the gates that are later undone, and whose result nothing reads.
+//!
+//! The stage works on whole Toffolis, so it runs before any other has respelt them. It cancels those
+//! that can be brought together, drops the dead pairs of [mirrors](plan), and does both again until
+//! nothing is left. Then it takes needless [controls](control) off, and last gives the Toffolis that
+//! mirrors have left their relative-phase form.
+
+mod atom;
+mod control;
+mod growth;
+mod lift;
+mod moves;
+mod net;
+mod plan;
+mod proof;
+
+use regraft_diff::MAX_REWRITE_GATES;
+use regraft_diff::graph::Node;
+
+use self::atom::{Atom, Name, Shape};
+use self::net::{Net, Refusal};
+use self::plan::{Aim, Survey};
+use super::toffoli::Toffoli;
+use super::{PassRules, Setting, Stage};
+use crate::prover::Unproved;
+use crate::reuse::Placer;
+
+/// The gates or atoms taken between two looks at the clock.
+const BATCH: usize = 512;
+/// About how many gates are consumed by steps in the time of one try.
+const WORK_A_TRY: u64 = 6;
+/// The proofs of mirrors may pass this many gates for each of the tile's, and for each CNOT that they
+/// remove. A mirror that removes little often uncovers much.
+const GATES_A_GATE: usize = 4;
+const GATES_A_CNOT: usize = 100;
+
+enum Task {
+    /// Toffolis first, so that no part of one is taken for a smaller atom.
+    Lift(usize, std::ops::Range<Name>),
+    /// These atoms, last first.
+    Cancel(Vec<Atom>),
+    Prove(Box<Survey>),
+    Uncontrol(Vec<Atom>),
+}
+
+struct Mirrors {
+    net: Net,
+    task: Option<Task>,
+    /// The tile's gates that were read.
+    gates: Name,
+    /// Whether a mirror has lost gates, or has turned out too large, since the last survey.
+    is_stirred: bool,
+    /// Words that were shortened make a mirror larger than it seems.
+    max_gates: usize,
+    /// How many more gates the proofs of mirrors may pass.
+    allowance: usize,
+}
+
+pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
+    let (tile, kinds) = (&at.draft.tile, at.rules.gadgets.filter(|_| at.is_free())?);
+    let is_toffoli = |&node: &Node| Toffoli::at(kinds, tile, node, |_| true).is_some();
+    at.draft.library.has_stage("mirrors").then_some(())?;
+    tile.graph.nodes().filter(is_toffoli).nth(1)?;
+    Some(Box::new(Mirrors {
+        net: Net::new(at.draft.library.clone(), tile.graph.wire_count())?,
+        task: None,
+        gates: 0,
+        is_stirred: false,
+        max_gates: MAX_REWRITE_GATES * 7 / 8,
+        allowance: GATES_A_GATE * tile.graph.len(),
+    }))
+}
+
+impl Stage for Mirrors {
+    fn take(&mut self, _: &PassRules, placer: &mut Placer<'_, '_>, node: Node, _: &mut Vec<Node>) {
+        self.net.push(&placer.draft.tile, node);
+        self.gates = self.net.names();
+    }
+
+    fn advance(&mut self, _: &PassRules, placer: &mut Placer<'_, '_>) -> Option<()> {
+        self.task = Some(match self.task.take() {
+            None => Task::Lift(0, 0..self.gates),
+            Some(Task::Lift(round, names)) => self.lift(round, names),
+            Some(Task::Cancel(atoms)) => self.cancel(atoms, placer),
+            Some(Task::Prove(survey)) => self.prove(survey, placer)?,
+            Some(Task::Uncontrol(atoms)) => self.uncontrol(atoms, placer)?,
+        });
+        placer.meter.tries += 1 + std::mem::take(&mut self.net.work) / WORK_A_TRY;
+        Some(())
+    }
+}
+
+impl Mirrors {
+    fn lift(&mut self, round: usize, mut names: std::ops::Range<Name>) -> Task {
+        let Some(lift) = [Net::lift_toffoli, Net::lift_margolus, Net::lift_gadget].get(round)
+        else {
+            self.shorten_words();
+            return Task::Cancel(self.classical_atoms());
+        };
+        for name in names.by_ref().take(16 * BATCH) {
+            _ = self.net.is_live(name).then(|| lift(&mut self.net, name));
+            self.net.work += 1;
+        }
+        match names.is_empty() {
+            true => Task::Lift(round + 1, 0..self.gates),
+            false => Task::Lift(round, names),
+        }
+    }
+
+    fn shorten_words(&mut self) {
+        for wire in 0..self.net.wire_count() {
+            let legs = self.net.legs_on(wire);
+            let walls =
+                legs.filter(|leg| !matches!(leg.atom.shape, Shape::Rz | Shape::X | Shape::H));
+            let ends: Vec<_> = walls.map(|leg| Some(leg.end(true))).chain([None]).collect();
+            self.net.work += ends.len() as u64;
+            (ends.into_iter()).for_each(|end| _ = self.net.shorten_after(wire, end));
+        }
+    }
+
+    /// Those with controls, last first.
+    fn classical_atoms(&mut self) -> Vec<Atom> {
+        let net = &self.net;
+        let atoms =
+            (0..net.names()).filter(|&name| net.is_live(name) && net.atom(name).first == name);
+        let atoms = atoms.map(|name| net.atom(name));
+        let mut atoms: Vec<_> = atoms
+            .filter(|atom| atom.shape.is_classical() && atom.width() > 1)
+            .collect();
+        atoms.sort_by_key(|atom| std::cmp::Reverse(net.time(atom.first)));
+        self.net.work += atoms.len() as u64;
+        atoms
+    }
+
+    fn cancel(&mut self, mut atoms: Vec<Atom>, placer: &mut Placer<'_, '_>) -> Task {
+        for late in std::iter::from_fn(|| atoms.pop()).take(BATCH) {
+            self.net.work += 4;
+            let Some(early) = self.net.twin(late) else {
+                continue;
+            };
+            let net = &mut self.net;
+            let gaps = [late, early].into_iter().flat_map(Atom::legs);
+            let gaps: Vec<_> = gaps
+                .map(|leg| (net.wire_of(leg), net.wide_before(leg)))
+                .collect();
+            if net.attempt(placer, |net| net.cancel(early, late)).is_ok() {
+                for (wire, end) in gaps {
+                    _ = (end.is_none_or(|end| net.is_live(end.0)))
+                        .then(|| net.shorten_after(wire, end));
+                }
+            }
+            if !placer.meter.has_credit() {
+                break;
+            }
+        }
+        if !atoms.is_empty() {
+            return Task::Cancel(atoms);
+        }
+        self.survey(Aim::Drop)
+    }
+
+    fn survey(&mut self, aim: Aim) -> Task {
+        let survey = Survey::new(&self.net, aim);
+        self.net.work += 2 * survey.size() as u64;
+        Task::Prove(Box::new(survey))
+    }
+
+    fn prove(&mut self, mut survey: Box<Survey>, placer: &mut Placer<'_, '_>) -> Option<Task> {
+        let Some(mirror) = survey.next_mirror(self.max_gates.min(self.allowance)) else {
+            return match (survey.aim, std::mem::take(&mut self.is_stirred)) {
+                (Aim::Drop, true) => {
+                    self.shorten_words();
+                    Some(Task::Cancel(self.classical_atoms()))
+                }
+                (Aim::Drop, false) => Some(Task::Uncontrol(self.classical_atoms())),
+                (Aim::Relax, is_stirred) => is_stirred.then(|| self.survey(Aim::Relax)),
+            };
+        };
+        if mirror.gain > 0 {
+            self.allowance -= mirror.gates;
+            let result = self
+                .net
+                .attempt(placer, |net| proof::prove(net, &mirror.pairs, survey.aim));
+            match result {
+                Ok(()) => self.allowance += GATES_A_CNOT * mirror.gain,
+                Err(Refusal::TooLarge(gates)) => {
+                    self.max_gates = mirror.gates * MAX_REWRITE_GATES / gates * 15 / 16;
+                }
+                Err(refusal) => {
+                    if matches!(refusal, Refusal::Underived) {
+                        placer.meter.proved(Err::<(), _>(Unproved::Differs));
+                    }
+                    return Some(Task::Prove(survey));
+                }
+            }
+            self.is_stirred = true;
+        }
+        Some(Task::Prove(survey))
+    }
+
+    fn uncontrol(&mut self, mut atoms: Vec<Atom>, placer: &mut Placer<'_, '_>) -> Option<Task> {
+        let net = &mut self.net;
+        for early in std::iter::from_fn(|| atoms.pop()).take(BATCH) {
+            let is_toffoli = early.shape == Shape::Toffoli && net.is_live(early.first);
+            net.work += 8;
+            for leg in early.controls().filter(|_| is_toffoli) {
+                let wire = net.wire_of(leg);
+                if let Some(late) = net.needless_control(leg)
+                    && (net.attempt(placer, |net| net.take_control_off(early, late, wire))).is_ok()
+                {
+                    break;
+                }
+            }
+            if !placer.meter.has_credit() {
+                break;
+            }
+        }
+        Some(if atoms.is_empty() {
+            self.survey(Aim::Relax)
+        } else {
+            Task::Uncontrol(atoms)
+        })
+    }
+}

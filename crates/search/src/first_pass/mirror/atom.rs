@@ -1,0 +1,207 @@
+//! Atoms: groups of gates that move as one, such as the fifteen of a Toffoli.
+
+use std::ops::Range;
+
+/// A gate keeps its name while steps move it about.
+pub(super) type Name = u32;
+/// A gate, and one of its sides.
+pub(super) type End = (Name, usize);
+
+/// What an atom is. `needs.txt` spells the larger ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Shape {
+    Rz,
+    X,
+    H,
+    /// A fence, or a gate of another kind, on so many wires.
+    Opaque(u8),
+    Cx,
+    /// `cx; rz; cx`
+    Gadget,
+    /// Its legs are the two controls and the target. The first control may be an open one.
+    Toffoli,
+    /// A Toffoli up to phases, in three CNOTs.
+    Margolus,
+}
+
+/// Gates with consecutive names, that follow each other directly on each of their wires.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Atom {
+    pub shape: Shape,
+    pub first: Name,
+}
+
+/// An atom's stretch of one wire.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Leg {
+    pub atom: Atom,
+    pub index: usize,
+}
+
+/// The Pauli operator that a leg commutes with. Legs on the same axis can change places.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Axis {
+    Z,
+    X,
+}
+
+/// The least part of a leg that commutes as the leg does.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Part {
+    Rz,
+    Control,
+    /// A gadget, on the wire of its rotation.
+    Gadget,
+    X,
+    Target,
+    /// The ten gates on the target of a Toffoli.
+    Square,
+    /// So many gates that commute with nothing, and their side.
+    Rigid(u32, usize),
+}
+
+impl Part {
+    pub fn gates(self) -> u32 {
+        match self {
+            Part::Rz | Part::Control | Part::X | Part::Target => 1,
+            Part::Gadget => 3,
+            Part::Square => 10,
+            Part::Rigid(gates, _) => gates,
+        }
+    }
+
+    /// The side of its first and last gates that is on the wire.
+    fn side(self) -> usize {
+        match self {
+            Part::Gadget | Part::Target => 1,
+            Part::Rigid(_, side) => side,
+            _ => 0,
+        }
+    }
+
+    /// The lemma that puts `late` before this part.
+    pub fn exchange(self, late: Part) -> Option<&'static str> {
+        Some(match (self, late) {
+            (Part::Rz, Part::Rz) => "rz_past_rz",
+            (Part::Rz, Part::Control) => "rz_past_control",
+            (Part::Rz, Part::Gadget) => "rz_past_gadget",
+            (Part::Control, Part::Rz) => "control_past_rz",
+            (Part::Control, Part::Control) => "control_past_control",
+            (Part::Control, Part::Gadget) => "control_past_gadget",
+            (Part::Gadget, Part::Rz) => "gadget_past_rz",
+            (Part::Gadget, Part::Control) => "gadget_past_control",
+            (Part::Gadget, Part::Gadget) => "gadget_past_gadget",
+            (Part::X, Part::Target) => "x_past_target",
+            (Part::X, Part::Square) => "x_past_square",
+            (Part::Target, Part::X) => "target_past_x",
+            (Part::Target, Part::Target) => "target_past_target",
+            (Part::Target, Part::Square) => "target_past_square",
+            (Part::Square, Part::X) => "square_past_x",
+            (Part::Square, Part::Target) => "square_past_target",
+            (Part::Square, Part::Square) => "square_past_square",
+            _ => return None,
+        })
+    }
+}
+
+impl Shape {
+    pub fn gates(self) -> u32 {
+        match self {
+            Shape::Gadget => 3,
+            Shape::Toffoli => 15,
+            Shape::Margolus => 9,
+            _ => 1,
+        }
+    }
+
+    /// The parts of each leg in time order, with the place of each one's first gate.
+    fn legs(self) -> &'static [&'static [(Part, u32)]] {
+        use Part::{Control, Gadget, Rigid, Rz, Square, Target, X};
+        match self {
+            Shape::Rz => &[&[(Rz, 0)]],
+            Shape::X => &[&[(X, 0)]],
+            Shape::H | Shape::Opaque(1) => &[&[(Rigid(1, 0), 0)]],
+            Shape::Opaque(_) => &[&[(Rigid(1, 0), 0)], &[(Rigid(1, 1), 0)]],
+            Shape::Cx => &[&[(Control, 0)], &[(Target, 0)]],
+            Shape::Gadget => &[&[(Control, 0), (Control, 2)], &[(Gadget, 0)]],
+            Shape::Toffoli => &[
+                &[
+                    (Control, 3),
+                    (Control, 7),
+                    (Control, 11),
+                    (Control, 13),
+                    (Rz, 14),
+                ],
+                &[(Control, 1), (Control, 5), (Rz, 10), (Gadget, 11)],
+                &[(Square, 0)],
+            ],
+            Shape::Margolus => &[
+                &[(Control, 4)],
+                &[(Control, 2), (Control, 6)],
+                &[(Rigid(9, 0), 0)],
+            ],
+        }
+    }
+
+    /// Whether it flips its last wire where all its others are 1, up to a phase.
+    pub fn is_classical(self) -> bool {
+        matches!(
+            self,
+            Shape::X | Shape::Cx | Shape::Toffoli | Shape::Margolus
+        )
+    }
+}
+
+impl Atom {
+    pub fn names(self) -> Range<Name> {
+        self.first..self.first + self.shape.gates()
+    }
+
+    pub fn width(self) -> usize {
+        self.shape.legs().len()
+    }
+
+    pub fn leg(self, index: usize) -> Leg {
+        Leg { atom: self, index }
+    }
+
+    pub fn legs(self) -> impl Iterator<Item = Leg> {
+        (0..self.width()).map(move |index| self.leg(index))
+    }
+
+    pub fn target(self) -> Leg {
+        self.leg(self.width() - 1)
+    }
+
+    pub fn controls(self) -> impl Iterator<Item = Leg> {
+        self.legs().take(self.width() - 1)
+    }
+}
+
+impl Leg {
+    /// Each with its first gate, in time order.
+    pub fn parts(self) -> impl DoubleEndedIterator<Item = (Part, Name)> {
+        let parts = self.atom.shape.legs()[self.index].iter();
+        parts.map(move |&(part, place)| (part, self.atom.first + place))
+    }
+
+    /// Its last port, or its first.
+    pub fn end(self, is_last: bool) -> End {
+        let parts = self.atom.shape.legs()[self.index];
+        let (part, place) = parts[if is_last { parts.len() - 1 } else { 0 }];
+        let within = if is_last { part.gates() - 1 } else { 0 };
+        (self.atom.first + place + within, part.side())
+    }
+
+    pub fn axis(self) -> Option<Axis> {
+        match self.atom.shape.legs()[self.index][0].0 {
+            Part::Rz | Part::Control | Part::Gadget => Some(Axis::Z),
+            Part::X | Part::Target | Part::Square => Some(Axis::X),
+            Part::Rigid(..) => None,
+        }
+    }
+
+    pub fn commutes_with(self, other: Leg) -> bool {
+        self.axis().is_some() && self.axis() == other.axis()
+    }
+}

@@ -1,0 +1,182 @@
+//! What is computed and uncomputed, but never read, goes; and so do needless controls.
+
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+use regraft_circuit::Gate;
+
+use crate::circuits::{EIGHTH, circuit, cx, disturb, gadget, h, rz, spelt_anyhow, toffoli, x};
+use crate::judge::Judge;
+
+/// A flip of the last wire where all the others are 1.
+type Flip = Vec<u32>;
+
+/// The judge after the first pass, and the CNOTs that this leaves.
+fn passed(gates: impl IntoIterator<Item = Gate>) -> (Judge, i64) {
+    let mut judge = Judge::new(circuit(gates));
+    judge.first_pass_alone();
+    let cnots = judge.cost().two_qubit;
+    (judge, cnots)
+}
+
+fn spelt(flip: &Flip) -> Vec<Gate> {
+    match flip[..] {
+        [a, b, target] => toffoli(a, b, target),
+        [control, target] => vec![cx(control, target)],
+        _ => vec![x(flip[0])],
+    }
+}
+
+/// `flips`, then `middle`, then `flips` backwards.
+fn mirror(flips: &[Flip], middle: &[Gate], mut spell: impl FnMut(&Flip) -> Vec<Gate>) -> Vec<Gate> {
+    let mut gates: Vec<Gate> = flips.iter().flat_map(&mut spell).collect();
+    gates.extend_from_slice(middle);
+    gates.extend(flips.iter().rev().flat_map(spell));
+    gates
+}
+
+fn random_flips(wires: u32, count: usize, rng: &mut SmallRng) -> Vec<Flip> {
+    let mut all = Vec::from_iter(0..wires);
+    let flip = |_| {
+        all.shuffle(rng);
+        all[..[1, 2, 2, 3, 3, 3][rng.random_range(0..6)]].to_vec()
+    };
+    (0..count).map(flip).collect()
+}
+
+/// Cuccaro's adder. Bit `k` of the sum ends on wire `2k + 1`.
+fn adder(bits: u32) -> Vec<Flip> {
+    let bits = || (0..bits).map(|bit| [2 * bit, 2 * bit + 1, 2 * bit + 2]);
+    let up = bits().flat_map(|[c, b, a]| [vec![a, b], vec![a, c], vec![c, b, a]]);
+    let down = bits()
+        .rev()
+        .flat_map(|[c, b, a]| [vec![c, b, a], vec![a, c], vec![c, b]]);
+    up.chain(down).collect()
+}
+
+#[test]
+fn an_adder_that_is_undone_keeps_only_the_bits_that_are_read() {
+    let around = |bits| mirror(&adder(bits), &[rz(12_345, 5)], spelt);
+    let (narrow, needed) = passed(around(4));
+    narrow.assert_equal_to_input();
+    assert!(needed <= 26, "{needed}");
+    assert_eq!(passed(around(300)).1, needed);
+}
+
+/// Unary iteration over address wires `1..=levels`, each followed by a spare one, into `columns`.
+fn table(level: u32, levels: u32, columns: &[u32], rng: &mut SmallRng) -> Vec<Flip> {
+    let [active, address, spare] = [0, 1, 2].map(|at| 2 * level + at);
+    if level == levels {
+        let ones = columns.iter().filter(|_| rng.random());
+        return ones.map(|&column| vec![active, column]).collect();
+    }
+    let [low, high] = [(); 2].map(|()| table(level + 1, levels, columns, rng));
+    let and = vec![vec![active, address, spare]];
+    [
+        and.clone(),
+        low,
+        vec![vec![active, spare]],
+        high,
+        vec![vec![active, spare]],
+        and,
+    ]
+    .concat()
+}
+
+#[test]
+fn columns_of_a_table_that_are_not_read_go() {
+    // With 9 levels, the mirror is wider than a usual rewrite.
+    for levels in [3, 9] {
+        let columns = Vec::from_iter(2 * levels + 1..2 * levels + 5);
+        let flips = table(0, levels, &columns, &mut SmallRng::seed_from_u64(1));
+        let (judge, _) = passed(mirror(&flips, &[rz(12_345, columns[0])], spelt));
+        let result = judge.chosen.circuit(&judge.ledger);
+        let is_on_unread =
+            |gate: &&Gate| gate.arity() == 2 && gate.wires().iter().any(|&wire| wire > columns[0]);
+        assert_eq!(result.gates.iter().filter(is_on_unread).count(), 0);
+        if levels == 3 {
+            judge.assert_equal_to_input();
+        }
+    }
+}
+
+#[test]
+fn each_toffoli_of_a_mirror_costs_three_gates_however_it_is_spelt() {
+    let mut rng = SmallRng::seed_from_u64(2);
+    let flips = Vec::from_iter((0..100).map(|at| vec![at % 7, (at + 2) % 7, (at + 3) % 7]));
+    let middle: Vec<Gate> = (0..7).map(|wire| rz(12_345, wire)).collect();
+    let spell = |flip: &Flip| {
+        let mut gates = toffoli(flip[0], flip[1], flip[2]);
+        match rng.random_range(0..3) {
+            0 => gates = toffoli(flip[1], flip[0], flip[2]),
+            1 => gates.reverse(),
+            _ => {}
+        }
+        gates
+    };
+    let (judge, cnots) = passed(mirror(&flips, &middle, spell));
+    assert!(cnots <= 2 * 3 * 100, "{cnots}");
+    judge.assert_equal_to_input();
+}
+
+#[test]
+fn random_mirrors_come_back_equal() {
+    for seed in 0..150 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let wires = rng.random_range(4..9);
+        let mut gates = vec![rz(rng.random(), 0), h(wires - 1)];
+        gates.truncate(rng.random_range(1..3));
+        for _ in 0..rng.random_range(1..4) {
+            let flips = random_flips(wires, rng.random_range(3..20), &mut rng);
+            let spell = |flip: &Flip| match flip[..] {
+                [a, b, c] if rng.random_ratio(1, 8) => {
+                    [vec![h(c)], spelt_anyhow([a, b, c], &mut rng), vec![h(c)]].concat()
+                }
+                _ => spelt(flip),
+            };
+            gates = mirror(&flips, &gates, spell);
+            gates.extend(gadget(rng.random(), 1, 2));
+        }
+        disturb(&mut gates, wires, seed % 3, &mut rng);
+        passed(gates).0.assert_equal_to_input();
+    }
+}
+
+/// A rotation of `wire` about any axis, controlled by wire 0.
+fn controlled_rotation(wire: u32, rng: &mut SmallRng) -> Vec<Gate> {
+    let [axis, angle]: [u64; 2] = [rng.random_range(0..4) * 2 * EIGHTH, rng.random()];
+    let halves = [
+        rz(angle, wire),
+        cx(0, wire),
+        rz(angle.wrapping_neg(), wire),
+        cx(0, wire),
+    ];
+    [
+        &[rz(axis, wire), h(wire)],
+        &halves[..],
+        &[h(wire), rz(axis.wrapping_neg(), wire)],
+    ]
+    .concat()
+}
+
+#[test]
+fn cnots_that_undo_each_other_need_no_control() {
+    for seed in 0..20 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let mut gates = Vec::new();
+        for _ in 0..10 {
+            let mut wires = [1, 2, 3, 4];
+            wires.shuffle(&mut rng);
+            let flips = [vec![0, wires[0], wires[1]], vec![wires[1], 0, wires[2]]];
+            let middle: Vec<Gate> = (0..3)
+                .flat_map(|at| controlled_rotation(wires[at], &mut rng))
+                .collect();
+            gates.extend(mirror(&flips, &middle, spelt));
+        }
+        let (judge, cnots) = passed(gates.clone());
+        assert!(cnots <= 10 * (4 + 3 * 2), "seed {seed}: {cnots}");
+        judge.assert_equal_to_input();
+        disturb(&mut gates, 5, 6, &mut rng);
+        passed(gates).0.assert_equal_to_input();
+    }
+}
