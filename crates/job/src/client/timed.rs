@@ -177,23 +177,28 @@ impl Job {
     }
 
     async fn run_one(self: &Arc<Self>, input: InputFile, rank: usize) -> anyhow::Result<Finished> {
-        let (job, guessed) = (self.clone(), input.gates);
-        let subject = spawn_blocking(move || job.read(&input)).await;
+        let (session, guessed) = (self.session.clone(), input.gates);
+        let read = spawn_blocking(move || input.read(&session)).await;
         self.readers.add_permits(1);
-        let finished = async { self.see_through(subject??, (rank, guessed)).await }.await;
+        let finished = async {
+            let (subject, took) = read??;
+            let gates = subject.original().circuit.gates.len();
+            tracing::debug!(name = subject.name, gates, ?took, "read");
+            let demand = self.demand(gates, guessed).await;
+            self.timetable
+                .note_read(guessed, gates, took, demand.pays());
+            self.see_through(subject, (rank, demand)).await
+        };
+        let finished = finished.await;
         self.session.standing.finished.fetch_add(1, Relaxed);
         finished
     }
 
-    fn read(&self, input: &InputFile) -> anyhow::Result<Subject> {
-        let (subject, took) = input.read(&self.session)?;
-        let gates = subject.original().circuit.gates.len();
-        tracing::debug!(name = input.name, gates, ?took, "read");
-        self.timetable.note_read(input, gates, took);
-        Ok(subject)
-    }
-
-    async fn see_through(&self, subject: Subject, input: (usize, u64)) -> anyhow::Result<Finished> {
+    async fn see_through(
+        &self,
+        subject: Subject,
+        input: (usize, Demand),
+    ) -> anyhow::Result<Finished> {
         let (standing, subject) = (&*self.session.standing, Arc::new(subject));
         let mut symptom = None;
         let submitted = tokio::select! {
@@ -313,7 +318,7 @@ impl Job {
     async fn submit(
         &self,
         subject: &Arc<Subject>,
-        (rank, guessed): (usize, u64),
+        (rank, demand): (usize, Demand),
         symptom: &mut Option<String>,
     ) -> anyhow::Result<Pursuit<'_>> {
         let (session, original) = (&self.session, subject.original());
@@ -338,7 +343,6 @@ impl Job {
         };
         let mut entry = Entry::unsaved(subject.name.clone(), subject.cost());
         entry.has_rewrites = !rewrites.is_empty();
-        let demand = self.demand(original.circuit.gates.len(), guessed).await;
         let end_of_search = || self.timetable.moments().search_end(Instant::now());
         let job_ms = |moment: Instant| (moment - session.standing.started()).as_millis() as u64;
         let (mut search_end, now_ms) = (end_of_search(), job_ms(Instant::now()));

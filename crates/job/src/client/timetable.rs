@@ -14,6 +14,9 @@ use super::inputs::InputFile;
 const WRITE_S_PER_GATE: f64 = 0.35e-6;
 /// What is kept back for writing a circuit, as a multiple of the time that reading it took.
 const WRITE_PER_READ: f64 = 2.0;
+/// How many cores share the writing of a circuit that is cut into regions, and its last diffs.
+const CUT_WRITE_PIECES: f64 = 2.0;
+const CUT_DRAIN_PIECES: f64 = 16.0;
 /// The most of a job's time that slow reading can claim for writing: one stall proves little.
 const MOST_MEASURED_SHARE: f64 = 0.25;
 /// Saving, selecting and checking the last leases' diffs is given the time of writing on so many
@@ -48,8 +51,9 @@ struct Load {
 }
 
 impl Load {
-    fn add(&mut self, amount: f64) {
-        self.largest = self.largest.max(amount);
+    /// Adds work that comes in so many equal `pieces`.
+    fn add(&mut self, amount: f64, pieces: f64) {
+        self.largest = self.largest.max(amount / pieces);
         self.total += amount;
     }
 
@@ -98,7 +102,8 @@ pub(super) struct Timetable {
     is_cut_off: OnceCell<()>,
     write_share: f64,
     guessed: Load,
-    read: Mutex<Read>,
+    /// As it bears on writing, and on the last diffs.
+    read: Mutex<[Read; 2]>,
 }
 
 impl Timetable {
@@ -113,7 +118,7 @@ impl Timetable {
         let mut guessed = Load::default();
         inputs
             .iter()
-            .for_each(|input| guessed.add(input.gates as f64));
+            .for_each(|input| guessed.add(input.gates as f64, 1.0));
         Self {
             started,
             time,
@@ -128,18 +133,23 @@ impl Timetable {
         }
     }
 
-    /// Takes note that `input` was lowered to so many `gates`, and how long that `took`.
-    pub fn note_read(&self, input: &InputFile, gates: usize, took: Duration) {
-        let mut read = self.read.lock();
-        read.guessed += input.gates as f64;
-        read.gates.add(gates as f64);
-        read.seconds
-            .add(took.as_secs_f64().min(MOST_READ_S_PER_GATE * gates as f64));
+    /// Takes note that an input with so many `guessed` gates was lowered to so many `gates`, and how long that `took`.
+    pub fn note_read(&self, guessed: u64, gates: usize, took: Duration, is_cut: bool) {
+        let seconds = took.as_secs_f64().min(MOST_READ_S_PER_GATE * gates as f64);
+        let pieces = if is_cut {
+            [CUT_WRITE_PIECES, CUT_DRAIN_PIECES]
+        } else {
+            [1.0; 2]
+        };
+        for (read, pieces) in self.read.lock().iter_mut().zip(pieces) {
+            read.guessed += guessed as f64;
+            read.gates.add(gates as f64, pieces);
+            read.seconds.add(seconds, pieces);
+        }
     }
 
     /// How long writing all results on `cores` may take, apart from what grows with the job's time.
-    fn writing_s(&self, cores: usize) -> f64 {
-        let read = *self.read.lock();
+    fn writing_s(&self, read: Read, cores: usize) -> f64 {
         if read.guessed == 0.0 {
             return WRITE_S_PER_GATE * self.guessed.on(cores);
         }
@@ -156,7 +166,11 @@ impl Timetable {
 
     /// The moments, by all that is known now.
     pub fn moments(&self) -> Moments {
-        let (seconds, writing_s) = (self.time.as_secs_f64(), self.writing_s(self.cores));
+        let [for_writing, for_drain] = *self.read.lock();
+        let (seconds, writing_s) = (
+            self.time.as_secs_f64(),
+            self.writing_s(for_writing, self.cores),
+        );
         let write_s = LEAST_S + self.cluster_s / 2.0 + self.write_share * seconds + writing_s;
         let files_s =
             self.sync_s + WRITE_S_PER_CIRCUIT * self.circuits / self.cores.min(MOST_WRITERS) as f64;
@@ -165,7 +179,7 @@ impl Timetable {
             + self.cluster_s
             + DRAIN_SHARE * seconds
             + (DRAIN_S_PER_CIRCUIT * self.circuits).min(MOST_MEASURED_SHARE * seconds)
-            + self.writing_s(DRAIN_SPREAD * self.cores);
+            + self.writing_s(for_drain, DRAIN_SPREAD * self.cores);
         let at = |seconds: f64| self.started + Duration::from_secs_f64(seconds.max(0.0));
         Moments {
             search_end: at(seconds - write_s - drain_s),
@@ -223,7 +237,12 @@ mod tests {
         let inputs = vec![input(1_000_000); 9];
         let kept_s = |gates, read_ms| {
             let table = Timetable::new(started, time, &inputs, 4, false, false);
-            table.note_read(&inputs[0], gates, Duration::from_millis(read_ms));
+            table.note_read(
+                inputs[0].gates,
+                gates,
+                Duration::from_millis(read_ms),
+                false,
+            );
             (started + time - table.moments().cutoff).as_secs_f64()
         };
         assert!(kept_s(1_000_000, 100) < 2.0);

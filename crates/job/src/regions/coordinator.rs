@@ -41,7 +41,7 @@ pub(crate) enum Report {
 
 enum Stage {
     Waiting,
-    Gathering(Vec<Option<Outcome>>, Option<Experience>),
+    Gathering(Vec<Option<Outcome>>, Vec<Experience>),
     Founding(Box<Round>),
     Announcing,
 }
@@ -91,11 +91,7 @@ impl Coordinator {
         match (report, &mut self.stage) {
             (Report::Gathered(place, outcome, more), Stage::Gathering(outcomes, experience)) => {
                 outcomes[place] = outcome;
-                match (experience.as_mut(), more) {
-                    (Some(experience), Some(more)) => experience.merge(&more),
-                    (None, more) => *experience = more,
-                    (_, None) => {}
-                }
+                experience.extend(more);
             }
             (Report::Founded(place, spec), Stage::Founding(round)) => {
                 round.part.circuits[place].spec = spec;
@@ -115,7 +111,7 @@ impl Coordinator {
         let errands: Vec<_> = match std::mem::replace(&mut self.stage, Stage::Announcing) {
             Stage::Waiting if is_due => {
                 let regions = &parent.part.circuits;
-                self.stage = Stage::Gathering(vec![None; regions.len()], None);
+                self.stage = Stage::Gathering(vec![None; regions.len()], Vec::new());
                 // With no time for a new cut, every region is carried to the end.
                 let worth = regions.iter().enumerate().filter(|_| end_ms.is_some());
                 (worth.map(|(place, entry)| Errand::Gather(place, entry.clone()))).collect()
@@ -123,6 +119,13 @@ impl Coordinator {
             Stage::Gathering(outcomes, experience) => {
                 let times = (now_ms, end_ms.unwrap_or(parent.plan.end_ms()));
                 let gate_set = self.library.gate_set();
+                // Without one, the next round has a first pass, which some regions may still need.
+                let is_general = experience.len() * 10 >= outcomes.len() * 9;
+                let merge = |mut all: Experience, more: Experience| {
+                    all.merge(&more);
+                    all
+                };
+                let experience = experience.into_iter().reduce(merge).filter(|_| is_general);
                 let Recut {
                     mut round, roots, ..
                 } = Recut::new(Base::Round(parent), outcomes, gate_set, times);

@@ -156,10 +156,12 @@ impl Site {
         }
     }
 
+    /// One that is slow to answer may well be busy cutting.
     async fn count_alive(&self, nodes: &[NodeName], home: &GroupSpec) -> usize {
         let client = self.client.with_patience(PROBE);
         let answers = join_all(nodes.iter().map(|node| client.group_status(node, home.id))).await;
-        answers.iter().flatten().count()
+        let is_dead = |answer: &&Result<_, _>| matches!(answer, Err(Error::Unreachable { .. }));
+        nodes.len() - answers.iter().filter(is_dead).count()
     }
 }
 

@@ -25,10 +25,12 @@ const PAUSE_MS: u64 = 300;
 const CLUSTER_PAUSE_MS: u64 = 1_200;
 const PAUSE_MS_PER_NODE: u64 = 2;
 const PAUSE_GATES_PER_MS: u64 = 2_500;
-/// A search at least this many pauses long has a second round, to mend the first one's seams.
-const PAUSES_FOR_TWO_ROUNDS: u64 = 8;
-/// Further rounds take one part in this many of the time at most.
+/// A second round mends the first one's seams. Further rounds take one part in this many of the time at most.
 const PAUSES_PER_ROUND: u64 = 40;
+/// The first round lasts until a slow machine has given its regions their first pass, and the store
+/// has checked that. So many pauses must be left then, or it is the only round.
+const FIRST_PASS_GATES_PER_MS: usize = 25;
+const PAUSES_AFTER_FIRST: u64 = 5;
 const MAX_ROUNDS: u64 = 6;
 /// Gains slow down, so later rounds are longer: the share of time is the share of rounds to this power.
 const LENGTHENING: f64 = 1.5;
@@ -65,7 +67,8 @@ impl Demand {
         gates >= 4 * MIN_REGION_GATES
     }
 
-    fn pays(self) -> bool {
+    /// Whether the circuit is to be cut.
+    pub fn pays(self) -> bool {
         let is_crowded = self.workers >= MIN_WORKERS && Self::may_pay(self.gates);
         let is_huge = self.nodes.is_some() && self.gates > MAX_WHOLE_GATES;
         (self.regions).map_or(is_crowded || is_huge, |regions| regions > 1)
@@ -79,12 +82,15 @@ impl Plan {
         let pause_ms =
             PAUSE_MS + demand.nodes.map_or(0, spreading) + demand.gates as u64 / PAUSE_GATES_PER_MS;
         let time_ms = end_ms.saturating_sub(now_ms);
-        let rounds = match time_ms / pause_ms {
-            ..PAUSES_FOR_TWO_ROUNDS => 1,
-            pauses => (1 + pauses / PAUSES_PER_ROUND).clamp(2, MAX_ROUNDS),
-        };
+        let rounds = (1 + time_ms / pause_ms / PAUSES_PER_ROUND).clamp(2, MAX_ROUNDS);
         let left = |round| 1.0 - (round as f64 / rounds as f64).powf(LENGTHENING);
-        let ends_ms = (1..=rounds).map(|round| end_ms - (left(round) * time_ms as f64) as u64);
+        let own_gates =
+            (demand.gates / demand.workers.max(1)).max(demand.gates.min(MAX_REGION_GATES));
+        let first_ms = now_ms + pause_ms + (own_gates / FIRST_PASS_GATES_PER_MS) as u64;
+        let ends_ms = (1..rounds).map(|round| end_ms - (left(round) * time_ms as f64) as u64);
+        let ends_ms = (ends_ms.map(|end| end.max(first_ms)))
+            .filter(|end| end + PAUSES_AFTER_FIRST * pause_ms <= end_ms)
+            .chain([end_ms]);
         demand.pays().then(|| Self {
             share: demand.share,
             workers: demand.workers as u32,

@@ -81,7 +81,7 @@ impl Recut {
         let size = |(entry, outcome): (&Entry, &Option<Outcome>)| {
             (outcome.as_ref()).map_or(entry.cost.gates as usize, |it| it.circuit.gates.len())
         };
-        let gates = old.iter().zip(&outcomes).map(size).sum();
+        let gates: usize = old.iter().zip(&outcomes).map(size).sum();
         let (roots, labels) = (Vec::new(), Vec::new());
         let (mut recut, mut span) = (
             Self {
@@ -94,7 +94,9 @@ impl Recut {
         for (entry, outcome) in old.into_iter().zip(outcomes) {
             match (outcome, &mut span) {
                 (Some(next), Some(span)) => {
-                    (Arc::make_mut(span).gates).extend_from_slice(&next.circuit.gates);
+                    let joined = &mut Arc::make_mut(span).gates;
+                    joined.reserve_exact(gates - joined.len());
+                    joined.extend_from_slice(&next.circuit.gates);
                 }
                 (Some(first), None) => span = Some(first.circuit),
                 (None, _) => {
