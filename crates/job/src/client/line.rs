@@ -72,22 +72,31 @@ impl Region {
         *self.reached.lock() = (follower.best(), follower.cost());
         outcome
     }
+}
 
-    /// Appends the diffs of the selection `pick` to `spliced`, and returns its graph.
-    fn retire(
-        &self,
-        pick: Option<Rank>,
-        (manuscript, spliced): (&Manuscript, &Mutex<Spliced>),
-    ) -> anyhow::Result<Numbered> {
-        if pick.is_none() {
-            return Ok(self.root.clone());
-        }
-        let follower = self.follower.read();
-        let chosen = follower.chosen_at(pick)?;
-        let region = (&self.root, follower.ledger(), &*chosen);
-        let numbering = manuscript.place(region, &mut spliced.lock())?;
-        Ok(numbering.result(follower.ledger(), &chosen))
+/// Appends the diffs of each region's pick to `spliced`, and returns the graphs that they lead to.
+fn retire(
+    regions: &[Arc<Region>],
+    picks: &[Option<Rank>],
+    (manuscript, spliced): (&Manuscript, &mut Spliced),
+) -> anyhow::Result<Vec<Numbered>> {
+    let mut results: Vec<_> = regions.iter().map(|region| region.root.clone()).collect();
+    let changed = || (0..regions.len()).filter(|&place| picks[place].is_some());
+    let guards: Vec<_> = changed()
+        .map(|place| regions[place].follower.read())
+        .collect();
+    let mut placed = Vec::new();
+    for (place, follower) in changed().zip(&guards) {
+        let (ledger, chosen) = (follower.ledger(), follower.chosen_at(picks[place])?);
+        let numbering = manuscript.place((&regions[place].root, ledger, &chosen), spliced)?;
+        placed.push((numbering, ledger, chosen));
     }
+    let graphs = (placed.into_par_iter())
+        .map(|(numbering, ledger, chosen)| numbering.result(ledger, &chosen));
+    for (place, graph) in changed().zip(graphs.collect::<Vec<_>>()) {
+        results[place] = graph;
+    }
+    Ok(results)
 }
 
 /// Regions that, one after another, equal the input.
@@ -127,7 +136,7 @@ impl Line {
     /// What `round`, which follows this line, does to its regions.
     pub fn spans(&self, round: &Round) -> anyhow::Result<Vec<Span>> {
         ensure!(
-            round.picks.len() == self.regions.len(),
+            round.picks.len() == self.regions.len() && !round.part.circuits.is_empty(),
             "a round does not fit its parent"
         );
         let groups: Vec<_> = self.regions.iter().map(|region| region.spec().id).collect();
@@ -142,16 +151,11 @@ impl Line {
         (old, roots): (&[Arc<Region>], Vec<Arc<Circuit>>),
         (original, manuscript, desk): (&Original, &Manuscript, &Desk),
     ) -> anyhow::Result<Self> {
-        let (spliced, mut roots) = (Mutex::new(self.spliced(original)), roots.into_iter());
+        let (mut spliced, mut roots) = (self.spliced(original), roots.into_iter());
         let mut regions = Vec::new();
         for span in self.spans(&round)? {
-            let retire =
-                |place: usize| old[place].retire(round.picks[place], (manuscript, &spliced));
-            let results = span
-                .old
-                .clone()
-                .map(retire)
-                .collect::<Result<Vec<_>, _>>()?;
+            let picks = &round.picks[span.old.clone()];
+            let results = retire(&old[span.old.clone()], picks, (manuscript, &mut spliced))?;
             let new = Numbered::recut(&results, roots.by_ref().take(span.new.len()).collect());
             let new = new.context("a round's regions are not what its picks lead to")?;
             let entries = round.part.circuits[span.new].par_iter().zip(new);
@@ -164,7 +168,7 @@ impl Line {
         }
         Ok(Self {
             round: Some((id, round)),
-            spliced: Some(spliced.into_inner()),
+            spliced: Some(spliced),
             regions,
         })
     }

@@ -25,6 +25,10 @@ const DRAIN_SPREAD: usize = 4;
 /// The list of diffs and the leases grow with the time spent, so each stage also gets a share of it.
 const WRITE_SHARE: f64 = 0.007;
 const DRAIN_SHARE: f64 = 0.006;
+/// One long rewrite from the last lease is checked by the replicas and then by the client, each on one
+/// core. A short job gives that only a share of its time.
+const LAST_REWRITE_S: f64 = 1.0;
+const LAST_REWRITE_SHARE: f64 = 0.015;
 /// Ranking and reading back rewrites for the next run.
 const LEARN_SHARE: f64 = 0.007;
 /// Making and naming the files of one result on one core. Few cores can do so in one folder at once.
@@ -178,6 +182,7 @@ impl Timetable {
         let drain_s = LEAST_S
             + self.cluster_s
             + DRAIN_SHARE * seconds
+            + (LAST_REWRITE_SHARE * seconds).min(LAST_REWRITE_S)
             + (DRAIN_S_PER_CIRCUIT * self.circuits).min(MOST_MEASURED_SHARE * seconds)
             + self.writing_s(for_drain, DRAIN_SPREAD * self.cores);
         let at = |seconds: f64| self.started + Duration::from_secs_f64(seconds.max(0.0));

@@ -14,8 +14,14 @@ const MAX_FIRST_CUT: f64 = 0.012;
 const MIN_REGION_GATES: usize = 25_000;
 /// One steward and one replica thread keep up with this many workers with room to spare.
 const WORKERS_PER_REGION: usize = 32;
-/// With fewer, one group keeps up, and seams and pauses are pure loss.
+/// With fewer, one group keeps up once the first pass is in. In a batch, the workers that wait for
+/// that have other circuits.
 const MIN_WORKERS: usize = 64;
+/// A circuit that is most of its job has nothing else for them, so its first passes should be
+/// checked side by side, from this many workers and gates on.
+const MIN_WORKERS_ALONE: usize = 16;
+const MIN_GATES_ALONE: usize = 1_000_000;
+const MIN_SHARE_ALONE: f64 = 0.5;
 /// A larger circuit does not fit a node of 4 GiB with slack, however few its workers.
 const MAX_WHOLE_GATES: usize = 4_000_000;
 
@@ -70,7 +76,13 @@ impl Demand {
     /// Whether the circuit is to be cut.
     pub fn pays(self) -> bool {
         let is_crowded = self.workers >= MIN_WORKERS && Self::may_pay(self.gates);
-        let is_huge = self.nodes.is_some() && self.gates > MAX_WHOLE_GATES;
+        let is_alone = self.share >= MIN_SHARE_ALONE && self.workers >= MIN_WORKERS_ALONE;
+        let least_gates = if is_alone {
+            MIN_GATES_ALONE
+        } else {
+            MAX_WHOLE_GATES
+        };
+        let is_huge = self.nodes.is_some() && self.gates > least_gates;
         (self.regions).map_or(is_crowded || is_huge, |regions| regions > 1)
     }
 }
@@ -122,13 +134,13 @@ impl Plan {
         self.ends_ms.iter().copied().find(|&end| end > least_ms)
     }
 
-    /// How many regions a circuit of `gates` gets. A seam through a first pass spoils it for good,
-    /// so the first round has as few as it can.
-    pub fn regions(&self, gates: usize, is_first: bool) -> usize {
+    /// How many regions a circuit of `gates` gets. A seam through a first pass or an opening spoils
+    /// it for good, so the first round has as few as it can.
+    pub fn regions(&self, gates: usize, is_first: bool, repeats: bool) -> usize {
         let for_workers =
             (self.workers as usize / WORKERS_PER_REGION).min(gates / MIN_REGION_GATES);
         let wanted = match is_first {
-            true if gates <= MAX_OPENING_GATES => 1,
+            true if repeats || gates <= MAX_OPENING_GATES => gates.div_ceil(MAX_OPENING_GATES),
             true => gates.div_ceil(MAX_REGION_GATES),
             false => gates.div_ceil(MAX_REGION_GATES).max(for_workers),
         };
@@ -146,11 +158,12 @@ impl Plan {
 mod tests {
     use super::*;
 
+    /// For a circuit with so many of 400 workers.
     fn plan(gates: usize, workers: usize, seconds: u64) -> Option<Plan> {
         let (nodes, regions) = (Some(400), None);
         Plan::new(
             Demand {
-                share: 1.0,
+                share: workers as f64 / 400.0,
                 gates,
                 workers,
                 nodes,

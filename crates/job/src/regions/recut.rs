@@ -5,6 +5,7 @@ use std::sync::Arc;
 use regraft_circuit::{Circuit, GateSet};
 use regraft_diff::Rank;
 use regraft_extract::{cut_edges, partition, split};
+use regraft_search::repeats;
 
 use super::{Plan, Round};
 use crate::announcement::{Entry, Part};
@@ -12,6 +13,9 @@ use crate::announcement::{Entry, Part};
 /// How far a round's cuts lie from even ones, as a share of a region, so that no two rounds of a
 /// deep circuit have the same seams.
 const SHIFTS: [f64; 6] = [0.0, 0.4, -0.3, 0.2, -0.45, 0.3];
+
+/// So many of a circuit's first gates tell whether it repeats.
+const SAMPLE_GATES: usize = 200_000;
 
 /// What a round follows.
 #[derive(Clone)]
@@ -119,7 +123,12 @@ impl Recut {
             return;
         };
         let (gates, number) = (span.gates.len(), round.number);
-        let all_regions = round.plan.regions(all_gates, number == 1);
+        let sample = || Circuit {
+            wires: span.wires,
+            gates: span.gates[..gates.min(SAMPLE_GATES)].to_vec(),
+        };
+        let is_first = number == 1;
+        let all_regions = (round.plan).regions(all_gates, is_first, is_first && repeats(&sample()));
         let mut count = (all_regions * gates).div_ceil(all_gates.max(1)).max(1);
         let shift = SHIFTS[(number as usize - 1) % SHIFTS.len()];
         let end = |region| ((region as f64 + shift) * gates as f64 / count as f64) as usize;
@@ -127,7 +136,7 @@ impl Recut {
         let mut labels = partition(&span, &ends, round.part.seed ^ u64::from(number) << 20);
         let cut_edges = cut_edges(&span, &labels);
         tracing::debug!(gates, count, cut_edges, "a span is cut");
-        if number == 1 && round.plan.refuses_first_cut(gates, cut_edges) {
+        if is_first && round.plan.refuses_first_cut(gates, cut_edges) {
             labels.fill(0);
             count = 1;
         }

@@ -207,3 +207,27 @@ impl RoundFeed {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A round as it was first stored, which every later release must read.
+    const STORED: &str = "\
+        0406612e7161736d0101010101010101010101010101010101026e3106080001020202020202020202020202\
+        0202020202050101020407030303030303030303030303030303030009000104010a612e7161736d2f322e30\
+        0404040404040404040404040404040401026e31060800000000000000f03f40000302040900";
+
+    #[test]
+    fn a_stored_round_is_read_and_keeps_its_id() {
+        let byte = |at| u8::from_str_radix(&STORED[at..at + 2], 16).unwrap();
+        let bytes: Vec<u8> = (0..STORED.len()).step_by(2).map(byte).collect();
+        let Ok(Announcement::Round(round)) = Announcement::from_bytes(&bytes) else {
+            panic!("it is no round");
+        };
+        assert_eq!((round.number, round.home.name.as_str()), (2, "a.qasm"));
+        assert_eq!((round.part.end_ms(), round.is_last()), (9, true));
+        assert_eq!(round.picks[0].unwrap().cost, Cost::new(1, 2));
+        assert_eq!(round.id(), BlobId::of(&bytes[1..]));
+    }
+}
