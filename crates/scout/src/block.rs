@@ -3,7 +3,7 @@
 use arrayvec::ArrayVec;
 
 use crate::frames::{Axis, Local, MAX_PATH, PAIRS, ends, entangler};
-use crate::question::{Item, MAX_GUESTS, Question, Way};
+use crate::question::{Guests, Item, MAX_GUESTS, Question, Way};
 use crate::web::{PortIx, Web};
 
 /// The most entanglers to other wires that the search for a block passes.
@@ -115,6 +115,7 @@ impl Block {
             nexts[wire] = web.timed(nexts[wire], true);
             times[wire] = time(nexts[wire]);
         }
+        block.question.pairs = if block.width() == 3 { 0b111 } else { 0b001 };
         block
     }
 
@@ -209,17 +210,22 @@ impl Block {
         self.starts[guest].into()..end
     }
 
-    /// The wires of each entangler among the guests, as the way places it.
-    pub fn guest_pairs(&self, web: &Web, way: &Way) -> impl Iterator<Item = [usize; 2]> {
-        let (labels, items) = (self.labels(web), way.items[..way.count.into()].iter());
-        items
-            .filter_map(|item| item.as_guest())
-            .flat_map(move |(guest, wire, _)| {
-                let ports = self.ports[self.guest(guest)]
-                    .iter()
-                    .filter(|&&port| web.is_entangler(port));
-                ports.map(move |&port| [labels[wire], web[port ^ 1].wire.into()])
-            })
+    /// Keeps its ways to the pairs of wires that `are_near`.
+    pub fn keep_to(&mut self, web: &Web, are_near: impl Fn(usize, usize) -> bool) {
+        let labels = self.labels(web);
+        for (pair, [one, other]) in PAIRS.into_iter().enumerate() {
+            self.question.pairs &= !(u8::from(!are_near(labels[one], labels[other])) << pair);
+        }
+        for guest in 0..self.starts.len() {
+            for &port in self.ports[self.guest(guest)]
+                .iter()
+                .filter(|&&port| web.is_entangler(port))
+            {
+                for (barred, label) in self.question.barred.iter_mut().zip(labels) {
+                    *barred |= Guests::from(!are_near(label, web[port ^ 1].wire.into())) << guest;
+                }
+            }
+        }
     }
 
     /// Times for the way, drawn by `lots`, if it fits between the gates around the block.

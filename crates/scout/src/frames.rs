@@ -113,9 +113,11 @@ pub(crate) struct Ways {
     pub lengths: [u8; 64],
 }
 
-#[inline]
-pub(crate) fn is_on_one_wire(product: Product) -> bool {
-    0x0001_0001_0001_111f_u64 >> (product & 63) & 1 == 1
+/// For each wire, the products that lie on it alone, as bits.
+pub(crate) const ON_WIRE: [u64; 3] = [0xe, 0x1110, 0x0001_0001_0001_0000];
+
+fn is_on_one_wire(product: Product) -> bool {
+    ON_WIRE.iter().any(|products| products >> product & 1 == 1)
 }
 
 pub(crate) static ATLAS: LazyLock<Atlas> = LazyLock::new(Atlas::new);

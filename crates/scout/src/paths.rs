@@ -3,21 +3,24 @@
 use arrayvec::ArrayVec;
 
 use crate::frames::{
-    ATLAS, Atlas, Axis, ENTANGLERS, Frame, Local, MAX_PATH, Product, Ways, commute, ends,
-    is_on_one_wire,
+    ATLAS, Atlas, Axis, ENTANGLERS, Frame, Local, MAX_PATH, ON_WIRE, Product, Ways, commute, ends,
 };
-use crate::question::{Item, MAX_GUESTS, MAX_ITEMS, Question, Way};
+use crate::question::{Guests, Item, MAX_GUESTS, MAX_ITEMS, Question, Way};
 
 type Path = ArrayVec<u8, MAX_PATH>;
-/// A set of guests.
-type Guests = u16;
 
 pub(crate) struct Search {
     atlas: &'static Atlas,
     ways: &'static [Ways],
+    /// The guests whose products lie on one wire at the end.
     at_end: Guests,
+    /// The entanglers that a path may have, as bits.
     allowed: u32,
+    barred: [Guests; 3],
+    /// For each guest, the products that lie on a wire that may have it, as bits.
+    homes: [u64; MAX_GUESTS],
     old: Path,
+    /// How often the axis changes between neighbours in the block.
     turns: i8,
     end: Frame,
     /// The end as it is seen from the start.
@@ -59,20 +62,27 @@ impl Search {
             usize::from(question.may_permute),
         );
         let pairs = (0..3).filter(|pair| question.pairs >> pair & 1 == 1);
+        let style = if question.is_plain {
+            plain(&old)
+        } else {
+            u32::MAX
+        };
+        let homes = |guest| {
+            let wires = (0..3).filter(|&wire| question.barred[wire] >> guest & 1 == 0);
+            wires.map(|wire| ON_WIRE[wire]).sum()
+        };
+        let at_end = end
+            .0
+            .as_flattened()
+            .iter()
+            .map(|&at| having[usize::from(at)]);
         Self {
             atlas,
             ways: &atlas.ways[mode],
-            at_end: end
-                .0
-                .iter()
-                .flat_map(|wire| &wire[1..])
-                .fold(0, |all, &at| all | having[usize::from(at)]),
-            allowed: pairs.map(|pair| 0x1ff << (9 * pair)).sum::<u32>()
-                & if question.is_plain {
-                    plain(&old)
-                } else {
-                    u32::MAX
-                },
+            at_end: at_end.fold(0, |all, guests| all | guests),
+            allowed: pairs.map(|pair| 0x1ff << (9 * pair)).sum::<u32>() & style,
+            barred: question.barred,
+            homes: std::array::from_fn(homes),
             old,
             turns: turns(&question.items[..question.count.into()]).1,
             end,
@@ -113,9 +123,11 @@ impl Search {
     /// forwards or backwards in time.
     #[inline]
     fn host(&self, frame: &Frame, mut waiting: Guests, is_backwards: bool) -> Guests {
-        let products = frame.0.iter().flat_map(|wire| &wire[1..]);
-        let mut here =
-            waiting & products.fold(0, |all, &at| all | self.having[usize::from(at & 63)]);
+        let on_wire = |wire: usize| {
+            let guests = frame.0[wire].map(|at| self.having[usize::from(at & 63)]);
+            (guests[1] | guests[2] | guests[3]) & !self.barred[wire]
+        };
+        let mut here = waiting & (on_wire(0) | on_wire(1) | on_wire(2));
         while here != 0 {
             let guest = if is_backwards {
                 here.ilog2()
@@ -167,7 +179,8 @@ impl Search {
                 }
                 next[guest] = product;
                 let is_due = rest & ((1 << guest) - 1) & self.clashes[guest] == 0;
-                rest ^= Guests::from(is_due & is_on_one_wire(product)) << guest;
+                rest ^=
+                    Guests::from(is_due & (self.homes[guest] >> (product & 63) & 1 == 1)) << guest;
             }
             let idle = if rest == waiting {
                 entangler as u8

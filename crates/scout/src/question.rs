@@ -42,6 +42,8 @@ pub(crate) struct Question {
     pub count: u8,
     /// The pairs of wires that an entangler may join, as bits.
     pub pairs: u8,
+    /// For each wire, the guests that a coupling keeps off it.
+    pub barred: [Guests; 3],
     pub may_permute: bool,
     /// Whether the ways are to have one more entangler.
     pub is_uphill: bool,
@@ -49,7 +51,10 @@ pub(crate) struct Question {
     pub is_plain: bool,
 }
 
-pub(crate) type Key = ([u32; 4], u8);
+/// A set of guests.
+pub(crate) type Guests = u16;
+
+pub(crate) type Key = ([u32; 4], [Guests; 3], u8);
 
 impl Question {
     #[inline]
@@ -59,7 +64,11 @@ impl Question {
             .iter()
             .fold(self.pairs, |all, &flag| all << 1 | u8::from(flag));
         let items = u128::from_le_bytes(self.items.map(|item| item.0));
-        ([0, 32, 64, 96].map(|shift| (items >> shift) as u32), rest)
+        (
+            [0, 32, 64, 96].map(|shift| (items >> shift) as u32),
+            self.barred,
+            rest,
+        )
     }
 }
 

@@ -5,31 +5,38 @@ use rand::{Rng, RngExt, SeedableRng};
 
 use crate::answers::Answers;
 use crate::block::Block;
-use crate::frames::PAIRS;
 use crate::permutation::Permutation;
 use crate::question::Way;
 use crate::region::{Part, Region};
 use crate::web::{PortIx, Web};
 
 /// The entanglers in a block, each as likely. A longer one takes far longer to answer.
-const LENGTHS: [usize; 16] = [3, 3, 3, 3, 3, 3, 3, 3, 3, 4, 4, 4, 4, 4, 4, 5];
+const LENGTHS: [usize; 16] = [3, 3, 3, 3, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 5];
+/// Under a coupling a block has few ways, so that longer ones are soon answered, and far fewer moves
+/// go uphill than are tried.
+const COUPLED_LENGTHS: [usize; 16] = [3, 4, 4, 4, 4, 4, 4, 4, 5, 5, 5, 5, 5, 5, 5, 6];
+const COUPLED_HEAT: f32 = 5.0;
 /// Of 256 steps, those that only move one entangler.
-const SHUFFLES: u64 = 130;
+const SHUFFLES: u64 = 110;
 /// The ways of a block that are tried before it is left as it is.
 const ATTEMPTS: usize = 2;
 /// How hard a level move is held back for each change of axis that it adds. Most level moves lead
-/// to circuits in which little commutes, and so away from any gain.
-const TURN_STRAIN: f32 = 0.3;
+/// to circuits in which little commutes, and so away from any gain. A coupling forbids those.
+const TURN_STRAIN: f32 = 0.7;
 /// The share of a trek after which it adds no entangler, but to undo its permutation.
 const COLD_FROM: f32 = 0.85;
 /// The shares between which it undoes its permutation,
-const SORTING: [f32; 2] = [0.75, 0.96];
+const SORTING: [f32; 2] = [0.8, 0.97];
 /// the price in entanglers of a wire that misses its end, at first and at last,
 const PRICES: [f32; 2] = [0.5, 1.8];
 /// how hard each entangler's worth holds a move back,
 const PRICE_STRAIN: f32 = 3.5;
 /// and of 32 blocks, those that look for a way to bring a wire home by one more entangler.
 const CLOSINGS: u64 = 4;
+/// Of 256 draws, the most that pass over an entangler whose blocks have had no other way. Each such
+/// block takes it one part in so many nearer to that.
+const MOST_IDLENESS: u8 = 240;
+const IDLE_RATE: u8 = 8;
 /// The steps for each entangler between two spreadings of the times.
 const STEPS_A_ROUND: usize = 16;
 /// The frames that a search for paths visits in the time of one step.
@@ -84,11 +91,18 @@ pub struct Trek {
     /// The share of steps that add an entangler now.
     heat: f32,
     steps: u64,
+    /// By entangler, a count that rises while the blocks from it have no other way.
+    idleness: Vec<u8>,
 }
 
 impl Trek {
     /// Starts from the region as it is.
-    pub fn new(region: &Region, course: Course) -> Self {
+    pub fn new(region: &Region, mut course: Course) -> Self {
+        course.heat *= if region.neighbours.is_some() {
+            COUPLED_HEAT
+        } else {
+            1.0
+        };
         let web = region.web();
         let is_free = course.may_permute && region.neighbours.is_none();
         Self {
@@ -97,6 +111,7 @@ impl Trek {
             phase: if is_free { Phase::Free } else { Phase::Fixed },
             heat: course.heat,
             steps: 0,
+            idleness: Vec::new(),
             course,
             web,
         }
@@ -160,29 +175,40 @@ impl Trek {
     fn step(&mut self, Scout { answers, rng }: &mut Scout) -> Option<()> {
         let (web, lots) = (&mut self.web, rng.next_u64());
         (web.cost() > 0).then_some(())?;
-        let seed = web.entanglers + (((lots >> 40) * 2 * web.cost() as u64) >> 24) as PortIx;
+        self.idleness.resize(web.cost(), 0);
+        let draw = |lots: u64| ((lots >> 40) * web.cost() as u64) as usize >> 24;
+        let mut place = draw(lots);
+        while self.idleness[place] > 0
+            && let lots = rng.next_u64()
+            && (lots as u8) < self.idleness[place]
+        {
+            place = draw(lots);
+        }
+        let seed = web.entanglers + 2 * place as PortIx + (lots >> 39 & 1) as PortIx;
         if lots & 255 < SHUFFLES {
             return web.shuffle(seed, rng);
         }
         let is_sorting = matches!(self.phase, Phase::Sorting(..));
         let is_closing = is_sorting && (lots >> 8 & 31) < CLOSINGS;
         let is_uphill = is_closing || f32::from((lots >> 16) as u16) < 65536.0 * self.heat;
-        let length = match LENGTHS[lots as usize >> 32 & 15] {
+        let (lengths, turn_strain) = match self.neighbours {
+            None => (&LENGTHS, TURN_STRAIN),
+            Some(_) => (&COUPLED_LENGTHS, 0.0),
+        };
+        let length = match lengths[lots as usize >> 32 & 15] {
             _ if is_closing => 1 + (lots >> 32 & 1) as usize,
             length if is_uphill => length.min(3),
             length => length,
         };
         let mut block = Block::read(web, seed, length, (lots >> 36 & 7 | 8).trailing_zeros());
+        let idleness = &mut self.idleness[place];
+        *idleness += u8::from(!is_uphill) * ((MOST_IDLENESS - *idleness) / IDLE_RATE);
         (block.entanglers.len() >= 2 || is_closing).then_some(())?;
         let (labels, width) = (block.labels(web), block.width());
-        let are_near = |[one, other]: [usize; 2]| {
-            (self.neighbours.as_ref()).is_none_or(|all| all[one].contains(&(other as u32)))
-        };
-        let is_allowed = |&pair: &usize| {
-            PAIRS[pair][1] < width && are_near(PAIRS[pair].map(|wire| labels[wire]))
-        };
+        if let Some(all) = &self.neighbours {
+            block.keep_to(web, |one, other| all[one].contains(&(other as u32)));
+        }
         let question = &mut block.question;
-        question.pairs = (0..3).filter(is_allowed).map(|pair| 1 << pair).sum();
         question.may_permute = match self.phase {
             Phase::Free => true,
             Phase::Sorting(..) => is_closing || lots >> 13 & 1 == 1,
@@ -191,6 +217,7 @@ impl Trek {
         (question.is_uphill, question.is_plain) = (is_uphill, self.course.is_plain);
         let ways = answers.ways(question, rng);
         (!ways.is_empty()).then_some(())?;
+        *idleness = 0;
         let borders = block.borders(web);
         let (way, times) = (0..ATTEMPTS).find_map(|_| {
             let way: &Way = &ways[rng.random_range(0..ways.len())];
@@ -206,14 +233,15 @@ impl Trek {
                 _ if is_closing && swaps >= 0.0 => return None,
                 _ if is_closing => PRICE_STRAIN * (1.0 + swaps),
                 _ if swaps != 0.0 => PRICE_STRAIN * (rise.min(0) as f32 + swaps),
-                0 => TURN_STRAIN * block.turns(&borders, way) as f32,
+                0 => turn_strain * block.turns(&borders, way) as f32,
                 _ => 0.0,
             };
             (strain <= 0.0 || rng.random::<f32>() < (-strain).exp()).then_some(())?;
-            (self.neighbours.is_none() || block.guest_pairs(web, way).all(are_near))
-                .then_some(())?;
             Some((way, block.schedule(web, way, rng.next_u64())?))
         })?;
+        for first in &block.entanglers {
+            self.idleness[(first - web.entanglers) as usize / 2] = 0;
+        }
         block.write(web, &borders, way, &times);
         if let Phase::Sorting(permutation, _) = &mut self.phase {
             for (wire, exit) in way.exits.iter().enumerate() {

@@ -135,22 +135,6 @@ impl Growth<'_> {
 impl Window {
     /// Grows a window from `anchor`, nearest gates first.
     pub fn grow(tile: &Tokened, anchor: Node, outline: Outline, rng: &mut impl Rng) -> Window {
-        let (mut nodes, inside) = Self::growth(tile, anchor, outline, rng);
-        tile.graph.sort(&mut nodes);
-        Window {
-            cutting: cut_out(tile, &nodes),
-            nodes,
-            inside,
-        }
-    }
-
-    /// Its gates in the order in which it takes them, and as a set.
-    pub fn growth(
-        tile: &Tokened,
-        anchor: Node,
-        outline: Outline,
-        rng: &mut impl Rng,
-    ) -> (Vec<Node>, FxHashSet<Node>) {
         let mut growth = Growth {
             tile,
             narrowness: outline.narrowness,
@@ -173,7 +157,12 @@ impl Window {
                 nodes.push(node);
             }
         }
-        (nodes, growth.inside)
+        tile.graph.sort(&mut nodes);
+        Window {
+            cutting: cut_out(tile, &nodes),
+            nodes,
+            inside: growth.inside,
+        }
     }
 }
 

@@ -1,10 +1,10 @@
 //! Choosing what the scout goes over: a region, and the copies of it that share the result.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, BinaryHeap};
 
 use rand::RngExt;
-use regraft_diff::graph::Node;
+use regraft_diff::graph::{Node, Port};
 use rustc_hash::FxHashSet;
 
 use super::Run;
@@ -12,15 +12,23 @@ use crate::effort::Method;
 use crate::periods::Copies;
 use crate::prover::clifford::Cast;
 use crate::shape::Tokened;
-use crate::window::{Outline, Window};
 
 /// The least and the most gates in a near region.
-const NEAR_GATES: [f32; 2] = [150.0, 900.0];
+const NEAR_GATES: [f32; 2] = [250.0, 2_000.0];
 
+/// The gates for each qubit below which a far region takes no more qubits, and the most for a near one.
+const DEPTH: usize = 40;
 /// A trek gains about as the logarithm of its steps for each CNOT does, between these two.
-pub(super) const LENGTHS: [f32; 2] = [30.0, 30_000.0];
+const LENGTHS: [f32; 2] = [30.0, 15_000.0];
+/// The fewest that it gets, with which the proof takes about as long.
+pub(super) const LEAST_LENGTH: f32 = 100.0;
 /// A region with this many gates for each wire gains half as much as it would without borders.
 const BORDER_GATES: f32 = 40.0;
+
+/// The steps for each CNOT of a trek that so many `copies` share, where each would have had `length`.
+pub(super) fn pooled(length: f32, copies: usize) -> f32 {
+    (length * copies as f32).clamp(LEAST_LENGTH, LENGTHS[1].max(length))
+}
 
 impl Run<'_, '_> {
     /// A region of at most `most_gates`, and then its copies, gate for gate. They pool the `length` that
@@ -44,30 +52,22 @@ impl Run<'_, '_> {
             qubits.len() as f32
         }));
         let worth = |&(gates, count): &(usize, usize)| {
-            let pooled = (length * count as f32).min(LENGTHS[1].max(length));
-            (pooled / LENGTHS[0]).ln() * gates as f32
-                / (gates as f32 + BORDER_GATES * widths[gates - 1])
+            let border = BORDER_GATES * widths[gates - 1];
+            (pooled(length, count) / LENGTHS[0]).ln() * gates as f32 / (gates as f32 + border)
         };
         let sizes = copies.sizes().into_iter();
         let (size, _) = sizes.max_by(|a, b| worth(a).total_cmp(&worth(b)))?;
         Some(copies.of_size(size))
     }
 
-    /// A window, as it has grown.
+    /// The gates around one that has had few windows.
     fn window(&mut self, cast: Cast, most_gates: usize) -> Option<Vec<Node>> {
         let (anchor, rng) = (self.anchor()?, &mut self.searcher.rng);
         let [least, most] = NEAR_GATES.map(f32::ln);
-        let outline = Outline {
-            gates: most_gates.min(rng.random_range(least..most).exp() as usize),
-            narrowness: rng.random_range(1.0..6.0),
-        };
-        let draft = &self.tile.draft;
-        let mut nodes = Window::growth(&draft.tile, anchor, outline, rng).0;
-        let known = nodes
-            .iter()
-            .take_while(|&&node| cast.sort(&draft.tile, node).is_some());
-        nodes.truncate(known.count());
-        (!nodes.is_empty()).then_some(nodes)
+        let size = most_gates.min(rng.random_range(least..most).exp() as usize);
+        let tile = &self.tile.draft.tile;
+        let is_known = |&node: &Node| cast.sort(tile, node).is_some();
+        is_known(&anchor).then(|| around(tile, anchor, size, rng.random_range(0..DEPTH), is_known))
     }
 
     /// The gates around one point in time, the nearest first. Slice after slice goes through the tile.
@@ -86,26 +86,50 @@ impl Run<'_, '_> {
         let anchor = *all
             .select_nth_unstable_by_key(middle, |&node| (tile.graph.label(node), node))
             .1;
-        let nodes = around(tile, anchor, size, is_known);
+        let nodes = around(tile, anchor, size, DEPTH, is_known);
         // Less than all of a small tile, so that its next slice has another middle.
         *cursor = (*cursor + (nodes.len() as f32 / all.len() as f32).min(0.618)).fract();
         Some(nodes)
     }
 }
 
-/// Up to `size` gates that hang together, whose labels are nearest to the anchor's.
+/// Up to `size` gates that hang together, whose labels are nearest to the anchor's. It follows one more
+/// qubit whenever it has `depth` gates for each: the one that most of them touch.
 fn around(
     tile: &Tokened,
     anchor: Node,
     size: usize,
+    depth: usize,
     is_known: impl Fn(&Node) -> bool,
 ) -> Vec<Node> {
     let (mut nodes, mut seen) = (Vec::new(), FxHashSet::from_iter([anchor]));
     let mut frontier = BinaryHeap::from([Reverse((0, anchor))]);
-    while let Some(Reverse((_, node))) = frontier.pop().filter(|_| nodes.len() < size.max(1)) {
-        nodes.push(node);
-        let nexts = tile
-            .neighbours(node)
+    // The qubits that it follows, and its ports on each other one.
+    let (mut followed, mut others) = (FxHashSet::default(), BTreeMap::<u32, Vec<Port>>::new());
+    while nodes.len() < size.max(1) {
+        let is_deep = frontier.is_empty() || nodes.len() >= depth * followed.len();
+        let busiest = || Some(*others.iter().max_by_key(|(_, ports)| ports.len())?.0);
+        let mut ports = Vec::new();
+        if let Some(qubit) = is_deep.then(busiest).flatten() {
+            followed.insert(qubit);
+            ports.extend(others.remove(&qubit).into_iter().flatten());
+        } else if let Some(Reverse((_, node))) = frontier.pop() {
+            nodes.push(node);
+            for (port, qubit) in tile.ports(node).zip(tile.graph.wires(node)) {
+                match followed.contains(qubit) {
+                    true => ports.push(port),
+                    false => others.entry(*qubit).or_default().push(port),
+                }
+            }
+        } else {
+            break;
+        }
+        let nexts = ports
+            .into_iter()
+            .flat_map(|port| [true, false].map(|way| tile.beside(port, way)));
+        let nexts = nexts
+            .flatten()
+            .map(Port::node)
             .filter(|next| is_known(next) && seen.insert(*next));
         let distance = |next| tile.graph.label(next).abs_diff(tile.graph.label(anchor));
         frontier.extend(nexts.map(|next| Reverse((distance(next), next))));

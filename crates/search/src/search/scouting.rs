@@ -9,7 +9,7 @@ use regraft_diff::{MAX_REWRITE_STEPS, Rewrite, Win};
 use regraft_scout::{Course, Part, Region, Stretch, Trek};
 
 use super::Run;
-use super::regions::LENGTHS;
+use super::regions::{LEAST_LENGTH, pooled};
 use crate::draft::Draft;
 use crate::effort::Method;
 use crate::prover::clifford::{self, Axis, Cast, Entangler, Outline};
@@ -21,14 +21,16 @@ const TRIES_A_STEP: f32 = 1.5;
 const STAY_SHARES: [f32; 2] = [0.5, 0.8];
 /// A trek wears its gates, and those that it makes, as so many windows do.
 const WEAR: u32 = 8;
-/// The fewest steps for each CNOT, with which the proof takes about as long.
-const LEAST_LENGTH: f32 = 200.0;
+/// A trek's steps for each gate, for each that the tile has had so far.
+const LENGTH_AN_AGE: f32 = 0.5;
 /// A trek of up to so many steps for each CNOT has no time to go uphill.
 const COLD_LENGTH: f32 = 400.0;
-const HEAT_A_DOUBLING: f32 = 0.012;
-const MOST_HEAT: f32 = 0.06;
-/// The shares of treks that permute wires, and that keep to CNOTs. Each pays on most circuits.
-const PERMUTING: f64 = 0.8;
+const HEAT_A_DOUBLING: f32 = 0.025;
+const MOST_HEAT: f32 = 0.11;
+/// Undoing a permutation takes up to one CNOT for each wire. With these many for each wire, that
+/// freedom never pays for it, and always does.
+const PERMUTING_DEPTHS: [f32; 2] = [5.0, 40.0];
+/// The share of treks that keep to CNOTs, which pays on most circuits.
 const PLAIN: f64 = 0.85;
 /// The most steps of proof that a CNOT is worth.
 const STEPS_A_GAIN: usize = 30_000;
@@ -65,10 +67,11 @@ impl Run<'_, '_> {
         let cost = tile.draft.cost;
         let method =
             match self.searcher.memory.pass_rules.network.is_some() && !tile.draft.is_engaged {
-                true => tile
-                    .effort
-                    .yields
-                    .choose(cost.gates, &mut self.searcher.rng),
+                true => tile.effort.yields.choose(
+                    cost.gates,
+                    tile.draft.is_coupled(),
+                    &mut self.searcher.rng,
+                ),
                 false => Method::Walk,
             };
         match method {
@@ -90,7 +93,7 @@ impl Run<'_, '_> {
             stay => STAY_SHARES[0] * stay as f32,
         } / TRIES_A_STEP;
         let age = self.tile.effort.yields.age * gates_a_cnot / TRIES_A_STEP;
-        let length = age.max(LEAST_LENGTH);
+        let length = LENGTH_AN_AGE * age;
         let most_gates = (most_steps / LEAST_LENGTH * gates_a_cnot) as usize;
         let mut copies = self.regions(
             method,
@@ -110,15 +113,21 @@ impl Run<'_, '_> {
         let region = region(draft, cast, &copies[0], &cutting)?;
         let cnots = draft.library.gate_set().cost_of(&cutting.circuit).two_qubit as usize;
         (cnots >= 2).then_some(())?;
-        let pooled = (length * copies.len() as f32).min(LENGTHS[1].max(length));
-        let length = pooled.min(most_steps / cnots as f32);
+        let wanted = pooled(length, copies.len());
+        let length = wanted.min(most_steps / cnots as f32);
+        let open = region
+            .wires
+            .iter()
+            .filter(|it| it.after.is_none() && it.before.is_none());
+        let depth = cnots as f32 / open.count() as f32;
         let rng = &mut self.searcher.rng;
-        let heat = HEAT_A_DOUBLING * (length / COLD_LENGTH).log2();
+        // One that is shorter than earlier treks must not melt what they have found.
+        let heat = length / wanted * HEAT_A_DOUBLING * (length / COLD_LENGTH).log2();
         let course = Course {
             steps: (length * cnots as f32) as u64,
             heat: heat.clamp(0.0, MOST_HEAT) * rng.random_range(0.3..1.3),
-            may_permute: rng.random_bool(PERMUTING),
-            is_plain: rng.random_bool(PLAIN),
+            may_permute: depth > rng.random_range(PERMUTING_DEPTHS[0]..PERMUTING_DEPTHS[1]),
+            is_plain: rng.random_bool(PLAIN) && region.neighbours.is_none(),
         };
         let trekking = Trekking {
             trek: Trek::new(&region, course),
