@@ -23,6 +23,9 @@ result, or a file of the user's.
 The bridge needs only `rename` and `fsync`. The old proof is copied when the search starts and the new one as it grows, so the deadline
 finds only the last blocks left to copy. A bridge may begin with a bridge, so any run of crashes leaves a pair.
 
+On a virtual machine with a slow disk, a loop that rewrote six results lost power 24 times. All 144 pairs verified, and seven were found as bridges. The
+earlier code came through the same test, so it shows that the bridge works and not that it was needed; the tests that kill at each rename show that.
+
 Clients that share a folder lock it while they rename. Otherwise one's circuit could end beside the other's proof.
 
 ## Whose file is it?
