@@ -13,6 +13,8 @@ mod ahead;
 mod beam;
 mod building;
 mod closing;
+mod device;
+mod homing;
 mod pauli;
 mod plan;
 mod program;
@@ -57,11 +59,18 @@ const CUT_WORTH: f32 = 0.7;
 /// How many times as many entanglers as the plan a probe and a trial may need.
 const PROBE_SLACK: f32 = 1.22;
 const TRIAL_SLACK: f32 = 1.08;
+/// On a device a wider beam gains more, so a trial has this much more slack, and a probe twice over.
+const DEVICE_SLACK: f32 = 1.15;
 
 /// A tile is engaged before walks have had their turn if a probe needs at most so many entanglers for
 /// each old CNOT, and the worker can stay for so many tries for each gate.
 const SCOUT_WORTH: f32 = 0.6;
 const SCOUT_STAY_A_GATE: u64 = 200;
+
+/// A routed tile becomes a network before it is routed anew if that leaves this share of its CNOTs.
+const EARLY_WORTH: f32 = 0.4;
+/// A grid has this many pairs for each wire. Routing gains less on a denser coupling.
+const SPARSE_PAIRS_A_WIRE: usize = 2;
 
 const TRIAL_WIDTH: usize = 4;
 /// The beam of the plan itself is about as wide as so many tries allow, or this part of the stay if a
@@ -91,6 +100,9 @@ pub(super) struct Networks {
     tries: u64,
     /// The entanglers that an old CNOT is worth in its region.
     worth: f32,
+    /// 1, or [`DEVICE_SLACK`].
+    slack: f32,
+    is_early: bool,
 }
 
 enum Task {
@@ -110,7 +122,7 @@ struct Trials {
 }
 
 pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
-    let is_due = at.rules.network.is_some() && at.is_free() && Networks::are_due(at.draft);
+    let is_due = at.rules.network.is_some() && Networks::are_due(at.draft);
     start_if(is_due, || Networks::new(&at.draft.tile))
 }
 
@@ -134,6 +146,8 @@ impl Networks {
             failures: 0,
             tries: 0,
             worth: WORTHS[0],
+            slack: 1.0,
+            is_early: false,
         }
     }
 
@@ -150,11 +164,22 @@ impl Networks {
                 return None;
             }
             Some(Task::Start) if is_ripe(placer.draft) => None,
+            Some(Task::Start) if placer.draft.is_coupled() => {
+                let task = self.begin_early(rules, placer);
+                Some(task?)
+            }
             Some(Task::Start) => {
                 self.skip(self.waiting.len() / 2);
                 let start = self.region(rules, placer, PROBE_GATES);
                 placer.draft.is_engaged = self.probe(start, SCOUT_WORTH, placer.meter).is_ok();
                 return None;
+            }
+            None if self.is_early && self.failures == 0 && self.waiting.len() >= PROBE_GATES => {
+                self.begin_trials(rules, placer)
+            }
+            None if self.is_early => {
+                self.waiting.clear();
+                None
             }
             None => self.begin(rules, placer),
             Some(Task::Trials(trials)) => self.try_styles(trials, placer),
@@ -173,7 +198,7 @@ impl Networks {
     /// The next region, up to so many `gates`.
     fn region(&self, rules: &NetworkRules, placer: &mut Placer<'_, '_>, gates: usize) -> Region {
         let nodes = self.waiting.iter().rev().take(gates).copied();
-        let region = Region::of_first(&placer.draft.tile, rules.cast, nodes);
+        let region = Region::of_first(placer.draft, rules.cast, nodes);
         placer.meter.tries += 1 + region.gates.len() as u64 / 16;
         region
     }
@@ -192,12 +217,40 @@ impl Networks {
             .map(|node| placer.draft.wear[node.index()] as f32);
         let staleness = (windows.sum::<f32>() / gates as f32 / STALE_WEAR).min(1.0);
         self.worth = WORTHS[0] + (WORTHS[1] - WORTHS[0]) * staleness;
-        if start.wires == MAX_WIRES && gates < PROBE_GATES.min(self.waiting.len()) {
+        if start.wires == Region::most_wires(placer.draft)
+            && gates < PROBE_GATES.min(self.waiting.len())
+        {
             self.worth *= CUT_WORTH;
         }
-        if let Err(plan) = self.probe(start, PROBE_SLACK * self.worth, placer.meter) {
+        self.slack = if placer.draft.is_coupled() {
+            DEVICE_SLACK
+        } else {
+            1.0
+        };
+        if let Err(plan) = self.probe(start, self.probe_worth(), placer.meter) {
             return self.pass_over(&plan);
         }
+        self.begin_trials(rules, placer)
+    }
+
+    /// Probes the middle of a routed tile that is not ripe, and goes on with all of it if that is far ahead.
+    fn begin_early(&mut self, rules: &NetworkRules, placer: &mut Placer<'_, '_>) -> Option<Task> {
+        let first_half = self.waiting.split_off(self.waiting.len() / 2);
+        let middle = self.region(rules, placer, PROBE_GATES);
+        self.waiting.extend(first_half);
+        let pairs = middle.device.as_ref()?.pairs();
+        (middle.gates.len() == PROBE_GATES && pairs <= SPARSE_PAIRS_A_WIRE * middle.wires)
+            .then_some(())?;
+        (self.is_early, self.worth, self.slack) = (true, EARLY_WORTH, DEVICE_SLACK);
+        self.probe(middle, self.probe_worth(), placer.meter).ok()?;
+        self.begin_trials(rules, placer)
+    }
+
+    fn probe_worth(&self) -> f32 {
+        PROBE_SLACK * self.slack.powi(2) * self.worth
+    }
+
+    fn begin_trials(&self, rules: &NetworkRules, placer: &mut Placer<'_, '_>) -> Option<Task> {
         let region = self.region(rules, placer, MAX_GATES);
         let styles = Style::all(&region);
         self.next_trial(region, styles, None)
@@ -223,7 +276,8 @@ impl Networks {
         mut untried: Vec<Style>,
         best: Option<Plan>,
     ) -> Option<Task> {
-        let worth = PROBE_SLACK * self.worth;
+        // An early plan is of all the region or none, so it is not cut short where it gains less.
+        let worth = PROBE_SLACK * self.slack * if self.is_early { 1.0 } else { self.worth };
         Some(Task::Trials(Trials {
             planner: Planner::new(region.clone(), untried.pop()?, TRIAL_WIDTH, worth),
             region,
@@ -237,7 +291,7 @@ impl Networks {
         if self.work(&mut trials.planner, placer.meter) {
             return Some(Task::Trials(trials));
         }
-        let worth = TRIAL_SLACK * self.worth;
+        let worth = TRIAL_SLACK * self.slack * self.worth;
         let plans = trials.best.into_iter().chain([trials.planner.finish()]);
         let best = plans.max_by(|a, b| a.merit(worth).total_cmp(&b.merit(worth)))?;
         if !trials.untried.is_empty() {
@@ -246,7 +300,8 @@ impl Networks {
             return self.pass_over(&best);
         }
         placer.draft.is_engaged = true;
-        let spare = u64::from(is_promising(&best, self.worth)) * placer.draft.stay / PLAN_PART;
+        let spare =
+            u64::from(is_promising(&best, self.slack * self.worth)) * placer.draft.stay / PLAN_PART;
         let tries = PLAN_TRIES.max(spare) as usize;
         let width = tries * LOOKS_A_TRY / best.looks.max(1);
         let width = width.clamp(PLAN_WIDTHS[0], PLAN_WIDTHS[1]);
@@ -305,7 +360,13 @@ fn is_ripe(draft: &Draft) -> bool {
 fn is_worth_a_scout(draft: &Draft) -> bool {
     let gates = draft.cost.gates as u64;
     !draft.is_engaged
-        && draft.tile.graph.wire_count() as usize <= MAX_WIRES
+        && (!draft.is_coupled() || wear(draft) == 0)
+        && draft.tile.graph.wire_count() as usize
+            <= if draft.is_coupled() {
+                1 << 10
+            } else {
+                MAX_WIRES
+            }
         && (2 * PROBE_GATES as u64..draft.stay / SCOUT_STAY_A_GATE).contains(&gates)
 }
 

@@ -3,7 +3,10 @@
 //! A rotation can be made once its axis lies on one wire, and every earlier one that it does not
 //! commute with has been made. Each entangler shortens one of the shortest that could be made next.
 
+mod on_device;
+
 use super::beam::{Position, entanglers_between};
+use super::device::{Device, Trees};
 use super::pauli::{Column, Ends, Entangler, MAX_WIRES, Product, ones};
 
 /// The rotations *in view* are the first that have not been made, in blocks of so many rows.
@@ -11,8 +14,6 @@ const BLOCK: usize = 64;
 const MAX_BLOCKS: usize = 8;
 /// No more come into view while it has this many factors, or their stars would outgrow a rewrite.
 const MAX_FACTORS: usize = 2400;
-/// How much a rotation counts while it waits for another.
-const WAITING_WEIGHT: f32 = 0.55;
 
 /// The rows that are weighed in the time of one look at an entangler.
 const ROWS_A_LOOK: usize = 4;
@@ -31,6 +32,8 @@ pub(super) struct Taste {
     discount: f32,
     /// The price of each factor in the rows of the ends.
     spread: f32,
+    /// How much a rotation counts while it waits for another.
+    waiting: f32,
 }
 
 impl Taste {
@@ -40,6 +43,7 @@ impl Taste {
         hope: 1.3,
         discount: 0.87,
         spread: 0.0,
+        waiting: 0.55,
     };
     /// Stays near the frame that the region ends in, where a Hamiltonian's terms have their pattern.
     pub const NEAR: Taste = Taste {
@@ -47,6 +51,7 @@ impl Taste {
         hope: 1.3,
         discount: 0.97,
         spread: 0.012,
+        ..Taste::FREE
     };
     /// Picks from hundreds, which suits a layer of phases on three or more wires each.
     pub const WIDE: Taste = Taste {
@@ -54,6 +59,15 @@ impl Taste {
         hope: 0.15,
         discount: 0.985,
         spread: 0.025,
+        ..Taste::FREE
+    };
+    /// On a device, where the rotations that wait will have grown or shrunk much before their turn.
+    pub const ROUTED: Taste = Taste {
+        view: 32,
+        hope: 1.8,
+        discount: 0.95,
+        spread: 0.004,
+        waiting: 0.3,
     };
 
     /// How many times as dear as with a short view each position is.
@@ -64,21 +78,26 @@ impl Taste {
 
 pub(super) struct Agenda {
     rotations: Vec<Product>,
-    /// What a rotation is worth before it is made, by the wires of its axis,
-    by_length: [f32; MAX_WIRES + 2],
+    /// What a rotation is worth before it is made, by its length,
+    by_length: [f32; 256],
     /// and by how many come before it.
     by_rank: Vec<f32>,
     taste: Taste,
+    /// Under a coupling, the devices that may be used, each from when so many rotations are in view.
+    devices: Vec<(usize, Trees)>,
 }
 
 impl Agenda {
-    pub fn new(rotations: Vec<Product>, taste: Taste) -> Self {
+    pub fn new(rotations: Vec<Product>, taste: Taste, devices: Vec<(usize, Device)>) -> Self {
         let ranks = 0..taste.view as i32;
         Self {
             rotations,
             by_length: std::array::from_fn(|length| taste.hope * (length as f32 + 1.0).powf(-0.7)),
             by_rank: ranks.map(|rank| taste.discount.powi(rank)).collect(),
             taste,
+            devices: Vec::from_iter(
+                (devices.into_iter()).map(|(seen, device)| (seen, Trees::new(device))),
+            ),
         }
     }
 }
@@ -89,7 +108,7 @@ struct Row {
     number: u32,
     /// How many others it waits for.
     waits: u16,
-    /// On how many wires it has a factor. Zero while the row is free.
+    /// One more than the entanglers that would bring it onto one wire. Zero while the row is free.
     length: u8,
 }
 
@@ -98,6 +117,9 @@ pub(super) struct Ahead {
     /// The axes of the rows: a column for each wire, block after block.
     axes: Vec<Column>,
     rows: Vec<Row>,
+    /// Under a coupling, the wires on which each row has a factor, and the place of the device in use.
+    supports: Vec<u64>,
+    device: usize,
     pub ends: Ends,
     /// How many rotations have been made, and the number of the first that is not in view.
     made: usize,
@@ -111,6 +133,8 @@ impl Ahead {
         let mut start = Self {
             axes: vec![Column::default(); agenda.taste.blocks() * ends.wires()],
             rows: vec![Row::default(); agenda.taste.view],
+            supports: vec![0; agenda.devices.len().min(1) * agenda.taste.view],
+            device: 0,
             ends,
             made: 0,
             unseen: 0,
@@ -133,10 +157,15 @@ impl Ahead {
     pub fn follow(&mut self, agenda: &Agenda, entangler: Entangler, made: impl FnMut(usize)) {
         let blocks = self.axes.chunks_exact_mut(self.ends.wires());
         for (axes, rows) in blocks.zip(self.rows.chunks_mut(BLOCK)) {
-            let [longer, shorter] = changes(axes, entangler);
-            ones(longer).for_each(|row| rows[row].length += 1);
-            ones(shorter).for_each(|row| rows[row].length -= 1);
+            if agenda.devices.is_empty() {
+                let [longer, shorter] = changes(axes, entangler);
+                ones(longer).for_each(|row| rows[row].length += 1);
+                ones(shorter).for_each(|row| rows[row].length -= 1);
+            }
             entangler.pass(axes);
+        }
+        if let Some((_, trees)) = agenda.devices.get(self.device) {
+            self.measure(trees, entangler);
         }
         self.ends.pass(entangler);
         self.settle(agenda, made);
@@ -161,7 +190,7 @@ impl Ahead {
                     && factors < MAX_FACTORS
                     && let Some(&rotation) = agenda.rotations.get(self.unseen)
                 {
-                    self.fill_row(at, rotation);
+                    self.fill_row(agenda, at, rotation);
                     factors += usize::from(self.rows[at].length);
                     is_settled = false;
                 }
@@ -189,9 +218,9 @@ impl Ahead {
     }
 
     /// Brings the next rotation into view, in a free row.
-    fn fill_row(&mut self, at: usize, rotation: Product) {
+    fn fill_row(&mut self, agenda: &Agenda, at: usize, rotation: Product) {
         let wires = self.ends.wires();
-        let (mut awaited, mut length) = (Rows::default(), 0);
+        let (mut awaited, mut support) = (Rows::default(), 0u64);
         for wire in 0..wires {
             if let Some(axis) = self.ends.factor(rotation, wire).axis(0) {
                 for (rows, axes) in awaited.iter_mut().zip(self.blocks()) {
@@ -199,9 +228,13 @@ impl Ahead {
                 }
                 let column = &mut self.axes[at / BLOCK * wires + wire];
                 *column = column.times(axis, 1 << (at % BLOCK));
-                length += 1;
+                support |= 1 << wire;
             }
         }
+        let length = match agenda.devices.is_empty() {
+            true => support.count_ones() as u8,
+            false => self.admit(agenda, at, support),
+        };
         self.rows[at] = Row {
             number: self.unseen as u32,
             waits: awaited.iter().map(|rows| rows.count_ones() as u16).sum(),
@@ -223,12 +256,25 @@ impl Ahead {
         }
     }
 
+    /// The length of the shortest rotation that could be made next.
+    fn least_length(&self) -> u8 {
+        let ready = self
+            .rows
+            .iter()
+            .filter(|row| row.length > 0 && row.waits == 0);
+        (ready.map(|row| row.length).min()).expect("the first row waits for none")
+    }
+
     /// Each row that is not free, with its place and how much it counts.
     fn weights(&self, agenda: &Agenda) -> impl Iterator<Item = (usize, Row, f32)> {
         let rows = self.rows.iter().enumerate();
         rows.filter(|(_, row)| row.length > 0).map(|(at, &row)| {
             let weight = agenda.by_rank[(row.number as usize).saturating_sub(self.made)];
-            let share = if row.waits == 0 { 1.0 } else { WAITING_WEIGHT };
+            let share = if row.waits == 0 {
+                1.0
+            } else {
+                agenda.taste.waiting
+            };
             (at, row, weight * share)
         })
     }
@@ -255,13 +301,10 @@ impl Position for Ahead {
     }
 
     fn offer(&self, agenda: &Agenda, mut offer: impl FnMut(Entangler, f32)) -> usize {
-        let is_ready = |row: &Row| row.length > 0 && row.waits == 0;
-        let lengths = self
-            .rows
-            .iter()
-            .filter(|row| is_ready(row))
-            .map(|row| row.length);
-        let least = lengths.min().expect("the first row waits for none");
+        if let Some((_, trees)) = agenda.devices.get(self.device) {
+            return self.offer_on_device(agenda, trees, offer);
+        }
+        let least = self.least_length();
         // For each row, what it loses by growing and what it gains by shrinking.
         let mut stakes = vec![[0.0; 2]; self.rows.len()];
         let mut shortest = Rows::default();
@@ -272,7 +315,7 @@ impl Position for Ahead {
             let is_made = length == 2 && row.waits == 0;
             stakes[at] = [now - more, if is_made { 1.0 } else { less } - now];
             shortest[at / BLOCK] |=
-                u64::from(is_ready(&row) && row.length == least) << (at % BLOCK);
+                u64::from(row.waits == 0 && row.length == least) << (at % BLOCK);
         }
         // For each wire, the earlier ones that one of the shortest also has a factor on.
         let mut partners = [0u64; MAX_WIRES];

@@ -30,6 +30,11 @@ const STEPS_A_CONSUMED: usize = 200;
 /// So many moves and old gates add little to a rewrite, even if the residual alone is large.
 const FEW_TAKEN: usize = 256;
 
+/// The steps that an entangler of a landing may take, for each pair of wires, and the most that are
+/// kept free for them all.
+const LANDING_STEPS_A_PAIR: usize = 3;
+const MAX_LANDING_STEPS: usize = MAX_REWRITE_STEPS * 3 / 8;
+
 pub(super) struct Building {
     proof: NetworkProof,
     /// What the whole plan gains, until some of it is placed. After that it goes on regardless.
@@ -42,6 +47,8 @@ pub(super) struct Building {
     /// The CNOTs that instalments have added and not yet paid for, and the gates that those consumed.
     debt: i64,
     unpaid_gates: usize,
+    /// Under a coupling, the steps that are kept free for a landing.
+    landing_steps: Option<usize>,
 }
 
 impl Building {
@@ -49,16 +56,19 @@ impl Building {
     pub fn can_pay(plan: &Plan) -> bool {
         let linear = LINEAR_CLOSING * plan.region.wires.pow(2) as f32;
         plan.closing() <= MAX_CLOSING.max(linear as usize)
+            && landing_steps(plan).is_none_or(|steps| steps <= 2 * MAX_LANDING_STEPS)
     }
 
     pub fn new(plan: Plan, rules: &NetworkRules) -> Self {
         let (promise, cnots) = (Some(plan.lead(1.0) as usize), plan.region.cnots());
+        let landing_steps = landing_steps(&plan).map(|steps| steps.min(MAX_LANDING_STEPS));
         let proof = NetworkProof::new(plan, rules);
         Self {
             length: proof.left(),
             unplaced: proof.left(),
             debt: 0,
             unpaid_gates: 0,
+            landing_steps,
             proof,
             promise,
             cnots,
@@ -86,8 +96,15 @@ impl Building {
                 return None;
             }
         }
-        let is_long = unwritten.steps > INSTALMENT_STEPS.max(STEPS_A_CONSUMED * unwritten.consumed);
+        let is_long = self.landing_steps.is_none()
+            && unwritten.steps > INSTALMENT_STEPS.max(STEPS_A_CONSUMED * unwritten.consumed);
         if rest == 0 || self.is_full() || unwritten.gain > self.debt && is_long {
+            // If taking the last landing in again has filled this instalment, so it would the next.
+            (rest == 0 || rest < self.unplaced).then_some(())?;
+            self.proof.land(rules)?;
+            let before = unwritten.steps;
+            let unwritten = self.proof.unwritten();
+            placer.meter.tries += ((unwritten.steps - before) / STEPS_A_TRY) as u64;
             self.promise = None;
             (self.unplaced, self.debt) = (rest, (self.debt - unwritten.gain).max(0));
             self.unpaid_gates =
@@ -102,7 +119,13 @@ impl Building {
     fn is_full(&self) -> bool {
         let unwritten = self.proof.unwritten();
         let is_wide = unwritten.consumed > USUAL_REWRITE_GATES / 3;
-        unwritten.steps > MAX_REWRITE_STEPS * 3 / 4
+        unwritten.steps + self.landing_steps.unwrap_or(0) > MAX_REWRITE_STEPS * 3 / 4
             || is_wide && self.unplaced - self.proof.left() > FEW_TAKEN
     }
+}
+
+/// Under a coupling, what a landing may take, going by the plan's own closing.
+fn landing_steps(plan: &Plan) -> Option<usize> {
+    let steps = LANDING_STEPS_A_PAIR * plan.region.wires.pow(2) * plan.closing();
+    plan.region.device.is_some().then_some(steps)
 }

@@ -21,6 +21,24 @@ pub(super) struct Column {
 }
 
 impl Column {
+    /// Two wires with each pair of factors, in the row of their [bits](Self::bits), the second's higher.
+    pub const ALL_PAIRS: [Column; 2] = [
+        Column {
+            x: 0xaaaa,
+            z: 0xcccc,
+        },
+        Column {
+            x: 0xf0f0,
+            z: 0xff00,
+        },
+    ];
+
+    /// The factor of one row, with an `X` in the low bit and a `Z` in the high one.
+    #[inline]
+    pub fn bits(self, row: usize) -> usize {
+        ((self.x >> row & 1) | (self.z >> row & 1) << 1) as usize
+    }
+
     /// The rows with a factor.
     #[inline]
     pub fn support(self) -> u64 {
@@ -30,8 +48,7 @@ impl Column {
     /// The factor of one row.
     #[inline]
     pub fn axis(self, row: usize) -> Option<Axis> {
-        let bits = (self.x >> row & 1) | (self.z >> row & 1) << 1;
-        [None, Some(Axis::X), Some(Axis::Z), Some(Axis::Y)][bits as usize]
+        [None, Some(Axis::X), Some(Axis::Z), Some(Axis::Y)][self.bits(row)]
     }
 
     /// The rows whose factor does not commute with `axis`.

@@ -3,6 +3,8 @@
 use super::ahead::{Agenda, Ahead, Taste};
 use super::beam::{Beam, Position};
 use super::closing::{Closing, Prices};
+use super::device::Device;
+use super::homing::{Homes, Homing};
 use super::pauli::{Ends, Entangler};
 use super::program::{Program, Sort, Sorted};
 use super::region::Region;
@@ -13,6 +15,9 @@ const STRAYING_PRICE: f32 = 0.03;
 
 /// A wide view is dear, and seldom leaves fewer entanglers than this for each rotation.
 const LAYER_ENTANGLERS: f32 = 1.6;
+
+/// The beam of a landing's closing. Each entangler that it saves is hundreds of steps.
+const LANDING_WIDTH: usize = 4;
 
 /// One gate of a network.
 #[derive(Clone, Copy)]
@@ -61,8 +66,9 @@ impl Style {
         {
             return vec![Style::WIDE];
         }
+        let is_free = region.device.is_none();
         let near = |unskews| Style {
-            taste: Taste::NEAR,
+            taste: if is_free { Taste::NEAR } else { Taste::ROUTED },
             unskews,
         };
         let has = |test: fn(&Sorted) -> bool| region.gates.iter().any(test);
@@ -71,14 +77,21 @@ impl Style {
             has(|gate| gate.sort == Sort::Rotation).then(|| near(false)),
             has(|gate| gate.is_skewed).then(|| near(true)),
         ];
-        styles.into_iter().flatten().collect()
+        let mut styles = Vec::from_iter(styles.into_iter().flatten());
+        if !is_free {
+            styles.reverse();
+        }
+        styles
     }
 
-    fn begin(self, region: &Region, made: impl FnMut(usize)) -> (Agenda, Ahead) {
+    fn begin(self, region: &Region) -> (Agenda, Ends) {
         let program = Program::new(region.wires, &region.gates, self.unskews);
-        let agenda = Agenda::new(program.rotations, self.taste);
-        let start = Ahead::new(program.ends, &agenda, made);
-        (agenda, start)
+        let agenda = Agenda::new(
+            program.rotations,
+            self.taste,
+            region.devices(region.gates.len()),
+        );
+        (agenda, program.ends)
     }
 }
 
@@ -92,7 +105,56 @@ pub(super) struct Planner {
 
 enum Phase {
     Course(Box<Course>),
-    Closing(Beam<Closing>, Box<Prices>),
+    Closing(Closer),
+}
+
+/// The search for the entanglers after the last rotation.
+enum Closer {
+    Free(Beam<Closing>, Box<Prices>),
+    OnDevice(Beam<Homing>, Box<Homes>),
+}
+
+impl Closer {
+    fn new(ends: Ends, device: Option<Device>, width: usize) -> Self {
+        if let Some(device) = device {
+            let homes = Box::new(Homes::new(device));
+            return Self::OnDevice(Beam::new(Homing::new(ends, &homes), width), homes);
+        }
+        let prices = Box::new(Prices::new());
+        Self::Free(Beam::new(Closing::new(ends, &prices), width), prices)
+    }
+
+    fn deepen(&mut self) -> Option<usize> {
+        match self {
+            Self::Free(beam, prices) => beam.deepen(prices),
+            Self::OnDevice(beam, homes) => beam.deepen(homes),
+        }
+    }
+
+    fn moves(&self) -> impl Iterator<Item = Move> {
+        let entanglers = match self {
+            Self::Free(beam, _) => beam.entanglers(),
+            Self::OnDevice(beam, _) => beam.entanglers(),
+        };
+        entanglers.into_iter().map(Move::Close)
+    }
+}
+
+/// Adds the moves that make all rotations, with the `entanglers` for as long as they last, and
+/// returns what is left for the closing.
+fn play(agenda: &Agenda, ends: Ends, entanglers: Vec<Entangler>, moves: &mut Vec<Move>) -> Ends {
+    let mut ahead = Ahead::new(ends, agenda, |at| moves.push(Move::Rotate(at)));
+    let mut entanglers = entanglers.into_iter();
+    while !ahead.is_final(agenda) {
+        let entangler = entanglers.next().unwrap_or_else(|| {
+            let mut beam = Beam::new(ahead.clone(), 1);
+            beam.deepen(agenda);
+            beam.entanglers()[0]
+        });
+        moves.push(Move::Entangler(entangler));
+        ahead.follow(agenda, entangler, |at| moves.push(Move::Rotate(at)));
+    }
+    ahead.ends
 }
 
 /// The search for the entanglers that make a region's rotations.
@@ -112,7 +174,8 @@ struct Course {
 
 impl Course {
     fn new(region: &Region, style: Style, width: usize, worth: f32) -> Self {
-        let (agenda, start) = style.begin(region, |_| {});
+        let (agenda, ends) = style.begin(region);
+        let start = Ahead::new(ends, &agenda, |_| {});
         Self {
             agenda,
             beam: Beam::new(start, width.div_ceil(style.taste.blocks())),
@@ -142,22 +205,14 @@ impl Course {
         if !self.beam.best().is_final(&self.agenda) {
             plan.region.truncate(self.marks[self.made][0]);
         }
-        let moves = &mut plan.moves;
-        let (agenda, mut ahead) = plan
-            .style
-            .begin(&plan.region, |at| moves.push(Move::Rotate(at)));
-        let mut entanglers = self.beam.entanglers().into_iter();
-        while !ahead.is_final(&agenda) {
-            // A few rotations before the cut may have been overtaken by later ones.
-            let entangler = entanglers.next().unwrap_or_else(|| {
-                let mut beam = Beam::new(ahead.clone(), 1);
-                beam.deepen(&agenda);
-                beam.entanglers()[0]
-            });
-            moves.push(Move::Entangler(entangler));
-            ahead.follow(&agenda, entangler, |at| moves.push(Move::Rotate(at)));
+        // A few rotations before the cut may have been overtaken by later ones, and are made greedily.
+        let (agenda, ends) = plan.style.begin(&plan.region);
+        let mut entanglers = self.beam.entanglers();
+        if let Some(device) = plan.region.device_after(plan.region.gates.len()) {
+            let is_cut_off = |it: &Entangler| !device.joins(it.wires.map(usize::from));
+            entanglers.truncate(entanglers.iter().position(is_cut_off).unwrap_or(usize::MAX));
         }
-        ahead.ends
+        play(&agenda, ends, entanglers, &mut plan.moves)
     }
 }
 
@@ -183,21 +238,21 @@ impl Planner {
 
     fn deepen(&mut self) -> Option<usize> {
         let course = match &mut self.phase {
-            Phase::Closing(beam, prices) => return beam.deepen(prices),
+            Phase::Closing(closer) => return closer.deepen(),
             Phase::Course(course) => course,
         };
         if let Some(looks) = course.advance() {
             return Some(looks);
         }
-        let prices = Box::new(Prices::new());
-        let start = Closing::new(course.finish(&mut self.plan), &prices);
-        self.phase = Phase::Closing(Beam::new(start, self.width), prices);
+        let ends = course.finish(&mut self.plan);
+        let device = self.plan.region.device_after(self.plan.region.gates.len());
+        self.phase = Phase::Closing(Closer::new(ends, device, self.width));
         Some(self.plan.moves.len())
     }
 
     pub fn finish(mut self) -> Plan {
-        if let Phase::Closing(beam, _) = self.phase {
-            (self.plan.moves).extend(beam.entanglers().into_iter().map(Move::Close));
+        if let Phase::Closing(closer) = self.phase {
+            self.plan.moves.extend(closer.moves());
         }
         self.plan.looks /= self.width;
         self.plan
@@ -205,6 +260,36 @@ impl Planner {
 }
 
 impl Plan {
+    /// Under a coupling, greedy moves that end the network early: after so many of its own `moves`,
+    /// they do all else that the first so many `gates` of the region do.
+    pub fn landing(&self, moves: usize, gates: usize) -> Option<Vec<Move>> {
+        let (region, device) = (&self.region, self.region.device_after(gates)?);
+        let Program {
+            rotations,
+            mut ends,
+        } = Program::new(region.wires, &region.gates[..gates], self.style.unskews);
+        let mut left = Vec::from_iter(rotations.into_iter().enumerate().map(Some));
+        for step in &self.moves[..moves] {
+            match *step {
+                Move::Entangler(entangler) | Move::Close(entangler) => ends.pass(entangler),
+                Move::Rotate(number) => left[number] = None,
+            }
+        }
+        let (numbers, rotations): (Vec<usize>, _) = left.into_iter().flatten().unzip();
+        let agenda = Agenda::new(rotations, self.style.taste, vec![(0, device.clone())]);
+        let mut moves = Vec::new();
+        let ends = play(&agenda, ends, Vec::new(), &mut moves);
+        for step in &mut moves {
+            if let Move::Rotate(number) = step {
+                *number = numbers[*number];
+            }
+        }
+        let mut closer = Closer::new(ends, Some(device), LANDING_WIDTH);
+        while closer.deepen().is_some() {}
+        moves.extend(closer.moves());
+        Some(moves)
+    }
+
     pub fn entanglers(&self) -> usize {
         let entanglers = self
             .moves

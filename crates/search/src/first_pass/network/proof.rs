@@ -1,14 +1,17 @@
 //! Turning a region into its planned network, one move at a time.
 //!
-//! The circuit equals the region after every move, so the steps can be placed in instalments.
+//! The circuit equals the region after every move, so the steps can be placed in instalments. Under a
+//! coupling each must end on the device's pairs, which the residual does not keep to. So it ends with a
+//! *landing*: provisional gates that close the network, and that the next instalment takes in again.
 
 use std::collections::VecDeque;
 
+use super::device::Parts;
 use super::plan::{Move, Plan};
 use crate::derivation::Derivation;
 use crate::instances::Instances;
 use crate::prover::clifford::{
-    Cloth, End, Entangler, Fabric, Lemma, NetworkRules, Rebuild, Sort, Unwritten,
+    Axis, Cloth, End, Entangler, Fabric, Lemma, NetworkRules, Rebuild, Sort, Unwritten,
 };
 use crate::reuse::Placer;
 
@@ -18,43 +21,72 @@ pub(super) struct NetworkProof {
 }
 
 struct Progress {
-    moves: VecDeque<Move>,
-    /// The CNOTs and rotations that are ahead, each with whether a quarter turn is to be split off.
-    ahead: VecDeque<(End, bool)>,
-    /// How many rotations are no longer ahead.
-    fetched: usize,
+    plan: Plan,
+    /// How many of its moves have been made.
+    moves: usize,
+    /// The region's CNOTs and rotations that are ahead, each after its place there.
+    ahead: VecDeque<(usize, End)>,
+    /// The gates of the last landing that are ahead. They come before those.
+    landed: VecDeque<End>,
+    /// The rotations that have left `ahead`, each with whether it is ahead no more.
+    rotations: Vec<(End, bool)>,
+    /// Under a coupling, what the fetched gates have joined, and the *ties*: pairs of entanglers that
+    /// cancel, and keep it joined should those gates cancel first.
+    parts: Option<Parts>,
+    ties: Vec<[End; 2]>,
     rebuild: Rebuild,
 }
 
 impl NetworkProof {
     pub fn new(plan: Plan, rules: &NetworkRules) -> Self {
-        let (region, style) = (plan.region, plan.style);
+        let region = &plan.region;
         let gates = region.gates.iter().zip(&region.nodes);
         let gates = gates.map(|(gate, &node)| (gate.sort, gate.wires.map(u32::from), node));
         let (mut cloth, firsts) = Cloth::new(region.wires, gates);
         let fabric = Fabric::new(rules, &mut cloth);
-        let gates = firsts.into_iter().zip(&region.gates);
-        let ahead = gates.filter(|(_, gate)| !gate.sort.is_local());
+        let gates = firsts.into_iter().enumerate();
         let progress = Progress {
-            moves: plan.moves.into(),
-            ahead: ahead
-                .map(|(first, gate)| (first, style.unskews && gate.is_skewed))
-                .collect(),
-            fetched: 0,
+            ahead: (gates.filter(|&(at, _)| !region.gates[at].sort.is_local())).collect(),
+            parts: region.device.as_ref().map(|_| Parts::new(region.wires)),
+            ties: Vec::new(),
+            plan,
+            moves: 0,
+            landed: VecDeque::new(),
+            rotations: Vec::new(),
             rebuild: Rebuild::new(&fabric),
         };
         Self { cloth, progress }
     }
 
-    /// How many moves and old gates are yet to be taken.
+    /// How many of the plan's moves and the region's gates are yet to be taken.
     pub fn left(&self) -> usize {
-        self.progress.moves.len() + self.progress.ahead.len()
+        let Progress {
+            plan,
+            moves,
+            ahead,
+            landed,
+            ..
+        } = &self.progress;
+        (plan.moves.len() - moves + ahead.len()).max(landed.len().min(1))
     }
 
     /// Takes one of them. `None` if the plan does not fit the region.
     pub fn advance(&mut self, rules: &NetworkRules) -> Option<()> {
         self.progress
-            .advance(&mut Fabric::new(rules, &mut self.cloth))
+            .advance(&mut Fabric::new(rules, &mut self.cloth))?;
+        if self.left() == 0 {
+            let mut fabric = Fabric::new(rules, &mut self.cloth);
+            (self.progress.ties.drain(..)).for_each(|tie| Rebuild::cancel(&mut fabric, tie));
+        }
+        Some(())
+    }
+
+    /// Leaves no gate that breaks the coupling, if there is one. `None` if that fails.
+    pub fn land(&mut self, rules: &NetworkRules) -> Option<()> {
+        match self.left() > 0 && self.progress.plan.region.device.is_some() {
+            true => (self.progress).land(&mut Fabric::new(rules, &mut self.cloth)),
+            false => Some(()),
+        }
     }
 
     pub fn unwritten(&self) -> Unwritten {
@@ -76,17 +108,14 @@ impl NetworkProof {
 impl Progress {
     /// Makes the next move, or takes the next old gate that it needs.
     fn advance(&mut self, fabric: &mut Fabric<'_>) -> Option<()> {
-        let is_made = match self.moves.front() {
-            Some(&Move::Rotate(number)) if number < self.fetched => {
+        let is_last = self.ahead.is_empty() && self.landed.is_empty();
+        let is_made = match self.plan.moves.get(self.moves) {
+            Some(&Move::Rotate(number)) if self.rotations.get(number).is_some_and(|it| it.1) => {
                 self.rebuild.rotate(fabric, number)?;
                 true
             }
-            Some(&(Move::Entangler(entangler) | Move::Close(entangler)))
-                if self.ahead.is_empty() =>
-            {
-                let (rebuild, entangler) = (&mut self.rebuild, widened(entangler));
-                (rebuild.make(fabric, entangler))
-                    .or_else(|| rebuild.make_by_swaps(fabric, entangler))?;
+            Some(&(Move::Entangler(entangler) | Move::Close(entangler))) if is_last => {
+                make_at_last(&mut self.rebuild, fabric, widened(entangler))?;
                 true
             }
             Some(&Move::Entangler(entangler)) => {
@@ -94,22 +123,90 @@ impl Progress {
             }
             _ => false,
         };
-        match is_made {
-            true => self.moves.pop_front().map(drop),
-            false => self.fetch(fabric),
-        }
+        self.moves += usize::from(is_made);
+        is_made.then_some(()).or_else(|| self.fetch(fabric))
     }
 
     fn fetch(&mut self, fabric: &mut Fabric<'_>) -> Option<()> {
-        let (gate, is_split) = self.ahead.pop_front()?;
-        if is_split {
-            fabric.apply(Lemma::SplitQuarter, &[gate]);
+        let (gate, number) = match self.landed.pop_front() {
+            Some(gate) if fabric.sort(gate) == Sort::Rotation => (
+                gate,
+                self.rotations.iter().rposition(|it| *it == (gate, false))?,
+            ),
+            Some(gate) => (gate, 0),
+            None => {
+                let (at, gate) = self.ahead.pop_front()?;
+                if self.plan.style.unskews && self.plan.region.gates[at].is_skewed {
+                    fabric.apply(Lemma::SplitQuarter, &[gate]);
+                }
+                let wires = self.plan.region.gates[at].wires;
+                if self.parts.as_mut().is_some_and(|parts| parts.join(wires)) {
+                    self.rebuild.fetch(fabric, gate, 0);
+                    return self.tie(fabric, wires.map(u32::from));
+                }
+                if self.plan.region.is_swap(at) {
+                    let [second, third] = [self.ahead.pop_front()?, self.ahead.pop_front()?];
+                    self.rebuild.fetch_swap(fabric, [gate, second.1, third.1]);
+                    return Some(());
+                }
+                (gate, self.rotations.len())
+            }
+        };
+        if fabric.sort(gate) == Sort::Rotation {
+            self.rotations
+                .resize(self.rotations.len().max(number + 1), (gate, true));
+            self.rotations[number].1 = true;
         }
-        let number = self.fetched;
-        self.fetched += usize::from(fabric.sort(gate) == Sort::Rotation);
         self.rebuild.fetch(fabric, gate, number);
         Some(())
     }
+
+    fn tie(&mut self, fabric: &mut Fabric<'_>, wires: [u32; 2]) -> Option<()> {
+        let entangler = Entangler {
+            wires,
+            axes: [Axis::Z; 2],
+        };
+        let mut make = || {
+            make_at_last(&mut self.rebuild, fabric, entangler)?;
+            Some(self.rebuild.tip(wires[0] as usize))
+        };
+        let tie = [make()?, make()?];
+        self.ties.push(tie);
+        Some(())
+    }
+
+    fn land(&mut self, fabric: &mut Fabric<'_>) -> Option<()> {
+        while !self.landed.is_empty() {
+            self.fetch(fabric)?;
+        }
+        let gates = (self.ahead.front()).map_or(self.plan.region.gates.len(), |next| next.0);
+        let moves = self.plan.landing(self.moves, gates)?;
+        let rotations = &mut self.rotations;
+        let landed = self.rebuild.provisionally(fabric, |rebuild, fabric| {
+            let make = |step: Move| match step {
+                Move::Rotate(number) => {
+                    rotations[number].1 = false;
+                    rebuild.rotate(fabric, number).map(|()| rotations[number].0)
+                }
+                Move::Entangler(entangler) | Move::Close(entangler) => {
+                    make_at_last(rebuild, fabric, widened(entangler))?;
+                    Some(rebuild.tip(entangler.wires[0].into()))
+                }
+            };
+            moves.into_iter().map(make).collect()
+        });
+        self.landed = landed?.into();
+        Some(())
+    }
+}
+
+/// Makes an entangler where no more gates will be fetched.
+fn make_at_last(
+    rebuild: &mut Rebuild,
+    fabric: &mut Fabric<'_>,
+    entangler: Entangler,
+) -> Option<()> {
+    (rebuild.make(fabric, entangler)).or_else(|| rebuild.make_by_swaps(fabric, entangler))
 }
 
 fn widened(entangler: super::pauli::Entangler) -> Entangler {

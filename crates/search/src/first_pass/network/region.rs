@@ -2,15 +2,21 @@
 
 use std::f64::consts::FRAC_PI_2;
 
+use regraft_circuit::Circuit;
 use regraft_diff::graph::Node;
 
+use super::device::{Device, Parts};
 use super::pauli::MAX_WIRES;
 use super::program::{Sort, Sorted};
+use crate::draft::Draft;
 use crate::prover::clifford::Cast;
-use crate::shape::Tokened;
 
 /// A rotation that is within this part of a quarter turn of an odd number of them is skewed.
 const SKEW: f64 = 0.49;
+
+/// The most wires under a coupling. Every instalment of a proof must close, and on more that alone
+/// fills a rewrite.
+const MAX_DEVICE_WIRES: usize = 32;
 
 #[derive(Clone, Default)]
 pub(super) struct Region {
@@ -18,12 +24,15 @@ pub(super) struct Region {
     /// In time order.
     pub nodes: Vec<Node>,
     pub gates: Vec<Sorted>,
+    /// Under a coupling, the pairs that it allows.
+    pub device: Option<Device>,
 }
 
 impl Region {
     /// As many of `nodes` as one region can hold. They must follow each other in a time order.
-    pub fn of_first(tile: &Tokened, cast: Cast, nodes: impl Iterator<Item = Node>) -> Self {
+    pub fn of_first(draft: &Draft, cast: Cast, nodes: impl Iterator<Item = Node>) -> Self {
         let (mut region, mut qubits) = (Self::default(), Vec::new());
+        let (tile, most_wires) = (&draft.tile, Self::most_wires(draft));
         for node in nodes {
             let own = tile.graph.wires(node);
             let wires = [own[0], own[own.len() - 1]].map(|qubit| {
@@ -33,7 +42,7 @@ impl Region {
                     qubits.len() - 1
                 }) as u8
             });
-            let Some(sort) = cast.sort(tile, node).filter(|_| qubits.len() <= MAX_WIRES) else {
+            let Some(sort) = cast.sort(tile, node).filter(|_| qubits.len() <= most_wires) else {
                 break;
             };
             let quarters = || tile.graph.op(node).angle.radians() / FRAC_PI_2;
@@ -47,7 +56,63 @@ impl Region {
                 is_skewed,
             });
         }
+        region.device = draft
+            .is_coupled()
+            .then(|| region.device_in(draft))
+            .flatten();
         region
+    }
+
+    pub fn most_wires(draft: &Draft) -> usize {
+        match draft.is_coupled() {
+            true => MAX_DEVICE_WIRES,
+            false => MAX_WIRES,
+        }
+    }
+
+    fn device_in(&self, draft: &Draft) -> Option<Device> {
+        let mut gates = draft.tile.graph.circuit_of(&self.nodes).gates;
+        for (gate, own) in gates.iter_mut().zip(&self.gates) {
+            gate.wires = own.wires.map(u32::from);
+        }
+        let wires = self.wires as u32;
+        let pairs = draft.allowed_pairs(&Circuit { wires, gates }, &self.nodes)?;
+        // An input may hold gates that the coupling does not allow. Its own pairs keep it connected.
+        let mut device = Device::new(self.wires, |a, b| pairs.allows(a as u32, b as u32));
+        self.gates
+            .iter()
+            .for_each(|gate| device.join(gate.wires.map(usize::from)));
+        Some(device)
+    }
+
+    /// The pairs that a proof can use as it takes in the first so many `gates`, each time with the
+    /// number of rotations before. It can join only wires that those gates lead between.
+    pub fn devices(&self, gates: usize) -> Vec<(usize, Device)> {
+        let Some(device) = &self.device else {
+            return Vec::new();
+        };
+        let mut parts = Parts::new(self.wires);
+        let (mut devices, mut rotations) = (vec![(0, device.within(&parts))], 0);
+        for gate in &self.gates[..gates] {
+            if parts.join(gate.wires) {
+                devices.pop_if(|last| last.0 == rotations);
+                devices.push((rotations, device.within(&parts)));
+            }
+            rotations += usize::from(gate.sort == Sort::Rotation);
+        }
+        devices
+    }
+
+    /// The last of [`Self::devices`].
+    pub fn device_after(&self, gates: usize) -> Option<Device> {
+        self.devices(gates).pop().map(|last| last.1)
+    }
+
+    /// Whether a swap starts at this place.
+    pub fn is_swap(&self, at: usize) -> bool {
+        let [a, b] = self.gates[at].wires;
+        let wires = self.gates[at..].iter().take(3).map(|gate| gate.wires);
+        a != b && wires.eq([[a, b], [b, a], [a, b]])
     }
 
     pub fn cnots(&self) -> usize {

@@ -1,11 +1,12 @@
 //! Plans are proved whether they gain or not, and replayed and simulated.
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use regraft_circuit::simulate::equal_up_to_phase;
-use regraft_circuit::{Angle, Circuit, Gate, Op};
+use regraft_circuit::{Angle, Circuit, Coupling, Gate, Op};
 use regraft_diff::{Snapshot, root_id};
 use regraft_rules::Library;
 
@@ -20,14 +21,25 @@ use crate::instances::Instances;
 use crate::order::layout;
 use crate::reuse::Placer;
 
-fn random_circuit(library: &Library, rng: &mut SmallRng) -> Circuit {
+/// If it `is_routed`, its CNOTs keep to a grid of one to three columns.
+fn random_circuit(library: &Library, is_routed: bool, rng: &mut SmallRng) -> Circuit {
     let kind = |name| library.gate_set().kind(name).unwrap();
-    let (wires, rotations) = (rng.random_range(2..9), rng.random_range(0.0..0.4));
+    let (wires, rotations) = (rng.random_range(2..9u32), rng.random_range(0.0..0.4));
     let (locals, swaps) = (rng.random_range(0.0..0.8), rng.random_range(0.0..0.3));
-    let mut gates = Vec::new();
+    let (mut gates, columns) = (
+        Vec::new(),
+        if is_routed { rng.random_range(1..4) } else { 1 },
+    );
     for _ in 0..rng.random_range(1..120) {
-        let a = rng.random_range(0..wires);
-        let b = (a + rng.random_range(1..wires)) % wires;
+        let (a, b) = loop {
+            let a = rng.random_range(0..wires);
+            let b = (a + rng.random_range(1..wires)) % wires;
+            let distance =
+                (a % columns).abs_diff(b % columns) + (a / columns).abs_diff(b / columns);
+            if !is_routed || distance == 1 {
+                break (a, b);
+            }
+        };
         let rz = |turns| Op {
             kind: kind("rz"),
             angle: Angle::from_turns(turns),
@@ -53,19 +65,25 @@ fn random_circuit(library: &Library, rng: &mut SmallRng) -> Circuit {
 
 #[test]
 fn any_region_becomes_its_plan_in_instalments_of_any_size() {
+    prove_random_plans(false);
+}
+
+#[test]
+fn every_instalment_of_a_plan_on_a_device_keeps_to_its_pairs() {
+    prove_random_plans(true);
+}
+
+fn prove_random_plans(is_routed: bool) {
     let library = Library::builtin();
     let rules = PassRules::new(&library).network.unwrap();
     let mut refused = 0;
     for seed in 0..600 {
         let mut rng = SmallRng::seed_from_u64(seed);
-        let circuit = random_circuit(&library, &mut rng);
+        let circuit = random_circuit(&library, is_routed, &mut rng);
+        let coupling = is_routed.then(|| Arc::new(Coupling::of_circuit(&circuit)));
         let gates = Snapshot::of_root(circuit.clone(), root_id(&circuit, library.id()));
-        let mut draft = Draft::new(library.clone(), gates, &layout(&circuit), None);
-        let region = Region::of_first(
-            &draft.tile,
-            rules.cast,
-            draft.tile.graph.order().into_iter(),
-        );
+        let mut draft = Draft::new(library.clone(), gates, &layout(&circuit), coupling.clone());
+        let region = Region::of_first(&draft, rules.cast, draft.tile.graph.order().into_iter());
         let styles = [Style::all(&region), vec![Style::WIDE]].concat();
         let style = styles[rng.random_range(0..styles.len())];
         let mut planner = Planner::new(
@@ -90,11 +108,15 @@ fn any_region_becomes_its_plan_in_instalments_of_any_size() {
         };
         let (mut proof, instalment) =
             (NetworkProof::new(plan, &rules), rng.random_range(500..5000));
-        let mut is_placed = true;
+        let (mut is_placed, mut unplaced) = (true, proof.left());
         while is_placed && proof.left() > 0 {
             assert!(proof.advance(&rules).is_some(), "seed {seed}");
-            if proof.left() == 0 || proof.unwritten().steps > instalment {
-                is_placed = proof.place(&rules, &mut placer).is_some();
+            if proof.left() == 0 || proof.unwritten().steps > instalment && proof.left() < unplaced
+            {
+                unplaced = proof.left();
+                is_placed = (proof.land(&rules))
+                    .and_then(|()| proof.place(&rules, &mut placer))
+                    .is_some();
             }
         }
         // An instalment is refused if it changes nothing, or if one part alone would close a cycle.
@@ -106,6 +128,11 @@ fn any_region_becomes_its_plan_in_instalments_of_any_size() {
         let result = draft.tile.graph.to_circuit();
         assert!(
             equal_up_to_phase(library.gate_set(), &circuit, &result),
+            "seed {seed}"
+        );
+        let pairs = Coupling::of_circuit(&result).pairs();
+        assert!(
+            coupling.is_none_or(|it| pairs.iter().all(|&(a, b)| it.allows(a, b))),
             "seed {seed}"
         );
     }

@@ -31,6 +31,30 @@ impl Rebuild {
         self.stars.is_empty() && self.residual.is_empty()
     }
 
+    /// Runs `moves`, which must leave nothing fetched, and puts the new gates that they make ahead again.
+    /// Returns those in time order.
+    pub fn provisionally(
+        &mut self,
+        fabric: &mut Fabric<'_>,
+        moves: impl FnOnce(&mut Self, &mut Fabric<'_>) -> Option<Vec<End>>,
+    ) -> Option<Vec<End>> {
+        let tips = self.tips.clone();
+        let made = moves(self, fabric).filter(|_| self.is_done())?;
+        made.iter().for_each(|&gate| fabric.set_ahead(gate, true));
+        self.tips = tips;
+        Some(made)
+    }
+
+    /// Takes out two equal entanglers that were made in a row, by their ends on one wire. No more may be made.
+    pub fn cancel(fabric: &mut Fabric<'_>, pair: [End; 2]) {
+        fabric.fuse(pair);
+    }
+
+    /// The end of the last new gate on a wire.
+    pub fn tip(&self, wire: usize) -> End {
+        self.tips[wire].end
+    }
+
     /// Takes in an old gate that none ahead comes before. A rotation goes by that `number`.
     pub fn fetch(&mut self, fabric: &mut Fabric<'_>, gate: End, number: usize) {
         self.residual.shuffle.let_pass(fabric, gate);
@@ -41,6 +65,13 @@ impl Rebuild {
             self.residual.let_pass(fabric, &mut star);
             self.stars.push((number, star));
         }
+    }
+
+    /// Takes in three old CNOTs in a row that are a swap. That is far cheaper than one at a time.
+    pub fn fetch_swap(&mut self, fabric: &mut Fabric<'_>, swap: [End; 3]) {
+        let shuffle = &mut self.residual.shuffle;
+        swap.iter().for_each(|&cnot| shuffle.let_pass(fabric, cnot));
+        shuffle.add(fabric, swap);
     }
 
     /// Fetches an old CNOT. It becomes the next new gate if it is `entangler` and commutes with all
