@@ -4,6 +4,9 @@
 //! is a sequence of *entanglers* that brings each product onto one wire in its turn, and never undoes
 //! one for its own sake. A region without rotations is only the Clifford operation.
 //!
+//! Under a coupling the entanglers keep to the [device](device). A network does not see swaps, so it
+//! competes with the router's result by count alone, and comes after it. See journal/device-networks.md.
+//!
 //! A greedy probe, and then a narrow beam in each style, tell whether a wide beam is worth its time.
 //! The [proof](proof) takes some hundreds of steps for each gate, or thousands on twenty wires.
 //! That outlasts a lease, and each seam costs a closing. So the tile is *engaged* until it is done,
@@ -37,7 +40,6 @@ use crate::effort::SMALL_TILE_GATES;
 use crate::order::last_first;
 use crate::prover::clifford::NetworkRules;
 use crate::reuse::Placer;
-use crate::shape::Tokened;
 
 /// The most gates in a region, and in the start of one that a probe looks at.
 const MAX_GATES: usize = 1 << 16;
@@ -66,11 +68,6 @@ const DEVICE_SLACK: f32 = 1.15;
 /// each old CNOT, and the worker can stay for so many tries for each gate.
 const SCOUT_WORTH: f32 = 0.6;
 const SCOUT_STAY_A_GATE: u64 = 200;
-
-/// A routed tile becomes a network before it is routed anew if that leaves this share of its CNOTs.
-const EARLY_WORTH: f32 = 0.4;
-/// A grid has this many pairs for each wire. Routing gains less on a denser coupling.
-const SPARSE_PAIRS_A_WIRE: usize = 2;
 
 const TRIAL_WIDTH: usize = 4;
 /// The beam of the plan itself is about as wide as so many tries allow, or this part of the stay if a
@@ -102,7 +99,6 @@ pub(super) struct Networks {
     worth: f32,
     /// 1, or [`DEVICE_SLACK`].
     slack: f32,
-    is_early: bool,
 }
 
 enum Task {
@@ -123,7 +119,7 @@ struct Trials {
 
 pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
     let is_due = at.rules.network.is_some() && Networks::are_due(at.draft);
-    start_if(is_due, || Networks::new(&at.draft.tile))
+    start_if(is_due, || Networks::new(at.draft))
 }
 
 impl Stage for Networks {
@@ -137,7 +133,8 @@ impl Stage for Networks {
 }
 
 impl Networks {
-    pub fn new(tile: &Tokened) -> Self {
+    pub fn new(draft: &Draft) -> Self {
+        let tile = &draft.tile;
         let mut waiting = last_first(&tile.graph);
         waiting.retain(|&node| !tile.graph.is_placeholder(node));
         Self {
@@ -146,8 +143,11 @@ impl Networks {
             failures: 0,
             tries: 0,
             worth: WORTHS[0],
-            slack: 1.0,
-            is_early: false,
+            slack: if draft.is_coupled() {
+                DEVICE_SLACK
+            } else {
+                1.0
+            },
         }
     }
 
@@ -164,22 +164,11 @@ impl Networks {
                 return None;
             }
             Some(Task::Start) if is_ripe(placer.draft) => None,
-            Some(Task::Start) if placer.draft.is_coupled() => {
-                let task = self.begin_early(rules, placer);
-                Some(task?)
-            }
             Some(Task::Start) => {
                 self.skip(self.waiting.len() / 2);
                 let start = self.region(rules, placer, PROBE_GATES);
                 placer.draft.is_engaged = self.probe(start, SCOUT_WORTH, placer.meter).is_ok();
                 return None;
-            }
-            None if self.is_early && self.failures == 0 && self.waiting.len() >= PROBE_GATES => {
-                self.begin_trials(rules, placer)
-            }
-            None if self.is_early => {
-                self.waiting.clear();
-                None
             }
             None => self.begin(rules, placer),
             Some(Task::Trials(trials)) => self.try_styles(trials, placer),
@@ -222,35 +211,13 @@ impl Networks {
         {
             self.worth *= CUT_WORTH;
         }
-        self.slack = if placer.draft.is_coupled() {
-            DEVICE_SLACK
-        } else {
-            1.0
-        };
-        if let Err(plan) = self.probe(start, self.probe_worth(), placer.meter) {
+        if let Err(plan) = self.probe(
+            start,
+            PROBE_SLACK * self.slack.powi(2) * self.worth,
+            placer.meter,
+        ) {
             return self.pass_over(&plan);
         }
-        self.begin_trials(rules, placer)
-    }
-
-    /// Probes the middle of a routed tile that is not ripe, and goes on with all of it if that is far ahead.
-    fn begin_early(&mut self, rules: &NetworkRules, placer: &mut Placer<'_, '_>) -> Option<Task> {
-        let first_half = self.waiting.split_off(self.waiting.len() / 2);
-        let middle = self.region(rules, placer, PROBE_GATES);
-        self.waiting.extend(first_half);
-        let pairs = middle.device.as_ref()?.pairs();
-        (middle.gates.len() == PROBE_GATES && pairs <= SPARSE_PAIRS_A_WIRE * middle.wires)
-            .then_some(())?;
-        (self.is_early, self.worth, self.slack) = (true, EARLY_WORTH, DEVICE_SLACK);
-        self.probe(middle, self.probe_worth(), placer.meter).ok()?;
-        self.begin_trials(rules, placer)
-    }
-
-    fn probe_worth(&self) -> f32 {
-        PROBE_SLACK * self.slack.powi(2) * self.worth
-    }
-
-    fn begin_trials(&self, rules: &NetworkRules, placer: &mut Placer<'_, '_>) -> Option<Task> {
         let region = self.region(rules, placer, MAX_GATES);
         let styles = Style::all(&region);
         self.next_trial(region, styles, None)
@@ -276,8 +243,7 @@ impl Networks {
         mut untried: Vec<Style>,
         best: Option<Plan>,
     ) -> Option<Task> {
-        // An early plan is of all the region or none, so it is not cut short where it gains less.
-        let worth = PROBE_SLACK * self.slack * if self.is_early { 1.0 } else { self.worth };
+        let worth = PROBE_SLACK * self.slack * self.worth;
         Some(Task::Trials(Trials {
             planner: Planner::new(region.clone(), untried.pop()?, TRIAL_WIDTH, worth),
             region,
@@ -360,13 +326,8 @@ fn is_ripe(draft: &Draft) -> bool {
 fn is_worth_a_scout(draft: &Draft) -> bool {
     let gates = draft.cost.gates as u64;
     !draft.is_engaged
-        && (!draft.is_coupled() || wear(draft) == 0)
-        && draft.tile.graph.wire_count() as usize
-            <= if draft.is_coupled() {
-                1 << 10
-            } else {
-                MAX_WIRES
-            }
+        && !draft.is_coupled()
+        && draft.tile.graph.wire_count() as usize <= MAX_WIRES
         && (2 * PROBE_GATES as u64..draft.stay / SCOUT_STAY_A_GATE).contains(&gates)
 }
 

@@ -163,6 +163,27 @@ fn a_fence_ends_a_region() {
 }
 
 #[test]
+fn unrelated_rotations_share_their_ladders_on_a_line() {
+    let mut gates = Vec::new();
+    let swap = |wire: u32| [cx(wire, wire + 1), cx(wire + 1, wire), cx(wire, wire + 1)];
+    for gate in ladders(8, 60, &mut SmallRng::seed_from_u64(8)) {
+        let &[a, b] = gate.wires() else {
+            gates.push(gate);
+            continue;
+        };
+        gates.extend((a..b - 1).flat_map(swap));
+        gates.push(cx(b - 1, b));
+        gates.extend((a..b - 1).rev().flat_map(swap));
+    }
+    let line: Coupling = (0..7).map(|wire| (wire, wire + 1)).collect();
+    let mut judge = Judge::with(Library::builtin(), circuit(gates), Some(line));
+    let harvest = judge.lease(&mut Searcher::new(memory(), 1), tries(2_000_000));
+    judge.assert_equal_to_input();
+    assert!(harvest.stages.0["pauli_networks"].gain > 0);
+    assert!(judge.cost().two_qubit < 60 * 11 / 2, "{:?}", judge.cost());
+}
+
+#[test]
 fn a_coupling_is_kept() {
     let mut gates = clifford(6, 450, &mut SmallRng::seed_from_u64(3));
     gates.retain(|gate| !matches!(*gate.wires(), [a, b] if a.abs_diff(b) > 1));

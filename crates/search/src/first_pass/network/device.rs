@@ -41,14 +41,6 @@ impl Device {
         }
     }
 
-    pub fn pairs(&self) -> usize {
-        self.neighbours
-            .iter()
-            .map(|around| around.count_ones() as usize)
-            .sum::<usize>()
-            / 2
-    }
-
     /// The neighbours of any of `wires`.
     #[inline]
     pub fn around(&self, wires: u64) -> u64 {
