@@ -106,8 +106,11 @@ fn prove_random_plans(is_routed: bool) {
             cache: &mut Instances::default(),
             meter: &mut Meter::new(budget),
         };
-        let (mut proof, instalment) =
-            (NetworkProof::new(plan, &rules), rng.random_range(500..5000));
+        // A landing alone takes thousands of steps.
+        let (mut proof, instalment) = (
+            NetworkProof::new(plan, &rules),
+            rng.random_range(500..5000) * if is_routed { 8 } else { 1 },
+        );
         let (mut is_placed, mut unplaced) = (true, proof.left());
         while is_placed && proof.left() > 0 {
             assert!(proof.advance(&rules).is_some(), "seed {seed}");
