@@ -104,8 +104,8 @@ pub(super) struct Networks {
 enum Task {
     /// Goes on if the tile is ripe, and else only scouts its middle.
     Start,
-    Trials(Trials),
-    Planning(Planner),
+    Trials(Box<Trials>),
+    Planning(Box<Planner>),
     Building(Box<Building>),
 }
 
@@ -224,7 +224,7 @@ impl Networks {
     }
 
     /// Plans the `start` of a region greedily. Gives the plan back if it does not keep up.
-    fn probe(&mut self, start: Region, worth: f32, meter: &mut Meter<'_>) -> Result<(), Plan> {
+    fn probe(&mut self, start: Region, worth: f32, meter: &mut Meter<'_>) -> Result<(), Box<Plan>> {
         let style = Style::all(&start)[0];
         let mut planner = Planner::new(start, style, 1, worth);
         while self.work(&mut planner, meter) {}
@@ -233,7 +233,9 @@ impl Networks {
             // The rest of the region will share the cost of the closing.
             plan.spread_closing(PROBE_GATES as f32 / self.waiting.len().min(MAX_GATES) as f32);
         }
-        is_promising(&plan, worth).then_some(()).ok_or(plan)
+        is_promising(&plan, worth)
+            .then_some(())
+            .ok_or_else(|| Box::new(plan))
     }
 
     /// Starts on one of the styles that are `untried`.
@@ -244,16 +246,16 @@ impl Networks {
         best: Option<Plan>,
     ) -> Option<Task> {
         let worth = PROBE_SLACK * self.slack * self.worth;
-        Some(Task::Trials(Trials {
+        Some(Task::Trials(Box::new(Trials {
             planner: Planner::new(region.clone(), untried.pop()?, TRIAL_WIDTH, worth),
             region,
             untried,
             best,
-        }))
+        })))
     }
 
     /// Goes on with the trials. After the last, it plans the best one's region with a wide beam.
-    fn try_styles(&mut self, mut trials: Trials, placer: &mut Placer<'_, '_>) -> Option<Task> {
+    fn try_styles(&mut self, mut trials: Box<Trials>, placer: &mut Placer<'_, '_>) -> Option<Task> {
         if self.work(&mut trials.planner, placer.meter) {
             return Some(Task::Trials(trials));
         }
@@ -271,7 +273,7 @@ impl Networks {
         let tries = PLAN_TRIES.max(spare) as usize;
         let width = tries * LOOKS_A_TRY / best.looks.max(1);
         let width = width.clamp(PLAN_WIDTHS[0], PLAN_WIDTHS[1]);
-        Some(Task::Planning(best.again(width)))
+        Some(Task::Planning(Box::new(best.again(width))))
     }
 
     /// Begins the proof of a plan if it gains enough.

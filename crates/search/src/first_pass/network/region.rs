@@ -25,7 +25,7 @@ pub(super) struct Region {
     pub nodes: Vec<Node>,
     pub gates: Vec<Sorted>,
     /// Under a coupling, the pairs that it allows.
-    pub device: Option<Device>,
+    pub device: Option<Box<Device>>,
 }
 
 impl Region {
@@ -59,7 +59,8 @@ impl Region {
         region.device = draft
             .is_coupled()
             .then(|| region.device_in(draft))
-            .flatten();
+            .flatten()
+            .map(Box::new);
         region
     }
 
