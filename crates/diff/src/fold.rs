@@ -51,25 +51,27 @@ pub fn fold(
             .iter()
             .map(|&number| numbers.get(number as usize).copied());
         let mut local: Vec<u32> = local.collect::<Option<_>>().ok_or(ReplayError::Mismatch)?;
-        let mut edges = vec![NONE; rewrite.before().wires as usize];
-        for (gate, &node) in rewrite.before().gates.iter().zip(&local).rev() {
-            for (&wire, edge) in gate.wires().iter().zip(replay.nodes[node as usize].inputs) {
-                edges[wire as usize] = edge;
-            }
-        }
+        let edges = replay.first_edges(rewrite.before(), &local);
         replay.run(rewrite.steps(), &mut local)?;
-        for gate in &rewrite.after().gates {
-            let mut node = NONE;
-            for &wire in gate.wires() {
-                node = advance(&replay, &mut edges[wire as usize]).ok_or(ReplayError::Mismatch)?;
-            }
-            numbers.push(node);
-        }
+        numbers.extend(standing(&replay, rewrite.after(), edges).ok_or(ReplayError::Mismatch)?);
     }
     if !replay.oversized.is_empty() {
         return Err(RewriteError::Angles.into());
     }
     split(replay, circuit, &numbers)
+}
+
+/// The nodes of the gates of `circuit`, which stands on the wires that start at `edges`.
+pub(crate) fn standing(
+    replay: &Replay<'_>,
+    circuit: &Circuit,
+    mut edges: Vec<u32>,
+) -> Option<Vec<u32>> {
+    let node = |gate: &Gate| {
+        let mut wires = gate.wires().iter();
+        wires.try_fold(NONE, |_, &wire| advance(replay, &mut edges[wire as usize]))
+    };
+    circuit.gates.iter().map(node).collect()
 }
 
 /// Moves `edge` past the next gate on its wire, and returns that gate.

@@ -6,6 +6,7 @@
 mod canonical;
 mod diff;
 mod fold;
+mod fuse;
 pub mod graph;
 mod id;
 mod replay;
@@ -15,6 +16,7 @@ mod tile;
 
 pub use diff::{Diff, MAX_PLACEHOLDERS, Placed};
 pub use fold::{Win, fold, fold_steps};
+pub use fuse::Fuser;
 pub use id::{DiffId, GateId, RewriteId, SelectionId, content_hash, root_id};
 pub use replay::ReplayError;
 pub use rewrite::{

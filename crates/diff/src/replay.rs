@@ -91,7 +91,7 @@ pub(crate) struct Replay<'a> {
     pub oversized: Vec<u32>,
     angles: Vec<Angle>,
     /// For each gate of the left side being matched, its node; then the placeholders between them.
-    matched: Vec<u32>,
+    pub matched: Vec<u32>,
     pending: Vec<u8>,
     /// For each wire of the rule being applied, its first and last edge.
     boundary: [(u32, u32); MAX_WIRES],
@@ -130,6 +130,17 @@ impl<'a> Replay<'a> {
     /// The node and port that `edge` leads to now.
     pub fn head(&self, edge: u32) -> (u32, usize) {
         self.edges[edge as usize].to.parts()
+    }
+
+    /// The first edge on each wire of `circuit`, whose gates are at `nodes`.
+    pub fn first_edges(&self, circuit: &Circuit, nodes: &[u32]) -> Vec<u32> {
+        let mut edges = vec![NONE; circuit.wires as usize];
+        for (gate, &node) in circuit.gates.iter().zip(nodes).rev() {
+            for (&wire, edge) in gate.wires().iter().zip(self.nodes[node as usize].inputs) {
+                edges[wire as usize] = edge;
+            }
+        }
+        edges
     }
 
     pub fn edge_count(&self) -> usize {

@@ -6,7 +6,7 @@ use rand::{RngExt, SeedableRng};
 use regraft_circuit::codec::Reader;
 use regraft_circuit::simulate::equal_up_to_phase;
 use regraft_circuit::{Circuit, read_qasm};
-use regraft_diff::{ReplayError, Rewrite, RewriteError, Step, Win, fold, fold_steps};
+use regraft_diff::{Fuser, ReplayError, Rewrite, RewriteError, Step, Win, fold, fold_steps};
 use regraft_rules::{Library, RuleIx};
 
 fn circuit(library: &Library, body: &str) -> Circuit {
@@ -200,4 +200,19 @@ fn a_merge_past_the_limits_on_angles_is_left_out() {
     merged.op.angle = &merged.op.angle + &apart.gates[1].op.angle;
     let rewrite = Rewrite::new(apart, Circuit::from_iter([merged]), vec![merge(0)]);
     assert_eq!(rewrite.unwrap_err(), RewriteError::Angles);
+}
+
+#[test]
+fn a_rotation_carried_along_a_wire_takes_few_steps_once_they_are_fused() {
+    let library = Library::builtin();
+    let cnots = String::from_iter((0..12).map(|at| format!("cx q[0],q[{}];", 1 + at % 4)));
+    let before = circuit(&library, &format!("rz(0.3) q[0]; {cnots}"));
+    let pass = library.need("rz_past_control").unwrap();
+    let anchors = [0].into_iter().chain((14..).step_by(2)).take(12);
+    let steps = Vec::from_iter(anchors.map(|anchor| Step { rule: pass, anchor }));
+    let rewrite = &fold_steps(&library, &before, &steps).unwrap()[0].rewrite;
+    let fused = Fuser::new(library.clone()).fuse(rewrite).unwrap();
+    assert!(fused.steps().len() <= 6, "{:?}", fused.steps());
+    let replayed = fold_steps(&library, fused.before(), fused.steps()).unwrap();
+    assert_eq!([fused.id(), replayed[0].rewrite.id()], [rewrite.id(); 2]);
 }

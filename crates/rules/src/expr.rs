@@ -74,6 +74,15 @@ impl AngleExpr {
         })
     }
 
+    /// The expression with `values` in place of its variables, unless a coefficient overflows.
+    pub(crate) fn substituted(&self, values: &[Self; MAX_VARIABLES]) -> Option<Self> {
+        let terms = self.coefficients.into_iter().zip(values);
+        let mut terms = terms.filter(|&(times, _)| times != 0);
+        terms.try_fold(Self::from_turns(self.constant), |sum, (times, value)| {
+            sum.plus(times, value)
+        })
+    }
+
     /// `self + factor * other`, unless a coefficient overflows.
     pub(crate) fn plus(&self, factor: i8, other: &Self) -> Option<Self> {
         let mut sum = *self;

@@ -48,6 +48,8 @@ pub(crate) struct Appendix {
     pub is_lowered_for_search: bool,
     /// What walks try, unless that is the listed rules.
     pub moves: Option<Vec<RuleIx>>,
+    /// How many of the last lemmas are fusions.
+    pub fusions: usize,
 }
 
 impl Appendix {
@@ -67,6 +69,8 @@ impl Appendix {
             let malformed = || format!("{} is malformed", quoted(line));
             if line == LOWERED_FOR_SEARCH {
                 appendix.is_lowered_for_search = true;
+            } else if let Some(count) = line.strip_prefix("fusions ") {
+                appendix.fusions = count.parse().map_err(|_| malformed())?;
             } else if let Some(runs) = line.strip_prefix("moves") {
                 appendix.moves = Some(parse_runs(runs).ok_or_else(malformed)?);
             } else {
@@ -78,6 +82,7 @@ impl Appendix {
                 });
             }
         }
+        appendix.fusions = appendix.fusions.min(appendix.lemmas.len());
         Ok((appendix, all_sides))
     }
 
@@ -85,6 +90,7 @@ impl Appendix {
     pub fn write(&self, rules: &[Rule], gates: &GateSet, out: &mut String) {
         let mut lines = vec![FIRST_LINE.to_owned()];
         lines.extend((self.is_lowered_for_search).then(|| LOWERED_FOR_SEARCH.into()));
+        lines.extend((self.fusions > 0).then(|| format!("fusions {}", self.fusions)));
         if let Some(moves) = &self.moves {
             let runs = moves.chunk_by(|one, next| one.0 + 1 == next.0);
             let runs = runs.map(|run| format!(" {}+{}", run[0].0, run.len()));
@@ -207,7 +213,7 @@ impl Library {
         let appendix = Appendix {
             lemmas,
             is_lowered_for_search: self.appendix.is_lowered_for_search,
-            moves: None,
+            ..Appendix::default()
         };
         let mut text = String::new();
         appendix.write(&rules, self.gate_set(), &mut text);

@@ -3,6 +3,7 @@
 mod collection;
 mod derive;
 mod expr;
+mod fusion;
 mod generate;
 mod header;
 mod import;
@@ -22,6 +23,7 @@ mod text;
 
 pub use derive::{Derivation, Deriver};
 pub use expr::{AngleExpr, MAX_VARIABLES};
+pub use fusion::{Fusion, MAX_FUSED_GATES};
 pub use generate::generate;
 pub use header::Definition;
 pub use import::{ImportReport, import_quartz};

@@ -175,6 +175,16 @@ impl Library {
         self.appendix.lemmas.get(place)
     }
 
+    /// The rules and lemmas that are no fusions. They come first.
+    pub fn unfused_rules(&self) -> &[Rule] {
+        &self.rules[..self.rules.len() - self.appendix.fusions]
+    }
+
+    /// The lemmas that take two steps as one, to shorten proofs.
+    pub fn fusions(&self) -> impl Iterator<Item = RuleIx> + use<> {
+        (self.unfused_rules().len() as u32..self.rules.len() as u32).map(RuleIx)
+    }
+
     /// The rules and lemmas that walks should try.
     pub fn moves(&self) -> Vec<RuleIx> {
         let native = || {

@@ -163,7 +163,7 @@ impl Library {
 
     /// The first rule or lemma with each pair of sides.
     pub(crate) fn by_sides(&self) -> FxHashMap<[&[Pattern]; 2], RuleIx> {
-        let rules = self.rules().iter().enumerate().rev();
+        let rules = self.unfused_rules().iter().enumerate().rev();
         let entries = rules.map(|(at, rule)| ([&rule.left[..], &rule.right], RuleIx(at as u32)));
         entries.collect()
     }

@@ -214,10 +214,12 @@ impl<'a> Support<'a> {
             .collect()
     }
 
-    fn finish(self, library: &Library) -> Library {
+    fn finish(mut self, library: &Library, fusions: &str) -> Library {
         let is_lowered_for_search = self.should_lower_for_search();
+        let fusions = self.deriver.add_fusions(fusions);
         let appendix = Appendix {
             lemmas: Vec::new(),
+            fusions: fusions.len(),
             is_lowered_for_search,
             moves: Some(self.moves(library, is_lowered_for_search)),
         };
@@ -228,16 +230,23 @@ impl<'a> Support<'a> {
             .unfoldings()
             .filter(|_| is_lowered_for_search);
         let unfoldings = unfoldings.filter_map(|rule| self.deriver.find(&[rule.left, rule.right]));
-        self.deriver
-            .finish(used.flatten().copied().chain(unfoldings), appendix)
+        self.deriver.finish(
+            used.flatten().copied().chain(unfoldings).chain(fusions),
+            appendix,
+        )
     }
 }
 
 impl Library {
     /// The listed rules, with a lemma for each need of the search and each learned move that follows
-    /// from them and is not among them. The result depends on nothing but those rules.
+    /// from them and is not among them, and with fusions. The result depends on nothing but those rules.
     pub fn with_lemmas(&self) -> Library {
-        Support::new(self).finish(self)
+        self.with_lemmas_and_fusions(include_str!("../libraries/fusions.txt"))
+    }
+
+    /// The same with other fusions, in the format of `libraries/fusions.txt`.
+    pub fn with_lemmas_and_fusions(&self, fusions: &str) -> Library {
+        Support::new(self).finish(self, fusions)
     }
 
     /// Whether inputs are lowered into gates that the library only defines, so that a result must be

@@ -8,7 +8,7 @@ pub(crate) struct Forms(FxHashMap<[Vec<Pattern>; 2], RuleIx>);
 
 impl Forms {
     pub fn new(library: &Library) -> Self {
-        let rules = (0..).map(RuleIx).zip(library.rules());
+        let rules = (0..).map(RuleIx).zip(library.unfused_rules());
         let forms = rules.map(|(ix, rule)| (form(&rule.left, &rule.right), ix));
         Self(forms.collect())
     }

@@ -12,6 +12,7 @@ mod draft;
 mod effort;
 mod first_pass;
 mod forms;
+mod fused;
 mod index;
 mod instances;
 mod memory;

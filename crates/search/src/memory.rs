@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::{Mutex, RwLock};
 use regraft_anneal::Matcher;
-use regraft_diff::Rewrite;
+use regraft_diff::{Fuser, Rewrite};
 use regraft_rules::Library;
 
 use crate::first_pass::PassRules;
@@ -28,6 +28,7 @@ pub struct Memory {
     pub(crate) matcher: Arc<Matcher>,
     pub(crate) pass_rules: Arc<PassRules>,
     pub(crate) routing_rules: Option<Arc<RoutingRules>>,
+    pub(crate) fuser: Arc<Fuser>,
     pub(crate) index: RwLock<Index>,
     /// Rewrites that are not in the index yet, because it was being read.
     unfiled: Mutex<Vec<Arc<Known>>>,
@@ -48,7 +49,12 @@ impl Memory {
         let (matcher, pass_rules) = (Matcher::new(library.clone()), PassRules::new(&library));
         Self {
             routing_rules: RoutingRules::find(&library).map(Arc::new),
-            ..Self::of(library, Arc::new(matcher), Arc::new(pass_rules))
+            ..Self::of(
+                library.clone(),
+                Arc::new(matcher),
+                Arc::new(pass_rules),
+                Arc::new(Fuser::new(library)),
+            )
         }
     }
 
@@ -58,11 +64,18 @@ impl Memory {
             self.library.clone(),
             self.matcher.clone(),
             self.pass_rules.clone(),
+            self.fuser.clone(),
         )
     }
 
-    fn of(library: Arc<Library>, matcher: Arc<Matcher>, pass_rules: Arc<PassRules>) -> Self {
+    fn of(
+        library: Arc<Library>,
+        matcher: Arc<Matcher>,
+        pass_rules: Arc<PassRules>,
+        fuser: Arc<Fuser>,
+    ) -> Self {
         Self {
+            fuser,
             matcher,
             pass_rules,
             routing_rules: None,

@@ -28,6 +28,7 @@ use crate::budget::{Budget, Meter};
 use crate::draft::Draft;
 use crate::effort::{Effort, SMALL_TILE_GATES};
 use crate::first_pass::FirstPass;
+use crate::fused::Fused;
 use crate::instances::Instances;
 use crate::memory::Memory;
 use crate::order::{last_first, layout};
@@ -64,6 +65,7 @@ pub struct Searcher {
     annealer: Annealer,
     scout: Scout,
     instances: Instances,
+    fused: Fused,
     pub(crate) rng: SmallRng,
 }
 
@@ -135,6 +137,7 @@ impl Searcher {
             scout: Scout::new(seed),
             memory,
             instances: Instances::default(),
+            fused: Fused::default(),
             rng,
         }
     }
@@ -233,7 +236,9 @@ impl TileSearch {
     pub fn harvest(&mut self, searcher: &mut Searcher, credits: u32) -> Harvest {
         let takes_idle =
             self.draft.is_thorough || self.tally.exhausted || self.effort.age() > IDLE_WINS_AGE;
-        let published = (self.draft.backlog).publish(credits, takes_idle, &mut searcher.instances);
+        let mut published =
+            (self.draft.backlog).publish(credits, takes_idle, &mut searcher.instances);
+        self.tally.tries += (searcher.fused).shorten(&searcher.memory.fuser, &mut published.diffs);
         Harvest {
             diffs: published.diffs,
             gain: published.gain,

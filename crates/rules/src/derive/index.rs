@@ -151,14 +151,7 @@ pub(super) fn instantiate(
             values[variable] = gate.angle;
         }
     }
-    let eval = |angle: AngleExpr| {
-        let mut terms =
-            (angle.coefficients.into_iter().zip(&values)).filter(|&(times, _)| times != 0);
-        terms.try_fold(
-            AngleExpr::from_turns(angle.constant),
-            |sum, (times, value)| sum.plus(times, value),
-        )
-    };
+    let eval = |angle: AngleExpr| angle.substituted(&values);
     let mut pairs = left.iter().zip(matched);
     pairs
         .all(|(pattern, (_, gate))| eval(pattern.angle) == Some(gate.angle))

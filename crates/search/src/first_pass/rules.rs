@@ -129,7 +129,7 @@ impl PassRules {
             align: gadgets.and_then(|kinds| AlignRules::find(library, &forms, kinds)),
             unswap: SwapRules::find(library, &forms),
         };
-        for (ix, rule) in (0..).map(RuleIx).zip(library.rules()) {
+        for (ix, rule) in (0..).map(RuleIx).zip(library.unfused_rules()) {
             match &rule.left[..] {
                 [gate] if rule.right.is_empty() && gate.angle.as_constant().is_some() => {
                     rules.drops.push((gate.gate(&[]).op, ix));
