@@ -225,6 +225,7 @@ pub struct Offer {
 
 /// A lease is a hint: safety never rests on it.
 #[derive(Debug, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "a grant is made once and sent")]
 pub enum Grant {
     /// Search this tile, and give back any other.
     New {

@@ -133,6 +133,10 @@ impl Draft {
         })
     }
 
+    pub fn coupling(&self) -> Option<&Coupling> {
+        self.coupling.as_deref()
+    }
+
     /// Whether gates may join only some pairs of qubits.
     pub fn is_coupled(&self) -> bool {
         self.coupling.is_some()

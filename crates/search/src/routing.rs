@@ -10,36 +10,39 @@ mod proof;
 mod region;
 mod rules;
 mod schedule;
+mod venture;
 
 use std::sync::Arc;
 
 use rand::RngExt;
+use regraft_diff::USUAL_REWRITE_GATES;
 use regraft_diff::graph::Node;
-use regraft_diff::{USUAL_REWRITE_GATES, Win};
-use rustc_hash::FxHashSet;
 
-use self::attempt::{Attempt, Ending};
+use self::attempt::{Attempt, Ending, Terms};
 use self::region::Front;
 pub(crate) use self::rules::RoutingRules;
 pub(crate) use self::schedule::Schedule;
+use self::schedule::Style;
+use self::venture::Venture;
 use crate::Searcher;
-use crate::backlog::Finder;
 use crate::budget::Meter;
 use crate::draft::Draft;
-use crate::instances::Instance;
 
-/// The most qubits in a region.
+/// The most qubits and gates in a region. On the way its proof adds up to five gates for each qubit.
 const REGION_QUBITS: usize = 400;
-/// The most gates. On the way its proof adds up to five for each qubit.
 const REGION_GATES: usize = USUAL_REWRITE_GATES - 5 * (REGION_QUBITS + 2);
 /// Besides the closing swaps, the next region takes one part in this many of a result again. Those
 /// gates were routed for the old permutation, and not for what follows.
 const TAIL_PART: usize = 7;
+/// The share of its tries that a lap which is late still gives a region.
+const LEAST_PACE: f32 = 0.1;
 
 pub(crate) struct Lap {
     rules: Arc<RoutingRules>,
-    front: Front,
-    tries_a_gate: f32,
+    venture: Venture,
+    pub style: Style,
+    /// What would be left of the stay, had every region taken just its tries.
+    planned_stay: f32,
     /// The gates of the present region, in time order, and the work on it.
     current: Option<(Vec<Node>, Attempt)>,
     /// The two-qubit gates that the tile had when the lap began.
@@ -47,11 +50,12 @@ pub(crate) struct Lap {
 }
 
 impl Lap {
-    pub fn new(rules: Arc<RoutingRules>, draft: &Draft, tries_a_gate: f32) -> Self {
+    pub fn new(rules: Arc<RoutingRules>, draft: &Draft, style: Style) -> Self {
         Self {
             rules,
-            front: Front::new(&draft.tile.graph),
-            tries_a_gate,
+            venture: Venture::new(draft, Front::new(&draft.tile.graph)),
+            style,
+            planned_stay: draft.stay.max(1) as f32,
             current: None,
             cnots: draft.cost.two_qubit,
         }
@@ -64,28 +68,32 @@ impl Lap {
         searcher: &mut Searcher,
         meter: &mut Meter<'_>,
     ) -> Option<()> {
-        let Some((mut nodes, attempt)) = self.current.take() else {
+        let Some((nodes, attempt)) = self.current.take() else {
             return self.begin_region(draft, searcher, meter);
         };
+        let venture = &mut self.venture;
         match attempt.advance(searcher, meter) {
-            Ok(attempt) => {
-                self.current = Some((nodes, attempt));
-                return Some(());
-            }
+            Ok(attempt) => self.current = Some((nodes, attempt)),
             Err(Ending::Won {
                 wins,
+                toll,
                 closing_gates,
             }) => {
-                nodes = place(draft, &nodes, wins, meter);
-                self.front.follow(&draft.tile.graph, &nodes);
+                venture.debt += toll;
+                let mut nodes = venture.place(draft, &nodes, wins);
                 if let Some(closing_gates) = closing_gates {
                     let tail = closing_gates + nodes.len() / TAIL_PART;
-                    region::drop_tail(&draft.tile.graph, &mut nodes, tail);
+                    region::drop_tail(&venture.tile.graph, &mut nodes, tail);
                 }
+                venture.front.sweep(&venture.tile.graph, &nodes);
+                venture.settle(draft, meter)?;
             }
-            Err(Ending::Lost) => {}
+            Err(Ending::Lost) => {
+                venture.hold(&nodes);
+                venture.front.sweep(&venture.tile.graph, &nodes);
+                venture.give_up(draft, meter);
+            }
         }
-        self.front.sweep(&draft.tile.graph, &nodes);
         Some(())
     }
 
@@ -96,39 +104,38 @@ impl Lap {
         meter: &mut Meter<'_>,
     ) -> Option<()> {
         // Sizes vary, so that the seams of one lap are not those of the last.
-        let gates = searcher
+        let most = searcher
             .rng
             .random_range(REGION_GATES * 7 / 8..=REGION_GATES);
-        let (nodes, is_cut) = self.front.region(&draft.tile.graph, gates, REGION_QUBITS)?;
-        meter.tries += 1 + nodes.len() as u64;
+        let is_full = |gates, qubits| gates >= most || qubits > REGION_QUBITS;
+        let venture = &mut self.venture;
+        let (nodes, is_cut) = venture.front.region(&venture.tile.graph, is_full)?;
+        meter.tries += 1 + 2 * nodes.len() as u64;
         // A lap that is running late hurries, so that it leaves no gates out.
-        let tries =
-            ((self.tries_a_gate * nodes.len() as f32) as u64).min(draft.stay.max(1 << 20) / 2);
-        match Attempt::new(&self.rules, draft, &nodes, is_cut, tries) {
+        let pace = (draft.stay as f32 / self.planned_stay).clamp(LEAST_PACE, 1.0);
+        let tries_a_gate = self.style.tries_a_gate * pace;
+        self.planned_stay =
+            (self.planned_stay - self.style.tries_a_gate * nodes.len() as f32).max(1.0);
+        let terms = Terms {
+            tries: (tries_a_gate * nodes.len() as f32) as u64,
+            is_cut,
+            style: self.style,
+            debt: venture.debt,
+            may_borrow: is_cut && venture.may_borrow(nodes.len()),
+        };
+        match Attempt::new(
+            &self.rules,
+            (&venture.tile, &nodes),
+            draft.coupling()?,
+            terms,
+            searcher,
+        ) {
             Some(attempt) => self.current = Some((nodes, attempt)),
-            None => self.front.sweep(&draft.tile.graph, &nodes),
+            None => {
+                venture.hold(&nodes);
+                venture.front.sweep(&venture.tile.graph, &nodes);
+            }
         }
         Some(())
     }
-}
-
-/// Places the wins of the region at `nodes`, and returns the gates that then stand there, in time order.
-fn place(draft: &mut Draft, nodes: &[Node], wins: Vec<Win>, meter: &mut Meter<'_>) -> Vec<Node> {
-    let mut wins: Vec<Instance> = wins.into_iter().map(Instance::from).collect();
-    let mut standing: FxHashSet<Node> = nodes.iter().copied().collect();
-    // Together they leave no cycle, but one may close a cycle until another has been placed.
-    for _ in 0..2 {
-        wins.retain(|win| {
-            let consumed = win.consumed(nodes).unwrap_or_default();
-            let Some(made) = draft.place(&win.rewrite, &consumed, Finder::Pass, meter) else {
-                return true;
-            };
-            consumed.iter().for_each(|node| _ = standing.remove(node));
-            standing.extend(made);
-            false
-        });
-    }
-    let mut standing = Vec::from_iter(standing);
-    draft.tile.graph.sort(&mut standing);
-    standing
 }

@@ -2,6 +2,7 @@
 
 mod candidates;
 mod laps;
+mod pace;
 mod race;
 mod regions;
 mod scouting;
@@ -17,10 +18,12 @@ use regraft_anneal::Annealer;
 use regraft_circuit::{Cost, Coupling};
 use regraft_diff::graph::Node;
 use regraft_diff::{Placed, Tile};
+use regraft_rules::Library;
 use regraft_scout::Scout;
 
 use self::candidates::Alternative;
 use self::laps::Laps;
+use self::pace::Pace;
 use self::race::Race;
 use self::scouting::Scouting;
 pub(crate) use self::trial::Trial;
@@ -100,6 +103,8 @@ pub struct TileSearch {
     is_whole: bool,
     race: Option<Race>,
     laps: Option<Laps>,
+    pace: Pace,
+    may_scout: bool,
     /// The trek under way, if any.
     scouting: Option<Scouting>,
     /// Whether a race has taken time since [`TileSearch::take_has_raced`].
@@ -129,6 +134,10 @@ struct Tidying {
 }
 
 impl Searcher {
+    pub(crate) fn library(&self) -> &Arc<Library> {
+        &self.memory.library
+    }
+
     /// Searchers that share a memory should have different seeds.
     pub fn new(memory: Arc<Memory>, seed: u64) -> Self {
         let mut rng = SmallRng::seed_from_u64(seed);
@@ -175,6 +184,8 @@ impl TileSearch {
             is_whole: false,
             race: None,
             laps: None,
+            may_scout: true,
+            pace: Pace::default(),
             scouting: None,
             has_raced: false,
             until_tidying: 0,
@@ -200,7 +211,7 @@ impl TileSearch {
     /// [is engaged](Self::is_engaged). It then takes on work that no one lease has time for.
     /// The caller lowers it as time passes.
     pub fn allow_stay(&mut self, tries: u64) {
-        self.draft.stay = tries;
+        self.draft.stay = self.pace.tries_in(tries);
     }
 
     /// Whether the worker should stay: the tile is being rebuilt as a whole, or is about to be.
@@ -228,6 +239,7 @@ impl TileSearch {
         }
         let tries = run.meter.tries;
         self.tally.tries += tries;
+        self.pace.tries += tries;
         tries
     }
 
@@ -352,6 +364,10 @@ impl<'b> Run<'_, 'b> {
             "walks"
         } else {
             let tries = self.meter.tries;
+            let stage = match self.tile.alternatives.is_empty() {
+                true => "walks",
+                false => "merge_candidates",
+            };
             match self.tile.alternatives.pop() {
                 Some(alternative) => self.try_alternative(alternative),
                 None => self.walk_or_scout(),
@@ -360,7 +376,7 @@ impl<'b> Run<'_, 'b> {
                 .tile
                 .until_tidying
                 .saturating_sub(self.meter.tries - tries);
-            "walks"
+            stage
         }
     }
 

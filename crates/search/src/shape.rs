@@ -39,6 +39,7 @@ impl Token {
 }
 
 /// A graph, with each gate's token at hand for matching.
+#[derive(Clone)]
 pub(crate) struct Tokened {
     pub graph: Graph,
     tokens: Vec<Token>,

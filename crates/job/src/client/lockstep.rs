@@ -184,6 +184,11 @@ impl Bench {
                 stop: &standing.interrupted,
             };
             let (search, lease, is_whole) = open.as_mut().context("a lease came without a tile")?;
+            if *is_whole && original.coupling.is_some() {
+                // Routing sizes its laps by the stay.
+                search.set_whole(true);
+                search.allow_stay(tries - self.spent);
+            }
             let harvest = search.run(&mut searcher, budget);
             self.spent += harvest.tries.max(1);
             let progress = Progress {

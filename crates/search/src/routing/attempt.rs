@@ -1,41 +1,60 @@
-//! One region: unrouting it, planning, routing the best plan well, and proving that.
+//! One region: unrouting it, finding the best plan and route, and proving them.
 
 use std::sync::Arc;
 
-use rand::RngExt;
 use regraft_circuit::{Circuit, Coupling};
 use regraft_diff::graph::Node;
 use regraft_diff::{MAX_REWRITE_STEPS, Win};
-use regraft_route::{Beam, Device, Task, Unrouted};
+use regraft_route::{Device, SWAP_COST, Unrouted};
 use regraft_rules::Library;
 
-use super::plans::{self, Plan, Plans};
+use super::plans::{Allowance, Plans, Routed};
+use super::schedule::Style;
 use super::{RoutingRules, proof};
 use crate::Searcher;
 use crate::backlog::Trail;
 use crate::budget::Meter;
-use crate::draft::Draft;
 use crate::search::Trial;
+use crate::shape::Tokened;
 use crate::window::cut_out;
 
 /// A region is left alone unless one part in this many of its CNOTs is there for routing.
 const LEAST_ROUTING_PART: usize = 100;
-/// How a region's tries are shared out. Judging plans and proving one take the rest.
-const PLANNING_PERCENT: u64 = 45;
-const BEAM_PERCENT: u64 = 40;
-const POLISHING_PERCENT: u64 = 20;
-/// No polishing brings a route ahead that has this many percent of the region's CNOTs.
-const HOPELESS_PERCENT: u64 = 112;
-/// Four times the width saves about 3% of the CNOTs up to here, and less beyond.
-const MAX_WIDTH: u64 = 2048;
+/// How a region's tries are shared out. Judging plans and proving one take the rest. The beam gets
+/// less where under a third of the gates are there for routing.
+const RIVALS_PERCENT: u64 = 35;
+const BEAM_PERCENT: u64 = 50;
+/// What polishing may take on top of that.
+const POLISHING_PERCENT: u64 = 40;
+/// How much of its closing swaps a region may count on the next to take out.
+const BORROWING_PERCENT: i64 = 80;
+/// No polishing brings a route ahead that has this many percent of the CNOTs that it must beat.
+const HOPELESS_PERCENT: i64 = 112;
 /// The steps that are written, or replayed, in the time of one try.
 const STEPS_A_TRY: usize = 4;
-/// Polishing ends with this many steps in all.
+/// The steps that a proof may have before its lemmas are spelt out.
 const MOST_STEPS: usize = MAX_REWRITE_STEPS * 7 / 8;
+/// Those that are kept for unrouting and routing, for each CNOT of the region.
+const ROUTING_STEPS_A_CNOT: usize = 24;
+
+/// What a lap asks of a region.
+#[derive(Clone, Copy)]
+pub(super) struct Terms {
+    pub style: Style,
+    pub tries: u64,
+    /// Whether another region follows.
+    pub is_cut: bool,
+    /// The CNOTs that the regions before it have added and not yet paid for.
+    pub debt: i64,
+    /// Whether it may leave a debt of its closing swaps, for the next region to take out.
+    pub may_borrow: bool,
+}
 
 pub(super) enum Ending {
     Won {
         wins: Vec<Win>,
+        /// The part of their gain that does not count, for the margin.
+        toll: i64,
         /// The gates that restore the permutation, if another region follows.
         closing_gates: Option<usize>,
     },
@@ -43,11 +62,8 @@ pub(super) enum Ending {
 }
 
 enum Phase {
-    Start,
     Planning(Box<Plans>),
-    /// With the reversal of the plan's task, if the beam has that.
-    Routing(Box<(Plan, Beam, Option<Arc<Task>>)>),
-    /// The region has had walks, so a route may need some too before it is ahead.
+    /// The region may have had walks, so a route may need some too before it is ahead.
     Polishing(Box<(Trial, Trail)>),
 }
 
@@ -60,25 +76,25 @@ struct Region {
     library: Arc<Library>,
     rules: Arc<RoutingRules>,
     circuit: Circuit,
-    cnots: u32,
     coupling: Arc<Coupling>,
     unrouted: Unrouted,
-    /// Whether another region follows.
-    is_cut: bool,
+    terms: Terms,
+    /// A result must have fewer CNOTs than this.
+    bar: i64,
+    toll: i64,
     closing_gates: usize,
-    tries: u64,
 }
 
 impl Attempt {
     /// For the connected, convex gates at `nodes`. `None` if there is nothing to gain.
     pub fn new(
         rules: &Arc<RoutingRules>,
-        draft: &Draft,
-        nodes: &[Node],
-        is_cut: bool,
-        tries: u64,
+        (tile, nodes): (&Tokened, &[Node]),
+        device: &Coupling,
+        terms: Terms,
+        searcher: &mut Searcher,
     ) -> Option<Self> {
-        let circuit = cut_out(&draft.tile, nodes).circuit;
+        let circuit = cut_out(tile, nodes).circuit;
         let unrouted = Unrouted::new(&circuit, rules.kinds.cnot);
         let cnots = circuit
             .gates
@@ -91,20 +107,39 @@ impl Attempt {
             .iter()
             .all(|gate| rules.face(gate.op.kind, 0).is_some());
         (circuit.wires > 2 && routing * LEAST_ROUTING_PART > cnots && is_known).then_some(())?;
+        let mut qubits = vec![0; circuit.wires as usize];
+        for (gate, &node) in circuit.gates.iter().zip(nodes) {
+            (gate.wires().iter().zip(tile.graph.wires(node)))
+                .for_each(|(&wire, &qubit)| qubits[wire as usize] = qubit);
+        }
+        let pairs = (0..circuit.wires).flat_map(|a| (0..a).map(move |b| (a, b)));
+        let coupling: Coupling = pairs
+            .filter(|&(a, b)| device.allows(qubits[a as usize], qubits[b as usize]))
+            .collect();
+        let allowance = Allowance {
+            rival_tries: terms.tries * RIVALS_PERCENT / 100,
+            beam_tries: terms.tries * BEAM_PERCENT / 100 * (3 * routing).min(nodes.len()) as u64
+                / nodes.len() as u64,
+            steps: MOST_STEPS.saturating_sub(ROUTING_STEPS_A_CNOT * cnots),
+            may_go_backwards: !terms.is_cut,
+        };
+        let device = Device::new(circuit.wires as usize, coupling.pairs())?;
+        let plans = Plans::new(device, rules.kinds, &unrouted, allowance, searcher);
+        let toll = (terms.style.margin * (cnots - routing) as f32) as i64;
         let region = Box::new(Region {
-            library: draft.library.clone(),
+            library: searcher.library().clone(),
             rules: rules.clone(),
-            coupling: Arc::new(draft.allowed_pairs(&circuit, nodes)?),
+            coupling: Arc::new(coupling),
             circuit,
-            cnots: cnots as u32,
             unrouted,
-            is_cut,
+            terms,
+            bar: cnots as i64 - terms.debt - toll,
+            toll,
             closing_gates: 0,
-            tries,
         });
         Some(Self {
             region,
-            phase: Phase::Start,
+            phase: Phase::Planning(Box::new(plans)),
         })
     }
 
@@ -112,22 +147,9 @@ impl Attempt {
     pub fn advance(self, searcher: &mut Searcher, meter: &mut Meter<'_>) -> Result<Self, Ending> {
         let Self { mut region, phase } = self;
         let phase = match phase {
-            Phase::Start => region.plan(searcher, meter).ok_or(Ending::Lost),
-            Phase::Planning(mut plans) => Ok(match plans.advance(searcher, meter) {
-                Some(()) => Phase::Planning(plans),
-                None => region.begin_routing(*plans, searcher, meter),
-            }),
-            Phase::Routing(mut routing) => match plans::run(&mut routing.1, meter) {
-                None => Ok(Phase::Routing(routing)),
-                Some(route) => {
-                    let (mut plan, _, reversal) = *routing;
-                    if route.cnots < plan.route.cnots {
-                        plan.route = reversal
-                            .iter()
-                            .fold(route, |route, task| route.reversed(task));
-                    }
-                    region.begin_polishing(&plan, searcher, meter)
-                }
+            Phase::Planning(mut plans) => match plans.advance(searcher, meter) {
+                Some(()) => Ok(Phase::Planning(plans)),
+                None => region.take(&plans.best.ok_or(Ending::Lost)?, searcher, meter),
             },
             Phase::Polishing(polishing) => region.polish(polishing, searcher, meter),
         };
@@ -139,55 +161,28 @@ impl Attempt {
 }
 
 impl Region {
-    fn percent(&self, percent: u64) -> u64 {
-        self.tries * percent / 100
-    }
-
-    fn plan(&self, searcher: &Searcher, meter: &mut Meter<'_>) -> Option<Phase> {
-        let device = Arc::new(Device::new(
-            self.circuit.wires as usize,
-            self.coupling.pairs(),
-        )?);
-        let tries = self.percent(PLANNING_PERCENT);
-        let plans = Plans::new(
-            (device, self.rules.kinds),
-            &self.unrouted,
-            tries,
-            searcher,
-            meter,
-        );
-        Some(Phase::Planning(Box::new(plans)))
-    }
-
-    /// Starts a wide beam. It goes backwards if that looks better, unless the closing swaps would then
-    /// be where no other region takes them out.
-    fn begin_routing(
+    /// Proves the best route, unless it is hopeless.
+    fn take(
         &mut self,
-        Plans { judge, best, .. }: Plans,
-        searcher: &mut Searcher,
-        meter: &mut Meter<'_>,
-    ) -> Phase {
-        let reversal = (!self.is_cut).then(|| Arc::new(best.task.reversed()));
-        let reversal = reversal.filter(|task| judge.route(task, meter).cnots < best.route.cnots);
-        let width = (self.percent(BEAM_PERCENT) / best.tries_a_width).clamp(1, MAX_WIDTH);
-        let task = reversal.as_ref().unwrap_or(&best.task).clone();
-        let beam = Beam::new(judge.device, task, width as usize, searcher.rng.random());
-        Phase::Routing(Box::new((best, beam, reversal)))
-    }
-
-    fn begin_polishing(
-        &mut self,
-        plan: &Plan,
+        best: &Routed,
         searcher: &Searcher,
         meter: &mut Meter<'_>,
     ) -> Result<Phase, Ending> {
-        if u64::from(plan.route.cnots) * 100 >= HOPELESS_PERCENT * u64::from(self.cnots) {
+        self.closing_gates = SWAP_COST as usize * best.route.closing_swaps();
+        if self.terms.may_borrow {
+            self.bar += self.closing_gates as i64 * BORROWING_PERCENT / 100;
+        }
+        let hopeless = if self.terms.style.polishes {
+            HOPELESS_PERCENT
+        } else {
+            100
+        };
+        if 100 * i64::from(best.route.cnots) >= hopeless * self.bar {
             return Err(Ending::Lost);
         }
-        self.closing_gates = 3 * plan.route.closing_swaps();
-        let (circuit, trail) = self.prove(plan).ok_or(Ending::Lost)?;
-        meter.tries += ((trail.steps() - plan.trail.steps()) / STEPS_A_TRY) as u64;
-        if self.library.gate_set().cost_of(&circuit).two_qubit < self.cnots.into() {
+        let (circuit, trail) = self.prove(best).ok_or(Ending::Lost)?;
+        meter.tries += ((trail.steps() - best.plan.trail.steps()) / STEPS_A_TRY) as u64;
+        if self.library.gate_set().cost_of(&circuit).two_qubit < self.bar {
             return Err(self.fold(&trail, meter));
         }
         let trial = Trial::new(searcher, circuit, Some(self.coupling.clone()));
@@ -201,12 +196,13 @@ impl Region {
         meter: &mut Meter<'_>,
     ) -> Result<Phase, Ending> {
         let (trial, trail) = &mut *polishing;
-        trial.advance(searcher, meter, 0);
-        if trial.cost().two_qubit < self.cnots.into() {
+        let stay = (self.terms.tries * POLISHING_PERCENT / 100).saturating_sub(trial.tries);
+        trial.advance(searcher, meter, [stay; 2]);
+        if trial.cost().two_qubit < self.bar {
             trail.append(0..trail.len(), &trial.outcome().1);
             return Err(self.fold(trail, meter));
         }
-        let is_spent = trial.is_settled() && trial.tries >= self.percent(POLISHING_PERCENT);
+        let is_spent = trial.is_settled() && stay == 0;
         match is_spent || trial.is_exhausted() || trial.steps + trail.steps() > MOST_STEPS {
             true => Err(Ending::Lost),
             false => Ok(Phase::Polishing(polishing)),
@@ -214,7 +210,7 @@ impl Region {
     }
 
     /// The routed circuit of a plan, and the way to it. `None` if that is too long for a rewrite.
-    fn prove(&self, plan: &Plan) -> Option<(Circuit, Trail)> {
+    fn prove(&self, Routed { plan, route, .. }: &Routed) -> Option<(Circuit, Trail)> {
         let (library, rules) = (&*self.library, &*self.rules);
         let proof::Opened {
             rewrite,
@@ -233,19 +229,20 @@ impl Region {
             rules,
             (opened, ends),
             (&plan.unrouted, &plan.task),
-            &plan.route,
+            route,
         )?;
         let routed = rewrite.after().clone();
         trail.push(rewrite);
         Some((routed, trail))
     }
 
-    fn fold(&self, trail: &Trail, meter: &mut Meter<'_>) -> Ending {
+    fn fold(&mut self, trail: &Trail, meter: &mut Meter<'_>) -> Ending {
         meter.tries += (trail.steps() / STEPS_A_TRY) as u64;
         let wins = trail.fold(&self.library, &self.circuit);
         meter.proved(wins).map_or(Ending::Lost, |wins| Ending::Won {
             wins,
-            closing_gates: self.is_cut.then_some(self.closing_gates),
+            toll: self.toll,
+            closing_gates: self.terms.is_cut.then_some(self.closing_gates),
         })
     }
 }

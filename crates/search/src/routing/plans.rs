@@ -1,12 +1,13 @@
 //! Rival ways to optimise an unrouted region, each judged by what it costs once routed.
 //!
 //! The whole search removes most, but may join qubits that are far apart. So it races a search that
-//! keeps to the pairs which interact already, and the circuit as it was given.
+//! keeps to the pairs which interact already, and the circuit as it was given. A narrow beam routes
+//! each of them as it goes, and a wide one the best at the end.
 
 use std::sync::Arc;
 
+use rand::RngExt;
 use regraft_circuit::{Circuit, Coupling};
-use regraft_diff::MAX_REWRITE_STEPS;
 use regraft_route::{Beam, Device, Kinds, Route, Site, Task, Unrouted};
 
 use crate::Searcher;
@@ -15,26 +16,25 @@ use crate::budget::Meter;
 use crate::search::Trial;
 
 /// The swaps that a beam weighs in the time of one try.
-pub(super) const WORK_A_TRY: u64 = 3;
+const WORK_A_TRY: u64 = 3;
 /// The work of a beam between two looks at the clock.
-pub(super) const SLICE_WORK: u64 = 20_000;
-/// A rival ends with this many steps, and is of no use with the second number. The rest of a
-/// rewrite's steps go to unrouting, routing and polishing.
-const MOST_STEPS: [usize; 2] = [MAX_REWRITE_STEPS * 5 / 8, MAX_REWRITE_STEPS * 3 / 4];
-/// Each rival gets one part in this many of the tries before the slower is dropped.
+const SLICE_WORK: u64 = 20_000;
+/// Each rival gets one part in this many of their tries before the slower is dropped.
 const HEAT_PART: u64 = 6;
 /// The free search is dropped only if its routed cost is this many percent of the other's. It is
 /// the one that may yet find much more.
 const HOPELESS_PERCENT: u32 = 106;
 /// A rival that is rebuilding a network may overrun its tries by this factor.
-const OVERRUN: u64 = 4;
-/// Judging a plan takes about one part in this many of the tries, at a width within these bounds.
+const OVERRUN: u64 = 3;
+/// Judging a plan takes about one part in this many of the rivals' tries, at a width within these bounds.
 const JUDGING_PART: u64 = 30;
 const JUDGING_WIDTHS: [u64; 2] = [2, 64];
 /// Roughly the tries for each gate and unit of width.
 const JUDGING_TRIES_A_GATE: u64 = 4;
+/// Four times the width saves about 3% of the CNOTs up to here, and less beyond.
+const MAX_WIDTH: u64 = 2048;
 
-/// An unrouted circuit that is equal to the region's, and a route for it.
+/// An unrouted circuit that is equal to the region's.
 pub(super) struct Plan {
     pub circuit: Circuit,
     /// The way to it from the unrouted region.
@@ -42,156 +42,272 @@ pub(super) struct Plan {
     /// The same circuit without any swaps that it has gained.
     pub unrouted: Unrouted,
     pub task: Arc<Task>,
+}
+
+/// A plan, and the best route that it has had.
+pub(super) struct Routed {
+    pub plan: Arc<Plan>,
     pub route: Route,
+    is_backwards: bool,
     /// What a beam takes for each unit of its width.
-    pub tries_a_width: u64,
+    tries_a_width: u64,
+}
+
+/// A beam on its way through a plan.
+struct Routing {
+    plan: Arc<Plan>,
+    beam: Beam,
+    width: u64,
+    /// The plan's task backwards, if the beam has that.
+    reversal: Option<Arc<Task>>,
+    /// Whose plan it is.
+    rival: Option<usize>,
 }
 
 struct Rival {
     trial: Trial,
     /// The tries at which it is next judged.
     due: u64,
+    has_ended: bool,
     /// Its CNOTs when it was last judged, and the fewest that it has been routed with.
     judged: i64,
     routed: u32,
 }
 
-/// What plans are routed on.
-pub(super) struct Judge {
-    pub device: Arc<Device>,
-    kinds: Kinds,
-    goals: Vec<Site>,
-    pub width: usize,
+/// What the plans of a region may take.
+#[derive(Clone, Copy)]
+pub(super) struct Allowance {
+    /// The tries of all rivals together, and those of the last beam.
+    pub rival_tries: u64,
+    pub beam_tries: u64,
+    /// The steps of one rival.
+    pub steps: usize,
+    /// A route that was found backwards has its spare swaps at the start, not at the end.
+    pub may_go_backwards: bool,
 }
 
-impl Judge {
-    fn plan(&self, (circuit, trail): (Circuit, Trail), meter: &mut Meter<'_>) -> Plan {
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Round {
+    /// Both rivals run.
+    Heat,
+    /// The rival at this place runs alone.
+    Final(usize),
+    Backwards,
+    Wide,
+    Over,
+}
+
+pub(super) struct Plans {
+    device: Arc<Device>,
+    kinds: Kinds,
+    goals: Vec<Site>,
+    allowance: Allowance,
+    judging_width: u64,
+    round: Round,
+    /// The local search, and the free one.
+    rivals: Vec<Rival>,
+    routing: Option<Routing>,
+    pub best: Option<Routed>,
+}
+
+impl Plans {
+    pub fn new(
+        device: Device,
+        kinds: Kinds,
+        region: &Unrouted,
+        allowance: Allowance,
+        searcher: &mut Searcher,
+    ) -> Self {
+        let circuit = &region.circuit;
+        let width = allowance.rival_tries
+            / JUDGING_PART
+            / (1 + JUDGING_TRIES_A_GATE * circuit.gates.len() as u64);
+        let rival = |pairs: Option<Arc<Coupling>>| {
+            let trial = Trial::new(searcher, circuit.clone(), pairs).without_scout();
+            Rival {
+                judged: trial.cost().two_qubit,
+                trial,
+                due: 0,
+                has_ended: false,
+                routed: u32::MAX,
+            }
+        };
+        let mut this = Self {
+            rivals: [Some(Arc::new(Coupling::of_circuit(circuit))), None]
+                .map(rival)
+                .into(),
+            device: Arc::new(device),
+            kinds,
+            goals: region.goals.clone(),
+            allowance,
+            judging_width: width.clamp(JUDGING_WIDTHS[0], JUDGING_WIDTHS[1]),
+            round: Round::Heat,
+            routing: None,
+            best: None,
+        };
+        this.judge(
+            (circuit.clone(), Trail::empty(circuit.gates.len())),
+            None,
+            searcher,
+        );
+        this
+    }
+
+    /// Does a little more. `None` once the best is final.
+    pub fn advance(&mut self, searcher: &mut Searcher, meter: &mut Meter<'_>) -> Option<()> {
+        if let Some(routing) = self.routing.take() {
+            self.routing = self.route(routing, meter);
+            return Some(());
+        }
+        let (tries, heat) = (
+            self.allowance.rival_tries,
+            self.allowance.rival_tries / HEAT_PART,
+        );
+        match self.round {
+            Round::Heat => match self
+                .rivals
+                .iter()
+                .position(|it| !it.has_ended && it.due <= heat)
+            {
+                Some(at) => self.run(at, heat, searcher, meter),
+                None => {
+                    let [local, free] = [0, 1].map(|at| u64::from(self.rivals[at].routed));
+                    let is_hopeless = 100 * free >= u64::from(HOPELESS_PERCENT) * local;
+                    self.round = Round::Final(usize::from(!is_hopeless));
+                }
+            },
+            Round::Final(at) => {
+                let goal = tries.saturating_sub(self.rivals[1 - at].trial.tries);
+                match self.rivals[at].has_ended
+                    || self.rivals[at].due > goal && self.rivals[at].trial.tries >= goal
+                {
+                    true => (self.round, self.rivals) = (Round::Backwards, Vec::new()),
+                    false => self.run(at, goal, searcher, meter),
+                }
+            }
+            Round::Backwards => {
+                let plan = self.best.as_ref()?.plan.clone();
+                if self.allowance.may_go_backwards {
+                    self.begin(plan, self.judging_width, true, searcher);
+                }
+                self.round = Round::Wide;
+            }
+            Round::Wide => {
+                let best = self.best.as_ref()?;
+                let width = (self.allowance.beam_tries / best.tries_a_width).min(MAX_WIDTH);
+                self.begin(best.plan.clone(), width.max(1), best.is_backwards, searcher);
+                self.round = Round::Over;
+            }
+            Round::Over => return None,
+        }
+        Some(())
+    }
+
+    /// Takes a rival a little further towards `goal` tries, and has it judged when that is due.
+    fn run(&mut self, at: usize, goal: u64, searcher: &mut Searcher, meter: &mut Meter<'_>) {
+        let (
+            rival,
+            Allowance {
+                rival_tries, steps, ..
+            },
+        ) = (&mut self.rivals[at], self.allowance);
+        let trial = &mut rival.trial;
+        let overtime = (OVERRUN * rival_tries).saturating_sub(trial.tries);
+        trial.advance(
+            searcher,
+            meter,
+            [goal.saturating_sub(trial.tries), overtime],
+        );
+        rival.has_ended =
+            trial.steps > steps * 5 / 6 || trial.is_exhausted() || trial.is_stranded(overtime);
+        let is_due = trial.is_settled() && trial.tries >= rival.due.min(goal);
+        if !rival.has_ended && !is_due {
+            return;
+        }
+        rival.due = (3 * trial.tries).max(rival_tries / HEAT_PART / 2);
+        if trial.tries < goal {
+            rival.due = rival.due.min(goal);
+        }
+        if trial.steps < steps && trial.cost().two_qubit < rival.judged {
+            rival.judged = trial.cost().two_qubit;
+            meter.tries += trial.cost().gates as u64;
+            let outcome = trial.outcome();
+            self.judge(outcome, Some(at), searcher);
+        }
+    }
+
+    fn judge(
+        &mut self,
+        (circuit, trail): (Circuit, Trail),
+        rival: Option<usize>,
+        searcher: &mut Searcher,
+    ) {
         let unrouted = Unrouted::before(&circuit, &self.goals, self.kinds.cnot);
         let task = Arc::new(Task::new(
             &unrouted.circuit,
             self.kinds,
             unrouted.goals.clone(),
         ));
-        meter.tries += circuit.gates.len() as u64;
-        let tries = meter.tries;
-        let route = self.route(&task, meter);
-        let tries_a_width = 1 + (meter.tries - tries) / self.width as u64;
-        Plan {
+        let plan = Arc::new(Plan {
             circuit,
             trail,
             unrouted,
             task,
-            route,
-            tries_a_width,
-        }
+        });
+        self.begin(plan, self.judging_width, false, searcher).rival = rival;
     }
 
-    pub fn route(&self, task: &Arc<Task>, meter: &mut Meter<'_>) -> Route {
-        let mut beam = Beam::new(self.device.clone(), task.clone(), self.width, 0);
-        std::iter::repeat_with(|| run(&mut beam, meter))
-            .flatten()
-            .next()
-            .unwrap_or_default()
-    }
-}
-
-/// Lets a beam work for a slice, and returns its route if it gets to the end.
-pub(super) fn run(beam: &mut Beam, meter: &mut Meter<'_>) -> Option<Route> {
-    let (before, mut route) = (beam.work(), None);
-    while route.is_none() && beam.work() - before < SLICE_WORK {
-        route = beam.advance();
-    }
-    meter.tries += 1 + (beam.work() - before) / WORK_A_TRY;
-    route
-}
-
-pub(super) struct Plans {
-    pub judge: Judge,
-    pub best: Plan,
-    /// The local search, and the free one.
-    rivals: Vec<Rival>,
-    /// The tries that they may have together, and the part of those that dropped ones have had.
-    tries: u64,
-    dropped: u64,
-}
-
-impl Plans {
-    pub fn new(
-        (device, kinds): (Arc<Device>, Kinds),
-        region: &Unrouted,
-        tries: u64,
-        searcher: &Searcher,
-        meter: &mut Meter<'_>,
-    ) -> Self {
-        let (circuit, goals) = (&region.circuit, region.goals.clone());
-        let width = tries / JUDGING_PART / (1 + JUDGING_TRIES_A_GATE * circuit.gates.len() as u64);
-        let width = width.clamp(JUDGING_WIDTHS[0], JUDGING_WIDTHS[1]) as usize;
-        let judge = Judge {
-            device,
-            kinds,
-            goals,
+    fn begin(
+        &mut self,
+        plan: Arc<Plan>,
+        width: u64,
+        is_backwards: bool,
+        searcher: &mut Searcher,
+    ) -> &mut Routing {
+        let reversal = is_backwards.then(|| Arc::new(plan.task.reversed()));
+        let task = reversal.as_ref().unwrap_or(&plan.task).clone();
+        let beam = Beam::new(
+            self.device.clone(),
+            task,
+            width as usize,
+            searcher.rng.random(),
+        );
+        self.routing.insert(Routing {
+            plan,
+            beam,
             width,
-        };
-        let best = judge.plan((circuit.clone(), Trail::empty(circuit.gates.len())), meter);
-        let rival = |pairs: Option<Arc<Coupling>>| Rival {
-            trial: Trial::new(searcher, circuit.clone(), pairs),
-            due: 0,
-            judged: best.task.cnots().into(),
-            routed: best.route.cnots,
-        };
-        Self {
-            rivals: [Some(Arc::new(Coupling::of_circuit(circuit))), None]
-                .map(rival)
-                .into(),
-            judge,
-            best,
-            tries,
-            dropped: 0,
-        }
+            reversal,
+            rival: None,
+        })
     }
 
-    /// Takes one rival a little further. `None` once all have ended.
-    pub fn advance(&mut self, searcher: &mut Searcher, meter: &mut Meter<'_>) -> Option<()> {
-        let (heat, is_alone) = (self.tries / HEAT_PART, self.rivals.len() == 1);
-        let goal = if is_alone {
-            self.tries.saturating_sub(self.dropped)
-        } else {
-            heat
+    /// Lets a beam work for a slice, and gives it back unless it has got to the end.
+    fn route(&mut self, mut routing: Routing, meter: &mut Meter<'_>) -> Option<Routing> {
+        let (before, mut route) = (routing.beam.work(), None);
+        while route.is_none() && routing.beam.work() - before < SLICE_WORK {
+            route = routing.beam.advance();
+        }
+        meter.tries += 1 + (routing.beam.work() - before) / WORK_A_TRY;
+        let Some(route) = route else {
+            return Some(routing);
         };
-        let is_running = |rival: &Rival| is_alone || rival.due <= heat;
-        let Some(at) = self.rivals.iter().position(is_running) else {
-            let [local, free] = &self.rivals[..] else {
-                return None;
-            };
-            let is_hopeless = 100 * free.routed >= HOPELESS_PERCENT * local.routed;
-            self.dropped += self.rivals.remove(usize::from(is_hopeless)).trial.tries;
-            return Some(());
-        };
-        let rival = &mut self.rivals[at];
-        let trial = &mut rival.trial;
-        let stay = (OVERRUN * self.tries).saturating_sub(trial.tries);
-        trial.advance(searcher, meter, stay);
-        let has_ended =
-            trial.steps > MOST_STEPS[0] || trial.is_exhausted() || trial.is_stranded(stay);
-        let is_due = trial.is_settled() && trial.tries >= rival.due.min(goal);
-        if !has_ended && !is_due {
-            return Some(());
+        // The circuit as it was given is where both rivals start.
+        let owners = (0..)
+            .zip(&mut self.rivals)
+            .filter(|(at, _)| routing.rival.is_none_or(|it| it == *at));
+        owners.for_each(|(_, rival)| rival.routed = rival.routed.min(route.cnots));
+        if self
+            .best
+            .as_ref()
+            .is_none_or(|best| route.cnots < best.route.cnots)
+        {
+            self.best = Some(Routed {
+                route: (routing.reversal.iter()).fold(route, |route, task| route.reversed(task)),
+                is_backwards: routing.reversal.is_some(),
+                tries_a_width: 1 + routing.beam.work() / WORK_A_TRY / routing.width,
+                plan: routing.plan,
+            });
         }
-        rival.due = (3 * trial.tries).max(heat / 2);
-        if trial.tries < goal {
-            rival.due = rival.due.min(goal);
-        }
-        let cnots = trial.cost().two_qubit;
-        if trial.steps < MOST_STEPS[1] && cnots < rival.judged {
-            let plan = self.judge.plan(trial.outcome(), meter);
-            (rival.judged, rival.routed) = (cnots, rival.routed.min(plan.route.cnots));
-            if plan.route.cnots < self.best.route.cnots {
-                self.best = plan;
-            }
-        }
-        if has_ended || is_alone && trial.tries >= goal {
-            self.dropped += self.rivals.remove(at).trial.tries;
-        }
-        Some(())
+        None
     }
 }

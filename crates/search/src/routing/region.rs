@@ -15,6 +15,7 @@ use rustc_hash::FxHashMap;
 type ByLabel<T> = BinaryHeap<Reverse<(u64, T)>>;
 
 /// The first gate of each qubit that has not been swept.
+#[derive(Clone)]
 pub(super) struct Front {
     ports: Vec<Option<Port>>,
     /// Every qubit that has such a gate, by the label that it had when it was queued.
@@ -74,12 +75,12 @@ impl Front {
         }
     }
 
-    /// The next region, which is connected, in time order. Also says whether it has reached a limit.
+    /// The next region, which is connected, in time order. Also says whether it was cut
+    /// off because it `is_full`, by its gates and qubits.
     pub fn region(
         &mut self,
         graph: &Graph,
-        most_gates: usize,
-        most_qubits: usize,
+        is_full: impl Fn(usize, usize) -> bool,
     ) -> Option<(Vec<Node>, bool)> {
         let seed = self.earliest(graph)?;
         let mut growth = Growth {
@@ -90,7 +91,7 @@ impl Front {
         };
         (graph.wires(seed).iter()).for_each(|&wire| growth.arrive(wire, self.ports[wire as usize]));
         let mut nodes = Vec::new();
-        while nodes.len() < most_gates && growth.ports.len() <= most_qubits {
+        while !is_full(nodes.len(), growth.ports.len()) {
             if let Some(Reverse((_, node))) = growth.ready.pop() {
                 nodes.push(node);
                 ports(graph, node).for_each(|(port, wire)| growth.arrive(wire, graph.next(port)));

@@ -1,51 +1,69 @@
 //! When a circuit is routed anew, and how hard.
 //!
-//! Walks blur the swaps that a lap must find, so the first laps come before any walk, each far more
-//! thorough than the last. Later ones take turns with walks, and get fewer turns if they do not pay.
-//! See journal/routing.md.
+//! Walks and the scout blur the swaps that a lap must find. So the *opening* laps come before them,
+//! each far more thorough than the last. Later laps take turns with them, and get fewer turns if
+//! they do not pay. See journal/routing.md.
 
 use serde::{Deserialize, Serialize};
 
-/// The tries for each gate in the first laps. One takes all that it may if that is not enough for
-/// the next to be worth having.
-const OPENING: [f32; 3] = [20.0, 240.0, 8000.0];
-/// How many times as thorough as the last such a lap must be.
-const LEAST_GROWTH: f32 = 3.0;
-/// The most of a tile's time that one lap takes.
-const STAY_SHARE: f32 = 0.5;
-/// The tries for each gate that walks get after the opening, at the least.
-const LEAST_WALKS: f32 = 200.0;
+/// The most of a tile's time that one lap takes, if the last did not pay and otherwise.
+const STAY_SHARES: [f32; 2] = [0.15, 0.35];
+/// The tries for each gate of the first lap. It only shrinks a large tile, which others wait for.
+/// On a small one it goes as far as the second number, since only it sees the gates as they were written.
+const FIRST_TRIES: [f32; 2] = [20.0, 2000.0];
+const SMALL_TILE_GATES: i64 = 45_000;
+/// How many times as thorough as the last an opening lap is: at least, and if another can follow.
+const GROWTH: [f32; 2] = [3.0, 12.0];
+const MOST_TRIES: f32 = 8000.0;
+/// The tries for each gate that walks are taken to have had at the end of the opening.
+const LEAST_AGE: f32 = 300.0;
+/// By how much the tries of walks grow before a later lap, if the last did not pay and if it did.
+const PAUSES: [f32; 2] = [6.0, 2.0];
 /// A later lap has this share of the tries that walks have had, within these bounds.
-const LATER_SHARE: f32 = 0.4;
-const LATER_TRIES: [f32; 2] = [60.0, 3000.0];
-/// A lap has paid if it removes one part in this many.
-const PAYING_PART: i64 = 200;
-/// By how much the tries of walks grow before the next lap, if the last did not pay and if it did.
-const PAUSES: [f32; 2] = [4.0, 1.5];
+const LATER_SHARE: f32 = 0.3;
+const LATER_TRIES: [f32; 2] = [100.0, 3000.0];
+/// A lap has paid if it removes one part in this many: a later one, and one of the opening.
+const PAYING_PARTS: [i64; 2] = [200, 30];
+/// After one that removes this part, the next is worth having even if it is no more thorough: each
+/// of its regions holds more of the circuit.
+const SHRINKING_PART: i64 = 4;
 /// Tiles overlap and shrink, so a lap over this much of a circuit counts as one over all of it.
 const WHOLE: f32 = 0.95;
+/// Walks take more off another router's output than off ours, which has merged its swaps already. So
+/// until they have run, replacing it must remove this share of the CNOTs that are no swap's.
+const MARGIN: f32 = 0.05;
+
+/// How one lap goes about its regions.
+#[derive(Clone, Copy)]
+pub(crate) struct Style {
+    pub tries_a_gate: f32,
+    /// Whether the tile has had walks, so that a new route gets some before the two are compared.
+    pub polishes: bool,
+    /// What a new route must remove, as a share of the CNOTs that are no swap's.
+    pub margin: f32,
+}
 
 /// How far the routing of a circuit has come. It is part of the circuit's [`Effort`](crate::Effort).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Schedule {
     /// Whether a worker has found that the circuit has a coupling, and the library the rules.
     pub is_in_use: bool,
-    /// The number of the lap that is under way or next.
+    /// The number of the lap that is under way or next, and the share of the circuit that has had it.
     lap: u32,
-    /// The share of the circuit that has had it.
     covered: f32,
-    /// The tries that walks must have had for each gate before it starts.
+    /// The one before it.
+    last: Option<Outcome>,
+    /// The tries that walks must have had for each gate before it starts. Zero in the opening.
     due_age: f32,
-    /// What a worker has done since it last reported.
-    news: Option<Coverage>,
+    /// The lap that a worker has ended since it last reported, and the gates that its tile has left.
+    news: Option<(u32, i64, Outcome)>,
 }
 
-/// One lap over one tile.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-struct Coverage {
-    lap: u32,
-    gates: i64,
+struct Outcome {
+    tries_a_gate: f32,
     has_paid: bool,
+    has_shrunk: bool,
 }
 
 impl Schedule {
@@ -58,51 +76,81 @@ impl Schedule {
         self.lap == 0
     }
 
-    /// The tries for each gate of the lap that is due, if there is one, and time for it. The tile may
-    /// have `stay` more for each gate, and walks have had `age`.
-    pub fn tries_a_gate(&mut self, stay: f32, age: f32) -> Option<f32> {
+    fn is_opening(&self) -> bool {
+        self.due_age == 0.0
+    }
+
+    /// The lap that is due, if there is one and time for it, on a tile of so many `gates` that may
+    /// have `stay` more tries. Walks have had `age` for each gate.
+    pub fn next_lap(&mut self, gates: i64, stay: u64, age: f32) -> Option<Style> {
         self.is_due(age).then_some(())?;
-        let (lap, most) = (self.lap as usize, STAY_SHARE * stay);
-        let (tries, least) = match OPENING.get(lap) {
-            Some(&tries) if lap == 0 => return Some(tries),
-            Some(&tries) => {
-                let has_next = lap + 1 < OPENING.len() && most > 2.0 * LEAST_GROWTH * tries;
-                let is_last = !has_next && lap + 1 < OPENING.len();
-                (
-                    if is_last { most } else { tries },
-                    LEAST_GROWTH * OPENING[lap - 1],
+        let has_paid = self.last.map(|last| last.has_paid);
+        let share = STAY_SHARES[usize::from(has_paid != Some(false))];
+        let most = (share * stay as f32 / gates.max(1) as f32).min(MOST_TRIES);
+        let tries = match self.last {
+            None if gates > SMALL_TILE_GATES => Some(FIRST_TRIES[0]),
+            None => Some(most.clamp(FIRST_TRIES[0], FIRST_TRIES[1])),
+            Some(last) if self.is_opening() => {
+                let [least, next] = GROWTH.map(|growth| growth * last.tries_a_gate);
+                (most >= least || last.has_shrunk && most > FIRST_TRIES[0]).then_some(
+                    if most > 2.0 * GROWTH[0] * next {
+                        next
+                    } else {
+                        most
+                    },
                 )
             }
-            None => (
-                (LATER_SHARE * age).clamp(LATER_TRIES[0], LATER_TRIES[1]),
-                LATER_TRIES[0],
-            ),
+            Some(_) => (most >= LATER_TRIES[0]).then(|| {
+                (LATER_SHARE * age)
+                    .clamp(LATER_TRIES[0], LATER_TRIES[1])
+                    .min(most)
+            }),
         };
-        if most < least {
-            self.lap = self.lap.max(OPENING.len() as u32 - 1);
-            self.end_lap(false, age);
-        }
-        (most >= least).then_some(tries.min(most))
+        let Some(tries_a_gate) = tries else {
+            (self.lap, self.covered) = (self.lap.saturating_add(1), 0.0);
+            self.pause(age);
+            return None;
+        };
+        let is_foreign = self.is_opening() && has_paid != Some(true);
+        Some(Style {
+            tries_a_gate,
+            polishes: !self.is_opening(),
+            margin: if is_foreign { MARGIN } else { 0.0 },
+        })
     }
 
     /// Notes a lap that has left a tile with so many `gates`, and removed `gain` of its `cnots`.
-    pub fn note(&mut self, gates: i64, [gain, cnots]: [i64; 2], is_whole: bool, age: f32) {
-        let (lap, has_paid) = (self.lap, gain * PAYING_PART > cnots);
-        self.news = Some(Coverage {
-            lap,
-            gates,
-            has_paid,
-        });
+    pub fn note(
+        &mut self,
+        style: Style,
+        gates: i64,
+        [gain, cnots]: [i64; 2],
+        is_whole: bool,
+        age: f32,
+    ) {
+        let outcome = Outcome {
+            tries_a_gate: style.tries_a_gate,
+            has_shrunk: gain * SHRINKING_PART > cnots,
+            has_paid: gain * PAYING_PARTS[usize::from(self.is_opening())] > cnots,
+        };
+        self.news = Some((self.lap, gates, outcome));
         if is_whole {
-            self.end_lap(has_paid, age);
+            self.end_lap(outcome, age);
         }
     }
 
-    fn end_lap(&mut self, has_paid: bool, age: f32) {
-        (self.lap, self.covered) = (self.lap.saturating_add(1), 0.0);
-        if self.lap as usize >= OPENING.len() {
-            self.due_age = PAUSES[usize::from(has_paid)] * age.max(LEAST_WALKS);
+    fn end_lap(&mut self, outcome: Outcome, age: f32) {
+        // A quick lap does not show what a thorough one could gain.
+        let goes_on = outcome.has_paid || outcome.tries_a_gate <= FIRST_TRIES[0];
+        (self.lap, self.covered, self.last) = (self.lap.saturating_add(1), 0.0, Some(outcome));
+        if !(self.is_opening() && goes_on) {
+            self.pause(age);
         }
+    }
+
+    fn pause(&mut self, age: f32) {
+        let has_paid = self.last.is_some_and(|last| last.has_paid);
+        self.due_age = PAUSES[usize::from(has_paid)] * age.max(LEAST_AGE);
     }
 
     /// A copy for [`Self::merge`].
@@ -113,15 +161,31 @@ impl Schedule {
         }
     }
 
-    /// Takes in a worker's report on a circuit of so many `gates`.
+    /// Takes in a worker's report on a circuit of so many `gates`, unless its numbers are not numbers.
     pub fn merge(&mut self, other: &Self, gates: usize, age: f32) {
+        let outcomes = other
+            .last
+            .into_iter()
+            .chain(other.news.map(|(.., outcome)| outcome));
+        if !outcomes
+            .map(|it| it.tries_a_gate)
+            .chain([other.due_age])
+            .all(f32::is_finite)
+        {
+            return;
+        }
         self.is_in_use |= other.is_in_use;
-        if other.lap > self.lap && other.due_age.is_finite() {
-            (self.lap, self.covered, self.due_age) = (other.lap, 0.0, other.due_age);
-        } else if let Some(news) = other.news.filter(|news| news.lap == self.lap) {
-            self.covered += news.gates.max(0) as f32 / gates.max(1) as f32;
+        if other.lap > self.lap {
+            *self = Self {
+                covered: 0.0,
+                news: None,
+                ..*other
+            };
+        } else if let Some((_, tile_gates, outcome)) = other.news.filter(|news| news.0 == self.lap)
+        {
+            self.covered += tile_gates.max(0) as f32 / gates.max(1) as f32;
             if self.covered >= WHOLE {
-                self.end_lap(news.has_paid, age);
+                self.end_lap(outcome, age);
             }
         }
     }
@@ -131,31 +195,40 @@ impl Schedule {
 mod tests {
     use super::*;
 
-    /// The laps of a whole circuit that come before any walk.
-    fn opening(mut stay: f32) -> Vec<f32> {
-        let mut schedule = Schedule::default();
+    /// The laps of a whole circuit that come before any walk, if each removes `percent`.
+    fn opening(gates: i64, tries_a_gate: u64, percent: i64) -> Vec<u64> {
+        let (mut schedule, mut left) = (Schedule::default(), tries_a_gate);
         let lap = || {
-            let tries = schedule.tries_a_gate(stay, 0.0)?;
-            schedule.note(1000, [0, 1000], true, 0.0);
-            stay -= tries;
+            let style = schedule.next_lap(gates, left * gates as u64, 0.0)?;
+            schedule.note(style, gates, [percent, 100], true, 0.0);
+            let tries = style.tries_a_gate.round() as u64;
+            left = left.saturating_sub(tries);
             Some(tries)
         };
         std::iter::from_fn(lap).collect()
     }
 
     #[test]
-    fn the_opening_grows_with_the_time_and_leaves_some_for_walks() {
-        assert_eq!(opening(0.0), [20.0]);
-        assert_eq!(opening(1020.0), [20.0, 500.0]);
-        assert_eq!(opening(4260.0), [20.0, 240.0, 2000.0]);
-        assert_eq!(opening(1e9), OPENING);
+    fn the_opening_grows_with_the_time_and_leaves_most_of_it_to_walks() {
+        assert_eq!(opening(100_000, 0, 10), [20]);
+        assert_eq!(opening(100_000, 1020, 10), [20, 350]);
+        assert_eq!(opening(100_000, 6260, 10), [20, 240, 2100]);
+        assert_eq!(opening(10_000, 1000, 10), [350]);
+        assert_eq!(opening(10_000, 1 << 40, 10), [2000, 8000]);
+    }
+
+    #[test]
+    fn the_opening_ends_with_a_thorough_lap_that_has_not_paid() {
+        assert_eq!(opening(100_000, 1 << 40, 0), [20, 240]);
+        assert_eq!(opening(10_000, 1 << 40, 0), [2000]);
     }
 
     #[test]
     fn a_lap_ends_once_tiles_have_covered_the_circuit() {
         let mut shared = Schedule::default();
         let mut worker = shared;
-        worker.note(250, [10, 100], false, 0.0);
+        let style = worker.next_lap(250, 0, 0.0).unwrap();
+        worker.note(style, 250, [10, 100], false, 0.0);
         let report = worker.report();
         for _ in 0..4 {
             assert!(shared.is_first());

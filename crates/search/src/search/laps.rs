@@ -45,15 +45,16 @@ impl Run<'_, '_> {
             (is_ready && !draft.is_engaged && (*is_whole || !laps.has_lapped)).then_some(())?;
             let rules = self.searcher.memory.routing_rules.as_ref()?;
             effort.routing.is_in_use = true;
-            let stay = draft.stay as f32 / draft.cost.gates.max(1) as f32;
-            let tries_a_gate = effort.routing.tries_a_gate(stay, age)?;
-            laps.current = Some(Box::new(Lap::new(rules.clone(), draft, tries_a_gate)));
+            let style = (effort.routing).next_lap(draft.cost.gates, draft.stay, age)?;
+            laps.current = Some(Box::new(Lap::new(rules.clone(), draft, style)));
             laps.is_unclaimed = laps.has_lapped;
             return Some(());
         };
         if lap.advance(draft, self.searcher, &mut self.meter).is_none() {
             let gain = [lap.cnots - draft.cost.two_qubit, lap.cnots];
-            effort.routing.note(draft.cost.gates, gain, *is_whole, age);
+            effort
+                .routing
+                .note(lap.style, draft.cost.gates, gain, *is_whole, age);
             (laps.current, laps.has_lapped) = (None, true);
             (self.tile.tidying, self.tile.until_tidying) = (Some(Tidying::default()), 0);
         }

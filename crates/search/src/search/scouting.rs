@@ -65,15 +65,17 @@ impl Run<'_, '_> {
     pub(super) fn walk_or_scout(&mut self) {
         let (tile, tries) = (&*self.tile, self.meter.tries);
         let cost = tile.draft.cost;
-        let method =
-            match self.searcher.memory.pass_rules.network.is_some() && !tile.draft.is_engaged {
-                true => tile.effort.yields.choose(
-                    cost.gates,
-                    tile.draft.is_coupled(),
-                    &mut self.searcher.rng,
-                ),
-                false => Method::Walk,
-            };
+        let method = match self.searcher.memory.pass_rules.network.is_some()
+            && !tile.draft.is_engaged
+            && tile.may_scout
+        {
+            true => tile.effort.yields.choose(
+                cost.gates,
+                tile.draft.is_coupled(),
+                &mut self.searcher.rng,
+            ),
+            false => Method::Walk,
+        };
         match method {
             Method::Walk => self.try_window(),
             _ => self.tile.scouting = self.begin_scouting(method),

@@ -37,27 +37,41 @@ impl Trial {
         }
     }
 
+    /// The same without the scout, whose unrouted results route no better and take long to prove.
+    pub fn without_scout(mut self) -> Self {
+        self.search.may_scout = false;
+        self
+    }
+
     pub fn cost(&self) -> Cost {
         self.search.draft.cost
     }
 
     /// Whether the first pass is through, and nothing is half built.
     pub fn is_settled(&self) -> bool {
-        self.search.has_had_first_pass && !self.search.draft.is_engaged
+        let search = &self.search;
+        search.has_had_first_pass && !search.draft.is_engaged && search.scouting.is_none()
     }
 
-    /// Whether something is half built, with no `stay` left to finish it.
-    pub fn is_stranded(&self, stay: u64) -> bool {
-        self.search.has_had_first_pass && self.search.draft.is_engaged && stay == 0
+    /// Whether something is half built, with no `overtime` left to finish it.
+    pub fn is_stranded(&self, overtime: u64) -> bool {
+        self.search.has_had_first_pass && self.search.draft.is_engaged && overtime == 0
     }
 
     pub fn is_exhausted(&self) -> bool {
         self.search.tally.exhausted
     }
 
-    /// Does the next piece of work. The trial may go on for `stay` more tries.
-    pub fn advance(&mut self, searcher: &mut Searcher, meter: &mut Meter<'_>, stay: u64) {
-        self.search.allow_stay(stay);
+    /// Does the next piece of work. The trial may go on for `stay` more tries, or for `overtime`
+    /// to finish a network.
+    pub fn advance(
+        &mut self,
+        searcher: &mut Searcher,
+        meter: &mut Meter<'_>,
+        [stay, overtime]: [u64; 2],
+    ) {
+        let is_tidying = self.search.until_tidying == 0 && self.search.scouting.is_none();
+        self.search.draft.stay = if is_tidying { overtime } else { stay.max(1) };
         let mut run = Run {
             tile: &mut self.search,
             searcher,
