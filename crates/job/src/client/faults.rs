@@ -3,19 +3,34 @@
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use regraft_node::{Client, Error, GroupSpec, NodeName, NodeStatus};
+use regraft_node::{Client, Error, GroupSpec, Member, NodeName, NodeStatus};
 use regraft_store::quorum;
 use tokio::sync::OnceCell;
 
 use crate::protocol::{Tally, WORKERS_READING};
 
-/// Asks the nodes what is wrong. Each question is asked once for a whole job.
+type Statuses = Vec<(NodeName, Result<NodeStatus, Error>)>;
+
+/// Asks the nodes what is wrong, at most twice for a whole job.
 #[derive(Default)]
 pub(super) struct Inquest {
-    statuses: OnceCell<Vec<(NodeName, Result<NodeStatus, Error>)>>,
+    /// From the middle of the job, since its end may leave no time for answers.
+    early: OnceCell<Statuses>,
+    late: OnceCell<Statuses>,
+}
+
+async fn survey(client: &Client) -> Statuses {
+    let members = client.cluster().map(|cluster| cluster.members().to_vec());
+    let ask = async |member: Member| (member.name.clone(), client.status(&member.name).await);
+    join_all(members.into_iter().flatten().map(ask)).await
 }
 
 impl Inquest {
+    /// Asks while there is time. Call it for a job that has shown no gain.
+    pub async fn prepare(&self, client: &Client) {
+        self.early.get_or_init(|| survey(client)).await;
+    }
+
     /// Why nobody searched a circuit. `group` is `None` if it was never saved, and `symptom` is the
     /// last error that the client met on its behalf.
     pub async fn cause(
@@ -35,10 +50,16 @@ impl Inquest {
         let Some(cluster) = client.cluster() else {
             return symptom;
         };
-        let client = client.with_patience(patience);
-        let ask = async |node: &NodeName| (node.clone(), client.status(node).await);
-        let survey = || join_all(cluster.members().iter().map(|member| ask(&member.name)));
-        let statuses = self.statuses.get_or_init(survey).await;
+        let survey = async || {
+            let mut late = survey(&client.with_patience(patience)).await;
+            for (late, early) in late.iter_mut().zip(self.early.get().into_iter().flatten()) {
+                if late.0 == early.0 && matches!(late.1, Err(Error::TimedOut)) {
+                    late.1 = early.1.clone();
+                }
+            }
+            late
+        };
+        let statuses = self.late.get_or_init(survey).await;
         let groups = group.map(|group| &group.replicas[..]).into_iter();
         let mut groups = groups.chain([cluster.catalogue_replicas()]);
         (groups.find_map(|replicas| lost_majority(replicas, statuses)))

@@ -1,0 +1,49 @@
+# A steward changes by a saved takeover
+
+## The problem
+
+The steward was the first replica that answered, decided anew by each replica every 0.4 s. That fails both ways. A busy one is silent
+for 1.5 s, so a second hands out the same gates, and the first then takes the office back: 42% of the saved gain was redone at 400
+workers. A starved one answers, so it stays, and cost up to two thirds of a short job.
+
+## Who decides
+
+| Option | Why not |
+|---|---|
+| A longer timeout | Any is too short for some flood, and makes a starved steward worse |
+| A lease on the office, renewed through the store | A write each second for each of 30,000 idle circuits, and a busy steward still misses it |
+| Workers vote with their feet | A slow worker cannot tell its own link from the steward's |
+| **A replica saves a numbered note, after a probe** | Chosen. The store already has quorum, order and durability. |
+
+"No progress" does not tell busy from starved: a healthy steward builds a large graph for seconds, and a starved one trickles out
+selections. Processor time does. A late steward is excused while its node gives a fifth of a core to all but search, since its successor
+would be as late. Search must be left out, or a node behind a slow link would look busy.
+
+## What the successor knows
+
+| Option | Against |
+|---|---|
+| Nothing, as before | 4 to 24% of the gain redone in the runs below |
+| Save every lease | A write on the path of each grant |
+| Recall all tiles, and wait for them | Idles the crowd, and ends a first pass or a long stay |
+| **Holders claim their tiles by gate ID** | One message of about a tile's size for each worker |
+
+## Measured
+
+`benchmarks/slow_nodes.py --seconds 10`: eight nodes on seven cores, two of them dead or running for 10 ms in every 500. Two-qubit gates
+removed, in three alternating runs. "Late" harms the circuit's first two replicas about a second into the job.
+
+| | Before (`eb705ad`) | First version (`0a6a659`) |
+|---|---|---|
+| 100,000 gates, no harm | 22,575 to 22,658 | 22,474 to 22,655 |
+| Late, dead | 22,435 to 22,502; 4 to 24% redone | 22,371 to 22,525; none redone |
+| Late, slow | 18,483 to 19,839 | 22,260; **12,121**; 21,991 |
+| Six circuits, dead | 36,652 to 37,015 | 36,713 to 36,913 |
+| Six circuits, slow | 36,695 to 36,982 | 36,727; **22,605**; 35,947 |
+
+## What failed
+
+- **A starved process is quick within a burst.** The bad runs had a starved replica pass its own test of fitness inside its 10 ms and take
+  over, or a starved steward pass its probe. Both tests now wait 30 ms before they answer.
+- **A worker with no tile may still have a claim.** The successor stopped waiting once every expected worker had asked for a tile. The
+  simulation found one whose released harvest was still in its outbox: 10.6% redone on that seed, and none once such a worker is not counted.
