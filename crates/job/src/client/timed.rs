@@ -114,6 +114,7 @@ pub(super) async fn run(
     });
     let announcer = tokio::spawn(job.clone().announce(to_announce));
     let timekeeper = tokio::spawn(job.clone().keep_time(time));
+    let doubter = tokio::spawn(job.clone().prepare_inquest(time));
     let mut timeline = Vec::new();
     let outcomes = tokio::select! {
         outcomes = job.run_all(inputs) => outcomes,
@@ -121,6 +122,7 @@ pub(super) async fn run(
     };
     announcer.abort();
     timekeeper.abort();
+    doubter.abort();
     job.close().await;
     let seconds = standing.elapsed().as_secs_f64();
     let (before, _) = standing.two_qubit();
@@ -396,6 +398,13 @@ impl Job {
                 sleep(RETRY).await;
             }
             *self.unannounced.lock() = None;
+        }
+    }
+
+    async fn prepare_inquest(self: Arc<Self>, time: Duration) {
+        sleep(time / 3).await;
+        if self.session.standing.removed.load(Relaxed) == 0 {
+            self.inquest.prepare(&self.client).await;
         }
     }
 

@@ -27,6 +27,8 @@ const RETURN_MS: u64 = 4_000;
 const MAX_TAKEN_BACK: usize = 16;
 /// and of those only so many for being slow: every machine may be.
 const MAX_REVOKED: usize = 3;
+/// How long the diffs of a first pass have to reach a store that has nothing else to do.
+const SHIPPING_MS: u64 = 2_500;
 /// The share of a core below which a first pass is better begun again elsewhere.
 const STARVED_SHARE: f32 = 0.12;
 
@@ -47,6 +49,8 @@ pub(super) struct Lease {
     /// The time that has been granted and not yet reported.
     owed_ms: u64,
     lapses_ms: u64,
+    /// Until when its worker's latest batch may have waited for admission.
+    shipped_ms: u64,
     stage: Stage,
     /// The last diff that was reported, until the extractor has it or the time given has passed.
     awaited: Option<(DiffId, u64)>,
@@ -290,6 +294,7 @@ impl Leases {
             terms,
             owed_ms: terms.search_ms,
             lapses_ms: 0,
+            shipped_ms: now_ms,
             stage: Stage::Held,
             awaited: None,
         };
@@ -304,17 +309,21 @@ impl Leases {
     pub fn hold(&mut self, worker: u64, until_ms: u64) {
         for lease in self.open.values_mut().filter(|it| it.worker == worker) {
             lease.hear(self.crowd, until_ms);
+            lease.shipped_ms = until_ms;
             if let Some((_, lost_ms)) = &mut lease.awaited {
                 *lost_ms = until_ms + HANDOVER_MS;
             }
         }
     }
 
+    fn may_revoke(&self) -> bool {
+        self.taken_back.len() < MAX_REVOKED && !self.turned_away.is_empty()
+    }
+
     /// Takes a heartbeat, and tells whether its worker may go on.
     pub fn beat(&mut self, beat: Beat, extractor: &mut Extractor, now_ms: u64) -> bool {
-        let is_starved = beat.core_share.is_some_and(|share| share < STARVED_SHARE)
-            && self.taken_back.len() < MAX_REVOKED
-            && !self.turned_away.is_empty();
+        let is_starved =
+            beat.core_share.is_some_and(|share| share < STARVED_SHARE) && self.may_revoke();
         match self.open.get_mut(&beat.lease) {
             Some(lease) if is_starved && lease.terms.is_fresh && lease.awaited.is_none() => {
                 extractor.take_back(lease.tile);
@@ -335,7 +344,7 @@ impl Leases {
         lease.hear(self.crowd, now_ms);
         lease.owed_ms = (lease.owed_ms).saturating_sub((progress.work.search_s * 1e3) as u64);
         if let Some(last) = progress.last_diff {
-            lease.awaited = Some((last, now_ms + HANDOVER_MS));
+            (lease.awaited, lease.shipped_ms) = (Some((last, now_ms + HANDOVER_MS)), now_ms);
         }
         if progress.released {
             (lease.stage, lease.owed_ms) = (Stage::Returned, 0);
@@ -345,15 +354,23 @@ impl Leases {
 
     /// Frees the tiles whose diffs are all in, and those whose workers have fallen silent.
     pub fn settle(&mut self, arrivals: &Arrivals, now_ms: u64, extractor: &mut Extractor) {
+        // If several workers' diffs are missing, it is the store that is stuck.
+        let may_revoke = self.may_revoke() && self.open.len() == 1 && !arrivals.are_flowing(now_ms);
         let is_over = |_: &LeaseName, lease: &mut Lease| {
             let is_in = |diff| arrivals.contains(diff) || extractor.knows(diff);
             (lease.awaited).take_if(|&mut (diff, until_ms)| until_ms < now_ms || is_in(diff));
-            lease.awaited.is_none() && (lease.stage == Stage::Returned || lease.lapses_ms < now_ms)
+            match lease.awaited {
+                Some(_) => {
+                    may_revoke && lease.terms.is_fresh && lease.shipped_ms + SHIPPING_MS < now_ms
+                }
+                None => lease.stage == Stage::Returned || lease.lapses_ms < now_ms,
+            }
         };
         let over: Vec<_> = self.open.extract_if(.., is_over).collect();
         for (name, lease) in over {
-            // Its worker has died, or never got the tile. Small tiles would spoil that first pass.
-            let is_lost = lease.terms.is_fresh && lease.stage == Stage::Held;
+            // Its worker has died, or its link is too slow. Small tiles would spoil that first pass.
+            let is_lost =
+                lease.terms.is_fresh && (lease.stage == Stage::Held || lease.awaited.is_some());
             if is_lost && self.taken_back.len() < MAX_TAKEN_BACK {
                 self.taken_back.insert(name);
                 extractor.take_back(lease.tile);

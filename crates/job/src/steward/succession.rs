@@ -14,8 +14,8 @@ const PATIENCE_MS_A_THOUSAND_GATES: u64 = 1;
 const LEAST_SILENCE_MS: u64 = 1_500;
 /// How many times as long a steward may be busy and save no selection.
 const BUSY_FACTOR: u64 = 12;
-/// How many times as long a replica waits if it is slow itself.
-const UNFIT_FACTOR: u64 = 3;
+/// How long a replica waits if it is slow itself. The silence may then be its own link's.
+const UNFIT_MS: u64 = 30_000;
 /// The head start that each replica has on the next in line.
 const HEAD_START_MS: u64 = 400;
 const RETRY_MS: u64 = 100;
@@ -81,6 +81,8 @@ pub struct Succession {
     stalled_ms: u64,
     /// No complaint leads to a probe before this.
     trusted_until_ms: u64,
+    /// Whether those before it in line have had their head start on a dead steward.
+    has_yielded: bool,
 }
 
 impl Succession {
@@ -96,6 +98,7 @@ impl Succession {
             vouched: 0,
             stalled_ms: 0,
             trusted_until_ms: 0,
+            has_yielded: false,
         }
     }
 
@@ -113,7 +116,7 @@ impl Succession {
     pub fn learn(&mut self, term: Term, now_ms: u64) -> bool {
         let is_later = term > self.term;
         if is_later {
-            (self.term, self.state) = (term, State::Calm);
+            (self.term, self.state, self.has_yielded) = (term, State::Calm, false);
             self.trusted_until_ms = now_ms + self.patience_ms();
         }
         is_later
@@ -176,9 +179,15 @@ impl Succession {
                 self.trusted_until_ms = now_ms + patience_ms;
                 return None;
             }
+            // Probes that were under way all fail at once, whatever their head starts.
+            Finding::Dead
+                if !std::mem::replace(&mut self.has_yielded, true) && head_start_ms > 0 =>
+            {
+                (u64::MAX, head_start_ms)
+            }
             Finding::Dead | Finding::Slow { is_fit: true } => (0, 0),
             Finding::Silent { is_fit: true } => (silence_ms, RETRY_MS),
-            Finding::Silent { is_fit: false } => (UNFIT_FACTOR * silence_ms, RETRY_MS),
+            Finding::Silent { is_fit: false } => (UNFIT_MS + silence_ms, patience_ms),
             Finding::Slow { is_fit: false } => (u64::MAX, patience_ms),
             Finding::Busy => (BUSY_FACTOR * silence_ms, patience_ms + head_start_ms),
         };
@@ -208,5 +217,34 @@ impl Succession {
     fn place(&self) -> u64 {
         ((usize::from(self.seat) + self.seats - 1 - usize::from(self.term.seat)) % self.seats)
             as u64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// When `seat` takes over from a steward that keeps a worker waiting and saves no selection.
+    fn takeover_ms(seat: u8, finding: Finding) -> Option<u64> {
+        let mut succession = Succession::new(seat, 5, 100_000);
+        succession.complain(Term::default(), 0);
+        (0..60_000).find(|&now_ms| {
+            succession.probe(now_ms).is_some() && succession.conclude(finding, now_ms).is_some()
+        })
+    }
+
+    #[test]
+    fn a_replica_that_is_slow_itself_is_the_last_to_take_over() {
+        let last_fit_ms = takeover_ms(4, Finding::Silent { is_fit: true }).unwrap();
+        assert!(last_fit_ms < 3_000);
+        assert!(takeover_ms(1, Finding::Silent { is_fit: false }).unwrap() > 10 * last_fit_ms);
+        assert_eq!(takeover_ms(1, Finding::Slow { is_fit: false }), None);
+    }
+
+    #[test]
+    fn a_busy_steward_is_given_long_but_not_for_ever() {
+        assert_eq!(takeover_ms(1, Finding::Dead), Some(0));
+        assert_eq!(takeover_ms(1, Finding::Busy), Some(18_000));
+        assert_eq!(takeover_ms(1, Finding::Serving), None);
     }
 }

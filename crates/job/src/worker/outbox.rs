@@ -25,6 +25,9 @@ use crate::protocol::{Answer, Call, Progress, Shipment};
 /// How long after a job's end its diffs are still worth saving, for a later `fetch`.
 const GRACE: Duration = Duration::from_secs(30);
 const RETRY: Duration = Duration::from_millis(250);
+const MOST_PATIENCE: Duration = Duration::from_secs(30);
+/// What a busy replica on a slow machine checks.
+const STEPS_A_MS: u64 = 500;
 /// A small diff costs a replica about as much as this many steps of a new rewrite.
 const STEPS_A_DIFF: usize = 200;
 
@@ -189,8 +192,9 @@ impl Courier {
             let began = Instant::now();
             self.publish(shipment).await;
             let admitted = began.elapsed();
-            let (client, circuit) = (&self.outbox.pool.client, &self.circuit);
-            while let Err(cause) = client.save(&circuit.entry.spec, batch.clone()).await {
+            let (circuit, mut patience) = (&self.circuit, self.patience(&batch));
+            while let Err(cause) = self.save(batch.clone(), patience).await {
+                patience = MOST_PATIENCE.min(2 * patience);
                 if cause.is_permanent() || circuit.is_over(GRACE) {
                     return Err(cause);
                 }
@@ -207,6 +211,20 @@ impl Courier {
             self.publish(None).await;
         }
         Ok(())
+    }
+
+    /// How long a save may take at first. After a third of it the batch also goes to another replica,
+    /// since one behind a slow link still answers pings. The window keeps a crowd's wait short.
+    fn patience(&self, batch: &Batch) -> Duration {
+        let usual_ms = 2 * turn_ms(self.circuit.crowd()) + u64::from(load(batch)) / STEPS_A_MS;
+        MOST_PATIENCE.min(Duration::from_millis(4 * usual_ms))
+    }
+
+    async fn save(&self, batch: Batch, patience: Duration) -> Result<(), Error> {
+        let client = &self.outbox.pool.client;
+        let patience = client.cluster().map_or(Duration::MAX, |_| patience);
+        let client = client.with_patience(patience);
+        client.save(&self.circuit.entry.spec, batch).await.map(drop)
     }
 
     /// Hands in the reports, and waits for as long as a steward holds the shipment back. Saving

@@ -162,3 +162,22 @@ fn too_large_a_crowd_shares_gates_only_while_the_store_keeps_up() {
         assert_eq!(desk.leased_gates <= 20_000, is_flooded);
     }
 }
+
+#[test]
+fn a_first_pass_whose_diffs_do_not_come_goes_to_a_worker_that_waits() {
+    let mut desk = Desk::new(50_000, 10, false);
+    desk.left_ms = 60_000;
+    assert!(desk.ask(0));
+    let report = Progress {
+        lease: desk.held[&0],
+        last_diff: Some(DiffId([7; 16])),
+        released: true,
+        ..Progress::default()
+    };
+    desk.leases.report(&report, 0);
+    desk.wait(SHIPPING_MS);
+    assert!(!desk.ask(1));
+    desk.wait(1);
+    assert!(desk.ask(1));
+    assert_eq!(desk.leased_gates, 2 * 50_000);
+}
