@@ -17,7 +17,10 @@ use tokio::time::{sleep, timeout};
 use super::line::{Line, Region};
 use super::timetable::Timetable;
 use super::track::{Following, Track, counters};
-use crate::regions::{Base, Outcome, Recut, Round, RoundFeed, RoundId, Site, coordinate};
+use crate::regions::{
+    Base, CircuitBest, Outcome, Recut, Round, RoundFeed, RoundId, Site, coordinate,
+    read_circuit_best,
+};
 
 /// What an interrupted job still spends on the latest selection.
 pub(super) const LAST_LOOK: Duration = Duration::from_secs(1);
@@ -170,7 +173,7 @@ impl Pursuit<'_> {
         let (standing, timetable) = (self.following.standing.clone(), self.timetable);
         let home = self.following.subject.whole().spec().clone();
         let (mut feed, mut helpers) = (RoundFeed::new(&self.site.job, home.id), JoinSet::new());
-        let mut ending = Ending::default();
+        let (mut ending, mut has_moved) = (Ending::default(), false);
         loop {
             if self.is_cut && helpers.is_empty() {
                 helpers.spawn(read_catalogue(self.site.client.clone()));
@@ -198,7 +201,7 @@ impl Pursuit<'_> {
                 Turn::Lost => {
                     let lost = |track: &Track| track.is_lost.then(|| track.region.spec().id);
                     let lost: Vec<_> = tracks.iter().filter_map(lost).collect();
-                    self.is_cut = true;
+                    (self.is_cut, has_moved) = (true, true);
                     tokio::select! {
                         _late = timeout(MOVING, self.move_on(&line, &lost)) => {}
                         () = timetable.cutoff() => {}
@@ -209,10 +212,19 @@ impl Pursuit<'_> {
                     let is_fresh = |track: &Track| track.exhausted || track.is_fresh(ended);
                     ending.exhausted = tracks.iter().all(|track| track.exhausted);
                     ending.stale = caught_up.is_err() || !tracks.iter().all(is_fresh);
+                    ending.stale |= has_moved && !self.is_best_of_all(&feed).await;
                     return ending;
                 }
             }
         }
+    }
+
+    /// Whether no group that was left behind holds something better, as it may after a partition.
+    async fn is_best_of_all(&self, feed: &RoundFeed) -> bool {
+        let read = read_circuit_best(&self.site.client, &feed.rounds, CircuitBest::default());
+        let until = (self.timetable.moments().cutoff).min(Instant::now() + LAST_LOOK);
+        let best = tokio::time::timeout_at(until.into(), read).await;
+        best.is_ok_and(|best| !best.stale && self.following.subject.cost() <= best.cost)
     }
 
     /// Brings the subject to the current round.

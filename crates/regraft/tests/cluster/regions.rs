@@ -75,5 +75,6 @@ fn a_circuit_whose_group_is_lost_goes_on_in_another() {
     job.improves_on(best(&moved).min(best(&circuit)));
     job.interrupt();
     let report = job.verified();
+    assert_eq!(report["stale"], true);
     assert!(report["rounds"] == 1 && report["after"]["two_qubit"].as_i64() < Some(best(&circuit)));
 }
