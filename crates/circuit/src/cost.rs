@@ -125,3 +125,13 @@ impl Add for NonClifford {
         }
     }
 }
+
+impl Sub for NonClifford {
+    type Output = Self;
+    fn sub(self, other: Self) -> Self {
+        Self {
+            t: self.t - other.t,
+            other_rotations: self.other_rotations - other.other_rotations,
+        }
+    }
+}

@@ -10,6 +10,7 @@ use rustc_hash::FxHashMap;
 
 use crate::backlog::{Backlog, Finder, Public};
 use crate::budget::Meter;
+use crate::rotations::SpareRotations;
 use crate::shape::{Shape, Tokened};
 use crate::sites::Sites;
 
@@ -30,6 +31,7 @@ pub(crate) struct Draft {
     /// Whether work is due or under way that needs the tile as it is, and may outlast a lease.
     pub is_engaged: bool,
     pub backlog: Backlog,
+    rotations: SpareRotations,
     /// How many windows each gate has been in.
     pub wear: Vec<u32>,
     /// Built at first use, which spares the first pass its upkeep.
@@ -59,6 +61,7 @@ impl Draft {
             has_slowed: false,
             stay: 0,
             is_engaged: false,
+            rotations: SpareRotations::new(),
             wear: node_table(0, nodes.len()),
             backlog: Backlog::new(library.clone(), Public::new(public, placed)),
             tile,
@@ -68,7 +71,8 @@ impl Draft {
     }
 
     /// Places `rewrite` on the distinct gates `consumed`, and returns the gates that it makes.
-    /// Changes nothing if it does not fit there, breaks the coupling or closes a cycle.
+    /// Changes nothing if it does not fit there, breaks the coupling, closes a cycle or adds
+    /// [rotations](crate::rotations).
     pub fn place(
         &mut self,
         rewrite: &Arc<Rewrite>,
@@ -81,7 +85,9 @@ impl Draft {
             Finder::Pass => 4 + consumed.len() as u64 / 2,
             Finder::Walk => PLACING_TRIES + consumed.len() as u64,
         };
+        let spare = (self.rotations).inherit(rewrite, consumed, self.library.gate_set())?;
         let (placeholders, made) = self.tile.replace(rewrite, consumed)?;
+        self.rotations.settle(spare, &made);
         self.cost -= (self.backlog).record(rewrite, finder, [consumed, &placeholders, &made]);
         self.note(&made);
         meter.wins += 1;
@@ -114,6 +120,7 @@ impl Draft {
         }
         public.name(&new_homes, gates.ids.iter().copied());
         self.backlog.adopt(&made, &new_homes);
+        self.rotations.adopt(&made);
         self.note(&made);
         self.cost +=
             self.library.gate_set().cost_of(&after) - self.library.gate_set().cost_of(&before);

@@ -21,6 +21,7 @@ mod periods;
 mod prover;
 mod repetition;
 mod reuse;
+mod rotations;
 mod routing;
 mod search;
 mod shape;

@@ -130,3 +130,29 @@ fn non_clifford_rotations_are_counted() {
         (json!([3, 3]), json!([1, 2]))
     );
 }
+
+#[test]
+fn neither_count_of_rotations_ends_above_the_inputs() {
+    let desk = Desk::new();
+    // Merging these would make a T gate, where the input has none.
+    let halves =
+        "rz(pi/8) q[0]; cx q[0],q[1]; rz(pi/8) q[0]; rzz(0.3) q[2],q[3]; rzz(pi/4-0.3) q[2],q[3];";
+    desk.write("in/halves.qasm", &format!("{HEADER}{halves}"));
+    for family in ["arithmetic", "fourier", "lookup", "mixed"] {
+        desk.succeed(&format!(
+            "generate --family {family} --gates 2000 --out in/{family}.qasm"
+        ));
+    }
+    desk.succeed("optimize in --out out --tries 500000");
+    for circuit in desk.report("out")["circuits"].as_array().unwrap() {
+        for count in ["t", "other_rotations"] {
+            let [before, after] =
+                ["before", "after"].map(|when| circuit[when][count].as_i64().unwrap());
+            assert!(
+                after <= before,
+                "{count} of {}: {before} -> {after}",
+                circuit["name"]
+            );
+        }
+    }
+}

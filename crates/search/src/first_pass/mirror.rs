@@ -27,6 +27,8 @@ use crate::reuse::Placer;
 
 /// The gates or atoms taken between two looks at the clock.
 const BATCH: usize = 512;
+/// With fewer Toffolis than one for so many gates, the tile is not worth reading.
+const GATES_A_TOFFOLI: usize = 1000;
 /// About how many gates are consumed by steps in the time of one try.
 const WORK_A_TRY: u64 = 6;
 /// The proofs of mirrors may pass this many gates for each of the tile's, and for each CNOT that they
@@ -60,7 +62,10 @@ pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
     let (tile, kinds) = (&at.draft.tile, at.rules.gadgets.filter(|_| at.is_free())?);
     let is_toffoli = |&node: &Node| Toffoli::at(kinds, tile, node, |_| true).is_some();
     at.draft.library.has_stage("mirrors").then_some(())?;
-    tile.graph.nodes().filter(is_toffoli).nth(1)?;
+    tile.graph
+        .nodes()
+        .filter(is_toffoli)
+        .nth(1 + tile.graph.len() / GATES_A_TOFFOLI)?;
     Some(Box::new(Mirrors {
         net: Net::new(at.draft.library.clone(), tile.graph.wire_count())?,
         task: None,

@@ -78,8 +78,8 @@ pub(super) struct Survey {
     patience: usize,
 }
 
-/// Failed pairs may take this many looks at each leg.
-const PATIENCE: usize = 16;
+/// Mirrors that gain nothing may take this many looks at each leg.
+const PATIENCE: usize = 3;
 
 fn mix(value: u64) -> u64 {
     let value = (value ^ value >> 31).wrapping_mul(0x9e37_79b9_7f4a_7c15);
@@ -142,7 +142,9 @@ impl Survey {
             spent: FxHashSet::default(),
         };
         survey.hash_values();
-        survey.sow();
+        if aim == Aim::Drop || survey.planes.values().any(|&count| count == 1) {
+            survey.sow();
+        }
         survey
     }
 
@@ -240,7 +242,7 @@ impl Survey {
     /// The next mirror, of at most about `max_gates`. It may have no pairs.
     pub fn next_mirror(&mut self, max_gates: usize) -> Option<Mirror> {
         let first = std::iter::from_fn(|| self.seeds.pop()).flatten().next()?;
-        let mut growth = Growth::new(max_gates);
+        let (mut growth, patience) = (Growth::new(max_gates), self.patience);
         let (mut joined, mut seen) = (FxHashSet::default(), FxHashSet::default());
         // Narrow pairs go first, so that a mirror that is too large loses its outermost ones.
         let mut queue = BTreeMap::from([((0, first.wire, 0), first)]);
@@ -287,6 +289,9 @@ impl Survey {
             }
         }
         let mirror = growth.finish(self);
+        if mirror.gain > 0 {
+            self.patience += (patience - self.patience).min(PATIENCE * mirror.gates);
+        }
         let chosen = mirror.pairs.iter().filter(|pair| pair.is_chosen);
         (self.spent).extend(chosen.flat_map(|pair| [pair.early.first, pair.late.first]));
         Some(mirror)

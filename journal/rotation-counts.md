@@ -1,0 +1,22 @@
+# Keeping the T count at or below the input's
+
+**Problem.** The cost is two-qubit gates, but a fault-tolerant compiler pays for rotations. Merging two rotations by π/8 makes a T gate,
+and some proofs add T gates that they need not take out again. Of 110 circuits, one ended above its input: `ipea_n2` went from no T gate
+and 30 other rotations to one and two.
+
+A third part of the cost would not do: the aim is a bound, and the two counts may still be traded for CNOTs below it. So the tile
+refuses a win that would break the bound. The options differ in whose savings a win may spend. CNOTs left after 6M tries, one run each:
+
+| A win may spend | `grover_3sat` | `draper_add_bit` | `hrsmult_n33` | 16 circuits | Holds |
+|---|---:|---:|---:|---:|---|
+| Anything (no bound) | 6,797 | 2,497 | 2,247 | 148,596 | No |
+| What its tile has saved | 6,797 | 2,497 | 2,342 | 148,706 | No: a win that only merges rotations may never be published |
+| What its ancestors have saved | 7,815 | 2,621 | 2,424 | 149,894 | For every selection |
+| **That, and what the tile's gaining wins have saved** | 7,060 | 2,516 | 2,342 | not run | Unless a gaining diff is left out |
+
+Ancestors alone are airtight, since a selection holds them. But a Grover oracle saves its T gates in the Toffolis and spends them far away,
+in gates with three controls, and loses 15%.
+
+What the chosen rule leaves open: a selection can lack a diff that saved rotations, because it lost to another worker's or came too late,
+and hold one that spent them. The count then ends above the input's only if nothing else in the circuit has saved any. We have not seen
+that. A last check in the extractor would close it, at the price of counting rotations for every diff there.
