@@ -115,7 +115,26 @@ impl Net {
         let mut right = vec![on_first, on_second, open];
         right.extend(toffoli.names().chain([close]));
         right.insert(if is_single_last { right.len() } else { 2 }, on_target);
-        self.apply(lemma, &left, &right)
+        self.together(|net| {
+            net.apply(lemma, &left, &right)?;
+            let spares = [
+                (on_first, false),
+                (on_second, false),
+                (on_target, is_single_last),
+            ];
+            (spares.into_iter()).try_for_each(|(spare, forwards)| net.merge_beside(spare, forwards))
+        })
+    }
+
+    /// Merges a rotation with all those that stand beside it on one side.
+    fn merge_beside(&mut self, rz: Name, forwards: bool) -> Option<()> {
+        while let Some((other, _)) = self.beside((rz, 0), forwards)
+            && self.is_single(other, Shape::Rz)
+        {
+            let left = if forwards { [rz, other] } else { [other, rz] };
+            self.apply("merge_rz", &left, &[rz])?;
+        }
+        Some(())
     }
 
     /// How likely the target's own rotation is to stand beside `end`.

@@ -45,6 +45,8 @@ struct Step {
     consumed: u32,
     /// The first origin that it makes.
     made: u32,
+    /// Whether it is placed only with the next.
+    is_tied: bool,
 }
 
 /// Why an attempt changed nothing.
@@ -247,6 +249,7 @@ impl Net {
             rule: index,
             consumed: self.consumed.len() as u32,
             made: self.origins.len() as u32,
+            is_tied: false,
         });
         self.work += left.len() as u64;
         for &name in left.iter().chain(&fit.placeholders) {
@@ -276,6 +279,14 @@ impl Net {
             self.make(name, op, [qubit, NO_WIRE], [edges, [NONE; 2]], origin);
         }
         Some(())
+    }
+
+    /// Takes steps that are placed all or not at all.
+    pub fn together(&mut self, derive: impl FnOnce(&mut Self) -> Option<()>) -> Option<()> {
+        let first = self.steps.len();
+        let derived = derive(self);
+        (self.steps[first..].iter_mut().rev().skip(1)).for_each(|step| step.is_tied = true);
+        derived
     }
 
     fn fit(&self, rule: &Rule, names: &[Name]) -> Option<Fit> {
@@ -402,6 +413,9 @@ impl Net {
                     }
                     _ => {}
                 }
+            }
+            if self.steps[step as usize].is_tied && seen.insert(step + 1) {
+                steps.push(step + 1);
             }
             at += 1;
         }
