@@ -1,9 +1,12 @@
 //! The file of best rewrites that one night leaves for the next.
 //!
-//! It holds a magic line with the format's version, the library's ID, and then rewrites in the
-//! order of their first use: a later one often fits only on what an earlier one has made.
+//! It holds a magic line with the format's version, the listed library's ID, the lemmas that its steps
+//! name (not in version 1), and then rewrites in the order of their first use: a later one often fits
+//! only on what an earlier one has made. Lemmas are numbered anew for each edition and each release, so
+//! they are found again by their gates.
 
 use std::cmp::Reverse;
+use std::collections::{HashMap, HashSet};
 use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
@@ -12,29 +15,73 @@ use anyhow::Context;
 use indexmap::IndexMap;
 use rayon::prelude::*;
 use regraft_check::{Checker, RewriteIx};
-use regraft_circuit::codec::Reader;
-use regraft_diff::{Rewrite, RewriteId};
-use regraft_rules::LibraryId;
+use regraft_circuit::codec::{Reader, put_bytes, put_varint};
+use regraft_diff::{Rewrite, RewriteId, Step};
+use regraft_rules::{Library, LibraryId, Rule, RuleIx};
 use regraft_store::MAX_BLOB_BYTES;
 
 use crate::{Follower, files};
 
-const MAGIC: &[u8] = b"regraft rewrites 1\n";
+const MAGIC: &[u8] = b"regraft rewrites 2\n";
+const MAGIC_WITHOUT_LEMMAS: &[u8] = b"regraft rewrites 1\n";
 const MAX_FILE_BYTES: usize = 16 << 20;
 /// One long proof must not crowd out hundreds of short ones.
 const MAX_REWRITE_BYTES: usize = 64 << 10;
 /// How many rewrites one circuit puts forward.
 const MAX_FROM_CIRCUIT: usize = 32_768;
 
-/// The rewrites in `bytes` whose proofs hold, up to the first that cannot be read.
-fn checked(checker: &Checker, bytes: &[u8]) -> Vec<Arc<Rewrite>> {
+/// The rewrites in `bytes`, up to the first that cannot be read.
+fn decoded(bytes: &[u8]) -> impl Iterator<Item = Rewrite> {
     let mut reader = Reader::new(bytes);
-    let rewrites: Vec<_> =
-        std::iter::from_fn(|| Rewrite::decode(&mut reader).ok().map(Arc::new)).collect();
-    rewrites
+    std::iter::from_fn(move || Rewrite::decode(&mut reader).ok())
+}
+
+/// Those whose proofs hold.
+fn checked(checker: &Checker, rewrites: impl Iterator<Item = Rewrite>) -> Vec<Arc<Rewrite>> {
+    Vec::from_iter(rewrites.map(Arc::new))
         .into_par_iter()
         .filter(|rewrite| checker.check(rewrite.clone()).is_ok())
         .collect()
+}
+
+/// Appends the lemmas that the steps of `rewrites` rest on: their text, and then their numbers.
+fn put_lemmas(out: &mut Vec<u8>, library: &Library, rewrites: &[u8]) {
+    let mut used = HashSet::new();
+    decoded(rewrites).for_each(|rewrite| used.extend(rewrite.steps().iter().map(|step| step.rule)));
+    let (text, numbers) = library.appendix_for(used);
+    put_bytes(out, text.as_bytes());
+    numbers
+        .iter()
+        .for_each(|number| put_varint(out, number.0.into()));
+}
+
+/// Reads what [`put_lemmas`] wrote for an `edition` of `library`, and returns the numbers that they
+/// have now.
+fn read_lemmas(
+    reader: &mut Reader,
+    edition: &Library,
+    library: &Library,
+) -> Option<HashMap<RuleIx, RuleIx>> {
+    let own = edition.with_appendix(reader.text().ok()?).ok()?;
+    let now: HashMap<&Rule, RuleIx> = library.rules().iter().zip((0..).map(RuleIx)).collect();
+    let mut numbers = HashMap::new();
+    for lemma in &own.rules()[own.listed_rules().len()..] {
+        let number = RuleIx(reader.u32().ok()?);
+        numbers.extend(now.get(lemma).map(|&now| (number, now)));
+    }
+    Some(numbers)
+}
+
+fn renumbered(rewrite: Rewrite, numbers: &HashMap<RuleIx, RuleIx>) -> Option<Rewrite> {
+    let step = |step: &Step| Step {
+        rule: *numbers.get(&step.rule).unwrap_or(&step.rule),
+        ..*step
+    };
+    let steps = Vec::from_iter(rewrite.steps().iter().map(step));
+    match steps == rewrite.steps() {
+        true => Some(rewrite),
+        false => Rewrite::new(rewrite.before().clone(), rewrite.after().clone(), steps).ok(),
+    }
 }
 
 fn encoded(rewrite: &Rewrite) -> Option<Vec<u8>> {
@@ -56,17 +103,23 @@ pub(crate) fn load(path: &Path, checker: &Checker) -> anyhow::Result<Vec<Arc<Rew
         }
         outcome => outcome.with_context(|| format!("cannot read {}", path.display()))?,
     };
-    let body = bytes
-        .strip_prefix(MAGIC)
+    let body = (bytes.strip_prefix(MAGIC))
+        .or_else(|| bytes.strip_prefix(MAGIC_WITHOUT_LEMMAS))
         .with_context(|| format!("{} is not a file of rewrites", path.display()))?;
-    let is_known = |(id, _): &(&[u8; 16], _)| checker.library().edition(LibraryId(**id)).is_some();
-    let Some((_, rewrites)) = body.split_first_chunk().filter(is_known) else {
+    let (mut reader, library) = (Reader::new(body), checker.library());
+    let edition = (reader.array().ok()).and_then(|id| library.edition(LibraryId(id)));
+    let numbers = edition.and_then(|edition| match bytes.starts_with(MAGIC) {
+        true => read_lemmas(&mut reader, &edition, library),
+        false => Some(HashMap::new()),
+    });
+    let Some(numbers) = numbers else {
         tracing::warn!(
             "{} was made with another rule library, and will be replaced",
             path.display()
         );
         return Ok(Vec::new());
     };
+    let rewrites = decoded(reader.rest()).filter_map(|rewrite| renumbered(rewrite, &numbers));
     Ok(checked(checker, rewrites))
 }
 
@@ -87,7 +140,7 @@ pub(crate) fn to_notes(rewrites: &[Arc<Rewrite>]) -> Vec<Vec<u8>> {
 /// Reads what [`to_notes`] wrote, and checks every proof.
 pub(crate) fn from_notes(checker: &Checker, notes: &[Vec<u8>]) -> Vec<Arc<Rewrite>> {
     let chunks: Vec<&[u8]> = notes.iter().filter_map(|note| note.get(1..)).collect();
-    checked(checker, &chunks.concat())
+    checked(checker, decoded(&chunks.concat()))
 }
 
 /// Encoded rewrites in the order of first use, with the two-qubit gates that each has removed from a
@@ -154,8 +207,41 @@ impl Earnings {
             })
             .collect();
         kept.sort_unstable();
-        let mut bytes = [MAGIC, &checker.library().id().0].concat();
-        kept.iter().for_each(|(_, rewrite)| bytes.extend(*rewrite));
+        let rewrites = Vec::from_iter(kept.into_iter().map(|(_, rewrite)| rewrite)).concat();
+        let mut bytes = [MAGIC, &checker.library().listed_id().0].concat();
+        put_lemmas(&mut bytes, checker.library(), &rewrites);
+        bytes.extend(rewrites);
         files::replace(path, &bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use regraft_circuit::Angle;
+
+    use super::*;
+
+    #[test]
+    fn rewrites_keep_their_lemmas_in_a_later_edition() {
+        let (earlier, rule) = (Library::builtin(), "x 0 -> x 0; x 0; x 0; x 0; x 0\n");
+        let later = Library::parse(&format!("{}{rule}", earlier.listed().text())).unwrap();
+        let fusion = earlier.fusions().last().unwrap();
+        let [before, after] = earlier.rule(fusion).unwrap().instance(&[Angle::ZERO; 8]);
+        let step = Step {
+            rule: fusion,
+            anchor: 0,
+        };
+        let rewrite = Arc::new(Rewrite::new(before, after, vec![step]).unwrap());
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("rewrites");
+        (Earnings::default().save(
+            &path,
+            &Checker::new(earlier),
+            std::slice::from_ref(&rewrite),
+        ))
+        .unwrap();
+        let loaded = load(&path, &Checker::new(Arc::new(later.with_lemmas()))).unwrap();
+        assert_eq!(loaded[0].id(), rewrite.id());
+        assert_ne!(loaded[0].steps(), rewrite.steps());
     }
 }
