@@ -1,13 +1,13 @@
-//! The rules that the proof of a new path is made of, found by their shapes.
+//! The rules that the proof of a new path is made of.
 
 use regraft_circuit::Kind;
-use regraft_rules::{AngleExpr, Library, Pattern, RuleIx};
+use regraft_rules::{Library, RuleIx};
 use strum::VariantArray;
 
 /// A quarter turn.
 pub(crate) const QUARTER: u64 = 1 << 62;
 
-/// A rule that the proof needs. [`Cast::shape`] spells each out.
+/// A rule that the proof needs.
 #[derive(Clone, Copy, VariantArray)]
 pub(crate) enum Lemma {
     CancelHadamards,
@@ -51,34 +51,20 @@ pub(crate) struct Lemmas {
 }
 
 impl Lemmas {
-    /// The lemmas of `library`, if it lists them all.
+    /// The lemmas of `library`, if it has them all.
     pub fn find(library: &Library) -> Option<Self> {
-        let gates = library.gate_set();
-        let kinds = move |arity, has_angle| {
-            gates.kinds().filter(move |&kind| {
-                (gates.arity(kind), gates.has_angle(kind)) == (arity, has_angle)
-            })
-        };
-        let (rotation, entangler) = (kinds(1, true).next()?, kinds(2, false).next()?);
-        let mut casts = kinds(1, false).flat_map(|hadamard| {
-            kinds(1, false).map(move |flip| Cast {
-                hadamard,
-                flip,
-                rotation,
-                entangler,
-            })
-        });
-        casts.find_map(|cast| {
-            let listed = |&lemma: &Lemma| {
-                let [left, right] = cast.shape(lemma);
-                let at = library
-                    .rules()
-                    .iter()
-                    .position(|rule| rule.left == left && rule.right == right)?;
-                Some(RuleIx(at as u32))
-            };
-            let rules = Lemma::VARIANTS.iter().map(listed).collect::<Option<_>>()?;
-            Some(Self { cast, rules })
+        let kind = |name| library.gate_set().kind(name);
+        let rules = Lemma::VARIANTS
+            .iter()
+            .map(|lemma| library.need(lemma.name()));
+        Some(Self {
+            cast: Cast {
+                hadamard: kind("h")?,
+                flip: kind("x")?,
+                rotation: kind("rz")?,
+                entangler: kind("cx")?,
+            },
+            rules: rules.collect::<Option<_>>()?,
         })
     }
 
@@ -87,43 +73,31 @@ impl Lemmas {
     }
 }
 
-impl Cast {
-    /// The left and right side of a lemma.
-    #[rustfmt::skip]
-    fn shape(self, lemma: Lemma) -> [Vec<Pattern>; 2] {
-        let one = |kind, wire, angle| Pattern { kind, wires: [wire, Pattern::NO_WIRE], angle };
-        let m = |wire| one(self.hadamard, wire, AngleExpr::ZERO);
-        let f = |wire| one(self.flip, wire, AngleExpr::ZERO);
-        let q = |wire, count: u64| one(self.rotation, wire, AngleExpr::from_turns(count * QUARTER));
-        let r = |wire, [a, b]: [i8; 2]| {
-            let mut angle = AngleExpr::ZERO;
-            angle.coefficients[..2].copy_from_slice(&[a, b]);
-            one(self.rotation, wire, angle)
-        };
-        let l = |first, second| Pattern { kind: self.entangler, wires: [first, second], angle: AngleExpr::ZERO };
-        let (a, entangler, back) = ([1, 0], l(0, 1), l(1, 0));
-        match lemma {
-            Lemma::CancelHadamards => [vec![m(0), m(0)], vec![]],
-            Lemma::CancelFlips => [vec![f(0), f(0)], vec![]],
-            Lemma::MergeRotations => [vec![r(0, a), r(0, [0, 1])], vec![r(0, [1, 1])]],
-            Lemma::DropZero => [vec![q(0, 0)], vec![]],
-            Lemma::FlipPastRotation => [vec![f(0), r(0, a)], vec![r(0, [-1, 0]), f(0)]],
-            Lemma::FlipPastHadamard => [vec![f(0), m(0)], vec![m(0), q(0, 2)]],
-            Lemma::HalfPastHadamard => [vec![q(0, 2), m(0)], vec![m(0), f(0)]],
-            Lemma::QuarterBetweenHadamards => [vec![m(0), q(0, 1), m(0)], vec![q(0, 3), m(0), q(0, 3)]],
-            Lemma::ThreeQuartersBetweenHadamards => [vec![m(0), q(0, 3), m(0)], vec![q(0, 1), m(0), q(0, 1)]],
-            Lemma::FlipPastEntangler => [vec![f(0), entangler], vec![entangler, f(0), f(1)]],
-            Lemma::Reverse => [vec![entangler], vec![m(0), m(1), back, m(0), m(1)]],
-            Lemma::TwistFirst => [vec![entangler], vec![q(0, 1), entangler, q(0, 3)]],
-            Lemma::TwistSecond => [vec![entangler], vec![m(1), q(1, 1), m(1), entangler, m(1), q(1, 3), m(1)]],
-            Lemma::InsertAlike => [vec![entangler], vec![entangler, entangler, entangler]],
-            Lemma::InsertSkew => [vec![entangler], vec![m(1), entangler, entangler, m(1), entangler]],
-            Lemma::InsertOpposed => [vec![entangler], vec![back, back, entangler]],
-            Lemma::CancelEntanglers => [vec![entangler, entangler], vec![]],
-            Lemma::MergeEntanglers => [vec![entangler, m(1), entangler], vec![q(1, 3), entangler, q(0, 1), q(1, 1), m(1)]],
-            Lemma::HopRotation => [vec![entangler, back, r(0, a)], vec![r(1, a), entangler, back]],
-            Lemma::HopFirst => [vec![entangler, back, l(0, 2)], vec![l(1, 2), entangler, back]],
-            Lemma::HopSecond => [vec![entangler, back, l(2, 1)], vec![l(2, 0), entangler, back]],
+impl Lemma {
+    /// Its name among the search's needs.
+    fn name(self) -> &'static str {
+        match self {
+            Self::CancelHadamards => "cancel_h",
+            Self::CancelFlips => "cancel_x",
+            Self::MergeRotations => "merge_rz",
+            Self::DropZero => "drop_zero",
+            Self::FlipPastRotation => "x_past_rz",
+            Self::FlipPastHadamard => "x_past_h",
+            Self::HalfPastHadamard => "z_past_h",
+            Self::QuarterBetweenHadamards => "h_s_h",
+            Self::ThreeQuartersBetweenHadamards => "h_sdg_h",
+            Self::FlipPastEntangler => "x_past_control",
+            Self::Reverse => "reverse_cx",
+            Self::TwistFirst => "twist_control",
+            Self::TwistSecond => "twist_target",
+            Self::InsertAlike => "triple_cx",
+            Self::InsertSkew => "insert_skew_pair",
+            Self::InsertOpposed => "insert_opposed_pair",
+            Self::CancelEntanglers => "cancel_cx",
+            Self::MergeEntanglers => "merge_cx",
+            Self::HopRotation => "hop_rz",
+            Self::HopFirst => "hop_control",
+            Self::HopSecond => "hop_target",
         }
     }
 }

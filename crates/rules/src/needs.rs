@@ -146,6 +146,12 @@ impl Library {
         })
     }
 
+    /// The same for several, if all are there.
+    pub fn needs<const N: usize>(&self, names: [&str; N]) -> Option<[RuleIx; N]> {
+        let rules = names.map(|name| self.need(name));
+        (!rules.contains(&None)).then(|| rules.map(Option::unwrap_or_default))
+    }
+
     /// The rule or lemma for each need.
     pub(crate) fn met_needs(&self) -> &[Option<RuleIx>] {
         self.needs.get_or_init(|| {

@@ -12,12 +12,11 @@ use std::ops::RangeFrom;
 use regraft_circuit::{Circuit, Kind, Op};
 use regraft_diff::Step;
 use regraft_diff::graph::{Node, Port};
-use regraft_rules::{AngleExpr, Library, Pattern, Rule, RuleIx};
+use regraft_rules::{Library, Rule, RuleIx};
 
 use super::pieces::Reader;
-use super::rules::{GadgetRules, QUARTER};
+use super::rules::{GadgetRules, QUARTER, named};
 use super::words::{MAX_WORD, Word, WordRules};
-use crate::forms::{Forms, one, two};
 
 /// The stage runs if one gate in this many opens a swap that needs it.
 const GATES_A_SWAP: usize = 512;
@@ -37,28 +36,15 @@ pub(crate) struct AlignRules {
 }
 
 impl AlignRules {
-    pub(super) fn find(library: &Library, forms: &Forms, kinds: GadgetRules) -> Option<Self> {
-        let plain = |kind| [0, 1].map(|wire| one(kind, AngleExpr::ZERO, wire));
-        let ([h0, h1], [x0, x1]) = (plain(kinds.hadamard?), plain(kinds.flip?.0));
-        let q = |count, wire| one(kinds.rz, AngleExpr::from_turns(count * QUARTER), wire);
-        let cnot = two(kinds.cnot, 0, 1);
-        let listed = |left: &[Pattern], right: &[Pattern]| {
-            let ix = forms.get(left, right)?;
-            Some((ix, library.rules()[ix.0 as usize].clone()))
-        };
+    pub(super) fn find(library: &Library, kinds: GadgetRules) -> Option<Self> {
+        let rule = |name| named(library, name);
         Some(Self {
             rz: kinds.rz,
-            flip: x0.kind,
-            flip_pass: listed(&[x1, cnot], &[cnot, x1])?,
-            reverse: listed(&[cnot], &[h0, h1, two(kinds.cnot, 1, 0), h0, h1])?,
-            twists: [
-                listed(&[cnot], &[q(1, 0), cnot, q(3, 0)])?,
-                listed(&[cnot], &[h1, q(1, 1), h1, cnot, h1, q(3, 1), h1])?,
-            ],
-            passes: [
-                listed(&[x0, cnot], &[cnot, x0, x1])?,
-                listed(&[q(2, 1), cnot], &[cnot, q(2, 0), q(2, 1)])?,
-            ],
+            flip: kinds.flip?.0,
+            flip_pass: rule("x_past_target")?,
+            reverse: rule("reverse_cx")?,
+            twists: [rule("twist_control")?, rule("twist_target")?],
+            passes: [rule("x_past_control")?, rule("z_past_target")?],
         })
     }
 

@@ -10,7 +10,7 @@ mod plan;
 
 use regraft_circuit::Kind;
 use regraft_diff::graph::{Node, Port};
-use regraft_rules::{AngleExpr, RuleIx};
+use regraft_rules::{Library, RuleIx};
 
 use super::PassRules;
 use super::lanes::Lanes;
@@ -20,7 +20,6 @@ use super::runs::Runs;
 use super::stage::{Setting, Stage};
 use crate::derivation::{Derivation, Handle};
 use crate::draft::Draft;
-use crate::forms::{Forms, one, two};
 use crate::reuse::Placer;
 use crate::shape::Tokened;
 use crate::unswap::Unswap;
@@ -43,16 +42,11 @@ pub(crate) struct BraidRules {
 }
 
 impl BraidRules {
-    pub(super) fn find(forms: &Forms, kinds: GadgetRules) -> Option<Self> {
-        let hadamard = kinds.hadamard?;
-        let side = one(hadamard, AngleExpr::ZERO, 1);
-        let mixer = [side, one(kinds.rz, AngleExpr::variable(0), 1), side];
-        let cnot = [two(kinds.cnot, 0, 1)];
-        let (late, early) = ([&cnot[..], &mixer].concat(), [&mixer[..], &cnot].concat());
+    pub(super) fn find(library: &Library, kinds: GadgetRules) -> Option<Self> {
         Some(Self {
-            hadamard,
-            backwards: forms.get(&late, &early)?,
-            forwards: forms.get(&early, &late)?,
+            hadamard: kinds.hadamard?,
+            backwards: library.need("target_past_rx")?,
+            forwards: library.need("rx_past_target")?,
         })
     }
 }

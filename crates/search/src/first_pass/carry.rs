@@ -6,11 +6,10 @@ use regraft_diff::Step;
 use regraft_diff::graph::{Node, Port};
 
 use regraft_circuit::{Angle, Kind, Op};
-use regraft_rules::{AngleExpr, RuleIx};
+use regraft_rules::{Library, RuleIx};
 
 use super::PassRules;
 use super::rules::{GadgetRules, QUARTER};
-use crate::forms::{Forms, one, two};
 use crate::shape::Tokened;
 
 /// The most gates that a gate is carried past on one wire. They all become part of its diff.
@@ -24,16 +23,12 @@ pub(crate) struct PauliRules {
 }
 
 impl PauliRules {
-    pub(super) fn find(forms: &Forms, kinds: GadgetRules) -> Option<Self> {
-        let cnot = two(kinds.cnot, 0, 1);
-        let pass = |kind, turns, side| {
-            let half = |wire| one(kind, AngleExpr::from_turns(turns), wire);
-            let rule = forms.get(&[half(side), cnot], &[cnot, half(0), half(1)])?;
-            Some((Op::new(kind, Angle::from_turns(turns)), rule))
-        };
+    pub(super) fn find(library: &Library, kinds: GadgetRules) -> Option<Self> {
+        let [x, z] = library.needs(["x_past_control", "z_past_target"])?;
+        let half_turn = Op::new(kinds.rz, Angle::from_turns(2 * QUARTER));
         Some(Self {
             cnot: kinds.cnot,
-            passes: [pass(kinds.flip?.0, 0, 0)?, pass(kinds.rz, 2 * QUARTER, 1)?],
+            passes: [(Op::plain(kinds.flip?.0), x), (half_turn, z)],
         })
     }
 
@@ -54,14 +49,11 @@ pub(crate) struct FlipRules {
 }
 
 impl FlipRules {
-    pub(super) fn find(forms: &Forms, kinds: GadgetRules) -> Option<Self> {
-        let (cnot, flip) = (two(kinds.cnot, 0, 1), kinds.flip?.0);
-        let [x0, x1] = [0, 1].map(|wire| one(flip, AngleExpr::ZERO, wire));
-        let pass = [
-            forms.get(&[x0, cnot], &[cnot, x0, x1])?,
-            forms.get(&[cnot, x0], &[x0, cnot, x1])?,
-        ];
-        Some(Self { flip, pass })
+    pub(super) fn find(library: &Library, kinds: GadgetRules) -> Option<Self> {
+        Some(Self {
+            flip: kinds.flip?.0,
+            pass: library.needs(["x_past_control", "control_past_x"])?,
+        })
     }
 }
 

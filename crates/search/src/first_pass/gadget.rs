@@ -10,7 +10,7 @@ use regraft_rules::RuleIx;
 
 use super::PassRules;
 use super::rules::GadgetRules;
-use crate::forms::Face;
+use crate::faces::Face;
 
 /// The steps that merge the last gate of `circuit` into the first. Every gate between them must
 /// touch the gadget when its turn comes.

@@ -4,14 +4,13 @@
 //! steps may pass through graphs that have cycles.
 
 use regraft_diff::graph::Node;
-use regraft_rules::{AngleExpr, Pattern, RuleIx};
+use regraft_rules::{Library, RuleIx};
 use rustc_hash::FxHashMap;
 
 use super::PassRules;
 use super::pieces::Piece;
 use super::rules::GadgetRules;
 use crate::derivation::{Derivation, Handle};
-use crate::forms::{Forms, one, two};
 
 /// A gate's number among those of some [`Lanes`], which it keeps while steps move it about.
 pub(super) type Name = usize;
@@ -52,27 +51,23 @@ pub(crate) struct LaneRules {
 }
 
 impl LaneRules {
-    pub(super) fn find(forms: &Forms, kinds: GadgetRules) -> Option<Self> {
-        let atom = |kind, other, variable| -> Vec<Pattern> {
-            let rz = one(kinds.rz, AngleExpr::variable(variable), 0);
-            match kind {
-                0 => vec![rz],
-                1 => vec![two(kinds.cnot, 0, other)],
-                _ => vec![two(kinds.cnot, other, 0), rz, two(kinds.cnot, other, 0)],
-            }
-        };
-        let mut exchanges = [[None; 3]; 3];
-        for (early, late) in (0..9).map(|at| (at / 3, at % 3)) {
-            let (first, second) = (atom(early, 1, 0), atom(late, 2, usize::from(early != 1)));
-            let left = [&first[..], &second].concat();
-            exchanges[early][late] = forms.get(&left, &[second, first].concat());
-        }
-        let mut sum = AngleExpr::variable(0);
-        sum.coefficients[1] = 1;
-        let turns = [atom(0, 0, 0), atom(0, 0, 1)].concat();
+    pub(super) fn find(library: &Library, kinds: GadgetRules) -> Option<Self> {
+        let exchanges = [
+            ["rz_past_rz", "rz_past_control", "rz_past_gadget"],
+            [
+                "control_past_rz",
+                "control_past_control",
+                "control_past_gadget",
+            ],
+            [
+                "gadget_past_rz",
+                "gadget_past_control",
+                "gadget_past_gadget",
+            ],
+        ];
         Some(Self {
-            exchanges,
-            merge: forms.get(&turns, &[one(kinds.rz, sum, 0)])?,
+            exchanges: exchanges.map(|names| names.map(|name| library.need(name))),
+            merge: library.need("merge_rz")?,
             mirror: kinds.mirror,
         })
     }

@@ -1,7 +1,7 @@
-//! The rules that the first pass uses, recognised in the library by their form.
+//! The rules that the first pass uses, found in the library by name or by their form.
 
 use regraft_circuit::{Cost, Kind, Op};
-use regraft_rules::{AngleExpr, Library, Pattern, Rule, RuleIx};
+use regraft_rules::{Library, Pattern, Rule, RuleIx};
 
 use super::align::AlignRules;
 use super::braid::BraidRules;
@@ -18,7 +18,7 @@ use super::spell::SpellRules;
 use super::stack::StackRules;
 use super::syndrome::SyndromeRules;
 use super::words::WordRules;
-use crate::forms::{ByFace, Face, Forms, one, two};
+use crate::faces::{ByFace, Face};
 use crate::prover::clifford::NetworkRules;
 use crate::shape::Tokened;
 use crate::unswap::SwapRules;
@@ -86,12 +86,8 @@ pub(crate) struct ShuttleRules {
 
 impl PassRules {
     pub fn new(library: &Library) -> Self {
-        let forms = Forms::new(library);
-        let gadgets = GadgetRules::find(library, &forms);
-        let join = gadgets.and_then(|gadgets| {
-            let x = |from, to| two(gadgets.cnot, from, to);
-            forms.get(&[x(0, 2), x(1, 2)], &[x(0, 1), x(1, 2), x(0, 1)])
-        });
+        let gadgets = GadgetRules::find(library);
+        let join = gadgets.and(library.need("join_targets"));
         let empty = ByFace::new(library, ByFace::new(library, None));
         let mut rules = Self {
             swaps: empty.clone(),
@@ -99,35 +95,30 @@ impl PassRules {
             drops: Vec::new(),
             gadgets,
             join,
-            shuttle: gadgets
-                .zip(join)
-                .and_then(|(GadgetRules { cnot, branch, .. }, join)| {
-                    let x = |from, to| two(cnot, from, to);
-                    let launch = forms.get(&[x(0, 1), x(0, 2)], &[x(1, 2), x(0, 1), x(1, 2)])?;
-                    let copy = forms.get(&[x(1, 2), x(0, 1)], &[x(0, 1), x(0, 2), x(1, 2)])?;
-                    Some(ShuttleRules {
-                        cnot,
-                        launch: [join, launch],
-                        copy: [branch, copy],
-                    })
-                }),
-            reroute: gadgets.and_then(|kinds| SyndromeRules::find(&forms, kinds)),
-            cz: gadgets.and_then(|kinds| CzRules::find(&forms, kinds)),
-            pair: gadgets.and_then(|kinds| PairRules::find(&forms, kinds)),
-            paulis: gadgets.and_then(|kinds| PauliRules::find(&forms, kinds)),
-            flips: gadgets.and_then(|kinds| FlipRules::find(&forms, kinds)),
-            stack: gadgets.and_then(|kinds| StackRules::find(&forms, kinds)),
-            lanes: gadgets.and_then(|kinds| LaneRules::find(&forms, kinds)),
-            braid: gadgets.and_then(|kinds| BraidRules::find(&forms, kinds)),
-            network: gadgets.and_then(|kinds| NetworkRules::find(library, &forms, kinds)),
-            tuck: gadgets.and_then(|kinds| TuckRules::find(&forms, kinds)),
-            spell: gadgets.and_then(|kinds| SpellRules::find(&forms, kinds)),
+            shuttle: gadgets.and_then(|GadgetRules { cnot, .. }| {
+                Some(ShuttleRules {
+                    cnot,
+                    launch: library.needs(["join_targets", "join_controls"])?,
+                    copy: library.needs(["target_past_control", "control_past_target"])?,
+                })
+            }),
+            reroute: gadgets.and_then(|kinds| SyndromeRules::find(library, kinds)),
+            cz: gadgets.and_then(|kinds| CzRules::find(library, kinds)),
+            pair: gadgets.and(PairRules::find(library)),
+            paulis: gadgets.and_then(|kinds| PauliRules::find(library, kinds)),
+            flips: gadgets.and_then(|kinds| FlipRules::find(library, kinds)),
+            stack: gadgets.and(StackRules::find(library)),
+            lanes: gadgets.and_then(|kinds| LaneRules::find(library, kinds)),
+            braid: gadgets.and_then(|kinds| BraidRules::find(library, kinds)),
+            network: gadgets.and_then(|kinds| NetworkRules::find(library, kinds)),
+            tuck: gadgets.and_then(|kinds| TuckRules::find(library, kinds)),
+            spell: gadgets.and_then(|kinds| SpellRules::find(library, kinds)),
             halving: HalvingRules::find(library),
             frames: FrameRules::find(library),
-            shallow: gadgets.map_or_else(Vec::new, |kinds| Shallow::find(&forms, kinds)),
-            words: WordRules::find(library, &forms),
-            align: gadgets.and_then(|kinds| AlignRules::find(library, &forms, kinds)),
-            unswap: SwapRules::find(library, &forms),
+            shallow: gadgets.map_or_else(Vec::new, |kinds| Shallow::find(library, kinds)),
+            words: WordRules::find(library),
+            align: gadgets.and_then(|kinds| AlignRules::find(library, kinds)),
+            unswap: SwapRules::find(library),
         };
         for (ix, rule) in (0..).map(RuleIx).zip(library.unfused_rules()) {
             match &rule.left[..] {
@@ -177,35 +168,19 @@ impl PassRules {
 }
 
 impl GadgetRules {
-    fn find(library: &Library, forms: &Forms) -> Option<Self> {
-        let listed = |left: &[Pattern], right: &[Pattern]| forms.get(left, right);
-        let kinds = || library.gate_set().kinds();
-        let a = AngleExpr::variable(0);
-        let minus_a = AngleExpr {
-            coefficients: a.coefficients.map(|factor| -factor),
-            ..a
-        };
-        kinds()
-            .flat_map(|cnot| kinds().map(move |rz| (cnot, rz)))
-            .find_map(|(cnot, rz)| {
-                let x = |from, to| two(cnot, from, to);
-                let t = |wire| one(rz, a, wire);
-                Some(Self {
-                    cnot,
-                    rz,
-                    sprout: listed(&[x(0, 1), t(1)], &[x(1, 0), t(0), x(1, 0), x(0, 1)])?,
-                    branch: listed(&[x(0, 1), x(1, 2)], &[x(0, 2), x(1, 2), x(0, 1)])?,
-                    mirror: listed(&[x(0, 1), t(1), x(0, 1)], &[x(1, 0), t(0), x(1, 0)])?,
-                    hadamard: kinds().find(|&kind| {
-                        let [a, b] = [0, 1].map(|wire| one(kind, AngleExpr::ZERO, wire));
-                        listed(&[a, b, x(0, 1)], &[x(1, 0), a, b]).is_some()
-                    }),
-                    flip: kinds().find_map(|kind| {
-                        let flip = one(kind, AngleExpr::ZERO, 0);
-                        Some((kind, listed(&[flip, t(0)], &[one(rz, minus_a, 0), flip])?))
-                    }),
-                })
-            })
+    fn find(library: &Library) -> Option<Self> {
+        let kind = |name| library.gate_set().kind(name);
+        let [sprout, branch, mirror] =
+            library.needs(["sprout", "target_past_control", "reverse_gadget"])?;
+        Some(Self {
+            cnot: kind("cx")?,
+            rz: kind("rz")?,
+            sprout,
+            branch,
+            mirror,
+            hadamard: library.need("hh_past_cx").and(kind("h")),
+            flip: kind("x").zip(library.need("x_past_rz")),
+        })
     }
 }
 

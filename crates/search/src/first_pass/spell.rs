@@ -3,11 +3,10 @@
 
 use regraft_circuit::Kind;
 use regraft_diff::graph::{Node, Port};
-use regraft_rules::{AngleExpr, RuleIx};
+use regraft_rules::{Library, RuleIx};
 
 use super::pieces::{Piece, Reader};
 use super::rules::GadgetRules;
-use crate::forms::{Forms, one, two};
 
 /// The most gates that are looked at on a wire to find the next gadget of a layer.
 const NEAR: usize = 8;
@@ -19,14 +18,10 @@ pub(crate) struct SpellRules {
 }
 
 impl SpellRules {
-    pub(super) fn find(forms: &Forms, kinds: GadgetRules) -> Option<Self> {
-        let (hadamard, cnot) = (kinds.hadamard?, two(kinds.cnot, 0, 1));
-        let [h, h1] = [0, 1].map(|wire| one(hadamard, AngleExpr::ZERO, wire));
-        let [r, r1] = [0, 1].map(|wire| one(kinds.rz, AngleExpr::variable(0), wire));
-        let straighten = forms.get(&[cnot, h, r, h, cnot], &[h, h1, cnot, r1, cnot, h, h1])?;
+    pub(super) fn find(library: &Library, kinds: GadgetRules) -> Option<Self> {
         Some(Self {
-            hadamard,
-            straighten,
+            hadamard: kinds.hadamard?,
+            straighten: library.need("straighten")?,
         })
     }
 

@@ -17,7 +17,7 @@ use std::ops::RangeInclusive;
 
 use regraft_circuit::{Cost, Kind};
 use regraft_diff::graph::{Node, Port};
-use regraft_rules::RuleIx;
+use regraft_rules::{Library, RuleIx};
 
 use self::values::{Known, Values};
 use super::PassRules;
@@ -25,7 +25,6 @@ use super::place::place_new;
 use super::rules::GadgetRules;
 use super::stage::{Setting, Stage, start_if};
 use crate::draft::Draft;
-use crate::forms::{Forms, two};
 use crate::reuse::Placer;
 use crate::shape::Tokened;
 
@@ -56,9 +55,8 @@ pub(crate) struct SyndromeRules {
 }
 
 impl SyndromeRules {
-    pub(super) fn find(forms: &Forms, GadgetRules { cnot, .. }: GadgetRules) -> Option<Self> {
-        let gate = two(cnot, 0, 1);
-        let triple = forms.get(&[gate], &[gate; 3])?;
+    pub(super) fn find(library: &Library, GadgetRules { cnot, .. }: GadgetRules) -> Option<Self> {
+        let triple = library.need("triple_cx")?;
         Some(Self { cnot, triple })
     }
 }

@@ -8,10 +8,9 @@ use std::ops::RangeFrom;
 use regraft_circuit::{Angle, Circuit, Kind, Op};
 use regraft_diff::Step;
 use regraft_diff::graph::{Node, Port};
-use regraft_rules::{AngleExpr, Library, Pattern, Rule, RuleIx};
+use regraft_rules::{Library, Pattern, Rule, RuleIx};
 
-use super::rules::{QUARTER, named};
-use crate::forms::{Forms, one};
+use super::rules::named;
 use crate::shape::Tokened;
 
 /// The most one-qubit gates in a row that are respelt together.
@@ -29,6 +28,19 @@ const SHORTENINGS: [&str; 9] = [
     "h_sdg_h",
 ];
 
+/// The same for a library on `sx` that the search cannot use in its own gates.
+const SHORTENINGS_IN_SX: [&str; 9] = [
+    "drop_zero",
+    "spell_sx_sx",
+    "cancel_x",
+    "merge_rz",
+    "x_past_rz",
+    "spell_x_past_sx",
+    "spell_sx_z_sx",
+    "spell_sx_s_sx",
+    "spell_sx_sdg_sx",
+];
+
 /// One-qubit gates in a row, each with the number by which steps name it.
 pub(super) type Word = Vec<(Op, u32)>;
 
@@ -39,68 +51,20 @@ pub(crate) struct WordRules {
 }
 
 impl WordRules {
-    pub(super) fn find(library: &Library, forms: &Forms) -> Option<Self> {
-        let kinds = || library.gate_set().kinds();
-        let mut pairs = kinds().flat_map(|rz| kinds().map(move |flip| (rz, flip)));
-        pairs.find_map(|(rz, flip)| {
-            kinds().find_map(|hadamard| Self::with(library, forms, [rz, flip, hadamard]))
-        })
-    }
-
-    fn with(library: &Library, forms: &Forms, [rz, flip, hadamard]: [Kind; 3]) -> Option<Self> {
-        let [x, h] = [flip, hadamard].map(|kind| one(kind, AngleExpr::ZERO, 0));
-        let q = |count| one(rz, AngleExpr::from_turns(count * QUARTER), 0);
-        let r = |a, b| {
-            let mut angle = AngleExpr::ZERO;
-            angle.coefficients[..2].copy_from_slice(&[a, b]);
-            one(rz, angle, 0)
-        };
-        let listed = |sides: [(&[Pattern], &[Pattern]); 9]| {
-            let rules = sides.into_iter().map(|(left, right)| {
-                let ix = forms.get(left, right)?;
-                Some((ix, library.rules()[ix.0 as usize].clone()))
-            });
-            rules.collect::<Option<_>>()
-        };
-        let with_involution = listed([
-            (&[q(0)], &[]),
-            (&[h, h], &[]),
-            (&[x, x], &[]),
-            (&[r(1, 0), r(0, 1)], &[r(1, 1)]),
-            (&[x, r(1, 0)], &[r(-1, 0), x]),
-            (&[x, h], &[h, q(2)]),
-            (&[h, q(2), h], &[x]),
-            (&[h, q(1), h], &[q(3), h, q(3)]),
-            (&[h, q(3), h], &[q(1), h, q(1)]),
-        ]);
-        let with_root = || {
-            listed([
-                (&[q(0)], &[]),
-                (&[h, h], &[x]),
-                (&[x, x], &[]),
-                (&[r(1, 0), r(0, 1)], &[r(1, 1)]),
-                (&[x, r(1, 0)], &[r(-1, 0), x]),
-                (&[x, h], &[h, x]),
-                (&[h, q(2), h], &[q(2)]),
-                (&[h, q(1), h], &[q(1), h, q(1)]),
-                (&[h, q(3), h], &[q(3), h, q(3)]),
-            ])
-        };
-        Some(Self {
-            hadamard,
-            shortenings: with_involution.or_else(with_root)?,
-        })
+    pub(super) fn find(library: &Library) -> Option<Self> {
+        Self::of(library, "h", &SHORTENINGS).or_else(|| Self::of(library, "sx", &SHORTENINGS_IN_SX))
     }
 
     /// With rules that leave no flip in a word with an `h`, so that equal words come out alike.
     pub(super) fn absorbing_flips(library: &Library) -> Option<Self> {
         let more = ["h_past_x", "h_rz_past_x", "z_past_rx"];
-        let rules = SHORTENINGS
-            .iter()
-            .chain(&more)
-            .map(|name| named(library, name));
+        Self::of(library, "h", &[&SHORTENINGS[..], &more].concat())
+    }
+
+    fn of(library: &Library, hadamard: &str, names: &[&str]) -> Option<Self> {
+        let rules = names.iter().map(|name| named(library, name));
         Some(Self {
-            hadamard: library.gate_set().kind("h")?,
+            hadamard: library.gate_set().kind(hadamard)?,
             shortenings: rules.collect::<Option<_>>()?,
         })
     }

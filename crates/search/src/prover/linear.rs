@@ -12,11 +12,11 @@ use regraft_circuit::Circuit;
 use regraft_diff::Step;
 
 use super::Unproved;
+use crate::faces::Face;
 use crate::first_pass::PassRules;
 use crate::first_pass::carry::FlipRules;
 use crate::first_pass::rules::ShuttleRules;
 use crate::first_pass::script::{Name, Script};
-use crate::forms::Face;
 
 /// The control and the target.
 type Cnot = [usize; 2];

@@ -4,7 +4,6 @@ use regraft_circuit::Kind;
 use regraft_route::Kinds;
 use regraft_rules::{Library, RuleIx};
 
-use crate::forms::Forms;
 use crate::unswap::SwapRules;
 
 /// The ports that a wire can meet, as indices into the tables of [`RoutingRules`].
@@ -79,7 +78,7 @@ impl RoutingRules {
                 rz: kind(Face::Rz)?,
                 flip: kind(Face::Flip)?,
             },
-            swaps: SwapRules::find(library, &Forms::new(library))?,
+            swaps: SwapRules::find(library)?,
             spawn: [need("spawn_idle_pair")?, need("spawn_opposed_idle_pair")?],
             cancel_cnots: need("drop_idle_pair")?,
             cancel_hadamards: need("drop_h_pair")?,

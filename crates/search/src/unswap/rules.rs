@@ -1,9 +1,9 @@
-//! The rules that move swaps, recognised in the library by their form.
+//! The rules that move swaps.
 
 use regraft_circuit::Kind;
-use regraft_rules::{AngleExpr, Library, Pattern, RuleIx};
+use regraft_rules::{Library, RuleIx};
 
-use crate::forms::{ByFace, Forms, one, two};
+use crate::faces::ByFace;
 
 /// Here `swap 0 1` stands for `cnot 0 1; cnot 1 0; cnot 0 1`.
 pub(crate) struct SwapRules {
@@ -23,46 +23,28 @@ pub(crate) struct SwapRules {
 }
 
 impl SwapRules {
-    pub fn find(library: &Library, forms: &Forms) -> Option<Self> {
-        let mut kinds = library.gate_set().kinds();
-        kinds.find_map(|cnot| Self::with(library, forms, cnot))
-    }
-
-    fn with(library: &Library, forms: &Forms, cnot: Kind) -> Option<Self> {
-        let swap = |a, b| [two(cnot, a, b), two(cnot, b, a), two(cnot, a, b)];
-        let swaps = |pairs: &[(u8, u8)]| -> Vec<Pattern> {
-            pairs.iter().flat_map(|&(a, b)| swap(a, b)).collect()
-        };
-        let listed = |left: &[(u8, u8)], right: &[(u8, u8)]| forms.get(&swaps(left), &swaps(right));
-        let set = library.gate_set();
-        let pass = |kind, side, wire: u8| {
-            let on = |wire| match (set.arity(kind), side) {
-                (1, _) if set.has_angle(kind) => one(kind, AngleExpr::variable(0), wire),
-                (1, _) => one(kind, AngleExpr::ZERO, wire),
-                (_, 0) => two(kind, wire, 2),
-                _ => two(kind, 2, wire),
-            };
-            let left = [&swap(0, 1)[..], &[on(wire)]].concat();
-            forms.get(&left, &[&[on(1 - wire)], &swap(0, 1)[..]].concat())
-        };
-        let mut passes = ByFace::new(library, None);
-        for kind in set.kinds() {
-            for side in 0..set.arity(kind) {
-                let both = pass(kind, side, 0).zip(pass(kind, side, 1));
-                *passes.entry((kind, side)) = both.map(<[_; 2]>::from);
+    pub fn find(library: &Library) -> Option<Self> {
+        let (gates, mut passes) = (library.gate_set(), ByFace::new(library, None));
+        for (gate, side, face) in [
+            ("h", 0, "h"),
+            ("x", 0, "x"),
+            ("rz", 0, "rz"),
+            ("cx", 0, "control"),
+            ("cx", 1, "target"),
+        ] {
+            if let Some(kind) = gates.kind(gate) {
+                let [one, other] = [0, 1].map(|wire| format!("swap_past_{face}_{wire}"));
+                *passes.entry((kind, side)) = library.needs([&one, &other]);
             }
         }
-        let pair = &swap(0, 1)[..2];
+        let cnot = gates.kind("cx")?;
         let rules = Self {
             cnot,
-            overtake: [
-                listed(&[(0, 1), (1, 2)], &[(1, 2), (0, 2)])?,
-                listed(&[(0, 1), (2, 1)], &[(2, 1), (0, 2)])?,
-            ],
-            descend: listed(&[(0, 1), (0, 2)], &[(1, 2), (0, 1)])?,
-            cancel: listed(&[(0, 1), (0, 1)], &[])?,
-            mirror: listed(&[(0, 1)], &[(1, 0)])?,
-            complete: forms.get(pair, &[&pair[1..], &swap(0, 1)].concat())?,
+            overtake: library.needs(["swap_overtakes_0", "swap_overtakes_1"])?,
+            descend: library.need("swap_descends")?,
+            cancel: library.need("cancel_swaps")?,
+            mirror: library.need("reverse_swap")?,
+            complete: library.need("make_swap")?,
             passes,
         };
         rules.pass(cnot, 0).and(rules.pass(cnot, 1)).map(|_| rules)

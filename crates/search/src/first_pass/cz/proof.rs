@@ -3,7 +3,7 @@
 //! It goes along its control as it is. Then it is *framed*: turned round, between two Hadamards
 //! on what was its control. So it goes along its other wire as a control too.
 
-use regraft_rules::{AngleExpr, RuleIx};
+use regraft_rules::{Library, RuleIx};
 
 use super::{Passed, Way};
 use crate::derivation::Derivation;
@@ -11,8 +11,7 @@ use crate::first_pass::PassRules;
 use crate::first_pass::carry::FlipRules;
 use crate::first_pass::lanes::{Atom, Lanes, Name};
 use crate::first_pass::pieces::Piece;
-use crate::first_pass::rules::{GadgetRules, QUARTER};
-use crate::forms::{Forms, one, two};
+use crate::first_pass::rules::GadgetRules;
 use crate::shape::Tokened;
 
 /// Each pair of rules is for a CZ that goes backwards, and one that goes forwards.
@@ -31,26 +30,13 @@ pub(crate) struct CzRules {
 }
 
 impl CzRules {
-    pub(in crate::first_pass) fn find(forms: &Forms, kinds: GadgetRules) -> Option<Self> {
-        let (cnot, back) = (two(kinds.cnot, 0, 1), two(kinds.cnot, 1, 0));
-        let on_both = |kind| [0, 1].map(|wire| one(kind, AngleExpr::ZERO, wire));
-        let ([h0, h1], [x0, _]) = (on_both(kinds.hadamard?), on_both(kinds.flip?.0));
-        let q = |count: u64, wire| one(kinds.rz, AngleExpr::from_turns(count * QUARTER), wire);
+    pub(in crate::first_pass) fn find(library: &Library, kinds: GadgetRules) -> Option<Self> {
         Some(Self {
-            hadamard: [
-                forms.get(&[h1, cnot], &[h0, back, h0, h1])?,
-                forms.get(&[cnot, h1], &[h0, h1, back, h0])?,
-            ],
-            pass_flip: FlipRules::find(forms, kinds)?.pass,
-            unframe_flip: [
-                forms.get(&[x0, h0], &[h0, q(2, 0)])?,
-                forms.get(&[h0, x0], &[q(2, 0), h0])?,
-            ],
-            rz: forms.get(&[h1, cnot, h1], &[h0, back, h0])?,
-            merge: [
-                forms.get(&[cnot, h1, cnot], &[q(3, 1), cnot, q(1, 0), q(1, 1), h1])?,
-                forms.get(&[h1, cnot, h1, cnot], &[q(1, 0), q(1, 1), cnot, q(3, 1)])?,
-            ],
+            hadamard: library.needs(["h_past_target", "target_past_h"])?,
+            pass_flip: FlipRules::find(library, kinds)?.pass,
+            unframe_flip: library.needs(["x_past_h", "h_past_x"])?,
+            rz: library.need("reverse_cz")?,
+            merge: library.needs(["merge_cx", "merge_cz_cx"])?,
         })
     }
 

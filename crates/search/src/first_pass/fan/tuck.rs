@@ -7,7 +7,7 @@
 
 use regraft_circuit::Kind;
 use regraft_diff::graph::{Node, Port};
-use regraft_rules::{AngleExpr, RuleIx};
+use regraft_rules::{Library, RuleIx};
 
 use super::{Fan, MAX_PIECES};
 use crate::derivation::Derivation;
@@ -16,7 +16,6 @@ use crate::first_pass::lanes::{Atom, Lanes};
 use crate::first_pass::pieces::{Piece, Reader};
 use crate::first_pass::place::place_derived;
 use crate::first_pass::rules::{GadgetRules, QUARTER};
-use crate::forms::{Forms, one, two};
 use crate::reuse::Placer;
 
 #[derive(Clone, Copy)]
@@ -31,27 +30,13 @@ pub(crate) struct TuckRules {
 }
 
 impl TuckRules {
-    pub(in crate::first_pass) fn find(forms: &Forms, kinds: GadgetRules) -> Option<Self> {
-        let rz = |angle, quarters: u64, wire| {
-            let constant = quarters * QUARTER;
-            one(kinds.rz, AngleExpr { constant, ..angle }, wire)
-        };
-        let (a, zero) = (AngleExpr::variable(0), AngleExpr::ZERO);
-        let (cnot, back) = (two(kinds.cnot, 0, 1), rz(zero, 3, 1));
-        let hadamard = kinds.hadamard?;
-        let [here, next] = [0, 1].map(|wire| one(hadamard, zero, wire));
-        let folded = [rz(zero, 1, 0), here, two(kinds.cnot, 1, 0), here];
+    pub(in crate::first_pass) fn find(library: &Library, kinds: GadgetRules) -> Option<Self> {
+        let [twist, fold, close] = library.needs(["twist_control", "tuck_fold", "tuck_close"])?;
         Some(Self {
-            hadamard,
-            twist: forms.get(&[cnot], &[rz(zero, 1, 0), cnot, rz(zero, 3, 0)])?,
-            fold: forms.get(
-                &[rz(a, 0, 1), cnot, back, next, cnot],
-                &[&[rz(a, 3, 1), next], &folded[..]].concat(),
-            )?,
-            close: forms.get(
-                &[&folded[..], &[cnot]].concat(),
-                &[back, cnot, rz(zero, 1, 1)],
-            )?,
+            hadamard: kinds.hadamard?,
+            twist,
+            fold,
+            close,
         })
     }
 

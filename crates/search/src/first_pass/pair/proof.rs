@@ -1,14 +1,12 @@
 //! The steps that respell one Toffoli.
 
 use regraft_diff::graph::{Node, Port};
-use regraft_rules::{AngleExpr, Pattern, RuleIx};
+use regraft_rules::{Library, RuleIx};
 
 use crate::derivation::Derivation;
 use crate::first_pass::PassRules;
 use crate::first_pass::lanes::{Atom, Lanes, Name};
-use crate::first_pass::rules::{GadgetRules, QUARTER};
 use crate::first_pass::toffoli::{Toffoli, past_turns, turns_beside};
-use crate::forms::{Forms, one, two};
 use crate::shape::Tokened;
 
 /// How a Toffoli is to differ from its present spelling.
@@ -35,49 +33,12 @@ pub(crate) struct PairRules {
 }
 
 impl PairRules {
-    pub(in crate::first_pass) fn find(forms: &Forms, kinds: GadgetRules) -> Option<Self> {
-        let x = |from, to| two(kinds.cnot, from, to);
-        let rz = |angle, quarters: i64, wire| {
-            let constant = QUARTER.wrapping_mul(quarters.cast_unsigned());
-            one(kinds.rz, AngleExpr { constant, ..angle }, wire)
-        };
-        let t = |variable| rz(AngleExpr::variable(variable), 0, 2);
-        let square = |[q, p]: [u8; 2], [a, b, c]: [usize; 3]| {
-            [x(q, 2), t(a), x(p, 2), t(b), x(q, 2), t(c), x(p, 2)]
-        };
-        let [early, late] = [square([0, 1], [0, 1, 2]), square([0, 1], [1, 2, 3])];
-        let seven = |sign: i64| -> [Pattern; 11] {
-            let t = |variable, quarters: i64, wire| {
-                rz(AngleExpr::variable(variable), sign * quarters, wire)
-            };
-            let (singles, d, e, f, g) = (
-                [0, 1, 2].map(|wire| t(usize::from(wire), -1, wire)),
-                t(3, 1, 2),
-                t(4, 1, 1),
-                t(5, -1, 2),
-                t(6, 1, 2),
-            );
-            let [a, b, c] = singles;
-            [a, b, c, x(0, 2), d, x(1, 2), x(0, 1), e, f, x(0, 2), g]
-        };
-        let [plus, minus] = [1, -1].map(|quarters| rz(AngleExpr::ZERO, quarters, 0));
+    pub(in crate::first_pass) fn find(library: &Library) -> Option<Self> {
         Some(Self {
-            reverse: forms.get(&early, &square([1, 0], [2, 1, 0]))?,
-            pass: [
-                forms.get(
-                    &[&early[..], &[t(3)]].concat(),
-                    &[&[t(3)], &early[..]].concat(),
-                )?,
-                forms.get(
-                    &[&[t(0)], &late[..]].concat(),
-                    &[&late[..], &[t(0)]].concat(),
-                )?,
-            ],
-            negate: [
-                forms.get(&seven(0), &seven(1))?,
-                forms.get(&seven(0), &seven(-1))?,
-            ],
-            twist: forms.get(&[x(0, 1)], &[plus, x(0, 1), minus])?,
+            reverse: library.need("reverse_square")?,
+            pass: library.needs(["square_past_rz", "rz_past_square"])?,
+            negate: library.needs(["negate_seven", "negate_seven_back"])?,
+            twist: library.need("twist_control")?,
         })
     }
 }

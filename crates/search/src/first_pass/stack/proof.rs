@@ -7,10 +7,10 @@ use rustc_hash::FxHashMap;
 use super::rules::{ADDER, CORE_CNOT, Move, OPEN, ORDERS, SHUTTLE};
 use super::{MAX_ROW, Member, StackRules};
 use crate::derivation::{Derivation, Handle};
+use crate::faces::Face;
 use crate::first_pass::PassRules;
 use crate::first_pass::rules::GadgetRules;
 use crate::first_pass::toffoli::Toffoli;
-use crate::forms::Face;
 use crate::shape::Tokened;
 
 /// The most gates on the wire of `z` between the first and the last closing that a row takes.

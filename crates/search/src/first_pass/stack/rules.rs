@@ -1,12 +1,8 @@
-//! The rules that respell a Toffoli and add it to a stack, recognised by their form.
+//! The rules that respell a Toffoli and add it to a stack.
 //!
 //! Wires 0, 1 and 2 are the Toffoli's `p`, `q` and `r`, and wire 3 holds `z`.
 
-use regraft_rules::{AngleExpr, Pattern, RuleIx};
-
-use crate::first_pass::rules::GadgetRules;
-use crate::first_pass::toffoli::EIGHTH;
-use crate::forms::{Forms, one, two};
+use regraft_rules::{Library, RuleIx};
 
 /// The orders of a Toffoli's wires, but for the one that it has.
 pub(super) const ORDERS: [[usize; 3]; 5] = [[0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]];
@@ -42,142 +38,25 @@ pub(crate) struct StackRules {
 }
 
 impl StackRules {
-    pub(in crate::first_pass) fn find(forms: &Forms, kinds: GadgetRules) -> Option<Self> {
-        let parts = Parts(kinds);
-        let listed = |[left, right]: [Gates; 2]| Some((forms.get(&left, &right)?, right.len()));
-        let plain = || parts.toffoli([0, 1, 2], 1);
-        let [a, b, c, d] = [0, 1, 2, 3].map(AngleExpr::variable);
-        let (pair, square) = (parts.pair(0, 1, a), parts.square([0, 1, 2], [b, c, d]));
-        let quarters = (0..3).map(|wire| parts.rz(wire, eighths(2))).collect();
-        let closed = [
-            parts.core(),
-            parts.closings(0, [AngleExpr::ZERO; 2]).concat(),
-        ]
-        .concat();
-        let reordered = |order: [usize; 3]| parts.toffoli(order.map(|wire| wire as u8), 1);
+    pub(in crate::first_pass) fn find(library: &Library) -> Option<Self> {
         Some(Self {
-            pass_pair: listed([[&pair[..], &square].concat(), [square, pair].concat()])?,
-            negate: listed([parts.toffoli([0, 1, 2], -1), [plain(), quarters].concat()])?,
-            reorder: all(ORDERS.map(|order| listed([plain(), reordered(order)])))?,
-            start: listed([plain(), closed])?,
-            launch: all(OPEN.map(|is_open| listed(parts.stacking(false, is_open))))?,
-            sweep: all(OPEN.map(|is_open| listed(parts.stacking(true, is_open))))?,
+            pass_pair: one(library, "gadget_past_square")?,
+            negate: one(library, "negate_toffoli")?,
+            reorder: numbered(library, "reorder_toffoli")?,
+            start: one(library, "start_stack")?,
+            launch: numbered(library, "launch_stack")?,
+            sweep: numbered(library, "sweep_stack")?,
         })
     }
 }
 
-fn all<const N: usize>(moves: [Option<Move>; N]) -> Option<[Move; N]> {
-    moves
-        .into_iter()
-        .collect::<Option<Vec<_>>>()?
-        .try_into()
-        .ok()
+fn one(library: &Library, name: &str) -> Option<Move> {
+    let rule = library.need(name)?;
+    Some((rule, library.rule(rule)?.right.len()))
 }
 
-fn eighths(count: i64) -> AngleExpr {
-    plus(AngleExpr::ZERO, count)
-}
-
-fn plus(angle: AngleExpr, eighths: i64) -> AngleExpr {
-    AngleExpr {
-        constant: (angle.constant).wrapping_add(EIGHTH.wrapping_mul(eighths.cast_unsigned())),
-        ..angle
-    }
-}
-
-type Gates = Vec<Pattern>;
-
-/// Spells the parts that the rules are made of.
-#[derive(Clone, Copy)]
-struct Parts(GadgetRules);
-
-impl Parts {
-    fn cnot(self, from: u8, onto: u8) -> Pattern {
-        two(self.0.cnot, from, onto)
-    }
-
-    fn rz(self, wire: u8, angle: AngleExpr) -> Pattern {
-        one(self.0.rz, angle, wire)
-    }
-
-    fn pair(self, from: u8, onto: u8, angle: AngleExpr) -> Gates {
-        vec![
-            self.cnot(from, onto),
-            self.rz(onto, angle),
-            self.cnot(from, onto),
-        ]
-    }
-
-    fn square(self, [p, q, r]: [u8; 3], angles: [AngleExpr; 3]) -> Gates {
-        let [a, b, c] = angles.map(|angle| self.rz(r, angle));
-        let [p, q] = [p, q].map(|from| self.cnot(from, r));
-        vec![q, a, p, b, q, c, p]
-    }
-
-    fn toffoli(self, wires: [u8; 3], sign: i64) -> Gates {
-        let square = self.square(wires, [-sign, sign, -sign].map(eighths));
-        [square, self.pair(wires[0], wires[1], eighths(-sign))].concat()
-    }
-
-    /// What is left of a Toffoli inside a stack.
-    fn core(self) -> Gates {
-        self.toffoli([0, 1, 2], 1)[..5].to_vec()
-    }
-
-    /// The closings of `q` and `r`, each followed by a rotation.
-    fn closings(self, z: u8, [q, r]: [AngleExpr; 2]) -> [Gates; 2] {
-        [
-            [self.pair(z, 1, eighths(-1)), vec![self.rz(1, q)]].concat(),
-            vec![self.rz(2, eighths(-1)), self.cnot(z, 2), self.rz(2, r)],
-        ]
-    }
-
-    /// The openings of `q` and `r`. Once the row is launched, wire 3 holds the spine as well as `z`.
-    fn openings(self, is_launched: bool) -> [Gates; 2] {
-        let spine = |onto| Vec::from_iter(is_launched.then(|| self.cnot(0, onto)));
-        [
-            [spine(1), self.pair(3, 1, eighths(1)), spine(1)].concat(),
-            [spine(2), vec![self.cnot(3, 2), self.rz(2, eighths(1))]].concat(),
-        ]
-    }
-
-    fn shuttle(self, [a, b, c]: [AngleExpr; 3]) -> Gates {
-        vec![self.rz(3, a), self.cnot(0, 3), self.rz(3, b), self.rz(0, c)]
-    }
-
-    /// Both sides of a launch or a sweep.
-    fn stacking(self, is_launched: bool, is_open: [bool; 2]) -> [Gates; 2] {
-        let mut variables = (0..).map(AngleExpr::variable);
-        let mut angle = |is_there| {
-            variables
-                .by_ref()
-                .take(usize::from(is_there))
-                .next()
-                .unwrap_or_default()
-        };
-        let ([a, b, c], after) = ([is_launched; 3].map(&mut angle), is_open.map(&mut angle));
-        let [mut left, mut right] = [Gates::new(), Gates::new()];
-        if is_launched {
-            left = self.shuttle([a, b, c]);
-        }
-        let ways = self
-            .closings(3, after)
-            .into_iter()
-            .zip(self.openings(is_launched));
-        for ((closing, opening), is_open) in ways.zip(is_open) {
-            match is_open {
-                true => left.extend(closing),
-                false => right.extend(opening),
-            }
-        }
-        left.extend(self.toffoli([0, 1, 2], 1));
-        right.extend((!is_launched).then(|| self.cnot(0, 3)));
-        right.extend(self.core());
-        right.extend(
-            self.closings(3, after.map(|angle| plus(angle, -1)))
-                .concat(),
-        );
-        right.extend(self.shuttle([plus(a, 1), plus(b, -1), plus(c, -1)]));
-        [left, right]
-    }
+/// The needs whose names are `stem` and a number.
+fn numbered<const N: usize>(library: &Library, stem: &str) -> Option<[Move; N]> {
+    let moves = (0..N).map(|number| one(library, &format!("{stem}_{number}")));
+    moves.collect::<Option<Vec<_>>>()?.try_into().ok()
 }

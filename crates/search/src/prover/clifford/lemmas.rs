@@ -1,17 +1,16 @@
-//! The rules that the Clifford prover's proofs are made of, recognised in the library by their form.
+//! The rules that the Clifford prover's proofs are made of.
 
 use regraft_circuit::Kind;
 use regraft_diff::graph::Node;
-use regraft_rules::{AngleExpr, Library, Pattern, RuleIx};
+use regraft_rules::{Library, Pattern, RuleIx};
 use strum::VariantArray;
 
 use super::shortcuts::Shortcuts;
 use super::sort::Sort;
 use crate::first_pass::rules::{GadgetRules, QUARTER};
-use crate::forms::{Forms, one, two};
 use crate::shape::Tokened;
 
-/// A rule that the proof needs. [`Cast::sides`] spells each out. A *control* is a CNOT's first port,
+/// A rule that the proof needs. A *control* is a CNOT's first port,
 /// and a *target* its second.
 #[derive(Clone, Copy, Debug, VariantArray)]
 pub(crate) enum Lemma {
@@ -104,19 +103,16 @@ pub(crate) struct NetworkRules {
 }
 
 impl NetworkRules {
-    pub(crate) fn find(library: &Library, forms: &Forms, kinds: GadgetRules) -> Option<Self> {
+    pub(crate) fn find(library: &Library, kinds: GadgetRules) -> Option<Self> {
         let cast = Cast {
             hadamard: kinds.hadamard?,
             flip: kinds.flip?.0,
             rz: kinds.rz,
             cnot: kinds.cnot,
         };
-        let script = |&lemma: &Lemma| {
-            let [left, right] = cast.sides(lemma);
-            Some(cast.script(forms.get(&left, &right)?, &left, &right))
-        };
+        let script = |lemma: &Lemma| cast.named(library, lemma.name());
         let scripts = Lemma::VARIANTS.iter().map(script).collect::<Option<_>>()?;
-        let shortcuts = Shortcuts::find(library, forms, cast);
+        let shortcuts = Shortcuts::find(library, cast);
         Some(Self {
             cast,
             scripts,
@@ -131,6 +127,13 @@ impl NetworkRules {
 }
 
 impl Cast {
+    /// The script for the need with this name.
+    pub fn named(self, library: &Library, name: &str) -> Option<Script> {
+        let index = library.need(name)?;
+        let rule = library.rule(index)?;
+        Some(self.script(index, &rule.left, &rule.right))
+    }
+
     /// `None` for a gate that has no part in a network.
     #[inline]
     pub fn sort(self, tile: &Tokened, node: Node) -> Option<Sort> {
@@ -204,63 +207,52 @@ impl Cast {
             _ => Origin::Sum,
         }
     }
+}
 
-    /// The left and right side of a lemma.
-    #[rustfmt::skip]
-    fn sides(self, lemma: Lemma) -> [Vec<Pattern>; 2] {
-        let m = |wire| one(self.hadamard, AngleExpr::ZERO, wire);
-        let f = |wire| one(self.flip, AngleExpr::ZERO, wire);
-        let q = |wire, count: u64| one(self.rz, AngleExpr::from_turns(count * QUARTER), wire);
-        let t = |wire, factors: [i8; 2]| {
-            let mut angle = AngleExpr::ZERO;
-            angle.coefficients[..2].copy_from_slice(&factors);
-            one(self.rz, angle, wire)
-        };
-        let x = |from, to| two(self.cnot, from, to);
-        let (a, b, cnot, back) = ([1, 0], [0, 1], x(0, 1), x(1, 0));
-        let less_a_quarter = one(self.rz, AngleExpr { constant: 3 * QUARTER, ..t(0, a).angle }, 0);
-        let swap = |after, before| [vec![cnot, back, cnot, after], vec![before, cnot, back, cnot]];
-        match lemma {
-            Lemma::DropZero => [vec![q(0, 0)], vec![]],
-            Lemma::CancelHadamards => [vec![m(0), m(0)], vec![]],
-            Lemma::CancelFlips => [vec![f(0), f(0)], vec![]],
-            Lemma::MergeTurns => [vec![t(0, a), t(0, b)], vec![t(0, [1, 1])]],
-            Lemma::SplitQuarter => [vec![t(0, a)], vec![less_a_quarter, q(0, 1)]],
-            Lemma::FlipPastRz => [vec![f(0), t(0, a)], vec![t(0, [-1, 0]), f(0)]],
-            Lemma::FlipPastHadamard => [vec![f(0), m(0)], vec![m(0), q(0, 2)]],
-            Lemma::HalfPastHadamard => [vec![q(0, 2), m(0)], vec![m(0), f(0)]],
-            Lemma::QuarterBetweenHadamards => [vec![m(0), q(0, 1), m(0)], vec![q(0, 3), m(0), q(0, 3)]],
-            Lemma::ThreeQuartersBetweenHadamards => [vec![m(0), q(0, 3), m(0)], vec![q(0, 1), m(0), q(0, 1)]],
-            Lemma::RzPastRz => [vec![t(0, a), t(0, b)], vec![t(0, b), t(0, a)]],
-            Lemma::RzPastControl => [vec![t(0, a), cnot], vec![cnot, t(0, a)]],
-            Lemma::ControlPastRz => [vec![cnot, t(0, a)], vec![t(0, a), cnot]],
-            Lemma::FlipPastControl => [vec![f(0), cnot], vec![cnot, f(0), f(1)]],
-            Lemma::FlipPastTarget => [vec![f(1), cnot], vec![cnot, f(1)]],
-            Lemma::HalfPastTarget => [vec![q(1, 2), cnot], vec![cnot, q(0, 2), q(1, 2)]],
-            Lemma::Reverse => [vec![cnot], vec![m(0), m(1), back, m(0), m(1)]],
-            Lemma::Twist => [vec![cnot], vec![m(1), q(1, 1), m(1), cnot, m(1), q(1, 3), m(1)]],
-            Lemma::ControlPastControl => [vec![cnot, x(0, 2)], vec![x(0, 2), cnot]],
-            Lemma::TargetPastTarget => [vec![cnot, x(2, 1)], vec![x(2, 1), cnot]],
-            Lemma::ControlPastTarget => [vec![x(1, 2), cnot], vec![cnot, x(0, 2), x(1, 2)]],
-            Lemma::TargetPastControl => [vec![cnot, x(1, 2)], vec![x(0, 2), x(1, 2), cnot]],
-            Lemma::Sprout => [vec![cnot, t(1, a)], vec![back, t(0, a), back, cnot]],
-            Lemma::InsertAlike => [vec![cnot], vec![cnot, cnot, cnot]],
-            Lemma::InsertSkew => [vec![cnot], vec![m(1), cnot, cnot, m(1), cnot]],
-            Lemma::CancelCnots => [vec![cnot, cnot], vec![]],
-            Lemma::MergeCnots => [vec![cnot, m(1), cnot], vec![q(1, 3), cnot, q(0, 1), q(1, 1), m(1)]],
-            Lemma::MakeSwap => [vec![cnot, back], vec![back, cnot, back, cnot]],
-            Lemma::ReverseSwap => [vec![cnot, back, cnot], vec![back, cnot, back]],
-            Lemma::CancelSwaps => [vec![cnot, back, cnot, cnot, back, cnot], vec![]],
-            Lemma::SwapControlPastHadamard => swap(m(0), m(1)),
-            Lemma::SwapControlPastFlip => swap(f(0), f(1)),
-            Lemma::SwapControlPastRz => swap(t(0, a), t(1, a)),
-            Lemma::SwapControlPastControl => swap(x(0, 2), x(1, 2)),
-            Lemma::SwapControlPastTarget => swap(x(2, 0), x(2, 1)),
-            Lemma::SwapTargetPastHadamard => swap(m(1), m(0)),
-            Lemma::SwapTargetPastFlip => swap(f(1), f(0)),
-            Lemma::SwapTargetPastRz => swap(t(1, a), t(0, a)),
-            Lemma::SwapTargetPastControl => swap(x(1, 2), x(0, 2)),
-            Lemma::SwapTargetPastTarget => swap(x(2, 1), x(2, 0)),
+impl Lemma {
+    /// Its name among the search's needs.
+    fn name(self) -> &'static str {
+        match self {
+            Self::DropZero => "drop_zero",
+            Self::CancelHadamards => "cancel_h",
+            Self::CancelFlips => "cancel_x",
+            Self::MergeTurns => "merge_rz",
+            Self::SplitQuarter => "split_s",
+            Self::FlipPastRz => "x_past_rz",
+            Self::FlipPastHadamard => "x_past_h",
+            Self::HalfPastHadamard => "z_past_h",
+            Self::QuarterBetweenHadamards => "h_s_h",
+            Self::ThreeQuartersBetweenHadamards => "h_sdg_h",
+            Self::RzPastRz => "rz_past_rz",
+            Self::RzPastControl => "rz_past_control",
+            Self::ControlPastRz => "control_past_rz",
+            Self::FlipPastControl => "x_past_control",
+            Self::FlipPastTarget => "x_past_target",
+            Self::HalfPastTarget => "z_past_target",
+            Self::Reverse => "reverse_cx",
+            Self::Twist => "twist_target",
+            Self::ControlPastControl => "control_past_control",
+            Self::TargetPastTarget => "target_past_target",
+            Self::ControlPastTarget => "control_past_target",
+            Self::TargetPastControl => "target_past_control",
+            Self::Sprout => "sprout",
+            Self::InsertAlike => "triple_cx",
+            Self::InsertSkew => "insert_skew_pair",
+            Self::CancelCnots => "cancel_cx",
+            Self::MergeCnots => "merge_cx",
+            Self::MakeSwap => "make_swap",
+            Self::ReverseSwap => "reverse_swap",
+            Self::CancelSwaps => "cancel_swaps",
+            Self::SwapControlPastHadamard => "swap_past_h_0",
+            Self::SwapControlPastFlip => "swap_past_x_0",
+            Self::SwapControlPastRz => "swap_past_rz_0",
+            Self::SwapControlPastControl => "swap_past_control_0",
+            Self::SwapControlPastTarget => "swap_past_target_0",
+            Self::SwapTargetPastHadamard => "swap_past_h_1",
+            Self::SwapTargetPastFlip => "swap_past_x_1",
+            Self::SwapTargetPastRz => "swap_past_rz_1",
+            Self::SwapTargetPastControl => "swap_past_control_1",
+            Self::SwapTargetPastTarget => "swap_past_target_1",
         }
     }
 }

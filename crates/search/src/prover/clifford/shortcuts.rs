@@ -5,7 +5,6 @@ use regraft_rules::{AngleExpr, Library, MAX_VARIABLES, Pattern, Rule, RuleIx};
 use super::lemmas::{Cast, Script};
 use super::sort::Sort;
 use crate::first_pass::rules::QUARTER;
-use crate::forms::{Forms, one, two};
 
 /// The most local Cliffords that a shortcut takes.
 pub(super) const LONGEST: usize = 4;
@@ -32,18 +31,11 @@ fn key(word: &[Sort]) -> usize {
 }
 
 impl Shortcuts {
-    pub fn find(library: &Library, forms: &Forms, cast: Cast) -> Self {
-        let reversal = |taken: usize| {
-            let side = |places: usize, cnot: Pattern| {
-                let hadamards = |first: usize| {
-                    let wires = (0..2).filter(move |wire| places >> (first + wire) & 1 == 1);
-                    wires.map(|wire| one(cast.hadamard, AngleExpr::ZERO, wire as u8))
-                };
-                Vec::from_iter(hadamards(0).chain([cnot]).chain(hadamards(2)))
-            };
-            let left = side(taken, two(cast.cnot, 0, 1));
-            let right = side(!taken, two(cast.cnot, 1, 0));
-            Some(cast.script(forms.get(&left, &right)?, &left, &right))
+    pub fn find(library: &Library, cast: Cast) -> Self {
+        let reversal = |taken: usize| match taken {
+            0 => cast.named(library, "reverse_cx"),
+            15 => None,
+            _ => cast.named(library, &format!("reverse_cx_{taken}")),
         };
         let mut shortcuts = Self {
             words: Vec::from_iter((0..7usize.pow(LONGEST as u32)).map(|_| None)),
@@ -66,7 +58,10 @@ impl Shortcuts {
             let local = |gate: &Pattern| {
                 let turns =
                     Some(gate.angle.eval_turns(&values)).filter(|turns| turns % QUARTER == 0)?;
-                let pattern = one(gate.kind, AngleExpr::from_turns(turns), 0);
+                let pattern = Pattern {
+                    angle: AngleExpr::from_turns(turns),
+                    ..*gate
+                };
                 Some((pattern, cast.sort_of(gate.kind, Some(turns))?))
             };
             side.iter().map(local).collect()
