@@ -54,7 +54,7 @@ eight other circuits moved by half a percent or less.
 |---|---|
 | List the passes' rules with each cx written out | A cx is six gates, so the long rules pass the limit of 32, and each recogniser would have to read them. Not built. |
 | Let the library hold cx as a dearer gate | At the deadline some could be left in the result. Not built. |
-| **Two runs, each with its proof** | It works today, and the manual says so. |
+| Two runs, each with its proof | It worked, until [lemmas](lemmas.md) gave that library every stage. |
 | **Shorten words in `sx` too** | The nine rules have counterparts that the library already lists. |
 
 Shortening mostly saves one-qubit gates: the second run on the look-up ends at 134,033 gates instead of 244,631. Alone for 5 s
@@ -66,3 +66,35 @@ left 8% fewer on a look-up and **8% more** on a routed circuit. I did not find o
 - Where a translator has rounded its angles, as in `rz(1.5707971854057323)`, the gadget is no longer one. A Fourier transform
   in `cz` keeps 1,250 cx of 1,560.
 - Swaps in `cz` or `ecr`, or in a cx that has only one direction, needed [a stage of their own](alignment.md).
+
+## Entanglers and frames
+
+Twelve circuits, translated by Qiskit at level 1, at a million tries. In `cz` and `ecr` they lost as much as in `cx`, since a gate's first qubit was
+the control and shortening gave the circuit back. `rxx(pi/2)` is lowered to two `cx`, which hid everything. One rule that halves it, keeping
+the order of its qubits, was enough. The reader could have done that, but it would have changed the lowered input of every earlier proof.
+
+| `cx` left | In `cx` | `rxx`, before | `rxx`, after |
+|---|---:|---:|---:|
+| gf2^32_mult | 2,638 | 5,675 | 2,663 |
+| prepare_alias_256 | 2,790 | 4,283 | 2,626 |
+| zzmap_n50 | 2,548 | 6,524 | 2,548 |
+| uccsd_n8 | 1,756 | 2,816 | 1,800 |
+
+Real devices also fix each gate's direction, and level 2 moves rotations through `cz`. All that changes is a frame at each `cx`: a reversal, and a twist of
+each port. The stage `frames` takes the frames that leave the lightest words, by belief propagation for reversals and Viterbi's algorithm for twists.
+
+| `cx` left, before and after | In `cx` | One-way `ecr`, level 1 | `cz`, level 2 | One-way `ecr`, level 2 |
+|---|---:|---:|---:|---:|
+| gf2^32_mult | 2,638 | 2,655, 2,661 | 5,584, 3,979 | 3,265, 3,267 |
+| ham15_high | 1,027 | 1,076, 1,048 | 1,251, 1,058 | 1,878, 1,863 |
+| prepare_alias_256 | 2,790 | 3,499, 3,170 | 3,037, 2,940 | 5,724, 5,336 |
+| qftmult_n32 | 1,949 | 1,955, 1,959 | 2,549, 1,757 | 2,626, 2,626 |
+| select_hubbard_8x8 | 2,342 | 2,723, 2,444 | 2,792, 2,458 | 4,775, 4,769 |
+| zzmap_n50 | 2,548 | 2,548, 2,548 | 3,076, 3,107 | 4,287, 4,163 |
+
+The last column is rounding: `rz(2.526112944919406)` is no longer a quarter turn about another axis. In `cz`, what is left is Pauli gates that have gone
+through a gate onto its other wire, which no frame undoes.
+
+I hoped that the lightest spelling would help every circuit. It does not: qrom_1024x16 went from 9,785 to 11,837 and heisenberg_n225 from 1,260 to 1,530, since the
+stages know those as they are written. Such circuits save at most about one gate for each `cx`, and compiled ones one to four, so the stage runs from
+1.25. On routed circuits it is a wash: at 16 million tries two of level 3 ended 1 and 4% lower, and two of level 1 ended 1 and 5% **higher**.
