@@ -9,6 +9,7 @@ const TWO_DISKS_LOST: Bounds = Bounds {
     late_statuses: 0,
     quick: true,
     impatient: false,
+    no_read: false,
     #[cfg(debug_assertions)]
     bug: None,
 };
@@ -74,4 +75,33 @@ fn each_rule_is_needed() {
             .assert_any_discovery("a saved record is on three disks, less those that are lost");
         println!("{bug:?}: {:?}", path.into_actions());
     }
+}
+
+/// The full search that finds this takes an hour.
+#[cfg(debug_assertions)]
+#[test]
+fn a_record_cannot_slip_past_a_replica_that_copies_from_all() {
+    use regraft_sim::model::Action::{Acknowledge, Ask, Restart};
+    use regraft_sim::model::Fate::Wiped;
+    use regraft_store::planted::Bug;
+
+    let keeps_three_copies = |bug| {
+        let bounds = Bounds {
+            restarts: 3,
+            bug,
+            ..Bounds::default()
+        };
+        let saved = [1, 2, 3].map(Acknowledge);
+        let lost = [1, 2].map(|seat| Restart(seat, Wiped));
+        let asked =
+            [(1, 4), (1, 2), (1, 4), (1, 0), (2, 4), (2, 3), (2, 0)].map(|(a, b)| Ask(a, b));
+        let actions = [&saved[..], &lost, &asked, &[Restart(3, Wiped), Ask(1, 3)]].concat();
+        let step = |state, action| bounds.next_state(&state, action).unwrap_or(state);
+        let last = actions
+            .into_iter()
+            .fold(bounds.init_states().remove(0), step);
+        (bounds.properties()[0].condition)(&bounds, &last)
+    };
+    assert!(keeps_three_copies(None));
+    assert!(!keeps_three_copies(Some(Bug::MixCopiesOfAnyAge)));
 }

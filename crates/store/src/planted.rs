@@ -21,6 +21,8 @@ pub enum Bug {
     CopyFromAnyThree,
     /// Count as caught up on going on without one peer.
     TrustFourOfFive,
+    /// Catch up from all peers on copies that were made before some of them started.
+    MixCopiesOfAnyAge,
 }
 
 #[cfg(debug_assertions)]

@@ -29,7 +29,8 @@ pub struct Heard {
     /// All that it has vouched for.
     pub status: Status,
     /// What to copy in order to catch up: an early status that lists this replica's start, and so
-    /// was made after it. Later ones are ignored, or a busy group could never be caught up with.
+    /// was made after it. Later ones count only if they tell of more starts, or a busy group could
+    /// never be caught up with.
     pub target: Option<Status>,
 }
 
@@ -131,8 +132,12 @@ impl Roster {
         heard.status.acknowledges |= status.acknowledges;
         heard.status.caught_up |= status.caught_up;
         heard.status.stranded &= status.stranded;
-        let outranks =
-            |target: &Status| target.stranded || (heard.status.caught_up && !target.caught_up);
+        let outranks = |target: &Status| {
+            let knows_more = |head: EntryId| !target.synced.lists(head.stream);
+            target.stranded
+                || (heard.status.caught_up && !target.caught_up)
+                || heard.status.synced.heads().any(knows_more)
+        };
         if !self.own.caught_up
             && heard.status.synced.lists(self.me)
             && heard.target.as_ref().is_none_or(outranks)
@@ -180,23 +185,28 @@ impl Roster {
     }
 
     /// Caught up means copied from enough caught-up peers to meet every majority, or from all peers.
+    ///
+    /// In the second case each copy must be from after all the others' starts. Otherwise a record
+    /// could slip past: to a peer that has been copied, from one that is then lost before its turn.
     fn try_to_catch_up(&mut self) {
         if self.own.caught_up {
             return;
         }
-        let (mut copied, mut trusted) = (0, 0);
+        let (mut copied, mut trusted, mut recent) = (0, 0, 0);
         for target in self.current().filter_map(|heard| heard.target.as_ref()) {
             // What this replica holds may free a peer's stranded entries, so that peer must have it.
             let is_all = !target.stranded || target.synced.holds_all(&self.own.synced);
             if is_all && self.own.synced.covers(&target.synced) {
+                let knows_all = self.current().all(|heard| target.synced.lists(heard.from));
                 copied += 1;
+                recent += usize::from(knows_all || Bug::MixCopiesOfAnyAge.is_planted());
                 trusted += usize::from(target.caught_up || Bug::CopyFromAnyThree.is_planted());
             }
         }
         let size = self.peers.len();
-        if trusted > size - quorum(size) || copied == size - 1 {
+        if trusted > size - quorum(size) || recent == size - 1 {
             self.found();
-        } else if self.is_impatient && size > SAVED_COPIES && copied == size - 2 {
+        } else if self.is_impatient && size > SAVED_COPIES && copied >= size - 2 {
             self.own.acknowledges = true;
             if Bug::TrustFourOfFive.is_planted() {
                 self.found();

@@ -24,6 +24,9 @@ struct Args {
     /// Let replicas go on without one peer.
     #[arg(long)]
     impatient: bool,
+    /// Leave out the read of the best.
+    #[arg(long)]
+    no_read: bool,
 }
 
 fn main() -> std::io::Result<()> {
@@ -32,6 +35,7 @@ fn main() -> std::io::Result<()> {
     (bounds.restarts, bounds.blackout, bounds.late_statuses) =
         (args.restarts, args.blackout, args.late);
     (bounds.quick, bounds.impatient) = (args.quick, args.impatient);
+    bounds.no_read = args.no_read;
     let began = Instant::now();
     let threads = std::thread::available_parallelism()?.get();
     let checker = bounds.checker().threads(threads).spawn_dfs().join();

@@ -49,6 +49,8 @@ pub struct Bounds {
     pub quick: bool,
     /// Whether replicas go on as soon as they have copied from all peers but one, whatever their disks.
     pub impatient: bool,
+    /// Leaves out the client's read, and with it most states.
+    pub no_read: bool,
     /// The bug to give the replicas.
     #[cfg(debug_assertions)]
     pub bug: Option<regraft_store::planted::Bug>,
@@ -270,7 +272,7 @@ impl Model for Bounds {
                         .then_some(Action::AcknowledgeLate(seat)),
                 );
             }
-            if state.is_caught_up(seat) && state.saved && !state.holds(seat) {
+            if state.is_caught_up(seat) && state.saved && !state.holds(seat) && !self.no_read {
                 actions.push(Action::Answer(seat));
             }
             if state.restarts_left > 0 {
