@@ -34,6 +34,25 @@ pub fn fold_steps(
     split(replay, circuit, &numbers)
 }
 
+/// The same as one win that consumes all of `circuit`, which must be connected. Its groups may each
+/// close a cycle unless the others are placed too.
+pub fn fold_whole(
+    library: &Library,
+    circuit: &Circuit,
+    steps: &[Step],
+) -> Result<Vec<Win>, ReplayError> {
+    let mut replay = Replay::new(library, circuit, steps.len());
+    let mut numbers: Vec<u32> = (0..circuit.gates.len() as u32).collect();
+    let consumed = numbers.clone();
+    replay.run(steps, &mut numbers)?;
+    let group = Group {
+        steps: (0..replay.applied.len() as u32).collect(),
+        consumed,
+        is_oversized: !replay.oversized.is_empty(),
+    };
+    wins(&replay, vec![group], &numbers)
+}
+
 /// Folds a chain of placed rewrites, as [`fold_steps`] folds single steps.
 ///
 /// The circuit's gates are numbered from zero, and each link appends the gates of its `after`. A
@@ -95,11 +114,8 @@ struct Group {
     is_oversized: bool,
 }
 
-fn split(
-    mut replay: Replay<'_>,
-    circuit: &Circuit,
-    numbers: &[u32],
-) -> Result<Vec<Win>, ReplayError> {
+/// The groups of steps that share no gate.
+fn groups(replay: &mut Replay<'_>, circuit: &Circuit) -> Vec<Group> {
     let mut groups: Vec<Group> = Vec::new();
     let mut places: Vec<u32> = Vec::with_capacity(replay.applied.len());
     for step in 0..replay.applied.len() as u32 {
@@ -120,6 +136,19 @@ fn split(
     for &step in &replay.oversized {
         groups[places[step as usize] as usize].is_oversized = true;
     }
+    groups
+}
+
+fn split(
+    mut replay: Replay<'_>,
+    circuit: &Circuit,
+    numbers: &[u32],
+) -> Result<Vec<Win>, ReplayError> {
+    let groups = groups(&mut replay, circuit);
+    wins(&replay, groups, numbers)
+}
+
+fn wins(replay: &Replay<'_>, groups: Vec<Group>, numbers: &[u32]) -> Result<Vec<Win>, ReplayError> {
     let mut number_of = vec![NONE; replay.nodes.len()];
     for (number, &node) in numbers.iter().enumerate() {
         number_of[node as usize] = number as u32;
@@ -128,15 +157,15 @@ fn split(
     let mut wins = Vec::new();
     let mut ending_at = vec![NONE; replay.edge_count()];
     for group in groups.iter().filter(|group| !group.is_oversized) {
-        let (before, stretches) = before_of(&replay, &group.consumed, &mut ending_at);
-        let after = after_of(&replay, &stretches, &mut scratch)?;
+        let (before, stretches) = before_of(replay, &group.consumed, &mut ending_at);
+        let after = after_of(replay, &stretches, &mut scratch)?;
         let (spelled_before, spelled_after) = canonical(&before.circuit, &after.circuit);
         if spelled_before.circuit == spelled_after.circuit {
             continue;
         }
         let consumed = before.nodes_at(&spelled_before.origins);
         let made = after.nodes_at(&spelled_after.origins);
-        let steps = renumber(&replay, &group.steps, &consumed, &mut scratch);
+        let steps = renumber(replay, &group.steps, &consumed, &mut scratch);
         wins.push(Win {
             rewrite: Rewrite::new(spelled_before.circuit, spelled_after.circuit, steps)?,
             consumed,

@@ -15,7 +15,7 @@ mod selection;
 mod tile;
 
 pub use diff::{Diff, MAX_PLACEHOLDERS, Placed};
-pub use fold::{Win, fold, fold_steps};
+pub use fold::{Win, fold, fold_steps, fold_whole};
 pub use fuse::Fuser;
 pub use id::{DiffId, GateId, RewriteId, SelectionId, content_hash, root_id};
 pub use replay::ReplayError;

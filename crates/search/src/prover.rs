@@ -15,7 +15,7 @@ mod tests;
 
 use regraft_circuit::{Circuit, Cost};
 use regraft_diff::graph::Node;
-use regraft_diff::{MAX_REWRITE_STEPS, ReplayError, RewriteError, Step, Win, fold_steps};
+use regraft_diff::{MAX_REWRITE_STEPS, ReplayError, RewriteError, Step, fold_steps};
 
 use self::clifford::Outline;
 use crate::backlog::Finder;
@@ -24,7 +24,7 @@ use crate::reuse::Placer;
 use crate::window::cut_out;
 
 /// The steps that are written and replayed in the time of one try.
-const STEPS_A_TRY: u64 = 2;
+pub(crate) const STEPS_A_TRY: usize = 2;
 
 /// A cheaper circuit for some gates of a tile.
 pub(crate) struct Proposal {
@@ -88,25 +88,18 @@ impl Placer<'_, '_> {
     pub fn propose(&mut self, rules: &PassRules, proposal: &Proposal) -> Option<Vec<Node>> {
         let old = cut_out(&self.draft.tile, &proposal.region).circuit;
         let steps = prove(rules, &old, &proposal.replacement, MAX_REWRITE_STEPS);
-        let wins = self.gainful(&old, steps)?.into_iter();
+        let (library, steps) = (self.draft.library.clone(), self.meter.proved(steps)?);
+        self.meter.tries += (old.gates.len() + steps.len() / STEPS_A_TRY) as u64;
+        let wins = self
+            .meter
+            .proved(fold_steps(&library, &old, &steps))?
+            .into_iter();
+        let wins = wins.filter(|win| win.rewrite.gain(library.gate_set()) > Cost::ZERO);
         let made = wins.filter_map(|win| {
             let consumed =
                 Vec::from_iter(win.consumed.iter().map(|&at| proposal.region[at as usize]));
             (self.draft).place(&win.rewrite.into(), &consumed, Finder::Pass, self.meter)
         });
         made.reduce(|all, more| [all, more].concat())
-    }
-
-    /// The parts of a prover's steps on `old` that gain.
-    pub fn gainful(
-        &mut self,
-        old: &Circuit,
-        steps: Result<Vec<Step>, Unproved>,
-    ) -> Option<Vec<Win>> {
-        let (library, steps) = (&self.draft.library, self.meter.proved(steps)?);
-        self.meter.tries += old.gates.len() as u64 + steps.len() as u64 / STEPS_A_TRY;
-        let mut wins = self.meter.proved(fold_steps(library, old, &steps))?;
-        wins.retain(|win| win.rewrite.gain(library.gate_set()) > Cost::ZERO);
-        Some(wins)
     }
 }

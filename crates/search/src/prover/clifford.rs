@@ -5,7 +5,9 @@
 //! Clifford, and the old gates that are still *ahead*. A gate that both circuits have costs no step
 //! where the residual leaves its wires alone, so a proof's length follows how far the two differ.
 
+mod bridges;
 mod fabric;
+mod front;
 mod lemmas;
 mod locals;
 mod moves;
@@ -26,6 +28,7 @@ use regraft_circuit::Circuit;
 use regraft_diff::Step;
 use regraft_diff::graph::Node;
 
+use self::bridges::Bridges;
 pub(crate) use self::fabric::{Cloth, End, Fabric, Unwritten};
 pub(crate) use self::lemmas::{Cast, Lemma, NetworkRules};
 pub(crate) use self::outline::{Entangler, Outline, Part};
@@ -41,7 +44,8 @@ pub(crate) fn prove(
     new: &Outline,
     most_steps: usize,
 ) -> Result<Vec<Step>, Unproved> {
-    let tasks = schedule([&Outline::of(rules.cast, old)?, new])?;
+    let outline = Outline::of(rules.cast, old)?;
+    let tasks = schedule([&outline, new])?;
     let sorts = outline::sorts(rules.cast, old)?;
     let gates = (sorts.iter().zip(&old.gates).zip(0..))
         .map(|((&sort, gate), at)| (sort, gate.wires, Node(at)));
@@ -53,6 +57,7 @@ pub(crate) fn prove(
     let mut fabric = Fabric::new(rules, &mut cloth);
     let mut proof = CliffordProof {
         rebuild: Rebuild::new(&fabric),
+        bridges: Bridges::new(&outline),
         ahead: parts.map(|(first, _)| Some(first)).collect(),
     };
     for (at, &task) in tasks.iter().enumerate() {
@@ -75,6 +80,7 @@ pub(crate) fn prove(
 
 struct CliffordProof {
     rebuild: Rebuild,
+    bridges: Bridges,
     /// The parts of the old outline, until they are fetched.
     ahead: Vec<Option<End>>,
 }
@@ -87,7 +93,7 @@ impl CliffordProof {
         later: &[Task],
     ) -> Result<(), Unproved> {
         match task {
-            Task::Fetch(part) => self.fetch(fabric, part),
+            Task::Fetch(_) | Task::Pull(_) => self.fetch(fabric, task)?,
             Task::Rotate(part) => self.rebuild.rotate(fabric, part).ok_or(Unproved::Differs)?,
             Task::Make(entangler) => self.make(fabric, entangler, later)?,
             Task::Keep(part, entangler) => {
@@ -100,26 +106,48 @@ impl CliffordProof {
         Ok(())
     }
 
-    fn fetch(&mut self, fabric: &mut Fabric<'_>, part: usize) {
-        if let Some(gate) = self.ahead[part].take() {
-            self.rebuild.fetch(fabric, gate, part);
+    /// Takes in the old gate that the task needs, unless that has been done.
+    fn fetch(&mut self, fabric: &mut Fabric<'_>, task: Task) -> Result<(), Unproved> {
+        let Some((part, gate)) = task
+            .fetched()
+            .and_then(|part| Some((part, self.ahead[part].take()?)))
+        else {
+            return Ok(());
+        };
+        if let Task::Pull(_) = task {
+            let earlier = self.ahead[..part].iter_mut().rev().flatten();
+            return self
+                .rebuild
+                .pull(fabric, gate, part, earlier)
+                .ok_or(Unproved::Differs);
         }
+        self.rebuild.fetch(fabric, gate, part);
+        Ok(())
     }
 
-    /// While only gates that are ahead join the entangler's wires, it fetches those of `later` tasks.
+    /// If gates that had joined the entangler's wires have cancelled, it fetches those of `later` tasks.
     fn make(
         &mut self,
         fabric: &mut Fabric<'_>,
         entangler: Entangler,
         later: &[Task],
     ) -> Result<(), Unproved> {
-        let mut parts = later.iter().filter_map(|task| task.fetched());
+        let mut tasks = later.iter().copied();
         while (self.rebuild.make(fabric, entangler))
-            .or_else(|| self.rebuild.make_by_swaps(fabric, entangler))
+            .or_else(|| {
+                let parts = self
+                    .bridges
+                    .between(entangler.wires, |part| self.ahead[part].is_some())?;
+                let bridges = parts.into_iter().filter_map(|part| self.ahead[part]);
+                self.rebuild.make_by(fabric, entangler, bridges)
+            })
             .is_none()
         {
-            let part = parts.find(|&part| self.ahead[part].is_some());
-            self.fetch(fabric, part.ok_or(Unproved::Disjoint)?);
+            let task = tasks.find(|task| {
+                task.fetched()
+                    .is_some_and(|part| self.ahead[part].is_some())
+            });
+            self.fetch(fabric, task.ok_or(Unproved::Disjoint)?)?;
         }
         Ok(())
     }

@@ -6,7 +6,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use regraft_circuit::simulate::equal_up_to_phase;
 use regraft_circuit::{Angle, Circuit, Gate, Op};
-use regraft_diff::{Snapshot, fold_steps, root_id};
+use regraft_diff::{Snapshot, Win, fold_steps, root_id};
 use regraft_rules::Library;
 
 use super::*;
@@ -167,4 +167,23 @@ fn a_proposal_is_placed_and_the_tile_stays_equal() {
         let result = draft.tile.graph.to_circuit();
         assert!(equal_up_to_phase(library.gate_set(), &long, &result));
     }
+}
+
+#[test]
+fn a_gadget_that_comes_far_earlier_leaves_what_it_overtakes_alone() {
+    let mut rng = SmallRng::seed_from_u64(3);
+    // A long stretch on other wires leads up to the gadget.
+    let [busy, _] = twins(8, 8, 500, &mut rng);
+    let stretch = |first: &[Gate], last: &[Gate]| -> Circuit {
+        let gates = [first, &[cx(9, 0)], &busy.gates, last].concat();
+        gates.into_iter().collect()
+    };
+    let around = |middle: &[Gate]| [&[cx(7, 9), rz(3, 9), cx(7, 9)][..], middle].concat();
+    let gadget = [cx(9, 8), rz(5, 8), cx(9, 8)];
+    let (old, new) = (
+        stretch(&[], &around(&gadget)),
+        stretch(&gadget, &around(&[])),
+    );
+    let (gain, steps) = proved(&old, &new);
+    assert!(gain == 0 && steps < 200, "{steps}");
 }

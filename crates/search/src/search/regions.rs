@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
+use std::ops::Range;
 
 use rand::RngExt;
 use regraft_diff::graph::{Node, Port};
@@ -16,8 +17,9 @@ use crate::shape::Tokened;
 /// The least and the most gates in a near region.
 const NEAR_GATES: [f32; 2] = [250.0, 2_000.0];
 
-/// The gates for each qubit below which a far region takes no more qubits, and the most for a near one.
-const DEPTH: usize = 40;
+/// The least and the most gates for each qubit that a near region follows, and a far one.
+const NEAR_DEPTHS: Range<usize> = 0..100;
+const FAR_DEPTHS: Range<usize> = 30..300;
 /// A trek gains about as the logarithm of its steps for each CNOT does, between these two.
 const LENGTHS: [f32; 2] = [30.0, 15_000.0];
 /// The fewest that it gets, with which the proof takes about as long.
@@ -67,7 +69,8 @@ impl Run<'_, '_> {
         let size = most_gates.min(rng.random_range(least..most).exp() as usize);
         let tile = &self.tile.draft.tile;
         let is_known = |&node: &Node| cast.sort(tile, node).is_some();
-        is_known(&anchor).then(|| around(tile, anchor, size, rng.random_range(0..DEPTH), is_known))
+        is_known(&anchor)
+            .then(|| around(tile, anchor, size, rng.random_range(NEAR_DEPTHS), is_known))
     }
 
     /// The gates around one point in time, the nearest first. Slice after slice goes through the tile.
@@ -81,20 +84,21 @@ impl Run<'_, '_> {
             .searcher
             .rng
             .random_range(3 * most_gates / 4..=most_gates);
+        let depth = self.searcher.rng.random_range(FAR_DEPTHS);
         let cursor = &mut self.tile.effort.cursor;
         let middle = ((*cursor * all.len() as f32) as usize).min(last);
         let anchor = *all
             .select_nth_unstable_by_key(middle, |&node| (tile.graph.label(node), node))
             .1;
-        let nodes = around(tile, anchor, size, DEPTH, is_known);
+        let nodes = around(tile, anchor, size, depth, is_known);
         // Less than all of a small tile, so that its next slice has another middle.
         *cursor = (*cursor + (nodes.len() as f32 / all.len() as f32).min(0.618)).fract();
         Some(nodes)
     }
 }
 
-/// Up to `size` gates that hang together, whose labels are nearest to the anchor's. It follows one more
-/// qubit whenever it has `depth` gates for each: the one that most of them touch.
+/// Up to `size` gates that hang together, whose labels are nearest to the anchor's. They lie on as many
+/// qubits as leave `depth` gates for each.
 fn around(
     tile: &Tokened,
     anchor: Node,
@@ -102,12 +106,29 @@ fn around(
     depth: usize,
     is_known: impl Fn(&Node) -> bool,
 ) -> Vec<Node> {
+    let mut followed = FxHashSet::default();
+    grow(tile, anchor, size, Some(depth), &mut followed, &is_known);
+    // The qubits that were followed first have run ahead, and would keep the others from being permuted.
+    grow(tile, anchor, size, None, &mut followed, &is_known)
+}
+
+/// Grows along the qubits that are `followed`. Whenever it has `depth` gates for each, it follows one
+/// more: the one that most of its gates touch.
+fn grow(
+    tile: &Tokened,
+    anchor: Node,
+    size: usize,
+    depth: Option<usize>,
+    followed: &mut FxHashSet<u32>,
+    is_known: impl Fn(&Node) -> bool,
+) -> Vec<Node> {
     let (mut nodes, mut seen) = (Vec::new(), FxHashSet::from_iter([anchor]));
     let mut frontier = BinaryHeap::from([Reverse((0, anchor))]);
-    // The qubits that it follows, and its ports on each other one.
-    let (mut followed, mut others) = (FxHashSet::default(), BTreeMap::<u32, Vec<Port>>::new());
+    // Its ports on each qubit that it does not follow.
+    let mut others = BTreeMap::<u32, Vec<Port>>::new();
     while nodes.len() < size.max(1) {
-        let is_deep = frontier.is_empty() || nodes.len() >= depth * followed.len();
+        let is_deep =
+            frontier.is_empty() || depth.is_some_and(|depth| nodes.len() >= depth * followed.len());
         let busiest = || Some(*others.iter().max_by_key(|(_, ports)| ports.len())?.0);
         let mut ports = Vec::new();
         if let Some(qubit) = is_deep.then(busiest).flatten() {

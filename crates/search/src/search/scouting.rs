@@ -5,13 +5,14 @@ use std::sync::Arc;
 use rand::RngExt;
 use regraft_circuit::{Circuit, Cost};
 use regraft_diff::graph::{Node, Port};
-use regraft_diff::{MAX_REWRITE_STEPS, Rewrite, Win};
+use regraft_diff::{MAX_REWRITE_STEPS, Rewrite, Win, fold_steps, fold_whole};
 use regraft_scout::{Course, Part, Region, Stretch, Trek};
 
 use super::Run;
 use super::regions::{LEAST_LENGTH, pooled};
 use crate::draft::Draft;
 use crate::effort::Method;
+use crate::prover::STEPS_A_TRY;
 use crate::prover::clifford::{self, Axis, Cast, Entangler, Outline};
 use crate::window::{Cutting, cut_out};
 
@@ -206,31 +207,46 @@ impl Run<'_, '_> {
         if method == Method::FarScout {
             self.tile.effort.note_far_proof(circuit.gates.len(), count);
         }
-        let mut wins = self.placer().gainful(&circuit, steps)?;
-        wins.retain(|win| win.rewrite.gain(library.gate_set()).two_qubit > 0);
-        let placed = |win: Win| {
-            let consumed =
-                |gates: &Vec<Node>| win.consumed.iter().map(|&at| gates[at as usize]).collect();
-            let places = copies.iter().rev().map(consumed).collect();
-            (Arc::new(win.rewrite), places)
-        };
-        Some(Task::Placing(wins.into_iter().map(placed).collect()))
+        let steps = self.meter.proved(steps)?;
+        // A small win may fit elsewhere too. But it is refused if it needs others that gain nothing.
+        let folds = [fold_steps, fold_whole].into_iter();
+        folds
+            .skip(usize::from(method == Method::FarScout))
+            .find_map(|fold| {
+                self.meter.tries += (circuit.gates.len() + steps.len() / STEPS_A_TRY) as u64;
+                let mut wins = self.meter.proved(fold(&library, &circuit, &steps))?;
+                let gain = |win: &Win| win.rewrite.gain(library.gate_set()).two_qubit;
+                wins.retain(|win| gain(win) > 0);
+                wins.sort_by_key(gain);
+                let placed = |win: Win| {
+                    let consumed = |gates: &Vec<Node>| {
+                        win.consumed.iter().map(|&at| gates[at as usize]).collect()
+                    };
+                    let places: Vec<Vec<Node>> = copies.iter().rev().map(consumed).collect();
+                    (Arc::new(win.rewrite), places)
+                };
+                let mut wins = Vec::from_iter(wins.into_iter().map(placed));
+                let (best, places) = wins.last_mut()?;
+                self.place_worn(best, &places.pop()?)?;
+                Some(Task::Placing(wins))
+            })
+    }
+
+    /// Places a win, whose gates are then as worn as those that it has consumed.
+    fn place_worn(&mut self, rewrite: &Arc<Rewrite>, gates: &[Node]) -> Option<()> {
+        let wear = gates.iter().map(|node| self.tile.draft.wear[node.index()]);
+        let mean = wear.sum::<u32>() / gates.len() as u32;
+        for node in self.placer().place_like(rewrite, gates)? {
+            self.tile.draft.wear[node.index()] = mean;
+        }
+        Some(())
     }
 
     /// Places a win on one copy. After the last it remembers the win, and tries its other places.
     fn place_next(&mut self, mut wins: Vec<(Arc<Rewrite>, Vec<Vec<Node>>)>) -> Option<Task> {
         let (rewrite, places) = wins.last_mut()?;
         if let Some(gates) = places.pop() {
-            let wear = &self.tile.draft.wear;
-            let mean =
-                gates.iter().map(|node| wear[node.index()]).sum::<u32>() / gates.len() as u32;
-            for node in self
-                .placer()
-                .place_like(rewrite, &gates)
-                .unwrap_or_default()
-            {
-                self.tile.draft.wear[node.index()] = mean;
-            }
+            self.place_worn(rewrite, &gates);
         } else if let Some(known) = self.searcher.memory.remember(wins.pop()?.0) {
             known.count_placements(1);
             if let Some(places) = self.placer().places(known.rewrite.before()) {

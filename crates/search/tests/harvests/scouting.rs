@@ -6,7 +6,7 @@ use regraft_circuit::{Circuit, Coupling, Gate, Kind, Op};
 use regraft_rules::Library;
 use regraft_search::Searcher;
 
-use crate::circuits::{circuit, gadget, h, rz};
+use crate::circuits::{circuit, gadget, h, random, rz};
 use crate::judge::{Judge, memory, tries};
 
 /// Rounds of QAOA, each with angles of its own, on a ring with these longer edges too.
@@ -69,4 +69,12 @@ fn it_keeps_to_a_coupling_and_to_fences() {
     }
     let mut judge = Judge::with(Library::builtin(), input, Some(coupling));
     assert!(scouted(&mut judge, 4_000_000) >= 1);
+}
+
+#[test]
+fn what_it_finds_in_random_circuits_is_proved_however_wide_they_are() {
+    for (seed, wires) in [(1, 7), (2, 30), (3, 120)] {
+        let mut judge = Judge::new(random(wires, 700, seed));
+        assert!(scouted(&mut judge, 5_000_000) > 0, "{wires} wires");
+    }
 }

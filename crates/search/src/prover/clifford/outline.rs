@@ -25,6 +25,14 @@ pub(crate) enum Part {
 }
 
 impl Part {
+    /// The axis that it keeps on each of its wires.
+    pub fn axes(&self) -> &[Axis] {
+        match self {
+            Part::Entangler(entangler) => &entangler.axes,
+            Part::Rotation(_, axis) => std::slice::from_ref(axis),
+        }
+    }
+
     pub fn wires(&self) -> &[u32] {
         match self {
             Part::Entangler(entangler) => &entangler.wires,

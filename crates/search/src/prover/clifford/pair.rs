@@ -146,7 +146,7 @@ impl Fabric<'_> {
     }
 
     /// Takes a pair past the end beside it.
-    fn slide(&mut self, pair: Pair, forwards: bool) -> Pair {
+    pub(super) fn slide(&mut self, pair: Pair, forwards: bool) -> Pair {
         let pair = self.aim(pair, self.facing(pair, forwards));
         for at in [forwards, !forwards] {
             self.commute(pair[usize::from(at)], forwards);

@@ -55,7 +55,7 @@ impl Rebuild {
         self.tips[wire].end
     }
 
-    /// Takes in an old gate that none ahead comes before. A rotation goes by that `number`.
+    /// Takes in an old gate that commutes with any ahead before it. A rotation goes by that `number`.
     pub fn fetch(&mut self, fabric: &mut Fabric<'_>, gate: End, number: usize) {
         self.residual.shuffle.let_pass(fabric, gate);
         if fabric.sort(gate) == Sort::Cnot {
@@ -72,6 +72,30 @@ impl Rebuild {
         let shuffle = &mut self.residual.shuffle;
         swap.iter().for_each(|&cnot| shuffle.let_pass(fabric, cnot));
         shuffle.add(fabric, swap);
+    }
+
+    /// Fetches a rotation from behind the `earlier` gates, last first, which stay ahead. `None` unless
+    /// it commutes with the rotations among them.
+    pub fn pull<'a>(
+        &mut self,
+        fabric: &mut Fabric<'_>,
+        rotation: End,
+        number: usize,
+        earlier: impl Iterator<Item = &'a mut End>,
+    ) -> Option<()> {
+        let mut star = Star::new(rotation);
+        for gate in earlier {
+            if fabric.sort(*gate) == Sort::Cnot {
+                *gate = star.let_pass(fabric, *gate);
+                fabric.set_ahead(*gate, true);
+            } else {
+                star.let_overtake(fabric, *gate, true)?;
+            }
+        }
+        star.pass_swaps(fabric, &self.residual.shuffle);
+        self.residual.let_pass(fabric, &mut star);
+        self.stars.push((number, star));
+        Some(())
     }
 
     /// Fetches an old CNOT. It becomes the next new gate if it is `entangler` and commutes with all
@@ -110,7 +134,7 @@ impl Rebuild {
         let star = self.stars.remove(place).1;
         star.is_on_one_wire().then_some(())?;
         for (_, earlier) in self.stars[..place].iter_mut().rev() {
-            earlier.let_overtake(fabric, star.rotation)?;
+            earlier.let_overtake(fabric, star.rotation, false)?;
         }
         self.tips[fabric.wire(star.rotation)].end = star.rotation;
         Some(())
@@ -127,15 +151,40 @@ impl Rebuild {
         Some(())
     }
 
-    /// The same where only swaps join the wires. Each lends a pair, which comes out before them all.
+    /// The same where only swaps join the wires.
     pub fn make_by_swaps(&mut self, fabric: &mut Fabric<'_>, entangler: Entangler) -> Option<()> {
+        self.make_by(fabric, entangler, std::iter::empty())
+    }
+
+    /// The same where swaps and these `bridges` do, which are ahead. Each lends a pair, which comes out
+    /// before them all.
+    pub fn make_by(
+        &mut self,
+        fabric: &mut Fabric<'_>,
+        entangler: Entangler,
+        bridges: impl Iterator<Item = End>,
+    ) -> Option<()> {
         let shuffle = &self.residual.shuffle;
         let lend = |first: End| {
-            let pair = fabric.insert_pair(first, fabric.axis(first));
+            let mut pair = fabric.insert_pair(first, fabric.axis(first));
+            for _ in 0..2 {
+                while let last = fabric.beside(pair[0], false)
+                    && fabric.is_ahead(last)
+                    && shuffle.ending_at(fabric, last).is_none()
+                {
+                    pair = fabric.slide(pair, false);
+                }
+                pair = pair.map(End::far);
+            }
             (pair.iter()).for_each(|&end| shuffle.let_pass(fabric, end));
             pair
         };
-        let pairs: Vec<_> = shuffle.firsts().into_iter().map(lend).collect();
+        let pairs: Vec<_> = shuffle
+            .firsts()
+            .into_iter()
+            .chain(bridges)
+            .map(lend)
+            .collect();
         let made = (!pairs.is_empty()).then(|| self.make(fabric, entangler))?;
         pairs.into_iter().for_each(|pair| _ = fabric.fuse(pair));
         made

@@ -1,12 +1,13 @@
 //! The order in which to take old gates in and put new ones out, so that the residual stays small.
 //!
 //! A rotation has a *partner* in the other circuit, and so has an entangler that both hold. A part
-//! is *due* when the first partnered part that depends on it is. Parts are taken as they fall due,
-//! and at once if they thin the residual's tableau or can go with their partners.
+//! is *due* when the new circuit comes to the first partnered part that depends on it. Parts are
+//! taken as they fall due, and at once if they thin the residual's tableau or can go with their partners.
 
 use rustc_hash::FxHashMap;
 
-use super::outline::{Entangler, Outline, Part};
+use super::front::Front;
+use super::outline::{Entangler, Outline};
 use super::tableau::Tableau;
 use crate::prover::Unproved;
 
@@ -17,6 +18,8 @@ const NEW: usize = 1;
 #[derive(Clone, Copy)]
 pub(super) enum Task {
     Fetch(usize),
+    /// Fetches a rotation from behind gates that stay ahead.
+    Pull(usize),
     /// Puts a fetched rotation out.
     Rotate(usize),
     Make(Entangler),
@@ -27,80 +30,8 @@ pub(super) enum Task {
 impl Task {
     pub fn fetched(self) -> Option<usize> {
         match self {
-            Task::Fetch(part) | Task::Keep(part, _) => Some(part),
+            Task::Fetch(part) | Task::Pull(part) | Task::Keep(part, _) => Some(part),
             _ => None,
-        }
-    }
-}
-
-/// How far one of the circuits has been taken.
-struct Front<'a> {
-    parts: &'a [Part],
-    products: Vec<[u64; 2]>,
-    partners: Vec<Option<usize>>,
-    is_taken: Vec<bool>,
-    /// For each wire, the parts that are not taken, last first.
-    lanes: Vec<Vec<usize>>,
-    /// Each part after the time at which it is due, last first.
-    agenda: Vec<(usize, usize)>,
-}
-
-impl<'a> Front<'a> {
-    fn new(outline: &'a Outline) -> Self {
-        let (parts, mut lanes) = (&outline.parts[..], vec![Vec::new(); outline.wires]);
-        for (at, part) in parts.iter().enumerate().rev() {
-            (part.wires().iter()).for_each(|&wire| lanes[wire as usize].push(at));
-        }
-        Self {
-            parts,
-            products: outline.products(),
-            partners: vec![None; parts.len()],
-            is_taken: vec![false; parts.len()],
-            lanes,
-            agenda: Vec::new(),
-        }
-    }
-
-    fn set_agenda(&mut self, side: usize) {
-        let mut dues = vec![usize::MAX; self.lanes.len()];
-        for (at, part) in self.parts.iter().enumerate().rev() {
-            let own = self.partners[at].map_or(usize::MAX, |partner| [at, partner][side]);
-            let due = (part.wires().iter()).fold(own, |due, &wire| due.min(dues[wire as usize]));
-            (part.wires().iter()).for_each(|&wire| dues[wire as usize] = due);
-            self.agenda.push((due, at));
-        }
-        self.agenda.sort_unstable_by(|a, b| b.cmp(a));
-    }
-
-    fn next_due(&mut self) -> Option<(usize, usize)> {
-        while self.agenda.pop_if(|next| self.is_taken[next.1]).is_some() {}
-        self.agenda.last().copied()
-    }
-
-    fn head(&self, wire: u32) -> Option<usize> {
-        self.lanes[wire as usize].last().copied()
-    }
-
-    /// A part that must be taken before this one, if any.
-    fn blocker(&self, part: usize) -> Option<usize> {
-        let mut heads = self.parts[part]
-            .wires()
-            .iter()
-            .filter_map(|&wire| self.head(wire));
-        heads.find(|&head| head != part)
-    }
-
-    /// The part if it can be taken, or else one on the way to it that can.
-    fn towards(&self, part: usize) -> usize {
-        std::iter::successors(Some(part), |&part| self.blocker(part))
-            .last()
-            .unwrap_or(part)
-    }
-
-    fn entangler(&self, part: usize) -> Option<Entangler> {
-        match self.parts[part] {
-            Part::Entangler(entangler) => Some(entangler),
-            Part::Rotation(..) => None,
         }
     }
 }
@@ -110,6 +41,10 @@ struct Scheduler<'a> {
     residual: Tableau,
     /// The wires whose heads may have become worth taking, each after its side.
     stirred: Vec<(usize, u32)>,
+    /// What it is working towards, the nearest last.
+    goals: Vec<(usize, usize)>,
+    /// By side and part, whether its partner has been a goal for its sake.
+    has_waited: [Vec<bool>; 2],
     tasks: Vec<Task>,
 }
 
@@ -119,20 +54,27 @@ pub(super) fn schedule(outlines: [&Outline; 2]) -> Result<Vec<Task>, Unproved> {
     (wires == outlines[NEW].wires)
         .then_some(())
         .ok_or(Unproved::Differs)?;
-    let mut fronts = outlines.map(Front::new);
+    // A few places along a wire can be a great part of a wide circuit, so old gates overtake each other.
+    let mut fronts = [OLD, NEW].map(|side| Front::new(outlines[side], side == OLD));
     find_partners(&mut fronts)?;
-    (0..2).for_each(|side| fronts[side].set_agenda(side));
+    fronts[OLD].set_agenda(|_, partner| partner);
+    fronts[NEW].set_agenda(|part, _| part);
     let mut scheduler = Scheduler {
         fronts,
         residual: Tableau::identity(wires),
         stirred: (0..wires as u32).map(|wire| (OLD, wire)).collect(),
+        goals: Vec::new(),
+        has_waited: outlines.map(|outline| vec![false; outline.parts.len()]),
         tasks: Vec::new(),
     };
     loop {
         while let Some((side, wire)) = scheduler.stirred.pop() {
-            scheduler.take_if_free(side, wire);
+            let heads = Vec::from_iter(scheduler.fronts[side].heads(wire));
+            heads
+                .into_iter()
+                .find_map(|part| scheduler.take_if_free(side, part));
         }
-        let Some((side, part)) = scheduler.most_due() else {
+        let Some((side, part)) = scheduler.next() else {
             return Ok(scheduler.tasks);
         };
         scheduler.take_alone(side, part);
@@ -160,7 +102,6 @@ fn find_partners(fronts: &mut [Front<'_>; 2]) -> Result<(), Unproved> {
 }
 
 impl Scheduler<'_> {
-    /// The part to take when none is free.
     fn most_due(&mut self) -> Option<(usize, usize)> {
         let nexts = [OLD, NEW].map(|side| Some((side, self.fronts[side].next_due()?)));
         let rank = |&(side, (due, part)): &(usize, (usize, usize))| {
@@ -173,40 +114,52 @@ impl Scheduler<'_> {
             )
         };
         let (side, (_, part)) = nexts.into_iter().flatten().min_by_key(rank)?;
-        let [old, new] = &self.fronts;
-        let partner = self.fronts[side].partners[part];
-        // A rotation waits for its partner, unless that waits for another rotation.
-        Some(
-            match partner.filter(|_| self.fronts[side].entangler(part).is_none()) {
-                Some(partner) if side == NEW && !old.is_taken[partner] => {
-                    (OLD, old.towards(partner))
-                }
-                Some(partner) if side == OLD && new.entangler(new.towards(partner)).is_some() => {
-                    (NEW, new.towards(partner))
-                }
-                _ => (side, part),
-            },
-        )
+        Some((side, part))
     }
 
-    /// Takes the head of a wire if that costs little now, and would cost more later.
-    fn take_if_free(&mut self, side: usize, wire: u32) {
+    /// The part to take when none is free. It works towards a goal, but first brings the other circuit
+    /// up to each partnered part on the way. So neither runs ahead unless they differ in their order.
+    fn next(&mut self) -> Option<(usize, usize)> {
+        loop {
+            while self
+                .goals
+                .pop_if(|&mut (side, part)| self.fronts[side].is_taken[part])
+                .is_some()
+            {}
+            let (side, part) = self.goals.last().copied().or_else(|| self.most_due())?;
+            let (own, other) = (&self.fronts[side], &self.fronts[1 - side]);
+            let partner = own.partners[part].filter(|&partner| !other.is_taken[partner]);
+            let needs_it = side == NEW && own.entangler(part).is_none();
+            let goal = if let Some(blocker) = own.blocker(part) {
+                (side, blocker)
+            } else if let Some(partner) = partner
+                && !std::mem::replace(&mut self.has_waited[side][part], true)
+            {
+                (1 - side, partner)
+            } else if let Some(partner) = partner.filter(|_| needs_it) {
+                return Some((OLD, partner));
+            } else {
+                return Some((side, part));
+            };
+            self.goals.push(goal);
+        }
+    }
+
+    /// Takes a part if that costs little now, and would cost more later.
+    fn take_if_free(&mut self, side: usize, part: usize) -> Option<()> {
         let (own, other) = (&self.fronts[side], &self.fronts[1 - side]);
-        let Some(part) = own.head(wire).filter(|&part| own.blocker(part).is_none()) else {
-            return;
-        };
+        own.blocker(part).is_none().then_some(())?;
         let Some(entangler) = own.entangler(part) else {
             let partner = own.partners[part].expect("every rotation has one");
-            if other.is_taken[partner] {
-                self.take_alone(side, part);
-            } else if other.blocker(partner).is_none() {
+            (other.is_taken[partner] || other.blocker(partner).is_none()).then_some(())?;
+            if !other.is_taken[partner] {
                 self.take_alone(OLD, [part, partner][side]);
-                self.take_alone(NEW, [partner, part][side]);
             }
-            return;
+            self.take_alone(NEW, [partner, part][side]);
+            return Some(());
         };
-        let like = (self.residual.reach(side, wire))
-            .filter_map(|far| other.head(far))
+        let like = (self.residual.reach(side, entangler.wires[0]))
+            .flat_map(|far| other.heads(far))
             .find(|&at| other.products[at] == own.products[part] && other.blocker(at).is_none());
         if let Some(like) = like {
             let [old, new] = [[part, like], [like, part]][side];
@@ -216,14 +169,17 @@ impl Scheduler<'_> {
             self.tasks.push(Task::Keep(old, made));
             self.advance(OLD, old);
             self.advance(NEW, new);
-        } else if self.residual.rise(side, entangler) < 0 {
+        } else {
+            (self.residual.rise(side, entangler) < 0).then_some(())?;
             self.take_alone(side, part);
         }
+        Some(())
     }
 
     fn take_alone(&mut self, side: usize, part: usize) {
         let front = &self.fronts[side];
         self.tasks.push(match front.entangler(part) {
+            _ if side == OLD && front.blocker(part).is_some() => Task::Pull(part),
             _ if side == OLD => Task::Fetch(part),
             Some(entangler) => Task::Make(entangler),
             None => Task::Rotate(front.partners[part].expect("every rotation has one")),
@@ -233,12 +189,11 @@ impl Scheduler<'_> {
 
     fn advance(&mut self, side: usize, part: usize) {
         let front = &mut self.fronts[side];
-        front.is_taken[part] = true;
+        front.take(part);
         if let Some(entangler) = front.entangler(part) {
             self.residual.pass(side, entangler);
         }
         for &wire in front.parts[part].wires() {
-            front.lanes[wire as usize].pop();
             self.stirred.push((side, wire));
             (self.stirred).extend(self.residual.reach(side, wire).map(|far| (1 - side, far)));
         }

@@ -18,15 +18,25 @@ impl Shuffle {
         self.0.iter().map(|swap| swap[0]).collect()
     }
 
-    /// Takes a gate that is just after the swaps, or among them, back past them.
+    /// The swap whose last CNOT has that end.
+    pub fn ending_at(&self, fabric: &Fabric<'_>, end: End) -> Option<Swap> {
+        self.0
+            .iter()
+            .copied()
+            .find(|swap| swap[2] == fabric.first(end))
+    }
+
+    /// Takes a gate back past the swaps, and past any other gates ahead, with which it must commute.
     pub fn let_pass(&self, fabric: &mut Fabric<'_>, gate: End) {
         let ends = [gate, gate.far()];
         for &end in &ends[..1 + usize::from(fabric.sort(gate) == Sort::Cnot)] {
             while let last = fabric.beside(end, false)
                 && fabric.is_ahead(last)
             {
-                let swap = self.0.iter().find(|swap| swap[2] == fabric.first(last));
-                pass(fabric, *swap.expect("nothing else is in between"), last);
+                match self.ending_at(fabric, last) {
+                    Some(swap) => pass(fabric, swap, last),
+                    None => fabric.commute(end, false),
+                }
             }
         }
         fabric.set_ahead(gate, false);

@@ -1,6 +1,7 @@
 //! A rotation about a product, on its way back through entanglers.
 
 use super::fabric::{End, Fabric};
+use super::shuffle::Shuffle;
 use super::spokes::{Spokes, bit};
 
 /// A rotation on the hub of two equal fans, one before it and one after.
@@ -67,8 +68,13 @@ impl Star {
             .expect("it is the entangler again")
     }
 
-    /// Takes a rotation that is just after the star back past it. `None` unless they commute.
-    pub fn let_overtake(&mut self, fabric: &mut Fabric<'_>, rotation: End) -> Option<()> {
+    /// Takes a rotation that is beside the star past it. `None` unless they commute.
+    pub fn let_overtake(
+        &mut self,
+        fabric: &mut Fabric<'_>,
+        rotation: End,
+        forwards: bool,
+    ) -> Option<()> {
         let wire = fabric.wire(rotation);
         let spoke = self.fans[0].wires().next();
         if let Some(spoke) = spoke.filter(|_| wire == fabric.wire(self.rotation)) {
@@ -76,10 +82,21 @@ impl Star {
         }
         let is_hub = wire == fabric.wire(self.rotation);
         for _ in 0..usize::from(is_hub) + 2 * usize::from(self.fans[0].get(wire).is_some()) {
-            (fabric.agrees(rotation, fabric.beside(rotation, false), false)).then_some(())?;
-            fabric.commute(rotation, false);
+            (fabric.agrees(rotation, fabric.beside(rotation, forwards), forwards)).then_some(())?;
+            fabric.commute(rotation, forwards);
         }
         Some(())
+    }
+
+    /// Takes it back past the swaps, which are just before it.
+    pub fn pass_swaps(&mut self, fabric: &mut Fabric<'_>, shuffle: &Shuffle) {
+        let fans = std::mem::take(&mut self.fans).map(|fan| fan.in_order(fabric, true));
+        for &gate in fans[0].iter().chain([&self.rotation]).chain(&fans[1]) {
+            shuffle.let_pass(fabric, gate);
+        }
+        for (fan, spokes) in self.fans.iter_mut().zip(fans) {
+            (spokes.into_iter()).for_each(|end| _ = fan.set(fabric.wire(end.far()), Some(end)));
+        }
     }
 
     /// Takes the end that is just before the rotation past it. The star must have no spokes.
