@@ -24,4 +24,4 @@ pub use rewrite::{
     USUAL_REWRITE_GATES,
 };
 pub use selection::{MAX_SELECTION_DIFFS, Rank, Selection};
-pub use tile::{Candidate, Snapshot, Tile};
+pub use tile::{Snapshot, Tile};

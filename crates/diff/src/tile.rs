@@ -1,7 +1,7 @@
 //! Snapshots of a selection's graph, and the tiles of it that workers search.
 
-use regraft_circuit::codec::{DecodeError, Reader, put_signed, put_varint};
-use regraft_circuit::{Circuit, Cost};
+use regraft_circuit::Circuit;
+use regraft_circuit::codec::{DecodeError, Reader, put_varint};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -21,25 +21,12 @@ pub struct Snapshot {
     pub ids: Vec<GateId>,
 }
 
-/// An unchosen diff that a worker may merge into its view of a tile, and build on.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Candidate {
-    /// The places, in the tile, of the gates that give way.
-    pub replaces: Vec<u32>,
-    /// What stands there once the diff is taken and what it evicts is undone.
-    pub gates: Snapshot,
-    /// The cost that the exchange removes: zero or less, or it would have been chosen.
-    pub gain: Cost,
-}
-
 /// A part of the best graph. It is convex, or else carries fences that stand for the paths which
 /// leave it and come back. Those fences have no ID, and join a wire after the circuit's last.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Tile {
     /// The gates.
     pub gates: Snapshot,
-    /// The merge candidates that lie inside the tile.
-    pub candidates: Vec<Candidate>,
 }
 
 impl Snapshot {
@@ -98,51 +85,10 @@ impl Snapshot {
     }
 }
 
-impl Tile {
-    fn encode(&self, out: &mut Vec<u8>) {
-        self.gates.encode(out);
-        put_varint(out, self.candidates.len() as u64);
-        for candidate in &self.candidates {
-            put_varint(out, candidate.replaces.len() as u64);
-            for &place in &candidate.replaces {
-                put_varint(out, u64::from(place));
-            }
-            candidate.gates.encode(out);
-            put_signed(out, candidate.gain.two_qubit);
-            put_signed(out, candidate.gain.gates);
-        }
-    }
-
-    fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
-        let gates = Snapshot::decode(reader)?;
-        let size = gates.ids.len();
-        let mut candidates = Vec::new();
-        for _ in 0..reader.count(u32::MAX as usize)? {
-            let replaces: Vec<u32> = (0..reader.count(size)?)
-                .map(|_| reader.u32())
-                .collect::<Result<_, _>>()?;
-            if replaces.iter().any(|&place| place as usize >= size) {
-                return Err(DecodeError::Invalid("a candidate lies outside its tile"));
-            }
-            let gates = Snapshot::decode(reader)?;
-            let gain = Cost {
-                two_qubit: reader.signed()?,
-                gates: reader.signed()?,
-            };
-            candidates.push(Candidate {
-                replaces,
-                gates,
-                gain,
-            });
-        }
-        Ok(Self { gates, candidates })
-    }
-}
-
 impl Serialize for Tile {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let mut bytes = Vec::new();
-        self.encode(&mut bytes);
+        self.gates.encode(&mut bytes);
         serializer.serialize_bytes(&bytes)
     }
 }
@@ -150,7 +96,10 @@ impl Serialize for Tile {
 impl<'de> Deserialize<'de> for Tile {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let mut reader = Reader::new(<&[u8]>::deserialize(deserializer)?);
-        let tile = Self::decode(&mut reader).map_err(D::Error::custom)?;
-        reader.finish().map(|()| tile).map_err(D::Error::custom)
+        let gates = Snapshot::decode(&mut reader).map_err(D::Error::custom)?;
+        reader
+            .finish()
+            .map(|()| Self { gates })
+            .map_err(D::Error::custom)
     }
 }

@@ -9,7 +9,6 @@ use regraft_diff::{DiffId, GateId, Placed, Selection, SelectionId, Snapshot, Til
 use regraft_rules::Library;
 
 use crate::best::{Best, Refusal, by_wire};
-use crate::candidates;
 use crate::changes::Changes;
 use crate::component::Component;
 use crate::exchange::{Exchange, MAX_EXCHANGE, Reach};
@@ -222,22 +221,12 @@ impl Extractor {
         }
         let cut = self.sweep.lease(&self.best.graph, gates, self.gate_count());
         self.wear.leased += cut.gates;
-        let mut tile = Tile {
+        let tile = Tile {
             gates: self.best.tile(&self.pool, &cut.items),
-            candidates: candidates::for_tile(
-                &mut self.best,
-                &mut self.pool,
-                &mut self.sweep.front,
-                &cut.items,
-            ),
         };
-        for candidate in &mut tile.candidates {
-            candidate.gates.circuit.wires = tile.gates.circuit.wires;
-        }
         self.stats.tiles += 1;
         self.stats.shared_tiles += u64::from(cut.shared);
         self.stats.tile_gates += cut.gates as u64;
-        self.stats.candidates += tile.candidates.len() as u64;
         (cut.lease, tile)
     }
 
@@ -257,12 +246,11 @@ impl Extractor {
         self.pool.find(diff).is_some()
     }
 
-    /// A tile of about `gates` gates from anywhere, under no lease and with no candidates.
+    /// A tile of about `gates` gates from anywhere, under no lease.
     pub fn sample(&mut self, gates: usize) -> Tile {
         let items = self.sweep.sample(&self.best.graph, gates);
         Tile {
             gates: self.best.tile(&self.pool, &items),
-            candidates: Vec::new(),
         }
     }
 
@@ -301,12 +289,6 @@ impl Extractor {
         self.wear = Wear::default();
     }
 
-    /// Lists a diff that is not chosen, for its rivals and for tiles to find.
-    fn claim(&mut self, diff: DiffIx) {
-        self.pool.claim(diff);
-        candidates::mark_contested(&self.pool, &mut self.sweep.front, diff);
-    }
-
     fn allow_work(&mut self, work: usize) {
         self.work_allowed = (self.work_allowed + work as isize).min(MAX_WORK_SAVED as isize);
     }
@@ -317,7 +299,7 @@ impl Extractor {
         let Entry { effect, spent, .. } = self.pool.entry(diff);
         let is_watched = |&gate: &GateIx| !self.pool.watchers.get(gate).is_empty();
         if effect.gain <= Cost::ZERO && !spent.iter().any(is_watched) {
-            return self.claim(diff);
+            return self.pool.claim(diff);
         }
         let exchange = Exchange::to_take(&self.pool, diff, REACH);
         if let Some(exchange) = exchange.filter(|exchange| exchange.gain > Cost::ZERO) {
@@ -336,7 +318,7 @@ impl Extractor {
                 Err(Refusal::Misfit) => {}
             }
         }
-        self.claim(diff);
+        self.pool.claim(diff);
         self.unsettle(diff);
     }
 
@@ -350,7 +332,7 @@ impl Extractor {
         self.changes.record(&self.pool, exchange);
         for &diff in &exchange.removed {
             self.set_fate(diff, Fate::Evicted);
-            self.claim(diff);
+            self.pool.claim(diff);
         }
         exchange
             .added

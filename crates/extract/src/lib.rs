@@ -9,11 +9,9 @@
 //! | `component`, `solve` | the best choice among diffs that conflict with each other |
 //! | `changes` | the record of exchanges, written out as selections |
 //! | `sweep` | tiles and their leases |
-//! | `candidates` | the unchosen diffs that go with a tile |
 //! | `partition` | the regions of a circuit that is too large for one extractor |
 
 mod best;
-mod candidates;
 mod changes;
 mod component;
 mod exchange;
@@ -25,7 +23,6 @@ mod solve;
 mod stats;
 mod sweep;
 
-pub use candidates::CANDIDATES_FOR_EACH_EDGE;
 pub use extractor::Extractor;
 pub use partition::{cut_edges, partition, split};
 pub use stats::Stats;

@@ -33,8 +33,6 @@ pub struct Stats {
     pub shared_tiles: u64,
     /// Gates in all tiles.
     pub tile_gates: u64,
-    /// Merge candidates sent with tiles.
-    pub candidates: u64,
     /// The gain of all distinct diffs.
     pub gain_offered: Cost,
     /// The gain of the chosen ones.

@@ -3,8 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use regraft_circuit::Cost;
-use regraft_diff::{Candidate, Tile};
+use regraft_diff::Tile;
 use regraft_job::protocol::{Answer, Ask, Call, FeedPage, Grant, Offer, Progress};
 use regraft_search::{Budget, Memory, Searcher};
 use regraft_store::{Batch, Wire};
@@ -19,18 +18,10 @@ pub fn lease_seeds() -> Vec<Vec<u8>> {
         .chosen
         .snapshot(&SAMPLE.ledger)
         .expect("memory does not fail");
-    let candidate = Candidate {
-        replaces: vec![0, 2],
-        gates: gates.clone(),
-        gain: Cost::new(-1, 3),
-    };
     let offer = Offer {
         grant: Grant::New {
             lease: Default::default(),
-            tile: Tile {
-                gates,
-                candidates: vec![candidate],
-            },
+            tile: Tile { gates },
             terms: Default::default(),
             effort: Default::default(),
         },

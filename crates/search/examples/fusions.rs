@@ -51,7 +51,6 @@ fn search(file: &Path, library: &Arc<Library>, tries: u64) -> Result<Sample> {
     let root = root_id(&circuit, library.id());
     let tile = Tile {
         gates: Snapshot::of_root(circuit, root),
-        candidates: Vec::new(),
     };
     let mut searcher = Searcher::new(Arc::new(Memory::new(library.clone())), 1);
     let mut search = searcher.open(tile, coupling.map(Arc::new), Effort::default());

@@ -95,7 +95,6 @@ fn search(file: &Path, library: &Arc<Library>, args: &Args) -> Result<String> {
     let root = root_id(&circuit, library.id());
     let tile = Tile {
         gates: Snapshot::of_root(circuit, root),
-        candidates: Vec::new(),
     };
     let mut searcher = Searcher::new(Arc::new(Memory::new(library.clone())), args.seed);
     let began = thread_seconds();

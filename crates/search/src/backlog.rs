@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use regraft_circuit::Cost;
 use regraft_diff::graph::{Node, node_table};
-use regraft_diff::{GateId, Placed, Rewrite, fold};
+use regraft_diff::{Placed, Rewrite, fold};
 use regraft_rules::Library;
 use rustc_hash::FxBuildHasher;
 
@@ -115,16 +115,6 @@ impl Backlog {
         }
     }
 
-    /// Where the gate at a private node stands in the public graph, unless it is still private.
-    pub fn home(&self, node: Node) -> Option<Node> {
-        known(self.homes[self.origins[node.index()].gate.0 as usize])
-    }
-
-    /// The ID of the gate at a private node, unless it is still private.
-    pub fn id(&self, node: Node) -> Option<GateId> {
-        self.home(node).map(|home| self.public.id(home))
-    }
-
     /// Notes a win that the private graph has taken, and returns its gain.
     pub fn record(
         &mut self,
@@ -154,20 +144,6 @@ impl Backlog {
         self.number(made.iter().map(|&node| (node, NOWHERE)), first);
         self.gain += gain;
         gain
-    }
-
-    /// Notes gates that have been put into both graphs without a diff.
-    pub fn adopt(&mut self, private: &[Node], public: &[Node]) {
-        let pairs = private.iter().copied().zip(public.iter().copied());
-        self.number(pairs, Serial::default());
-    }
-
-    /// Counts the gain of an exchange with the latest link, whose diff is what will bring it about.
-    pub fn credit_latest(&mut self, gain: Cost) {
-        if let Some(link) = self.links.last_mut() {
-            link.gain += gain;
-            self.gain += gain;
-        }
     }
 
     fn next_serial(&self) -> Serial {

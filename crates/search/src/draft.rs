@@ -2,11 +2,10 @@
 
 use std::sync::Arc;
 
-use regraft_circuit::{Circuit, Cost, Coupling, Gate};
-use regraft_diff::graph::{Graph, Node, node_table};
+use regraft_circuit::{Circuit, Cost, Coupling};
+use regraft_diff::graph::{Node, node_table};
 use regraft_diff::{GateId, Rewrite, Snapshot};
 use regraft_rules::Library;
-use rustc_hash::FxHashMap;
 
 use crate::backlog::{Backlog, Finder, Public};
 use crate::budget::Meter;
@@ -94,52 +93,6 @@ impl Draft {
         Some(made)
     }
 
-    /// Puts `gates` in the place of `nodes`, which are public, are in time order and hold one
-    /// unbroken stretch of each qubit that they touch. This makes no diff: the gates have been made
-    /// already. Returns the new nodes, or `None` with nothing changed if the exchange does not fit
-    /// or closes a cycle.
-    pub fn exchange(&mut self, nodes: &[Node], gates: &Snapshot) -> Option<Vec<Node>> {
-        let homes = nodes.iter().map(|&node| self.backlog.home(node));
-        let homes: Vec<Node> = homes.collect::<Option<_>>()?;
-        let [before, after] = on_stretches(self.tile.graph.circuit_of(nodes), &gates.circuit)?;
-        let public = &mut self.backlog.public;
-        let splice = |graph: &mut Graph, nodes| {
-            let is_unbroken = graph.inner_placeholders(&before, nodes)?.is_empty();
-            let made = is_unbroken.then(|| graph.splice(&before, nodes, &after).to_vec())?;
-            graph.check().ok().map(|()| made)
-        };
-        let made = splice(&mut self.tile.graph, nodes);
-        let Some((made, new_homes)) = made.zip(splice(&mut public.tile.graph, &homes)) else {
-            self.tile.graph.abort();
-            public.tile.graph.abort();
-            return None;
-        };
-        for (tile, made) in [(&mut self.tile, &made), (&mut public.tile, &new_homes)] {
-            tile.graph.commit().expect("it has been checked");
-            tile.note(made);
-        }
-        public.name(&new_homes, gates.ids.iter().copied());
-        self.backlog.adopt(&made, &new_homes);
-        self.rotations.adopt(&made);
-        self.note(&made);
-        self.cost +=
-            self.library.gate_set().cost_of(&after) - self.library.gate_set().cost_of(&before);
-        Some(made)
-    }
-
-    /// The gates at `nodes`, with their IDs. `None` unless all are live and public.
-    pub fn snapshot(&self, nodes: &[Node]) -> Option<Snapshot> {
-        let id = |&node: &Node| {
-            self.backlog
-                .id(node)
-                .filter(|_| self.tile.graph.is_live(node))
-        };
-        Some(Snapshot {
-            ids: nodes.iter().map(id).collect::<Option<_>>()?,
-            circuit: self.tile.graph.circuit_of(nodes),
-        })
-    }
-
     pub fn coupling(&self) -> Option<&Coupling> {
         self.coupling.as_deref()
     }
@@ -200,25 +153,4 @@ impl Draft {
         let sites = self.sites.get_or_insert_with(|| Sites::new(&self.tile));
         sites.anchors(&Tokened::new(pattern))
     }
-}
-
-/// Both circuits on one wire for each qubit of the first. `None` if the second has other qubits.
-fn on_stretches(mut before: Circuit, after: &Circuit) -> Option<[Circuit; 2]> {
-    let mut wires: FxHashMap<u32, u32> = FxHashMap::default();
-    for gate in &mut before.gates {
-        *gate = gate.map_wires(|qubit| {
-            let count = wires.len() as u32;
-            *wires.entry(qubit).or_insert(count)
-        });
-    }
-    before.wires = wires.len() as u32;
-    let renamed = |gate: &Gate| {
-        let is_on_stretches = gate.wires().iter().all(|qubit| wires.contains_key(qubit));
-        is_on_stretches.then(|| gate.map_wires(|qubit| wires[&qubit]))
-    };
-    let after = Circuit {
-        wires: before.wires,
-        gates: after.gates.iter().map(renamed).collect::<Option<_>>()?,
-    };
-    Some([before, after])
 }

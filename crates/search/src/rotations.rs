@@ -82,11 +82,6 @@ impl SpareRotations {
         self.set_maker(made, win.unwrap_or(0));
     }
 
-    /// Notes gates that no win of this tile has made.
-    pub fn adopt(&mut self, gates: &[Node]) {
-        self.set_maker(gates, 0);
-    }
-
     fn set_maker(&mut self, gates: &[Node], win: u32) {
         for gate in gates {
             if self.makers.len() <= gate.index() {

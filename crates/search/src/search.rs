@@ -1,6 +1,5 @@
 //! The search of one tile, from the first pass to long walks.
 
-mod candidates;
 mod laps;
 mod pace;
 mod race;
@@ -21,7 +20,6 @@ use regraft_diff::{Placed, Tile};
 use regraft_rules::Library;
 use regraft_scout::Scout;
 
-use self::candidates::Alternative;
 use self::laps::Laps;
 use self::pace::Pace;
 use self::race::Race;
@@ -117,8 +115,6 @@ pub struct TileSearch {
     heard: u64,
     /// Gates that the latest wins have made, where the next windows go.
     leads: Vec<Node>,
-    /// The merge candidates that have not been tried, best last.
-    alternatives: Vec<Alternative>,
     /// The counts for the next harvest.
     tally: Harvest,
 }
@@ -159,12 +155,10 @@ impl Searcher {
         effort: Effort,
     ) -> TileSearch {
         let nodes = layout(&tile.gates.circuit);
-        let alternatives = Alternative::ranked(tile.candidates, &tile.gates, &nodes);
         let draft = Draft::new(self.memory.library.clone(), tile.gates, &nodes, coupling);
         let mut heard = 0;
         self.memory.news(&mut heard);
         TileSearch {
-            alternatives,
             heard,
             laps: draft.is_coupled().then(Laps::default),
             ..TileSearch::new(draft, effort)
@@ -177,7 +171,6 @@ impl TileSearch {
         draft.has_slowed = draft.cost.gates < SLOW_TILE_GATES;
         Self {
             tidying: Some(Tidying::default()),
-            alternatives: Vec::new(),
             draft,
             effort,
             has_had_first_pass: false,
@@ -364,19 +357,12 @@ impl<'b> Run<'_, 'b> {
             "walks"
         } else {
             let tries = self.meter.tries;
-            let stage = match self.tile.alternatives.is_empty() {
-                true => "walks",
-                false => "merge_candidates",
-            };
-            match self.tile.alternatives.pop() {
-                Some(alternative) => self.try_alternative(alternative),
-                None => self.walk_or_scout(),
-            }
+            self.walk_or_scout();
             self.tile.until_tidying = self
                 .tile
                 .until_tidying
                 .saturating_sub(self.meter.tries - tries);
-            stage
+            "walks"
         }
     }
 

@@ -22,8 +22,6 @@ pub(crate) struct Mark {
     lap: u8,
     /// Whether it is a gate of the library, and not a fence or a placeholder.
     is_gate: bool,
-    /// Whether an unchosen diff may want the gate, or those that it replaced.
-    is_contested: bool,
     /// The last lease that held it, or the gates that it replaced.
     lease: LeaseId,
     /// The longest path from the gate to an output. Going by this, a gate
@@ -126,14 +124,6 @@ impl Front {
         prefetch_range(&self.marks, node.index()..node.index() + 1);
     }
 
-    pub fn is_contested(&self, node: Node) -> bool {
-        self.marks[node.index()].is_contested
-    }
-
-    pub fn set_contested(&mut self, node: Node, is_contested: bool) {
-        self.marks[node.index()].is_contested = is_contested;
-    }
-
     pub fn gates_ahead(&self) -> usize {
         self.gates_ahead
     }
@@ -232,7 +222,6 @@ impl Front {
         for &node in &turnover.gone {
             let mark = self.marks[node.index()];
             heir.lease = heir.lease.max(mark.lease);
-            heir.is_contested |= mark.is_contested;
             heir.urgency = heir.urgency.max(mark.urgency);
             if mark.lap != self.lap {
                 heir.lap = mark.lap;

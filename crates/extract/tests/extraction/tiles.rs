@@ -1,13 +1,10 @@
-//! Tiles, leases and merge candidates.
+//! Tiles and leases.
 
 use std::collections::{HashMap, HashSet, VecDeque};
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use regraft_circuit::simulate::equal_up_to_phase;
-use regraft_circuit::{Circuit, Cost};
 use regraft_diff::{GateId, Snapshot, Tile};
-use regraft_extract::CANDIDATES_FOR_EACH_EDGE;
 
 use crate::world::{View, World, circuit, lanes, library, random_circuit};
 
@@ -60,32 +57,8 @@ fn assert_faithful(whole: &Snapshot, tile: &Tile) -> bool {
     places.len() == tile.gates.ids.len()
 }
 
-/// A candidate and the gates that it replaces have the same effect, wherever both are in time order.
-fn assert_candidates_fit(tile: &Tile) {
-    let gate_set = library().gate_set();
-    for candidate in &tile.candidates {
-        let gates = candidate
-            .replaces
-            .iter()
-            .map(|&place| tile.gates.circuit.gates[place as usize].clone());
-        let replaced = Circuit {
-            wires: tile.gates.circuit.wires,
-            gates: gates.collect(),
-        };
-        assert_eq!(
-            candidate.gain,
-            gate_set.cost_of(&replaced) - gate_set.cost_of(&candidate.gates.circuit)
-        );
-        assert!(
-            replaced.wires > 8 || equal_up_to_phase(gate_set, &replaced, &candidate.gates.circuit)
-        );
-    }
-    assert!(tile.candidates.is_sorted_by(|a, b| a.gain >= b.gain));
-}
-
 #[test]
 fn tiles_stay_faithful_and_disjoint_while_the_graph_changes() {
-    let mut candidates = 0;
     for seed in 0..12 {
         let rng = &mut SmallRng::seed_from_u64(seed);
         let (wires, reach) = [(5, 4), (60, 2), (60, 59)][seed as usize % 3];
@@ -94,8 +67,6 @@ fn tiles_stay_faithful_and_disjoint_while_the_graph_changes() {
         for _ in 0..200 {
             let (lease, tile) = world.extractor.lease(100);
             assert_faithful(&world.extractor.snapshot(), &tile);
-            assert_candidates_fit(&tile);
-            candidates += tile.candidates.len();
             assert!((1..=100).contains(&library().gate_set().cost_of(&tile.gates.circuit).gates));
             let leased: HashSet<&GateId> =
                 held.iter().flat_map(|(_, tile)| real_ids(tile)).collect();
@@ -116,7 +87,6 @@ fn tiles_stay_faithful_and_disjoint_while_the_graph_changes() {
         }
         world.assert_sound();
     }
-    assert!(candidates > 100);
 }
 
 #[test]
@@ -322,49 +292,4 @@ fn a_small_circuit_is_shared_whole() {
             assert_eq!(lanes(&world.extractor.lease(3).1.gates), lanes(&world.root));
         }
     }
-}
-
-#[test]
-fn a_candidate_undoes_what_it_evicts() {
-    let mut world = World::new(circuit("x 0; x 0; x 0"));
-    let [winner, loser] = [(0, ""), (1, "h 0; h 0")].map(|(place, after)| {
-        View::new(&world.root).apply("x 0; x 0", after, world.root.ids[place])
-    });
-    world.offer(&winner);
-    world.offer(&loser);
-    world.select();
-    let (_, tile) = world.extractor.lease(10);
-    let [candidate] = &tile.candidates[..] else {
-        panic!("{:?}", tile.candidates)
-    };
-    assert_eq!(
-        (candidate.gain, &candidate.replaces[..]),
-        (Cost::new(0, -2), &[0, 1][..])
-    );
-    assert_eq!(
-        candidate.gates.ids,
-        [world.root.ids[0]]
-            .into_iter()
-            .chain(loser.made())
-            .collect::<Vec<_>>()
-    );
-    world.assert_sound();
-}
-
-#[test]
-fn candidates_on_one_edge_are_capped_and_ranked() {
-    let mut world = World::new(circuit("x 0; x 0; h 0"));
-    let mut view = View::new(&world.root);
-    let even = view.apply("x 0; x 0", "h 0; h 0", world.root.ids[0]);
-    world.offer(&even);
-    for gate in even.made() {
-        world.offer(&view.clone().apply("h 0", "h 0; h 0; h 0", gate));
-    }
-    assert_eq!(world.select(), 0);
-    let (_, tile) = world.extractor.lease(10);
-    assert_eq!(
-        tile.candidates[0].gates.ids,
-        even.made().collect::<Vec<_>>()
-    );
-    assert!(tile.candidates.len() <= CANDIDATES_FOR_EACH_EDGE);
 }

@@ -59,7 +59,6 @@ impl Judge {
     pub fn tile(&self) -> Tile {
         Tile {
             gates: self.chosen.snapshot(&self.ledger).unwrap(),
-            candidates: Vec::new(),
         }
     }
 

@@ -18,16 +18,14 @@ mod stacks;
 mod swaps;
 mod syndromes;
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use regraft_circuit::{Circuit, Cost, Coupling, Gate, Kind, Op};
-use regraft_diff::{Candidate, Placed, Snapshot, Tile};
 use regraft_rules::Library;
-use regraft_search::{Budget, Effort, Memory, Searcher};
+use regraft_search::{Budget, Memory, Searcher};
 
 use circuits::{EIGHTH, circuit, cx, gadget, h, random, rz, toffoli, x};
 use judge::{Judge, memory, tries};
@@ -171,83 +169,6 @@ fn opposite_rotations_on_a_parity_cancel_across_hundreds_of_gates() {
     let mut judge = Judge::new(circuit(first.into_iter().chain(between).chain(last)));
     let harvest = judge.lease(&mut Searcher::new(memory(), 15), tries(20_000));
     assert!(harvest.gain.two_qubit >= 4);
-}
-
-#[test]
-fn merge_candidates_give_valid_diffs_whether_or_not_they_stay() {
-    let [mut first, mut loser, mut searcher] = [1, 2, 3].map(|seed| Searcher::new(memory(), seed));
-    let mut built_on = 0;
-    for seed in 0..60 {
-        // One worker's wins are saved but not chosen, and reach another as candidates.
-        let mut judge = Judge::new(random(4, 40, seed));
-        judge.lease(&mut first, tries(3_000));
-        let mut tile = judge.tile();
-        let unchosen = judge.open(&mut loser).run(&mut loser, tries(30_000));
-        let offered: Vec<_> = unchosen
-            .diffs
-            .iter()
-            .filter_map(|placed| Some((placed, candidate(&tile, placed)?)))
-            .collect();
-        tile.candidates = offered
-            .iter()
-            .map(|(_, candidate)| candidate.clone())
-            .collect();
-
-        let mut harvest = searcher
-            .open(tile, None, Effort::default())
-            .run(&mut searcher, tries(50_000));
-        for (placed, _) in offered {
-            let is_own = harvest.diffs.iter().any(|own| own.id == placed.id);
-            if !is_own
-                && harvest
-                    .diffs
-                    .iter()
-                    .any(|own| own.diff.parents().contains(&placed.id))
-            {
-                harvest.diffs.insert(0, placed.clone());
-                built_on += 1;
-            }
-        }
-        judge.take(&harvest);
-        judge.assert_equal_to_input();
-    }
-    assert!(built_on > 0);
-}
-
-/// A diff on the tile's own gates as a candidate, if it has one wire for each qubit.
-fn candidate(tile: &Tile, placed: &Placed) -> Option<Candidate> {
-    let places = placed
-        .diff
-        .spent()
-        .map(|id| tile.gates.ids.iter().position(|other| other == id));
-    let mut replaces: Vec<u32> = places
-        .map(|place| Some(place? as u32))
-        .collect::<Option<_>>()?;
-    let mut qubits = BTreeMap::new();
-    for (gate, &place) in placed.rewrite.before().gates.iter().zip(&replaces) {
-        qubits.extend(
-            gate.wires()
-                .iter()
-                .zip(tile.gates.circuit.gates[place as usize].wires),
-        );
-    }
-    replaces.sort_unstable();
-    let gates = placed
-        .rewrite
-        .made()
-        .gates
-        .iter()
-        .map(|gate| gate.map_wires(|wire| qubits[&wire]));
-    let gates = Snapshot {
-        circuit: circuit(gates),
-        ids: placed.made().collect(),
-    };
-    let is_unbroken = qubits.values().collect::<BTreeSet<_>>().len() == qubits.len();
-    is_unbroken.then_some(Candidate {
-        replaces,
-        gates,
-        gain: Cost::ZERO,
-    })
 }
 
 #[test]
