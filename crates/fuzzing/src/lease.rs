@@ -29,6 +29,7 @@ pub fn lease_seeds() -> Vec<Vec<u8>> {
             rewrites: Batch::of_diffs(&SAMPLE.diffs[..1], |_| false).remove(0),
             end: Default::default(),
         }),
+        is_frugal: false,
         quote: Default::default(),
     };
     let asks = [

@@ -217,6 +217,8 @@ impl Answer {
 pub struct Offer {
     /// What the worker is to do.
     pub grant: Grant,
+    /// Whether to leave out the methods with long proofs, which the store has no time for.
+    pub is_frugal: bool,
     /// Saved rewrites that the worker's process has not been sent.
     pub feed: Option<FeedPage>,
     /// How the circuit is doing.

@@ -316,8 +316,16 @@ impl Steward {
         let cursor = ask
             .feed
             .filter(|_| matches!(decision, Decision::Cut | Decision::Extend(_)));
+        let name = match (&grant, ask.held) {
+            (&Grant::New { lease, .. }, _) | (Grant::Extend { .. }, Some((lease, _))) => {
+                Some(lease)
+            }
+            _ => None,
+        };
+        let allows = |others| self.flow.allows_long_proofs(others, now_ms);
         Some(Offer {
             grant,
+            is_frugal: name.is_some_and(|name| self.leases.is_frugal(name, allows)),
             feed: cursor.map(|cursor| self.feed_page(cursor, terms.lease_ms)),
             quote: self.quote(now_ms)?,
         })

@@ -22,6 +22,24 @@ const LOST_MS: u64 = 6_000;
 /// one of its gates takes to remove, up to this.
 const MOST_YIELDING_MS: u64 = 4_000;
 
+/// How many workers at a time may look for wins with long proofs. One replica's core checks the
+/// proofs of about ten, whereas it keeps up with the walks of hundreds.
+struct Allowance(f64);
+
+impl Allowance {
+    const FIRST: f64 = 8.0;
+    const LEAST: f64 = 3.0;
+    /// What a second with a queue multiplies it by, and one with a window that is mostly free.
+    const CUT: f64 = 0.7;
+    const GROWTH: f64 = 1.2;
+}
+
+impl Default for Allowance {
+    fn default() -> Self {
+        Self(Self::FIRST)
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Flow {
     /// By the time from which each has right of way, with the end of its caller's wait.
@@ -31,6 +49,9 @@ pub(super) struct Flow {
     /// The load that has arrived, fading with [`WINDOW_MS`], as of `measured_ms`.
     arrived: f64,
     measured_ms: u64,
+    allowance: Allowance,
+    /// Until when some worker is kept from long proofs, so that more allowance would be used.
+    wanted_until_ms: u64,
 }
 
 impl Flow {
@@ -67,9 +88,29 @@ impl Flow {
         }
     }
 
+    /// Whether one more worker may look for wins with long proofs, if so many `others` do.
+    pub fn allows_long_proofs(&mut self, others: usize, now_ms: u64) -> bool {
+        let is_allowed = (others as f64) < self.allowance.0;
+        if !is_allowed {
+            self.wanted_until_ms = now_ms + 2 * WINDOW_MS as u64;
+        }
+        is_allowed
+    }
+
     /// Makes room for the batches that have arrived or are lost.
     pub fn settle(&mut self, has_arrived: impl Fn(DiffId) -> bool, now_ms: u64) {
         let passed_ms = now_ms.saturating_sub(std::mem::replace(&mut self.measured_ms, now_ms));
+        let factor = match self.backlog_ms() {
+            1.. => Allowance::CUT,
+            _ if now_ms < self.wanted_until_ms
+                && 2.0 * load(self.under_way.iter()) < self.window() =>
+            {
+                Allowance::GROWTH
+            }
+            _ => 1.0,
+        };
+        self.allowance.0 =
+            Allowance::LEAST.max(self.allowance.0 * factor.powf(passed_ms.min(1_000) as f64 / 1e3));
         self.arrived *= (-(passed_ms as f64) / WINDOW_MS).exp();
         self.under_way.retain(|&(shipment, until_ms)| {
             let is_in = has_arrived(shipment.last);
@@ -152,6 +193,25 @@ mod tests {
         flow.settle(|_| false, LOST_MS);
         assert_eq!(flow.next(LOST_MS), Some((24, true)));
         assert_eq!(flow.backlog_ms(), 0);
+    }
+
+    #[test]
+    fn long_proofs_are_allowed_to_fewer_while_there_is_a_queue_and_to_more_while_there_is_none() {
+        let mut flow = Flow::default();
+        let run = |flow: &mut Flow, seconds: std::ops::Range<u64>| {
+            let allowed = seconds.map(|second| {
+                flow.settle(|_| false, 1_000 * second);
+                (0..100)
+                    .take_while(|&others| flow.allows_long_proofs(others, 1_000 * second))
+                    .count()
+            });
+            allowed.fold(0, |_, last| last)
+        };
+        assert_eq!(run(&mut flow, 0..1), 8);
+        (0..30).for_each(|number| flow.offer(number, shipment(number), 0, u64::MAX));
+        while flow.next(0).is_some() {}
+        assert_eq!(run(&mut flow, 1..6), 3);
+        assert_eq!(run(&mut flow, 6..40), 100);
     }
 
     #[test]

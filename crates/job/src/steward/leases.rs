@@ -52,6 +52,8 @@ pub(super) struct Lease {
     /// Until when its worker's latest batch may have waited for admission.
     shipped_ms: u64,
     stage: Stage,
+    /// Whether its worker may look for wins with long proofs.
+    is_lavish: bool,
     /// The last diff that was reported, until the extractor has it or the time given has passed.
     awaited: Option<(DiffId, u64)>,
 }
@@ -170,9 +172,13 @@ impl Leases {
         let lacks_room =
             |tiles| !terms.is_first_pass && !extractor.has_room(tiles * terms.tile_gates);
         let keeps_apart = || self.keeps_apart(terms, demand, extractor);
+        // The whole circuit is cut only once every part of it is back.
+        let awaits_parts = terms.tile_gates >= extractor.gate_count()
+            && self.open.values().any(|lease| !lease.terms.is_whole);
         let Some((lease, cost)) = self.held(ask) else {
             // The others' next tiles will leave it room.
-            let must_wait = lacks_room(1) && (terms.is_opening || keeps_apart());
+            let is_exclusive = terms.is_opening || terms.is_routing;
+            let must_wait = awaits_parts || (lacks_room(1) && (is_exclusive || keeps_apart()));
             return if must_wait {
                 self.defer(ask, terms)
             } else {
@@ -196,7 +202,7 @@ impl Leases {
         // store is slow, tiles come back late, and a new one would overlap them.
         let is_spoken_for = lacks_room(demand.unserved + 1);
         let is_late = demand.is_flooded || self.handovers() > 0;
-        if is_spoken_for && is_outsize {
+        if awaits_parts || (is_spoken_for && is_outsize) || (terms.is_routing && lacks_room(1)) {
             Decision::Recall
         } else if (terms.is_opening && lacks_room(1)) || (is_spoken_for && is_late && keeps_apart())
         {
@@ -213,6 +219,21 @@ impl Leases {
         (demand.is_flooded && terms.tile_gates < gates)
             || (self.open.values()).any(|lease| lease.is_outsize(terms, extractor))
             || (self.holders().count() + 1) * terms.tile_gates * 5 <= gates * 4
+    }
+
+    /// Decides whether the holder of `name` must keep to short proofs. The holder of a whole circuit
+    /// never must: no other tile's gains wait behind its own.
+    pub fn is_frugal(&mut self, name: LeaseName, allows: impl FnOnce(usize) -> bool) -> bool {
+        let is_lavish = |it: &Lease| it.is_lavish && it.stage == Stage::Held;
+        let others = self
+            .open
+            .iter()
+            .filter(|&(&other, it)| other != name && is_lavish(it))
+            .count();
+        self.open.get_mut(&name).is_some_and(|lease| {
+            lease.is_lavish = lease.terms.is_whole || allows(others);
+            !lease.is_lavish
+        })
     }
 
     /// Counts on a worker that found no room to come back.
@@ -296,6 +317,7 @@ impl Leases {
             lapses_ms: 0,
             shipped_ms: now_ms,
             stage: Stage::Held,
+            is_lavish: false,
             awaited: None,
         };
         lease.hear(

@@ -87,6 +87,7 @@ pub(super) struct Leased {
     pub setting: Setting,
     pub grant: Grant,
     pub quote: Quote,
+    pub is_frugal: bool,
     /// What a race between openings may take, if the circuit is new.
     pub race_tries: u64,
     /// The tile's share of the time that the circuit's workers have left, up to all of one's.
@@ -284,7 +285,12 @@ impl WorkerPool {
         else {
             return None;
         };
-        let Offer { grant, feed, quote } = *offer;
+        let Offer {
+            grant,
+            is_frugal,
+            feed,
+            quote,
+        } = *offer;
         circuit.hear(Some(quote));
         feed.into_iter()
             .for_each(|page| circuit.learn(page, &setting));
@@ -303,6 +309,7 @@ impl WorkerPool {
             setting,
             grant,
             quote,
+            is_frugal,
         })
     }
 }

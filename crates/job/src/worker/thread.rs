@@ -111,6 +111,7 @@ impl Worker {
             .cost_of(&tile.gates.circuit);
         let mut search = searcher.open(tile, setting.coupling, effort);
         search.set_whole(terms.is_some_and(|terms| terms.is_whole));
+        search.set_frugal(leased.is_frugal);
         let mut cycle = Cycle::new(terms, self.now_ms());
         if is_opening {
             search.allow_race(leased.race_tries);
@@ -148,11 +149,13 @@ impl Worker {
                     grant: Grant::Extend { search_ms },
                     quote,
                     stay,
+                    is_frugal,
                     ..
                 })) => {
                     (run.lease, run.stay_end) =
                         (Duration::from_millis(search_ms), Instant::now() + stay);
                     run.search.renew();
+                    run.search.set_frugal(is_frugal);
                     let is_exhausted = run.search.is_exhausted();
                     cycle.extend(search_ms, quote.backlog_ms > 0, is_exhausted, self.now_ms());
                 }

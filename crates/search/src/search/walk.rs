@@ -8,7 +8,7 @@ use regraft_circuit::{Circuit, Cost, Coupling};
 use regraft_diff::graph::Node;
 use regraft_diff::{Rewrite, Win};
 
-use super::Run;
+use super::{Run, TileSearch};
 use crate::backlog::Finder;
 use crate::effort::Plan;
 use crate::window::Window;
@@ -41,6 +41,15 @@ fn most_moves(gates: i64, age: f32, is_whole: bool) -> usize {
         ..BRIEF_TILE_GATES => usize::MAX,
         BRIEF_TILE_GATES..UNCROWDED_TILE_GATES if !is_whole => BRIEF_MOVES,
         _ => BRIEF_MOVES.max((MOVES_AN_AGE * age) as usize),
+    }
+}
+
+impl TileSearch {
+    /// Says whether the store has no time for long proofs. The search then begins no trek, and no
+    /// network before its next tidying: their wins take some twenty times the steps of a walk's.
+    pub fn set_frugal(&mut self, is_frugal: bool) {
+        self.may_scout = !is_frugal;
+        self.draft.has_slowed &= !is_frugal;
     }
 }
 

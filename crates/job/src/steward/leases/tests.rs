@@ -181,3 +181,21 @@ fn a_first_pass_whose_diffs_do_not_come_goes_to_a_worker_that_waits() {
     assert!(desk.ask(1));
     assert_eq!(desk.leased_gates, 2 * 50_000);
 }
+
+#[test]
+fn a_whole_circuit_is_not_cut_while_a_part_of_it_is_out() {
+    let mut desk = Desk::new(50_000, 2, false);
+    assert!(desk.ask(0));
+    desk.expected = 1;
+    assert!(!desk.ask(0), "it is recalled");
+    assert!(!desk.ask(0), "its diffs are not in");
+    let returned = Progress {
+        lease: desk.held[&0],
+        released: true,
+        ..Progress::default()
+    };
+    desk.leases.report(&returned, 0);
+    desk.wait(0);
+    assert!(desk.ask(0));
+    assert!(desk.leased_gates > 50_000);
+}
