@@ -53,7 +53,8 @@ impl Colours {
             }
         }
         let mut used = 0;
-        for kind in library.gate_set().kinds() {
+        // A gate with few swaps listed must not part two that the search relies on.
+        for kind in library.kinds_by_use() {
             for port in 0..library.gate_set().arity(kind) {
                 let fits = (1..=used + 1).find(|&colour| {
                     colours.by_kind[usize::from(kind.0)][port] = Colour(colour);

@@ -25,12 +25,17 @@ fn parse(library: &Library, wires: u32, body: &str) -> Circuit {
 /// Random gates between neighbours on a line, with plain and awkward angles.
 fn random_window(library: &Library, rng: &mut Rng) -> Circuit {
     let gates = library.gate_set();
+    // A library may have kinds that its walks never meet: those that it defines, or those that it declares.
+    let moves = library.moves();
+    let is_met =
+        |kind: &Kind| (moves.iter()).any(|&rule| library.rule(rule).unwrap().left[0].kind == *kind);
+    let met = Vec::from_iter(gates.kinds().filter(is_met));
     let angles = [
         "pi/4", "-pi/4", "pi/2", "-pi/2", "pi", "0", "pi/3", "-pi/3", "0.1", "-0.1",
     ];
     let mut circuit = Circuit::new(rng.u32(2..7));
     for _ in 0..rng.usize(1..120) {
-        let mut kinds = (0..2).map(|_| Kind(rng.u8(..gates.len() as u8)));
+        let mut kinds = (0..2).map(|_| met[usize::from(rng.u8(..met.len() as u8))]);
         let kind = kinds
             .by_ref()
             .max_by_key(|&kind| gates.arity(kind))
@@ -128,7 +133,15 @@ fn judge(checker: &Checker, window: &Circuit, wins: &[Win]) -> Cost {
 
 #[test]
 fn wins_are_proved_and_keep_the_operation_with_every_built_in_library() {
-    for library in Library::builtin_names().filter_map(Library::named) {
+    // As a job has them, and the two that list moves of their own as they are listed.
+    let all = Library::builtin_names().filter_map(Library::named);
+    let listed = ["h-x-rz-cx", "rz-sx-x-cz"]
+        .into_iter()
+        .filter_map(Library::named);
+    for library in all
+        .map(|library| Arc::new(library.with_lemmas()))
+        .chain(listed)
+    {
         let (checker, mut annealer) = (Checker::new(Arc::clone(&library)), annealer(&library, 1));
         let (mut rng, mut total, mut gain) = (Rng::with_seed(2), Cost::ZERO, Cost::ZERO);
         for _ in 0..300 {

@@ -152,6 +152,13 @@ impl Library {
         (!rules.contains(&None)).then(|| rules.map(Option::unwrap_or_default))
     }
 
+    /// Every kind, starting with those that the stages of the search work in.
+    pub fn kinds_by_use(&self) -> impl Iterator<Item = Kind> {
+        let search = SearchKinds::of(&self.header);
+        let is_usable = |kind| self.is_lowered_for_search() || self.header.is_declared(kind);
+        (self.gate_set().kinds()).sorted_by_key(|&kind| !(search.contains(kind) && is_usable(kind)))
+    }
+
     /// The rule or lemma for each need.
     pub(crate) fn met_needs(&self) -> &[Option<RuleIx>] {
         self.needs.get_or_init(|| {
