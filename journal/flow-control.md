@@ -39,6 +39,19 @@ that was reading diffs for 0.3 s at a time. Two million gates in one group, 46 o
 The middle rows are builds without link-time optimisation, which I compared with the release for too long. In one group the store is the
 limit, so flow control can only avoid losses; the gain is with [regions](roofline-of-scale.md). I did not measure the order by gain by itself.
 
+## The scout fills any store
+
+Holding batches back does not change what they cost. Once the scout was in, 46 machines on the non-repeating circuit in one group made 60 million
+steps where there had been 23, and searched for a fifth of their time. They left 636,260 cx after 50 s, stale, with the extractor killed half way. The
+queue was 5 s long before the kill. The scout had 290 core-seconds and removed 12,300 cx, and walks 116 and removed 18,900; by difference, it makes
+about 140,000 steps a second, and a replica checks 1.5 million.
+
+| Option | Against |
+|---|---|
+| More regions | One for each ten workers: more seams, and half of all machines hold a replica |
+| A price for steps in the choice of method | The better design, I think. But that choice learns from whole treks, seconds late, and was being rewritten. |
+| **An allowance of workers that may scout, which follows the queue** | Chosen. The others walk, which early in a job removes more for each second anyway. |
+
 ## Idle circuits
 
 A steward kept a thread for 30 s after its last work. Now its turns run on a few threads that all share, and a tiny circuit's first lease

@@ -58,3 +58,9 @@ in a batch of 30 with 4 threads for 60 s, three Fourier circuits got 0.3 to 0.6 
 
 Workers that start together all see the same quotes. They would all pick one circuit, so a worker's first
 choice is drawn by size.
+
+## With long stays
+
+Planners that keep a tile for seconds, and gain in lumps, might have blinded the rate. 35 generated circuits of 3.5 million gates on 46 one-core machines for
+120 s (`f9f541e`) say not: the six routed ones had 26% of the two-qubit gates, got 42% of the search, and gave 68% of the second minute's gain. In that minute the
+unrouted ones gave 0 to 11 gates for each core-second, and the two best routed ones 22 and 32. Time does follow gain, if not all the way, so I left the rate alone.

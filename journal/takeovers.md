@@ -47,3 +47,13 @@ removed, in three alternating runs. "Late" harms the circuit's first two replica
   over, or a starved steward pass its probe. Both tests now wait 30 ms before they answer.
 - **A worker with no tile may still have a claim.** The successor stopped waiting once every expected worker had asked for a tile. The
   simulation found one whose released harvest was still in its outbox: 10.6% redone on that seed, and none once such a worker is not counted.
+- **A slow link looks like a silent steward from either end.** With two of eight machines at 1 Mbit/s, their replicas took over again and again, and two of
+  six circuits gained nothing (31,192 removed, against 42,791 with the two dead). A replica that cannot reach a majority quickly now waits 30 s. With that,
+  a save that goes to a second replica after a second, and a first pass that is handed out again if its diffs do not come, four runs removed 42,565 to
+  42,877. I did not measure the three apart.
+
+## A killed extractor
+
+46 one-core machines, two million gates in one group, killed after 24 s in a full store. The first takeover began 0.5 s later. But the successor's first
+answer came after 11 s, since it builds the graph on the core that is taking in the backlog, and nothing holds the workers back meanwhile. They searched on.
+It counted 1.5% of the gain as redone or undone, and 2.1% in another run; what the dead one had counted is lost.
