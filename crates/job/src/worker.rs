@@ -9,6 +9,7 @@ mod outbox;
 mod pool;
 mod run;
 mod scheduler;
+mod shortlist;
 mod thread;
 
 use std::sync::Arc;

@@ -16,7 +16,7 @@ use tokio::sync::watch;
 
 use super::board::Board;
 use super::circuit::{CircuitHandle, Setting};
-use super::scheduler::put_largest_first;
+use super::shortlist::put_largest_first;
 use crate::announcement::Announcement;
 use crate::cpu::ThreadClock;
 use crate::learned;

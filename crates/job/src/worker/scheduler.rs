@@ -1,6 +1,5 @@
 //! Gets a worker its next tile: [chooses](super::choice) a circuit, and asks its steward.
 
-use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -13,6 +12,7 @@ use super::circuit::{CircuitHandle, Setting};
 use super::holding::{Holding, call};
 use super::outbox::Delivery;
 use super::pool::WorkerPool;
+use super::shortlist::shortlist;
 use crate::link::Need;
 use crate::pace::{TRIES_PER_MS, race_tries, turn_ms};
 use crate::protocol::{Answer, Ask, Call, Grant, LeaseAsk, Offer, Quote};
@@ -36,34 +36,6 @@ const LOYALTY: Duration = Duration::from_secs(10);
 const SAMPLING_A_WORKER: Duration = Duration::from_millis(60);
 /// and no more often than this.
 const LEAST_SAMPLING: Duration = Duration::from_millis(300);
-
-/// Of more than twice this many circuits, a worker compares this many of the largest and as many others.
-const SHORTLIST: usize = 256;
-
-/// Orders `circuits` as [`shortlist`] needs them.
-pub(super) fn put_largest_first(circuits: &mut [Arc<CircuitHandle>]) {
-    if circuits.len() > 2 * SHORTLIST {
-        circuits.select_nth_unstable_by(SHORTLIST, |a, b| b.size().total_cmp(&a.size()));
-    }
-}
-
-/// The circuits to choose among: few enough that a lease costs the same in a batch of any size.
-fn shortlist<'a>(
-    circuits: &'a [Arc<CircuitHandle>],
-    current: Option<&Arc<CircuitHandle>>,
-) -> Cow<'a, [Arc<CircuitHandle>]> {
-    if circuits.len() <= 2 * SHORTLIST {
-        return circuits.into();
-    }
-    let (largest, others) = circuits.split_at(SHORTLIST);
-    let stretch = others
-        .iter()
-        .cycle()
-        .skip(rand::random_range(0..others.len()));
-    let is_new = |it: &&Arc<CircuitHandle>| current.is_none_or(|held| !Arc::ptr_eq(it, held));
-    let new = largest.iter().chain(stretch.take(SHORTLIST)).filter(is_new);
-    new.chain(current).cloned().collect()
-}
 
 /// What a worker has while it asks for a tile.
 pub(super) enum Standpoint {
