@@ -4,6 +4,7 @@
 //! either side of it. Every win then pulls the centre a little towards its own settings, and so the
 //! centre climbs to where the gain for each try is highest, and follows that place as it moves.
 
+mod habits;
 mod lesson;
 mod yields;
 
@@ -12,6 +13,7 @@ use rand_distr::StandardNormal;
 use regraft_circuit::Cost;
 use serde::{Deserialize, Serialize};
 
+use self::habits::Habits;
 use self::lesson::Lesson;
 pub(crate) use self::yields::Method;
 use self::yields::Yields;
@@ -65,11 +67,6 @@ pub(crate) const SMALL_TILE_GATES: i64 = 1000;
 const DEAR_STEPS: f32 = 4000.0;
 /// No tile is given up sooner than this many tries after its last gain.
 const LEAST_STALL: u64 = 200_000;
-
-/// The least and the most gates for a far scout. Its result may have more, and must fit in one rewrite.
-const FAR_GATES: [u32; 2] = [1_000, 9_000];
-/// The steps that its proof should stay within.
-const FAR_STEPS: usize = regraft_diff::MAX_REWRITE_STEPS / 3;
 
 const GATES: usize = 0;
 const TRIES_A_GATE: usize = 1;
@@ -132,10 +129,7 @@ pub struct Effort {
     worth_lesson: Lesson,
     /// What walks and the scout have been gaining.
     pub(crate) yields: Yields,
-    /// How far through a tile the next far scout starts, as a share.
-    pub(crate) cursor: f32,
-    /// The most gates that it takes.
-    far_gates: u32,
+    pub(crate) habits: Habits,
 }
 
 impl Default for Effort {
@@ -150,8 +144,7 @@ impl Default for Effort {
             centre_lessons: Default::default(),
             worth_lesson: Lesson::default(),
             yields: Yields::default(),
-            cursor: 0.0,
-            far_gates: FAR_GATES[1],
+            habits: Habits::default(),
         }
     }
 }
@@ -208,13 +201,8 @@ impl Effort {
         self.age = self.age.midpoint(other.age);
         self.spare_steps = self.spare_steps.midpoint(other.spare_steps);
         self.stalled = other.stalled;
-        self.far_gates = other.far_gates;
         self.yields.merge(&other.yields);
-        self.cursor = if (0.0..1.0).contains(&other.cursor) {
-            other.cursor
-        } else {
-            0.0
-        };
+        self.habits.merge(&other.habits);
         self.keep_in_bounds();
     }
 
@@ -255,16 +243,6 @@ impl Effort {
         } else {
             self.stalled.saturating_add(tries)
         };
-    }
-
-    pub(crate) fn far_gates(&self) -> usize {
-        self.far_gates.clamp(FAR_GATES[0], FAR_GATES[1]) as usize
-    }
-
-    /// Notes that a far scout's proof on so many `gates` has taken at least so many `steps`.
-    pub(crate) fn note_far_proof(&mut self, gates: usize, steps: usize) {
-        let fitting = gates * FAR_STEPS / steps.max(1);
-        self.far_gates = fitting.min(5 * self.far_gates() / 4) as u32;
     }
 
     fn keep_in_bounds(&mut self) {

@@ -85,7 +85,7 @@ impl Run<'_, '_> {
             .rng
             .random_range(3 * most_gates / 4..=most_gates);
         let depth = self.searcher.rng.random_range(FAR_DEPTHS);
-        let cursor = &mut self.tile.effort.cursor;
+        let cursor = &mut self.tile.effort.habits.cursor;
         let middle = ((*cursor * all.len() as f32) as usize).min(last);
         let anchor = *all
             .select_nth_unstable_by_key(middle, |&node| (tile.graph.label(node), node))

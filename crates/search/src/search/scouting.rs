@@ -56,6 +56,7 @@ enum Task {
 
 struct Trekking {
     trek: Trek,
+    may_permute: bool,
     /// The region in time order, and then its copies.
     copies: Vec<Vec<Node>>,
     circuit: Circuit,
@@ -101,7 +102,7 @@ impl Run<'_, '_> {
         let mut copies = self.regions(
             method,
             cast,
-            most_gates.min(self.tile.effort.far_gates()),
+            most_gates.min(self.tile.effort.habits.far_gates as usize),
             length,
         )?;
         let draft = &mut self.tile.draft;
@@ -122,7 +123,7 @@ impl Run<'_, '_> {
             .wires
             .iter()
             .filter(|it| it.after.is_none() && it.before.is_none());
-        let depth = cnots as f32 / open.count() as f32;
+        let depth = cnots as f32 / open.count() as f32 / self.tile.effort.habits.caution;
         let rng = &mut self.searcher.rng;
         // One that is shorter than earlier treks must not melt what they have found.
         let heat = length / wanted * HEAT_A_DOUBLING * (length / COLD_LENGTH).log2();
@@ -134,6 +135,7 @@ impl Run<'_, '_> {
         };
         let trekking = Trekking {
             trek: Trek::new(&region, course),
+            may_permute: course.may_permute,
             copies,
             circuit: cutting.circuit,
         };
@@ -186,6 +188,7 @@ impl Run<'_, '_> {
     fn prove(&mut self, trekking: Trekking, method: Method) -> Option<Task> {
         let Trekking {
             trek,
+            may_permute,
             copies,
             circuit,
         } = trekking;
@@ -195,6 +198,9 @@ impl Run<'_, '_> {
             .filter(|part| matches!(part, Part::Entangler(..)))
             .count();
         let cnots = library.gate_set().cost_of(&circuit).two_qubit as usize;
+        if left >= cnots && method == Method::FarScout {
+            self.tile.effort.habits.note_failure(may_permute);
+        }
         let gain = cnots.checked_sub(left).filter(|&gain| gain > 0)?;
         let outline = Outline {
             wires: circuit.wires as usize,
@@ -205,7 +211,10 @@ impl Run<'_, '_> {
         let steps = clifford::prove(rules, &circuit, &outline, most_steps);
         let count = steps.as_ref().map_or(most_steps, Vec::len);
         if method == Method::FarScout {
-            self.tile.effort.note_far_proof(circuit.gates.len(), count);
+            self.tile
+                .effort
+                .habits
+                .note_proof(circuit.gates.len(), count);
         }
         let steps = self.meter.proved(steps)?;
         // A small win may fit elsewhere too. But it is refused if it needs others that gain nothing.
