@@ -1,4 +1,7 @@
 //! The first pass: a list of directed stages, each of which goes once through the tile.
+//!
+//! A stage either writes its own steps, or hands a [`Proposal`](crate::prover::Proposal) to the
+//! shared prover.
 
 mod align;
 mod bits;

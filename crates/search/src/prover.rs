@@ -13,25 +13,46 @@ pub(crate) mod linear;
 #[cfg(test)]
 mod tests;
 
-use regraft_circuit::{Circuit, Cost};
+use std::cmp::Reverse;
+
 use regraft_diff::graph::Node;
-use regraft_diff::{MAX_REWRITE_STEPS, ReplayError, RewriteError, Step, fold_steps};
+use regraft_diff::{MAX_REWRITE_STEPS, ReplayError, RewriteError, fold_steps, fold_whole};
 
 use self::clifford::Outline;
 use crate::backlog::Finder;
 use crate::first_pass::PassRules;
+use crate::instances::Instance;
 use crate::reuse::Placer;
+use crate::shape::Shape;
 use crate::window::cut_out;
 
 /// The steps that are written and replayed in the time of one try.
-pub(crate) const STEPS_A_TRY: usize = 2;
+const STEPS_A_TRY: usize = 2;
+/// A larger region is one rewrite, since most of its wins would be too large to fit elsewhere.
+const MAX_SPLIT_GATES: usize = 2 * Shape::MAX_GATES;
 
 /// A cheaper circuit for some gates of a tile.
-pub(crate) struct Proposal {
-    /// In time order.
-    pub region: Vec<Node>,
-    /// On the wires that [`cut_out`] gives the region. See [`prove`].
-    pub replacement: Circuit,
+pub(crate) struct Proposal<'a> {
+    /// Connected, and in time order.
+    pub region: &'a [Node],
+    /// On the wires that [`cut_out`] gives the region. [`Outline::of`] makes one of any circuit.
+    ///
+    /// It must have the region's rotations, one for one, each about the same Pauli product, and the
+    /// same Clifford operation up to local Cliffords. The prover keeps the old angles, merges rotations
+    /// that end side by side, and chooses each CNOT's direction and the local Cliffords itself.
+    pub replacement: Outline,
+    /// The longest proof that it is worth.
+    pub most_steps: usize,
+}
+
+/// What has come of a proposal.
+#[derive(Default)]
+pub(crate) struct Placed {
+    /// The wins that have been placed, each with the places in the region of the gates that it consumed.
+    pub wins: Vec<Instance>,
+    pub made: Vec<Node>,
+    /// The length of the proof, or the limit at which it was given up.
+    pub steps: usize,
 }
 
 /// Why a plan has no proof.
@@ -64,42 +85,51 @@ impl Unproved {
     }
 }
 
-/// At most `most_steps` steps that give `old` the CNOTs of `new`.
-///
-/// Both must have the same rotations, one for one, each about the same Pauli product, and the same
-/// Clifford operation up to local Cliffords. The prover keeps the old angles, merges rotations that
-/// end side by side, and chooses each CNOT's direction and the local Cliffords itself.
-pub(crate) fn prove(
-    rules: &PassRules,
-    old: &Circuit,
-    new: &Circuit,
-    most_steps: usize,
-) -> Result<Vec<Step>, Unproved> {
-    let rules = rules.network.as_ref().ok_or(Unproved::LacksRules)?;
-    clifford::prove(rules, old, &Outline::of(rules.cast, new)?, most_steps)
-}
-
 impl Placer<'_, '_> {
-    /// Proves the proposal, places each part of it that gains, and returns the gates made.
-    #[cfg_attr(
-        not(test),
-        expect(dead_code, reason = "no stage proposes whole circuits yet")
-    )]
-    pub fn propose(&mut self, rules: &PassRules, proposal: &Proposal) -> Option<Vec<Node>> {
-        let old = cut_out(&self.draft.tile, &proposal.region).circuit;
-        let steps = prove(rules, &old, &proposal.replacement, MAX_REWRITE_STEPS);
-        let (library, steps) = (self.draft.library.clone(), self.meter.proved(steps)?);
-        self.meter.tries += (old.gates.len() + steps.len() / STEPS_A_TRY) as u64;
-        let wins = self
-            .meter
-            .proved(fold_steps(&library, &old, &steps))?
-            .into_iter();
-        let wins = wins.filter(|win| win.rewrite.gain(library.gate_set()) > Cost::ZERO);
-        let made = wins.filter_map(|win| {
-            let consumed =
-                Vec::from_iter(win.consumed.iter().map(|&at| proposal.region[at as usize]));
-            (self.draft).place(&win.rewrite.into(), &consumed, Finder::Pass, self.meter)
-        });
-        made.reduce(|all, more| [all, more].concat())
+    /// Proves the proposal, and places each part of it that removes a two-qubit gate.
+    pub fn propose(&mut self, rules: &PassRules, proposal: &Proposal<'_>) -> Placed {
+        let (region, library) = (proposal.region, self.draft.library.clone());
+        let (old, most_steps) = (
+            cut_out(&self.draft.tile, region).circuit,
+            proposal.most_steps.min(MAX_REWRITE_STEPS),
+        );
+        let rules = rules.network.as_ref().ok_or(Unproved::LacksRules);
+        let steps =
+            rules.and_then(|rules| clifford::prove(rules, &old, &proposal.replacement, most_steps));
+        let mut placed = Placed {
+            steps: steps.as_ref().map_or(most_steps, Vec::len),
+            ..Placed::default()
+        };
+        self.meter.tries += (region.len() + placed.steps / STEPS_A_TRY) as u64;
+        let Some(steps) = self.meter.proved(steps) else {
+            return placed;
+        };
+        // The best part is refused if it needs others that gain nothing. All then become one.
+        for fold in &[fold_steps, fold_whole][usize::from(region.len() > MAX_SPLIT_GATES)..] {
+            let wins = self
+                .meter
+                .proved(fold(&library, &old, &steps))
+                .unwrap_or_default();
+            let gain = |win: &Instance| win.rewrite.gain(library.gate_set()).two_qubit;
+            let mut wins = Vec::from_iter(
+                wins.into_iter()
+                    .map(Instance::from)
+                    .filter(|win| gain(win) > 0),
+            );
+            wins.sort_by_key(|win| Reverse(gain(win)));
+            for win in wins {
+                let consumed = win.consumed(region).expect("it was folded on the region");
+                match (self.draft).place(&win.rewrite, &consumed, Finder::Walk, self.meter) {
+                    Some(made) => placed.made.extend(made),
+                    None if placed.wins.is_empty() => break,
+                    None => continue,
+                }
+                placed.wins.push(win);
+            }
+            if !placed.wins.is_empty() {
+                break;
+            }
+        }
+        placed
     }
 }

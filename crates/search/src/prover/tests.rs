@@ -6,7 +6,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use regraft_circuit::simulate::equal_up_to_phase;
 use regraft_circuit::{Angle, Circuit, Gate, Op};
-use regraft_diff::{Snapshot, Win, fold_steps, root_id};
+use regraft_diff::{Snapshot, Step, Win, fold_steps, root_id};
 use regraft_rules::Library;
 
 use super::*;
@@ -72,7 +72,17 @@ fn twins(wires: u32, reach: u32, blocks: usize, rng: &mut SmallRng) -> [Circuit;
     [long, short].map(Circuit::from_iter)
 }
 
-/// The circuit that placing every part of the proof leaves, and its number of steps.
+fn prove(
+    rules: &PassRules,
+    old: &Circuit,
+    new: &Circuit,
+    most_steps: usize,
+) -> Result<Vec<Step>, Unproved> {
+    let rules = rules.network.as_ref().unwrap();
+    clifford::prove(rules, old, &Outline::of(rules.cast, new)?, most_steps)
+}
+
+/// The CNOTs that all parts of the proof remove, and its number of steps.
 fn proved(old: &Circuit, new: &Circuit) -> (i64, usize) {
     let library = Library::builtin();
     let steps = prove(&PassRules::new(&library), old, new, usize::MAX).unwrap();
@@ -153,16 +163,12 @@ fn a_proposal_is_placed_and_the_tile_stays_equal() {
             cache: &mut Instances::default(),
             meter: &mut Meter::new(budget),
         };
-        let replacement = short.clone();
-        placer
-            .propose(
-                &rules,
-                &Proposal {
-                    region,
-                    replacement,
-                },
-            )
-            .unwrap();
+        let proposal = Proposal {
+            region: &region,
+            replacement: Outline::of(rules.network.as_ref().unwrap().cast, &short).unwrap(),
+            most_steps: usize::MAX,
+        };
+        placer.propose(&rules, &proposal);
         assert_eq!(draft.cost.two_qubit, cnots(&short), "seed {seed}");
         let result = draft.tile.graph.to_circuit();
         assert!(equal_up_to_phase(library.gate_set(), &long, &result));

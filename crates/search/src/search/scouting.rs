@@ -1,18 +1,16 @@
 //! Sending the scout over a region, and proving what it comes back with.
 
-use std::sync::Arc;
-
 use rand::RngExt;
-use regraft_circuit::{Circuit, Cost};
+use regraft_circuit::Cost;
 use regraft_diff::graph::{Node, Port};
-use regraft_diff::{MAX_REWRITE_STEPS, Rewrite, Win, fold_steps, fold_whole};
 use regraft_scout::{Course, Part, Region, Stretch, Trek};
 
 use super::Run;
 use super::regions::{LEAST_LENGTH, pooled};
 use crate::draft::Draft;
 use crate::effort::Method;
-use crate::prover::STEPS_A_TRY;
+use crate::instances::Instance;
+use crate::prover::Proposal;
 use crate::prover::clifford::{self, Axis, Cast, Entangler, Outline};
 use crate::window::{Cutting, cut_out};
 
@@ -20,7 +18,7 @@ use crate::window::{Cutting, cut_out};
 const TRIES_A_STEP: f32 = 1.5;
 /// The share of the worker's stay that a trek may plan for, and that at which it hurries.
 const STAY_SHARES: [f32; 2] = [0.5, 0.8];
-/// A trek wears its gates, and those that it makes, as so many windows do.
+/// A trek wears its gates as so many windows do, and those that it makes inherit that.
 const WEAR: u32 = 8;
 /// A trek's steps for each gate, for each that the tile has had so far.
 const LENGTH_AN_AGE: f32 = 0.5;
@@ -50,8 +48,8 @@ pub(super) struct Scouting {
 
 enum Task {
     Trekking(Box<Trekking>),
-    /// Each win with the gates of the copies that it has yet to go to.
-    Placing(Vec<(Arc<Rewrite>, Vec<Vec<Node>>)>),
+    /// The wins, and the copies that they have yet to go to.
+    Placing(Vec<Instance>, Vec<Vec<Node>>),
 }
 
 struct Trekking {
@@ -59,7 +57,8 @@ struct Trekking {
     may_permute: bool,
     /// The region in time order, and then its copies.
     copies: Vec<Vec<Node>>,
-    circuit: Circuit,
+    wires: usize,
+    cnots: usize,
 }
 
 impl Run<'_, '_> {
@@ -137,7 +136,8 @@ impl Run<'_, '_> {
             trek: Trek::new(&region, course),
             may_permute: course.may_permute,
             copies,
-            circuit: cutting.circuit,
+            wires: region.wires.len(),
+            cnots,
         };
         let task = Task::Trekking(Box::new(trekking));
         Some(Scouting {
@@ -152,7 +152,7 @@ impl Run<'_, '_> {
     pub(super) fn scout(&mut self, scouting: Scouting) -> &'static str {
         let (method, cost, before) = (scouting.method, scouting.cost, self.meter.tries);
         let task = match scouting.task {
-            Task::Trekking(trekking) if trekking.trek.is_over() => self.prove(*trekking, method),
+            Task::Trekking(trekking) if trekking.trek.is_over() => self.propose(*trekking, method),
             Task::Trekking(mut trekking) => {
                 let stay = self.tile.draft.stay;
                 if stay > 0 {
@@ -164,7 +164,7 @@ impl Run<'_, '_> {
                 self.meter.tries += (steps as f32 * TRIES_A_STEP) as u64;
                 Some(Task::Trekking(trekking))
             }
-            Task::Placing(wins) => self.place_next(wins),
+            Task::Placing(wins, copies) => self.place_next(wins, copies),
         };
         let tries = scouting.tries + self.meter.tries - before;
         if task.is_none() {
@@ -184,85 +184,59 @@ impl Run<'_, '_> {
         }
     }
 
-    /// `None` unless the trek has gained, and has a proof that is worth its length.
-    fn prove(&mut self, trekking: Trekking, method: Method) -> Option<Task> {
+    /// Proposes what the trek has found, if that gains.
+    fn propose(&mut self, trekking: Trekking, method: Method) -> Option<Task> {
         let Trekking {
             trek,
             may_permute,
-            copies,
-            circuit,
+            mut copies,
+            wires,
+            cnots,
         } = trekking;
-        let (parts, library) = (trek.finish(), self.tile.draft.library.clone());
+        let (parts, is_far) = (trek.finish(), method == Method::FarScout);
         let left = parts
             .iter()
-            .filter(|part| matches!(part, Part::Entangler(..)))
-            .count();
-        let cnots = library.gate_set().cost_of(&circuit).two_qubit as usize;
-        if left >= cnots && method == Method::FarScout {
+            .filter(|part| matches!(part, Part::Entangler(..)));
+        let gain = cnots.saturating_sub(left.count());
+        if gain == 0 && is_far {
             self.tile.effort.habits.note_failure(may_permute);
         }
-        let gain = cnots.checked_sub(left).filter(|&gain| gain > 0)?;
-        let outline = Outline {
-            wires: circuit.wires as usize,
-            parts: parts.into_iter().map(for_prover).collect(),
+        (gain > 0).then_some(())?;
+        let (region, rules) = (&copies[0], self.searcher.memory.pass_rules.clone());
+        let parts = parts.into_iter().map(for_prover).collect();
+        let proposal = Proposal {
+            region,
+            replacement: Outline { wires, parts },
+            most_steps: STEPS_A_GAIN * gain * copies.len().isqrt(),
         };
-        let rules = self.searcher.memory.pass_rules.network.as_ref()?;
-        let most_steps = MAX_REWRITE_STEPS.min(STEPS_A_GAIN * gain * copies.len().isqrt());
-        let steps = clifford::prove(rules, &circuit, &outline, most_steps);
-        let count = steps.as_ref().map_or(most_steps, Vec::len);
-        if method == Method::FarScout {
+        let wear = region.iter().map(|node| self.tile.draft.wear[node.index()]);
+        let wear = wear.sum::<u32>() / region.len() as u32;
+        let placed = self.placer().propose(&rules, &proposal);
+        (placed.made.iter()).for_each(|node| self.tile.draft.wear[node.index()] = wear);
+        if is_far {
             self.tile
                 .effort
                 .habits
-                .note_proof(circuit.gates.len(), count);
+                .note_proof(region.len(), placed.steps);
         }
-        let steps = self.meter.proved(steps)?;
-        // A small win may fit elsewhere too. But it is refused if it needs others that gain nothing.
-        let folds = [fold_steps, fold_whole].into_iter();
-        folds
-            .skip(usize::from(method == Method::FarScout))
-            .find_map(|fold| {
-                self.meter.tries += (circuit.gates.len() + steps.len() / STEPS_A_TRY) as u64;
-                let mut wins = self.meter.proved(fold(&library, &circuit, &steps))?;
-                let gain = |win: &Win| win.rewrite.gain(library.gate_set()).two_qubit;
-                wins.retain(|win| gain(win) > 0);
-                wins.sort_by_key(gain);
-                let placed = |win: Win| {
-                    let consumed = |gates: &Vec<Node>| {
-                        win.consumed.iter().map(|&at| gates[at as usize]).collect()
-                    };
-                    let places: Vec<Vec<Node>> = copies.iter().rev().map(consumed).collect();
-                    (Arc::new(win.rewrite), places)
-                };
-                let mut wins = Vec::from_iter(wins.into_iter().map(placed));
-                let (best, places) = wins.last_mut()?;
-                self.place_worn(best, &places.pop()?)?;
-                Some(Task::Placing(wins))
-            })
+        copies.swap_remove(0);
+        Some(Task::Placing(placed.wins, copies))
     }
 
-    /// Places a win, whose gates are then as worn as those that it has consumed.
-    fn place_worn(&mut self, rewrite: &Arc<Rewrite>, gates: &[Node]) -> Option<()> {
-        let wear = gates.iter().map(|node| self.tile.draft.wear[node.index()]);
-        let mean = wear.sum::<u32>() / gates.len() as u32;
-        for node in self.placer().place_like(rewrite, gates)? {
-            self.tile.draft.wear[node.index()] = mean;
-        }
-        Some(())
-    }
-
-    /// Places a win on one copy. After the last it remembers the win, and tries its other places.
-    fn place_next(&mut self, mut wins: Vec<(Arc<Rewrite>, Vec<Vec<Node>>)>) -> Option<Task> {
-        let (rewrite, places) = wins.last_mut()?;
-        if let Some(gates) = places.pop() {
-            self.place_worn(rewrite, &gates);
-        } else if let Some(known) = self.searcher.memory.remember(wins.pop()?.0) {
+    /// Places the wins on one more copy. After the last it remembers them, and tries their other places.
+    fn place_next(&mut self, mut wins: Vec<Instance>, mut copies: Vec<Vec<Node>>) -> Option<Task> {
+        if let Some(gates) = copies.pop() {
+            for win in &wins {
+                self.placer()
+                    .place_like(&win.rewrite, &win.consumed(&gates)?);
+            }
+        } else if let Some(known) = self.searcher.memory.remember(wins.pop()?.rewrite) {
             known.count_placements(1);
             if let Some(places) = self.placer().places(known.rewrite.before()) {
                 self.reusing(|placer| _ = placer.spread(&known, &places));
             }
         }
-        Some(Task::Placing(wins))
+        Some(Task::Placing(wins, copies))
     }
 }
 
