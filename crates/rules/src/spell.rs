@@ -6,10 +6,10 @@
 
 use std::borrow::Cow;
 
-use regraft_circuit::{Angle, Circuit, Gate, Kind};
+use regraft_circuit::{Angle, Circuit, Gate, Kind, NO_WIRE, Op};
 
 use crate::needs::NEEDS;
-use crate::{Library, MAX_VARIABLES, Pattern, Rule, RuleIx, Step};
+use crate::{Library, Pattern, Rule, RuleIx, Step};
 
 /// The most gates that wait on a wire. No rule looks so far back.
 const MAX_WAITING: usize = 16;
@@ -17,60 +17,103 @@ const MAX_WAITING: usize = 16;
 /// A gate, and the number by which steps name it.
 type Numbered = (Gate, u32);
 
-/// A rule with its number.
-type Known<'a> = (RuleIx, &'a Rule);
+/// A rule on one or two wires, in the form that is quickest to apply.
+#[derive(Clone)]
+struct Known {
+    index: RuleIx,
+    /// Each gate's kind, and its angle if that is a constant.
+    left: Vec<(Kind, Option<u64>)>,
+    right: Vec<Made>,
+    /// The port that the last gate of the left side has on the wire of the first.
+    port: usize,
+}
 
-struct Speller<'a, F> {
-    /// By kind.
-    unfoldings: Vec<Option<Known<'a>>>,
-    /// By the kind of their last gate: rules on one wire.
-    shortenings: Vec<Vec<Known<'a>>>,
-    /// Rules that take a gate past one on two wires.
-    passes: Vec<Known<'a>>,
-    waiting: Vec<Vec<Numbered>>,
+/// A gate of a right side.
+#[derive(Clone)]
+struct Made {
+    kind: Kind,
+    /// For each of its ports, the port that the last gate of the left side has on that wire.
+    ports: [Option<usize>; 2],
+    turns: u64,
+    /// The places on the left of the angles that are added to `turns`, and how often.
+    terms: Vec<(usize, i64)>,
+}
+
+impl Known {
+    fn new(index: RuleIx, rule: &Rule) -> Self {
+        let last = rule.left[rule.left.len() - 1];
+        let port = |wire| last.wires().iter().position(|&own| own == wire);
+        let made = |gate: &Pattern| {
+            let term = |(place, bound): (usize, &Pattern)| {
+                let times = gate.angle.coefficients[bound.angle.as_variable()?];
+                (times != 0).then_some((place, times.into()))
+            };
+            Made {
+                kind: gate.kind,
+                ports: gate.wires.map(port),
+                turns: gate.angle.constant,
+                terms: rule.left.iter().enumerate().filter_map(term).collect(),
+            }
+        };
+        Self {
+            index,
+            left: rule
+                .left
+                .iter()
+                .map(|gate| (gate.kind, gate.angle.as_constant()))
+                .collect(),
+            right: rule.right.iter().map(made).collect(),
+            port: port(rule.left[0].wires[0]).unwrap_or(0),
+        }
+    }
+}
+
+/// The steps so far.
+struct Trail<F> {
     /// The gates that steps have made and that are yet to be taken, last first.
     due: Vec<Numbered>,
     numbered: u32,
-    spelt: Vec<Gate>,
     record: F,
+}
+
+struct Speller<F> {
+    /// By the kind of their last gate. A defined gate has only its unfolding.
+    rules: Vec<Vec<Known>>,
+    is_defined: Vec<bool>,
+    waiting: Vec<Vec<Numbered>>,
+    trail: Trail<F>,
+    spelt: Vec<Gate>,
 }
 
 impl Library {
     /// The same circuit in declared gates only. `record` gets each step that leads there, with the
     /// number of gates so far. Only for a library that [is lowered for the search](Self::is_lowered_for_search).
     pub fn spell(&self, circuit: &Circuit, record: impl FnMut(Step, u32)) -> Circuit {
-        let kinds = self.gate_set().len();
+        let kinds = || self.gate_set().kinds();
         let mut speller = Speller {
-            unfoldings: vec![None; kinds],
-            shortenings: vec![Vec::new(); kinds],
-            passes: Vec::new(),
+            rules: kinds().map(|_| Vec::new()).collect(),
+            is_defined: kinds().map(|kind| !self.header.is_declared(kind)).collect(),
             waiting: vec![Vec::new(); circuit.wires as usize],
-            due: Vec::new(),
-            numbered: circuit.gates.len() as u32,
+            trail: Trail {
+                due: Vec::new(),
+                numbered: circuit.gates.len() as u32,
+                record,
+            },
             spelt: Vec::with_capacity(2 * circuit.gates.len()),
-            record,
         };
-        let known = |index: RuleIx| (index, &self.rules()[index.0 as usize]);
-        let kind = |gate: &Pattern| usize::from(gate.kind.0);
-        for (index, rule) in self.unfoldings().map(known) {
-            speller.unfoldings[kind(&rule.left[0])] = Some((index, rule));
-        }
+        let rule = |index: RuleIx| &self.rules()[index.0 as usize];
         let helps = NEEDS
             .spelling
             .iter()
             .filter_map(|&need| self.met_needs()[need]);
-        for (index, rule) in helps
-            .map(known)
-            .filter(|(_, rule)| self.header.is_native(rule))
-        {
-            match rule.wires {
-                1 => speller.shortenings[kind(&rule.left[rule.left.len() - 1])].push((index, rule)),
-                _ => speller.passes.push((index, rule)),
-            }
+        let helps = helps.filter(|&index| self.header.is_native(rule(index)));
+        for index in self.unfoldings().chain(helps) {
+            let known = Known::new(index, rule(index));
+            speller.rules[usize::from(known.left[known.left.len() - 1].0.0)].push(known);
         }
         for gate in circuit.gates.iter().cloned().zip(0..) {
             speller.take(gate);
-            while let Some(made) = speller.due.pop() {
+            while let Some(made) = speller.trail.due.pop() {
                 speller.take(made);
             }
         }
@@ -100,77 +143,32 @@ impl Library {
     }
 }
 
-impl<F: FnMut(Step, u32)> Speller<'_, F> {
-    fn take(&mut self, (gate, number): Numbered) {
-        if let Some(&Some(unfolding)) = self.unfoldings.get(usize::from(gate.op.kind.0)) {
-            let made = instance(unfolding.1, [&gate].into_iter());
-            return self.apply(
-                unfolding.0,
-                number,
-                made.expect("a definition fits its gate"),
-            );
+impl<F: FnMut(Step, u32)> Speller<F> {
+    fn take(&mut self, taken: Numbered) {
+        let (gate, kind) = (&taken.0, usize::from(taken.0.op.kind.0));
+        let rules = self.rules.get(kind).map_or(&[][..], Vec::as_slice);
+        if self.is_defined.get(kind) == Some(&true) {
+            let is_unfolded = self.trail.apply(&rules[0], &[], &taken);
+            return assert!(is_unfolded, "a definition fits its gate");
+        }
+        for rule in rules {
+            let word = &mut self.waiting[gate.wires[rule.port] as usize];
+            if let Some(first) = (word.len() + 1).checked_sub(rule.left.len())
+                && self.trail.apply(rule, &word[first..], &taken)
+            {
+                return word.truncate(first);
+            }
         }
         if gate.op.kind.is_gate() && gate.arity() == 1 {
-            let wire = gate.wires[0];
-            self.waiting[wire as usize].push((gate, number));
-            return self.shorten(wire);
-        }
-        if !self.pass(&gate) {
+            let word = &mut self.waiting[gate.wires[0] as usize];
+            word.push(taken);
+            if word.len() > MAX_WAITING {
+                self.spelt.push(word.remove(0).0);
+            }
+        } else {
             gate.wires().iter().for_each(|&wire| self.release(wire));
-            self.spelt.push(gate);
+            self.spelt.push(taken.0);
         }
-    }
-
-    fn shorten(&mut self, wire: u32) {
-        let word = &mut self.waiting[wire as usize];
-        let last: Kind = word[word.len() - 1].0.op.kind;
-        let fits = |&(index, rule): &Known| {
-            let first = word.len().checked_sub(rule.left.len())?;
-            Some((
-                index,
-                first,
-                instance(rule, word[first..].iter().map(|(gate, _)| gate))?,
-            ))
-        };
-        if let Some((index, first, made)) =
-            self.shortenings[usize::from(last.0)].iter().find_map(fits)
-        {
-            let anchor = word[first].1;
-            word.truncate(first);
-            self.apply(index, anchor, made);
-        } else if word.len() > MAX_WAITING {
-            self.spelt.push(word.remove(0).0);
-        }
-    }
-
-    /// Takes the last gate on one of the wires of `gate` past it, if a rule does.
-    fn pass(&mut self, gate: &Gate) -> bool {
-        let found = self.passes.iter().find_map(|&(index, rule)| {
-            let port = rule.left[1]
-                .wires
-                .iter()
-                .position(|&wire| wire == rule.left[0].wires[0])?;
-            let wire = *gate.wires().get(port)? as usize;
-            let (last, anchor) = self.waiting[wire].last()?;
-            Some((
-                index,
-                wire,
-                *anchor,
-                instance(rule, [last, gate].into_iter())?,
-            ))
-        });
-        found.is_some_and(|(index, wire, anchor, made)| {
-            self.waiting[wire].pop();
-            self.apply(index, anchor, made);
-            true
-        })
-    }
-
-    fn apply(&mut self, rule: RuleIx, anchor: u32, made: Vec<Gate>) {
-        (self.record)(Step { rule, anchor }, self.numbered);
-        let numbers = self.numbered..self.numbered + made.len() as u32;
-        self.numbered = numbers.end;
-        self.due.extend(made.into_iter().zip(numbers).rev());
     }
 
     fn release(&mut self, wire: u32) {
@@ -179,28 +177,41 @@ impl<F: FnMut(Step, u32)> Speller<'_, F> {
     }
 }
 
-/// What a rule on at most two wires makes of `gates`, which are wired as its left side is. `None` if
-/// a kind or an angle does not fit, or if an angle would pass its limits.
-#[inline]
-fn instance<'a>(rule: &Rule, gates: impl Iterator<Item = &'a Gate> + Clone) -> Option<Vec<Gate>> {
-    let pairs = rule.left.iter().zip(gates);
-    let fits = |(pattern, gate): (&Pattern, &Gate)| {
-        let constant = pattern.angle.as_constant();
-        pattern.kind == gate.op.kind
-            && constant.is_none_or(|turns| gate.op.angle.as_turns() == Some(turns))
-    };
-    pairs.clone().all(fits).then_some(())?;
-    let (mut wires, mut values) = ([0; 2], [Angle::ZERO; MAX_VARIABLES]);
-    for (pattern, gate) in pairs {
-        (pattern.wires().iter().zip(gate.wires))
-            .for_each(|(&own, wire)| wires[usize::from(own)] = wire);
-        if let Some(variable) = pattern.angle.as_variable() {
-            values[variable] = gate.op.angle.clone();
+impl<F: FnMut(Step, u32)> Trail<F> {
+    /// Applies `rule` to a word and the gate after it. False if a kind or an angle does not fit, or if
+    /// an angle would pass its limits.
+    #[inline]
+    fn apply(&mut self, rule: &Known, word: &[Numbered], last: &Numbered) -> bool {
+        let at = |place: usize| word.get(place).unwrap_or(last);
+        let fits = |(place, &(kind, turns)): (usize, &(Kind, Option<u64>))| {
+            let op = &at(place).0.op;
+            op.kind == kind && (turns.is_none() || op.angle.as_turns() == turns)
+        };
+        if !rule.left.iter().enumerate().all(fits) {
+            return false;
         }
+        let (due, first) = (self.due.len(), self.numbered);
+        for (place, made) in rule.right.iter().enumerate().rev() {
+            let mut angle = Angle::from_turns(made.turns);
+            for &(place, times) in &made.terms {
+                angle = &angle + &at(place).0.op.angle.times(times);
+            }
+            let is_copy = made.turns == 0 && made.terms.len() == 1;
+            if !is_copy && !angle.is_within_limits() {
+                self.due.truncate(due);
+                return false;
+            }
+            let wire = |port: Option<usize>| port.map_or(NO_WIRE, |port| last.0.wires[port]);
+            let gate = Gate::two(
+                Op::new(made.kind, angle),
+                wire(made.ports[0]),
+                wire(made.ports[1]),
+            );
+            self.due.push((gate, first + place as u32));
+        }
+        let (rule, anchor, made) = (rule.index, at(0).1, rule.right.len());
+        (self.record)(Step { rule, anchor }, first);
+        self.numbered += made as u32;
+        true
     }
-    let place = |pattern: &Pattern| {
-        let gate = pattern.gate(&values).map_wires(|own| wires[own as usize]);
-        gate.op.angle.is_within_limits().then_some(gate)
-    };
-    rule.right.iter().map(place).collect()
 }
