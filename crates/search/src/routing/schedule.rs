@@ -27,6 +27,8 @@ const PAYING_PARTS: [i64; 2] = [200, 30];
 /// After one that removes this part, the next is worth having even if it is no more thorough: each
 /// of its regions holds more of the circuit.
 const SHRINKING_PART: i64 = 4;
+/// With fewer tries for each gate than this, walks gain more all the same.
+const LEAST_TRIES_SHRUNK: f32 = 150.0;
 /// Tiles overlap and shrink, so a lap over this much of a circuit counts as one over all of it.
 const WHOLE: f32 = 0.95;
 /// Walks take more off another router's output than off ours, which has merged its swaps already. So
@@ -92,7 +94,7 @@ impl Schedule {
             None => Some(most.clamp(FIRST_TRIES[0], FIRST_TRIES[1])),
             Some(last) if self.is_opening() => {
                 let [least, next] = GROWTH.map(|growth| growth * last.tries_a_gate);
-                (most >= least || last.has_shrunk && most > FIRST_TRIES[0]).then_some(
+                (most >= least || last.has_shrunk && most > LEAST_TRIES_SHRUNK).then_some(
                     if most > 2.0 * GROWTH[0] * next {
                         next
                     } else {
