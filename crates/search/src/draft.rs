@@ -104,14 +104,7 @@ impl Draft {
 
     /// The pairs of the wires of `circuit` that a gate may join, where its gates stand at `nodes`.
     pub fn allowed_pairs(&self, circuit: &Circuit, nodes: &[Node]) -> Option<Coupling> {
-        let coupling = self.coupling.as_ref()?;
-        let qubits = self.qubits_of(circuit, nodes);
-        let pairs = (0..circuit.wires).flat_map(|a| (0..a).map(move |b| (a, b)));
-        Some(
-            pairs
-                .filter(|&(a, b)| coupling.allows(qubits[a as usize], qubits[b as usize]))
-                .collect(),
-        )
+        Some(allowed_pairs(self.coupling()?, &self.tile, circuit, nodes))
     }
 
     fn note(&mut self, made: &[Node]) {
@@ -126,7 +119,7 @@ impl Draft {
         let Some(coupling) = &self.coupling else {
             return true;
         };
-        let qubits = self.qubits_of(rewrite.before(), consumed);
+        let qubits = qubits_of(&self.tile, rewrite.before(), consumed);
         rewrite
             .after()
             .gates
@@ -137,20 +130,32 @@ impl Draft {
             })
     }
 
-    /// The qubit behind each wire of `circuit`, whose gates stand at `nodes`.
-    fn qubits_of(&self, circuit: &Circuit, nodes: &[Node]) -> Vec<u32> {
-        let mut qubits = vec![0; circuit.wires as usize];
-        for (gate, &node) in circuit.gates.iter().zip(nodes) {
-            for (&wire, &qubit) in gate.wires().iter().zip(self.tile.graph.wires(node)) {
-                qubits[wire as usize] = qubit;
-            }
-        }
-        qubits
-    }
-
     /// The shape of `pattern`, and gates among which is every anchor that it fits.
     pub fn anchors(&mut self, pattern: &Circuit) -> Option<(Shape, Vec<Node>)> {
         let sites = self.sites.get_or_insert_with(|| Sites::new(&self.tile));
         sites.anchors(&Tokened::new(pattern))
     }
+}
+
+/// The pairs of the wires of `circuit` that `coupling` allows, where its gates stand at `nodes`.
+pub(crate) fn allowed_pairs(
+    coupling: &Coupling,
+    tile: &Tokened,
+    circuit: &Circuit,
+    nodes: &[Node],
+) -> Coupling {
+    let qubits = qubits_of(tile, circuit, nodes);
+    let pairs = (0..circuit.wires).flat_map(|a| (0..a).map(move |b| (a, b)));
+    (pairs.filter(|&(a, b)| coupling.allows(qubits[a as usize], qubits[b as usize]))).collect()
+}
+
+/// The qubit behind each wire of `circuit`, whose gates stand at `nodes`.
+fn qubits_of(tile: &Tokened, circuit: &Circuit, nodes: &[Node]) -> Vec<u32> {
+    let mut qubits = vec![0; circuit.wires as usize];
+    for (gate, &node) in circuit.gates.iter().zip(nodes) {
+        for (&wire, &qubit) in gate.wires().iter().zip(tile.graph.wires(node)) {
+            qubits[wire as usize] = qubit;
+        }
+    }
+    qubits
 }

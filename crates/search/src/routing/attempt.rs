@@ -14,6 +14,7 @@ use super::{RoutingRules, proof};
 use crate::Searcher;
 use crate::backlog::Trail;
 use crate::budget::Meter;
+use crate::draft::allowed_pairs;
 use crate::search::Trial;
 use crate::shape::Tokened;
 use crate::window::cut_out;
@@ -107,15 +108,7 @@ impl Attempt {
             .iter()
             .all(|gate| rules.face(gate.op.kind, 0).is_some());
         (circuit.wires > 2 && routing * LEAST_ROUTING_PART > cnots && is_known).then_some(())?;
-        let mut qubits = vec![0; circuit.wires as usize];
-        for (gate, &node) in circuit.gates.iter().zip(nodes) {
-            (gate.wires().iter().zip(tile.graph.wires(node)))
-                .for_each(|(&wire, &qubit)| qubits[wire as usize] = qubit);
-        }
-        let pairs = (0..circuit.wires).flat_map(|a| (0..a).map(move |b| (a, b)));
-        let coupling: Coupling = pairs
-            .filter(|&(a, b)| device.allows(qubits[a as usize], qubits[b as usize]))
-            .collect();
+        let coupling = allowed_pairs(device, tile, &circuit, nodes);
         let allowance = Allowance {
             rival_tries: terms.tries * RIVALS_PERCENT / 100,
             beam_tries: terms.tries * BEAM_PERCENT / 100 * (3 * routing).min(nodes.len()) as u64

@@ -135,6 +135,10 @@ fn a_tile_larger_than_a_rewrite_is_routed_in_regions() {
     let (input, coupling) = routed(&commuting(36, 500, 3), 6);
     assert!(input.gates.len() > 2 * regraft_diff::USUAL_REWRITE_GATES);
     let cnots = input.gates.iter().filter(|gate| gate.arity() == 2).count() as i64;
-    let (_, gain) = lapped((input, coupling), 3);
+    let (judge, gain) = lapped((input, coupling.clone()), 3);
     assert!(gain > cnots / 4, "{gain} of {cnots}");
+
+    // Now regions lose by their closing swaps. A chain of them is kept whole or not at all.
+    let (again, gain) = lapped((judge.chosen.circuit(&judge.ledger), coupling), 4);
+    assert!(gain >= 0 && again.cost() <= judge.cost(), "{gain}");
 }

@@ -1,0 +1,150 @@
+//! Every route is replayed on its device, and must cost what it claims.
+
+use std::sync::Arc;
+
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+use regraft_circuit::{Circuit, Gate, GateSet, Op};
+use regraft_route::{
+    BRIDGE_COST, Beam, Device, Kinds, MERGED_SWAP_COST, Move, Route, SWAP_COST, Site, Task,
+    Unrouted,
+};
+
+fn kinds() -> Kinds {
+    let set = GateSet::nam();
+    let [cnot, hadamard, rz, flip] = ["cx", "h", "rz", "x"].map(|name| set.kind(name).unwrap());
+    Kinds {
+        cnot,
+        hadamard,
+        rz,
+        flip,
+    }
+}
+
+fn cnots(wires: u32, pairs: impl IntoIterator<Item = (u32, u32)>) -> Circuit {
+    let cnot = |(control, target)| Gate::two(Op::plain(kinds().cnot), control, target);
+    Circuit {
+        wires,
+        gates: pairs.into_iter().map(cnot).collect(),
+    }
+}
+
+fn grid(sites: u32, columns: u32) -> Arc<Device> {
+    let across = (1..sites)
+        .filter(|site| site % columns != 0)
+        .map(|site| (site - 1, site));
+    let down = (columns..sites).map(|site| (site - columns, site));
+    Arc::new(Device::new(sites as usize, across.chain(down)).unwrap())
+}
+
+fn search(device: &Arc<Device>, task: &Task, width: usize) -> Route {
+    let mut beam = Beam::new(device.clone(), Arc::new(task.clone()), width, 1);
+    std::iter::repeat_with(|| beam.advance())
+        .flatten()
+        .next()
+        .unwrap()
+}
+
+/// For a circuit of CNOTs alone, whose order is right if its linear map is.
+fn assert_valid(device: &Device, task: &Task, route: &Route) {
+    let sites = task.goals.len();
+    let mut site_of: Vec<Site> = (0..sites as Site).collect();
+    let mut sums: [Vec<u64>; 2] = [(); 2].map(|()| (0..sites).map(|it| 1 << it).collect());
+    let add = |sums: &mut [u64], [control, target]: [u16; 2]| {
+        sums[usize::from(target)] ^= sums[usize::from(control)]
+    };
+    (task.interactions.iter()).for_each(|it| add(&mut sums[0], it.qubits));
+    let (mut cost, mut latest) = (0, vec![None; sites]);
+    for (time, &next) in route.moves.iter().enumerate() {
+        let path = match next {
+            Move::Swap(a, b) => {
+                let [one, other] = [a, b].map(|site| latest[usize::from(site)]);
+                cost += if one.is_some() && one == other {
+                    MERGED_SWAP_COST
+                } else {
+                    SWAP_COST
+                };
+                let [p, q] = [a, b].map(|site| site_of.iter().position(|&it| it == site).unwrap());
+                site_of.swap(p, q);
+                vec![a, b]
+            }
+            Move::Interact(number) | Move::Bridge(number, _) => {
+                let qubits = task.interactions[number as usize].qubits;
+                add(&mut sums[1], qubits);
+                let mut path = qubits.map(|qubit| site_of[usize::from(qubit)]).to_vec();
+                cost += 1;
+                if let Move::Bridge(_, middle) = next {
+                    path.insert(1, middle);
+                    cost += BRIDGE_COST;
+                }
+                path
+            }
+        };
+        assert!(
+            path.windows(2)
+                .all(|pair| device.distance(pair[0], pair[1]) == 1)
+        );
+        let mark = matches!(next, Move::Interact(_)).then_some(time);
+        path.iter()
+            .for_each(|&site| latest[usize::from(site)] = mark);
+    }
+    assert_eq!(sums[0], sums[1]);
+    assert_eq!(site_of, task.goals);
+    assert_eq!(cost, route.cnots);
+}
+
+#[test]
+fn routes_keep_to_the_device_in_both_directions_and_wider_beams_find_shorter_ones() {
+    let mut totals = [0; 2];
+    for seed in 0..40 {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let sites = rng.random_range(3..30);
+        let device = grid(sites, rng.random_range(1..6));
+        let pair = |_| {
+            let control = rng.random_range(0..sites);
+            (control, (control + rng.random_range(1..sites)) % sites)
+        };
+        let circuit = cnots(sites, (0..seed * 5).map(pair));
+        let mut goals: Vec<Site> = (0..sites as Site).collect();
+        goals.shuffle(rng);
+        let task = Task::new(&circuit, kinds(), goals);
+        for (total, width) in totals.iter_mut().zip([1, 32]) {
+            let route = search(&device, &task, width);
+            assert_valid(&device, &task, &route);
+            *total += route.cnots;
+        }
+        let reversal = task.reversed();
+        assert_valid(
+            &device,
+            &task,
+            &search(&device, &reversal, 4).reversed(&reversal),
+        );
+    }
+    assert!(totals[1] * 10 < totals[0] * 9, "{totals:?}");
+}
+
+#[test]
+fn a_fan_out_is_done_in_the_order_of_the_line_with_merged_swaps() {
+    let circuit = cnots(6, [4, 2, 5, 1, 3].map(|target| (0, target)));
+    let task = Task::new(&circuit, kinds(), vec![4, 0, 1, 2, 3, 5]);
+    assert_eq!(
+        search(&grid(6, 1), &task, 8).cnots,
+        5 + 4 * MERGED_SWAP_COST
+    );
+}
+
+#[test]
+fn swaps_merged_swaps_and_bridges_are_taken_out() {
+    let bridge = [(0, 1), (1, 2), (0, 1), (1, 2)];
+    let swap = [(2, 3), (3, 2), (2, 3)];
+    let routed = cnots(4, bridge.into_iter().chain(swap).chain([(1, 2), (2, 1)]));
+    let unrouted = Unrouted::new(&routed, kinds().cnot);
+    assert_eq!(unrouted.circuit, cnots(4, [(0, 2), (3, 1)]));
+    assert_eq!(unrouted.goals, [0, 2, 3, 1]);
+}
+
+#[test]
+fn a_device_in_pieces_is_refused() {
+    assert!(Device::new(4, [(0, 1), (2, 3)]).is_none());
+}
