@@ -38,7 +38,7 @@ use crate::budget::Meter;
 use crate::draft::Draft;
 use crate::effort::SMALL_TILE_GATES;
 use crate::order::last_first;
-use crate::prover::clifford::NetworkRules;
+use crate::prover::clifford::{NetworkRules, Sort};
 use crate::reuse::Placer;
 
 /// The most gates in a region, and in the start of one that a probe looks at.
@@ -69,6 +69,10 @@ const DEVICE_SLACK: f32 = 1.15;
 const SCOUT_WORTH: f32 = 0.6;
 const SCOUT_STAY_A_GATE: u64 = 200;
 
+/// Such a tile's Clifford stretch is rebuilt at once if it has so many CNOTs for each pair of wires,
+/// which is some six times what it needs.
+const STRETCH_CNOTS_A_PAIR: usize = 2;
+
 const TRIAL_WIDTH: usize = 4;
 /// The beam of the plan itself is about as wide as so many tries allow, or this part of the stay if a
 /// trial has gained already. Four times the width saves about 3% of the entanglers.
@@ -82,7 +86,7 @@ const MOST_FAILURES: u32 = 5;
 const SKIP_A_TRY: u64 = 8;
 
 /// The entanglers that a beam looks at in the time of one try.
-const LOOKS_A_TRY: usize = 16;
+const LOOKS_A_TRY: usize = 20;
 /// The work between two looks at the clock.
 const SLICE_TRIES: u64 = 10_000;
 
@@ -164,6 +168,7 @@ impl Networks {
                 return None;
             }
             Some(Task::Start) if is_ripe(placer.draft) => None,
+            Some(Task::Start) if self.keep_to_clifford_stretch(rules, placer.draft) => None,
             Some(Task::Start) => {
                 self.skip(self.waiting.len() / 2);
                 let start = self.region(rules, placer, PROBE_GATES);
@@ -182,6 +187,26 @@ impl Networks {
             }
         };
         Some(())
+    }
+
+    /// Leaves only the longest stretch without rotations waiting, if that is sure to lose most of its
+    /// CNOTs. Walks would take far longer over it.
+    fn keep_to_clifford_stretch(&mut self, rules: &NetworkRules, draft: &Draft) -> bool {
+        let sort = |node: &Node| rules.cast.sort(&draft.tile, *node);
+        let cnots = |nodes: &[Node]| {
+            nodes
+                .iter()
+                .filter(|it| sort(it) == Some(Sort::Cnot))
+                .count()
+        };
+        let stretches =
+            (self.waiting).split(|node| sort(node).is_none_or(|it| it == Sort::Rotation));
+        let least = STRETCH_CNOTS_A_PAIR * (draft.tile.graph.wire_count() as usize).pow(2);
+        let longest = stretches.max_by_key(|nodes| nodes.len());
+        let stretch = longest.filter(|nodes| cnots(nodes) >= least.max(PROBE_GATES));
+        (stretch.map(<[Node]>::to_vec))
+            .map(|nodes| self.waiting = nodes)
+            .is_some()
     }
 
     /// The next region, up to so many `gates`.
@@ -223,9 +248,30 @@ impl Networks {
         self.next_trial(region, styles, None)
     }
 
-    /// Plans the `start` of a region greedily. Gives the plan back if it does not keep up.
+    /// Probes the `start` of a region in each style, until one keeps up. If none does, gives back the
+    /// plan that went furthest.
     fn probe(&mut self, start: Region, worth: f32, meter: &mut Meter<'_>) -> Result<(), Box<Plan>> {
-        let style = Style::all(&start)[0];
+        let mut failed = Vec::new();
+        for style in Style::all(&start) {
+            let plan = self.plan_greedily(start.clone(), style, worth, meter);
+            if is_promising(&plan, worth) {
+                return Ok(());
+            }
+            failed.push(plan);
+        }
+        let furthest = failed
+            .into_iter()
+            .max_by_key(|plan| plan.region.gates.len());
+        Err(Box::new(furthest.expect("there is a style")))
+    }
+
+    fn plan_greedily(
+        &mut self,
+        start: Region,
+        style: Style,
+        worth: f32,
+        meter: &mut Meter<'_>,
+    ) -> Plan {
         let mut planner = Planner::new(start, style, 1, worth);
         while self.work(&mut planner, meter) {}
         let mut plan = planner.finish();
@@ -233,9 +279,7 @@ impl Networks {
             // The rest of the region will share the cost of the closing.
             plan.spread_closing(PROBE_GATES as f32 / self.waiting.len().min(MAX_GATES) as f32);
         }
-        is_promising(&plan, worth)
-            .then_some(())
-            .ok_or_else(|| Box::new(plan))
+        plan
     }
 
     /// Starts on one of the styles that are `untried`.

@@ -243,16 +243,17 @@ impl Ahead {
         self.unseen += 1;
     }
 
-    /// What an entangler costs by the factors that it adds to the ends.
+    /// Adds the stakes of the rows of the ends on a pair of wires, by kind. See [`outcomes`].
     #[inline]
-    fn price(&self, agenda: &Agenda, entangler: Entangler) -> f32 {
-        let added = |columns: &Vec<Column>| {
-            let [more, fewer] = changes(columns, entangler).map(u64::count_ones);
-            more as f32 - fewer as f32
-        };
-        match agenda.taste.spread {
-            0.0 => 0.0,
-            spread => spread * self.ends.0.iter().map(added).sum::<f32>(),
+    fn add_prices(&self, agenda: &Agenda, [a, b]: [usize; 2], sums: &mut [f32; 16]) {
+        if agenda.taste.spread == 0.0 {
+            return;
+        }
+        for columns in &self.ends.0 {
+            let [on_a, on_b] = [columns[a], columns[b]];
+            for row in ones(on_a.support() | on_b.support()) {
+                sums[on_a.bits(row) | on_b.bits(row) << 2] += agenda.taste.spread;
+            }
         }
     }
 
@@ -278,6 +279,23 @@ impl Ahead {
             (at, row, weight * share)
         })
     }
+}
+
+/// Each entangler on a pair of wires, with what it gains and the kinds of rows that it shortens. A *kind*
+/// is a row of [`Column::ALL_PAIRS`]. `sums` has what each loses by growing or, if it has both factors,
+/// gains by shrinking.
+#[inline]
+fn outcomes([a, b]: [usize; 2], sums: &[f32; 16]) -> impl Iterator<Item = (Entangler, f32, u16)> {
+    /// The bits of each of `X`, `Y` and `Z`, and then of the other two.
+    const BITS: [[usize; 3]; 3] = [[1, 2, 3], [3, 1, 2], [2, 1, 3]];
+    entanglers_between(a, b).map(|entangler| {
+        let [p, p1, p2] = BITS[entangler.axes[0] as usize];
+        let [q, q1, q2] = BITS[entangler.axes[1] as usize].map(|bits| bits << 2);
+        let shorter = sums[p | q1] + sums[p | q2] + sums[p1 | q] + sums[p2 | q];
+        let longer = sums[p1] + sums[p2] + sums[q1] + sums[q2];
+        let shortened = 1 << (p | q1) | 1 << (p | q2) | 1 << (p1 | q) | 1 << (p2 | q);
+        (entangler, shorter - longer, shortened)
+    })
 }
 
 /// The rows that an entangler makes longer, and those that it makes shorter.
@@ -327,19 +345,27 @@ impl Position for Ahead {
                 }
             }
         }
-        let pairs = (0..self.ends.wires()).flat_map(|b| ones(partners[b]).map(move |a| (a, b)));
+        let pairs = (0..self.ends.wires()).flat_map(|b| ones(partners[b]).map(move |a| [a, b]));
         let mut looks = self.rows.len() / ROWS_A_LOOK;
-        for entangler in pairs.flat_map(|(a, b)| entanglers_between(a, b)) {
-            let mut blocks = self.blocks().zip(shortest);
-            if blocks.any(|(axes, shortest)| changes(axes, entangler)[1] & shortest != 0) {
-                let mut gain = -self.price(agenda, entangler);
-                for (axes, stakes) in self.blocks().zip(stakes.chunks(BLOCK)) {
-                    let [longer, shorter] = changes(axes, entangler);
-                    gain += ones(shorter).map(|row| stakes[row][1]).sum::<f32>();
-                    gain -= ones(longer).map(|row| stakes[row][0]).sum::<f32>();
+        for [a, b] in pairs {
+            // Rows with the same factors on the pair fare alike.
+            let (mut sums, mut shortens) = ([0.0; 16], 0u16);
+            for ((axes, stakes), shortest) in self.blocks().zip(stakes.chunks(BLOCK)).zip(shortest)
+            {
+                let [on_a, on_b] = [axes[a], axes[b]];
+                let both = on_a.support() & on_b.support();
+                for row in ones(on_a.support() | on_b.support()) {
+                    let kind = on_a.bits(row) | on_b.bits(row) << 2;
+                    sums[kind] += stakes[row][(both >> row & 1) as usize];
+                    shortens |= (((both & shortest) >> row & 1) as u16) << kind;
                 }
-                offer(entangler, gain);
-                looks += agenda.taste.blocks();
+            }
+            self.add_prices(agenda, [a, b], &mut sums);
+            for (entangler, gain, shortened) in outcomes([a, b], &sums) {
+                if shortened & shortens != 0 {
+                    offer(entangler, gain);
+                    looks += agenda.taste.blocks();
+                }
             }
         }
         looks

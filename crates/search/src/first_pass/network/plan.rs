@@ -16,6 +16,10 @@ const STRAYING_PRICE: f32 = 0.03;
 /// A wide view is dear, and seldom leaves fewer entanglers than this for each rotation.
 const LAYER_ENTANGLERS: f32 = 1.6;
 
+/// A course may fall behind by one part in this many of its region's CNOTs, and by some more. A network
+/// is often behind at first, where the rotations are short and walks have done well.
+const PATIENCE_PART: usize = 32;
+
 /// The beam of a landing's closing. Each entangler that it saves is hundreds of steps.
 const LANDING_WIDTH: usize = 4;
 
@@ -55,7 +59,7 @@ impl Style {
         unskews: false,
     };
 
-    /// Those that may suit `region`, first the one to probe it with.
+    /// Those that may suit `region`.
     pub fn all(region: &Region) -> Vec<Style> {
         let rotations = region
             .gates
@@ -77,11 +81,7 @@ impl Style {
             has(|gate| gate.sort == Sort::Rotation).then(|| near(false)),
             has(|gate| gate.is_skewed).then(|| near(true)),
         ];
-        let mut styles = Vec::from_iter(styles.into_iter().flatten());
-        if !is_free {
-            styles.reverse();
-        }
-        styles
+        styles.into_iter().flatten().collect()
     }
 
     fn begin(self, region: &Region) -> (Agenda, Ends) {
@@ -181,7 +181,7 @@ impl Course {
             beam: Beam::new(start, width.div_ceil(style.taste.blocks())),
             marks: region.marks(),
             worth,
-            patience: (8 + region.wires) as f32,
+            patience: (8 + region.wires + region.cnots() / PATIENCE_PART) as f32,
             lead: 0.0,
             made: 0,
         }

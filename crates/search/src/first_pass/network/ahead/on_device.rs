@@ -1,9 +1,8 @@
 //! The entanglers that shorten rotations on a device, where a length is that of a Steiner tree.
 
-use super::super::beam::entanglers_between;
 use super::super::device::Trees;
 use super::super::pauli::{Column, Entangler, ones};
-use super::{Agenda, Ahead, BLOCK, MAX_BLOCKS, ROWS_A_LOOK, Rows};
+use super::{Agenda, Ahead, BLOCK, MAX_BLOCKS, ROWS_A_LOOK, Rows, outcomes};
 
 impl Ahead {
     /// Notes the `support` of the next rotation, which is to fill a row, and returns its length.
@@ -89,17 +88,19 @@ impl Ahead {
             if stakes.iter().all(|stake| stake.1 == 0) {
                 continue;
             }
-            for entangler in entanglers_between(a, b) {
+            let mut prices = [0.0; 16];
+            self.add_prices(agenda, [a, b], &mut prices);
+            for (entangler, mut gain, _) in outcomes([a, b], &prices) {
                 let [on_a, on_b] =
                     Column::linked(Column::ALL_PAIRS, entangler.axes).map(Column::support);
-                let (mut gain, mut shortens) = (0.0, 0);
+                let mut shortens = 0;
                 for kind in ones(kinds) {
                     let place = (on_a >> kind & 1 | (on_b >> kind & 1) << 1) as usize;
                     gain += stakes[kind].0[place];
                     shortens |= stakes[kind].1 >> place & 1;
                 }
                 if shortens == 1 {
-                    offer(entangler, gain - self.price(agenda, entangler));
+                    offer(entangler, gain);
                 }
             }
             looks += 9;
