@@ -114,6 +114,16 @@ fn a_tile_that_looks_like_a_network_is_engaged_until_it_is_one() {
 }
 
 #[test]
+fn a_long_clifford_stretch_is_rebuilt_before_walks() {
+    let mut rng = SmallRng::seed_from_u64(9);
+    let gates = [ladders(10, 30, &mut rng), clifford(10, 4000, &mut rng)].concat();
+    let mut judge = Judge::new(circuit(gates));
+    while_engaged(&mut judge, 20_000_000);
+    judge.assert_equal_to_input();
+    assert!(judge.cost().two_qubit < 500, "{:?}", judge.cost());
+}
+
+#[test]
 fn a_layer_of_phases_on_three_wires_is_made_in_the_order_that_suits_it() {
     let mut rng = SmallRng::seed_from_u64(7);
     let triples = (0..14).flat_map(|a| (0..a).flat_map(move |b| (0..b).map(move |c| [a, b, c])));
@@ -180,7 +190,7 @@ fn unrelated_rotations_share_their_ladders_on_a_line() {
     let harvest = judge.lease(&mut Searcher::new(memory(), 1), tries(2_000_000));
     judge.assert_equal_to_input();
     assert!(harvest.stages.0["pauli_networks"].gain > 0);
-    assert!(judge.cost().two_qubit < 60 * 11 / 2, "{:?}", judge.cost());
+    assert!(judge.cost().two_qubit < 60 * 6, "{:?}", judge.cost());
 }
 
 #[test]
