@@ -20,8 +20,11 @@ const TRIES_A_STEP: f32 = 1.5;
 const STAY_SHARES: [f32; 2] = [0.5, 0.8];
 /// A trek wears its gates as so many windows do, and those that it makes inherit that.
 const WEAR: u32 = 8;
-/// A trek's steps for each gate, for each that the tile has had so far.
-const LENGTH_AN_AGE: f32 = 0.5;
+/// Treks are so long that going once over the tile takes this part of the stay. One long trek gains more
+/// than several short ones, and takes one proof.
+const STAY_PART: f32 = 0.25;
+/// The least and the most steps that a trek has, for each that its gates have had so far.
+const LENGTHS_AN_AGE: [f32; 2] = [0.5, 6.0];
 /// A trek of up to so many steps for each CNOT has no time to go uphill.
 const COLD_LENGTH: f32 = 400.0;
 const HEAT_A_DOUBLING: f32 = 0.025;
@@ -96,7 +99,9 @@ impl Run<'_, '_> {
             stay => STAY_SHARES[0] * stay as f32,
         } / TRIES_A_STEP;
         let age = self.tile.effort.yields.age * gates_a_cnot / TRIES_A_STEP;
-        let length = LENGTH_AN_AGE * age;
+        let share =
+            STAY_PART * self.tile.draft.stay as f32 / TRIES_A_STEP / cost.two_qubit.max(1) as f32;
+        let length = share.clamp(LENGTHS_AN_AGE[0] * age, LENGTHS_AN_AGE[1] * age);
         let most_gates = (most_steps / LEAST_LENGTH * gates_a_cnot) as usize;
         let mut copies = self.regions(
             method,
