@@ -67,3 +67,5 @@ About two points of cut at equal time, by the first table. A checker that compar
 the scout's results with almost no proof, but every step is promised to be an instance of a listed rule, so I did not go there.
 The next step within that promise is the two-wire method on three wires, for downhill moves only: about a third of the
 one-move wins that I printed needed the third.
+
+It came back [with a prover](scout-with-proof.md).

@@ -4,6 +4,7 @@
 //! Pauli products that lie on it alone. There are 6,720, and each has 27 neighbours.
 
 use std::array::from_fn;
+use std::collections::VecDeque;
 use std::sync::LazyLock;
 
 use rustc_hash::FxHashMap;
@@ -183,28 +184,25 @@ fn plane_after(plane: [Product; 2], entangler: u8) -> [Product; 2] {
 /// See [`Ways::lengths`]. A search outwards from the `goals`.
 fn lengths(steps: &[[u16; 27]], carried: &[[Product; 64]; 27], goals: &[usize]) -> Vec<[u8; 64]> {
     let mut lengths = vec![[u8::MAX; 64]; steps.len()];
-    let mut reached = Vec::from_iter(goals.iter().map(|&goal| (goal, 0)));
-    for length in 0.. {
-        let mut fresh = Vec::new();
-        for (frame, product) in reached {
-            let hosted = (1..64).filter(|&at| product == 0 && is_on_one_wire(at));
+    let mut queue = VecDeque::new();
+    // A frame that is reached for its own sake has also hosted its products.
+    let mut reach = |queue: &mut VecDeque<_>, frame: u16, product: Product, length| {
+        let own = &mut lengths[usize::from(frame)];
+        if own[usize::from(product)] == u8::MAX {
+            let hosted = (0..64).filter(|&at| product == 0 && is_on_one_wire(at));
             for product in hosted.chain([product]) {
-                if lengths[frame][usize::from(product)] > length {
-                    lengths[frame][usize::from(product)] = length;
-                    fresh.push((frame, usize::from(product)));
+                if own[usize::from(product)] == u8::MAX {
+                    own[usize::from(product)] = length;
+                    queue.push_back((frame, product, length));
                 }
             }
         }
-        if fresh.is_empty() {
-            break;
+    };
+    (goals.iter()).for_each(|&goal| reach(&mut queue, goal as u16, 0, 0));
+    while let Some((frame, product, length)) = queue.pop_front() {
+        for (&next, row) in steps[usize::from(frame)].iter().zip(carried) {
+            reach(&mut queue, next, row[usize::from(product)], length + 1);
         }
-        let nexts = |&(frame, product): &(usize, usize)| {
-            (steps[frame].iter().zip(carried))
-                .map(move |(&next, row)| (usize::from(next), row[product]))
-        };
-        let is_new =
-            |&(frame, product): &(usize, u8)| lengths[frame][usize::from(product)] > length;
-        reached = fresh.iter().flat_map(nexts).filter(is_new).collect();
     }
     lengths
 }
