@@ -73,7 +73,11 @@ and on four, 500 to 900 gates gained 1.5 to 4 times as fast as 150 to 250. So th
 ## Sharing the time
 
 Walks, near scouts and far scouts each keep a fading count of gain and tries, and get time by the square of their rates, with a floor.
-A trek is half as long as all the search before it. Two first attempts did harm:
+Treks are so long that one pass takes about a third of the time left, within half to ten times all the search before. Against always half,
+on eight circuits for 12 s, that was level: QAOA gained up to 5%, and two larger circuits lost 1%. It was kept because it writes fewer proofs,
+which a crowd's replicas could not keep up with. Seven other settings of heat, blocks and strain were all within the noise of two seeds.
+
+Two first attempts did harm:
 
 - The scout began at once, and walks no longer aged the tile. So the Pauli network stage came late or never, and two tests failed. Treks now age and wear it.
 - A far scout spoils what a circuit repeats. It now waits until the other two need 4,000 tries for a gain.

@@ -22,9 +22,9 @@ const STAY_SHARES: [f32; 2] = [0.5, 0.8];
 const WEAR: u32 = 8;
 /// Treks are so long that going once over the tile takes this part of the stay. One long trek gains more
 /// than several short ones, and takes one proof.
-const STAY_PART: f32 = 0.25;
+const STAY_PART: f32 = 0.35;
 /// The least and the most steps that a trek has, for each that its gates have had so far.
-const LENGTHS_AN_AGE: [f32; 2] = [0.5, 6.0];
+const LENGTHS_AN_AGE: [f32; 2] = [0.5, 10.0];
 /// A trek of up to so many steps for each CNOT has no time to go uphill.
 const COLD_LENGTH: f32 = 400.0;
 const HEAT_A_DOUBLING: f32 = 0.025;
