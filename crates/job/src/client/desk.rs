@@ -29,6 +29,9 @@ const PROBE_BYTES: usize = 64 << 10;
 const SYNCS: u64 = 32;
 /// Each has two files open, and together they take a small part of what the process may open.
 const FILE_LIMIT_PER_SYNC: u64 = 16;
+/// How many groups are asked something at once, and how long a silent one keeps its turn.
+const QUESTIONS: usize = 256;
+const QUESTION_TURN: Duration = Duration::from_millis(250);
 
 /// See the module.
 pub(super) struct Desk {
@@ -48,6 +51,7 @@ pub(super) struct Desk {
     pub syncs_at_once: usize,
     cores: Semaphore,
     syncs: Semaphore,
+    questions: Semaphore,
     /// Verifies earlier results, one at a time, on threads that new results do not wait for.
     examiner: Arc<Mutex<Option<ThreadPool>>>,
 }
@@ -89,6 +93,7 @@ impl Desk {
             checkpoints: Budget::new(cores),
             examiner: Arc::default(),
             syncs: Semaphore::new(syncs_at_once),
+            questions: Semaphore::new(QUESTIONS),
             sync_time,
             syncs_at_once,
             spill: Arc::new(Spill::new(LEDGER_BYTES, file)),
@@ -114,6 +119,18 @@ impl Desk {
                 }
             });
         });
+    }
+
+    /// Asks a group in its turn. Thousands at once, as at a deadline, would be refused as too many.
+    pub async fn ask<T>(&self, question: impl Future<Output = T>) -> T {
+        let turn = self.questions.acquire().await;
+        let mut question = std::pin::pin!(question);
+        let answer = tokio::time::timeout(QUESTION_TURN, &mut question).await;
+        drop(turn);
+        match answer {
+            Ok(answer) => answer,
+            Err(_) => question.await,
+        }
     }
 
     /// Waits for a turn at syncing a result.

@@ -260,7 +260,7 @@ async fn fetch_one(
         ensure!(!is_deleted, "job {job} was deleted");
     }
     let report = block_in_place(|| subject.publish(subject.stage()?, StopReason::Fetched, stale))?;
-    let counters = last_counts(client, &line, COUNTER_PATIENCE).await;
+    let counters = last_counts(client, &line, desk, COUNTER_PATIENCE).await;
     let library = subject.original().checker.library().clone();
     Ok((Finished::new(report, subject, counters, desk)?, library))
 }

@@ -14,7 +14,9 @@ use tokio::sync::watch;
 use tokio::task::{JoinSet, block_in_place, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
+use super::desk::Desk;
 use super::line::{Line, Region};
+use super::outcome::Counters;
 use super::timetable::Timetable;
 use super::track::{Following, Track, counters};
 use crate::regions::{
@@ -355,15 +357,21 @@ async fn read_catalogue(client: Client) {
     }
 }
 
-/// Takes the last counts of the regions that are being followed.
+/// Takes the last counts of the regions that are being followed, as far as that can be done in `time`.
 pub(super) async fn last_counts(
     client: &Client,
     line: &Line,
-    patience: Duration,
-) -> Vec<super::outcome::Counters> {
-    let count = async |region: &Arc<Region>| match region.spec.get() {
-        Some(spec) => counters(client, spec, patience).await,
-        None => Default::default(),
+    desk: &Desk,
+    time: Duration,
+) -> Vec<Counters> {
+    let until = Instant::now() + time;
+    let count = async |region: &Arc<Region>| {
+        let ask = async {
+            let left = until.saturating_duration_since(Instant::now());
+            let spec = region.spec.get().filter(|_| !left.is_zero())?;
+            Some(counters(client, spec, left).await)
+        };
+        desk.ask(ask).await.unwrap_or_default()
     };
     join_all(line.regions.iter().map(count)).await
 }

@@ -278,7 +278,7 @@ impl Job {
             drop(core);
             spawn_blocking(move || publishing.publish(pair, stopped, stale)).await?
         };
-        let counting = last_counts(&self.client, &line, self.spare_time());
+        let counting = last_counts(&self.client, &line, &desk, self.spare_time());
         let (report, counters) = tokio::join!(writing, counting);
         let tallies = counters.iter().flat_map(|it| it.tallies.clone()).collect();
         let finished = block_in_place(|| Finished::new(report?, &subject, counters, &desk))?;

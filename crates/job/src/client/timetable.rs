@@ -34,8 +34,8 @@ const LEARN_SHARE: f64 = 0.007;
 /// Making and naming the files of one result on one core. Few cores can do so in one folder at once.
 const WRITE_S_PER_CIRCUIT: f64 = 2e-3;
 const MOST_WRITERS: usize = 4;
-/// The last look at one group.
-const DRAIN_S_PER_CIRCUIT: f64 = 150e-6;
+/// The last look at one group, and its counts.
+const DRAIN_S_PER_CIRCUIT: f64 = 500e-6;
 /// The syncs that one result waits for, and that the reports do.
 const SYNCS_PER_RESULT: f64 = 6.0;
 const SYNCS_FOR_REPORTS: f64 = 4.0;

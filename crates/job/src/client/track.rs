@@ -155,9 +155,8 @@ impl Track {
     /// Reads the best selection, and checks the way to it. It may be dropped at any point.
     pub async fn look(&mut self) -> anyhow::Result<()> {
         let (began, seen) = (Instant::now(), self.region.best());
-        let best = (self.following.client)
-            .read_best(self.region.spec(), seen)
-            .await?;
+        let read = (self.following.client).read_best(self.region.spec(), seen);
+        let best = self.following.desk.ask(read).await?;
         self.is_heard.fetch_or(!best.stale, Relaxed);
         if best.rank != seen {
             self.fresh_from = None;
@@ -226,8 +225,11 @@ impl Track {
         loop {
             let asked = Instant::now();
             // A silent steward must not use up the time for the last read, which does not need it.
-            let answer = timeout_at(search_end.max(asked + QUOTE_PATIENCE).into(), self.quote());
-            let quote = answer.await.ok().flatten();
+            let patient = async {
+                let until = search_end.max(Instant::now() + QUOTE_PATIENCE);
+                timeout_at(until.into(), self.quote()).await
+            };
+            let quote = self.following.desk.ask(patient).await.ok().flatten();
             // Once search has ended the steward needs a moment to catch up, and is given it.
             if asked < search_end || quote.is_none() {
                 self.promised = quote.map(|quote| quote.cost);
@@ -240,6 +242,9 @@ impl Track {
                 self.symptom = Some(format!("{cause:#}"));
             } else if self.fresh_from.is_none() {
                 self.symptom = Some("too few of its replicas answered".into());
+            } else if began < search_end {
+                // The group could be searched after all.
+                self.symptom = None;
             }
             let level =
                 quote.is_some_and(|quote| self.is_fresh(began) && self.region.cost() <= quote.cost);
