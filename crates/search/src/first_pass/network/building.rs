@@ -30,6 +30,8 @@ const STEPS_A_CONSUMED: usize = 200;
 /// So many moves and old gates add little to a rewrite, even if the residual alone is large.
 const FEW_TAKEN: usize = 256;
 
+/// The wins that pay for one slice of writing steps.
+const WINS_A_SLICE: usize = 11;
 /// The steps that an entangler of a landing may take, for each pair of wires, and the most that are
 /// kept free for them all.
 const LANDING_STEPS_A_PAIR: usize = 3;
@@ -39,6 +41,8 @@ pub(super) struct Building {
     proof: NetworkProof,
     /// What the whole plan gains, until some of it is placed. After that it goes on regardless.
     promise: Option<usize>,
+    /// The part of that gain which has not been counted as wins.
+    uncounted: usize,
     /// The old CNOTs, and the moves and old gates that there were to take.
     cnots: usize,
     length: usize,
@@ -70,6 +74,7 @@ impl Building {
             unpaid_gates: 0,
             landing_steps,
             proof,
+            uncounted: promise.unwrap_or(0),
             promise,
             cnots,
         }
@@ -84,6 +89,8 @@ impl Building {
         }
         let (unwritten, rest) = (self.proof.unwritten(), self.proof.left());
         placer.meter.tries += ((unwritten.steps - steps) / STEPS_A_TRY) as u64;
+        // Or tidying would take these tries for wasted, and stay away for ten times as long.
+        self.count_wins(WINS_A_SLICE, placer);
         if let Some(promise) = self.promise {
             let expected = unwritten.steps * self.length / (self.length - rest);
             let loss = (-unwritten.gain).max(0) as usize;
@@ -109,11 +116,21 @@ impl Building {
             (self.unplaced, self.debt) = (rest, (self.debt - unwritten.gain).max(0));
             self.unpaid_gates =
                 usize::from(self.debt > 0) * (self.unpaid_gates + unwritten.consumed);
-            // For walks each CNOT would have been a win of its own, so it pays for as many tries.
-            placer.meter.wins += unwritten.gain.max(0) as u32;
+            // Placing them takes about a try for each step.
+            self.count_wins(
+                1 + unwritten.steps * WINS_A_SLICE / SLICE_TRIES as usize,
+                placer,
+            );
             self.proof.place(rules, placer)?;
         }
         (rest > 0 && self.unpaid_gates <= MAX_UNPAID_GATES).then_some(self)
+    }
+
+    /// For walks each CNOT would have been a win of its own, so it pays for as many tries.
+    fn count_wins(&mut self, most: usize, placer: &mut Placer<'_, '_>) {
+        let wins = most.min(self.uncounted);
+        self.uncounted -= wins;
+        placer.meter.wins += wins as u32;
     }
 
     fn is_full(&self) -> bool {
