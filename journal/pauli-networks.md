@@ -86,6 +86,31 @@ rewrite has at most 16,384 gates. Whole runs, the last three on circuits that I 
 | Choosing a fan's axis to suit the next old gate | 11 to 16% fewer on Cliffords, level on chemistry |
 | Letting old cx wait outside the difference for one that undoes them | 14% fewer on random products, about half as many again on chemistry |
 
+## A molecule that was a network already
+
+`c2h4_jw_n28` lost 99% in its later part and 40% in its first half. The file is itself a network: 37,000 cx that make the rotations, and
+then 26,000 that only undo them. Those are one Clifford operation, which needs 120. So the two shares are as they should be. But results
+were unsteady, for four reasons:
+
+| Cause | Remedy |
+|---|---|
+| Probes used only the style that strays from the old frame. On this circuit that needs 38,868 entanglers, and the near one 22,921. Each failed probe skipped more, so half the circuit was passed over by chance. | A probe tries each style. |
+| A trial gave up once it was some 36 entanglers behind, as it is at the start, where rotations are short. | It may also fall behind by a 32nd of the region. |
+| The Clifford stretch came last, after walks, scouts and the dear proof of the first part. With the two remedies above alone, 50 s left 28,071 to 34,537, against 22,860 to 24,661. | A long Clifford stretch is rebuilt in the first pass. |
+| Tidying took the tries of writing a proof for wasted, and stayed away ten times as long. So after that stretch the first part's network often never came. | The plan's gain is counted as the steps are written. |
+
+Two-qubit gates left by the search alone, by processor time, with the machine busy. Two figures are two seeds.
+
+| | After 17 s | After 70 s |
+|---|---:|---:|
+| Before | 39,985 | 19,584 |
+| The first three remedies | 30,286 and 30,400 | 21,381 and 20,694 |
+| All four | 28,480 and 28,374 | **18,664 and 18,619** |
+
+The beam now weighs each row once for a pair of wires, and not once for each of nine entanglers. Plans are the same, in about 0.7 of the time.
+Giving a plan a sixth of the stay, and not a sixteenth, changed nothing beyond the noise on eight circuits at 50 s, and did harm on two whose proofs
+take most of that. Three alternating runs each. Eight times the beam still gives 2 to 8% fewer entanglers, so it may pay in a night; I did not measure that.
+
 ## What is left
 
 - Dense Clifford stretches take about 2 million steps a second on one core, checking included. 40 qubits were not done in 20 s (3,900 to
@@ -93,4 +118,4 @@ rewrite has at most 16,384 gates. Whole runs, the last three on circuits that I 
   cx alone are ten times cheaper, and go up to 64 qubits.
 - A Clifford operation that is already synthesised could lose a fifth (764 to 584 on 40 qubits), but for over 30,000 steps a cx.
 - On 8 qubits, walks alone end 8% lower than a network and walks.
-- With a coupling the stage does not run.
+- With a coupling it is for [up to 32 qubits](device-networks.md).
