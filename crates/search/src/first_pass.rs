@@ -5,6 +5,7 @@
 
 mod align;
 mod bits;
+mod blocks;
 mod braid;
 pub(crate) mod carry;
 mod cnots;
@@ -54,6 +55,7 @@ const BATCH_GATES: usize = 256;
 const STAGES: &[(&str, Start)] = &[
     ("entanglers", entanglers::start),
     ("entanglers", entanglers::shorten),
+    ("entanglers", blocks::start),
     ("frames", frames::start),
     ("swaps", swaps::align),
     ("swaps", swaps::take_out),
@@ -112,6 +114,11 @@ pub(crate) struct FirstPass {
 impl FirstPass {
     pub fn is_done(&self) -> bool {
         self.notes.is_over || self.place == STAGES.len()
+    }
+
+    /// Whether the later stages have been left to the next pass.
+    pub fn is_cut_short(&self) -> bool {
+        self.notes.is_over
     }
 
     /// The name of the stage that [`Self::advance`] will work on.

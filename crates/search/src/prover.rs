@@ -27,7 +27,7 @@ use crate::shape::Shape;
 use crate::window::cut_out;
 
 /// The steps that are written and replayed in the time of one try.
-const STEPS_A_TRY: usize = 2;
+pub(crate) const STEPS_A_TRY: usize = 2;
 /// A larger region is one rewrite, since most of its wins would be too large to fit elsewhere.
 const MAX_SPLIT_GATES: usize = 2 * Shape::MAX_GATES;
 

@@ -98,6 +98,8 @@ pub struct TileSearch {
     /// The tidying under way, if any.
     tidying: Option<Tidying>,
     has_had_first_pass: bool,
+    /// Whether the latest pass left stages to the next, which no other work may then come before.
+    owes_stages: bool,
     is_whole: bool,
     race: Option<Race>,
     laps: Option<Laps>,
@@ -174,6 +176,7 @@ impl TileSearch {
             draft,
             effort,
             has_had_first_pass: false,
+            owes_stages: false,
             is_whole: false,
             race: None,
             laps: None,
@@ -339,7 +342,11 @@ impl<'b> Run<'_, 'b> {
             self.scout(scouting)
         } else if self.route().is_some() {
             "routing"
-        } else if let Some(race) = self.tile.race.take_if(|_| self.tile.has_had_first_pass) {
+        } else if let Some(race) = self
+            .tile
+            .race
+            .take_if(|_| self.tile.has_had_first_pass && !self.tile.owes_stages)
+        {
             self.tile.race = self.race(race);
             "races"
         } else if self.tile.until_tidying == 0 {
@@ -385,6 +392,11 @@ impl<'b> Run<'_, 'b> {
                 .advance(&memory.pass_rules, &mut self.placer());
             tidying.unpaid_tries += unpaid(&self.meter);
             return Some(tidying);
+        }
+        self.tile.owes_stages = tidying.first_pass.is_cut_short();
+        if self.tile.owes_stages {
+            self.tile.has_had_first_pass = true;
+            return None;
         }
         if !std::mem::replace(&mut self.tile.has_had_first_pass, true) {
             // A race comes before the sweep, which would let other circuits' wins choose the opening.

@@ -189,7 +189,7 @@ impl SyndromeDecoding {
         })
     }
 
-    /// The column of the CNOT at `node`, unless it is short or the wire has been settled that far.
+    /// The first unsettled part of the column of the CNOT at `node`, unless it is short or the wire has been settled that far.
     fn column(&self, rules: &PassRules, tile: &Tokened, node: Node) -> Option<Column> {
         let (cnot, graph) = (rules.reroute?.cnot, &tile.graph);
         let is_cnot = |node: &Node| tile.token(*node).kind() == cnot;
@@ -203,7 +203,8 @@ impl SyndromeDecoding {
         };
         let middle = Some(Port::new(node, 1)).filter(belongs)?;
         let earlier = tile.along(middle, false).take_while(belongs);
-        let first = earlier.take(MAX_GATES).last().unwrap_or(middle);
+        // However far back that is: a part that was skipped could never be settled.
+        let first = earlier.last().unwrap_or(middle);
         let ports = || {
             let later = tile.along(first, true).take_while(belongs);
             std::iter::once(first).chain(later).take(MAX_GATES)

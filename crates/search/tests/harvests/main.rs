@@ -1,5 +1,6 @@
 //! Every harvest here goes through the checker, and narrow circuits through the simulator too.
 
+mod blocks;
 mod circuits;
 mod credits;
 mod fans;

@@ -1,6 +1,7 @@
 //! A long column of CNOTs is made of fewer values.
 
 use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use regraft_circuit::{Coupling, Gate, Kind, Op};
 use regraft_rules::Library;
@@ -48,6 +49,18 @@ fn a_random_table_takes_a_gate_for_every_four_bits() {
         let cnots = cnots_after_first_pass(&mut Judge::new(circuit(gates)));
         assert!(cnots < rows as i64 * 48 / 4, "{cnots} for {rows} rows");
     }
+}
+
+#[test]
+fn a_table_whose_rows_list_their_columns_in_any_order_costs_no_more() {
+    let mut rng = SmallRng::seed_from_u64(3);
+    let row = |_| {
+        let mut columns = Vec::from_iter((1..=16).filter(|_| rng.random()));
+        columns.shuffle(&mut rng);
+        columns
+    };
+    let cnots = cnots_after_first_pass(&mut Judge::new(circuit(table((0..1500).map(row)))));
+    assert!(cnots < 1500 * 16 * 3 / 10, "{cnots}");
 }
 
 #[test]
