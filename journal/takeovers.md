@@ -51,6 +51,9 @@ removed, in three alternating runs. "Late" harms the circuit's first two replica
   six circuits gained nothing (31,192 removed, against 42,791 with the two dead). A replica that cannot reach a majority quickly now waits 30 s. With that,
   a save that goes to a second replica after a second, and a first pass that is handed out again if its diffs do not come, four runs removed 42,565 to
   42,877. I did not measure the three apart.
+- **Hundreds of machines have a slow network at first.** 400 on the non-repeating circuit (`c3b643a`) had seven takeovers with no fault, and 3.0% of the gain
+  redone or undone; 100 had none. There, a first packet to a new peer can take seconds while all connect. I had no logs, and take that to be the cause. Every
+  wait but that for a dead steward now grows with the cluster, by 4 s at 400.
 
 ## A killed extractor
 

@@ -10,12 +10,17 @@ use regraft_node::{Bytes, Client, Error, GroupSpec, NodeName};
 use regraft_store::{GroupId, Wire};
 use tokio::time::{sleep, timeout};
 
-use crate::pace::{OVERDUE_MS, turn_ms};
+use crate::pace::{OVERDUE_MS, grace_ms, turn_ms};
 use crate::protocol::{Answer, Ask, Term};
 
 /// A crowd shares so many questions about a successor, but each member asks one replica at least.
 /// A new connection is dear just when the steward is late.
 const INQUIRIES: usize = 32;
+
+/// The [grace](grace_ms) of the client's cluster.
+pub(crate) fn cluster_grace_ms(client: &Client) -> u64 {
+    grace_ms(client.cluster().map_or(1, |it| it.members().len()))
+}
 
 /// Asks one node, once.
 pub(crate) async fn ask_node(
@@ -95,7 +100,8 @@ impl StewardLink {
         let Need::Work { hold_ms, crowd } = need else {
             return std::future::pending().await;
         };
-        sleep(Duration::from_millis(hold_ms)).await;
+        let grace_ms = cluster_grace_ms(&self.client);
+        sleep(Duration::from_millis(hold_ms + grace_ms / 2)).await;
         loop {
             let spread_ms = rand::random_range(0..turn_ms(crowd));
             sleep(Duration::from_millis(OVERDUE_MS + spread_ms)).await;

@@ -13,6 +13,10 @@ const LEAST_BEAT_MS: u64 = 700;
 /// How late a steward's answer is before a worker tells the other replicas.
 pub(crate) const OVERDUE_MS: u64 = 300;
 
+const PROMPT_NODES: usize = 64;
+const GRACE_MS_A_NODE: u64 = 12;
+const LONGEST_GRACE_MS: u64 = 6_000;
+
 /// The tries that a race may take, out of all that one worker will give a circuit.
 pub(crate) fn race_tries(all_tries: u64) -> u64 {
     all_tries / RACE_PART
@@ -41,4 +45,10 @@ pub(crate) fn lapse_ms(beat_ms: u64, crowd: usize) -> u64 {
 /// The time in which all of `crowd` that hold leases have found a new steward.
 pub(crate) fn gathering_ms(crowd: usize) -> u64 {
     beat_ms(crowd) + 2 * OVERDUE_MS
+}
+
+/// What every wait for another machine is longer by in a cluster of so many `nodes`. When hundreds
+/// connect at once, a packet between two healthy ones can take seconds.
+pub(crate) fn grace_ms(nodes: usize) -> u64 {
+    (GRACE_MS_A_NODE * nodes.saturating_sub(PROMPT_NODES) as u64).min(LONGEST_GRACE_MS)
 }

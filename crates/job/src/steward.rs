@@ -69,6 +69,7 @@ impl Exhaustion {
 #[derive(Default)]
 pub struct Steward {
     name: u64,
+    grace_ms: u64,
     extraction: Option<Extraction>,
     read_diffs: u32,
     /// How many diffs had been read when the last saved selection was made, and the one after it.
@@ -103,6 +104,11 @@ impl Steward {
         }
     }
 
+    /// The same, waiting so much longer for any worker before it gives its tile to another.
+    pub fn with_grace(self, grace_ms: u64) -> Self {
+        Self { grace_ms, ..self }
+    }
+
     /// What to ask the replica for. With `wanted`, an extractor starts even if no diff is new.
     pub fn reading(&self, wanted: bool) -> Reading {
         let record = self.extraction.as_ref().map(|extraction| extraction.record);
@@ -118,7 +124,8 @@ impl Steward {
         if let Some(start) = news.start {
             self.rest();
             self.extraction = Some(Extraction::new(start, self.name.wrapping_add(self.granted)));
-            self.handover = Handover::new(now_ms);
+            self.handover = Handover::new(now_ms + self.grace_ms);
+            self.leases.grace_ms = self.grace_ms;
         }
         let Some(Extraction { extractor, .. }) = &mut self.extraction else {
             return;

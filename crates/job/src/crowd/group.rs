@@ -65,7 +65,7 @@ impl Group {
         let seat = |seat| Seat {
             health: Health::Well,
             steward: Steward::new(u64::from(seat) << 32),
-            succession: Succession::new(seat, SEATS, circuit.gates.len() as u64),
+            succession: Succession::new(seat, SEATS, circuit.gates.len() as u64, 0),
             calls: Vec::new(),
             probe: None,
         };

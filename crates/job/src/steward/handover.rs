@@ -10,7 +10,7 @@ use crate::protocol::LeaseAsk;
 
 #[derive(Default)]
 pub(super) struct Handover {
-    /// When the steward's extractor was ready.
+    /// When the steward's extractor was ready, with the network's grace.
     began_ms: u64,
     /// The workers that have nothing more to claim, once it is known that there was an earlier steward.
     met: Option<BTreeSet<u64>>,

@@ -103,6 +103,8 @@ pub(super) struct Leases {
     claimed: BTreeSet<LeaseName>,
     /// How many workers the latest lease was cut for.
     pub crowd: usize,
+    /// How much later than they are due leases lapse.
+    pub grace_ms: u64,
 }
 
 impl Leases {
@@ -378,14 +380,15 @@ impl Leases {
     pub fn settle(&mut self, arrivals: &Arrivals, now_ms: u64, extractor: &mut Extractor) {
         // If several workers' diffs are missing, it is the store that is stuck.
         let may_revoke = self.may_revoke() && self.open.len() == 1 && !arrivals.are_flowing(now_ms);
+        let late_ms = now_ms.saturating_sub(self.grace_ms);
         let is_over = |_: &LeaseName, lease: &mut Lease| {
             let is_in = |diff| arrivals.contains(diff) || extractor.knows(diff);
             (lease.awaited).take_if(|&mut (diff, until_ms)| until_ms < now_ms || is_in(diff));
             match lease.awaited {
                 Some(_) => {
-                    may_revoke && lease.terms.is_fresh && lease.shipped_ms + SHIPPING_MS < now_ms
+                    may_revoke && lease.terms.is_fresh && lease.shipped_ms + SHIPPING_MS < late_ms
                 }
-                None => lease.stage == Stage::Returned || lease.lapses_ms < now_ms,
+                None => lease.stage == Stage::Returned || lease.lapses_ms < late_ms,
             }
         };
         let over: Vec<_> = self.open.extract_if(.., is_over).collect();

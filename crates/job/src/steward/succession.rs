@@ -71,6 +71,7 @@ pub struct Succession {
     seat: u8,
     seats: usize,
     gates: u64,
+    grace_ms: u64,
     term: Term,
     state: State,
     /// The replica's saved diffs and selections.
@@ -87,11 +88,13 @@ pub struct Succession {
 
 impl Succession {
     /// For the replica in `seat` of so many `seats`, of a circuit of so many `gates`.
-    pub fn new(seat: u8, seats: usize, gates: u64) -> Self {
+    /// All but a dead steward get `grace_ms` more, for the network.
+    pub fn new(seat: u8, seats: usize, gates: u64, grace_ms: u64) -> Self {
         Self {
             seat,
             seats,
             gates,
+            grace_ms,
             term: Term::default(),
             state: State::Calm,
             counts: (0, 0),
@@ -162,7 +165,7 @@ impl Succession {
             term: self.term,
             diffs: self.counts.0,
             // If every machine is slow, each takeover makes the next less likely.
-            patience_ms: self.patience_ms() << self.term.number.min(6),
+            patience_ms: self.grace_ms + (self.patience_ms() << self.term.number.min(6)),
         })
     }
 
@@ -172,7 +175,7 @@ impl Succession {
             return None;
         };
         let (patience_ms, head_start_ms) = (self.patience_ms(), HEAD_START_MS * self.place());
-        let silence_ms = patience_ms.max(LEAST_SILENCE_MS) + head_start_ms;
+        let silence_ms = patience_ms.max(LEAST_SILENCE_MS) + self.grace_ms + head_start_ms;
         let (allowed_ms, retry_ms) = match finding {
             Finding::Serving => {
                 (self.state, self.vouched) = (State::Calm, diffs);
@@ -223,10 +226,15 @@ impl Succession {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::pace::grace_ms;
 
     /// When `seat` takes over from a steward that keeps a worker waiting and saves no selection.
     fn takeover_ms(seat: u8, finding: Finding) -> Option<u64> {
-        let mut succession = Succession::new(seat, 5, 100_000);
+        takeover_ms_among(8, seat, finding)
+    }
+
+    fn takeover_ms_among(nodes: usize, seat: u8, finding: Finding) -> Option<u64> {
+        let mut succession = Succession::new(seat, 5, 100_000, grace_ms(nodes));
         succession.complain(Term::default(), 0);
         (0..60_000).find(|&now_ms| {
             succession.probe(now_ms).is_some() && succession.conclude(finding, now_ms).is_some()
@@ -239,6 +247,13 @@ mod tests {
         assert!(last_fit_ms < 3_000);
         assert!(takeover_ms(1, Finding::Silent { is_fit: false }).unwrap() > 10 * last_fit_ms);
         assert_eq!(takeover_ms(1, Finding::Slow { is_fit: false }), None);
+    }
+
+    #[test]
+    fn in_a_large_cluster_only_a_dead_steward_is_replaced_as_soon() {
+        let silent = Finding::Silent { is_fit: true };
+        assert!(takeover_ms_among(400, 1, silent).unwrap() > 5_000);
+        assert_eq!(takeover_ms_among(400, 1, Finding::Dead), Some(0));
     }
 
     #[test]

@@ -15,6 +15,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::probe::probe;
+use crate::link::cluster_grace_ms;
 use crate::panics::{AFTER_PANIC, survive};
 use crate::protocol::{Call, Quote, Tally, Term};
 use crate::steward::{Finding, Lender, Reply, Steward, Succession, Ticket};
@@ -113,9 +114,15 @@ impl StewardHost {
         notices: Arc<Mutex<Notices>>,
     ) -> Box<Self> {
         let gates = group.status().input_cost.unwrap_or_default().gates as u64;
+        let grace_ms = cluster_grace_ms(&resources.client);
         let host = Box::new(Self {
-            steward: Steward::new(rand::random()),
-            succession: Succession::new(group.seat().0, group.spec().replicas.len(), gates),
+            steward: Steward::new(rand::random()).with_grace(grace_ms),
+            succession: Succession::new(
+                group.seat().0,
+                group.spec().replicas.len(),
+                gates,
+                grace_ms,
+            ),
             group,
             resources,
             notices,

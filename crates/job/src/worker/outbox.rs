@@ -18,7 +18,7 @@ use tokio::time::sleep;
 use super::circuit::CircuitHandle;
 use super::holding::{Holding, call};
 use super::pool::WorkerPool;
-use crate::link::Need;
+use crate::link::{Need, cluster_grace_ms};
 use crate::pace::turn_ms;
 use crate::protocol::{Answer, Call, Progress, Shipment};
 
@@ -216,8 +216,9 @@ impl Courier {
     /// How long a save may take at first. After a third of it the batch also goes to another replica,
     /// since one behind a slow link still answers pings. The window keeps a crowd's wait short.
     fn patience(&self, batch: &Batch) -> Duration {
+        let grace_ms = cluster_grace_ms(&self.outbox.pool.client);
         let usual_ms = 2 * turn_ms(self.circuit.crowd()) + u64::from(load(batch)) / STEPS_A_MS;
-        MOST_PATIENCE.min(Duration::from_millis(4 * usual_ms))
+        MOST_PATIENCE.min(Duration::from_millis(4 * usual_ms + 2 * grace_ms))
     }
 
     async fn save(&self, batch: Batch, patience: Duration) -> Result<(), Error> {
