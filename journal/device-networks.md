@@ -37,6 +37,9 @@ closing's were chosen on the first.
 | `uccsd_n8_hex3_cz` | 5,352 | 1,166 to 1,184 | 1,153 to 1,188 |
 | `stateprep_n12_hex3_cz` | 7,329 | 5,817 to 5,835 | 5,804 to 5,867 |
 
+The stage comes late, so a short run may not reach it. Three threads on a busy machine left 5,679 of the random products in 30 s,
+and 3,705 in 70 s.
+
 Plans alone, before any walk, against the router's whole result at 30 to 40 s. Single runs.
 
 | Circuit | Beam of 4 | Beam of 64 | Router |

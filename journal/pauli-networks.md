@@ -96,7 +96,7 @@ were unsteady, for four reasons:
 |---|---|
 | Probes used only the style that strays from the old frame. On this circuit that needs 38,868 entanglers, and the near one 22,921. Each failed probe skipped more, so half the circuit was passed over by chance. | A probe tries each style. |
 | A trial gave up once it was some 36 entanglers behind, as it is at the start, where rotations are short. | It may also fall behind by a 32nd of the region. |
-| The Clifford stretch came last, after walks, scouts and the dear proof of the first part. With the two remedies above alone, 50 s left 28,071 to 34,537, against 22,860 to 24,661. | A long Clifford stretch is rebuilt in the first pass. |
+| The Clifford stretch came last, after walks, scouts and the dear proof of the first part. With the two remedies above alone, 50 s left 28,071 to 34,537, against 22,860 to 32,161. | A long Clifford stretch is rebuilt in the first pass. |
 | Tidying took the tries of writing a proof for wasted, and stayed away ten times as long. So after that stretch the first part's network often never came. | The plan's gain is counted as the steps are written. |
 
 Two-qubit gates left by the search alone, by processor time, with the machine busy. Two figures are two seeds.
@@ -108,8 +108,8 @@ Two-qubit gates left by the search alone, by processor time, with the machine bu
 | All four | 28,480 and 28,374 | **18,664 and 18,619** |
 
 The beam now weighs each row once for a pair of wires, and not once for each of nine entanglers. Plans are the same, in about 0.7 of the time.
-Giving a plan a sixth of the stay, and not a sixteenth, changed nothing beyond the noise on eight circuits at 50 s, and did harm on two whose proofs
-take most of that. Three alternating runs each. Eight times the beam still gives 2 to 8% fewer entanglers, so it may pay in a night; I did not measure that.
+Giving a plan a sixth of the stay, and not a sixteenth, gained nothing beyond the noise on ten circuits at 50 s, and two whose proofs
+take most of that ended higher. Three alternating runs each. Eight times the beam still gives 2 to 8% fewer entanglers, so it may pay in a night; I did not measure that.
 
 ## What is left
 
