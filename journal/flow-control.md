@@ -52,6 +52,9 @@ about 140,000 steps a second, and a replica checks 1.5 million.
 | A price for steps in the choice of method | The better design, I think. But that choice learns from whole treks, seconds late, and was being rewritten. |
 | **An allowance of workers that may scout, which follows the queue** | Chosen. The others walk, which early in a job removes more for each second anyway. |
 
+With it (`c3b643a`), 100 machines on that circuit were at 562,000 cx after 30 s. That run had regions and no fault, so it shows that the collapse is gone and
+not what the allowance gains by itself, which I have not measured.
+
 ## Idle circuits
 
 A steward kept a thread for 30 s after its last work. Now its turns run on a few threads that all share, and a tiny circuit's first lease

@@ -45,3 +45,8 @@ I could not run 400. Reading the code gave three causes that grow with the crowd
 
 I took the first pass to be many small diffs. Most of its load is a few hundred rewrites of thousands of steps each, so a tile's harvest
 is some fifty batches. See [flow control](flow-control.md) for what that cost.
+
+## Where it stands
+
+With regions (`64e3167`), 400 machines were at 483,300 cx after 20 s, where 25 reach 480,300 in 90 s; they passed that before 30 s. At 10 s they stood at
+607,000 and at 15 s at 511,000, so the first pass still takes over twice what the roofline allows. I have no trace of that run to say where.

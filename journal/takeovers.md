@@ -44,7 +44,8 @@ removed, in three alternating runs. "Late" harms the circuit's first two replica
 ## What failed
 
 - **A starved process is quick within a burst.** The bad runs had a starved replica pass its own test of fitness inside its 10 ms and take
-  over, or a starved steward pass its probe. Both tests now wait 30 ms before they answer.
+  over, or a starved steward pass its probe. Both tests now wait 30 ms before they answer. At `a9e1e91`, on four cores of a busy server, three runs of each
+  removed 21,393 to 22,161 (late, slow) against 21,902 (late, dead), and 40,500 to 41,550 (six circuits) against 41,956. Up to 16% was redone in single runs, dead or slow.
 - **A worker with no tile may still have a claim.** The successor stopped waiting once every expected worker had asked for a tile. The
   simulation found one whose released harvest was still in its outbox: 10.6% redone on that seed, and none once such a worker is not counted.
 - **A slow link looks like a silent steward from either end.** With two of eight machines at 1 Mbit/s, their replicas took over again and again, and two of
