@@ -33,7 +33,6 @@ const DIFF: u8 = 3;
 const SELECTION: u8 = 4;
 const NOTE: u8 = 5;
 const LIBRARY: u8 = 6;
-const VOUCHED: u8 = 7;
 
 /// Records that are sent and acknowledged together. Any order works; parents first is fastest.
 #[derive(Debug, Clone, Default)]
@@ -131,7 +130,7 @@ impl Batch {
         self.records.iter().try_for_each(|record| {
             let fits = match record {
                 // Its sizes were checked when it was made, which leaves its gates and their angles.
-                Record::Rewrite(rewrite) | Record::Vouched(rewrite, _) => {
+                Record::Rewrite(rewrite) => {
                     let mut sides = Reader::new(rewrite.encoded_sides());
                     Circuit::decode(&mut sides)?;
                     Circuit::decode(&mut sides)?;
@@ -190,11 +189,6 @@ impl BatchWriter {
             Record::Rewrite(rewrite) => {
                 self.bytes.push(REWRITE);
                 rewrite.encode(&mut self.bytes);
-            }
-            Record::Vouched(rewrite, voucher) => {
-                self.bytes.push(VOUCHED);
-                rewrite.encode(&mut self.bytes);
-                self.bytes.extend_from_slice(voucher);
             }
             Record::Diff(diff) => self.diff(diff),
             Record::Selection(selection) => self.selection(selection),
@@ -281,10 +275,6 @@ impl BatchReader<'_> {
             NOTE => Record::Note(self.reader.bytes()?.to_vec()),
             LIBRARY => Record::Library(self.reader.bytes()?.into()),
             REWRITE => Record::Rewrite(Arc::new(Rewrite::decode(&mut self.reader)?)),
-            VOUCHED => Record::Vouched(
-                Arc::new(Rewrite::decode(&mut self.reader)?),
-                self.reader.array()?,
-            ),
             DIFF => Record::Diff(self.diff()?),
             SELECTION => self.selection()?.into(),
             _ => return Err(DecodeError::Invalid("an unknown kind of record")),

@@ -39,7 +39,7 @@ pub use machines::{Machines, SAVED_COPIES};
 pub use message::Message;
 pub use prover::{Proofs, Prover};
 pub use read::{Best, BestRead, better};
-pub use record::{MAX_BLOB_BYTES, Record, RecordId, vouch};
+pub use record::{MAX_BLOB_BYTES, Record, RecordId};
 pub use replica::{Output, Replica, Stats, Stop};
 pub use request::{
     BestAnswer, Cursor, Digest, Follow, Followed, Listed, Merge, Merges, Page, Receipt, Refusal,

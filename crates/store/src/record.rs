@@ -28,14 +28,6 @@ pub enum Record {
     /// A blob of a rule library, to be sent along with a root. The replica's node keeps it once for
     /// all groups, and it is no member of this one: a peer that lacks it asks for it with the root.
     Library(Arc<[u8]>),
-    /// A rewrite without its steps, and the [word](vouch) of the shard that has saved them.
-    Vouched(Arc<Rewrite>, [u8; 16]),
-}
-
-/// What a shard would say of a rewrite that it has saved. For measuring only: it costs what a keyed
-/// hash does, but has no key, so anybody can make one.
-pub fn vouch(rewrite: RewriteId) -> [u8; 16] {
-    regraft_diff::content_hash(b'V', &rewrite.0)
 }
 
 impl Record {
@@ -54,7 +46,7 @@ impl Record {
                 Self::Blob(bytes) | Self::Note(bytes) => bytes.len(),
                 Self::Library(bytes) => bytes.len(),
                 Self::Root(root) => size_of::<Root>() + size_of::<BlobId>() * root.blobs().count(),
-                Self::Rewrite(rewrite) | Self::Vouched(rewrite, _) => rewrite.memory_bytes(),
+                Self::Rewrite(rewrite) => rewrite.memory_bytes(),
                 Self::Diff(diff) => {
                     size_of::<GateId>() * (diff.consumed.len() + diff.placeholders.len())
                 }

@@ -121,11 +121,7 @@ impl World {
                     self.history.selections.insert(selection.id());
                     self.history.best = better(self.history.best, Some(selection.rank()));
                 }
-                Record::Blob(_)
-                | Record::Root(_)
-                | Record::Library(_)
-                | Record::Vouched(..)
-                | Record::Rewrite(_) => {}
+                Record::Blob(_) | Record::Root(_) | Record::Library(_) | Record::Rewrite(_) => {}
             }
         }
         if self.random.u8(..16) == 0 {

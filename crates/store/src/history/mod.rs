@@ -196,10 +196,6 @@ impl History {
             }
             Record::Root(root) => self.add_root(root)?,
             Record::Rewrite(rewrite) => self.add_rewrite(rewrite, passed)?,
-            Record::Vouched(rewrite, voucher) if *voucher == crate::vouch(rewrite.id()) => {
-                self.add_rewrite(rewrite, true)?
-            }
-            Record::Vouched(..) => return Err(Fault::invalid("a false voucher")),
             Record::Diff(diff) => self.add_diff(diff)?,
             Record::Selection(selection) => self.add_selection(selection, passed)?,
         };

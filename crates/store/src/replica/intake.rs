@@ -210,7 +210,7 @@ impl Replica {
             self.seal();
         }
         self.intake.weight += record.weight();
-        self.intake.has_rewrites |= matches!(record, Record::Rewrite(_) | Record::Vouched(..));
+        self.intake.has_rewrites |= matches!(record, Record::Rewrite(_));
         if self.log.is_some() {
             self.intake.writer.push(record);
         }
