@@ -1,0 +1,42 @@
+# Cheap groups
+
+## The problem
+
+3,000 circuits of 20 gates took 6.2 GiB on four threads, and 1,033 had a gain after 30 s. Each replica had a thread, an open log
+and its own 170 KB copy of the library, compressed again for each circuit. Regions multiply groups.
+
+## What changed
+
+| Cost | Change | Other options |
+|---|---|---|
+| A thread for each replica | One pool of at most 32 threads, or one for each core. An input hands the replica to it. With threads to spare a replica keeps its own for 20 ms. | A task for each replica that hands rounds to a pool: two wake-ups for every round. Not built. |
+| An open log | Closed when its replica leaves the pool, once synced | A cache of handles: more code, for 5 µs |
+| The library | Once for each node, by hash. A root needs it on disk, and a peer asks for it with its next fetch. | A group of its own: losing three disks would then lose every job. |
+| Up to five entries for one root | An input of up to 64 KiB goes in one batch to one replica | |
+| Two journal commits for a new folder | Folders are synced after the log's first sync | |
+| All circuits walked for each change of the catalogue, and for each lease | Only what is new; a shortlist of 512 | |
+| 10 KB for a sleeping replica | 4 KB: the rooted history is boxed | |
+| Freed memory that stays resident | An idle node has both allocators give it back | |
+
+## Figures
+
+`benchmarks/tiny_circuits.py` makes the inputs. These include the shorter first leases and the extractors' shared threads.
+
+| | `b029919` | Now |
+|---|---|---|
+| 3,000 circuits, 30 s, four threads | 6,376 MiB; 1,033 with a gain | 614 to 663 MiB; all 3,000 in three runs, which took 26.6, 32.7 and 39.6 s |
+| 30,000 circuits on six nodes, 90 s | not tried | 16,537 with a gain, and exit code 1 after 98.6 s. A node held 18,375 groups in 1.1 GiB, with 51 threads and 24 open files. |
+| Six nodes after five batches of 200 circuits and their sleep; 60 to 70 MiB when idle | | 176 to 202 MiB; 234 to 499 without giving back. One run each, the first with sleep after 40 s. |
+
+The first two rows ran side by side on a machine whose host was contended, which may explain the overruns; they were not repeated.
+The second misses its aim in that time: about 22,000 groups were founded. Each takes a save in the catalogue and several syncs on
+each of five replicas, 32 groups at a time. Founding many groups with one note and one sync is the next step.
+
+The store under load, on five local nodes, old and new in turn:
+
+| `scale blow-up` | `b029919` | Now |
+|---|---|---|
+| Slowest 1% of saves at `--rate 50500` | 17.9, 17.0, 19.2 ms | 19.3, 18.1, 19.6 ms |
+| Diffs a second at `--rate 0` | 345, 321, 329 thousand | 328, 315, 304 thousand |
+
+The new build is a little behind in each pair, by 2 to 8%. I did not find out whether the pool or the new extractor is the cause.
