@@ -76,15 +76,34 @@ molecules, whose networks then pass a rewrite's steps or its tries (7,829 agains
 
 ## Rival plans
 
-ABLATION
+Three rivals are judged by a narrow beam. With each alone, at 15M tries:
+
+| | `qaoa` | `h2o`, grid | `weightedsum` | `select` | generated | `qwalk` |
+|---|---:|---:|---:|---:|---:|---:|
+| As given | 12,591 | 11,193 | 11,493 | 16,559 | 7,419 | 8,313 |
+| Searched on its own pairs | 12,716 | 7,969 | 11,410 | 15,798 | 6,782 | 7,539 |
+| Searched freely | 12,325 | 6,224 | 11,291 | 15,572 | 7,419 | 7,595 |
+| **All three** | 12,968 | 6,922 | 11,578 | 15,360 | 6,945 | 7,553 |
+
+I expected the free search to ruin QAOA. It does not, because it is judged at several points and its early ones stay in the
+race. With so few tries the race is no better on average than the free search alone, which it takes tries from. I kept it for the
+generated circuit, and for the whole files on which the free result routed far worse (`select`: 23,333 against 18,600; `qaoa`: 16,013 against 13,372).
 
 The scout among the rivals changed nothing (35,723 with it and 35,569 without, five circuits at 40M tries) and added a quarter
 to the proofs, so it only runs on routed gates. Giving the rivals 65, 45 or 25% of a region's tries left 37,059, 35,723 and 35,705.
 
-**As rival diffs.** A circuit of up to 20,000 gates goes whole to every worker, so each saves its own routing, with its
-descendants, and extraction chooses.
+**As rival diffs.** In `ed857cd` a circuit of up to 20,000 gates went whole to every worker. Each saved its own routing, with its
+descendants, and extraction chose.
 
-RIVALS
+| 15 s | One worker | Three rivals | Five rivals |
+|---|---:|---:|---:|
+| 30,000 generated gates | 6,584 | 6,717 | 7,115 |
+| `qwalk` | 7,540 | 7,437 | 7,512 |
+
+It gains nothing. Routings of one region differ by only 2 to 3% once the beam is wide, and the first to be saved soon has
+descendants that a better one must outweigh. With five rivals, 63 to 66% of the saved gain was redone or undone. In a batch it loses, since the
+rivals are missed elsewhere: three circuits on five nodes ended at 99,686 cx with rivals and at 94,400 without. So a worker chooses among
+plans by itself, and nobody shares a tile that is due to be routed.
 
 **Merge candidates** gained nothing again. On four circuits with eight workers they had 230,000 tries and removed no cx, and
 among rival routings there were none, since those are too large. They are gone from tiles and from the search; `ed857cd` is

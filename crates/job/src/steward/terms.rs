@@ -80,8 +80,8 @@ pub(crate) struct Terms {
     pub is_fresh: bool,
     /// Whether the tile must overlap no other, even if that leaves most workers without one.
     pub is_opening: bool,
-    /// Whether the tile is a part that is to be routed anew. A lap is one chain of diffs, so any
-    /// overlap would lose all of it.
+    /// Whether the tile is to be routed anew. A lap is one chain of diffs, so any overlap would lose
+    /// all of it, and rivals on a whole circuit do no better than one worker. See journal/routing.md.
     pub is_routing: bool,
     /// Whether the tile is an outsize one of gates that nobody has held, and so needs no room.
     pub is_first_pass: bool,
@@ -108,7 +108,7 @@ impl Terms {
         Self {
             first_pass_ms: (TIDYING_LEASES * terms.lease_ms).max(fresh_ms as u64),
             is_fresh: wants.first_pass,
-            is_routing: wants.routing && terms.tile_gates < gates,
+            is_routing: wants.routing,
             ..terms
         }
     }
