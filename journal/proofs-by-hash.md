@@ -7,7 +7,7 @@ its two sides and a voucher. Replay was 63% of a replica's time at 1,000 workers
 
 ## What was built
 
-Commit SPREAD: sixteen shard groups, a record for a vouched rewrite, and a benchmark that replays the diffs of real jobs (25
+Commit `56ee6fc`: sixteen shard groups, a record for a vouched rewrite, and a benchmark that replays the diffs of real jobs (25
 workers, 20 s) on 28 one-core nodes of one machine, with real extractors (`crates/node/examples/spread.sh`). Proofs of 64 steps or
 more go to a shard. Shards have five replicas, so that they too go on with two dead. The voucher has no key, and neither workers
 nor the client fetch proofs from shards, so the figures flatter the design.
