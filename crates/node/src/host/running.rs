@@ -59,8 +59,11 @@ impl Host {
         };
         let mut replica = Replica::open(config, Box::new(data.folder(group.listing())?))?;
         let stats = replica.stats();
-        if stats.damaged_bytes + stats.corrected_bits > 0 {
-            let (bytes, corrected_bits) = (stats.damaged_bytes, stats.corrected_bits);
+        // Damage to the last frame looks like a torn end, but a node that has kept running tears none.
+        let has_kept_running = matches!(opening, Opening::Again(_));
+        let bytes = stats.damaged_bytes + u64::from(has_kept_running) * stats.dropped_bytes;
+        let corrected_bits = stats.corrected_bits;
+        if bytes + corrected_bits > 0 {
             tracing::warn!(group = %group.id(), bytes, corrected_bits, "a log has been damaged");
         }
         if opening == Opening::Asleep {
