@@ -105,6 +105,25 @@ smaller than the tiles that the pass would have had, and all four of these stay 
 the undoing of that lie in different slices, where a tile would reach across. A first cut of more than 0.012 edges a gate is therefore dropped, up to 4 million gates.
 The generated circuits have at most half that. I have no large circuit on the wrong side of that bar to test it with.
 
+## The size of the first regions
+
+On 400 machines most workers wait 10 s for seven first passes, so I tried halving the regions. Two threads for 150 s, about 245 s of search, one run each:
+
+| Regions | Whole | 4 | **7** | 14 |
+|---|---:|---:|---:|---:|
+| Default | 490,537 | 495,639 | **489,217** | 494,042 |
+| Non-repeating | | | **628,633** | 632,954 |
+
+I had guessed that 14 would cost 900 cx, and it cost five times that: more than a crowd wins in the seconds that it saves. Four lose too, with 6% less search.
+Regions of that size make the first pass put two stages off.
+
+## A client of 30,000 circuits
+
+Six nodes and the client shared four busy cores. At first the job ended after 70 s of 120, with most circuits never sent. Each circuit had a timer for the cutoff,
+woke other threads to read 20 gates, and counted that wait as a sign of slow writing. With those mended, two thirds were stale after 240 s: all looked at their groups
+at the same moment. Now 256 are asked at once, and looks are spaced by a millisecond for each running circuit. In 420 s, 29,145 circuits ended cheaper before the deadline
+and 89 were exhausted; 15 were stale. The client took 1.6 GiB. It still holds every circuit from its reading to its writing.
+
 ## What went wrong
 
 The first run of 20 million gates, for 130 s, showed three faults.
@@ -112,6 +131,8 @@ The first run of 20 million gates, for 130 s, showed three faults.
 - It ended after 95 s. The time kept back was twice the reading for the last diffs and twice again for writing, as for one follower on one core.
 - 2.4% of the gain was undone, because the first round ended inside its first passes. It now lasts until they can be in.
 - Two coordinators cut it. The first was too busy to answer within a second, and was taken for dead. Slow now counts as alive. The job lost nothing by it.
+
+The promise check then found a circuit that had moved to a new group, and was not marked stale although its old group might have held a better result.
 
 ## Not done
 

@@ -38,5 +38,6 @@ the proof of a *different* input, cannot be told from a result.
 ## The best so far, without a cluster
 
 A checkpoint copies the proof's finished blocks, ends the copy, and goes through the same three renames. It runs on one core, so its
-wall time bounds its cost. All circuits share one gap: the sum of their last checkpoints' times, over 1.5% of the cores. On a budget of tries the
+wall time bounds its cost. All circuits share one gap: the sum of their last checkpoints' times, over 1.5% of the cores. Two million gates on four
+threads for 120 s had four checkpoints, which took 4.9 s of one core, or 1.0%. On a budget of tries the
 checkpoint is followed from the root by a second follower, because the moment of a look changes where a proof's blocks end.
