@@ -30,11 +30,16 @@ const BATCH: usize = 512;
 /// With fewer Toffolis than one for so many gates, the tile is not worth reading.
 const GATES_A_TOFFOLI: usize = 1000;
 /// About how many gates are consumed by steps in the time of one try.
-const WORK_A_TRY: u64 = 6;
+const WORK_A_TRY: u64 = 4;
 /// The proofs of mirrors may pass this many gates for each of the tile's, and for each CNOT that they
 /// remove. A mirror that removes little often uncovers much.
 const GATES_A_GATE: usize = 4;
-const GATES_A_CNOT: usize = 100;
+const GATES_A_CNOT: usize = 50;
+
+/// Whatever they remove, they end after this many tries for each gate and this part of the worker's
+/// stay, since cheaper stages wait.
+const TRIES_A_GATE: u64 = 8;
+const STAY_PART: u64 = 4;
 
 enum Task {
     /// Toffolis first, so that no part of one is taken for a smaller atom.
@@ -56,6 +61,8 @@ struct Mirrors {
     max_gates: usize,
     /// How many more gates the proofs of mirrors may pass.
     allowance: usize,
+    /// The tries that are left for them.
+    tries: u64,
 }
 
 pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
@@ -72,6 +79,7 @@ pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
         gates: 0,
         is_stirred: false,
         max_gates: MAX_REWRITE_GATES * 7 / 8,
+        tries: TRIES_A_GATE * tile.graph.len() as u64 + at.draft.stay / STAY_PART,
         allowance: GATES_A_GATE * tile.graph.len(),
     }))
 }
@@ -181,11 +189,15 @@ impl Mirrors {
                 (Aim::Relax, is_stirred) => is_stirred.then(|| self.survey(Aim::Relax)),
             };
         };
-        if mirror.gain > 0 {
+        // One that is too large is taken again and again, each time for less.
+        let is_spent =
+            2 * mirror.gates > self.max_gates && mirror.gates > GATES_A_CNOT * mirror.gain;
+        if mirror.gain > 0 && !is_spent && self.tries > 0 {
             self.allowance -= mirror.gates;
             let result = self
                 .net
                 .attempt(placer, |net| proof::prove(net, &mirror.pairs, survey.aim));
+            self.tries = self.tries.saturating_sub(self.net.work / WORK_A_TRY);
             match result {
                 Ok(()) => self.allowance += GATES_A_CNOT * mirror.gain,
                 Err(Refusal::TooLarge(gates)) => {

@@ -5,6 +5,10 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::atom::{Atom, Leg, Name, Shape};
 use super::plan::{Aim, Read, Survey, Write};
 
+/// A dead gate goes to its image past all that stands between them on their target. So many of those
+/// steps count as one more gate.
+const CROSSINGS_A_GATE: usize = 32;
+
 /// A gate and its mirror image.
 #[derive(Clone, Copy)]
 pub(super) struct Pair {
@@ -111,6 +115,9 @@ impl Growth {
                 &mut due,
             )?;
         }
+        if survey.aim == Aim::Drop {
+            self.gates += (late.place - early.place) as usize / CROSSINGS_A_GATE;
+        }
         // What stands between has been counted if a narrower pair was chosen.
         let between = legs[early.place as usize..late.place as usize]
             .iter()
@@ -120,6 +127,7 @@ impl Growth {
             .count();
         self.count(&legs[early.place as usize..][..1 + new])?;
         self.count(&[late.atom.target()])?;
+        (self.gates <= self.max_gates).then_some(())?;
         while let Some(writes) = due.pop() {
             self.pair(survey, writes, &mut due)?.is_passed = true;
         }

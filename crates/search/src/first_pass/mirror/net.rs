@@ -71,8 +71,6 @@ pub(super) struct Net {
     origins: Vec<Origin>,
     steps: Vec<Step>,
     consumed: Vec<u32>,
-    /// How many gates and edges there were when the attempt began, and what they were before it
-    /// changed them.
     undo: Undo,
     /// The gates that steps have consumed so far, as a measure of work.
     pub work: u64,
@@ -80,8 +78,10 @@ pub(super) struct Net {
 
 #[derive(Default)]
 struct Undo {
-    gates: (usize, Vec<(Name, Gate)>),
-    edges: (usize, Vec<(u32, [u32; 2])>),
+    /// How many origins there were when the attempt began.
+    origins: u32,
+    /// The gates of that time that it has changed, as they were.
+    gates: Vec<(Name, Gate)>,
 }
 
 fn port((name, side): End) -> u32 {
@@ -337,9 +337,6 @@ impl Net {
         self.gates[name as usize].edges = edges;
         for (side, [input, output]) in edges.into_iter().enumerate() {
             for (edge, end) in [(input, 1), (output, 0)] {
-                if (edge as usize) < self.undo.edges.0 {
-                    self.undo.edges.1.push((edge, self.edges[edge as usize]));
-                }
                 if edge != NONE {
                     self.edges[edge as usize][end] = port((name, side));
                 }
@@ -349,8 +346,8 @@ impl Net {
 
     fn edit(&mut self, name: Name) -> &mut Gate {
         let gate = &mut self.gates[name as usize];
-        if (name as usize) < self.undo.gates.0 {
-            self.undo.gates.1.push((name, gate.clone()));
+        if gate.origin < self.undo.origins {
+            self.undo.gates.push((name, gate.clone()));
         }
         gate
     }
@@ -363,15 +360,16 @@ impl Net {
     ) -> Result<(), Refusal> {
         let (steps, consumed, origins) =
             (self.steps.len(), self.consumed.len(), self.origins.len());
-        (self.undo.gates.0, self.undo.edges.0) = (self.gates.len(), self.edges.len());
+        let (gates, edges) = (self.gates.len(), self.edges.len());
+        self.undo.origins = origins as u32;
         let derived = derive(self).ok_or(Refusal::Underived);
         let placed = derived.and_then(|()| self.place(steps, placer));
-        let Undo { gates, edges } = std::mem::take(&mut self.undo);
+        let edited = std::mem::take(&mut self.undo).gates;
         if placed.is_ok() {
             // Only the origins of live gates are kept.
             let made = self.origins.split_off(origins);
-            let edited = gates.1.iter().map(|&(name, _)| name as usize);
-            let mut names: Vec<usize> = edited.chain(gates.0..self.gates.len()).collect();
+            let edited = edited.iter().map(|&(name, _)| name as usize);
+            let mut names: Vec<usize> = edited.chain(gates..self.gates.len()).collect();
             names.sort_unstable();
             names.dedup();
             for name in names {
@@ -382,10 +380,12 @@ impl Net {
                 }
             }
         } else {
-            (gates.1.into_iter().rev()).for_each(|(name, gate)| self.gates[name as usize] = gate);
-            (edges.1.into_iter().rev()).for_each(|(edge, ends)| self.edges[edge as usize] = ends);
-            self.gates.truncate(gates.0);
-            self.edges.truncate(edges.0);
+            for (name, gate) in edited.into_iter().rev() {
+                self.link(name, gate.edges);
+                self.gates[name as usize] = gate;
+            }
+            self.gates.truncate(gates);
+            self.edges.truncate(edges);
             self.origins.truncate(origins);
         }
         self.steps.truncate(steps);
