@@ -8,6 +8,7 @@ use std::fmt;
 use std::sync::LazyLock;
 
 use regraft_circuit::GateSet;
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
 use crate::lemma::Appendix;
@@ -15,11 +16,13 @@ use crate::needs::{NEEDS, SearchKinds};
 use crate::normal::Sides;
 use crate::{Derivation, Deriver, Lemma, Library, LibraryError, Pattern, Rule, RuleIx, text};
 
-/// The most circuits that the search for one rule of the basis meets, the most for a need whose
-/// derivation is not stored or rests on a missing rule, and the most for a whole library. One takes
-/// one to three microseconds.
+/// The most circuits that the search for one rule of the basis meets. Each takes a few microseconds.
 const BASIS_BUDGET: usize = 40_000;
+/// The same for a need whose derivation is not stored.
 const NEED_BUDGET: usize = 2_000;
+/// The same for a need whose stored derivation rests on a missing rule. It may be listed by itself.
+const STRANDED_BUDGET: usize = 100;
+/// The same for a whole library.
 const TOTAL_BUDGET: usize = 300_000;
 
 /// Walks do without a listed rule of up to so many gates a side, if they have the learned moves.
@@ -118,17 +121,19 @@ impl<'a> Support<'a> {
         for place in STORED.basis.len()..STORED.sides.len() {
             support.stored[place] = support.copy(place);
         }
-        let needs = NEEDS.rules.iter();
-        support.needs = needs
-            .map(|need| support.derive(need, NEED_BUDGET))
-            .collect();
+        let stored: FxHashSet<_> = STORED.sides.iter().map(|[a, b]| (a, b)).collect();
+        let derive = |need: &Rule| match stored.contains(&(&need.left, &need.right)) {
+            true => support.derive(need, STRANDED_BUDGET),
+            false => support.derive(need, NEED_BUDGET),
+        };
+        support.needs = NEEDS.rules.iter().map(derive).collect();
         support
     }
 
     /// A long rule of the basis follows from no small ones, so it is hardly searched for.
     fn derive_basis(&mut self, rule: &Rule, most: usize) -> Option<RuleIx> {
         let is_long = rule.left.len() > ENUMERATED_GATES;
-        self.derive(rule, if is_long { NEED_BUDGET } else { most })
+        self.derive(rule, if is_long { most / 20 } else { most })
     }
 
     fn derive(&mut self, rule: &Rule, most: usize) -> Option<RuleIx> {
