@@ -60,3 +60,30 @@ then fuses again: byte-pair encoding on the graph of steps. The pairs are learne
 On eight circuits that were not trained on, at five million tries, the same search gave 0.24 to 0.44 of the steps. Fusing happens at the harvest and not in
 `fold`, because walks weigh their wins by steps, and most folded wins are never published. Two steps are not fused across a wire that the first has emptied.
 
+A fused step matches more gates, so time falls much less than steps do. One proof went from 1.76 million steps to 390,000 and from 1.76 MB to 0.76, but
+`verify` only from 0.29 s to 0.22, with reading and loading in both. Another, of 300,000 steps, took as long as before.
+
+## Measured
+
+Share of the default library's gain, on one core each. Single runs on a busy machine, every result verified:
+
+| Library | 12 larger circuits, 30 s | 12 smaller ones, 8 s |
+|---|---:|---:|
+| `nam_325_ecc.json`, imported | 97.9% | 100.3% |
+| `Nam_4_4`, imported | 100.7% | 100.5% |
+| `rz-sx-x-cz` | 97.1% | 100.2% |
+| `rz-sx-x-ecr` | 98.0% | 100.5% |
+| The default, shuffled, with gates exchanged, less a tenth | 101.8% | 99.8% |
+
+    python benchmarks/libraries.py --rules rz-sx-x-cz --rules rz-sx-x-ecr --disturbed 1 \
+        --ecc nam_325_ecc.json --ecc Nam_4_4_complete_ECC_set.json --time 30s CIRCUIT...
+
+The larger are ae_integral_n12, c2h4_jw_n28, dtc_n100, grover_mqt_n11, h6_lowrank_n12, qrom_1024x16, shor_n18, weightedsum_n24, adder_2048,
+gf2^128_mult, hwb10 and qftadd_512. The worst is c2h4_jw_n28, where three libraries removed 8 to 11% of its gates less.
+The disturbed library lost the stage `controls`, and `rules check` named the rule.
+
+At 15 ms of search a gate, on slices of 2,000 gates from eight real circuits, `verify` replays 97 steps for each `cx` removed, where `b029919`
+had 321 (medians 54 and 156): `benchmarks/libraries.py --old OLD --time 30s SLICE...`.
+
+`rules check`, which loads a library and derives its lemmas, takes 0.2 to 0.3 s of processor time for the default, `rz-sx-x-ecr` and an imported one,
+0.65 s for `rz-sx-x-cz`, and up to 0.9 s for one that lacks rules.
