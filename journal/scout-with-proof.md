@@ -81,3 +81,26 @@ Two first attempts did harm:
 
 - The scout began at once, and walks no longer aged the tile. So the Pauli network stage came late or never, and two tests failed. Treks now age and wear it.
 - A far scout spoils what a circuit repeats. It now waits until the other two need 4,000 tries for a gain.
+
+## Whole runs
+
+`regraft optimize FILE --time 60s --threads 1` (30 s for the layers) on 32 quiet cores, three alternating runs. The new build also has the
+mirror, control and network work of the same days. The scouts removed 17,700 to 21,200 of the 39 circuits' cx in half of the time, some of which
+walks would have removed. No plan went unproved.
+
+| cx left | `b029919` | `6dc0a82` | Aim |
+|---|---|---|---|
+| 39 circuits from public generators | 513,885; 514,955; 530,061 | 501,412; 494,551; 495,047 | 10% fewer: missed |
+| Four QAOA circuits | 10,360; 10,362; 10,339 | 10,212; 10,163; 10,147 | 9,400: missed |
+| of them, six edges for each of 24 qubits | 1,275; 1,272; 1,250 | 1,173; 1,122; 1,125 | |
+| of them, three edges for each of 200 | 4,224; 4,226; 4,226 | 4,224; 4,227; 4,226 | |
+
+Three of the 39 are a chain, a line and a grid, which now stay on their pairs by default. That costs 13,100 cx: `dtc_n100` and `surface_d11`
+lose nothing at all. With `--coupling all` one run left 20,619 in the three, against 20,865 in the release's median run. `qftmult_n32` is 3 to 4% worse
+(1,261 to 1,272 against 1,225), and I did not find why.
+
+Twelve small circuits from Qiskit, ten of which I also tuned on, kept 7,209 cx after 40 s each, against 7,651. After 3 s each on an overloaded
+machine they kept 8,485.
+
+**One-qubit gates can rise.** The prover pushes Paulis and quarter turns to the ends of each rewrite, and walks clear them only late. After 20 s,
+`adder_2048` had 62,096 gates against 52,422, and `multiplier_n400` 184,098 against 150,566. Over the 39 circuits there are 1 to 4% fewer.
