@@ -101,7 +101,7 @@ descendants, and extraction chose.
 | `qwalk` | 7,540 | 7,437 | 7,512 |
 
 It gains nothing. Routings of one region differ by only 2 to 3% once the beam is wide, and the first to be saved soon has
-descendants that a better one must outweigh. With five rivals, 63 to 66% of the saved gain was redone or undone. In a batch it loses, since the
+descendants that a better one must outweigh. With five rivals, 62 to 66% of the saved gain was redone or undone. In a batch it loses, since the
 rivals are missed elsewhere: three circuits on five nodes ended at 99,686 cx with rivals and at 94,400 without. So a worker chooses among
 plans by itself, and nobody shares a tile that is due to be routed.
 
