@@ -142,11 +142,19 @@ impl Closer {
 
 /// Adds the moves that make all rotations, with the `entanglers` for as long as they last, and
 /// returns what is left for the closing.
-fn play(agenda: &Agenda, ends: Ends, entanglers: Vec<Entangler>, moves: &mut Vec<Move>) -> Ends {
+fn play(
+    agenda: &Agenda,
+    ends: Ends,
+    mut entanglers: Vec<Entangler>,
+    moves: &mut Vec<Move>,
+) -> Ends {
     let mut ahead = Ahead::new(ends, agenda, |at| moves.push(Move::Rotate(at)));
-    let mut entanglers = entanglers.into_iter();
+    entanglers.reverse();
     while !ahead.is_final(agenda) {
-        let entangler = entanglers.next().unwrap_or_else(|| {
+        // They were chosen with later rotations in view, whose gates may have joined more wires.
+        let entangler = entanglers.pop().filter(|&it| ahead.allows(agenda, it));
+        let entangler = entangler.unwrap_or_else(|| {
+            entanglers.clear();
             let mut beam = Beam::new(ahead.clone(), 1);
             beam.deepen(agenda);
             beam.entanglers()[0]
@@ -207,12 +215,7 @@ impl Course {
         }
         // A few rotations before the cut may have been overtaken by later ones, and are made greedily.
         let (agenda, ends) = plan.style.begin(&plan.region);
-        let mut entanglers = self.beam.entanglers();
-        if let Some(device) = plan.region.device_after(plan.region.gates.len()) {
-            let is_cut_off = |it: &Entangler| !device.joins(it.wires.map(usize::from));
-            entanglers.truncate(entanglers.iter().position(is_cut_off).unwrap_or(usize::MAX));
-        }
-        play(&agenda, ends, entanglers, &mut plan.moves)
+        play(&agenda, ends, self.beam.entanglers(), &mut plan.moves)
     }
 }
 

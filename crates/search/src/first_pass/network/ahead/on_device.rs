@@ -19,6 +19,12 @@ impl Ahead {
         trees.length(support)
     }
 
+    /// Whether the device in use, if there is one, has the entangler's pair.
+    pub fn allows(&self, agenda: &Agenda, entangler: Entangler) -> bool {
+        let device = agenda.devices.get(self.device);
+        device.is_none_or(|(_, trees)| trees.device.joins(entangler.wires.map(usize::from)))
+    }
+
     /// Measures the rows that have a factor on a wire of the entangler that they have just passed.
     pub(super) fn measure(&mut self, trees: &Trees, entangler: Entangler) {
         let [a, b] = entangler.wires.map(usize::from);
