@@ -5,6 +5,7 @@ import time
 from checks.cluster import STORES
 from checks.job import Job
 from checks.record import Json
+from checks.rounds import Rounds
 from checks.trial import Trial
 
 WORKER_NODES = 8
@@ -13,16 +14,21 @@ FAULT_SECONDS = 15
 
 
 class Crowd:
-    """It is ready as soon as half of the worker nodes have found diffs."""
+    """It is ready as soon as half of the worker nodes have found diffs.
 
-    def __init__(self, trial: Trial, namespaces: bool = False) -> None:
+    The circuit is one group, unless it may be `cut`. Then `group` is its first region.
+    """
+
+    def __init__(self, trial: Trial, namespaces: bool = False, cut: bool = False) -> None:
         self._record = trial.record
         roles = [STORES] * 5 + [f"store=no threads={THREADS}"] * WORKER_NODES
         self.cluster = trial.cluster(roles, namespaces=namespaces)
         self.workers = self.cluster.nodes[5:]
-        self._job = Job(self.cluster.client, "job", trial.seed, [1_000_000], 70)
+        options = () if cut else ("--regions", 1)
+        self._job = Job(self.cluster.client, "job", trial.seed, [1_000_000], 70, options=options)
         self._job.start()
-        self.group = self._job.groups[0]
+        self._rounds = Rounds(trial, self.cluster, self._job, pause_seconds=5) if cut else None
+        self.group = self._rounds.first_regions()[0] if self._rounds else self._job.groups[0]
         self.group.watch()
         self._record.wait("the flood", self._floods)
         self.group.contents(self.group.replicas[0])
@@ -43,17 +49,20 @@ class Crowd:
 
     def conclude(self) -> None:
         self.cluster.client.wait_until_ready()
-        self.group.wait_for_new_best()
+        self._job.groups[0].wait_for_new_best()
         self._job.finish()
         self._stop_sampling()
         self._record.wait("empty outboxes", lambda: not any(self._readings("outbox_bytes")))
-        self.group.settle()
-        self._job.fetch()
+        if self._rounds:
+            self._rounds.conclude()
+        else:
+            self.group.settle()
+            self._job.fetch()
 
 
-def killed(trial: Trial) -> None:
+def killed(trial: Trial, cut: bool = False) -> None:
     """The extractor and its successor are destroyed with their disks."""
-    crowd = Crowd(trial)
+    crowd = Crowd(trial, cut=cut)
     cluster, victims = crowd.cluster, crowd.group.replicas[:2]
     crowd.group.time_failover("killed", lambda: cluster.kill(*victims))
     cluster.wipe(*victims)
@@ -75,9 +84,9 @@ def paused(trial: Trial) -> None:
     crowd.conclude()
 
 
-def cut_off(trial: Trial) -> None:
+def cut_off(trial: Trial, cut: bool = False) -> None:
     """The extractor, one more replica and some workers are parted from the rest."""
-    crowd = Crowd(trial, namespaces=True)
+    crowd = Crowd(trial, namespaces=True, cut=cut)
     cluster, replicas = crowd.cluster, crowd.group.replicas
     few = [replicas[0], replicas[-1], *trial.chance.sample(crowd.workers, 3)]
     crowd.group.time_failover("cut off", lambda: cluster.partition(few, cluster.others(few)))

@@ -55,6 +55,7 @@ class Evidence:
         self.plan: dict[str, Json] = {x["id"]: x for e in self("plan") for x in e["lines"]}
         self.planned_circuits: set[str] = {event["circuit"] for event in self("plan")}
         self.first_sent: dict[str, float] = {e["id"]: e["start"] for e in self("send")}
+        self._verified = {e["circuit"]: e for e in self("graph") if "before" in e["verify"]}
         self.acknowledged: dict[str, Json] = {}
         """The first acknowledgement of each line."""
         for event in self("save", status="saved"):
@@ -85,6 +86,17 @@ class Evidence:
         """Everything that reported a circuit's best."""
         reads = self("best", circuit=circuit) + self("graph", circuit=circuit)
         return sorted(reads, key=lambda event: event["end"])
+
+    def rank(self, read: Json) -> tuple[float, ...]:
+        """Orders one circuit's reads, in which the bare input costs what `verify` says it does.
+
+        A result in a library's own gates has another number of one-qubit gates than the store's.
+        """
+        graph = self._verified.get(read["circuit"])
+        if graph is None:
+            return cost(read)
+        rank = cost({"cost": read.get("cost") or graph["verify"]["before"]})
+        return rank[:1] if graph.get("own_gates") else rank
 
     def majority(self, circuit: str) -> int:
         return max(COPIES, len(self.replicas[circuit]) // 2 + 1)

@@ -14,6 +14,8 @@ HOLDER_SECONDS = 0.3
 """A lead in processor time that marks the holder of a tile, while some worker has none."""
 TRIES_PER_GATE = 10
 """About what a first pass takes."""
+ANY_PAIR = ("--coupling", "all")
+"""On its own pairs the circuit would be routed anew, and ten tries a gate would be no yardstick."""
 
 Harm = Callable[[Cluster, str], None]
 
@@ -25,7 +27,8 @@ class FirstPass:
         self._record, self._gates, name = trial.record, gates, f"{gates}-gates"
         self.cluster = trial.cluster([STORES] * 5 + [SEARCHES] * WORKERS, name, namespaces=True)
         self.workers = self.cluster.nodes[5:]
-        self.job = Job(self.cluster.client, name, trial.seed, [], seconds, small=False)
+        client = self.cluster.client
+        self.job = Job(client, name, trial.seed, [], seconds, small=False, options=ANY_PAIR)
         self.job.generate("c0.qasm", "--gates", gates, "--family", "routed", "--seed", trial.seed)
         self.cluster.pause(*self.workers)  # `status` takes longer to list a job than a first pass.
         self.job.start()
@@ -55,7 +58,7 @@ class FirstPass:
         """The yardstick is what one undisturbed core leaves, whatever its speed."""
         self.job.finish()
         out, tries = self.job.out.with_name("yardstick"), TRIES_PER_GATE * self._gates
-        words = ("optimize", self.job.inputs, "--out", out, "--tries", tries, "--json")
+        words = ("optimize", self.job.inputs, "--out", out, "--tries", tries, "--json", *ANY_PAIR)
         left = self.cluster.client.program.must(*words).json()["totals"]
         self._record.add("first pass", job=self.job.name, two_qubit=left["two_qubit_after"])
         self.cluster.stop()

@@ -13,12 +13,16 @@ from checks.record import Json
 
 
 class Group:
-    """`name` stands for the circuit in the record."""
+    """`name` stands for the circuit in the record.
+
+    `best_address` is for reading the best. Only the bare ID covers a circuit's rounds.
+    """
 
     def __init__(self, client: Client, name: str, group_id: str, replicas: Sequence[str]) -> None:
         self.client, self.name, self.replicas = client, name, list(replicas)
         self.id = group_id
         self.address = f"{group_id}@{','.join(replicas)}"
+        self.best_address = self.address
         self.watched: Json = {}
         self._record = client.record
         self._listed: dict[str, list[Json]] = {node: [] for node in replicas}
@@ -26,7 +30,8 @@ class Group:
 
     def best(self) -> Json:
         start = self._record.now()
-        reply = self.client.program.ask("store", "best", self.address, "--timeout", "2s").json()
+        words = ("store", "best", self.best_address, "--timeout", "2s")
+        reply = self.client.program.ask(*words).json()
         if "stale" in reply:
             self._record.add("best", start, circuit=self.name, **reply)
         return reply
@@ -40,7 +45,7 @@ class Group:
                 self.watched = line
                 self._record.add("best", start, circuit=self.name, watcher=start, **line)
 
-        words = ("store", "best", self.address, "--every", "100ms", "--timeout", "2s")
+        words = ("store", "best", self.best_address, "--every", "100ms", "--timeout", "2s")
         stream = Stream(self.client.program.client_command(*words), note)
         self.client.cleanup.callback(stream.close)
         return stream.close
@@ -85,10 +90,13 @@ class Group:
         start, lines = self._ask("contents", node)
         if lines is None:
             return False
+        marks = [line.pop("stale", False) for line in lines]
+        stale = bool(marks) and all(marks)
         same = map(lambda old, new: old == new, self._listed[node], lines)
         kept = sum(itertools.takewhile(bool, same))
         self._listed[node] = lines
-        self._note("contents", start, node, final, {"kept": kept, "rest": lines[kept:]})
+        listing = {"kept": kept, "rest": lines[kept:], "stale": stale}
+        self._note("contents", start, node, final, listing)
         return True
 
     def digest(self, node: str, *, final: bool = False) -> Json | None:
@@ -110,7 +118,7 @@ class Group:
 
     def agree(self, nodes: Sequence[str]) -> bool:
         first, *rest = (self.digest(node) for node in nodes)
-        return first is not None and all(other == first for other in rest)
+        return first is not None and not first.get("stale") and all(it == first for it in rest)
 
     def settle(self) -> None:
         """Once writing is over and all is healed, takes every replica's final views."""

@@ -1,6 +1,8 @@
 """A real `regraft optimize` job on a cluster, and what it returns."""
 
 import json
+import re
+import signal
 import subprocess
 import threading
 from collections.abc import Sequence
@@ -8,14 +10,24 @@ from pathlib import Path
 
 from checks.client import Client
 from checks.group import Group
+from checks.program import Word
 from checks.record import PATIENCE_SECONDS, Json
 
 SMALL = "small.qasm"
 """Few enough qubits for the judge to simulate, so its text goes into the record."""
 
 
+def _pairs(file: Path) -> list[tuple[int, ...]]:
+    """The pairs of qubits that share a gate."""
+    found = set(re.findall(r"q\[(\d+)\], ?q\[(\d+)\]", file.read_text()))
+    return sorted({tuple(sorted(map(int, pair))) for pair in found})
+
+
 class Job:
-    """A batch of seeded circuits with these numbers of gates, and as a rule a small one."""
+    """A batch of seeded circuits with these numbers of gates, and as a rule a small one.
+
+    `options` go to `optimize`, and `rules` to `verify` too. A `routed` batch must keep its pairs.
+    """
 
     def __init__(
         self,
@@ -25,7 +37,13 @@ class Job:
         sizes: Sequence[int],
         seconds: int,
         small: bool = True,
+        *,
+        options: Sequence[Word] = (),
+        rules: Word | None = None,
+        routed: bool = False,
     ) -> None:
+        self._rules = ("--rules", rules) if rules else ()
+        self._options, self._routed = (*options, *self._rules), routed
         self.name, self.seconds = name, seconds
         self.groups: list[Group] = []
         self._client, self._record = client, client.record
@@ -49,7 +67,8 @@ class Job:
         self._record.add("input", circuit=f"{self.name}/{SMALL}", text=text)
 
     def generate(self, file: str, *options: str | int) -> None:
-        self._client.program.must("generate", "--out", self.inputs / file, *options)
+        family = ("--family", "routed") if self._routed else ()
+        self._client.program.must("generate", "--out", self.inputs / file, *options, *family)
         self.names.append(file)
 
     def start(self) -> None:
@@ -58,7 +77,7 @@ class Job:
         self._record.wait("the job is listed", self._find_groups)
 
     def launch(self) -> None:
-        words = ("optimize", self.inputs, "--out", self.out, "--threads", 2)
+        words = ("optimize", self.inputs, "--out", self.out, "--threads", 2, *self._options)
         command = self._client.program.client_command(*words, "--time", f"{self.seconds}s")
         self._start = self._record.now()
         with (self._folder / "log").open("wb") as log:
@@ -96,6 +115,10 @@ class Job:
         self._stop()
         self._record.add("fault", action="kill the client", job=self.name)
 
+    def signal_client(self, number: signal.Signals) -> None:
+        self._process.send_signal(number)
+        self._record.add("fault", action=f"{number.name} to the client", job=self.name)
+
     def finish(self) -> None:
         """Waits for the client, and records what it wrote."""
         self._waiter.join(max(0, self.seconds - self.elapsed()) + PATIENCE_SECONDS)
@@ -117,6 +140,18 @@ class Job:
         self._note_results(out, start, self._record.now(), ending)
         return list(out.glob("*.qasm"))
 
+    def export(self, group: Group) -> None:
+        """Records what `store export` writes for the first circuit."""
+        source, output = self.inputs / self.names[0], self._folder / "export.qasm"
+        files, start = (source, output, output.with_suffix(".proof")), self._record.now()
+        cluster = ("--cluster", self._client.program.cluster_file)
+        reply = self._client.program.must(
+            "store", "export", group.id, *files, *self._rules, *cluster
+        )
+        end, verdict = self._record.now(), self._client.verify(source, output, *self._rules)
+        fields = {"circuit": group.name, "verify": verdict, "text": None, **reply.json()}
+        self._record.add("graph", start, end=end, **fields)
+
     def delete(self) -> None:
         program = self._client.program
         program.must("cluster", "delete", str(self.id()), "--cluster", program.cluster_file)
@@ -131,9 +166,12 @@ class Job:
                 "circuit": f"{self.name}/{name}",
                 "cost": {field: circuit["after"][field] for field in ("two_qubit", "gates")},
                 "stale": circuit["stale"],
-                "verify": self._client.verify(self.inputs / name, out / name),
+                "verify": self._client.verify(self.inputs / name, out / name, *self._rules),
                 "text": (out / name).read_text() if name == SMALL else None,
+                "own_gates": bool(self._rules),
             }
+            if self._routed:
+                graph |= {"pairs": _pairs(out / name), "allowed": _pairs(self.inputs / name)}
             self._record.add("graph", start, end=end, **graph)
         fields = {"job": self.name, "inputs": self.names, "report": report, **ending}
         self._record.add("result", start, end=end, **fields)

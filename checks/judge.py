@@ -3,7 +3,7 @@
 from collections import Counter
 from pathlib import Path
 
-from checks import judge_client, judge_jobs, judge_outings, judge_store, record
+from checks import judge_client, judge_jobs, judge_outings, judge_rounds, judge_store, record
 from checks.evidence import Evidence, Finding, Violation
 from checks.record import Json
 
@@ -12,7 +12,8 @@ SHOWN_OF_EACH_PROMISE = 5
 
 def findings(events: list[Json]) -> list[Finding]:
     evidence = Evidence(events)
-    rules = (*judge_store.RULES, *judge_jobs.RULES, *judge_client.RULES, *judge_outings.RULES)
+    judges = (judge_store, judge_jobs, judge_client, judge_outings, judge_rounds)
+    rules = (rule for each in judges for rule in each.RULES)
     return [found for rule in rules for found in rule(evidence)]
 
 

@@ -50,7 +50,12 @@ def saved_diffs_survive(record: Evidence) -> Iterator[Finding]:
 
 
 def a_restarted_replica_never_says_absent(record: Evidence) -> Iterator[Finding]:
+    """Unless it marks its listing as stale, which no final one may be."""
     for event, _, ids in record.listings():
+        if event.get("stale"):
+            if event["final"]:
+                yield Violation("1", "its final listing is stale", event)
+            continue
         starts = record("fault", action="start", node=event["node"])
         started = max((s["start"] for s in starts if s["start"] < event["start"]), default=0)
         if lacking := record.saved_diffs(event["circuit"], started) - ids:
@@ -136,7 +141,7 @@ def graphs_equal_their_inputs(record: Evidence) -> Iterator[Finding]:
             yield Violation("4", f"it costs {after}, from {before}, not {graph['cost']}", graph)
         if graph["text"] is not None:
             gates = simulator.parse(graph["text"])
-            if (sum(gate.name == "cx" for gate in gates), len(gates)) != after:
+            if (sum(len(gate.qubits) == 2 for gate in gates), len(gates)) != after:
                 yield Violation("4", "the file does not have the reported cost", graph)
             if not simulator.equal(inputs[graph["circuit"]], gates):
                 yield Violation("4", "simulation shows that it differs from the input", graph)
@@ -150,11 +155,11 @@ def the_best_never_gets_worse(record: Evidence) -> Iterator[Finding]:
     for circuit in record.replicas:
         fresh = [read for read in record.reads(circuit) if not read["stale"]]
         ends = [read["end"] for read in fresh]
-        best_by_then = list(itertools.accumulate(map(cost, fresh), min))
+        best_by_then = list(itertools.accumulate(map(record.rank, fresh), min))
         for read in fresh:
             earlier = bisect.bisect_left(ends, read["start"])
-            if earlier and cost(read) > best_by_then[earlier - 1]:
-                what = f"a fresh read gave {cost(read)} after {best_by_then[earlier - 1]}"
+            if earlier and record.rank(read) > best_by_then[earlier - 1]:
+                what = f"a fresh read gave {record.rank(read)} after {best_by_then[earlier - 1]}"
                 yield Violation("4", what, read)
         last: dict[float, Json] = {}
         for read in record("best", circuit=circuit):

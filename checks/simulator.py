@@ -1,4 +1,4 @@
-"""Compares two circuits of h, x, rz and cx by state vectors, trusting nothing of regraft's."""
+"""Compares two circuits of the built-in libraries' gates by state vectors, on its own."""
 
 import ast
 import cmath
@@ -13,7 +13,7 @@ from typing import NamedTuple
 MOST_QUBITS = 12
 """In one set of qubits that gates connect."""
 
-_GATE = re.compile(r"(h|x|rz|cx)(?:\((.*)\))? q\[(\d+)\](?:, ?q\[(\d+)\])?;")
+_GATE = re.compile(r"(h|x|sx|rz|cx|cz|ecr)(?:\((.*)\))? q\[(\d+)\](?:, ?q\[(\d+)\])?;")
 _OPERATORS = {
     ast.Add: operator.add,
     ast.Sub: operator.sub,
@@ -52,8 +52,26 @@ def _gate(line: str) -> Gate:
 
 def parse(text: str) -> list[Gate]:
     """The gates of a file with one statement on a line and one register, `q`."""
-    skipped = ("OPENQASM", "include", "qreg", "//")
+    skipped = ("OPENQASM", "include", "qreg", "//", "gate sx ", "gate ecr ")
     return [_gate(line) for line in text.splitlines() if line and not line.startswith(skipped)]
+
+
+def _lower(gate: Gate) -> list[Gate]:
+    """The textbook's forms in h, x, rz and cx. A file's own definitions are not read."""
+    last = gate.qubits[-1:]
+    h, cx = Gate("h", 0, last), Gate("cx", 0, gate.qubits)
+
+    def rzx(angle: float) -> list[Gate]:
+        return [h, cx, Gate("rz", angle, last), cx, h]
+
+    match gate.name:
+        case "sx":
+            return [h, Gate("rz", math.pi / 2, last), h]
+        case "cz":
+            return [h, cx, h]
+        case "ecr":
+            return [*rzx(math.pi / 4), Gate("x", 0, gate.qubits[:1]), *rzx(-math.pi / 4)]
+    return [gate]
 
 
 def equal(first: list[Gate], second: list[Gate]) -> bool:
@@ -65,7 +83,7 @@ def equal(first: list[Gate], second: list[Gate]) -> bool:
     parts: dict[frozenset[int], tuple[list[Gate], list[Gate]]] = defaultdict(lambda: ([], []))
     for side, gates in enumerate((first, second)):
         for gate in gates:
-            parts[linked[gate.qubits[0]]][side].append(gate)
+            parts[linked[gate.qubits[0]]][side].extend(_lower(gate))
     return all(_equal_on(part, tuple(a), tuple(b)) for part, (a, b) in parts.items())
 
 

@@ -134,6 +134,57 @@ def partitions(trial: Trial) -> None:
     conclude(siege.load, siege.job)
 
 
+def four_of_five(trial: Trial) -> None:
+    """Every node dies, and one stays away. The second time, it alone has some saved diffs.
+
+    The third time, a new job must be served.
+    """
+    siege = Siege(trial, namespaces=False)
+    cluster, (absent,) = siege.cluster, siege.pick(1)
+    cluster.kill(*cluster.nodes)
+    _go_on_stale(siege, absent)
+    cluster.wipe(absent)
+    siege.recover(absent)
+    trial.record.wait("a fresh read", lambda: siege.load.group.best().get("stale") is False)
+
+    absent, *others = siege.pick(5)
+    old, behind = others[:2], others[2:]
+    cluster.kill(*old)
+    cluster.back_up(*old)
+    siege.recover(*old)
+    cluster.kill(*behind)
+    siege.go_on_without("two killed", behind)
+    cluster.kill(*cluster.others(behind))
+    cluster.roll_back(*old)
+    _go_on_stale(siege, absent)
+    siege.recover(absent)
+    conclude(siege.load, siege.job)
+
+    # A running job's workers may stay with their tiles for longer than this job lasts.
+    cluster.kill(*cluster.nodes)
+    cluster.start(*cluster.others([absent]))
+    trial.record.wait("the four answer", lambda: all(map(siege.load.group.digest, others)))
+    newcomer = Job(cluster.client, "newcomer", trial.seed + 1, [5_000], 10)
+    newcomer.start()
+    newcomer.finish()
+    trial.record.add("served", job=newcomer.name, command="optimize")
+    cluster.start(absent)
+    cluster.client.wait_until_ready()
+    newcomer.fetch()
+
+
+def _go_on_stale(siege: Siege, absent: str) -> None:
+    cluster, record = siege.cluster, siege.trial.record
+    start, four = record.now(), sorted(set(siege.replicas) - {absent})
+    cluster.start(*cluster.others([absent]))
+    siege.go_on_without("four of five", [absent])
+    record.wait("the four answer", lambda: all(map(siege.load.group.digest, four)))
+    siege.job.fetch()
+    advice = cluster.client.status().get("advice")
+    circuits = [group.name for group in (siege.load.group, *siege.job.groups)]
+    record.add("absence", start, node=absent, circuits=circuits, advice=advice)
+
+
 def disks_full(trial: Trial) -> None:
     """The disks of two replicas fill, and then those of all five. Each node must stop."""
     siege = Siege(trial, namespaces=False)

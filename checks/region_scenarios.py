@@ -1,0 +1,178 @@
+"""Faults of a circuit that is cut into regions, or that must go on in a new group."""
+
+import itertools
+import signal
+import time
+from collections.abc import Sequence
+
+from checks.cluster import SEARCHES, STORES, Cluster
+from checks.group import Group
+from checks.job import Job
+from checks.program import Word
+from checks.rounds import Rounds
+from checks.trial import Trial
+from checks.weather import Weather
+
+GATES, SECONDS = 50_000, 45
+CUT = ("--regions", 3)
+"""With those, the manual promises two rounds."""
+WORKERS = 3
+FAULT_SECONDS = 12
+
+
+def _start(
+    trial: Trial, stores: int = 5, options: Sequence[Word] = CUT, seconds: int = SECONDS
+) -> tuple[Cluster, Rounds]:
+    """Returns at the first best, with the flood of diffs under way."""
+    cluster = trial.cluster([STORES] * stores + [SEARCHES] * WORKERS, namespaces=True)
+    job = Job(cluster.client, "job", trial.seed, [GATES], seconds, options=options)
+    workers = cluster.nodes[stores:]
+    cluster.pause(*workers)  # `status` takes longer to list a job than its flood lasts.
+    job.start()
+    rounds = Rounds(trial, cluster, job)
+    before = rounds.whole.best().get("cost")
+    cluster.resume(*workers)
+    trial.record.wait(
+        "a best", lambda: rounds.whole.watched.get("cost") not in (None, before), 0.01
+    )
+    return cluster, rounds
+
+
+def _replace(cluster: Cluster, *dead: str) -> None:
+    cluster.wipe(*dead)
+    cluster.start(*dead)
+    cluster.client.wait_until_ready()
+
+
+def flood(trial: Trial) -> None:
+    """In the first flood, a region's extractor and the first coordinator lose their disks.
+
+    In the second round, so do two more.
+    """
+    cluster, rounds = _start(trial)
+    region, first = rounds.first_regions()[0], list(rounds.current)
+    region.watch()
+    victims = list(dict.fromkeys([region.replicas[0], *rounds.whole.replicas]))
+    region.time_failover("killed", lambda: cluster.kill(*victims[:2]))
+    _replace(cluster, *victims[:2])
+    trial.record.wait("the second round", lambda: rounds.current != first)
+    cluster.kill(*victims[2:4])
+    rounds.whole.wait_for_new_best()
+    _replace(cluster, *victims[2:4])
+    rounds.job.finish()
+    rounds.conclude(least_rounds=2)
+
+
+def orphan(trial: Trial) -> None:
+    """The client and the first two coordinators die in the first flood, until the job is over."""
+    cluster, rounds = _start(trial)
+    rounds.job.kill_client()
+    _outlast(cluster, rounds)
+
+
+def killed(trial: Trial) -> None:
+    """The same die while the second round is being made."""
+    cluster, rounds = _start(trial)
+    rounds.wait_for_cutting()
+    rounds.job.kill_client()
+    _outlast(cluster, rounds)
+
+
+def _outlast(cluster: Cluster, rounds: Rounds) -> None:
+    dead, first = rounds.whole.replicas[:2], {group.id for group in rounds.first_regions()}
+    cluster.kill(*dead)
+    rounds.job.fetch()
+    cluster.client.record.wait("the second round", lambda: first.isdisjoint(rounds.current))
+    rounds.whole.wait_for_new_best()
+    rounds.wait_for_deadline()
+    rounds.job.fetch()
+    _replace(cluster, *dead)
+    rounds.conclude(least_rounds=2)
+
+
+def paused(trial: Trial) -> None:
+    """The same freeze at that moment, and wake with an old view once others have done the work."""
+    cluster, rounds = _start(trial)
+    frozen = rounds.whole.replicas[:2]
+    rounds.wait_for_cutting()
+    rounds.job.signal_client(signal.SIGSTOP)
+    cluster.pause(*frozen)
+    time.sleep(FAULT_SECONDS)
+    cluster.resume(*frozen)
+    rounds.job.signal_client(signal.SIGCONT)
+    rounds.whole.wait_for_new_best()
+    rounds.job.finish()
+    rounds.conclude(least_rounds=2)
+
+
+def parted(trial: Trial) -> None:
+    """At that moment, the first two coordinators and a worker are parted from the other nodes."""
+    cluster, rounds = _start(trial)
+    few = [*rounds.whole.replicas[:2], cluster.nodes[-1]]
+    rounds.wait_for_cutting()
+    cluster.partition(few, cluster.others(few))
+    time.sleep(FAULT_SECONDS)
+    cluster.partition()
+    rounds.whole.wait_for_new_best()
+    rounds.job.finish()
+    rounds.conclude(least_rounds=2)
+
+
+def blackout(trial: Trial) -> None:
+    """At that moment, the client and every node die, and the first two coordinators' disks too."""
+    cluster, rounds = _start(trial)
+    rounds.wait_for_cutting()
+    cluster.kill(*cluster.nodes)
+    rounds.job.kill_client()
+    cluster.wipe(*rounds.whole.replicas[:2])
+    cluster.start(*cluster.nodes)
+    cluster.client.wait_until_ready()
+    rounds.whole.wait_for_new_best()
+    rounds.wait_for_deadline()
+    time.sleep(5)  # The job's time stood still while all were down.
+    rounds.conclude(least_rounds=2)
+
+
+def storm(trial: Trial) -> None:
+    """Random faults from the first flood until after the deadline."""
+    cluster, rounds = _start(trial, stores=7)
+    weather = Weather(cluster, trial.chance)
+    while rounds.job.elapsed() < SECONDS:
+        weather.lose_two_disks()
+        for _ in range(14):
+            weather.change()
+            time.sleep(trial.chance.expovariate(2))
+        weather.calm()
+    rounds.job.finish()
+    rounds.conclude()
+
+
+def group_moved(trial: Trial) -> None:
+    """Three replicas of a circuit that is not cut are dead from its first flood to the end."""
+    cluster, rounds = _start(trial, stores=12, options=(), seconds=60)
+    _move(trial, cluster, rounds, [rounds.whole], least_rounds=1)
+
+
+def region_moved(trial: Trial) -> None:
+    """The same befalls one region."""
+    cluster, rounds = _start(trial, stores=12, seconds=60)
+    _move(trial, cluster, rounds, rounds.first_regions(), least_rounds=2)
+
+
+def _move(
+    trial: Trial, cluster: Cluster, rounds: Rounds, groups: list[Group], least_rounds: int
+) -> None:
+    catalogue = set(cluster.catalogue())
+    trios = ((each, trio) for each in groups for trio in itertools.combinations(each.replicas, 3))
+    victim, dead = min(trios, key=lambda choice: len(catalogue.intersection(choice[1])))
+    time.sleep(1)
+    cluster.kill(*dead)
+    start = trial.record.now()
+    trial.record.wait("a new group", lambda: rounds.current and victim.id not in rounds.current)
+    moved = trial.record.now()
+    rounds.job.finish()
+    rounds.job.fetch()
+    trial.record.add("moved", start, circuit=rounds.whole.name, moved=moved)
+    cluster.start(*dead)
+    cluster.client.wait_until_ready()
+    rounds.conclude(least_rounds)
