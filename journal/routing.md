@@ -125,6 +125,10 @@ polished between them. Later laps polish their route before they compare, and se
 
 ## What is left
 
+- Wide circuits gain little with time. The generated one on 250 qubits was at 30,857 to 32,661 after 30 s on one core, and at 30,446
+  after 50 times that. Its free count is about 8,500, so routing still triples it.
+- `prepare_alias` ended near 5,500 while its first lap was a quick one, and at 5,856 to 6,261 since. I did
+  not find which change did that.
 - A route whose swaps are needed for the final permutation anyway gains nothing: `qugan_n395`, routed naively on 399 qubits,
   has 3,144 cx of its own and 16,080 routed, and ours is longer. The old route's layouts could guide the beam.
 - The beam does not know that a swap which is undone, with only commuting gates between, costs two cx and not three.
