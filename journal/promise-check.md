@@ -282,3 +282,44 @@ the manual says that it gets a new name. The judge now accepts that in this one 
 
 On a83997b the other 63 scenarios held in one run, at loads of up to 150 on 32 cores. 0a6a659 caps glibc's arenas. There `client-limits` held, and eight more runs
 at 4 and 8 GiB searched every circuit. `quick` and ten more of the new scenarios held there too.
+
+## Regions, moved groups, four of five and routing
+
+Fourteen more scenarios, from the manual alone. Trial runs were on 1e5c80f, at loads of 60 to 190 on 32 cores.
+
+**How to hit the moment between two rounds.** `status` takes a second, and a new round shows in `store best` only once it has gained. So the recorder
+polls the nodes' `groups` folders every 2 ms, and strikes when one appears. That was at 15.6 s of 45 in all four scenarios.
+
+**Two old scenarios had gone slack or wrong without anyone touching them.**
+
+- The first pass's yardstick is a routed circuit, which now stays on its pairs by default. Ten tries a gate left 170,170 of 192,414 `cx`, where b029919
+  leaves 26,120, so almost any result passed. With `--coupling all` on both sides the yardstick is 28,004, and the jobs left 21,428 to 23,691.
+- The crowds' circuit is now cut by default, so its own group never has a best, and `crowd-killed` waited in vain. The three crowds now give `--regions 1`,
+  with the same limits, and two new ones take the default.
+
+**Two changes to the judge.** It priced the bare input as infinite, so a result with no gain, followed by a read of the bare input, counted as a best that got
+worse. It now takes the input's cost from `verify`. And a listing that is marked stale may lack saved diffs, as the guarantees now say; a final one may not be
+so marked, and with the fifth away every answer must be.
+
+**What the trials found.**
+
+| Seen | Verdict |
+|---|---|
+| `routed-libraries`: a search thread panicked in `network/ahead.rs`, "the first row waits for none". All results verified. | A bug. One run of two, and not in three runs without a cluster. |
+| `four-of-five`: a job of 10 s beside one of 60 s got no tile, in three runs of three, and exited with 0. | My guess was the stale catalogue. A trace showed a worker staying with a tile of 2,245 gates for 18 s, which the manual allows. The new job now runs after the other. **A stay does not yield to a new job.** |
+| `regions-flood`: after two nodes died in the second round, three workers made 10 million tries in 27 s and published nothing. | One run of three; the others took 0.4 and 16.7 s. Probably stays on starved workers, but that run had no trace. The scenario is unchanged. |
+| `libraries-lost`: 13 of 101 circuits were never searched. | Each worker had had 3 s of processor time in 20. Unchanged. |
+| `routed-libraries`: a small circuit gained nothing under five rules. | My demand was wrong. It now binds the completed library. |
+| Under `rz-sx-x-cz`, the report's `before.gates` was 1,546 and `verify`'s 1,552. | The two-qubit counts and the results' counts agree. |
+
+### Fault tests that their authors changed
+
+| Change | As strict? |
+|---|---|
+| b8b8e53: `pause` waits until the node stands still | Yes. The window now begins when the fault does. |
+| 4aee57a: the scrub's test waits for the warning, not for the log to grow | Yes. The warning comes from the reopened replica, so the full listing after it can only have been copied. `scrubbed` tests the disk. |
+| f064b16: the flipped bit is aimed at `log` | Yes for the log. The library has left the log, and a new test flips one fixed bit of it, where before random ones could fall there. |
+| f064b16: the idle groups' test moves `libraries` too | Yes. No assertion changed. |
+| 2881041: half of the simulation's ambushes roll back instead of wiping | Wider, but the double wipe gets half as many trials. The seeds, their floors and the planted bugs are the same, and one is added. |
+| 2881041: the simulation excuses a stale listing, and counts a stale replica's lost disk as still lost | Weaker exactly as the guarantees are. Convergence demands that none is stale. |
+| c3b643a: the walks' test draws only kinds of gate that begin some move | Yes for today's libraries: five instead of two, with the same limit. But a library that lost all moves of a kind would now drop that kind unnoticed. |
