@@ -125,7 +125,7 @@ polished between them. Later laps polish their route before they compare, and se
 
 ## What is left
 
-- Wide circuits gain little with time. The generated one on 250 qubits was at 30,857 to 32,661 after 30 s on one core, and at 30,446
+- Wide circuits gain little with time. The generated one on 250 qubits was at 30,857 to 32,661 after 30 s on one core, and at 30,446 and 31,337
   after 50 times that. Its free count is about 8,500, so routing still triples it.
 - `prepare_alias` ended near 5,500 while its first lap was a quick one, and at 5,856 to 6,261 since. I did
   not find which change did that.
