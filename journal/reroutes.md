@@ -45,3 +45,29 @@ the columns.
 | Always wait | Also holds up tiles that have no table. Not waiting made no clear difference to hwb12 (104,352 against 104,585 at 12 s) or bwt_n21. multiplier_n400 ended at 70,264 and 71,947 against 72,844 and 73,117, which may be luck. |
 | Reroute until an allowance of tries is spent | 0.29 s for 1,960 cx on four tiles of a mixed circuit, five times the price of the other stages |
 | **Stop at the first column of 32 cx** | 0.01 s on such a tile, and nothing waits where there is no table |
+
+## Why a large table differed by 13% between seeds
+
+`qrom_8192x32` ended at 102,146 and at 115,709. There were three causes, and each hid the next. CNOTs left after 20M tries unless
+stated, seeds 0 and 1:
+
+| | 8,192 rows | Decoding's gain | 1,024 rows, at 5M tries |
+|---|---:|---:|---:|
+| Before (30M tries) | 112,366; 112,337 | 67,759 | 11,268 |
+| A CNOT that is spelt as three becomes one first (30M tries) | 118,024; 117,582 | 18,902 | 9,543 |
+| No part of a column is skipped | 124,444; 128,202 | 30,752 | 8,913 |
+| No walks between the two passes | 106,030; 106,476 | 61,958 | |
+
+1. Its exporter spells each CNOT between flags as three. Only walks removed those, 16,380 gates in all, at a pace that depended on when
+   one found the rewrite. `blocks.rs` now does it first, with the rotations that the formula leaves on either side.
+2. That made it worse. A column that lets another go first could jump ahead in that other column, whose earlier parts were then never
+   decoded: 43 parts of about 70 were. A column now always starts at its first unsettled gate.
+3. On a tile of over 300,000 gates decoding waits for the second pass, and walks ran between the two. They make small gains inside the columns, which
+   cuts them. With the three CNOTs gone they had nothing else to do. The second pass now follows the first at once.
+
+By tries the two seeds were level before too, so the 13% was how far each got by the deadline: decoding is half of the work.
+
+A beam of 1,024 gained 0.4 to 1.2% on two tables, and columns of 512 gates 0 to 0.7%. Both stay as they were.
+
+At 60 s on one core, three runs of one seed ended at 100,489 to 104,121, against the release's 100,781 to 106,427. So the table is
+a little lower and steadier by the clock, and not yet steady.
