@@ -8,11 +8,15 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 
 - [The job, and the number that we chase](job-and-target.md)
 - [What we took from port diffs and from equality saturation](source-and-equality-saturation.md)
+- [One circuit on a thousand machines](thousand-machines.md)
+- [Past runs, up to `b029919`](past-runs.md)
 
 ## Circuits
 
 - [Exact angles](exact-angles.md)
 - [Reading OpenQASM](reading-openqasm.md)
+- [Files that users' tools write](dialects.md)
+- [When a file's own gate is the standard one](standard-gates.md)
 - [Generated circuits](generated-circuits.md)
 - [The Python passes](python-passes.md)
 
@@ -21,6 +25,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Proving rules at load](rule-soundness.md)
 - [Which circuits the generator pairs up](rule-enumeration.md)
 - [Choosing the 8,000 rules](rule-selection.md)
+- [Lemmas: the whole search for any library](lemmas.md)
 
 ## Annealing
 
@@ -30,11 +35,13 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Pruned proofs, and a cap on a walk's moves](pruned-proofs.md)
 - [Matching a batch of tries without branches](batched-matching.md)
 - [A scout that is ten to thirty times faster, and that no proof can follow](scout.md)
+- [The scout again, with a prover](scout-with-proof.md)
 - [Shorter paths between two wires](two-wires.md)
 
 ## Searching a tile
 
 - [The first pass: far rotations, and as few diffs as possible](first-pass.md)
+- [Planners propose, provers prove](shared-provers.md)
 - [Carrying swaps to the end](swaps.md)
 - [Joining fans](fans.md)
 - [Sharing xors between wires](shuttles.md)
@@ -56,6 +63,13 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Circuits that repeat: who gets an opening, for how long, and a race](races.md)
 - [Late in a search: many small changes, measured at once](late-walks.md)
 - [The search with and without each part](search-ablations.md)
+- [Keeping the T count at or below the input's](rotation-counts.md)
+
+## Routed circuits
+
+- [Which circuits stay on their own qubit pairs](routed-by-default.md)
+- [Routing anew](routing.md)
+- [Pauli networks on the device](device-networks.md)
 
 ## Extraction
 
@@ -76,6 +90,11 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 ## The store
 
 - [Replication: streams and version vectors, not gossip of batch hashes](replication.md)
+- [A save needs three machines](three-machines.md)
+- [Four of five go on, stale](four-of-five.md)
+- [Damage costs its own frame](damage.md)
+- [Cheap groups](cheap-groups.md)
+- [Proofs spread by hash: built, measured, removed](proofs-by-hash.md)
 - [History on disk: our own index, verified and never synced](history-on-disk.md)
 - [Replaying proofs on a replica's other cores](prover.md)
 - [Slow saves and growing memory, on real machines](store-stalls.md)
@@ -90,8 +109,13 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [One circuit, hundreds of workers](turnstile.md)
 - [Hundreds of machines on one circuit: what limits them](scale-runs.md)
 - [A crowd in slow motion](slow-motion.md)
+- [The least time for two million gates on one-core machines](roofline-of-scale.md)
+- [Regions: one circuit in many groups](regions.md)
+- [A steward changes by a saved takeover](takeovers.md)
+- [One flow control](flow-control.md)
 - [The first pass gets the largest tiles](first-pass-tiles.md)
 - [Ending on time](deadline.md)
+- [A deadline that compares no two clocks](job-time.md)
 - [Replacing a circuit and its proof together](replacing-results.md)
 
 ## Testing

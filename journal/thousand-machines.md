@@ -1,0 +1,78 @@
+# One circuit on a thousand machines
+
+## The problem
+
+At `b029919`, 400 machines on one circuit trailed 25 for the first 45 s, and 42% of their saved gain was redone or undone. 1,000 were
+slower than 400. [Regions](regions.md), [saved takeovers](takeovers.md) and [one flow control](flow-control.md) were built against that, and
+tried on up to 46 machines. These are the large runs.
+
+## The runs
+
+One-core virtual machines of 4 GiB, a client of eight cores, default options, one run each. Nodes were restarted with empty disks before
+each run but the last. Every result verifies, and none is stale. We had 1,000 machines, two of which were clients.
+
+`regraft optimize FILE --cluster F --time 100s`, and 70 s on 998. Checked cx left:
+
+| Machines | Commit | 10 s | 15 s | 20 s | 30 s | 50 s | 60 s | 90 s | End | Redone + undone | Searching | Takeovers |
+|--:|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| **Default, 897,015** | | | | | | | | | | | | |
+| 25 | `64e3167` | 625,543 | 543,248 | 502,779 | 491,767 | 485,908 | 483,916 | 480,325 | 479,220 | 0.11% | 66% | 0 |
+| 100 | `64e3167` | 603,869 | 533,524 | 495,226 | 482,327 | 479,006 | 477,816 | 475,073 | 474,228 | 0.30% | 77% | 0 |
+| 400 | `64e3167` | 606,872 | 511,464 | 483,282 | 475,744 | 472,002 | 469,816 | 466,390 | 465,449 | 0.13% | 82% | 1 |
+| 998 | `c3b643a` | 647,829 | 515,763 | 487,279 | 477,041 | 470,545 | 467,919 |  | 465,175 | 18.7 + 3.65% | 73% | 6 |
+| 998 | `1e5c80f` | 700,489 | 532,618 | 488,670 | 476,846 | 470,469 | 467,510 |  | 464,671 | 9.51 + 2.54% | 75% | 0 |
+| **Non-repeating, 870,331** | | | | | | | | | | | | |
+| 25 | `c3b643a` | 705,379 | 639,048 | 617,959 | 591,931 | 576,271 | 571,840 | 563,853 | 562,204 | 0.00% | 72% | 0 |
+| 100 | `c3b643a` | 643,169 | 591,037 | 572,153 | 562,049 | 555,254 | 553,392 | 549,839 | 548,611 | 0.01% | 80% | 0 |
+| 400 | `c3b643a` | 687,393 | 612,108 | 582,053 | 561,316 | 550,363 | 549,054 | 542,735 | 541,325 | 1.85 + 1.15% | 83% | 7 |
+| 998 | `1e5c80f` | 765,357 | 668,983 | 616,018 | 571,741 | 554,360 | 547,884 |  | 543,604 | 6.00 + 3.03% | not measured | 0 |
+
+The default circuit had 12 regions on 400 machines, where no node passed 699 MiB, and 31 on 998.
+
+20 million gates on 400 machines for 5 minutes (`c3b643a`) went from 9,062,220 cx to 4,786,667, or 47.2% fewer. 0.06% was redone or
+undone, with six takeovers, and workers searched for 80% of the time. No node passed 1,084 MiB, and the client took 5,242 MiB. The proof
+has 870 MiB and verifies in 45 s on eight cores. Two million gates on 40 machines, which is the same search for each gate, ended at 468,653, or 47.8% fewer.
+
+## Against the aims
+
+| Aim | Default | Non-repeating |
+|---|---|---|
+| At most 2% redone or undone | Met at 25, 100 and 400. **Missed** at 998: 12%. | Met at 25 and 100. **Missed** at 400 and 998: 3.0% and 9.0%. |
+| At most 5% with an extractor killed | Not run | [1.5% and 2.1%](takeovers.md#a-killed-extractor) on 46 machines in one group, but that is only the successor's count, and both results were stale |
+| 400 reach in 20 s what 25 reach in 90 s | **Missed**: between 20 and 30 s | **Missed**: between 20 and 30 s |
+| 400 search for 85% of the time | **Missed**: 82% | **Missed**: 83% |
+| 1,000 reach in 50 s what 400 reach in 90 s | **Missed**: between 60 and 68 s | **Missed**: not in 68 s |
+| From 15 s on, more are never behind fewer | Met up to 400. **Missed** at 998, which trail 400 at 30 s and lead at 50 s. | **Missed**: 400 trail 100 at 20 s. 998 trail even 25 at 15 s, and 400 at 50 s. |
+| 20 million gates: no node over 2.5 GiB, and a cut within a point of 2 million's | Met: 1.06 GiB, and 0.6 points | Not run |
+
+The store was to be no slower. On five local nodes it is [2 to 8% behind](cheap-groups.md#figures).
+
+## False takeovers
+
+No fault was injected, so every takeover above was false: one and seven on 400 machines, six on 998, and six at 20 million gates. There
+was none on 100 or fewer.
+
+Beyond 256 machines the test network can delay a first packet between two of them by seconds. At the start of a job everyone meets
+everyone, so a live steward or holder can look silent. We take that to be the cause, but have no trace that shows it. It also means that
+the first seconds of these runs measure that network as well as regraft.
+
+`1ea8a1b` makes those waits [grow with the cluster](../docs/scheduling.md#takeovers). On the default circuit and 998 machines:
+
+| | Fixed waits (`c3b643a`) | Longer waits (`1e5c80f`) |
+|---|--:|--:|
+| Takeovers | 6 | 0 |
+| Redone or undone | 22% | 12% |
+| cx left at 15 s | 515,763 | 532,618 |
+| cx left at the end | 465,175 | 464,671 |
+
+So the longer waits ended the takeovers and removed nearly half of the waste. They barely moved the result, and the start was slower. That is one run
+against one, and the second build has other changes too. **The other 12% is unexplained**: with no takeover, it is not a second steward's work.
+The runs on 400 were not repeated with the longer waits.
+
+The price is that a large cluster waits up to 6 s longer for a steward or a holder that has really fallen silent.
+
+## A batch
+
+`generate --circuits 30 --gates 1M --seed 2027` has 468,863 cx. On eight nodes of one 32-core machine for 45 s, in three alternating runs,
+`b029919` left 271,573, 271,310 and 271,060, with its built-in library and routed circuits kept routed. `11b984e`, with the imported
+`nam_325_ecc.json`, left 237,201, 234,536 and 233,869; one result of the last run was stale. That is 13 to 14% fewer, where the aim was a quarter.
