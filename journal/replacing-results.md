@@ -32,8 +32,17 @@ Clients that share a folder lock it while they rename. Otherwise one's circuit c
 
 A mark in the circuit would change every result's bytes, and earlier results lack it. So a circuit counts as ours if a proof lies beside it. If that
 proof names this input, the pair is verified in full, in the background, and kept if it is cheaper. If it then fails, the circuit may be damaged or edited:
-refusing would stop a nightly job and replacing might lose work, so it is copied aside. One case stays open. A user's own circuit, put beside
-the proof of a *different* input, cannot be told from a result.
+refusing would stop a nightly job and replacing might lose work, so it is copied aside.
+
+The proof of a *different* input cannot be verified, and it does not name its result. At first such a pair was simply replaced, which lost a
+user's own circuit that had been put there.
+
+| Option | Cost |
+|---|---|
+| Always copy the circuit aside | A nightly job with changing inputs leaves a copy of every result, every night |
+| The result's hash in the proof, or in the circuit | A new proof version, or other bytes in every result |
+| The hash in `report.json` | Another batch replaces the report, and a killed run writes none |
+| **The hash in an extended attribute of the proof file** | One more read of the result, not timed; where the attribute is lost, a needless copy |
 
 ## The best so far, without a cluster
 

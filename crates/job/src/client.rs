@@ -11,6 +11,7 @@ mod lockstep;
 mod manuscript;
 mod outcome;
 mod pursuit;
+mod seal;
 #[cfg(test)]
 mod simulation;
 mod standing;

@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use regraft_check::{Checker, ProofError, Summary, bridge_header, is_proof_file, verify_file};
 use regraft_circuit::{Circuit, Cost, Coupling, Frame, Program, read_qasm};
 
+use super::seal;
 use crate::files::{self, Folder, Staged};
 use crate::report::Counts;
 
@@ -53,7 +54,7 @@ enum Earlier {
     Replaceable,
     /// A result for this input that verifies.
     Valid(Box<Figures>),
-    /// A circuit like the input, which its proof does not lead to. Somebody may have edited it.
+    /// A circuit that is not known to belong to its proof. Somebody may have edited or replaced it.
     Unproved,
 }
 
@@ -182,7 +183,10 @@ impl Destination {
         };
         let (Original { checker, .. }, proof) = (&self.original, read(&self.proof)?);
         if !regraft_check::is_proof_for(checker.library(), &self.original.circuit, &proof) {
-            return Ok(Earlier::Replaceable);
+            return Ok(match seal::holds(&self.proof, &self.circuit) {
+                true => Earlier::Replaceable,
+                false => Earlier::Unproved,
+            });
         }
         let gates = checker.library().result_gates();
         let Ok(output) = read_qasm(&read(&self.circuit)?, gates) else {
@@ -234,6 +238,9 @@ impl Destination {
 
     /// Gives `pair` its names, durably. If a cheaper result stays instead, returns its figures.
     pub fn publish(&self, pair: Pair) -> anyhow::Result<Option<Figures>> {
+        if let Some((proof, circuit)) = pair.proof.part().zip(pair.circuit.part()) {
+            let _costs_at_most_a_copy = seal::put(proof, circuit);
+        }
         let mut state = self.state.lock();
         // The slow look comes first, so that other clients are seldom kept waiting for it.
         let _again_below = self.refresh(&mut state);

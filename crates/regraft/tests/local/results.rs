@@ -100,6 +100,32 @@ fn an_edited_result_is_neither_kept_nor_lost() {
 }
 
 #[test]
+fn a_circuit_beside_the_proof_of_another_input_is_not_lost() {
+    let desk = desk();
+    desk.succeed(LONG);
+    let own = format!("{HEADER}x q[2];\n");
+    desk.write("out/a.qasm", &own);
+    fs::set_permissions(desk.path("out/a.qasm"), Permissions::from_mode(0o640)).unwrap();
+    desk.write("in/a.qasm", &(desk.read("in/a.qasm") + "h q[3];\n"));
+    desk.succeed(SHORT);
+    desk.succeed(VERIFY);
+    let copy = "out/a.qasm.unproved-1";
+    assert_eq!(desk.read(copy), own);
+    let mode = fs::metadata(desk.path(copy)).unwrap().permissions().mode();
+    assert_eq!(mode & 0o777, 0o640);
+}
+
+#[test]
+fn the_untouched_result_of_another_input_is_replaced_without_a_copy() {
+    let desk = desk();
+    desk.succeed(LONG);
+    desk.write("in/a.qasm", &(desk.read("in/a.qasm") + "h q[3];\n"));
+    desk.succeed(SHORT);
+    desk.succeed(VERIFY);
+    assert!(!desk.path("out/a.qasm.unproved-1").exists());
+}
+
+#[test]
 fn a_file_that_is_no_result_is_replaced_only_by_force() {
     let names = ["a.qasm", "a.proof", "report.json", "report.html"];
     for (name, code) in names.into_iter().zip([1, 1, 2, 2]) {
