@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use indicatif::{HumanBytes, HumanCount, ProgressBar, ProgressStyle};
 use regraft_job::Standing;
-use regraft_job::report::Report;
+use regraft_job::report::{Report, StopReason};
 use tokio::task::JoinHandle;
 
 /// Some inputs gave no result, or a fault kept them from being searched.
@@ -123,6 +123,15 @@ pub fn summary(report: &Report, out: &Path, json: bool) -> anyhow::Result<ExitCo
                 circuit.name
             ));
         }
+    }
+    let unsearched = report.circuits.iter().filter(|it| {
+        it.stopped == StopReason::Deadline && it.search_seconds.is_none() && it.diffs.saved == 0
+    });
+    let (unsearched, all) = (unsearched.count(), report.circuits.len());
+    if unsearched > 0 {
+        note(format_args!(
+            "warning: time ran out before any search was reported for {unsearched} of {all} circuits"
+        ));
     }
     let has_faults = report.circuits.iter().any(|it| it.fault.is_some());
     let better = match &report.job {

@@ -1,5 +1,6 @@
 //! Finds the fault that kept a circuit from being searched, if it was not mere lack of time.
 
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -9,6 +10,8 @@ use tokio::sync::OnceCell;
 
 use crate::protocol::{Tally, WORKERS_READING};
 
+const THREAD_PROBE_GAP: Duration = Duration::from_millis(250);
+
 type Statuses = Vec<(NodeName, Result<NodeStatus, Error>)>;
 
 /// Asks the nodes what is wrong, at most twice for a whole job.
@@ -17,6 +20,8 @@ pub(super) struct Inquest {
     /// From the middle of the job, since its end may leave no time for answers.
     early: OnceCell<Statuses>,
     late: OnceCell<Statuses>,
+    /// The first refusal of a thread. There may be room again by the end of the job.
+    refusal: OnceLock<String>,
 }
 
 async fn survey(client: &Client) -> Statuses {
@@ -26,6 +31,24 @@ async fn survey(client: &Client) -> Statuses {
 }
 
 impl Inquest {
+    /// Why a thread could not start, now or at an earlier call. The runtime queues work for which it
+    /// cannot start one, and tells nobody.
+    pub fn refused_thread(&self) -> Option<String> {
+        if self.refusal.get().is_none()
+            && let Err(cause) = std::thread::Builder::new().spawn(|| ())
+        {
+            (self.refusal).get_or_init(|| format!("cannot start a thread: {cause}"));
+        }
+        self.refusal.get().cloned()
+    }
+
+    /// Tries to start a thread now and then, until one is refused.
+    pub async fn watch_threads(&self) {
+        while self.refused_thread().is_none() {
+            tokio::time::sleep(THREAD_PROBE_GAP).await;
+        }
+    }
+
     /// Asks while there is time. Call it for a job that has shown no gain.
     pub async fn prepare(&self, client: &Client) {
         self.early.get_or_init(|| survey(client)).await;
@@ -43,9 +66,8 @@ impl Inquest {
         if let Some(fault) = tallies.iter().find_map(|tally| tally.fault.clone()) {
             return Some(fault);
         }
-        // The runtime queues work for which it cannot start a thread, and tells nobody.
-        if let Err(cause) = std::thread::Builder::new().spawn(|| ()) {
-            return Some(format!("cannot start a thread: {cause}"));
+        if let Some(refusal) = self.refused_thread() {
+            return Some(refusal);
         }
         let Some(cluster) = client.cluster() else {
             return symptom;

@@ -116,13 +116,14 @@ pub(super) async fn run(
     let timekeeper = tokio::spawn(job.clone().keep_time(time));
     let doubter = tokio::spawn(job.clone().prepare_inquest(time));
     let mut timeline = Vec::new();
-    let outcomes = tokio::select! {
+    let mut outcomes = tokio::select! {
         outcomes = job.run_all(inputs) => outcomes,
         () = job.record(&mut timeline, time / TIMELINE_SAMPLES) => unreachable!("recording goes on for ever"),
     };
     announcer.abort();
     timekeeper.abort();
     doubter.abort();
+    job.blame_refused_threads(&mut outcomes);
     job.close().await;
     let seconds = standing.elapsed().as_secs_f64();
     let (before, _) = standing.two_qubit();
@@ -261,6 +262,19 @@ impl Job {
             report.stopped = StopReason::Fault;
         }
         Ok(finished)
+    }
+
+    /// A refused thread may have held up any circuit that gained nothing in time: one that was written
+    /// before the refusal was noticed, or one whose diffs were found and never checked.
+    fn blame_refused_threads(&self, outcomes: &mut [Outcome]) {
+        for Finished { report, .. } in outcomes.iter_mut().flatten() {
+            if report.stopped == StopReason::Deadline
+                && report.diffs.chosen == 0
+                && let Some(refusal) = self.inquest.refused_thread()
+            {
+                (report.stopped, report.fault) = (StopReason::Fault, Some(refusal));
+            }
+        }
     }
 
     async fn write(
@@ -402,10 +416,13 @@ impl Job {
     }
 
     async fn prepare_inquest(self: Arc<Self>, time: Duration) {
-        sleep(time / 3).await;
-        if self.session.standing.removed.load(Relaxed) == 0 {
-            self.inquest.prepare(&self.client).await;
-        }
+        let survey = async {
+            sleep(time / 3).await;
+            if self.session.standing.removed.load(Relaxed) == 0 {
+                self.inquest.prepare(&self.client).await;
+            }
+        };
+        tokio::join!(survey, self.inquest.watch_threads());
     }
 
     /// Tells the nodes the [job's time](crate::clock), again and again.

@@ -5,6 +5,18 @@ use std::process::Command;
 use crate::harness::{Desk, HEADER, stderr};
 
 #[test]
+fn a_run_with_no_time_to_search_says_so() {
+    let desk = Desk::new();
+    desk.write("a.qasm", &format!("{HEADER}cx q[0],q[1];\n"));
+    for (limit, is_warned) in [("--time 0s", true), ("--time 1m", false)] {
+        let output = desk.run(&format!("optimize a.qasm --out out {limit}"));
+        let said = stderr(&output);
+        assert!(output.status.success(), "{said}");
+        assert_eq!(said.contains("time ran out before any search"), is_warned);
+    }
+}
+
+#[test]
 #[cfg(target_os = "linux")]
 fn threads_that_cannot_start_never_look_like_success() {
     // Large stacks make threads, and nothing else, run out of address space: early or late.
