@@ -34,6 +34,8 @@ percent or two early. An adaptive reserve would win that percent, which is worth
   if a majority answered a read that *began* after search ended.
 - **The last harvest lost.** One worker on 2 million gates published 100,000 diffs at the end of a lease,
   too late to be checked. A flood is now published in pieces of 16,000 as it comes.
+- **A stalled disk.** The client timed three syncs before it began. With each delayed by 2 s, a run of 6 s searched nothing and exited 0.
+  Another thread now times them, and each is awaited for 0.3 s at most.
 - **A starved store.** With as many search threads as cores at equal priority, short local runs came back
   stale with a third of their gain. Search threads now give way in that case too.
 - **Nothing at all in 8 s.** On 2 million gates with 32 cores the extractor held a 20% cut and the client

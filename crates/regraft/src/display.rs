@@ -125,7 +125,9 @@ pub fn summary(report: &Report, out: &Path, json: bool) -> anyhow::Result<ExitCo
         }
     }
     let unsearched = report.circuits.iter().filter(|it| {
-        it.stopped == StopReason::Deadline && it.search_seconds.is_none() && it.diffs.saved == 0
+        it.stopped == StopReason::Deadline
+            && it.search_seconds.is_none()
+            && it.diffs.saved + it.diffs.chosen == 0
     });
     let (unsearched, all) = (unsearched.count(), report.circuits.len());
     if unsearched > 0 {

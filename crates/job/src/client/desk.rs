@@ -25,6 +25,8 @@ const LEAST_SHARE_BYTES: usize = 1 << 20;
 const MOST_SHARE_BYTES: usize = 24 << 20;
 /// Written at the start, so that a full disk stops a job before its search and not after.
 const PROBE_BYTES: usize = 64 << 10;
+/// How long a trial sync is waited for, and what a slower one is taken to last.
+const SYNC_PATIENCE: Duration = Duration::from_millis(300);
 /// How many results wait for the disk at once. A file system syncs them together.
 const SYNCS: u64 = 32;
 /// Each has two files open, and together they take a small part of what the process may open.
@@ -56,6 +58,24 @@ pub(super) struct Desk {
     examiner: Arc<Mutex<Option<ThreadPool>>>,
 }
 
+/// What a sync of `probe` takes. A disk that other programs have stalled must not use up the time for
+/// searching, which does not need it.
+fn time_syncs(probe: std::fs::File) -> anyhow::Result<Duration> {
+    let (sender, times) = std::sync::mpsc::channel();
+    let measure = move || {
+        (0..3).try_for_each(|turn| {
+            let began = Instant::now();
+            let written = probe.write_all_at(&[0], turn * PROBE_BYTES as u64);
+            let synced = written.and_then(|()| probe.sync_all());
+            sender.send(synced.map(|()| began.elapsed()))
+        })
+    };
+    (std::thread::Builder::new().spawn(measure)).context("cannot start a thread")?;
+    // The quickest of a few, since one may have waited for another program's writes.
+    let mut times = std::iter::from_fn(|| times.recv_timeout(SYNC_PATIENCE).ok());
+    Ok(times.try_fold(SYNC_PATIENCE, |least, time| time.map(|it| least.min(it)))?)
+}
+
 impl Desk {
     /// For so many `circuits` at once. `out` must exist.
     pub fn new(
@@ -71,19 +91,11 @@ impl Desk {
         let file = tempfile::tempfile_in(out).and_then(|file| {
             file.write_all_at(&[0; PROBE_BYTES], 0)?;
             file.set_len(0)?;
-            // The quickest of a few, since one may have waited for another program's writes.
-            let time_sync = |turn: u64| {
-                let began = Instant::now();
-                (file.write_all_at(&[0], turn * PROBE_BYTES as u64))
-                    .and_then(|()| file.sync_all())
-                    .map(|()| began.elapsed())
-            };
-            let times: std::io::Result<Vec<_>> = (0..3).map(time_sync).collect();
-            file.set_len(0)?;
-            Ok((times?.into_iter().min().unwrap_or_default(), file))
+            Ok((file, tempfile::tempfile_in(out)?))
         });
-        let (sync_time, file) =
-            file.with_context(|| format!("cannot write in {}", out.display()))?;
+        let cannot_write = || format!("cannot write in {}", out.display());
+        let (file, probe) = file.with_context(cannot_write)?;
+        let sync_time = time_syncs(probe).with_context(cannot_write)?;
         let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let syncs_at_once = (files / FILE_LIMIT_PER_SYNC).clamp(1, SYNCS) as usize;
         let share = WAITING_BYTES / circuits.max(1);

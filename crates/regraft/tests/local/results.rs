@@ -70,6 +70,15 @@ fn each_file_is_synced_before_it_is_named_and_each_name_before_the_next() {
 }
 
 #[test]
+fn a_stalled_disk_does_not_keep_a_circuit_from_being_searched() {
+    let desk = desk();
+    fs::create_dir(desk.path("out")).unwrap();
+    let stall = "-f --seccomp-bpf -o trace -e fsync -e inject=fsync:delay_exit=2s:when=1..3";
+    assert!(traced(&desk, stall, &SHORT.replace("0s", "6s")));
+    assert_eq!(desk.report("out")["totals"]["two_qubit_after"], 1);
+}
+
+#[test]
 fn a_cheaper_result_is_kept_only_while_it_is_one_for_this_input_and_coupling() {
     let desk = desk();
     let kept = || desk.report("out")["circuits"][0]["kept"] == true;
