@@ -47,6 +47,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Sharing xors between wires](shuttles.md)
 - [Stacking rows of Toffolis](stacks.md)
 - [Toffolis that cancel in pairs](toffoli-pairs.md)
+- [Compute, use, uncompute](mirrors.md)
 - [Rerouting the columns of a table](reroutes.md)
 - [Tangles of xors](tangles.md)
 - [Pauli networks](pauli-networks.md)
