@@ -71,8 +71,23 @@ The runs on 400 were not repeated with the longer waits.
 
 The price is that a large cluster waits up to 6 s longer for a steward or a holder that has really fallen silent.
 
+## On one core
+
+The other end got worse. The default circuit on one core for 20 s, in three alternating runs: `b029919` left 607,009, 600,340 and 594,639,
+and `28dcee9` left 744,822, 727,558 and 740,301. The first pass is slower.
+
 ## A batch
 
 `generate --circuits 30 --gates 1M --seed 2027` has 468,863 cx. On eight nodes of one 32-core machine for 45 s, in three alternating runs,
 `b029919` left 271,573, 271,310 and 271,060, with its built-in library and routed circuits kept routed. `11b984e`, with the imported
 `nam_325_ecc.json`, left 237,201, 234,536 and 233,869; one result of the last run was stale. That is 13 to 14% fewer, where the aim was a quarter.
+
+## Public circuits
+
+With a quiet core for each circuit, in three alternating runs. All results verify.
+
+| cx left | `b029919` | `28dcee9` |
+|---|---|---|
+| 18 routed circuits, with their maps, 60 s | 243,518; 242,256; 242,312 | 154,107; 156,881; 154,262 |
+| Eight mirrors, 30 s | 56,052; 55,883; 55,593 | 44,037; 44,202; 44,120 |
+| Nine large circuits, 28 s | 294,765; 297,510; 296,979 | 293,146; 292,893; 290,848 |
