@@ -111,3 +111,17 @@ The second row is 4.0% fewer. It includes about 13,000 CNOTs that three lattice 
   CNOTs needs 256ths of them. A rule's right side has only whole multiples of the angles on its left, so no proof can make those.
 - **Wide controlled gates** such as `mcx_noaux_n60` would need another construction altogether, and I found no chain of local steps to it.
 - Sorting the terms of an oracle needs two mirrors to commute though they share spare wires. Not built.
+
+## In a run too short for the whole first pass
+
+Two million gates on one core for 20 s ended at 727,558 to 744,822 `cx`, where the release left 594,639 to 607,009. The report's stage times
+showed why in part: this stage took 5.7 s of 13 and removed 14,278, while phase folding removed 62,660 in 1.6 s. It must run first or not at all, so it is
+now skipped where the tile's share of the time is under 40 tries a gate. Three runs of each, side by side on a busy server:
+
+| Build | `cx` left |
+|---|---|
+| The release | 593,366; 594,258; 599,095 |
+| With the stage always | 756,058; 775,312; 780,986 |
+| Skipped in a hurry | 660,842; 711,460; 739,704 |
+
+That closes about a third of the gap. We did not find the rest; the new stages for other spellings (0.8 s) and the deriving of lemmas are candidates. Only this one threshold was tried.

@@ -40,6 +40,9 @@ const GATES_A_CNOT: usize = 50;
 /// stay, since cheaper stages wait.
 const TRIES_A_GATE: u64 = 8;
 const STAY_PART: u64 = 4;
+/// With fewer tries than this for each gate, the stage would take the time of stages that gain more.
+/// See `journal/mirrors.md`.
+const LEAST_STAY_A_GATE: u64 = 5 * TRIES_A_GATE;
 
 enum Task {
     /// Toffolis first, so that no part of one is taken for a smaller atom.
@@ -68,7 +71,8 @@ struct Mirrors {
 pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
     let (tile, kinds) = (&at.draft.tile, at.rules.gadgets.filter(|_| at.is_free())?);
     let is_toffoli = |&node: &Node| Toffoli::at(kinds, tile, node, |_| true).is_some();
-    at.draft.library.has_stage("mirrors").then_some(())?;
+    let is_hurried = (1..LEAST_STAY_A_GATE * tile.graph.len() as u64).contains(&at.draft.stay);
+    (at.draft.library.has_stage("mirrors") && !is_hurried).then_some(())?;
     tile.graph
         .nodes()
         .filter(is_toffoli)
