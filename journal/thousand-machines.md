@@ -74,7 +74,8 @@ The price is that a large cluster waits up to 6 s longer for a steward or a hold
 ## On one core
 
 The other end got worse. The default circuit on one core for 20 s, in three alternating runs: `b029919` left 607,009, 600,340 and 594,639,
-and `28dcee9` left 744,822, 727,558 and 740,301. The first pass is slower.
+and `28dcee9` left 744,822, 727,558 and 740,301. The first pass is slower. A run in a hurry now skips the stage for mirrors.
+With that, three runs side by side on a busy machine left 660,842 to 739,704, against 593,366 to 599,095: still worse.
 
 ## A batch
 
