@@ -27,6 +27,9 @@ each run but the last. Every result verifies, and none is stale. We had 1,000 ma
 | 400 | `c3b643a` | 687,393 | 612,108 | 582,053 | 561,316 | 550,363 | 549,054 | 542,735 | 541,325 | 1.85 + 1.15% | 83% | 7 |
 | 998 | `1e5c80f` | 765,357 | 668,983 | 616,018 | 571,741 | 554,360 | 547,884 |  | 543,604 | 6.00 + 3.03% | not measured | 0 |
 
+The yardsticks, 25 machines for 16 minutes, left 465,799 of the default circuit and 542,543 of the other. They ran on `e700201`, a later
+build than the 400 had.
+
 The default circuit had 12 regions on 400 machines, where no node passed 699 MiB, and 31 on 998.
 
 20 million gates on 400 machines for 5 minutes (`c3b643a`) went from 9,062,220 cx to 4,786,667, or 47.2% fewer. 0.06% was redone or
@@ -40,6 +43,7 @@ has 870 MiB and verifies in 45 s on eight cores. Two million gates on 40 machine
 | At most 2% redone or undone | Met at 25, 100 and 400. **Missed** at 998: 12%. | Met at 25 and 100. **Missed** at 400 and 998: 3.0% and 9.0%. |
 | At most 5% with an extractor killed | Not run | [1.5% and 2.1%](takeovers.md#a-killed-extractor) on 46 machines in one group, but that is only the successor's count, and both results were stale |
 | 400 reach in 20 s what 25 reach in 90 s | **Missed**: between 20 and 30 s | **Missed**: between 20 and 30 s |
+| 400 reach in 90 s what 25 reach in 16 minutes | **Missed** by 0.14% of the gain, and passed by 98 s | **Missed** by 0.06%, and passed by 98 s |
 | 400 search for 85% of the time | **Missed**: 82% | **Missed**: 83% |
 | 1,000 reach in 50 s what 400 reach in 90 s | **Missed**: between 60 and 68 s | **Missed**: not in 68 s |
 | From 15 s on, more are never behind fewer | Met up to 400. **Missed** at 998, which trail 400 at 30 s and lead at 50 s. | **Missed**: 400 trail 100 at 20 s. 998 trail even 25 at 15 s, and 400 at 50 s. |
@@ -77,7 +81,30 @@ The other end got worse. The default circuit on one core for 20 s, in three alte
 and `28dcee9` left 744,822, 727,558 and 740,301. The first pass is slower. A run in a hurry now skips the stage for mirrors.
 With that, three runs side by side on a busy machine left 660,842 to 739,704, against 593,366 to 599,095: still worse.
 
-## A batch
+## The night
+
+`e700201`, one run: `generate --night` on 400 machines for 20 minutes, with default options and the imported `nam_325_ecc.json`. Later commits
+change how the client handles `--out` and faults, and skip mirrors in very short runs. After 5.7 minutes two replicas of the largest circuit
+lost power, and the first came back with an empty disk. A third was then slowed to 10 ms in 500 until the end. After 7.8 minutes 40 machines
+were cut off for a minute.
+
+14,648,732 cx became 7,285,848 after 60 s, 7,021,327 after 300 s, 6,911,145 after 600 s and 6,799,631 at the end. Every result was on time
+and verifies, the 50 routed circuits stayed routed, and on the largest circuit, which we watched, no saved diff was lost and the best never got worse.
+[Performance](../docs/performance.md#the-night) has the rest. There were 158 takeovers; we have not told those that the faults called for from false ones.
+
+**The aim of leaving a quarter fewer than `b029919` was missed.** On a tenth (`generate --circuits 30 --gates 3M --seed 2027`, 1,407,110 cx, 40 machines
+each for 20 minutes, no faults, one run each), with routed circuits kept routed:
+
+| | `b029919`, built-in library | `e700201`, imported | Fewer |
+|---|--:|--:|--:|
+| Unrouted | 602,185 | 590,011 | 2.0% |
+| Routed | 183,531 | 86,370 | 52.9% |
+| All | 785,716 | 676,381 | 13.9% |
+| Steps of proof | 297 million | 75 million | |
+
+Routed circuits give nine tenths of the difference. Unrouted circuits now hold 87% of what is left, and barely moved.
+
+## A short batch
 
 `generate --circuits 30 --gates 1M --seed 2027` has 468,863 cx. On eight nodes of one 32-core machine for 45 s, in three alternating runs,
 `b029919` left 271,573, 271,310 and 271,060, with its built-in library and routed circuits kept routed. `11b984e`, with the imported
