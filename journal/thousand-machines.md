@@ -119,3 +119,9 @@ With a quiet core for each circuit, in three alternating runs. All results verif
 | 18 routed circuits, with their maps, 60 s | 243,518; 242,256; 242,312 | 154,107; 156,881; 154,262 |
 | Eight mirrors, 30 s | 56,052; 55,883; 55,593 | 44,037; 44,202; 44,120 |
 | Nine large circuits, 28 s | 294,765; 297,510; 296,979 | 293,146; 292,893; 290,848 |
+
+## An extractor killed
+
+The non-repeating circuit on 40 machines for 70 s (`e700201`, one run, nodes that had just run another batch). About 20 s in, the machine that
+extracted for two of the seven regions lost power for good. There were two takeovers, 0.14% of the saved gain was redone or undone, where 5% is
+allowed, and the result, 561,891, verified and was not stale. This was not tried on 400 or 1,000.
