@@ -308,7 +308,7 @@ so marked, and with the fifth away every answer must be.
 | `routed-libraries`: a search thread panicked in `network/ahead.rs`, "the first row waits for none". All results verified. | A bug. One run of two, and not in three runs without a cluster. |
 | `four-of-five`: a job of 10 s beside one of 60 s got no tile, in three runs of three, and exited with 0. | My guess was the stale catalogue. A trace showed a worker staying with a tile of 2,245 gates for 18 s, which the manual allows. The new job now runs after the other. **A stay does not yield to a new job.** |
 | `regions-flood`: after two nodes died in the second round, three workers made 10 million tries in 27 s and published nothing. | One run of three; the others took 0.4 and 16.7 s. Probably stays on starved workers, but that run had no trace. The scenario is unchanged. |
-| `libraries-lost`: 13 of 101 circuits were never searched. | Each worker had had 3 s of processor time in 20. Unchanged. |
+| `libraries-lost`: 13 of 101 circuits were never searched. | I blamed the load, since each worker had had 3 s of processor time in 20. That was only part of it; see below. |
 | `routed-libraries`: a small circuit gained nothing under five rules. | My demand was wrong. It now binds the completed library. |
 | Under `rz-sx-x-cz`, the report's `before.gates` was 1,546 and `verify`'s 1,552. | The two-qubit counts and the results' counts agree. |
 
@@ -323,3 +323,23 @@ so marked, and with the fifth away every answer must be.
 | 2881041: half of the simulation's ambushes roll back instead of wiping | Wider, but the double wipe gets half as many trials. The seeds, their floors and the planted bugs are the same, and one is added. |
 | 2881041: the simulation excuses a stale listing, and counts a stale replica's lost disk as still lost | Weaker exactly as the guarantees are. Convergence demands that none is stale. |
 | c3b643a: the walks' test draws only kinds of gate that begin some move | Yes for today's libraries: five instead of two, with the same limit. But a library that lost all moves of a kind would now drop that kind unnoticed. |
+| fa097ef: two limits on a completed library's size go from 25 to 40 | Looser by exactly the 15 rules that joined the basis. Not a fault test. |
+| fa097ef: an import's test asks that no `gate cx` line is written, not that `cx` has no kind | Yes for what a user sees, since rules may now name a defined gate. |
+
+### The whole check at 215526a
+
+One run with seed 1 took 15 minutes, in four lanes on 32 cores at loads of about 70 to 100. The binary was supplied as that commit's release build.
+**77 scenarios held and `libraries-lost` failed.** No limit was changed. The panic did not come again; e700201 is meant to mend it. The thinnest
+margins were 0.16 s at a deadline, and 9.9 s of 10 without a try, in `minority-early`.
+
+**Open: workers that store nothing miss untouched circuits.** 15 of 101 circuits of 1,000 gates got no search in 20 s, though the two workers had
+24.7 s of processor time and gave others up to 0.72 s. To tell load from a regression, I ran both builds side by side:
+
+| Workers | Processor seconds | Circuits with no gain: b029919 | 215526a | `cx` left: b029919 | 215526a |
+|---|---|---:|---:|---:|---:|
+| Two with `store=no`, seed 1 | 15.9 and 16.5 | 4 | 13 | 20,752 | 22,643 |
+| The same, seed 2 | 15.2 and 15.8 | 2 | 16 | 21,274 | 24,093 |
+| Five that also store | 24.9 and 28.3 | 0 | 0 | 19,687 | 19,844 |
+| Two threads, no cluster | 20.9 and 20.2 | 0 | 0 | 19,720 | 19,820 |
+
+So the release has the weakness too, and it has grown. My guess, not tested: such a worker knows only the few circuits that it samples.
