@@ -51,6 +51,31 @@ pub fn write_qasm(
     out.write_all(&writer.text)
 }
 
+/// The qubits that the file must name, and that no statement of `circuit` does: those that the frame
+/// keeps busy, and the highest hardware qubit, since a file without declarations is only that wide.
+fn unnamed_qubits(frame: &Frame, circuit: &Circuit, qubits: usize) -> BTreeSet<u32> {
+    let is_hardware = (frame.registers.iter()).any(|register| register.form == Form::Hardware);
+    let highest = (qubits as u32).checked_sub(1).filter(|_| is_hardware);
+    let busy = &frame.manner.busy;
+    let mut unnamed: BTreeSet<u32> = (busy.iter().copied().chain(highest))
+        .filter(|&wire| (wire as usize) < qubits)
+        .collect();
+    // A copied statement has the wire of the variables, and may fence qubits that it does not name.
+    let has_copies = frame.wire_name(circuit.wires.saturating_sub(1)).is_none();
+    for gate in &circuit.gates {
+        if unnamed.is_empty() {
+            break;
+        }
+        let names_its_qubits = gate.op.kind == Kind::FENCE && !has_copies;
+        for wire in gate.wires() {
+            if gate.op.kind.is_gate() || names_its_qubits && busy.binary_search(wire).is_err() {
+                unnamed.remove(wire);
+            }
+        }
+    }
+    unnamed
+}
+
 struct Writer<'a> {
     frame: &'a Frame,
     gate_set: &'a GateSet,
@@ -92,51 +117,11 @@ impl<'a> Writer<'a> {
                 (Form::Single, _) => writeln!(self.text, "{new} {name};")?,
             }
         }
-        self.keep_busy(circuit)?;
-        self.keep_width(circuit)
-    }
-
-    /// Gives an identity to each qubit that must have a gate, and has none left.
-    fn keep_busy(&mut self, circuit: &Circuit) -> io::Result<()> {
-        let mut idle = BTreeSet::from_iter(&self.frame.manner.busy);
-        for gate in circuit.gates.iter().filter(|gate| gate.op.kind.is_gate()) {
-            if idle.is_empty() {
-                break;
-            }
-            gate.wires().iter().for_each(|wire| _ = idle.remove(wire));
+        let identity = manner.dialect.spelling("id");
+        for wire in unnamed_qubits(self.frame, circuit, self.qubits.len()) {
+            writeln!(self.text, "{identity} {};", self.qubits[wire as usize])?;
         }
-        let mut names = idle
-            .iter()
-            .filter_map(|&&wire| self.qubits.get(wire as usize));
-        names.try_for_each(|name| writeln!(self.text, "i {name};"))
-    }
-
-    /// Hardware qubits are not declared, so a file is only as wide as the highest one it mentions.
-    fn keep_width(&mut self, circuit: &Circuit) -> io::Result<()> {
-        let is_hardware = self
-            .frame
-            .registers
-            .iter()
-            .any(|register| register.form == Form::Hardware);
-        let Some(name) = self.qubits.last().filter(|_| is_hardware) else {
-            return Ok(());
-        };
-        let highest = self.qubits.len() as u32 - 1;
-        // A copied statement has the wire of the variables, and may fence qubits that it does not name.
-        let has_copies = self
-            .frame
-            .wire_name(circuit.wires.saturating_sub(1))
-            .is_none();
-        let mentions = |gate: &Gate| {
-            gate.wires.contains(&highest)
-                && (gate.op.kind.is_gate() || gate.op.kind == Kind::FENCE && !has_copies)
-        };
-        if circuit.gates.iter().any(mentions) || self.frame.manner.busy.last() == Some(&highest) {
-            Ok(())
-        } else {
-            let identity = self.frame.manner.dialect.spelling("id");
-            writeln!(self.text, "{identity} {name};")
-        }
+        Ok(())
     }
 
     fn gate(&mut self, gate: &'a Gate) -> Option<()> {
