@@ -17,6 +17,20 @@ refuses a win that would break the bound. The options differ in whose savings a 
 Ancestors alone are airtight, since a selection holds them. But a Grover oracle saves its T gates in the Toffolis and spends them far away,
 in gates with three controls, and loses 15%.
 
-What the chosen rule leaves open: a selection can lack a diff that saved rotations, because it lost to another worker's or came too late,
-and hold one that spent them. The count then ends above the input's only if nothing else in the circuit has saved any. We have not seen
-that. A last check in the extractor would close it, at the price of counting rotations for every diff there.
+## Closing the two gaps
+
+The tile's rule left two ways past the bound.
+
+**A selection could lack the diff that saved a rotation**, because it lost to another worker's or came too late, and hold one that spent it.
+
+| Option | |
+|---|---|
+| Replicas refuse such a selection | Old logs would no longer replay, and the bound is no part of being equal to the input. |
+| The client stops at the last selection within the bound | One stray T gate would cost all later gain. |
+| **The extractor refuses the exchange** (`extract/src/allowance.rs`) | It counts each distinct rewrite once. A refused diff is weighed again when another has saved some. |
+
+Every selection is made of whole exchanges, so each keeps the bound. A successor starts with what its base has saved against the
+root. A region is bound by its own root, so the sum is too. The tile's rule stays: without it a worker would build on wins that are refused.
+
+**Spelling a result merged rotations.** Under `rz-sx-x-cz`, `rz(pi/8); h; h; rz(pi/8)` came out with a T gate. The report hid that,
+since it counted the input after spelling it too. The speller now leaves such a pair apart, and `before` counts the rotations as they came.

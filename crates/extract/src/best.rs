@@ -19,6 +19,8 @@ pub(crate) enum Refusal {
     Cycle(Vec<GateIx>),
     /// Its diffs conflict with each other, or do not fit the gates that they name.
     Misfit,
+    /// It would leave more non-Clifford rotations than the root has.
+    Rotations,
 }
 
 /// The net effect of the open exchange on the graph.

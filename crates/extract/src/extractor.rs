@@ -3,11 +3,12 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use regraft_circuit::{Circuit, Cost};
+use regraft_circuit::{Circuit, Cost, NonClifford};
 use regraft_diff::graph::{Node, prefetch_range};
 use regraft_diff::{DiffId, GateId, Placed, Selection, SelectionId, Snapshot, Tile};
 use regraft_rules::Library;
 
+use crate::allowance::Allowance;
 use crate::best::{Best, Refusal, by_wire};
 use crate::changes::Changes;
 use crate::component::Component;
@@ -57,6 +58,7 @@ pub struct Extractor {
     pool: Pool,
     max_pool_bytes: usize,
     best: Best,
+    allowance: Allowance,
     changes: Changes,
     sweep: Sweep,
     wear: Wear,
@@ -106,11 +108,18 @@ impl Extractor {
             sweep: Sweep::new(circuit, &nodes, seed),
             wear: Wear::default(),
             best,
+            allowance: Allowance::default(),
             changes,
             unsettled: VecDeque::new(),
             work_allowed: 0,
             stats: Stats::default(),
         }
+    }
+
+    /// Lets diffs add so many non-Clifford rotations: those that the base has fewer than its root.
+    pub fn with_spare_rotations(mut self, spare: NonClifford) -> Extractor {
+        self.allowance.spare = spare;
+        self
     }
 
     /// Sets the memory for recent diffs. Older ones are frozen if chosen, and otherwise forgotten.
@@ -315,6 +324,7 @@ impl Extractor {
                     self.set_fate(diff, Fate::Refused);
                     self.pool.watch(diff, &cycle);
                 }
+                Err(Refusal::Rotations) => self.allowance.defer(diff),
                 Err(Refusal::Misfit) => {}
             }
         }
@@ -324,8 +334,15 @@ impl Extractor {
 
     /// Makes an exchange that gains, or changes nothing.
     fn make(&mut self, exchange: &Exchange) -> Result<(), Refusal> {
+        let spare = self.allowance.after(&self.pool, exchange);
+        let spare = spare.ok_or(Refusal::Rotations)?;
         self.best.open(&mut self.pool, exchange)?;
         self.best.commit();
+        for diff in self.allowance.settle(spare) {
+            if self.pool.is_open(diff) {
+                self.unsettle(diff);
+            }
+        }
         self.sweep
             .follow(&self.best.graph, &self.best.turnover, exchange.gain.gates);
         self.wear.made += self.best.turnover.fresh.len();
@@ -431,6 +448,13 @@ impl Extractor {
                         self.unsettle(seed);
                     }
                     component.cyclic(&cycle)
+                }
+                Refusal::Rotations => {
+                    self.allowance.defer(seed);
+                    Cyclic {
+                        with: wanted,
+                        without: component.those(|diff| self.pool.saves_rotations(diff)) - wanted,
+                    }
                 }
                 Refusal::Misfit => Cyclic {
                     with: wanted,

@@ -11,6 +11,7 @@
 //! | `sweep` | tiles and their leases |
 //! | `partition` | the regions of a circuit that is too large for one extractor |
 
+mod allowance;
 mod best;
 mod changes;
 mod component;

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use hashbrown::HashTable;
 use prefetch_index::prefetch_index;
-use regraft_circuit::{Circuit, Cost, Gate, GateSet};
+use regraft_circuit::{Circuit, Cost, Gate, GateSet, NonClifford};
 use regraft_diff::graph::{Node, prefetch_range};
 use regraft_diff::{DiffId, GateId, Placed, Rewrite, RewriteId};
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -83,6 +83,7 @@ pub(crate) struct Effect {
     pub before: Circuit,
     pub made: Circuit,
     pub gain: Cost,
+    pub rotations_saved: NonClifford,
 }
 
 impl Effect {
@@ -276,6 +277,12 @@ impl Pool {
         self.get(diff).is_some_and(|entry| !entry.is_chosen())
     }
 
+    /// Whether a diff in the pool removes non-Clifford rotations of either kind.
+    pub fn saves_rotations(&self, diff: DiffIx) -> bool {
+        let saved = self.entry(diff).effect.rotations_saved;
+        saved.t > 0 || saved.other_rotations > 0
+    }
+
     pub fn holder(&self, gate: GateIx) -> Holder {
         let holder = self.maker(gate.maker).holders.get(gate.index as usize);
         holder.map_or(Holder::Nobody, |holder| holder.unpack())
@@ -396,6 +403,8 @@ impl Pool {
                 before: rewrite.before().clone(),
                 made: rewrite.made().clone(),
                 gain: rewrite.gain(gate_set),
+                rotations_saved: NonClifford::of(rewrite.before(), gate_set)
+                    - NonClifford::of(rewrite.after(), gate_set),
             };
             self.bytes += effect.bytes();
             Arc::new(effect)

@@ -1,5 +1,6 @@
 //! The extractor against the checker, the simulator and brute force.
 
 mod choice;
+mod rotations;
 mod tiles;
 mod world;

@@ -1,6 +1,6 @@
 //! Turns an extractor's progress into selections.
 
-use regraft_circuit::Cost;
+use regraft_circuit::{Cost, NonClifford};
 use regraft_diff::{Rank, Selection};
 use regraft_extract::Extractor;
 use regraft_search::repeats;
@@ -46,7 +46,11 @@ impl Extraction {
         ) = (start.origin, start.best.unzip());
         let base = best.map(|best| (best.id, best.number.0));
         let extractor = match snapshot {
-            Some(snapshot) => Extractor::new(library, snapshot, base, seed),
+            Some(snapshot) => {
+                let count = |circuit| NonClifford::of(circuit, library.gate_set());
+                let spare = count(&circuit) - count(&snapshot.circuit);
+                Extractor::new(library, snapshot, base, seed).with_spare_rotations(spare)
+            }
             None => Extractor::of_root(library, &circuit, id, seed),
         };
         Self {
