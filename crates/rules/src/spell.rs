@@ -101,14 +101,8 @@ impl Library {
             },
             spelt: Vec::with_capacity(2 * circuit.gates.len()),
         };
-        let rule = |index: RuleIx| &self.rules()[index.0 as usize];
-        let helps = NEEDS
-            .spelling
-            .iter()
-            .filter_map(|&need| self.met_needs()[need]);
-        let helps = helps.filter(|&index| self.header.is_native(rule(index)));
-        for index in self.unfoldings().chain(helps) {
-            let known = Known::new(index, rule(index));
+        for index in self.spelling_rules() {
+            let known = Known::new(index, &self.rules()[index.0 as usize]);
             speller.rules[usize::from(known.left[known.left.len() - 1].0.0)].push(known);
         }
         for gate in circuit.gates.iter().cloned().zip(0..) {
@@ -130,6 +124,13 @@ impl Library {
             true => Cow::Owned(self.spell(circuit, |_, _| {})),
             false => Cow::Borrowed(circuit),
         }
+    }
+
+    /// The rules and lemmas that [`Library::spell`] may use. With fewer it would leave more gates.
+    pub fn spelling_rules(&self) -> impl Iterator<Item = RuleIx> {
+        let helps = (NEEDS.spelling.iter()).filter_map(|&need| self.met_needs()[need]);
+        let is_native = |index: &RuleIx| self.header.is_native(&self.rules()[index.0 as usize]);
+        self.unfoldings().chain(helps.filter(is_native))
     }
 
     /// The rules and lemmas that replace a defined gate by its body.
@@ -177,9 +178,14 @@ impl<F: FnMut(Step, u32)> Speller<F> {
     }
 }
 
+/// Whether `angle` is an odd multiple of π/4.
+fn is_t(angle: &Angle) -> bool {
+    angle.as_turns().is_some_and(|it| it.trailing_zeros() == 61)
+}
+
 impl<F: FnMut(Step, u32)> Trail<F> {
-    /// Applies `rule` to a word and the gate after it. False if a kind or an angle does not fit, or if
-    /// an angle would pass its limits.
+    /// Applies `rule` to a word and the gate after it. False if a kind or an angle does not fit, if an
+    /// angle would pass its limits, or if it would make a T gate out of other rotations.
     #[inline]
     fn apply(&mut self, rule: &Known, word: &[Numbered], last: &Numbered) -> bool {
         let at = |place: usize| word.get(place).unwrap_or(last);
@@ -197,7 +203,10 @@ impl<F: FnMut(Step, u32)> Trail<F> {
                 angle = &angle + &at(place).0.op.angle.times(times);
             }
             let is_copy = made.turns == 0 && made.terms.len() == 1;
-            if !is_copy && !angle.is_within_limits() {
+            let has_t = |&(place, _): &(usize, i64)| is_t(&at(place).0.op.angle);
+            if !is_copy && !angle.is_within_limits()
+                || made.terms.len() > 1 && is_t(&angle) && !made.terms.iter().any(has_t)
+            {
                 self.due.truncate(due);
                 return false;
             }

@@ -21,14 +21,14 @@ pub(super) struct Spelt {
     pub circuit: Circuit,
     pub blocks: Vec<u8>,
     pub steps: u64,
+    /// All the rules that spell, since `verify` counts the input's gates by spelling it too.
     pub used: Vec<usize>,
 }
 
 pub(super) fn spell(library: &Library, circuit: &Circuit) -> io::Result<Spelt> {
     let ordered = Replay::new(circuit, 0).circuit();
     let ordered = ordered.expect("a list of gates has no cycle");
-    let (mut columns, mut is_used) = (Vec::new(), vec![false; library.rules().len()]);
-    let (mut steps, mut last_old) = (0, 0);
+    let (mut columns, mut steps, mut last_old) = (Vec::new(), 0, 0);
     let circuit = library.spell(&ordered, |Step { rule, anchor }, numbered| {
         if steps % BLOCK_STEPS == 0 {
             columns.push([const { Vec::new() }; 2]);
@@ -44,7 +44,7 @@ pub(super) fn spell(library: &Library, circuit: &Circuit) -> io::Result<Spelt> {
             false => 2 * u64::from(numbered - 1 - anchor),
         };
         put_varint(anchors, code);
-        (is_used[rule.0 as usize], steps) = (true, steps + 1);
+        steps += 1;
     });
     let mut blocks = Vec::new();
     for (block, first) in columns.iter().zip((0..steps).step_by(BLOCK_STEPS)) {
@@ -54,7 +54,7 @@ pub(super) fn spell(library: &Library, circuit: &Circuit) -> io::Result<Spelt> {
         circuit,
         blocks,
         steps: steps as u64,
-        used: (0..is_used.len()).filter(|&rule| is_used[rule]).collect(),
+        used: library.spelling_rules().map(|it| it.0 as usize).collect(),
     })
 }
 

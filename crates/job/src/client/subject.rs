@@ -85,7 +85,6 @@ impl Subject {
         let Original {
             checker, circuit, ..
         } = &destination.original;
-        let gates = checker.library().gate_set();
         let size = circuit.gates.len();
         let (manuscript, (before, pairs)) = join(
             size,
@@ -93,7 +92,7 @@ impl Subject {
             || {
                 join(
                     size,
-                    || Counts::of(&checker.library().spelt(circuit), gates),
+                    || Counts::of_input(circuit, checker.library()),
                     || Coupling::of_circuit(circuit),
                 )
             },

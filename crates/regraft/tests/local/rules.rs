@@ -174,3 +174,34 @@ fn a_result_is_spelt_in_the_declared_gates() {
         assert_eq!(desk.run(&verify).status.code(), Some(1));
     }
 }
+
+/// Spelling this input takes a lemma that spelling its result does not.
+#[test]
+fn the_report_and_verify_count_a_spelt_input_alike() {
+    let body =
+        "h q[1]; s q[1]; x q[0]; s q[1]; h q[1]; x q[0]; cx q[0],q[1]; h q[0]; cx q[0],q[1];";
+    for rules in ["rz-sx-x-cz", "rz-sx-x-ecr"] {
+        let desk = Desk::new();
+        desk.write("a.qasm", &format!("{HEADER}{body}"));
+        desk.succeed(&format!(
+            "optimize a.qasm --out out --tries 1000 --rules {rules}"
+        ));
+        let verify = format!("verify a.qasm out/a.qasm out/a.proof --json --rules {rules}");
+        let verdict: serde_json::Value = serde_json::from_slice(&desk.run(&verify).stdout).unwrap();
+        let report = &desk.report("out")["circuits"][0];
+        for side in ["before", "after"] {
+            assert_eq!(report[side]["gates"], verdict[side]["gates"], "{rules}");
+        }
+    }
+}
+
+#[test]
+fn spelling_a_result_makes_no_t_gate() {
+    let desk = Desk::new();
+    let body = "rz(pi/8) q[0]; h q[0]; h q[0]; rz(pi/8) q[0]; cx q[0],q[1];";
+    desk.write("a.qasm", &format!("{HEADER}{body}"));
+    desk.succeed("optimize a.qasm --out out --tries 1000 --rules rz-sx-x-cz");
+    desk.succeed("verify a.qasm out/a.qasm out/a.proof --rules rz-sx-x-cz");
+    let report = &desk.report("out")["circuits"][0];
+    assert!(report["before"]["t"] == 0 && report["after"]["t"] == 0);
+}
