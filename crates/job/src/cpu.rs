@@ -49,3 +49,29 @@ impl SearchClocks {
         seconds_of(ClockId::ProcessCPUTime) - search_s
     }
 }
+
+/// The share of a core that a thread has lately had while it wanted one.
+#[derive(Default)]
+pub(crate) struct CoreShare {
+    /// The time that it went without, and all the time, both fading.
+    missed_s: f64,
+    wanted_s: f64,
+}
+
+impl CoreShare {
+    const MEMORY_S: f64 = 3.0;
+    /// Until more is known, it is taken to have had a whole core for this long.
+    const PRIOR_S: f64 = 0.2;
+
+    /// Notes that it has had `used_s` of processor time in `passed`.
+    pub fn note(&mut self, used_s: f64, passed: std::time::Duration) {
+        let passed_s = passed.as_secs_f64();
+        let kept = (-passed_s / Self::MEMORY_S).exp();
+        self.missed_s = kept * self.missed_s + (passed_s - used_s).max(0.0);
+        self.wanted_s = kept * self.wanted_s + passed_s;
+    }
+
+    pub fn get(&self) -> f64 {
+        1.0 - self.missed_s / (self.wanted_s + Self::PRIOR_S)
+    }
+}

@@ -398,6 +398,30 @@ impl Steward {
         })
     }
 
+    /// Logs the figures that explain a slow or wasteful search.
+    pub fn log_course(&self, now_ms: u64) {
+        if let Some((quote, extraction)) = self.quote(now_ms).zip(self.extraction.as_ref()) {
+            let (stats, gain) = (extraction.extractor.stats(), self.gain());
+            tracing::debug!(
+                two_qubit = quote.cost.two_qubit,
+                gates = quote.cost.gates,
+                holders = quote.workers,
+                crowd = quote.crowd,
+                handovers = quote.handovers,
+                backlog_ms = quote.backlog_ms,
+                lavish = self.leases.lavish().count(),
+                tiles = stats.tiles,
+                shared = stats.shared_tiles,
+                diffs = stats.offered,
+                spent_s = self.payoff.as_ref().map_or(0.0, Payoff::spent_s) as u64,
+                saved = gain.saved,
+                redone = gain.redone,
+                undone = gain.undone,
+                "course"
+            );
+        }
+    }
+
     /// Brings `tally` up to date. It must be the same one each time.
     pub fn count(&mut self, tally: &mut Tally) {
         for report in self.reports.drain(..) {

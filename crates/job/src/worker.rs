@@ -11,6 +11,7 @@ mod run;
 mod scheduler;
 mod shortlist;
 mod thread;
+mod wards;
 
 use std::sync::Arc;
 

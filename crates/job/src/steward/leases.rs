@@ -32,7 +32,7 @@ const SHIPPING_MS: u64 = 2_500;
 /// The share of a core below which a first pass is better begun again elsewhere.
 const STARVED_SHARE: f32 = 0.12;
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 enum Stage {
     Held,
     /// Its worker has gone on to another tile here, or has been told to give it back.
@@ -223,15 +223,16 @@ impl Leases {
             || (self.holders().count() + 1) * terms.tile_gates * 5 <= gates * 4
     }
 
+    /// The leases whose holders may look for wins with long proofs.
+    pub fn lavish(&self) -> impl Iterator<Item = LeaseName> {
+        let open = self.open.iter();
+        open.filter_map(|(&name, it)| (it.is_lavish && it.stage == Stage::Held).then_some(name))
+    }
+
     /// Decides whether the holder of `name` must keep to short proofs. The holder of a whole circuit
     /// never must: no other tile's gains wait behind its own.
     pub fn is_frugal(&mut self, name: LeaseName, allows: impl FnOnce(usize) -> bool) -> bool {
-        let is_lavish = |it: &Lease| it.is_lavish && it.stage == Stage::Held;
-        let others = self
-            .open
-            .iter()
-            .filter(|&(&other, it)| other != name && is_lavish(it))
-            .count();
+        let others = self.lavish().filter(|&other| other != name).count();
         self.open.get_mut(&name).is_some_and(|lease| {
             lease.is_lavish = lease.terms.is_whole || allows(others);
             !lease.is_lavish
@@ -350,6 +351,7 @@ impl Leases {
             beat.core_share.is_some_and(|share| share < STARVED_SHARE) && self.may_revoke();
         match self.open.get_mut(&beat.lease) {
             Some(lease) if is_starved && lease.terms.is_fresh && lease.awaited.is_none() => {
+                tracing::debug!(lease.gates, beat.core_share, "a first pass is revoked");
                 extractor.take_back(lease.tile);
                 self.taken_back.insert(beat.lease);
                 self.open.remove(&beat.lease);
@@ -396,6 +398,9 @@ impl Leases {
             // Its worker has died, or its link is too slow. Small tiles would spoil that first pass.
             let is_lost =
                 lease.terms.is_fresh && (lease.stage == Stage::Held || lease.awaited.is_some());
+            if is_lost || lease.stage != Stage::Returned {
+                tracing::debug!(lease.gates, ?lease.stage, is_lost, "a lease has lapsed");
+            }
             if is_lost && self.taken_back.len() < MAX_TAKEN_BACK {
                 self.taken_back.insert(name);
                 extractor.take_back(lease.tile);

@@ -29,6 +29,7 @@ const ANSWERING: Duration = Duration::from_millis(40);
 const LOAN: Duration = Duration::from_millis(25);
 /// The graph of a new circuit of so many gates is built before a worker asks for it.
 const EAGER_GATES: i64 = 50_000;
+const LOGGING: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_millis(200);
 
 /// What all of a node's stewards share.
@@ -94,6 +95,7 @@ pub(super) struct StewardHost {
     resources: Arc<Resources>,
     notices: Arc<Mutex<Notices>>,
     epoch: Instant,
+    logged: Instant,
     /// The calls that the steward has yet to hear, and those that it has yet to answer.
     calls: Vec<(Call, Caller)>,
     replies: HashMap<Ticket, Caller>,
@@ -127,6 +129,7 @@ impl StewardHost {
             resources,
             notices,
             epoch: Instant::now(),
+            logged: Instant::now(),
             calls: Vec::new(),
             replies: HashMap::new(),
             tickets: 0,
@@ -266,6 +269,7 @@ impl StewardHost {
 
     /// Takes in some news and all calls, and gives some answers.
     fn turn(&mut self) -> Result<(), Error> {
+        let _span = tracing::info_span!("steward", group = %self.group.id()).entered();
         let status = self.group.status();
         let is_large = status.input_cost.is_some_and(|it| it.gates >= EAGER_GATES);
         let wanted = (self.read.is_none() && is_large && status.stats.saved == 0)
@@ -292,6 +296,10 @@ impl StewardHost {
         self.post();
         self.send(Steward::answer);
         self.post();
+        if self.logged.elapsed() >= LOGGING {
+            self.logged = Instant::now();
+            self.steward.log_course(self.now_ms());
+        }
         Ok(())
     }
 

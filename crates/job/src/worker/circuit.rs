@@ -76,6 +76,10 @@ pub(super) struct CircuitHandle {
     /// When its search ends, in the job's time.
     pub until_ms: AtomicU64,
     pub setting: OnceCell<Setting>,
+    /// When this process heard of it, and when it last asked whether it has had a lease.
+    pub opened: Instant,
+    pub asked_after: Mutex<Option<Instant>>,
+    is_touched: AtomicBool,
     state: Mutex<State>,
 }
 
@@ -127,6 +131,9 @@ impl CircuitHandle {
             experience,
             until_ms: AtomicU64::new(part.end_ms()),
             setting: OnceCell::new(),
+            opened: Instant::now(),
+            asked_after: Mutex::default(),
+            is_touched: AtomicBool::new(false),
             state: Mutex::default(),
         }
     }
@@ -168,7 +175,14 @@ impl CircuitHandle {
     }
 
     pub fn hear(&self, quote: Option<Quote>) {
+        let is_touched = quote.is_some_and(|it| it.rate.seconds > 0.0 || it.is_searched);
+        self.is_touched.fetch_or(is_touched, Relaxed);
         self.state.lock().quote = Some((quote, Instant::now()));
+    }
+
+    /// Whether it is known to have had a lease.
+    pub fn is_touched(&self) -> bool {
+        self.is_touched.load(Relaxed)
     }
 
     /// How many workers were here when the steward was last heard, and at least one.

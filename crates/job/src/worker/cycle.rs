@@ -9,7 +9,7 @@ use crate::protocol::LeaseTerms;
 const PATIENCE_MS: u64 = 1_000;
 /// How long a worker waits for a lease before it searches a standby. Most waits are shorter, and
 /// the machine's cores are then better left to the first pass and the store.
-const STANDBY_PATIENCE_MS: u64 = 4_000;
+const STANDBY_PATIENCE_MS: u64 = 2_500;
 /// How often a worker that cannot get a new tile publishes what it has found in the old one.
 const OVERTIME_MS: u64 = 2_000;
 /// How soon a worker that rests looks again.
@@ -126,6 +126,15 @@ impl Cycle {
             false if is_behind => Phase::Resting { due_ms },
             _ => Phase::Serving { due_ms },
         };
+    }
+
+    /// Ends the lease by `end_ms`.
+    pub fn end_by(&mut self, end_ms: u64) {
+        if let Phase::Serving { due_ms } | Phase::Resting { due_ms } | Phase::Idling { due_ms } =
+            &mut self.phase
+        {
+            *due_ms = end_ms.min(*due_ms);
+        }
     }
 
     /// Takes the answer to give the tile back.

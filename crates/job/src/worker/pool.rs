@@ -48,6 +48,8 @@ pub(super) struct Post {
     pub circuit: Mutex<Option<Arc<CircuitHandle>>>,
     /// Makes it stop searching, and look at how things stand.
     pub interrupt: Arc<AtomicBool>,
+    /// When it is to be done with its tile, because another job needs a worker.
+    pub summons: Mutex<Option<Instant>>,
 }
 
 /// See the module.
@@ -92,6 +94,7 @@ impl WorkerPool {
         tokio::spawn(pool.clone().follow_catalogue(host.clone()));
         if threads > 0 && pool.client.cluster().is_some() {
             tokio::spawn(pool.clone().prepare_builtin());
+            tokio::spawn(pool.clone().watch_wards());
         }
         pool
     }
@@ -111,6 +114,19 @@ impl WorkerPool {
             if post.circuit.lock().as_ref().is_some_and(|it| !it.is_open()) {
                 post.interrupt.store(true, Relaxed);
             }
+        }
+    }
+
+    /// Gives one worker `notice` to end its lease or its stay, if all work on other jobs than that
+    /// of `circuit`. Within one job, each circuit's stays leave the others their share.
+    pub(super) fn summon(&self, circuit: &CircuitHandle, notice: Duration) {
+        let is_elsewhere = |post: &Arc<Post>| {
+            (post.circuit.lock().as_ref()).is_some_and(|it| !Arc::ptr_eq(&it.job, &circuit.job))
+        };
+        let posts = self.posts.lock();
+        if let Some(post) = posts.first().filter(|_| posts.iter().all(is_elsewhere)) {
+            *post.summons.lock() = Some(Instant::now() + notice);
+            post.interrupt.store(true, Relaxed);
         }
     }
 

@@ -32,6 +32,8 @@ pub(super) struct TileRun {
     pub lease: Duration,
     /// Until when work that needs the tile as it is may go on, whatever the lease.
     pub stay_end: Instant,
+    /// The share of a core that the worker can count on until then.
+    pub core_share: f64,
     /// When the tile came, in the job's time.
     pub began_ms: u64,
     /// The processor time since the last harvest, if there has been any search.
@@ -59,7 +61,8 @@ impl TileRun {
         stop: &AtomicBool,
     ) -> (u64, f64) {
         let (now, left) = (Instant::now(), self.circuit.time_left());
-        let stay_ms = self.stay_end.saturating_duration_since(now).as_millis();
+        let stay = self.stay_end.saturating_duration_since(now);
+        let stay_ms = (stay.as_millis() as f64 * self.core_share).ceil();
         self.search
             .allow_stay((stay_ms as u64).saturating_mul(TRIES_PER_MS));
         let grace = MAX_GRACE.min(GRACE_LEASES * self.lease);

@@ -12,6 +12,7 @@ use super::outbox::{Delivery, Outbox};
 use super::pool::{Post, WorkerPool};
 use super::run::TileRun;
 use super::scheduler::{Held, Leased, Standpoint};
+use crate::cpu::CoreShare;
 use crate::panics::{AFTER_PANIC, survive};
 use crate::protocol::Grant;
 
@@ -25,6 +26,7 @@ struct Worker {
     /// For the library of the latest tile.
     searcher: Option<(Arc<Memory>, Searcher)>,
     outbox: Outbox,
+    core_share: CoreShare,
 }
 
 /// Works until the node stops.
@@ -38,6 +40,7 @@ pub(super) fn work(pool: &Arc<WorkerPool>, name: &str) {
         epoch: Instant::now(),
         searcher: None,
         outbox: Outbox::new(pool.clone(), id),
+        core_share: CoreShare::default(),
     };
     while let Err(cause) = survive(|| worker.run()) {
         worker.searcher = None;
@@ -109,6 +112,10 @@ impl Worker {
             .library()
             .gate_set()
             .cost_of(&tile.gates.circuit);
+        if terms.is_some_and(|it| it.is_fresh) {
+            let (name, ms) = (&circuit.entry.name, circuit.job.clock.now_ms());
+            tracing::debug!(name, ms, cost.gates, is_opening, "a first pass begins");
+        }
         let mut search = searcher.open(tile, setting.coupling, effort);
         search.set_whole(terms.is_some_and(|terms| terms.is_whole));
         search.set_frugal(leased.is_frugal);
@@ -125,6 +132,7 @@ impl Worker {
             cost,
             lease: Duration::from_millis(terms.map_or(0, |terms| terms.search_ms)),
             stay_end: Instant::now() + leased.stay,
+            core_share: self.core_share.get(),
             unreported_s: None,
         };
         Some((run, cycle))
@@ -144,6 +152,10 @@ impl Worker {
             {
                 cycle.revoke();
             }
+            if let Some(end) = self.post.summons.lock().take() {
+                run.stay_end = run.stay_end.min(end);
+                cycle.end_by(end.duration_since(self.epoch).as_millis() as u64);
+            }
             match answer {
                 Ok(Some(Leased {
                     grant: Grant::Extend { search_ms },
@@ -154,6 +166,7 @@ impl Worker {
                 })) => {
                     (run.lease, run.stay_end) =
                         (Duration::from_millis(search_ms), Instant::now() + stay);
+                    run.core_share = self.core_share.get();
                     run.search.renew();
                     run.search.set_frugal(is_frugal);
                     let is_exhausted = run.search.is_exhausted();
@@ -195,7 +208,9 @@ impl Worker {
 
     fn search(&mut self, run: &mut TileRun, time: Duration, stop: &AtomicBool) {
         if let Some((_, searcher)) = &mut self.searcher {
+            let began = Instant::now();
             let (tries, search_s) = run.search(searcher, time, stop);
+            self.core_share.note(search_s, began.elapsed());
             self.pool.count_search(tries, search_s);
         }
     }
