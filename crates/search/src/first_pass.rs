@@ -36,7 +36,7 @@ mod stack;
 mod stage;
 mod swaps;
 mod syndrome;
-mod toffoli;
+pub(crate) mod toffoli;
 mod words;
 
 use regraft_diff::graph::{Node, Port};

@@ -12,6 +12,7 @@ pub(crate) mod clifford;
 pub(crate) mod linear;
 #[cfg(test)]
 mod tests;
+pub(crate) mod toffoli;
 
 use std::cmp::Reverse;
 

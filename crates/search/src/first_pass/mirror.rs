@@ -5,24 +5,20 @@
 //! nothing is left. Then it takes needless [controls](control) off, and last gives the Toffolis that
 //! mirrors have left their relative-phase form.
 
-mod atom;
 mod control;
 mod growth;
-mod lift;
-mod moves;
-mod net;
 mod plan;
 mod proof;
 
 use regraft_diff::MAX_REWRITE_GATES;
 use regraft_diff::graph::Node;
 
-use self::atom::{Atom, Name, Shape};
-use self::net::{Net, Refusal};
 use self::plan::{Aim, Survey};
 use super::toffoli::Toffoli;
 use super::{PassRules, Setting, Stage};
 use crate::prover::Unproved;
+use crate::prover::toffoli::atom::{Atom, Name, Shape};
+use crate::prover::toffoli::net::{Net, Refusal};
 use crate::reuse::Placer;
 
 /// The gates or atoms taken between two looks at the clock.

@@ -9,7 +9,7 @@ use super::rules::GadgetRules;
 use crate::shape::Tokened;
 
 /// An eighth of a turn.
-pub(super) const EIGHTH: u64 = 1 << 61;
+pub(crate) const EIGHTH: u64 = 1 << 61;
 /// The most rotations in a row that are looked past.
 const MAX_TURNS: usize = 16;
 /// The most CNOTs that are followed along a target. It is even.

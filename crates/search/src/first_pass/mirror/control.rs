@@ -5,8 +5,8 @@
 //! CNOT and a Toffoli with an *open* control, which commutes with every gate that has the closed one,
 //! and joins the second.
 
-use super::atom::{Atom, Leg, Name, Shape};
-use super::net::Net;
+use crate::prover::toffoli::atom::{Atom, Leg, Name, Shape};
+use crate::prover::toffoli::net::Net;
 
 /// The most legs between the two Toffolis on one wire.
 const MAX_BETWEEN: usize = 256;

@@ -2,8 +2,8 @@
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::atom::{Atom, Leg, Name, Shape};
 use super::plan::{Aim, Read, Survey, Write};
+use crate::prover::toffoli::atom::{Atom, Leg, Name, Shape};
 
 /// A dead gate goes to its image past all that stands between them on their target. So many of those
 /// steps count as one more gate.

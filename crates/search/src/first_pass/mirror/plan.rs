@@ -8,9 +8,9 @@ use std::collections::BTreeMap;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::atom::{Atom, Axis, Leg, Name, Shape};
 use super::growth::{Growth, Mirror};
-use super::net::Net;
+use crate::prover::toffoli::atom::{Atom, Axis, Leg, Name, Shape};
+use crate::prover::toffoli::net::Net;
 
 /// A place among the legs of a wire, and the version there.
 #[derive(Clone, Copy, Default)]

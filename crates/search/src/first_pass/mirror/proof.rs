@@ -11,10 +11,10 @@
 
 use rustc_hash::FxHashMap;
 
-use super::atom::{Atom, Leg, Shape};
 use super::growth::Pair;
-use super::net::Net;
 use super::plan::Aim;
+use crate::prover::toffoli::atom::{Atom, Leg, Shape};
+use crate::prover::toffoli::net::Net;
 
 /// The CNOT that reads a wire early, and the one that reads it late. On their target they are neighbours.
 type Probe = [Atom; 2];

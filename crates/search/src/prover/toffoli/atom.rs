@@ -3,13 +3,13 @@
 use std::ops::Range;
 
 /// A gate keeps its name while steps move it about.
-pub(super) type Name = u32;
+pub(crate) type Name = u32;
 /// A gate, and one of its sides.
-pub(super) type End = (Name, usize);
+pub(crate) type End = (Name, usize);
 
 /// What an atom is. `needs.txt` spells the larger ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Shape {
+pub(crate) enum Shape {
     Rz,
     X,
     H,
@@ -26,28 +26,28 @@ pub(super) enum Shape {
 
 /// Gates with consecutive names, that follow each other directly on each of their wires.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Atom {
+pub(crate) struct Atom {
     pub shape: Shape,
     pub first: Name,
 }
 
 /// An atom's stretch of one wire.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Leg {
+pub(crate) struct Leg {
     pub atom: Atom,
     pub index: usize,
 }
 
 /// The Pauli operator that a leg commutes with. Legs on the same axis can change places.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Axis {
+pub(crate) enum Axis {
     Z,
     X,
 }
 
 /// The least part of a leg that commutes as the leg does.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Part {
+pub(crate) enum Part {
     Rz,
     Control,
     /// A gadget, on the wire of its rotation.

@@ -50,7 +50,7 @@ struct Step {
 }
 
 /// Why an attempt changed nothing.
-pub(super) enum Refusal {
+pub(crate) enum Refusal {
     /// A lemma did not fit.
     Underived,
     /// The tile did not take the steps.
@@ -59,7 +59,7 @@ pub(super) enum Refusal {
     TooLarge(usize),
 }
 
-pub(super) struct Net {
+pub(crate) struct Net {
     library: Arc<Library>,
     /// Those of `rz`, `x`, `h` and `cx`.
     kinds: [Kind; 4],

@@ -1,0 +1,9 @@
+//! The Toffoli prover: a tile read as a network of X, CNOT, Toffoli and phase gates, and moves on it.
+//!
+//! A [`Net`] is a copy of the tile. [Lifting](lift) groups its gates into [atoms](atom), however they
+//! were spelt. A planner then makes [moves] within [`Net::attempt`], and each writes its own steps.
+
+pub(crate) mod atom;
+mod lift;
+mod moves;
+pub(crate) mod net;
