@@ -3,17 +3,18 @@
     python benchmarks/libraries.py --rules rz-sx-x-cz --ecc nam_325_ecc.json CIRCUIT...
 
 Each circuit is optimised on one core with each library, and each result is verified. With `--old`,
-that program is run too, with its default library.
+that program is run too, with its default library. `--slice 2000 --time 30s` is 15 ms of search a gate.
 """
 
 import argparse
+import csv
 import json
 import random
 import statistics
 import subprocess
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import astuple, dataclass
 from pathlib import Path
 
 DEFAULT = "h-x-rz-cx"
@@ -67,6 +68,17 @@ def disturbed(text: str, seed: int) -> str:
     return "\n".join(header + [" -> ".join(map(exchanged, sides)) for sides in kept]) + "\n"
 
 
+def sliced(circuit: Path, gates: int, folder: Path) -> Path:
+    """So many gates from the middle of a file that has one statement on each line."""
+    lines = circuit.read_text().splitlines(keepends=True)
+    declarations = ("OPENQASM", "include", "qreg", "creg")
+    header = [line for line in lines if line.startswith(declarations)]
+    body = [line for line in lines if not line.startswith(declarations)]
+    path = folder / circuit.name
+    path.write_text("".join(header + body[max(0, len(body) - gates) // 2 :][:gates]))
+    return path
+
+
 def measure(entrant: Entrant, circuit: Path, time: str) -> Outcome:
     with tempfile.TemporaryDirectory() as out:
         common = ("--rules", entrant.rules, "--threads", 1)
@@ -102,23 +114,33 @@ def main() -> None:
     parser.add_argument("--disturbed", type=int, default=0, help="how many of the default")
     parser.add_argument("--time", default="30s")
     parser.add_argument("--jobs", type=int, default=1)
+    parser.add_argument("--slice", type=int, help="take only so many gates of each circuit")
+    parser.add_argument("--each", type=Path, help="a CSV file for the figures of each run")
     args = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor(args.jobs) as pool:
+        paths = [sliced(p, args.slice, Path(folder)) if args.slice else p for p in args.circuits]
         runs = {
-            entrant.name: [pool.submit(measure, entrant, path, args.time) for path in args.circuits]
+            entrant.name: [pool.submit(measure, entrant, path, args.time) for path in paths]
             for entrant in entrants(args, Path(folder))
         }
         outcomes = {name: [each.result() for each in row] for name, row in runs.items()}
+    if args.each:
+        with args.each.open("w") as file:
+            table = csv.writer(file)
+            table.writerow(["library", "circuit", "before", "removed", "steps"])
+            for name, row in outcomes.items():
+                for path, each in zip(paths, row, strict=True):
+                    table.writerow([name, path.stem, *astuple(each)])
     usual = outcomes[DEFAULT]
     print("library                     removed  share  mean cut  steps a cx: all, median  worst")
     for name, row in outcomes.items():
         removed = sum(each.removed for each in row)
         share = removed / sum(each.removed for each in usual)
-        cut = statistics.mean(each.removed / each.before for each in row)
+        cut = statistics.mean(each.removed / max(each.before, 1) for each in row)
         steps = sum(each.steps for each in row) / removed
         median = statistics.median(each.steps / each.removed for each in row if each.removed)
         pairs = zip(row, usual, args.circuits, strict=True)
-        lost, worst = max(((b.removed - a.removed) / a.before, path.stem) for a, b, path in pairs)
+        lost, worst = max(((b.removed - a.removed) / max(a.before, 1), path.stem) for a, b, path in pairs)
         figures = f"{removed:10} {share:6.1%} {cut:9.2%} {steps:16.1f} {median:7.1f}"
         print(f"{name[:24]:24} {figures}  {worst} by {lost:.1%}")
 
