@@ -1,5 +1,7 @@
 //! Fold: a chain of steps or diffs collapses into its net effect, with the joined proof.
 
+use std::collections::BTreeMap;
+
 use regraft_circuit::{Circuit, Gate, Kind, NO_WIRE};
 use regraft_rules::Library;
 
@@ -28,29 +30,65 @@ pub fn fold_steps(
     circuit: &Circuit,
     steps: &[Step],
 ) -> Result<Vec<Win>, ReplayError> {
-    let mut replay = Replay::new(library, circuit, steps.len());
-    let mut numbers: Vec<u32> = (0..circuit.gates.len() as u32).collect();
-    replay.run(steps, &mut numbers)?;
+    let (replay, numbers) = replayed(library, circuit, steps)?;
     split(replay, circuit, &numbers)
 }
 
-/// The same as one win that consumes all of `circuit`, which must be connected. Its groups may each
-/// close a cycle unless the others are placed too.
+/// The same with one win for each connected part of `circuit`, which consumes all of that part. Its
+/// groups may each close a cycle unless the others are placed too.
 pub fn fold_whole(
     library: &Library,
     circuit: &Circuit,
     steps: &[Step],
 ) -> Result<Vec<Win>, ReplayError> {
+    let (mut replay, numbers) = replayed(library, circuit, steps)?;
+    let firsts = first_wires(circuit);
+    let part_of = |place: u32| firsts[circuit.gates[place as usize].wires[0] as usize];
+    let mut parts: BTreeMap<u32, Group> = BTreeMap::new();
+    for place in 0..circuit.gates.len() as u32 {
+        parts
+            .entry(part_of(place))
+            .or_default()
+            .consumed
+            .push(place);
+    }
+    for group in groups(&mut replay, circuit) {
+        let part = parts.entry(part_of(group.consumed[0])).or_default();
+        part.steps.extend(group.steps);
+        part.is_oversized |= group.is_oversized;
+    }
+    wins(&replay, parts.into_values().collect(), &numbers)
+}
+
+/// The replay of `steps`, and the node of each gate number.
+fn replayed<'a>(
+    library: &'a Library,
+    circuit: &Circuit,
+    steps: &[Step],
+) -> Result<(Replay<'a>, Vec<u32>), ReplayError> {
     let mut replay = Replay::new(library, circuit, steps.len());
     let mut numbers: Vec<u32> = (0..circuit.gates.len() as u32).collect();
-    let consumed = numbers.clone();
     replay.run(steps, &mut numbers)?;
-    let group = Group {
-        steps: (0..replay.applied.len() as u32).collect(),
-        consumed,
-        is_oversized: !replay.oversized.is_empty(),
-    };
-    wins(&replay, vec![group], &numbers)
+    Ok((replay, numbers))
+}
+
+/// For each wire, the lowest that gates connect it with.
+fn first_wires(circuit: &Circuit) -> Vec<u32> {
+    let mut lower = Vec::from_iter(0..circuit.wires);
+    for gate in circuit.gates.iter().filter(|gate| gate.arity() == 2) {
+        let [one, other] = gate.wires.map(|mut wire| {
+            while lower[wire as usize] != wire {
+                lower[wire as usize] = lower[lower[wire as usize] as usize];
+                wire = lower[wire as usize];
+            }
+            wire
+        });
+        lower[one.max(other) as usize] = one.min(other);
+    }
+    for wire in 0..lower.len() {
+        lower[wire] = lower[lower[wire] as usize];
+    }
+    lower
 }
 
 /// Folds a chain of placed rewrites, as [`fold_steps`] folds single steps.
