@@ -2,7 +2,7 @@
 //!
 //! | Prover | Takes |
 //! |---|---|
-//! | [`linear`] | Dense circuits of CNOTs and flips, by way of their matrix |
+//! | [`linear`] | CNOTs, X and Rz: linear maps, and phase polynomials whose gadgets are reordered |
 //! | [`clifford`] | Clifford gates and rotations about Pauli products, so also phase polynomials and swaps |
 //!
 //! Both take any number of wires. Identities that hold only at a quarter of pi, as between two

@@ -49,7 +49,7 @@ pub(crate) struct FlipRules {
 }
 
 impl FlipRules {
-    pub(super) fn find(library: &Library, kinds: GadgetRules) -> Option<Self> {
+    pub(crate) fn find(library: &Library, kinds: GadgetRules) -> Option<Self> {
         Some(Self {
             flip: kinds.flip?.0,
             pass: library.needs(["x_past_control", "control_past_x"])?,

@@ -7,7 +7,7 @@
 //! line up whole rows, and line up every row of a ladder in the same direction.
 
 mod column;
-mod proof;
+mod plan;
 mod tuck;
 
 use regraft_diff::graph::{Node, Port};
@@ -47,6 +47,13 @@ struct Fan {
     rows: [Vec<Piece>; 2],
     /// In their order on the first hub.
     links: Vec<Spoke>,
+}
+
+impl Fan {
+    /// Whether it is the first on some column.
+    fn has_closing_gadget(&self) -> bool {
+        (self.links.iter()).any(|link| matches!(link.closing, Piece::Gadget(_)))
+    }
 }
 
 impl Reader<'_> {
@@ -144,7 +151,7 @@ pub(super) struct Fans {
 }
 
 pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
-    start_if(at.rules.join.is_some(), Fans::default)
+    start_if(at.rules.linear.is_some(), Fans::default)
 }
 
 impl Stage for Fans {
@@ -232,12 +239,12 @@ impl Fans {
                 fan
             });
             let fan = fans.max_by_key(|fan| fan.links.len())?;
-            if !is_gathered && column::are_long(reader, &fan) {
-                let start = reader.port(fan.rows[0][0].first(), fan.hubs[0]);
-                (starts, is_gathered) = (vec![column::gather_all(rules, placer, start)?], true);
+            if !is_gathered && fan.has_closing_gadget() {
+                (starts, is_gathered) = (vec![column::gather_all(rules, placer, &fan)?], true);
                 continue;
             }
-            let next = place(rules, placer, &fan, std::mem::take(&mut is_gathered))?;
+            is_gathered = false;
+            let next = place(rules, placer, &fan)?;
             if placer.meter.is_spent() {
                 self.paused = Some((next, is_led));
                 return Some(next.node());
@@ -248,17 +255,12 @@ impl Fans {
 }
 
 /// Joins the fan, and returns what follows it on the second hub.
-fn place(
-    rules: &PassRules,
-    placer: &mut Placer<'_, '_>,
-    fan: &Fan,
-    is_gathered: bool,
-) -> Option<Port> {
+fn place(rules: &PassRules, placer: &mut Placer<'_, '_>, fan: &Fan) -> Option<Port> {
     let reader = rules.reader(&placer.draft.tile)?;
-    let (derivation, last) = proof::prove(rules, reader, fan, is_gathered)?;
-    let mut outcome = derivation.fold(&placer.draft.library, placer.cache, placer.meter)?;
-    outcome.place_all(placer.draft, placer.meter)?;
-    let last = outcome.standing(last)?;
+    let plan = plan::of(reader, fan)?;
+    let made = placer.place_whole(rules, &plan)?;
+    // This CNOT gives the second hub its value back.
+    let last = *(made.iter()).rfind(|&&gate| placer.draft.tile.graph.wires(gate) == fan.hubs)?;
     let next = placer.draft.tile.beside(Port::new(last, 1), true);
     tuck::place(rules, placer, last);
     next

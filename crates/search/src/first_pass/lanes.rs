@@ -7,17 +7,17 @@ use regraft_diff::graph::Node;
 use regraft_rules::{Library, RuleIx};
 use rustc_hash::FxHashMap;
 
-use super::PassRules;
 use super::pieces::Piece;
 use super::rules::GadgetRules;
 use crate::derivation::{Derivation, Handle};
+use crate::prover::Unproved;
 
 /// A gate's number among those of some [`Lanes`], which it keeps while steps move it about.
 pub(super) type Name = usize;
 
 /// What a lane lists.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Atom {
+pub(crate) enum Atom {
     Rz(Name),
     /// A CNOT from the wire. A gadget that changes its other wire is two of these.
     Control(Name),
@@ -51,7 +51,7 @@ pub(crate) struct LaneRules {
 }
 
 impl LaneRules {
-    pub(super) fn find(library: &Library, kinds: GadgetRules) -> Option<Self> {
+    pub(crate) fn find(library: &Library, kinds: GadgetRules) -> Option<Self> {
         let exchanges = [
             ["rz_past_rz", "rz_past_control", "rz_past_gadget"],
             [
@@ -73,8 +73,13 @@ impl LaneRules {
     }
 
     /// Whether any two atoms can be exchanged.
-    pub(super) fn is_complete(self) -> bool {
+    pub(crate) fn is_complete(self) -> bool {
         self.exchanges.iter().flatten().all(Option::is_some)
+    }
+
+    /// The rule that puts `late` before `early`.
+    pub(crate) fn exchange(&self, early: Atom, late: Atom) -> Result<RuleIx, Unproved> {
+        self.exchanges[early.index()][late.index()].ok_or(Unproved::LacksRules)
     }
 }
 
@@ -166,7 +171,7 @@ impl<'a> Lanes<'a> {
 
     /// Puts `late` before `early`, which it follows directly.
     pub fn exchange(&mut self, early: Atom, late: Atom) -> Option<()> {
-        let rule = self.rules.exchanges[early.index()][late.index()]?;
+        let rule = self.rules.exchange(early, late).ok()?;
         let (early, late) = (early.names(), late.names());
         let made = (self.steps).apply_many(rule, self.gates[early[0]], early.len() + late.len());
         for (&name, handle) in late.iter().chain(early).zip(made) {
@@ -211,29 +216,6 @@ impl<'a> Lanes<'a> {
             lane.reverse();
         }
         Some(())
-    }
-
-    /// Joins links, each a CNOT from one hub and the next on its target, from another. They must follow
-    /// each other on both hubs. Returns the CNOTs that make the sum of the hubs and undo it, or if the
-    /// links come straight after `sum`, which are such CNOTs, what is left of that.
-    pub fn join(
-        &mut self,
-        rules: &PassRules,
-        sum: Option<[Name; 2]>,
-        links: &[[Name; 2]],
-    ) -> Option<[Name; 2]> {
-        let face = (rules.gadgets?.cnot, 0);
-        let (join, cancel) = (rules.join?, rules.merge(face, face)?);
-        let [mut make, mut undo] = [0, 1].map(|end| sum.map(|cnots| cnots[end]));
-        for &[closing, opening] in links {
-            let [before, after] = [self.fresh(), self.fresh()];
-            self.apply(join, closing, &[before, opening, after]);
-            match undo.replace(after) {
-                Some(undone) => self.apply(cancel, undone, &[]),
-                None => make = Some(before),
-            }
-        }
-        Some([make?, undo?])
     }
 
     /// Sorts a lane by `key`, which is given each atom and its place. Equals keep their order.

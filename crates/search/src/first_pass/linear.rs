@@ -18,7 +18,7 @@ use super::place::place_costly;
 use super::rules::GadgetRules;
 use super::stage::{Setting, Stage, start_if};
 use crate::budget::Meter;
-use crate::prover::linear;
+use crate::prover::linear::{self, Line};
 use crate::reuse::Placer;
 use crate::shape::Tokened;
 
@@ -76,8 +76,7 @@ fn is_linear(kinds: GadgetRules, tile: &Tokened, node: Node) -> bool {
 }
 
 pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
-    let has_rules = at.rules.flips.is_some() && at.rules.shuttle.is_some();
-    start_if(has_rules && at.is_free(), || {
+    start_if(at.rules.linear.is_some() && at.is_free(), || {
         LinearRegions::new(&at.draft.tile)
     })
 }
@@ -175,7 +174,9 @@ impl LinearRegions {
             let (tries, cost) = (placer.meter.tries, placer.draft.cost);
             let prove = |circuit: &Circuit, meter: &mut Meter<'_>| {
                 let plan = plan::shorter(circuit, self.leaves_swaps(rules), &mut meter.tries)?;
-                meter.proved(linear::prove(rules, circuit, &plan))
+                let old = (0..circuit.gates.len()).map(Line::Drop);
+                let lines = Vec::from_iter(old.chain(plan.into_iter().map(Line::Add)));
+                meter.proved(linear::prove(rules, circuit, &lines))
             };
             place_costly(rules, &gates, prove, placer);
             let gain = (cost - placer.draft.cost).two_qubit;

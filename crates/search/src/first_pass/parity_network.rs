@@ -7,8 +7,8 @@
 //! *detour*, pays where several wires can follow it. In a dense graph little more than one CNOT is
 //! left for each edge.
 
+mod circuit;
 mod plan;
-mod proof;
 
 use regraft_diff::USUAL_REWRITE_GATES;
 use regraft_diff::graph::Node;
@@ -18,9 +18,8 @@ use self::plan::Plan;
 use super::PassRules;
 use super::runs::{Gadget, RunIx, Runs};
 use super::sets::Sets;
-use super::stage::{Setting, Stage};
+use super::stage::{Setting, Stage, start_if};
 use crate::draft::Draft;
-use crate::instances::Instances;
 use crate::reuse::Placer;
 
 /// The most edges in a parity network, which is one rewrite.
@@ -48,7 +47,8 @@ struct ParityNetwork {
 pub(super) struct ParityNetworks(Vec<Vec<Gadget>>);
 
 pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
-    Some(Box::new(ParityNetworks::new(&at.notes.runs.take()?)))
+    let runs = at.notes.runs.take()?;
+    start_if(at.rules.linear.is_some(), || ParityNetworks::new(&runs))
 }
 
 impl Stage for ParityNetworks {
@@ -115,10 +115,8 @@ impl ParityNetwork {
         let plan = Plan::new(self.vertices.len(), &self.edges);
         let gain = (2 * self.edges.len()).checked_sub(plan.cnots)?;
         (gain * PAIRS_A_GAIN >= self.pairs + 8 * self.edges.len()).then_some(())?;
-        let Placer { draft, meter, .. } = placer;
-        let proof = proof::derive(rules, &draft.tile, self, &plan)?;
-        let mut outcome = proof.fold(&draft.library, &mut Instances::default(), meter)?;
-        outcome.place(draft, meter)
+        let plan = circuit::of(rules.reader(&placer.draft.tile)?, self, &plan)?;
+        placer.place_whole(rules, &plan).map(drop)
     }
 }
 

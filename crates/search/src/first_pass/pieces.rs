@@ -16,6 +16,13 @@ pub(super) enum Piece {
 }
 
 impl Piece {
+    pub fn gates(&self) -> &[Node] {
+        match self {
+            Piece::Rz(node) | Piece::Cnot(node) => std::slice::from_ref(node),
+            Piece::Gadget(nodes) => nodes,
+        }
+    }
+
     pub fn first(self) -> Node {
         let (Piece::Rz(node) | Piece::Cnot(node) | Piece::Gadget([node, ..])) = self;
         node

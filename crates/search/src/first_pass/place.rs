@@ -1,6 +1,6 @@
 //! Placing the small wins that the first pass finds at one gate.
 
-use regraft_circuit::{Circuit, Cost};
+use regraft_circuit::Circuit;
 use regraft_diff::graph::Node;
 use regraft_diff::{Step, fold_steps};
 
@@ -10,7 +10,6 @@ use super::{PassRules, align, carry, gadget, toffoli};
 use crate::backlog::Finder;
 use crate::budget::Meter;
 use crate::derivation::Derivation;
-use crate::instances::Instance;
 use crate::reuse::Placer;
 use crate::shape::Tokened;
 use crate::window::cut_out;
@@ -178,27 +177,6 @@ pub(super) fn place_costly(
         (placer.draft).place(&instance.rewrite, &consumed, Finder::Pass, placer.meter)
     });
     made.flatten().collect()
-}
-
-/// Places each part of what `prove`'s steps make of `gates` that gains. Unlike [`place`] it caches
-/// nothing, for wins whose like is not expected to come again.
-pub(super) fn place_new(
-    gates: &[Node],
-    prove: impl FnOnce(&Circuit) -> Option<Vec<Step>>,
-    placer: &mut Placer<'_, '_>,
-) -> Option<Vec<Node>> {
-    let circuit = cut_out(&placer.draft.tile, gates).circuit;
-    let steps = prove(&circuit)?;
-    placer.meter.tries += (steps.len() + gates.len()) as u64;
-    let wins = placer
-        .meter
-        .proved(fold_steps(&placer.draft.library, &circuit, &steps))?;
-    let made = wins.into_iter().map(Instance::from).filter_map(|win| {
-        (win.rewrite.gain(placer.draft.library.gate_set()) > Cost::ZERO).then_some(())?;
-        let consumed = win.consumed(gates)?;
-        (placer.draft).place(&win.rewrite, &consumed, Finder::Pass, placer.meter)
-    });
-    made.reduce(|all, more| [all, more].concat())
 }
 
 /// Places all that a derivation makes of the tile, and returns the gates made, in time order.

@@ -5,7 +5,7 @@ use regraft_rules::{Library, Pattern, Rule, RuleIx};
 
 use super::align::AlignRules;
 use super::braid::BraidRules;
-use super::carry::{FlipRules, PauliRules};
+use super::carry::PauliRules;
 use super::cz::CzRules;
 use super::entanglers::HalvingRules;
 use super::fan::TuckRules;
@@ -16,10 +16,10 @@ use super::pieces::Reader;
 use super::shallow::Shallow;
 use super::spell::SpellRules;
 use super::stack::StackRules;
-use super::syndrome::SyndromeRules;
 use super::words::WordRules;
 use crate::faces::{ByFace, Face};
 use crate::prover::clifford::NetworkRules;
+use crate::prover::linear::LinearRules;
 use crate::shape::Tokened;
 use crate::unswap::SwapRules;
 
@@ -37,11 +37,10 @@ pub(crate) struct PassRules {
     /// `cnot 0 2; cnot 1 2 -> cnot 0 1; cnot 1 2; cnot 0 1`
     pub(super) join: Option<RuleIx>,
     pub(crate) shuttle: Option<ShuttleRules>,
-    pub(super) reroute: Option<SyndromeRules>,
+    pub(crate) linear: Option<LinearRules>,
     pub(super) cz: Option<CzRules>,
     pub(super) pair: Option<PairRules>,
     pub(super) paulis: Option<PauliRules>,
-    pub(crate) flips: Option<FlipRules>,
     pub(super) stack: Option<StackRules>,
     pub(super) lanes: Option<LaneRules>,
     pub(super) braid: Option<BraidRules>,
@@ -78,8 +77,6 @@ pub(crate) struct GadgetRules {
 #[derive(Clone, Copy)]
 pub(crate) struct ShuttleRules {
     pub cnot: Kind,
-    /// `cnot 0 2; cnot 1 2 -> cnot 0 1; cnot 1 2; cnot 0 1`, `cnot 0 1; cnot 0 2 -> cnot 1 2; cnot 0 1; cnot 1 2`
-    pub launch: [RuleIx; 2],
     /// `cnot 0 1; cnot 1 2 -> cnot 0 2; cnot 1 2; cnot 0 1`, `cnot 1 2; cnot 0 1 -> cnot 0 1; cnot 0 2; cnot 1 2`
     pub copy: [RuleIx; 2],
 }
@@ -95,18 +92,11 @@ impl PassRules {
             drops: Vec::new(),
             gadgets,
             join,
-            shuttle: gadgets.and_then(|GadgetRules { cnot, .. }| {
-                Some(ShuttleRules {
-                    cnot,
-                    launch: library.needs(["join_targets", "join_controls"])?,
-                    copy: library.needs(["target_past_control", "control_past_target"])?,
-                })
-            }),
-            reroute: gadgets.and_then(|kinds| SyndromeRules::find(library, kinds)),
+            shuttle: gadgets.and_then(|kinds| ShuttleRules::find(library, kinds)),
+            linear: gadgets.and_then(|kinds| LinearRules::find(library, kinds)),
             cz: gadgets.and_then(|kinds| CzRules::find(library, kinds)),
             pair: gadgets.and(PairRules::find(library)),
             paulis: gadgets.and_then(|kinds| PauliRules::find(library, kinds)),
-            flips: gadgets.and_then(|kinds| FlipRules::find(library, kinds)),
             stack: gadgets.and(StackRules::find(library)),
             lanes: gadgets.and_then(|kinds| LaneRules::find(library, kinds)),
             braid: gadgets.and_then(|kinds| BraidRules::find(library, kinds)),
@@ -153,7 +143,7 @@ impl PassRules {
     }
 
     /// Whether two gates that meet so can change places, whichever is first.
-    pub(super) fn commutes(&self, one: Face, other: Face) -> bool {
+    pub(crate) fn commutes(&self, one: Face, other: Face) -> bool {
         self.swap(one, other).is_some() && self.swap(other, one).is_some()
     }
 
@@ -164,6 +154,15 @@ impl PassRules {
     pub(super) fn drop(&self, op: &Op) -> Option<RuleIx> {
         let listed = self.drops.iter().find(|(idle, _)| idle == op);
         listed.map(|&(_, rule)| rule)
+    }
+}
+
+impl ShuttleRules {
+    pub(crate) fn find(library: &Library, kinds: GadgetRules) -> Option<Self> {
+        Some(Self {
+            cnot: kinds.cnot,
+            copy: library.needs(["target_past_control", "control_past_target"])?,
+        })
     }
 }
 

@@ -29,6 +29,11 @@ impl Script {
         self.numbers.len() - 1
     }
 
+    /// Lets two equal gates take each other's names.
+    pub fn exchange_names(&mut self, one: Name, other: Name) {
+        self.numbers.swap(one, other);
+    }
+
     /// Adds a step whose left side starts with `anchor`, and names the gates that it makes.
     pub fn apply(&mut self, rule: RuleIx, anchor: Name, made: &[Name]) {
         let anchor = self.numbers[anchor];

@@ -10,7 +10,7 @@
 //! a *twin* there to cancel with. A walk finds short stretches like this, but the best are long,
 //! and taking them first matters.
 
-mod proof;
+mod plan;
 mod tally;
 
 use std::collections::BinaryHeap;
@@ -21,7 +21,6 @@ use rustc_hash::FxHashMap;
 
 use self::tally::{Tally, Tie, Ties, bound};
 use super::patience::Patience;
-use super::place::place_new;
 use super::stage::{Setting, Stage, start_if};
 use super::{PassRules, PortSet};
 use crate::reuse::Placer;
@@ -200,7 +199,7 @@ impl Reader<'_> {
             }
             let tie = ties.next_if(|tie| usize::from(tie.place) == place);
             let twin = tie.and_then(|tie| tie.twin).filter(|&twin| {
-                let is_unused = pairs.last().is_none_or(|&(_, [_, used])| used != twin);
+                let is_unused = pairs.iter().all(|&(_, [_, used])| used != twin);
                 is_unused && reaches(&other, passed, twin, is_free)
             });
             if other.get(passed).is_some_and(|at| at.node() == port.node()) {
@@ -257,13 +256,13 @@ fn reader<'a>(rules: &'a PassRules, tile: &'a Tokened, side: usize) -> Option<Re
     Some(Reader {
         tile,
         rules,
-        cnot: rules.shuttle?.cnot,
+        cnot: rules.gadgets?.cnot,
         side,
     })
 }
 
 pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
-    start_if(at.rules.shuttle.is_some() && at.is_free(), Shares::default)
+    start_if(at.rules.linear.is_some() && at.is_free(), Shares::default)
 }
 
 impl Stage for Shares {
@@ -336,13 +335,12 @@ impl Shares {
     /// Places the trip, and gives new handles to the rows that lose theirs by it.
     fn make(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>, trip: &Trip) -> Option<()> {
         let tile = &placer.draft.tile;
-        let gates = proof::gates(tile, trip)?;
-        let ports = gates.iter().flat_map(|&node| tile.ports(node));
+        let plan = plan::of(reader(rules, tile, trip.side)?, trip)?;
+        let ports = plan.region().iter().flat_map(|&node| tile.ports(node));
         let lost: Vec<(Port, u32)> = (ports.filter(|port| self.rows.contains_key(port)))
             .map(|port| (port, tile.graph.wires(port.node())[port.side()]))
             .collect();
-        let prove = |circuit: &_| proof::prove(rules, circuit, &gates, trip);
-        let made = place_new(&gates, prove, placer)?;
+        let made = placer.place_gains(rules, &plan)?;
         let graph = &placer.draft.tile.graph;
         let moved = lost.into_iter().filter_map(|(port, wire)| {
             let row = self.rows.remove(&port)?;

@@ -9,20 +9,17 @@
 
 mod decode;
 mod estimate;
-mod proof;
+mod plan;
 mod sums;
 mod values;
 
 use std::ops::RangeInclusive;
 
-use regraft_circuit::{Cost, Kind};
+use regraft_circuit::Cost;
 use regraft_diff::graph::{Node, Port};
-use regraft_rules::{Library, RuleIx};
 
 use self::values::{Known, Values};
 use super::PassRules;
-use super::place::place_new;
-use super::rules::GadgetRules;
 use super::stage::{Setting, Stage, start_if};
 use crate::draft::Draft;
 use crate::reuse::Placer;
@@ -46,20 +43,6 @@ const LONG_CNOTS: usize = 32;
 
 /// Some labels of the tile, which stand for times.
 type Span = RangeInclusive<u64>;
-
-#[derive(Clone, Copy)]
-pub(crate) struct SyndromeRules {
-    cnot: Kind,
-    /// `cnot 0 1 -> cnot 0 1; cnot 0 1; cnot 0 1`
-    triple: RuleIx,
-}
-
-impl SyndromeRules {
-    pub(super) fn find(library: &Library, GadgetRules { cnot, .. }: GadgetRules) -> Option<Self> {
-        let triple = library.need("triple_cx")?;
-        Some(Self { cnot, triple })
-    }
-}
 
 struct Column {
     wire: u32,
@@ -92,8 +75,7 @@ pub(super) struct SyndromeDecoding {
 }
 
 pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
-    let has_rules = at.rules.join.is_some() && at.rules.reroute.is_some();
-    start_if(has_rules && at.is_free(), || {
+    start_if(at.rules.linear.is_some() && at.is_free(), || {
         SyndromeDecoding::new(at.draft, at.notes.began)
     })
 }
@@ -148,7 +130,7 @@ impl SyndromeDecoding {
         placer: &mut Placer<'_, '_>,
         node: Node,
     ) -> Option<Vec<Node>> {
-        let (tile, cnot) = (&placer.draft.tile, rules.reroute?.cnot);
+        let (tile, cnot) = (&placer.draft.tile, rules.gadgets?.cnot);
         let column = self.column(rules, tile, node)?;
         self.must_wait = self.is_hurried && column.cnots.len() >= LONG_CNOTS;
         (!self.must_wait).then_some(())?;
@@ -167,10 +149,8 @@ impl SyndromeDecoding {
         let values = Values::around(rules, cnot, tile, &column, &self.settled, &mut self.known)?;
         placer.meter.tries += values.all.len() as u64 / 2;
         let chosen = decode::shorter_sum(&values, &mut placer.meter.tries)?;
-        let flow = proof::Flow::new(&values, &chosen);
-        let gates = flow.gates(tile, &column);
-        let prove = |circuit: &_| flow.prove(rules, circuit, &gates);
-        place_new(&gates, prove, placer)
+        let plan = plan::of(tile, &column, &values, &chosen);
+        placer.place_gains(rules, &plan)
     }
 
     /// A CNOT of another column that reads some wire just before this one does. Columns go in that
@@ -191,7 +171,7 @@ impl SyndromeDecoding {
 
     /// The first unsettled part of the column of the CNOT at `node`, unless it is short or the wire has been settled that far.
     fn column(&self, rules: &PassRules, tile: &Tokened, node: Node) -> Option<Column> {
-        let (cnot, graph) = (rules.reroute?.cnot, &tile.graph);
+        let (cnot, graph) = (rules.gadgets?.cnot, &tile.graph);
         let is_cnot = |node: &Node| tile.token(*node).kind() == cnot;
         let wire = is_cnot(&node).then(|| graph.wires(node)[1])?;
         let settled = self.settled[wire as usize].as_ref();

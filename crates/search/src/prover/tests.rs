@@ -15,15 +15,15 @@ use crate::draft::Draft;
 use crate::first_pass::rules::QUARTER;
 use crate::instances::Instances;
 
-fn op(name: &str) -> Op {
+pub(super) fn op(name: &str) -> Op {
     Op::plain(Library::builtin().gate_set().kind(name).unwrap())
 }
 
-fn cx(control: u32, target: u32) -> Gate {
+pub(super) fn cx(control: u32, target: u32) -> Gate {
     Gate::two(op("cx"), control, target)
 }
 
-fn rz(turns: u64, wire: u32) -> Gate {
+pub(super) fn rz(turns: u64, wire: u32) -> Gate {
     let angle = Angle::from_turns(turns);
     Gate::one(Op { angle, ..op("rz") }, wire)
 }
@@ -91,7 +91,7 @@ fn proved(old: &Circuit, new: &Circuit) -> (i64, usize) {
     (wins.iter().map(gain).sum(), steps.len())
 }
 
-fn cnots(circuit: &Circuit) -> i64 {
+pub(super) fn cnots(circuit: &Circuit) -> i64 {
     Library::builtin().gate_set().cost_of(circuit).two_qubit
 }
 

@@ -4,7 +4,7 @@
 //! them in any order, but fans need them in the order in which their hubs changed frame.
 
 use regraft_diff::graph::Port;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Fan, MAX_PIECES};
 use crate::derivation::Derivation;
@@ -13,8 +13,6 @@ use crate::first_pass::lanes::Lanes;
 use crate::first_pass::pieces::{Piece, Reader};
 use crate::reuse::Placer;
 
-/// Columns of more pieces in all are gathered one by one. With the fan they might not fit in a rewrite.
-const MAX_GATHERED_WITH_FAN: usize = 2_048;
 /// A column's rotations are gathered from this many pieces, so that a row's worth of gadgets is left.
 const MAX_GATHERED: usize = 3 * MAX_PIECES;
 
@@ -45,37 +43,27 @@ pub(super) fn sort_all(
     })
 }
 
-/// Gathers the rotations of each of those columns, and returns the same.
+/// Gathers the rotations of each column that the fan is the first on. Returns where its first row now starts.
 pub(super) fn gather_all(
     rules: &PassRules,
     placer: &mut Placer<'_, '_>,
-    start: Port,
+    fan: &Fan,
 ) -> Option<Port> {
+    let start = (rules.reader(&placer.draft.tile)?).port(fan.rows[0][0].first(), fan.hubs[0]);
+    let mut wires = FxHashSet::from_iter(fan.links.iter().map(|link| link.wire));
     change_all(rules, placer, start, |rules, reader, port, _| {
+        wires.remove(&reader.wire(port)).then_some(())?;
         let mut lanes = Lanes::new(rules.lanes?, Derivation::new(reader.tile));
         gather(rules, reader, &mut lanes, port)?;
         Some(lanes.steps)
     })
 }
 
-/// Whether the fan is the first on columns so long that they must be gathered beforehand.
-pub(super) fn are_long(reader: Reader<'_>, fan: &Fan) -> bool {
-    let fresh = fan.links.iter().filter(|link| is_gadget(&link.closing));
-    let mut pieces =
-        fresh.flat_map(|link| reader.row(reader.port(link.closing.first(), link.wire)));
-    pieces.nth(MAX_GATHERED_WITH_FAN).is_some()
-}
-
 /// Gathers the rotations on a wire before the gadget that starts at `port`.
 ///
 /// The wire may not hold its own value again until the end of the ladder, where a tuck needs it to
 /// have a quarter turn and no other.
-pub(super) fn gather(
-    rules: &PassRules,
-    reader: Reader<'_>,
-    lanes: &mut Lanes<'_>,
-    port: Port,
-) -> Option<()> {
+fn gather(rules: &PassRules, reader: Reader<'_>, lanes: &mut Lanes<'_>, port: Port) -> Option<()> {
     let wire = reader.wire(port);
     let row: Vec<Piece> = reader.pieces(port).take(MAX_GATHERED).collect();
     let end = reader.after(*row.last()?, wire);
@@ -93,7 +81,9 @@ fn change_all(
     start: Port,
     mut derive: impl for<'a> FnMut(&PassRules, Reader<'a>, Port, &mut u64) -> Option<Derivation<'a>>,
 ) -> Option<Port> {
-    let anchor = placer.draft.tile.beside(start, false)?;
+    let Some(anchor) = placer.draft.tile.beside(start, false) else {
+        return Some(start);
+    };
     let mut done = 0;
     loop {
         let reader = rules.reader(&placer.draft.tile)?;

@@ -1,6 +1,7 @@
 //! Finding few CNOTs with the same sums as a linear region's, by a beam search.
 //!
-//! CNOTs are *peeled* off the end until each wire holds its own value. What is left looks cheaper the
+//! It works on the transposed circuit, which runs backwards with each CNOT reversed. CNOTs are *peeled* off
+//! the end of that until each wire holds its own value. What is left looks cheaper the
 //! sparser its matrix and the inverse are, by the logarithm of the ones in each row and column.
 
 use std::hash::BuildHasher;
@@ -29,7 +30,7 @@ const PAIRS_A_TRY: usize = 16;
 type Row = u32;
 
 /// A CNOT, by its control and its target.
-pub(super) type Cnot = [usize; 2];
+type Cnot = [usize; 2];
 
 /// What is yet to be peeled.
 #[derive(Clone)]
@@ -56,9 +57,9 @@ struct Planner {
     is_loose: bool,
 }
 
-/// Fewer CNOTs than the circuit has that leave the same sums, last first. If it `may_swap`, the three
+/// Fewer CNOTs than the circuit has that leave the same sums, in time order. If it `may_swap`, the three
 /// CNOTs of each swap are taken for free, as long as the whole is still shorter.
-pub(super) fn shorter(circuit: &Circuit, may_swap: bool, tries: &mut u64) -> Option<Vec<Cnot>> {
+pub(super) fn shorter(circuit: &Circuit, may_swap: bool, tries: &mut u64) -> Option<Vec<[u32; 2]>> {
     let planner = |is_loose| Planner {
         wires: circuit.wires as usize,
         costs: std::array::from_fn(|ones| (UNIT * (ones.max(1) as f32).ln()) as i32),
@@ -66,21 +67,26 @@ pub(super) fn shorter(circuit: &Circuit, may_swap: bool, tries: &mut u64) -> Opt
     };
     (circuit.wires as usize <= MAX_WIRES).then_some(())?;
     let (mut whole, mut cnots) = (Rest::nothing(), 0);
-    for gate in circuit.gates.iter().filter(|gate| gate.arity() == 2) {
-        whole.add(gate.wires.map(|wire| wire as usize));
+    for gate in circuit.gates.iter().rev().filter(|gate| gate.arity() == 2) {
+        whole.add([1, 0].map(|side| gate.wires[side] as usize));
         cnots += 1;
     }
     let most = (cnots + cnots / PROBE_SLACK_PART).min(circuit.wires.pow(2) as usize);
     let is_shorter = |plan: &Vec<Cnot>| plan.len() < cnots;
     let loose = may_swap.then(|| planner(true).search(&whole, LOOSE_WIDTH, most, tries));
     let loose = loose.flatten().map(|plan| with_swaps(plan, whole.clone()));
-    loose.filter(is_shorter).or_else(|| {
+    let plan = loose.filter(is_shorter).or_else(|| {
         let planner = planner(false);
         let probe = planner.search(&whole, WIDTHS[0], most, tries)?;
         let better = (probe.len().min(cnots).checked_sub(1))
             .and_then(|most| planner.search(&whole, WIDTHS[1], most, tries));
         better.or(Some(probe)).filter(is_shorter)
-    })
+    })?;
+    Some(
+        plan.iter()
+            .map(|&[from, onto]| [onto as u32, from as u32])
+            .collect(),
+    )
 }
 
 /// Ends a plan that peels `whole` down to a permutation.
@@ -110,7 +116,7 @@ impl Rest {
         self.rows[1][from] ^= self.rows[1][onto];
     }
 
-    /// Whether the [proof](super::proof) has that CNOT, or two others to make it of.
+    /// Whether the matrix has that CNOT, or two others that share a wire and are on its wires.
     fn offers(&self, [from, onto]: Cnot) -> bool {
         let added = |wire: usize| self.rows[0][wire] ^ 1 << wire;
         added(onto) & (added(from) | 1 << from) != 0
