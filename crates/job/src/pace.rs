@@ -13,6 +13,10 @@ const LEAST_BEAT_MS: u64 = 700;
 /// How late a steward's answer is before a worker tells the other replicas.
 pub(crate) const OVERDUE_MS: u64 = 300;
 
+/// A worker takes about 450 bytes for each gate of a first pass.
+const MAX_WHOLE_PASS_GATES: usize = 2_500_000;
+/// The pass, with its checking, then takes up to a third of the time on a slow machine.
+const WHOLE_PASS_GATES_PER_MS: u64 = 10;
 const PROMPT_NODES: usize = 64;
 const GRACE_MS_A_NODE: u64 = 12;
 const LONGEST_GRACE_MS: u64 = 6_000;
@@ -51,4 +55,11 @@ pub(crate) fn gathering_ms(crowd: usize) -> u64 {
 /// connect at once, a packet between two healthy ones can take seconds.
 pub(crate) fn grace_ms(nodes: usize) -> u64 {
     (GRACE_MS_A_NODE * nodes.saturating_sub(PROMPT_NODES) as u64).min(LONGEST_GRACE_MS)
+}
+
+/// Whether a circuit of `gates` that has `time_ms` should have its first pass uncut, however long a
+/// crowd then waits. Any seams through that pass cost about 1.5% of what is left, which is more than
+/// twice the time would gain. See journal/opening.md.
+pub(crate) fn has_time_for_whole_pass(gates: usize, time_ms: u64) -> bool {
+    gates <= MAX_WHOLE_PASS_GATES && gates as u64 <= WHOLE_PASS_GATES_PER_MS.saturating_mul(time_ms)
 }

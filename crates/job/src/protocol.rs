@@ -101,6 +101,8 @@ pub struct LeaseAsk {
     pub experience: Option<Experience>,
     /// The time until the circuit's search ends.
     pub left_ms: u64,
+    /// The job's whole time for search, over all rounds.
+    pub job_ms: u64,
     /// How much of the feed the worker's process has read. With no cluster it has no use for any.
     pub feed: Option<FeedCursor>,
 }

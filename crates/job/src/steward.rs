@@ -271,7 +271,7 @@ impl Steward {
         let demand = self.leases.demand(ask.worker, least, is_flooded, now_ms);
         let wants = match ask.experience {
             Some(_) => Wants::default(),
-            None => extraction.wants(),
+            None => extraction.wants(ask.job_ms),
         };
         let wants = Wants {
             routing: self.effort.wants_large_tiles(),

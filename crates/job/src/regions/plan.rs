@@ -3,6 +3,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::pace::has_time_for_whole_pass;
+
 /// One worker's first pass takes a region of up to this size whole.
 const MAX_REGION_GATES: usize = 290_000;
 /// Up to this size, a circuit that repeats opens as one tile, which a first round must not prevent.
@@ -12,8 +14,12 @@ const MAX_OPENING_GATES: usize = 520_000;
 const MAX_FIRST_CUT: f64 = 0.012;
 /// Smaller regions would be mostly seam.
 const MIN_REGION_GATES: usize = 25_000;
-/// One steward and one replica thread keep up with this many workers with room to spare.
-const WORKERS_PER_REGION: usize = 32;
+/// A first pass in regions of this size loses hardly more than one in the largest.
+const FIRST_REGION_GATES: usize = 70_000;
+/// Below this it loses more than a crowd gains by the further groups.
+const MIN_FIRST_REGION_GATES: usize = 50_000;
+/// One replica's core checks the proofs of about this many workers, while gains come easily.
+const WORKERS_PER_REGION: usize = 14;
 /// With fewer, one group keeps up once the first pass is in. In a batch, the workers that wait for
 /// that have other circuits.
 const MIN_WORKERS: usize = 64;
@@ -67,6 +73,11 @@ pub(crate) struct Plan {
     ends_ms: Vec<u64>,
 }
 
+/// Whether a circuit's first round is a single region, if its search ends at `end_ms`.
+fn opens_whole(gates: usize, end_ms: u64) -> bool {
+    gates <= MAX_OPENING_GATES || has_time_for_whole_pass(gates, end_ms)
+}
+
 impl Demand {
     /// Whether the number of workers can decide for regions.
     pub fn may_pay(gates: usize) -> bool {
@@ -96,11 +107,20 @@ impl Plan {
         let time_ms = end_ms.saturating_sub(now_ms);
         let rounds = (1 + time_ms / pause_ms / PAUSES_PER_ROUND).clamp(2, MAX_ROUNDS);
         let left = |round| 1.0 - (round as f64 / rounds as f64).powf(LENGTHENING);
-        let own_gates =
-            (demand.gates / demand.workers.max(1)).max(demand.gates.min(MAX_REGION_GATES));
+        let is_whole = demand.regions.is_none() && opens_whole(demand.gates, end_ms);
+        let own_gates = match is_whole {
+            true => demand.gates,
+            false => (demand.gates / demand.workers.max(1)).max(demand.gates.min(MAX_REGION_GATES)),
+        };
         let first_ms = now_ms + pause_ms + (own_gates / FIRST_PASS_GATES_PER_MS) as u64;
         let ends_ms = (1..rounds).map(|round| end_ms - (left(round) * time_ms as f64) as u64);
-        let ends_ms = (ends_ms.map(|end| end.max(first_ms)))
+        let mut ends_ms: Vec<u64> = ends_ms.map(|end| end.max(first_ms)).collect();
+        if is_whole {
+            // One group holds the crowd back, so it is left as soon as the first pass can be in.
+            ends_ms.retain(|&end| end >= first_ms + PAUSES_AFTER_FIRST * pause_ms);
+            ends_ms.insert(0, first_ms);
+        }
+        let ends_ms = (ends_ms.into_iter())
             .filter(|end| end + PAUSES_AFTER_FIRST * pause_ms <= end_ms)
             .chain([end_ms]);
         demand.pays().then(|| Self {
@@ -135,14 +155,17 @@ impl Plan {
     }
 
     /// How many regions a circuit of `gates` gets. A seam through a first pass or an opening spoils
-    /// it for good, so the first round has as few as it can.
+    /// it for good. The first few seams do nearly all the harm, so it has none or many.
     pub fn regions(&self, gates: usize, is_first: bool, repeats: bool) -> usize {
         let for_workers =
             (self.workers as usize / WORKERS_PER_REGION).min(gates / MIN_REGION_GATES);
+        let later = gates.div_ceil(MAX_REGION_GATES).max(for_workers);
         let wanted = match is_first {
-            true if repeats || gates <= MAX_OPENING_GATES => gates.div_ceil(MAX_OPENING_GATES),
-            true => gates.div_ceil(MAX_REGION_GATES),
-            false => gates.div_ceil(MAX_REGION_GATES).max(for_workers),
+            true if opens_whole(gates, self.end_ms()) => 1,
+            true if repeats => gates.div_ceil(MAX_OPENING_GATES),
+            true => (later.min(gates / MIN_FIRST_REGION_GATES))
+                .max((self.workers as usize / 2).min(gates / FIRST_REGION_GATES)),
+            false => later,
         };
         (self.regions.map_or(wanted, |regions| regions as usize)).clamp(1, gates.max(1))
     }
@@ -178,6 +201,18 @@ mod tests {
     fn only_a_crowd_or_a_huge_circuit_gets_regions() {
         assert!(plan(2_000_000, 27, 1_200).is_none() && plan(50_000, 400, 90).is_none());
         assert!(plan(2_000_000, 100, 90).is_some() && plan(20_000_000, 5, 90).is_some());
+    }
+
+    #[test]
+    fn a_first_pass_is_uncut_if_there_is_time_and_else_shared_by_the_crowd() {
+        let first = |workers, seconds| {
+            let plan = plan(2_000_000, workers, seconds).unwrap();
+            plan.regions(2_000_000, true, false)
+        };
+        assert_eq!([first(100, 100), first(400, 100)], [28, 28]);
+        assert_eq!([first(1_000, 100), first(400, 960)], [40, 1]);
+        let whole = plan(2_000_000, 400, 7_200).unwrap();
+        assert!(whole.ends_ms[0] < 90_000, "{whole:?}");
     }
 
     #[test]

@@ -8,6 +8,7 @@ use regraft_store::{Origin, better};
 
 use super::news::Start;
 use super::terms::Wants;
+use crate::pace::has_time_for_whole_pass;
 use crate::report::GainCounts;
 
 const MIN_SELECTION_GAP_MS: u64 = 20;
@@ -22,6 +23,7 @@ pub(super) struct Extraction {
     pub is_first: bool,
     /// Whether that root repeats.
     repeats: bool,
+    is_coupled: bool,
     /// The last selection.
     pub head: Option<Rank>,
     /// The best. A large change comes in parts, and the first may be a step back.
@@ -40,6 +42,7 @@ impl Extraction {
                 library,
                 circuit,
                 id,
+                coupling,
                 ..
             },
             (best, snapshot),
@@ -58,6 +61,7 @@ impl Extraction {
             extractor,
             is_first: best.is_none(),
             repeats: best.is_none() && repeats(&circuit),
+            is_coupled: coupling.is_some(),
             head: best,
             record: best,
             saving: false,
@@ -65,10 +69,15 @@ impl Extraction {
         }
     }
 
-    pub fn wants(&self) -> Wants {
+    /// In a job of `job_ms`.
+    pub fn wants(&self, job_ms: u64) -> Wants {
+        let first_pass = self.is_first && self.extractor.is_on_first_lap();
+        let gates = self.extractor.gate_count();
         Wants {
             opening: self.is_first && self.repeats,
-            first_pass: self.is_first && self.extractor.is_on_first_lap(),
+            first_pass,
+            // The holder of a routed circuit would go on to route all of it alone.
+            whole_pass: first_pass && !self.is_coupled && has_time_for_whole_pass(gates, job_ms),
             routing: false,
         }
     }

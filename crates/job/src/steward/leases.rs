@@ -214,11 +214,11 @@ impl Leases {
         }
     }
 
-    /// Whether tiles must not overlap. They may once the store keeps up, if there are too few gates
+    /// Whether tiles must not overlap. They may once wins are rare and the store keeps up, if there are too few gates
     /// for one more worker to have a tile of its own.
     fn keeps_apart(&self, terms: Terms, demand: Demand, extractor: &Extractor) -> bool {
         let gates = extractor.gate_count();
-        (demand.is_flooded && terms.tile_gates < gates)
+        ((demand.is_flooded || terms.is_rich) && terms.tile_gates < gates)
             || (self.open.values()).any(|lease| lease.is_outsize(terms, extractor))
             || (self.holders().count() + 1) * terms.tile_gates * 5 <= gates * 4
     }

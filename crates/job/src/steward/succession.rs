@@ -48,6 +48,8 @@ pub enum Finding {
         /// See the type.
         is_fit: bool,
     },
+    /// It is silent, and so are too many others for a takeover to be saved.
+    Isolated,
     /// Its machine says that no node is running.
     Dead,
 }
@@ -191,6 +193,11 @@ impl Succession {
             Finding::Dead | Finding::Slow { is_fit: true } => (0, 0),
             Finding::Silent { is_fit: true } => (silence_ms, RETRY_MS),
             Finding::Silent { is_fit: false } => (UNFIT_MS + silence_ms, patience_ms),
+            // Its note would be saved when the partition ends, and depose a steward that is well.
+            Finding::Isolated => {
+                self.stalled_ms = now_ms;
+                (u64::MAX, patience_ms)
+            }
             Finding::Slow { is_fit: false } => (u64::MAX, patience_ms),
             Finding::Busy => (BUSY_FACTOR * silence_ms, patience_ms + head_start_ms),
         };
@@ -247,6 +254,7 @@ mod tests {
         assert!(last_fit_ms < 3_000);
         assert!(takeover_ms(1, Finding::Silent { is_fit: false }).unwrap() > 10 * last_fit_ms);
         assert_eq!(takeover_ms(1, Finding::Slow { is_fit: false }), None);
+        assert_eq!(takeover_ms(1, Finding::Isolated), None);
     }
 
     #[test]

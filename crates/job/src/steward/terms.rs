@@ -17,6 +17,8 @@ const MIN_LEASE_MS: f64 = 150.0;
 /// every circuit soon has one.
 const FIRST_LEASE_MS_PER_GATE: f64 = 0.5;
 const MAX_LEASE_MS: f64 = 10_000.0;
+/// Until each gate has had this much search, no crowd is a reason for tiles to overlap.
+const RICH_MS_PER_GATE: f64 = 0.5;
 /// A lease lasts this long for each worker. A store that is too slow for that pace gives tiles back
 /// late, and then workers wait for room.
 const LEASE_MS_PER_WORKER: f64 = 3.0;
@@ -65,6 +67,8 @@ pub(crate) struct Wants {
     pub opening: bool,
     /// Only while some gates have had none.
     pub first_pass: bool,
+    /// Whether that is to be on the whole circuit.
+    pub whole_pass: bool,
     pub routing: bool,
 }
 
@@ -85,6 +89,8 @@ pub(crate) struct Terms {
     pub is_routing: bool,
     /// Whether the tile is an outsize one of gates that nobody has held, and so needs no room.
     pub is_first_pass: bool,
+    /// Whether wins are still so easy that two workers on the same gates would find the same ones.
+    pub is_rich: bool,
 }
 
 impl Terms {
@@ -95,20 +101,22 @@ impl Terms {
         let routing = usual.enlarged(gates.min(ROUTING_TILE_GATES), usual.lease_ms as f64);
         let usual = routing.filter(|_| wants.routing).unwrap_or(usual);
         let is_young = spent_s * 1e3 < OPENING_MS_PER_GATE / 2.0 * gates as f64;
-        let opening = usual.opening(gates, left_ms);
-        let first_pass = usual.first_pass(gates, left_ms);
+        let is_uncut = |terms: &Self| !wants.whole_pass || terms.tile_gates >= gates;
+        let opening = usual.opening(gates, left_ms).filter(is_uncut);
+        let first_pass = usual.first_pass(gates, left_ms, wants.whole_pass);
         let terms = (opening.filter(|_| wants.opening && is_young))
             .or(first_pass.filter(|_| wants.first_pass))
             .unwrap_or(usual);
-        let fresh_ms = if wants.first_pass {
-            FRESH_TILE_SHARE * left_ms
-        } else {
-            0.0
+        let fresh_ms = match (wants.first_pass, wants.whole_pass) {
+            (true, true) => left_ms,
+            (true, false) => FRESH_TILE_SHARE * left_ms,
+            (false, _) => 0.0,
         };
         Self {
             first_pass_ms: (TIDYING_LEASES * terms.lease_ms).max(fresh_ms as u64),
             is_fresh: wants.first_pass,
             is_routing: wants.routing,
+            is_rich: spent_s * 1e3 < RICH_MS_PER_GATE * gates as f64,
             ..terms
         }
     }
@@ -124,9 +132,9 @@ impl Terms {
         })
     }
 
-    fn first_pass(self, gates: usize, left_ms: f64) -> Option<Self> {
+    fn first_pass(self, gates: usize, left_ms: f64, is_whole: bool) -> Option<Self> {
         let in_time = (FIRST_PASS_SHARE * left_ms / FIRST_PASS_MS_PER_GATE) as usize;
-        let tile_gates = match gates <= MAX_TILE_GATES.min(in_time / AMPLE_PASSES) {
+        let tile_gates = match is_whole || gates <= MAX_TILE_GATES.min(in_time / AMPLE_PASSES) {
             true => gates,
             false => in_time.min(gates).min(MAX_FIRST_PASS_GATES),
         };
@@ -180,6 +188,7 @@ impl Terms {
             is_opening: false,
             is_routing: false,
             is_first_pass: false,
+            is_rich: false,
         }
     }
 }
@@ -209,8 +218,7 @@ mod tests {
     fn a_fresh_circuit_opens_whole_if_there_is_time() {
         let wants = Wants {
             opening: true,
-            first_pass: false,
-            routing: false,
+            ..Wants::default()
         };
         let tile = |spent_s, left_ms| Terms::new(200_000, 32, spent_s, left_ms, wants).tile_gates;
         assert_eq!(tile(0.0, 60_000), 200_000);
@@ -222,13 +230,24 @@ mod tests {
     #[test]
     fn a_first_pass_gets_the_largest_tiles_that_there_is_time_for() {
         let wants = Wants {
-            opening: false,
             first_pass: true,
-            routing: false,
+            ..Wants::default()
         };
         let tile = |left_ms| Terms::new(200_000, 32, 0.0, left_ms, wants).tile_gates;
         assert_eq!([10_000, 4_000, 1_000].map(tile), [200_000, 120_000, 30_000]);
         assert!(tile(100) < 200_000 / 32);
+    }
+
+    #[test]
+    fn with_time_for_it_a_huge_circuit_has_its_first_pass_whole_even_if_it_repeats() {
+        let wants = Wants {
+            opening: true,
+            first_pass: true,
+            whole_pass: true,
+            routing: false,
+        };
+        let terms = Terms::new(2_000_000, 400, 0.0, 80_000, wants);
+        assert_eq!((terms.tile_gates, terms.first_pass_ms), (2_000_000, 80_000));
     }
 
     #[test]

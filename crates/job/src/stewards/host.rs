@@ -214,6 +214,13 @@ impl StewardHost {
         let term = terms.filter(|term| usize::from(term.seat) < seats).max();
         if term.is_some_and(|term| self.succession.learn(term, self.now_ms())) {
             let mut notices = self.notices.lock();
+            if self.succession.leads() {
+                self.resources.takeovers.fetch_add(1, Relaxed);
+            } else if notices.leads && self.steward.is_working() {
+                // Unless this node was cut off or starved, that takeover was needless.
+                let since_turn = self.logged.elapsed();
+                tracing::info!(group = %self.group.id(), ?since_turn, "deposed while at work");
+            }
             (notices.term, notices.leads) = (self.succession.term(), self.succession.leads());
             drop(notices);
             self.steward.resign();
@@ -246,7 +253,6 @@ impl StewardHost {
                 if let Some(term) = self.succession.conclude(finding, self.now_ms()) {
                     let group = self.group.clone();
                     tracing::info!(group = %group.id(), ?finding, ?term, "taking over extraction");
-                    self.resources.takeovers.fetch_add(1, Relaxed);
                     self.background.spawn(async move {
                         let _unknown = group.save(Record::Note(term.to_note()).into()).await;
                         Event::Claimed

@@ -18,6 +18,8 @@ const BUSY_SHARE: f32 = 0.2;
 const VITALS_PATIENCE: Duration = Duration::from_millis(1_200);
 /// How long other replicas have to answer one that is fit to take over.
 const ECHO_PATIENCE: Duration = Duration::from_millis(300);
+/// Likewise for one that can take over at all.
+const REACH_PATIENCE: Duration = Duration::from_secs(3);
 
 pub(super) async fn probe(client: Client, group: GroupHandle, probe: Probe) -> Finding {
     let node = &group.spec().replicas[usize::from(probe.term.seat)];
@@ -32,9 +34,10 @@ pub(super) async fn probe(client: Client, group: GroupHandle, probe: Probe) -> F
         Err(Error::Unreachable { cause, .. }) if cause.contains("refused") => return Finding::Dead,
         _ => {}
     }
+    let peers = (&client, &group, probe);
     let (vitals, is_fit) = tokio::join!(
         ask(Ask::Vitals, VITALS_PATIENCE),
-        is_fit(&client, &group, probe)
+        has_majority(peers, &Ask::Echo, ECHO_PATIENCE)
     );
     // A replica that is still reading its input has no steward yet. One that is catching up after
     // a start has none for too long.
@@ -42,21 +45,28 @@ pub(super) async fn probe(client: Client, group: GroupHandle, probe: Probe) -> F
     match vitals {
         Ok(Answer::Vitals(share)) if share >= BUSY_SHARE && !is_absent => Finding::Busy,
         Ok(_) if outcome.is_err() => Finding::Slow { is_fit },
+        _ if !is_fit && !has_majority(peers, &Ask::Who { overdue: None }, REACH_PATIENCE).await => {
+            Finding::Isolated
+        }
         _ => Finding::Silent { is_fit },
     }
 }
 
-/// Whether this replica and enough others to save answer each other quickly.
-async fn is_fit(client: &Client, group: &GroupHandle, probe: Probe) -> bool {
+/// Whether enough other replicas to save with this one answer `ask` within `patience`.
+async fn has_majority(
+    (client, group, probe): (&Client, &GroupHandle, Probe),
+    ask: &Ask,
+    patience: Duration,
+) -> bool {
     let (spec, began) = (group.spec(), std::time::Instant::now());
     let others =
         (spec.seats()).filter(|(seat, _)| ![group.seat().0, probe.term.seat].contains(&seat.0));
     let echoes: FuturesUnordered<_> = others
-        .map(|(_, node)| ask_node(client, node, spec.id, &Ask::Echo))
+        .map(|(_, node)| ask_node(client, node, spec.id, ask))
         .collect();
     let needed = quorum(spec.replicas.len()) - 1;
     let heard = echoes.filter(|echo| std::future::ready(echo.is_ok()));
-    let heard = timeout(ECHO_PATIENCE, heard.take(needed).count()).await;
+    let heard = timeout(patience, heard.take(needed).count()).await;
     // A process that was stopped meanwhile finds the echoes before its timer.
-    heard == Ok(needed) && began.elapsed() < ECHO_PATIENCE
+    heard == Ok(needed) && began.elapsed() < patience
 }

@@ -41,6 +41,7 @@ impl Posting {
         let (clock, end_ms) = (self.clock.clone(), part.end_ms());
         let job = (self.open).get_or_insert_with(|| OpenJob::new(&part, clock).into());
         self.end_ms = self.end_ms.max(end_ms);
+        job.end_ms.store(self.end_ms, Relaxed);
         for entry in std::mem::take(&mut part.circuits) {
             let circuit = circuits.entry(entry.spec.id).or_insert_with(|| {
                 CircuitHandle::new(client, job.clone(), (&part, entry), experience.clone()).into()

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use regraft_check::Checker;
 use regraft_circuit::Coupling;
 use regraft_diff::RewriteId;
-use regraft_node::Client;
+use regraft_node::{Client, GroupSpec};
 use regraft_search::Memory;
 use regraft_store::Record;
 use tokio::sync::OnceCell;
@@ -39,7 +39,11 @@ pub(super) struct OpenJob {
     pub seed: u64,
     pub clock: Arc<JobClock>,
     pub closed: AtomicBool,
-    /// Set once the rewrites that the job starts from have been asked for.
+    /// When its last search ends.
+    pub end_ms: AtomicU64,
+    /// The groups that hold the rewrites that the job starts from.
+    pub rewrite_holders: Mutex<Vec<GroupSpec>>,
+    /// Set once those have been asked for.
     pub primed: AtomicBool,
 }
 
@@ -49,6 +53,8 @@ impl OpenJob {
             seed: part.seed,
             clock,
             closed: AtomicBool::new(false),
+            end_ms: AtomicU64::new(0),
+            rewrite_holders: Mutex::default(),
             primed: AtomicBool::new(false),
         }
     }
@@ -113,6 +119,9 @@ impl CircuitHandle {
         let mean_gates = part.job_gates as f64 / f64::from(part.job_circuits.max(1));
         // A job's gates are guessed from the sizes of its files.
         let is_alone = part.job_circuits <= 1 && !entry.name.contains('/');
+        if entry.has_rewrites {
+            job.rewrite_holders.lock().push(entry.spec.clone());
+        }
         Self {
             job,
             link: StewardLink::new(client, &entry.spec),

@@ -263,16 +263,14 @@ impl WorkerPool {
         if circuit.job.primed.load(Relaxed) {
             return;
         }
-        let circuits = self.circuits();
-        let holders = circuits
-            .iter()
-            .filter(|other| other.entry.has_rewrites && Arc::ptr_eq(&other.job, &circuit.job));
-        let Some(holder) = rand::seq::IteratorRandom::choose(holders, &mut rand::rng()) else {
+        let holders = circuit.job.rewrite_holders.lock().clone();
+        let Some(holder) = rand::seq::IteratorRandom::choose(holders.iter(), &mut rand::rng())
+        else {
             return;
         };
         if !circuit.job.primed.swap(true, Relaxed) {
             let client = self.client.with_patience(Duration::from_secs(5));
-            let mut notes = client.notes(&holder.entry.spec).await.unwrap_or_default();
+            let mut notes = client.notes(holder).await.unwrap_or_default();
             notes.retain(|note| Term::from_note(note).is_none());
             let Setting {
                 checker, memory, ..

@@ -1,6 +1,7 @@
 //! Gets a worker its next tile: [chooses](super::choice) a circuit, and asks its steward.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -24,7 +25,7 @@ const LEASE_TIMEOUT: Duration = Duration::from_secs(20);
 const QUOTE_PATIENCE: Duration = Duration::from_secs(10);
 const IDLE: Duration = Duration::from_millis(50);
 /// From so many workers on, a circuit of a cluster has a crowd.
-const CROWD: f64 = 12.0;
+const CROWD: f64 = 8.0;
 /// Those of a crowd that share a core with a replica let the others take its first tiles, by coming
 /// this much later. The store would starve their first pass.
 const GIVING_WAY: Duration = Duration::from_millis(700);
@@ -79,9 +80,7 @@ impl WorkerPool {
             Standpoint::Waiting(circuit) => (None, Some(circuit)),
             Standpoint::Holding(held) => (Some(held), None),
         };
-        if let Some(published) = held.as_mut().and_then(|held| held.published.take()) {
-            let _late = timeout(SAVING_PATIENCE, published).await;
-        }
+        let mut published = held.as_mut().and_then(|held| held.published.take());
         let mut refusals = 0;
         loop {
             let circuits = self.circuits();
@@ -97,10 +96,13 @@ impl WorkerPool {
                 sleep(IDLE).await;
                 continue;
             };
+            let is_staying = current.is_some_and(|it| Arc::ptr_eq(it, &circuit));
+            if let Some(published) = published.take_if(|_| is_staying) {
+                let _late = timeout(SAVING_PATIENCE, published).await;
+                continue;
+            }
             circuit.note_arrival();
-            let held = held
-                .as_ref()
-                .filter(|held| Arc::ptr_eq(&held.holding.circuit, &circuit));
+            let held = held.as_ref().filter(|_| is_staying);
             let ask = LeaseAsk {
                 worker,
                 held: held.map(|held| (held.holding.name, held.cost)),
@@ -170,28 +172,22 @@ impl WorkerPool {
         }
         *sampled = Instant::now();
         let rng = &mut rand::rng();
+        // Each new peer costs a connection, so one region stands for all of its input.
+        let is_sibling = |it: &&Arc<CircuitHandle>| it.is_sibling_of(own);
+        let sibling = circuits.iter().filter(is_sibling).choose(rng);
         let drawn = [
             circuits.choose_weighted(rng, |it| it.size()).ok(),
             circuits.choose(rng),
         ];
+        let others = drawn.into_iter().flatten().filter(|it| !is_sibling(it));
         let is_unknown = |it: &&Arc<CircuitHandle>| {
             !Arc::ptr_eq(it, own) && self.stewards.quote(it.entry.spec.id).is_none()
         };
-        for circuit in drawn.into_iter().flatten().filter(is_unknown).cloned() {
-            self.runtime.spawn(timeout(QUOTE_PATIENCE, async move {
-                if let Some(Answer::Quote(quote)) = circuit.link.ask(&Ask::Quote).await {
-                    circuit.hear(quote);
-                }
-            }));
+        for circuit in others.chain(sibling).filter(is_unknown) {
+            self.ask_quote(circuit.clone());
         }
-        let siblings = circuits
-            .iter()
-            .filter(|it| self.client.cluster().is_some() && it.is_sibling_of(own));
-        if let Some((sibling, setting)) = siblings
-            .choose(rng)
-            .cloned()
-            .zip(own.setting.get().cloned())
-        {
+        let sibling = sibling.filter(|_| self.client.cluster().is_some());
+        if let Some((sibling, setting)) = sibling.cloned().zip(own.setting.get().cloned()) {
             self.runtime.spawn(timeout(QUOTE_PATIENCE, async move {
                 let ask = Ask::Call(Call::Feed(sibling.feed_cursor()));
                 if let Some(Answer::Feed(page)) = sibling.link.ask(&ask).await {
@@ -199,6 +195,14 @@ impl WorkerPool {
                 }
             }));
         }
+    }
+
+    fn ask_quote(&self, circuit: Arc<CircuitHandle>) {
+        self.runtime.spawn(timeout(QUOTE_PATIENCE, async move {
+            if let Some(Answer::Quote(quote)) = circuit.link.ask(&Ask::Quote).await {
+                circuit.hear(quote);
+            }
+        }));
     }
 
     /// As if every node that searches had as many as this one.
@@ -229,8 +233,12 @@ impl WorkerPool {
         held: Option<&Held>,
     ) -> Option<Leased> {
         let workers = self.share_of_workers(circuit);
-        if workers >= CROWD && circuit.setting.get().is_none() && self.shares_core_with_store() {
-            sleep(GIVING_WAY).await;
+        if workers >= CROWD && circuit.setting.get().is_none() {
+            // This opens the way to the steward while another replica sends the setting.
+            self.ask_quote(circuit.clone());
+            if circuit.experience.is_none() && self.shares_core_with_store() {
+                sleep(GIVING_WAY).await;
+            }
         }
         let setting = self.setting(circuit).await;
         let is_fault = |cause: &&anyhow::Error| !cause.is::<regraft_node::Error>();
@@ -246,6 +254,7 @@ impl WorkerPool {
             expected_workers: workers.round() as u32,
             experience: circuit.experience.clone(),
             left_ms,
+            job_ms: circuit.job.end_ms.load(Relaxed),
             feed: self.client.cluster().map(|_| circuit.feed_cursor()),
             ..ask
         };

@@ -54,9 +54,8 @@ impl Desk {
             .leases
             .demand(worker, self.expected, self.is_flooded, now_ms);
         let wants = Wants {
-            opening: false,
             first_pass: self.extractor.is_on_first_lap(),
-            routing: false,
+            ..Wants::default()
         };
         let gates = self.extractor.gate_count();
         let terms = Terms::new(gates, demand.workers, 0.0, self.left_ms, wants);
