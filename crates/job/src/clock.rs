@@ -10,11 +10,20 @@ use parking_lot::Mutex;
 
 /// About how many readings of one job are saved. A node that restarts is behind by at most one gap.
 const READINGS: u64 = 32;
-const LEAST_GAP_MS: u64 = 1_000;
 
 /// The time between two readings of a job whose search ends at `end_ms`.
 pub(crate) fn reading_gap(end_ms: u64) -> Duration {
-    Duration::from_millis((end_ms / READINGS).max(LEAST_GAP_MS))
+    Duration::from_secs((end_ms / READINGS / 1_000).max(1))
+}
+
+/// Whether a reading shows that the client was alive. Those that nodes save are whole seconds.
+pub(crate) fn is_clients(reading_ms: u64) -> bool {
+    !reading_ms.is_multiple_of(1_000)
+}
+
+/// Whether a client that last saved a reading at `heard_ms` has missed two since.
+pub(crate) fn is_client_gone(heard_ms: u64, now_ms: u64, end_ms: u64) -> bool {
+    now_ms > heard_ms.saturating_add(5 * reading_gap(end_ms).as_millis() as u64 / 2)
 }
 
 /// The reading to save at `now_ms` for a client that has gone, if `saved_ms` is the highest so far.

@@ -11,6 +11,7 @@ mod errands;
 mod home;
 mod plan;
 mod recut;
+mod rescue;
 mod round;
 mod service;
 
@@ -21,6 +22,7 @@ pub(crate) use errands::{Site, coordinate};
 pub(crate) use home::{pack_home, rejoin};
 pub(crate) use plan::{Demand, Plan};
 pub(crate) use recut::{Base, Outcome, Recut};
+pub(crate) use rescue::{ROLL_CALL_GAP, is_out_of_reach};
 pub use round::{Round, Rounds, is_region};
 pub(crate) use round::{RoundFeed, RoundId, Span};
 pub(crate) use service::RegionService;

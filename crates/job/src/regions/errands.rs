@@ -138,7 +138,7 @@ impl Site {
     }
 
     /// A region's best, or failing that the best of any replica that answers.
-    async fn outcome(&self, spec: &GroupSpec) -> Option<Outcome> {
+    pub(super) async fn outcome(&self, spec: &GroupSpec) -> Option<Outcome> {
         let best = self.client.with_patience(PROBE).read_best(spec, None).await;
         let wanted = best.ok().and_then(|best| best.rank);
         let _turn = TRANSFERS.acquire().await;

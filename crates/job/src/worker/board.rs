@@ -9,18 +9,21 @@ use regraft_store::{GroupId, Wire};
 
 use super::circuit::{CircuitHandle, OpenJob};
 use crate::announcement::{Announcement, Part};
-use crate::clock::{JobClock, overdue_reading};
+use crate::clock::{JobClock, is_clients, overdue_reading};
 use crate::protocol::Experience;
 use crate::regions::Rounds;
 
 /// What has been read of one job.
 struct Posting {
+    id: Arc<str>,
     /// How many of its announcements.
     read: usize,
     clock: Arc<JobClock>,
     /// The highest reading of its time that is saved, and when its last search ends.
     saved_ms: u64,
     end_ms: u64,
+    /// The highest reading that its client has saved.
+    client_ms: u64,
     is_closed: bool,
     open: Option<Arc<OpenJob>>,
     /// Those of each circuit that has any.
@@ -38,8 +41,8 @@ impl Posting {
         experience: Option<Experience>,
         circuits: &mut Circuits,
     ) {
-        let (clock, end_ms) = (self.clock.clone(), part.end_ms());
-        let job = (self.open).get_or_insert_with(|| OpenJob::new(&part, clock).into());
+        let (id, clock, end_ms) = (self.id.clone(), self.clock.clone(), part.end_ms());
+        let job = (self.open).get_or_insert_with(|| OpenJob::new(id, &part, clock).into());
         self.end_ms = self.end_ms.max(end_ms);
         job.end_ms.store(self.end_ms, Relaxed);
         for entry in std::mem::take(&mut part.circuits) {
@@ -91,6 +94,8 @@ impl Board {
         notes: impl Iterator<Item = Announcement>,
     ) -> &mut Posting {
         let posting = self.jobs.entry(id.to_owned()).or_insert_with(|| Posting {
+            id: id.into(),
+            client_ms: 0,
             read: 0,
             clock: Arc::new(JobClock::start()),
             saved_ms: 0,
@@ -106,6 +111,9 @@ impl Board {
                 Announcement::Open(part) => posting.open(client, part, None, &mut self.circuits),
                 Announcement::Elapsed(reading_ms) => {
                     posting.clock.hear(reading_ms);
+                    if is_clients(reading_ms) {
+                        posting.client_ms = posting.client_ms.max(reading_ms);
+                    }
                     posting.saved_ms = posting.saved_ms.max(reading_ms);
                 }
                 Announcement::Round(round) => {
@@ -120,8 +128,9 @@ impl Board {
         if has_news {
             posting.open_rounds(client, &mut self.circuits);
         }
-        if let Some(job) = posting.open.as_ref().filter(|_| posting.is_closed) {
-            job.closed.store(true, Relaxed);
+        if let Some(job) = &posting.open {
+            job.closed.fetch_or(posting.is_closed, Relaxed);
+            job.client_ms.store(posting.client_ms, Relaxed);
         }
         posting
     }

@@ -16,7 +16,7 @@ use tokio::sync::OnceCell;
 
 use super::choice::Prospect;
 use crate::announcement::{Entry, Part};
-use crate::clock::JobClock;
+use crate::clock::{JobClock, is_client_gone};
 use crate::link::StewardLink;
 use crate::pace::turn_ms;
 use crate::protocol::{Experience, FeedCursor, FeedPage, Grant, Quote};
@@ -36,11 +36,14 @@ const MAX_UNSAVED: usize = 4;
 
 /// A job that has been announced.
 pub(super) struct OpenJob {
+    pub id: Arc<str>,
     pub seed: u64,
     pub clock: Arc<JobClock>,
     pub closed: AtomicBool,
     /// When its last search ends.
     pub end_ms: AtomicU64,
+    /// The latest reading of its time that its client has saved.
+    pub client_ms: AtomicU64,
     /// The groups that hold the rewrites that the job starts from.
     pub rewrite_holders: Mutex<Vec<GroupSpec>>,
     /// Set once those have been asked for.
@@ -48,8 +51,15 @@ pub(super) struct OpenJob {
 }
 
 impl OpenJob {
-    pub fn new(part: &Part, clock: Arc<JobClock>) -> Self {
+    pub fn is_orphan(&self) -> bool {
+        let (client_ms, end_ms) = (self.client_ms.load(Relaxed), self.end_ms.load(Relaxed));
+        is_client_gone(client_ms, self.clock.now_ms(), end_ms)
+    }
+
+    pub fn new(id: Arc<str>, part: &Part, clock: Arc<JobClock>) -> Self {
         Self {
+            id,
+            client_ms: AtomicU64::new(0),
             seed: part.seed,
             clock,
             closed: AtomicBool::new(false),

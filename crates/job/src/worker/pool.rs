@@ -95,6 +95,7 @@ impl WorkerPool {
         if threads > 0 && pool.client.cluster().is_some() {
             tokio::spawn(pool.clone().prepare_builtin());
             tokio::spawn(pool.clone().watch_wards());
+            tokio::spawn(pool.clone().watch_orphans());
         }
         pool
     }

@@ -2,18 +2,21 @@
 //!
 //! A worker knows only the few circuits that it samples. So each circuit is the *ward* of one node
 //! that searches, which asks after it until it has had a lease. Two more do so later, in case that
-//! node is away.
+//! node is away. If the job's client has gone, they also move a ward whose group is out of reach.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
+use rand::seq::SliceRandom;
 use regraft_node::{GroupSpec, NodeName};
 use tokio::time::{sleep, timeout};
 
 use super::circuit::CircuitHandle;
 use super::pool::WorkerPool;
 use crate::protocol::{Answer, Ask};
+use crate::regions::{ROLL_CALL_GAP, Site, is_out_of_reach};
 
 const ROUND: Duration = Duration::from_millis(250);
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -28,6 +31,11 @@ const SUMMONING: Duration = Duration::from_millis(500);
 /// which has one part in this many of the ward's time to finish what it is doing, up to a limit.
 const NOTICE_PART: u32 = 10;
 const LONGEST_NOTICE: Duration = Duration::from_secs(5);
+/// A ward is moved after so many roll calls, and so many more for each warden before this one.
+const MISSED_ROLL_CALLS: u32 = 4;
+const MISSED_FOR_SENIOR: u32 = 3;
+const ROLL_CALLS_AT_ONCE: usize = 64;
+const RESCUE: Duration = Duration::from_secs(20);
 
 /// How many wardens of `group` come before `node`, unless it is none. The first is the node of the
 /// first steward if that is among the `searchers`, which are sorted.
@@ -51,22 +59,32 @@ impl WorkerPool {
         }
     }
 
-    /// Of the wards that may have had no lease, those that have gone longest without a question.
-    fn wards_to_ask_after(&self) -> Vec<Arc<CircuitHandle>> {
+    /// The open wards that are `wanted`, each with the number of wardens before this node.
+    fn wards(&self, wanted: impl Fn(&CircuitHandle) -> bool) -> Vec<(Arc<CircuitHandle>, u32)> {
         let Some(cluster) = self.client.cluster() else {
             return Vec::new();
         };
         let searchers = cluster.members().iter().filter(|it| it.search);
         let mut searchers: Vec<&NodeName> = searchers.map(|it| &it.name).collect();
         searchers.sort_unstable();
-        let is_ward = |circuit: &&Arc<CircuitHandle>| {
-            let waited = circuit.opened.elapsed();
-            let delay = LONGEST_DELAY.min((waited + circuit.time_left()) / DELAY_PART);
-            rank(&circuit.entry.spec, &searchers, &self.node).is_some_and(|it| waited >= it * delay)
+        let ranked = |circuit: &Arc<CircuitHandle>| {
+            let rank = rank(&circuit.entry.spec, &searchers, &self.node)?;
+            Some((circuit.clone(), rank))
         };
         let circuits = self.circuits();
-        let waiting = (circuits.iter()).filter(|it| !it.is_touched() && it.is_open());
-        let mut wards: Vec<_> = waiting.filter(is_ward).cloned().collect();
+        let wanted = circuits.iter().filter(|it| wanted(it) && it.is_open());
+        wanted.filter_map(ranked).collect()
+    }
+
+    /// Of the wards that may have had no lease, those that have gone longest without a question.
+    fn wards_to_ask_after(&self) -> Vec<Arc<CircuitHandle>> {
+        let if_due = |(ward, rank): (Arc<CircuitHandle>, u32)| {
+            let waited = ward.opened.elapsed();
+            let delay = LONGEST_DELAY.min((waited + ward.time_left()) / DELAY_PART);
+            (waited >= rank * delay).then_some(ward)
+        };
+        let wards = self.wards(|it| !it.is_touched()).into_iter();
+        let mut wards: Vec<_> = wards.filter_map(if_due).collect();
         wards.sort_by_cached_key(|ward| *ward.asked_after.lock());
         wards.truncate(WARDS_A_THREAD * self.threads);
         wards
@@ -81,6 +99,40 @@ impl WorkerPool {
                 self.summon(ward, LONGEST_NOTICE.min(ward.time_left() / NOTICE_PART));
             }
         }
+    }
+
+    /// Calls the roll of the wards whose client has gone, and moves those that stay out of reach.
+    pub(super) async fn watch_orphans(self: Arc<Self>) {
+        let mut missed = HashMap::new();
+        while self.wait_for_work().await {
+            sleep(ROLL_CALL_GAP).await;
+            let mut wards = self.wards(|it| it.job.is_orphan());
+            wards.shuffle(&mut rand::rng());
+            wards.sort_by_key(|(ward, _)| !missed.contains_key(&ward.entry.spec.id));
+            wards.truncate(ROLL_CALLS_AT_ONCE);
+            let calls = (wards.iter()).map(|(it, _)| is_out_of_reach(&self.client, &it.entry.spec));
+            let (are_away, before) = (join_all(calls).await, std::mem::take(&mut missed));
+            for ((ward, rank), _) in wards.iter().zip(are_away).filter(|(_, is_away)| *is_away) {
+                let count = before.get(&ward.entry.spec.id).unwrap_or(&0) + 1;
+                if count < MISSED_ROLL_CALLS + rank * MISSED_FOR_SENIOR {
+                    missed.insert(ward.entry.spec.id, count);
+                } else if let Ok(Err(cause)) = timeout(RESCUE, self.rescue(ward)).await {
+                    tracing::debug!("cannot move {}: {cause:#}", ward.entry.name);
+                }
+            }
+        }
+    }
+
+    async fn rescue(&self, ward: &CircuitHandle) -> anyhow::Result<()> {
+        let setting = self.setting(ward).await?;
+        let site = Site {
+            client: self.client.clone(),
+            job: ward.job.id.clone(),
+            library: setting.checker.library().clone(),
+            coupling: setting.coupling,
+            local: None,
+        };
+        site.rescue(&ward.entry.spec, ward.job.clock.now_ms()).await
     }
 }
 

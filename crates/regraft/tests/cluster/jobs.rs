@@ -70,7 +70,7 @@ impl<'a> Job<'a> {
     }
 
     /// Fetches the result into an empty folder, and returns its report.
-    fn fetch(&self, circuit: &Value, timeout: &str) -> Value {
+    pub fn fetch(&self, circuit: &Value, timeout: &str) -> Value {
         let (job, out) = (circuit["job"].as_str().unwrap(), self.cluster.path("out"));
         std::fs::remove_dir_all(&out).unwrap();
         let mut command = self.cluster.command(&["fetch", job, "--timeout", timeout]);

@@ -39,9 +39,8 @@ fn rounds_go_on_without_the_client_and_the_first_two_coordinators() {
     succeed(regraft().arg("verify").args(&files));
 }
 
-#[test]
-fn a_circuit_whose_group_is_lost_goes_on_in_another() {
-    let cluster = Cluster::searching(12);
+/// A job that has begun to gain, its circuit's status, and most of that circuit's replicas.
+fn doomed_job<'a>(cluster: &'a Cluster, time: &str) -> (Job<'a>, Value, Vec<String>) {
     let spare = |circuit: &Value| {
         let file = std::fs::read_to_string(cluster.path("cluster.toml")).unwrap();
         let catalogue = regraft_node::Cluster::load(&cluster.path("cluster.toml")).expect(&file);
@@ -58,8 +57,8 @@ fn a_circuit_whose_group_is_lost_goes_on_in_another() {
         (!replicas.iter().all(holds)).then_some(replicas)
     };
     // The catalogue must keep its majority, so a group on its very nodes will not do.
-    let (mut job, circuit, doomed) = loop {
-        let job = Job::start(&cluster);
+    loop {
+        let job = Job::start_with(cluster, &["--time", time]);
         let circuit = job.improves_on(i64::MAX);
         match spare(&circuit) {
             Some(doomed) => break (job, circuit, doomed),
@@ -69,7 +68,25 @@ fn a_circuit_whose_group_is_lost_goes_on_in_another() {
                 circuit["job"].as_str().unwrap(),
             ])),
         };
-    };
+    }
+}
+
+#[test]
+fn a_circuit_whose_group_is_lost_goes_on_in_another_without_its_client() {
+    let cluster = Cluster::searching(12);
+    let (mut job, circuit, doomed) = doomed_job(&cluster, "100s");
+    job.client.kill().unwrap();
+    doomed.iter().for_each(|node| cluster.kill(node));
+    let moved = in_round(&cluster, 1);
+    let later = job.improves_on(best(&moved).min(best(&circuit)));
+    let report = job.fetch(&later, "10s");
+    assert!(report["after"]["two_qubit"].as_i64() <= Some(best(&later)));
+}
+
+#[test]
+fn a_circuit_whose_group_is_lost_goes_on_in_another() {
+    let cluster = Cluster::searching(12);
+    let (mut job, circuit, doomed) = doomed_job(&cluster, "10m");
     doomed.iter().for_each(|node| cluster.kill(node));
     let moved = in_round(&cluster, 1);
     job.improves_on(best(&moved).min(best(&circuit)));
