@@ -146,6 +146,16 @@ impl Backlog {
         gain
     }
 
+    /// How many gates the tile has ever held.
+    pub fn gates_held(&self) -> usize {
+        self.homes.len()
+    }
+
+    /// The place among those of the gate that is at `node`, or was there last.
+    pub fn serial(&self, node: Node) -> usize {
+        self.origins[node.index()].gate.0 as usize
+    }
+
     fn next_serial(&self) -> Serial {
         Serial(self.homes.len() as u32)
     }

@@ -1,9 +1,10 @@
 //! The first pass: a list of directed stages, each of which goes once through the tile.
 //!
 //! A stage either writes its own steps, or hands a [`Proposal`](crate::prover::Proposal) to the
-//! shared prover.
+//! shared prover. Each has an [allowance] of time, which grows with what it gains.
 
 mod align;
+mod allowance;
 mod bits;
 mod blocks;
 mod braid;
@@ -40,14 +41,17 @@ mod words;
 
 use regraft_diff::graph::{Node, Port};
 
+use self::allowance::Allowance;
 pub(crate) use self::rules::PassRules;
 use self::stage::Notes;
 pub(crate) use self::stage::{Setting, Stage, Start};
-use crate::order::last_first;
+use crate::order::Order;
 use crate::reuse::Placer;
 
 /// The gates taken between two looks at the clock.
 const BATCH_GATES: usize = 256;
+/// How many gates ahead of its turn a gate is loaded into the cache.
+const PREFETCH_GATES: usize = 24;
 
 /// The stages in their order, each with its name in the report. Swaps and Toffolis are taken while
 /// they are whole, and what rebuilds stretches of CNOTs comes once rotations have left them.
@@ -102,15 +106,23 @@ impl PortSet {
 pub(crate) struct FirstPass {
     /// The place in [`STAGES`] of the stage under way, or else of the next.
     place: usize,
-    stage: Option<Box<dyn Stage>>,
+    stage: Option<(Box<dyn Stage>, Allowance)>,
+    /// The tries that the tile had ahead of it when the pass began, if that is known.
+    time: Option<u64>,
     /// The gates that the stage has yet to take, last first.
     waiting: Vec<Node>,
-    /// The tile's gates, last first, until a win changes them.
-    order: Option<Vec<Node>>,
+    order: Order,
     notes: Notes,
 }
 
 impl FirstPass {
+    pub fn new(time: Option<u64>) -> Self {
+        Self {
+            time,
+            ..Self::default()
+        }
+    }
+
     pub fn is_done(&self) -> bool {
         self.notes.is_over || self.place == STAGES.len()
     }
@@ -128,24 +140,29 @@ impl FirstPass {
     /// Takes one stage a little further.
     pub fn advance(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>) {
         self.notes.began.get_or_insert(placer.draft.cost);
-        if self.work(rules, placer).is_some() {
-            return;
-        }
+        let tries = placer.meter.tries;
+        let has_more = self.work(rules, placer).is_some();
         let (draft, notes) = (&*placer.draft, &mut self.notes);
         let setting = &mut Setting {
             rules,
             draft,
             notes,
         };
-        self.stage = match self.stage.take() {
-            Some(stage) => stage.finish(setting),
+        let next = match self.stage.take() {
+            Some((stage, mut allowance)) if has_more => {
+                if allowance.spend(placer.meter.tries - tries, draft.cost) || draft.is_engaged {
+                    return self.stage = Some((stage, allowance));
+                }
+                None
+            }
+            Some((stage, _)) => stage.finish(setting),
             None => STAGES[self.place].1(setting),
         };
-        let order = || last_first(&draft.tile.graph);
-        match &self.stage {
+        let allowance = Allowance::new(draft.cost, self.time);
+        match next.filter(|stage| allowance.covers(stage.outlay())) {
             Some(stage) => {
-                let all = &mut || self.order.get_or_insert_with(order).clone();
-                self.waiting = stage.gates(rules, draft, all);
+                self.waiting = stage.gates(rules, draft, &mut || self.order.last_first(draft));
+                self.stage = Some((stage, allowance));
             }
             None => self.place += 1,
         }
@@ -153,13 +170,17 @@ impl FirstPass {
 
     /// `None` once the stage is done.
     fn work(&mut self, rules: &PassRules, placer: &mut Placer<'_, '_>) -> Option<()> {
-        let (stage, wins) = (self.stage.as_mut()?, placer.meter.wins);
+        let ((stage, _), wins) = (self.stage.as_mut()?, placer.meter.wins);
         placer.meter.tries += 1 + self.waiting.len().min(BATCH_GATES) as u64 / 16;
         for _ in 0..BATCH_GATES {
             let Some(node) = self.waiting.pop_if(|_| placer.meter.has_credit()) else {
                 break;
             };
-            if placer.draft.tile.graph.is_live(node) {
+            let tile = &placer.draft.tile;
+            if let Some(ahead) = self.waiting.len().checked_sub(PREFETCH_GATES) {
+                tile.graph.prefetch(self.waiting[ahead]);
+            }
+            if tile.graph.is_live(node) {
                 stage.take(rules, placer, node, &mut self.waiting);
             }
         }
@@ -168,7 +189,7 @@ impl FirstPass {
             false => Some(()),
         };
         if placer.meter.wins != wins {
-            (self.order, self.notes.runs) = (None, None);
+            self.notes.runs = None;
         }
         more
     }

@@ -4,6 +4,8 @@
 use regraft_circuit::Circuit;
 use regraft_diff::graph::{Graph, Node};
 
+use crate::draft::Draft;
+
 /// Visits `ready` and all that follows from it. `awaited` counts each gate's incoming edges.
 fn depth_first<I: Iterator<Item = Node>>(
     mut ready: Vec<Node>,
@@ -40,6 +42,52 @@ pub(crate) fn last_first(graph: &Graph) -> Vec<Node> {
         |node| order.push(node),
     );
     order.reverse();
+    order
+}
+
+/// A tile's order from one sweep to the next. Most gates stay, and to mend the order around the
+/// others reads memory in turn, where a new search would jump about in it.
+#[derive(Default)]
+pub(crate) struct Order {
+    /// Last first.
+    nodes: Vec<Node>,
+    /// How many gates the tile had ever held by then.
+    held: usize,
+}
+
+impl Order {
+    /// Every gate, last first.
+    pub fn last_first(&mut self, draft: &Draft) -> Vec<Node> {
+        let (graph, held) = (&draft.tile.graph, draft.backlog.gates_held());
+        if self.nodes.is_empty() {
+            self.nodes = last_first(graph);
+        } else if held != self.held {
+            let is_old = |&node: &Node| draft.backlog.serial(node) < self.held;
+            let old = self.nodes.iter().rev().copied().filter(is_old);
+            self.nodes = after_ancestors(graph, old.chain(graph.nodes()));
+            self.nodes.reverse();
+        }
+        self.held = held;
+        self.nodes.clone()
+    }
+}
+
+/// The live gates of `nodes` in their order, each once, with any that one waits for just before it.
+fn after_ancestors(graph: &Graph, nodes: impl Iterator<Item = Node>) -> Vec<Node> {
+    let (mut is_listed, mut stack) = (vec![false; graph.capacity()], Vec::new());
+    let mut order = Vec::with_capacity(graph.len());
+    for mut node in nodes {
+        while !is_listed[node.index()] && graph.is_live(node) {
+            match graph.predecessors(node).find(|at| !is_listed[at.index()]) {
+                Some(earlier) => stack.push(std::mem::replace(&mut node, earlier)),
+                None => {
+                    is_listed[node.index()] = true;
+                    order.push(node);
+                    node = stack.pop().unwrap_or(node);
+                }
+            }
+        }
+    }
     order
 }
 

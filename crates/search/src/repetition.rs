@@ -3,7 +3,7 @@
 use std::hash::BuildHasher;
 
 use regraft_circuit::Circuit;
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::FxBuildHasher;
 
 use crate::shape::Token;
 
@@ -13,53 +13,53 @@ const DEPTH: usize = 16;
 /// A past is common if this many gates have it.
 const COMMON: usize = 24;
 
+/// For a gate, a hash of the shape of what leads up to it, by how far back that reaches.
+type Pasts = [u32; DEPTH];
+
+/// What has been read of one wire.
+#[derive(Clone, Copy, Default)]
+struct Wire {
+    /// Those of its last two-qubit gate.
+    pasts: Pasts,
+    /// A hash of the way from there.
+    way: u64,
+}
+
 /// Whether most two-qubit gates have a past of the same shape as many others.
 pub fn repeats(circuit: &Circuit) -> bool {
-    let mut joints = joints(circuit);
-    for _ in 1..DEPTH {
-        // Last first, so that each takes in what those before it were in the round before.
-        for at in (1..joints.len()).rev() {
-            let Joint { past, before } = joints[at];
-            joints[at].past =
-                FxBuildHasher.hash_one((past, before.map(|at| joints[at as usize].past)));
-        }
-    }
-    let mut counts = FxHashMap::<u64, usize>::default();
-    for joint in &joints[1..] {
-        *counts.entry(joint.past).or_default() += 1;
-    }
-    let common: usize = counts.values().filter(|&&count| count >= COMMON).sum();
-    2 * common > joints.len()
-}
-
-/// A two-qubit gate, with the other gates since the last one on each of its wires.
-#[derive(Clone, Copy, Default)]
-struct Joint {
-    /// A hash of the shape of what leads up to it.
-    past: u64,
-    /// The joint before it on each wire.
-    before: [u32; 2],
-}
-
-/// In time order, after one that stands for the start of every wire.
-fn joints(circuit: &Circuit) -> Vec<Joint> {
-    let mut joints = vec![Joint::default()];
-    // For each wire, its last joint and a hash of the way from there.
-    let mut ends = vec![(0, 0); circuit.wires as usize];
+    let mut wires = vec![Wire::default(); circuit.wires as usize];
+    // Pasts share a count by chance, but seldom so many that it looks common.
+    let mut counts = vec![0_u8; circuit.gates.len().next_power_of_two()];
+    let (mask, mut all, mut common) = (counts.len() - 1, 0, 0);
     for gate in &circuit.gates {
         let token = Token::of(&gate.op);
-        if let [a, b] = *gate.wires() {
-            let number = joints.len() as u32;
-            let [a, b] = [(a, 0), (b, 1)]
-                .map(|(wire, side)| std::mem::replace(&mut ends[wire as usize], (number, side)));
-            joints.push(Joint {
-                past: FxBuildHasher.hash_one((token, a.1, b.1)),
-                before: [a.0, b.0],
-            });
-        } else {
-            let (_, way) = &mut ends[gate.wires[0] as usize];
+        let [a, b] = *gate.wires() else {
+            let way = &mut wires[gate.wires[0] as usize].way;
             *way = FxBuildHasher.hash_one((token, *way));
+            continue;
+        };
+        let [early, late] = [a, b].map(|wire| &wires[wire as usize]);
+        let own = FxBuildHasher.hash_one((token, early.way, late.way));
+        let mut pasts = [(own ^ own >> 32) as u32; DEPTH];
+        for (at, past) in pasts[1..].iter_mut().enumerate() {
+            *past = mix(mix(*past ^ early.pasts[at]).wrapping_add(late.pasts[at]));
         }
+        for (way, wire) in [(0, a), (1, b)] {
+            wires[wire as usize] = Wire { pasts, way };
+        }
+        let count = &mut counts[pasts[DEPTH - 1] as usize & mask];
+        *count = count.saturating_add(1);
+        all += 1;
+        common += match usize::from(*count) {
+            ..COMMON => 0,
+            COMMON => COMMON,
+            _ => 1,
+        };
     }
-    joints
+    2 * common > all + 1
+}
+
+fn mix(word: u32) -> u32 {
+    let word = word.wrapping_mul(0x9e37_79b1);
+    word ^ word >> 15
 }

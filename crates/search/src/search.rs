@@ -104,6 +104,8 @@ pub struct TileSearch {
     race: Option<Race>,
     laps: Option<Laps>,
     pace: Pace,
+    /// The stay, if one has ever been promised.
+    time: Option<u64>,
     may_scout: bool,
     /// The trek under way, if any.
     scouting: Option<Scouting>,
@@ -172,7 +174,7 @@ impl TileSearch {
     fn new(mut draft: Draft, effort: Effort) -> Self {
         draft.has_slowed = draft.cost.gates < SLOW_TILE_GATES;
         Self {
-            tidying: Some(Tidying::default()),
+            tidying: None,
             draft,
             effort,
             has_had_first_pass: false,
@@ -182,6 +184,7 @@ impl TileSearch {
             laps: None,
             may_scout: true,
             pace: Pace::default(),
+            time: None,
             scouting: None,
             has_raced: false,
             until_tidying: 0,
@@ -208,6 +211,7 @@ impl TileSearch {
     /// The caller lowers it as time passes.
     pub fn allow_stay(&mut self, tries: u64) {
         self.draft.stay = self.pace.tries_in(tries);
+        self.time = Some(self.draft.stay);
     }
 
     /// Whether the worker should stay: the tile is being rebuilt as a whole, or is about to be.
@@ -353,8 +357,13 @@ impl<'b> Run<'_, 'b> {
             let tidying = self.tile.tidying.take();
             let tidying = tidying.unwrap_or_else(|| {
                 let (tries, gain) = std::mem::take(&mut self.tile.round);
-                self.tile.draft.has_slowed = tries > BRISK_TRIES_A_GAIN * gain.max(0) as u64;
-                Tidying::default()
+                if self.tile.has_had_first_pass {
+                    self.tile.draft.has_slowed = tries > BRISK_TRIES_A_GAIN * gain.max(0) as u64;
+                }
+                Tidying {
+                    first_pass: FirstPass::new(self.tile.time),
+                    ..Tidying::default()
+                }
             });
             let stage = tidying.first_pass.name();
             self.tile.tidying = self.tidy(tidying);

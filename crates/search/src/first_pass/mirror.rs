@@ -36,9 +36,8 @@ const GATES_A_CNOT: usize = 50;
 /// stay, since cheaper stages wait.
 const TRIES_A_GATE: u64 = 8;
 const STAY_PART: u64 = 4;
-/// With fewer tries than this for each gate, the stage would take the time of stages that gain more.
-/// See `journal/mirrors.md`.
-const LEAST_STAY_A_GATE: u64 = 5 * TRIES_A_GATE;
+/// What reading a tile and its first survey take for each gate.
+const OUTLAY: u64 = 4;
 
 enum Task {
     /// Toffolis first, so that no part of one is taken for a smaller atom.
@@ -67,8 +66,7 @@ struct Mirrors {
 pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
     let (tile, kinds) = (&at.draft.tile, at.rules.gadgets.filter(|_| at.is_free())?);
     let is_toffoli = |&node: &Node| Toffoli::at(kinds, tile, node, |_| true).is_some();
-    let is_hurried = (1..LEAST_STAY_A_GATE * tile.graph.len() as u64).contains(&at.draft.stay);
-    (at.draft.library.has_stage("mirrors") && !is_hurried).then_some(())?;
+    at.draft.library.has_stage("mirrors").then_some(())?;
     tile.graph
         .nodes()
         .filter(is_toffoli)
@@ -85,6 +83,10 @@ pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
 }
 
 impl Stage for Mirrors {
+    fn outlay(&self) -> u64 {
+        OUTLAY
+    }
+
     fn take(&mut self, _: &PassRules, placer: &mut Placer<'_, '_>, node: Node, _: &mut Vec<Node>) {
         self.net.push(&placer.draft.tile, node);
         self.gates = self.net.names();

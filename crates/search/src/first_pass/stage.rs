@@ -10,7 +10,15 @@ use crate::reuse::Placer;
 
 /// One stage, as it goes through one tile. It [takes](Self::take) every gate in time order, and then
 /// [advances](Self::advance) until it is done. No call should last more than some milliseconds.
+///
+/// It is dropped between two calls once it has outrun its [allowance](super::allowance), unless it
+/// has added CNOTs or has engaged the tile.
 pub(crate) trait Stage: Send {
+    /// The tries for each gate that it takes before it can gain. In a hurry that may rule it out.
+    fn outlay(&self) -> u64 {
+        0
+    }
+
     /// The gates to take, last first, given all of the tile's. Where a stage depends on their order,
     /// its wins must consume only gates before the one taken.
     fn gates(&self, _: &PassRules, _: &Draft, all: &mut dyn FnMut() -> Vec<Node>) -> Vec<Node> {

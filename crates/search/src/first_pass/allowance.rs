@@ -1,0 +1,93 @@
+//! How much of a worker's time one stage may take: a share of it on trust, and more as it gains.
+//!
+//! With time to spare no stage comes near either limit. In a hurry, the time of a stage that gains
+//! slowly goes to the other stages and to the other tiles. See `journal/stage-budgets.md`.
+
+use regraft_circuit::Cost;
+
+/// A stage has this part of the time on trust,
+const TRUSTED_PART: u64 = 16;
+/// and always enough to go through the tile and prepare it for later ones.
+const LEAST_TRIES_A_GATE: u64 = 2;
+/// A search that takes all the time removes its last CNOTs at about this many times the time for
+/// each of the tile's. So that is what a CNOT is worth.
+const LAST_CNOT_FACTOR: u64 = 12;
+/// No other work is faster than this many tries for a CNOT, however short the time.
+const LEAST_TRIES_A_CNOT: u64 = 300;
+/// So many other gates count as one CNOT. Stages that respell a circuit remove only those.
+const GATES_A_CNOT: i64 = 4;
+
+/// The account of one stage in one tile.
+pub(super) struct Allowance {
+    trusted: u64,
+    tries_a_cnot: u64,
+    /// The tile's cost when the stage began, and the least since.
+    began: Cost,
+    least: i64,
+    spent: u64,
+}
+
+impl Allowance {
+    /// For a tile of this `cost` that has so many `tries` in all, if that is known.
+    pub fn new(cost: Cost, tries: Option<u64>) -> Self {
+        let tries = tries.unwrap_or(u64::MAX);
+        let for_each_cnot = tries / cost.two_qubit.max(1) as u64;
+        Self {
+            trusted: (tries / TRUSTED_PART).max(LEAST_TRIES_A_GATE * cost.gates as u64),
+            tries_a_cnot: (for_each_cnot.saturating_mul(LAST_CNOT_FACTOR)).max(LEAST_TRIES_A_CNOT),
+            began: cost,
+            least: cost.two_qubit,
+            spent: 0,
+        }
+    }
+
+    /// Whether a stage should begin that needs so many tries for each gate before it gains.
+    pub fn covers(&self, tries_a_gate: u64) -> bool {
+        tries_a_gate * self.began.gates as u64 <= self.trusted
+    }
+
+    /// Notes some `tries` that have left the tile at this `cost`. Returns whether the stage may go
+    /// on, which it always may while it has added CNOTs that it has yet to win back.
+    pub fn spend(&mut self, tries: u64, cost: Cost) -> bool {
+        self.spent += tries;
+        self.least = self.least.min(cost.two_qubit);
+        let gain = self.began - cost;
+        let cnots = gain.two_qubit + (gain.gates - gain.two_qubit).max(0) / GATES_A_CNOT;
+        let earned = self.tries_a_cnot.saturating_mul(cnots.max(0) as u64);
+        cost.two_qubit > self.least || self.spent <= self.trusted.saturating_add(earned)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn cost(two_qubit: i64) -> Cost {
+        let gates = 2 * two_qubit;
+        Cost { two_qubit, gates }
+    }
+
+    /// The CNOTs that a stage removes from 100,000 at so many tries for each, before it is stopped.
+    fn gain(tries_a_cnot: u64, time: Option<u64>) -> i64 {
+        let mut allowance = Allowance::new(cost(100_000), time);
+        let gains = (1..=50_000).take_while(|gain| allowance.spend(tries_a_cnot, cost(100_000 - gain)));
+        gains.count() as i64
+    }
+
+    #[test]
+    fn a_slow_stage_is_stopped_only_in_a_hurry_and_a_quick_one_never() {
+        let (hurry, leisure) = (Some(2_000_000), Some(200_000_000));
+        assert!(gain(5_000, hurry) < 200);
+        assert_eq!([leisure, None].map(|time| gain(5_000, time)), [50_000; 2]);
+        assert_eq!(gain(100, Some(0)), 50_000);
+        let covers = |time| Allowance::new(cost(100_000), time).covers(5);
+        assert_eq!([hurry, leisure, None].map(covers), [false, true, true]);
+    }
+
+    #[test]
+    fn a_stage_may_win_back_what_it_has_added() {
+        let mut allowance = Allowance::new(cost(1_000), Some(0));
+        assert!(allowance.spend(1_000_000, cost(1_010)));
+        assert!(!allowance.spend(1, cost(999)));
+    }
+}
