@@ -291,6 +291,10 @@ impl<'a> Replay<'a> {
         }
         for (at, pattern) in rule.left.iter().enumerate() {
             let found = self.nodes[self.matched[at] as usize].angle;
+            if let Some(turns) = pattern.angle.as_constant() {
+                (self.angle(found).as_turns() == Some(turns)).then_some(())?;
+                continue;
+            }
             let wanted = self.eval(&pattern.angle, &values);
             (wanted == found || self.angle(wanted) == self.angle(found)).then_some(())?;
         }
@@ -304,7 +308,7 @@ impl<'a> Replay<'a> {
         } else if let Some(variable) = expr.as_variable() {
             values[variable]
         } else {
-            self.list(expr.eval(&values.map(|value| self.angle(value).clone())))
+            self.list(expr.eval(values.iter().map(|&value| self.angle(value))))
         }
     }
 

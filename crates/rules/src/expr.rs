@@ -56,7 +56,7 @@ impl AngleExpr {
     }
 
     /// The exact value. `variables` must reach the last variable in use.
-    pub fn eval(&self, variables: &[Angle]) -> Angle {
+    pub fn eval<'a>(&self, variables: impl IntoIterator<Item = &'a Angle>) -> Angle {
         let mut sum = Angle::from_turns(self.constant);
         for (&coefficient, value) in self.coefficients.iter().zip(variables) {
             if coefficient != 0 {

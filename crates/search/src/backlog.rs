@@ -19,6 +19,7 @@ use rustc_hash::FxBuildHasher;
 
 pub(crate) use self::public::Public;
 pub(crate) use self::trail::Trail;
+use crate::fused::Fused;
 use crate::instances::Instances;
 use crate::window::cut_out;
 
@@ -173,11 +174,15 @@ impl Backlog {
 
     /// Turns links into at most `credits` diffs. A link that removes no cost waits for one that does
     /// and builds on it, unless `takes_idle` is set and it removes other gates.
-    pub fn publish(&mut self, credits: u32, takes_idle: bool, cache: &mut Instances) -> Published {
+    pub fn publish(&mut self, credits: u32, takes_idle: bool, cache: &mut Instances, fused: &mut Fused) -> Published {
         let (mut out, credits) = (Published::default(), credits as usize);
         for _ in 0..ROUNDS {
             let (placed, mut is_refused) = (out.diffs.len(), false);
             for group in groups::choose(&self.links, credits - placed, takes_idle) {
+                for &link in &group {
+                    let link = &mut self.links[link];
+                    link.rewrite = fused.of(&link.rewrite);
+                }
                 if out.diffs.len() < credits && self.place_folded(&group, cache, &mut out).is_none()
                 {
                     for &link in &group {

@@ -1,8 +1,10 @@
 //! The rewrites of a harvest, with their steps fused for those who have to replay them.
+//!
+//! Wins are fused before they are folded. Most recur, where their folds mostly differ.
 
 use std::sync::Arc;
 
-use regraft_diff::{Fuser, Placed, Rewrite, RewriteId};
+use regraft_diff::{Fuser, Rewrite, RewriteId};
 use rustc_hash::FxHashMap;
 
 /// The rewrites that have been fused are forgotten when they take more than this.
@@ -11,29 +13,38 @@ const MAX_BYTES: usize = 16 << 20;
 const STEPS_A_TRY: usize = 4;
 
 /// The latest rewrites that one thread has fused. Many are placed again and again.
-#[derive(Default)]
 pub(crate) struct Fused {
+    fuser: Arc<Fuser>,
     rewrites: FxHashMap<RewriteId, Arc<Rewrite>>,
     bytes: usize,
+    steps: usize,
 }
 
 impl Fused {
-    /// Gives each diff its rewrite with fused steps, which has the same ID. Returns the tries spent.
-    pub fn shorten(&mut self, fuser: &Fuser, diffs: &mut [Placed]) -> u64 {
-        let mut steps = 0;
-        for Placed { rewrite, .. } in diffs {
-            if self.bytes > MAX_BYTES {
-                *self = Self::default();
-            }
-            let fused = self.rewrites.entry(rewrite.id()).or_insert_with(|| {
-                steps += rewrite.steps().len();
-                self.bytes += rewrite.memory_bytes();
-                fuser
-                    .fuse(rewrite)
-                    .map_or_else(|| rewrite.clone(), Arc::new)
-            });
-            *rewrite = fused.clone();
+    pub fn new(fuser: Arc<Fuser>) -> Self {
+        Self {
+            fuser,
+            rewrites: FxHashMap::default(),
+            bytes: 0,
+            steps: 0,
         }
-        (steps / STEPS_A_TRY) as u64
+    }
+
+    /// The rewrite with fused steps, which has the same ID.
+    pub fn of(&mut self, rewrite: &Arc<Rewrite>) -> Arc<Rewrite> {
+        if self.bytes > MAX_BYTES {
+            (self.rewrites, self.bytes) = Default::default();
+        }
+        let fused = self.rewrites.entry(rewrite.id()).or_insert_with(|| {
+            self.steps += rewrite.steps().len();
+            self.bytes += rewrite.memory_bytes();
+            (self.fuser.fuse(rewrite)).map_or_else(|| rewrite.clone(), Arc::new)
+        });
+        fused.clone()
+    }
+
+    /// The tries spent since the last call.
+    pub fn take_tries(&mut self) -> u64 {
+        (std::mem::take(&mut self.steps) / STEPS_A_TRY) as u64
     }
 }

@@ -144,9 +144,9 @@ impl Searcher {
         Self {
             annealer: Annealer::new(memory.matcher.clone(), rng.random()),
             scout: Scout::new(seed),
+            fused: Fused::new(memory.fuser.clone()),
             memory,
             instances: Instances::default(),
-            fused: Fused::default(),
             rng,
         }
     }
@@ -248,9 +248,9 @@ impl TileSearch {
     pub fn harvest(&mut self, searcher: &mut Searcher, credits: u32) -> Harvest {
         let takes_idle =
             self.draft.is_thorough || self.tally.exhausted || self.effort.age() > IDLE_WINS_AGE;
-        let mut published =
-            (self.draft.backlog).publish(credits, takes_idle, &mut searcher.instances);
-        self.tally.tries += (searcher.fused).shorten(&searcher.memory.fuser, &mut published.diffs);
+        let (cache, fused) = (&mut searcher.instances, &mut searcher.fused);
+        let published = (self.draft.backlog).publish(credits, takes_idle, cache, fused);
+        self.tally.tries += fused.take_tries();
         Harvest {
             diffs: published.diffs,
             gain: published.gain,

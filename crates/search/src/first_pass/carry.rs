@@ -91,16 +91,19 @@ pub(super) fn route(
         let (own, others) = (graph.wires(node), graph.wires(other));
         own.len() == others.len() && own.iter().all(|wire| others.contains(wire))
     };
-    let mut stops = tile.ports(node).map(|port| {
+    // The last port first: a target's run is mostly the shorter.
+    let last = Port::new(node, graph.wires(node).len() - 1);
+    let mut stops = (0..=last.side()).rev().map(|side| {
+        let port = Port::new(node, side);
         let stops = |&at: &Port| is_on_same_wires(at.node()) || pass(at, port).is_none();
         tile.along(port, false).take(MAX_PASSED + 1).find(stops)
     });
-    let partner = stops.next()??;
-    let rule = rules.merge(face(partner), face(Port::new(node, 0)))?;
-    let partner = partner.node();
-    if stops.any(|stop| stop.map(Port::node) != Some(partner)) {
-        return None;
+    let mut stop = stops.next()?.filter(|at| is_on_same_wires(at.node()))?;
+    let partner = stop.node();
+    for other in stops {
+        stop = other.filter(|at| at.node() == partner)?;
     }
+    let rule = rules.merge(face(stop), face(Port::new(node, 0)))?;
     let mut route = Route {
         gates: vec![partner],
         steps: Vec::new(),

@@ -14,12 +14,13 @@ use regraft_diff::{Step, fold_steps};
 use regraft_rules::{Library, Rule, RuleIx};
 use rustc_hash::FxHashMap;
 
-use self::gaps::Gaps;
+use self::gaps::{GATE, Gaps};
 use super::PassRules;
 use super::align::Chain;
 use super::stage::{Setting, Stage, start_if};
 use super::words::{MAX_WORD, WordRules};
 use crate::backlog::Finder;
+use crate::draft::Draft;
 use crate::instances::Instance;
 use crate::reuse::Placer;
 use crate::shape::Tokened;
@@ -27,6 +28,12 @@ use crate::window::cut_out;
 
 /// The most rewrites that are kept for their like to come again.
 const MAX_KNOWN: usize = 1 << 14;
+/// The frames must save this much for each CNOT. A circuit that saves less was mostly written as it
+/// stands, and its own frames are those that later stages know (see `journal/spellings.md`).
+const LEAST_SAVING: i32 = GATE + GATE / 4;
+/// A large tile is read only if so many stretches of it, of so many gates, save half of that.
+const SAMPLES: usize = 8;
+const SAMPLE_GATES: usize = 1024;
 
 /// What is done to one CNOT.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
@@ -82,12 +89,28 @@ impl FrameRules {
 }
 
 pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
-    start_if(at.rules.frames.is_some(), || Reading(Gaps::default()))
+    start_if(at.rules.frames.is_some(), || Reading {
+        gaps: Gaps::default(),
+        is_sample: at.draft.tile.graph.len() > 4 * SAMPLES * SAMPLE_GATES,
+    })
 }
 
-struct Reading(Gaps);
+struct Reading {
+    gaps: Gaps,
+    /// Whether only some stretches are read, to tell whether the tile is worth reading.
+    is_sample: bool,
+}
 
 impl Stage for Reading {
+    fn gates(&self, _: &PassRules, _: &Draft, all: &mut dyn FnMut() -> Vec<Node>) -> Vec<Node> {
+        let all = all();
+        if !self.is_sample {
+            return all;
+        }
+        let parts = all.chunks_exact(all.len() / SAMPLES);
+        parts.flat_map(|part| &part[..SAMPLE_GATES]).copied().collect()
+    }
+
     fn take(
         &mut self,
         rules: &PassRules,
@@ -96,15 +119,21 @@ impl Stage for Reading {
         _: &mut Vec<Node>,
     ) {
         if let Some(rules) = &rules.frames {
-            self.0.read(rules, &placer.draft.tile, node);
+            self.gaps.read(rules, &placer.draft.tile, node);
         }
     }
 
     fn finish(mut self: Box<Self>, at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
-        self.0.close(at.rules.frames.as_ref()?);
-        let frames = plan::frames(&self.0)?;
+        self.gaps.close(at.rules.frames.as_ref()?);
+        if self.is_sample {
+            return start_if(plan::frames(&self.gaps, LEAST_SAVING / 2).is_some(), || Reading {
+                gaps: Gaps::default(),
+                is_sample: false,
+            });
+        }
+        let frames = plan::frames(&self.gaps, LEAST_SAVING)?;
         Some(Box::new(Framing {
-            frames: self.0.cnots.into_iter().zip(frames).collect(),
+            frames: self.gaps.cnots.into_iter().zip(frames).collect(),
             known: FxHashMap::default(),
         }))
     }

@@ -4,19 +4,16 @@
 //! twists along each wire are a chain, whose best states Viterbi's algorithm finds.
 
 use super::Frame;
-use super::gaps::{GATE, Gap, Gaps};
+use super::gaps::{Gap, Gaps};
 
 /// How often beliefs are passed through the circuit and back.
 const SWEEPS: usize = 3;
 /// What a reversal itself weighs, so that none is made for nothing.
 const REVERSAL: i32 = 2;
-/// The frames must save this much for each CNOT. A circuit that saves less was mostly written as it
-/// stands, and its own frames are those that later stages know (see `journal/spellings.md`).
-const LEAST_SAVING: i32 = GATE + GATE / 4;
 
-/// A frame for each CNOT, if they are worth their rewrites.
-pub(super) fn frames(gaps: &Gaps) -> Option<Vec<Frame>> {
-    let least = i64::from(LEAST_SAVING) * gaps.cnots.len() as i64;
+/// A frame for each CNOT, if they save this much for each.
+pub(super) fn frames(gaps: &Gaps, saving: i32) -> Option<Vec<Frame>> {
+    let least = i64::from(saving) * gaps.cnots.len() as i64;
     let now = weight(gaps, |_| 0);
     (now > least).then_some(())?;
     let reversals = reversals(gaps);
