@@ -174,7 +174,13 @@ impl Backlog {
 
     /// Turns links into at most `credits` diffs. A link that removes no cost waits for one that does
     /// and builds on it, unless `takes_idle` is set and it removes other gates.
-    pub fn publish(&mut self, credits: u32, takes_idle: bool, cache: &mut Instances, fused: &mut Fused) -> Published {
+    pub fn publish(
+        &mut self,
+        credits: u32,
+        takes_idle: bool,
+        cache: &mut Instances,
+        fused: &mut Fused,
+    ) -> Published {
         let (mut out, credits) = (Published::default(), credits as usize);
         for _ in 0..ROUNDS {
             let (placed, mut is_refused) = (out.diffs.len(), false);

@@ -78,10 +78,25 @@ const STAGES: &[(&str, Start)] = &[
     ("cz_merging", cz::start),
     ("linear_regions", linear::start),
     ("linear_regions", swaps::take_out_again),
+    ("walks", give_way),
     ("syndrome_decoding", syndrome::start),
     ("sharing", share::start),
     ("pauli_networks", network::start),
 ];
+
+/// A pass is in a hurry if its tile has fewer tries than this for each gate, which the slow stages
+/// after [`give_way`] could take alone.
+const HURRIED_TRIES_A_GATE: u64 = 32;
+/// A pass that removes one part in this many is taken for a tile's first.
+const FRESH_PART: i64 = 20;
+
+/// Lets quicker work go first, here and on other tiles, if time is short and the tile is fresh.
+fn give_way(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
+    let (began, time) = at.notes.began.zip(at.notes.time)?;
+    at.notes.gives_way = time < HURRIED_TRIES_A_GATE * began.gates as u64
+        && (began - at.draft.cost).two_qubit * FRESH_PART > began.two_qubit;
+    None
+}
 
 /// A flag for each port of a tile.
 #[derive(Default)]
@@ -107,8 +122,6 @@ pub(crate) struct FirstPass {
     /// The place in [`STAGES`] of the stage under way, or else of the next.
     place: usize,
     stage: Option<(Box<dyn Stage>, Allowance)>,
-    /// The tries that the tile had ahead of it when the pass began, if that is known.
-    time: Option<u64>,
     /// The gates that the stage has yet to take, last first.
     waiting: Vec<Node>,
     order: Order,
@@ -116,25 +129,26 @@ pub(crate) struct FirstPass {
 }
 
 impl FirstPass {
-    pub fn new(time: Option<u64>) -> Self {
-        Self {
-            time,
-            ..Self::default()
-        }
+    /// For a tile that has so much `time` in tries, if that is known.
+    pub fn new(time: Option<u64>, is_walked: bool) -> Self {
+        let mut pass = Self::default();
+        (pass.notes.time, pass.notes.is_walked) = (time, is_walked);
+        pass
     }
 
-    pub fn is_done(&self) -> bool {
-        self.notes.is_over || self.place == STAGES.len()
+    /// Whether other work should come before the later stages.
+    pub fn gives_way(&self) -> bool {
+        self.notes.gives_way
     }
 
-    /// Whether the later stages have been left to the next pass.
-    pub fn is_cut_short(&self) -> bool {
-        self.notes.is_over
+    /// Takes up the later stages after that work.
+    pub fn go_on(&mut self) {
+        (self.notes.gives_way, self.notes.runs) = (false, None);
     }
 
-    /// The name of the stage that [`Self::advance`] will work on.
+    /// The name of the stage that [`Self::advance`] will work on. `None` once all are done.
     pub fn name(&self) -> Option<&'static str> {
-        (!self.is_done()).then(|| STAGES[self.place].0)
+        STAGES.get(self.place).map(|stage| stage.0)
     }
 
     /// Takes one stage a little further.
@@ -158,7 +172,7 @@ impl FirstPass {
             Some((stage, _)) => stage.finish(setting),
             None => STAGES[self.place].1(setting),
         };
-        let allowance = Allowance::new(draft.cost, self.time);
+        let allowance = Allowance::new(draft.cost, self.notes.time);
         match next.filter(|stage| allowance.covers(stage.outlay())) {
             Some(stage) => {
                 self.waiting = stage.gates(rules, draft, &mut || self.order.last_first(draft));

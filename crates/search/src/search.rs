@@ -5,6 +5,7 @@ mod pace;
 mod race;
 mod regions;
 mod scouting;
+mod tidying;
 mod trial;
 mod walk;
 
@@ -24,38 +25,22 @@ use self::laps::Laps;
 use self::pace::Pace;
 use self::race::Race;
 use self::scouting::Scouting;
+use self::tidying::Tidying;
 pub(crate) use self::trial::Trial;
 use crate::budget::{Budget, Meter};
 use crate::draft::Draft;
-use crate::effort::{Effort, SMALL_TILE_GATES};
-use crate::first_pass::FirstPass;
+use crate::effort::Effort;
 use crate::fused::Fused;
 use crate::instances::Instances;
 use crate::memory::Memory;
-use crate::order::{last_first, layout};
+use crate::order::layout;
 use crate::reuse::Placer;
 use crate::stages::{StageWork, Stages};
-
-/// The gates that one sweep looks known rewrites up at before it places any.
-const SWEEP_GATES: usize = 1 << 14;
-/// Each diff costs the store and the extractor as much as a hundred tries. So the first pass is
-/// thorough only on a small tile, or once each gate has had this many tries and wins have taken
-/// most of the spare rotations with them.
-const THOROUGH_AGE: f32 = 50.0;
 
 /// Until each gate has had this many tries, a win that removes no cost is published only with one
 /// that builds on it.
 const IDLE_WINS_AGE: f32 = 8.0;
 
-/// Between two tidyings, walks get this many tries for each gate, and more if tidying has not paid.
-const WALKS_A_GATE: u64 = 4;
-/// What a diff that tidying makes would cost to find by walks.
-const TRIES_WORTH_A_DIFF: u64 = 1000;
-/// The tries that walks get for each try of tidying that has not paid.
-const WALKS_A_TIDYING: u64 = 10;
-
-/// A tile has slowed once a gain takes more tries than this, which is about what a network needs.
-const BRISK_TRIES_A_GAIN: u64 = 300;
 /// A tile below this size is taken to have slowed until a round says otherwise. In a crowd it may
 /// never have a second.
 const SLOW_TILE_GATES: i64 = 30_000;
@@ -98,8 +83,6 @@ pub struct TileSearch {
     /// The tidying under way, if any.
     tidying: Option<Tidying>,
     has_had_first_pass: bool,
-    /// Whether the latest pass left stages to the next, which no other work may then come before.
-    owes_stages: bool,
     is_whole: bool,
     race: Option<Race>,
     laps: Option<Laps>,
@@ -121,16 +104,6 @@ pub struct TileSearch {
     leads: Vec<Node>,
     /// The counts for the next harvest.
     tally: Harvest,
-}
-
-/// The work that needs no walk: the first pass, and then a sweep that places known rewrites.
-#[derive(Default)]
-struct Tidying {
-    first_pass: FirstPass,
-    /// The gates that the sweep has yet to take, last first, once it has begun.
-    unswept: Option<Vec<Node>>,
-    /// The tries that its diffs have not been worth, and that walks have yet to get their share for.
-    unpaid_tries: u64,
 }
 
 impl Searcher {
@@ -178,7 +151,6 @@ impl TileSearch {
             draft,
             effort,
             has_had_first_pass: false,
-            owes_stages: false,
             is_whole: false,
             race: None,
             laps: None,
@@ -346,28 +318,11 @@ impl<'b> Run<'_, 'b> {
             self.scout(scouting)
         } else if self.route().is_some() {
             "routing"
-        } else if let Some(race) = self
-            .tile
-            .race
-            .take_if(|_| self.tile.has_had_first_pass && !self.tile.owes_stages)
-        {
+        } else if let Some(race) = self.tile.race.take_if(|_| self.tile.has_had_first_pass) {
             self.tile.race = self.race(race);
             "races"
         } else if self.tile.until_tidying == 0 {
-            let tidying = self.tile.tidying.take();
-            let tidying = tidying.unwrap_or_else(|| {
-                let (tries, gain) = std::mem::take(&mut self.tile.round);
-                if self.tile.has_had_first_pass {
-                    self.tile.draft.has_slowed = tries > BRISK_TRIES_A_GAIN * gain.max(0) as u64;
-                }
-                Tidying {
-                    first_pass: FirstPass::new(self.tile.time),
-                    ..Tidying::default()
-                }
-            });
-            let stage = tidying.first_pass.name();
-            self.tile.tidying = self.tidy(tidying);
-            stage.unwrap_or("known_rewrites")
+            self.tidy()
         } else if self.tile.effort.is_exhausted(self.tile.draft.cost) {
             self.tile.tally.exhausted = true;
             "walks"
@@ -380,53 +335,6 @@ impl<'b> Run<'_, 'b> {
                 .saturating_sub(self.meter.tries - tries);
             "walks"
         }
-    }
-
-    /// Takes the tidying a little further, and gives it back unless it is done.
-    fn tidy(&mut self, mut tidying: Tidying) -> Option<Tidying> {
-        let (tries, wins, memory) = (
-            self.meter.tries,
-            self.meter.wins,
-            self.searcher.memory.clone(),
-        );
-        let unpaid = |meter: &Meter<'_>| {
-            (meter.tries - tries).saturating_sub(TRIES_WORTH_A_DIFF * u64::from(meter.wins - wins))
-        };
-        let draft = &mut self.tile.draft;
-        if !tidying.first_pass.is_done() {
-            draft.is_thorough =
-                self.tile.effort.age() > THOROUGH_AGE || draft.cost.gates < SMALL_TILE_GATES;
-            tidying
-                .first_pass
-                .advance(&memory.pass_rules, &mut self.placer());
-            tidying.unpaid_tries += unpaid(&self.meter);
-            return Some(tidying);
-        }
-        self.tile.owes_stages = tidying.first_pass.is_cut_short();
-        if self.tile.owes_stages {
-            self.tile.has_had_first_pass = true;
-            return None;
-        }
-        if !std::mem::replace(&mut self.tile.has_had_first_pass, true) {
-            // A race comes before the sweep, which would let other circuits' wins choose the opening.
-            return Some(tidying);
-        }
-        let unswept = tidying
-            .unswept
-            .get_or_insert_with(|| last_first(&draft.tile.graph));
-        if unswept.is_empty() {
-            let gates = draft.tile.graph.len() as u64;
-            self.tile.until_tidying =
-                1 + WALKS_A_GATE * gates + WALKS_A_TIDYING * tidying.unpaid_tries;
-            return None;
-        }
-        let rest = unswept.len().saturating_sub(SWEEP_GATES);
-        self.reusing(|placer| placer.settle(&memory, &unswept[rest..]));
-        unswept.truncate(rest);
-        // A sweep that finds little takes turns with walks, so it cannot use up a short lease.
-        self.tile.until_tidying = WALKS_A_TIDYING / 2 * unpaid(&self.meter);
-        tidying.unpaid_tries += unpaid(&self.meter) / 2;
-        Some(tidying)
     }
 
     /// Counts the wins that `work` places as reused.

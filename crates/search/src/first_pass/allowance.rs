@@ -70,7 +70,8 @@ mod tests {
     /// The CNOTs that a stage removes from 100,000 at so many tries for each, before it is stopped.
     fn gain(tries_a_cnot: u64, time: Option<u64>) -> i64 {
         let mut allowance = Allowance::new(cost(100_000), time);
-        let gains = (1..=50_000).take_while(|gain| allowance.spend(tries_a_cnot, cost(100_000 - gain)));
+        let gains =
+            (1..=50_000).take_while(|gain| allowance.spend(tries_a_cnot, cost(100_000 - gain)));
         gains.count() as i64
     }
 

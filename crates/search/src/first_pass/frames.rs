@@ -89,9 +89,11 @@ impl FrameRules {
 }
 
 pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
-    start_if(at.rules.frames.is_some(), || Reading {
-        gaps: Gaps::default(),
-        is_sample: at.draft.tile.graph.len() > 4 * SAMPLES * SAMPLE_GATES,
+    start_if(at.rules.frames.is_some() && !at.notes.is_walked, || {
+        Reading {
+            gaps: Gaps::default(),
+            is_sample: at.draft.tile.graph.len() > 4 * SAMPLES * SAMPLE_GATES,
+        }
     })
 }
 
@@ -108,7 +110,10 @@ impl Stage for Reading {
             return all;
         }
         let parts = all.chunks_exact(all.len() / SAMPLES);
-        parts.flat_map(|part| &part[..SAMPLE_GATES]).copied().collect()
+        parts
+            .flat_map(|part| &part[..SAMPLE_GATES])
+            .copied()
+            .collect()
     }
 
     fn take(
@@ -126,9 +131,11 @@ impl Stage for Reading {
     fn finish(mut self: Box<Self>, at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
         self.gaps.close(at.rules.frames.as_ref()?);
         if self.is_sample {
-            return start_if(plan::frames(&self.gaps, LEAST_SAVING / 2).is_some(), || Reading {
-                gaps: Gaps::default(),
-                is_sample: false,
+            return start_if(plan::frames(&self.gaps, LEAST_SAVING / 2).is_some(), || {
+                Reading {
+                    gaps: Gaps::default(),
+                    is_sample: false,
+                }
             });
         }
         let frames = plan::frames(&self.gaps, LEAST_SAVING)?;

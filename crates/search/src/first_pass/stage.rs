@@ -58,6 +58,10 @@ impl Setting<'_> {
 pub(crate) struct Notes {
     /// The tile's cost when the pass began.
     pub began: Option<Cost>,
+    /// The tries that the tile then had ahead of it, if that is known.
+    pub time: Option<u64>,
+    /// Whether walks have been over the tile, so that it is no longer spelt as it was written.
+    pub is_walked: bool,
     /// Whether Clifford gadgets have been halved.
     pub has_halved: bool,
     /// Whether swaps have been aligned.
@@ -66,8 +70,8 @@ pub(crate) struct Notes {
     pub has_left_swaps: bool,
     /// The tile's gadgets, if they have been read and no win has changed them.
     pub(super) runs: Option<Runs>,
-    /// Whether the later stages are left to the next pass.
-    pub is_over: bool,
+    /// Whether other work is to come before the later stages.
+    pub gives_way: bool,
 }
 
 /// Starts a stage, unless it has nothing to do or the library lacks its rules.

@@ -15,7 +15,6 @@ mod values;
 
 use std::ops::RangeInclusive;
 
-use regraft_circuit::Cost;
 use regraft_diff::graph::{Node, Port};
 
 use self::values::{Known, Values};
@@ -33,13 +32,6 @@ const MAX_GATES: usize = 128;
 const MIN_PART: usize = 16;
 /// How far a column's span reaches beyond its gates, in the mean gap between them.
 const MARGIN_GAPS: u64 = 4;
-
-/// A tile this large may be one of several that a worker has yet to give their first pass.
-const HUGE_TILE_GATES: i64 = 300_000;
-/// A pass that removes one part in this many is taken for a tile's first.
-const FRESH_PART: i64 = 20;
-/// The first pass of such a tile ends at a column with this many CNOTs, which is a table's.
-const LONG_CNOTS: usize = 32;
 
 /// Some labels of the tile, which stand for times.
 type Span = RangeInclusive<u64>;
@@ -70,13 +62,11 @@ pub(super) struct SyndromeDecoding {
     /// For each wire, whether its next column has let another go first.
     has_yielded: Vec<bool>,
     known: Known,
-    is_hurried: bool,
-    must_wait: bool,
 }
 
 pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
     start_if(at.rules.linear.is_some() && at.is_free(), || {
-        SyndromeDecoding::new(at.draft, at.notes.began)
+        SyndromeDecoding::new(at.draft)
     })
 }
 
@@ -88,39 +78,18 @@ impl Stage for SyndromeDecoding {
         node: Node,
         waiting: &mut Vec<Node>,
     ) {
-        match self.must_wait() {
-            true => waiting.clear(),
-            false => waiting.extend(self.reroute(rules, placer, node).unwrap_or_default()),
-        }
-    }
-
-    fn finish(self: Box<Self>, at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
-        at.notes.is_over = self.must_wait();
-        None
+        waiting.extend(self.reroute(rules, placer, node).unwrap_or_default());
     }
 }
 
 impl SyndromeDecoding {
-    /// For a tile whose pass `began` at that cost.
-    pub fn new(draft: &Draft, began: Option<Cost>) -> Self {
+    pub fn new(draft: &Draft) -> Self {
         let wires = draft.tile.graph.wire_count() as usize;
-        let is_hurried = began.is_some_and(|began| {
-            let gain = (began - draft.cost).two_qubit;
-            began.gates >= HUGE_TILE_GATES && gain * FRESH_PART > began.two_qubit
-        });
         Self {
             settled: vec![None; wires],
             has_yielded: vec![false; wires],
             known: Known::default(),
-            is_hurried,
-            must_wait: false,
         }
-    }
-
-    /// Whether to leave the other columns to a later pass, and with them the sharing that would spoil
-    /// them. They gain less for their time than the earlier stages do on another tile.
-    pub fn must_wait(&self) -> bool {
-        self.must_wait
     }
 
     /// Reroutes the column that the gate is in, if any. Returns gates to take next, last first.
@@ -132,8 +101,6 @@ impl SyndromeDecoding {
     ) -> Option<Vec<Node>> {
         let (tile, cnot) = (&placer.draft.tile, rules.gadgets?.cnot);
         let column = self.column(rules, tile, node)?;
-        self.must_wait = self.is_hurried && column.cnots.len() >= LONG_CNOTS;
-        (!self.must_wait).then_some(())?;
         self.has_yielded[column.wire as usize] = true;
         if let Some(other) = self.column_before(rules, tile, &column) {
             return Some(vec![node, other]);
