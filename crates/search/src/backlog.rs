@@ -242,6 +242,9 @@ impl Backlog {
             let links: Vec<_> = rewrites().zip(numbers.iter().map(Vec::as_slice)).collect();
             fold(&self.library, &circuit, &links).ok()
         })?;
+        // A fold leaves out a part that changes nothing, whose gates later links could then not find.
+        let is_new = |&&number: &&u32| number as usize >= nodes.len();
+        (folded.made.iter().filter(is_new).count() == chain.survivors()).then_some(())?;
         let (placed, made) = (self.public).place(&folded.rewrite, &folded.consumed(&nodes)?)?;
         for (&number, node) in folded.made.iter().zip(made) {
             let gate = (number as usize).checked_sub(nodes.len());
@@ -290,6 +293,12 @@ impl Chain {
             sources,
             made,
         })
+    }
+
+    /// How many gates the links make and do not consume again.
+    fn survivors(&self) -> usize {
+        let is_made = |source: &&Source| matches!(source, Source::Made(_));
+        self.made.len() - self.sources.iter().flatten().filter(is_made).count()
     }
 
     /// The consumed gates in time order, and the place of each in that list.
