@@ -78,7 +78,7 @@ const STAGES: &[(&str, Start)] = &[
     ("cz_merging", cz::start),
     ("linear_regions", linear::start),
     ("linear_regions", swaps::take_out_again),
-    ("walks", give_way),
+    ("known_rewrites", give_way),
     ("syndrome_decoding", syndrome::start),
     ("sharing", share::start),
     ("pauli_networks", network::start),

@@ -83,6 +83,8 @@ pub struct TileSearch {
     /// The tidying under way, if any.
     tidying: Option<Tidying>,
     has_had_first_pass: bool,
+    /// Whether that has left its slow stages for later, since other tiles gain faster.
+    has_given_way: bool,
     is_whole: bool,
     race: Option<Race>,
     laps: Option<Laps>,
@@ -151,6 +153,7 @@ impl TileSearch {
             draft,
             effort,
             has_had_first_pass: false,
+            has_given_way: false,
             is_whole: false,
             race: None,
             laps: None,
@@ -206,7 +209,11 @@ impl TileSearch {
             searcher,
             meter: Meter::new(budget),
         };
-        while !run.tile.tally.exhausted && !run.meter.is_spent() {
+        let had_given_way = run.tile.has_given_way;
+        while !run.tile.tally.exhausted
+            && !run.meter.is_spent()
+            && run.tile.has_given_way == had_given_way
+        {
             run.advance_and_account();
         }
         let tries = run.meter.tries;
@@ -238,6 +245,12 @@ impl TileSearch {
     /// Whether the first pass is through. Until then, much of its work may show no gain.
     pub fn has_had_first_pass(&self) -> bool {
         self.has_had_first_pass
+    }
+
+    /// Whether time is short, and a tile that nobody has searched would now gain faster than this one.
+    /// The search pauses when that becomes so.
+    pub fn has_given_way(&self) -> bool {
+        self.has_given_way
     }
 
     /// Whether the last search found nothing left to try.

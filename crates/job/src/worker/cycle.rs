@@ -24,6 +24,8 @@ pub(crate) struct Facts {
     pub is_open: bool,
     pub is_exhausted: bool,
     pub has_had_first_pass: bool,
+    /// Whether a tile that nobody has searched would gain faster.
+    pub has_given_way: bool,
     /// Whether work is under way that needs the tile as it is.
     pub is_engaged: bool,
     /// Whether a race between openings has taken time since the last facts.
@@ -215,6 +217,14 @@ impl Cycle {
                 (Phase::Resting { .. }, _) => return self.ask(now_ms + OVERTIME_MS),
                 (Phase::Idling { .. }, _) => Phase::Ending,
                 (Phase::Serving { .. }, _) if facts.is_exhausted && self.has_begun => Phase::Ending,
+                (Phase::Serving { .. }, Some(terms))
+                    if facts.has_given_way
+                        && self.has_begun
+                        && terms.is_fresh
+                        && !terms.is_whole =>
+                {
+                    Phase::Ending
+                }
                 (Phase::Serving { due_ms }, Some(terms)) if now_ms >= due_ms && self.has_begun => {
                     let more_ms = OVERTIME_MS.min(terms.search_ms / 2).max(1);
                     match self.stays(facts, terms, now_ms) {

@@ -46,6 +46,7 @@ impl TileRun {
             is_open: self.circuit.is_open(),
             is_exhausted: self.search.is_exhausted(),
             has_had_first_pass: self.search.has_had_first_pass(),
+            has_given_way: self.search.has_given_way(),
             is_engaged: self.search.is_engaged(),
             has_raced: self.search.take_has_raced(),
             two_qubit: (self.cost - self.search.withheld()).two_qubit,

@@ -117,7 +117,8 @@ impl Run<'_, '_> {
         tidying.arrears = (tidying.arrears + self.meter.tries - tries).saturating_sub(earned);
         if tidying.arrears * GATES_AN_EARLY_TRY > cost.gates as u64 {
             tidying.first_pass.go_on();
-            (tidying.unswept, self.tile.has_had_first_pass) = (None, true);
+            tidying.unswept = None;
+            (self.tile.has_had_first_pass, self.tile.has_given_way) = (true, true);
         }
     }
 }
