@@ -2,6 +2,7 @@
 //! the same number of interactions.
 
 mod expand;
+mod focus;
 mod history;
 mod outlook;
 mod state;
@@ -12,7 +13,8 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rustc_hash::FxHashSet;
 
-use self::expand::{Approach, Brood};
+use self::expand::{Approach, Brood, placement_hash};
+use self::focus::Focus;
 use self::history::History;
 use self::outlook::{Forecast, UNIT};
 use self::state::{State, StateMut, Summary};
@@ -33,6 +35,7 @@ pub struct Beam {
     task: Arc<Task>,
     width: usize,
     forecast: Forecast,
+    focus: Focus,
     /// The layer, best first.
     summaries: Vec<Summary>,
     /// The states of the layer, and room for those of the next.
@@ -53,6 +56,7 @@ impl Beam {
         State::write_start(&mut table, device.sites());
         Self {
             forecast: Forecast::new(&task),
+            focus: Focus::new(&task),
             summaries: vec![Summary {
                 trail: history::START,
                 ..Summary::default()
@@ -81,6 +85,15 @@ impl Beam {
             return Some(self.finish());
         }
         self.done += 1;
+        self.focus.advance(&self.task, self.done, |qubit| {
+            for (summary, words) in self
+                .summaries
+                .iter_mut()
+                .zip(self.tables[0].chunks(self.words))
+            {
+                summary.layout_hash ^= placement_hash(qubit, words[usize::from(qubit)]);
+            }
+        });
         self.expand();
         self.select();
         None
@@ -113,6 +126,7 @@ impl Beam {
                 device: &self.device,
                 task: &self.task,
                 forecast: &mut self.forecast,
+                focus: &self.focus,
                 brood,
                 state,
                 parent: parent as u32,

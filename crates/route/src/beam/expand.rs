@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 
+use super::focus::Focus;
 use super::outlook::{Forecast, Outlook, Progress, UNIT};
 use super::state::{State, Summary};
 use crate::{BRIDGE_COST, Device, MERGED_SWAP_COST, Move, Qubit, SWAP_COST, Site, Task};
@@ -57,7 +58,7 @@ pub(super) fn mix(value: u64) -> u64 {
 }
 
 #[inline]
-fn placement_hash(qubit: Qubit, site: Site) -> u64 {
+pub(super) fn placement_hash(qubit: Qubit, site: Site) -> u64 {
     mix(u64::from(qubit) << 16 | u64::from(site))
 }
 
@@ -66,6 +67,7 @@ pub(super) struct Approach<'a> {
     pub device: &'a Device,
     pub task: &'a Task,
     pub forecast: &'a mut Forecast,
+    pub focus: &'a Focus,
     pub brood: &'a mut Brood,
     pub state: State<'a>,
     pub parent: u32,
@@ -203,7 +205,9 @@ impl<'a> Approach<'a> {
         for (qubit, other, sites) in [(p, q, [a, b]), (q, p, [b, a])] {
             let pulls = self.forecast.pulls(progress, qubit);
             tally.outlook = tally.outlook + pulls.of_move(self.device, self.site_of, sites, other);
-            tally.layout_hash ^= placement_hash(qubit, a) ^ placement_hash(qubit, b);
+            if self.focus.has(qubit) {
+                tally.layout_hash ^= placement_hash(qubit, a) ^ placement_hash(qubit, b);
+            }
         }
         tally.cost += cost;
         self.brood.work += 1;

@@ -11,6 +11,7 @@ pub(super) struct Summary {
     /// The CNOTs that routing has added.
     pub cost: u32,
     pub outlook: super::outlook::Outlook,
+    /// Of the qubits that are in [focus](super::focus).
     pub layout_hash: u64,
     pub done_hash: u64,
     /// The first interaction that has not been done.
