@@ -36,9 +36,11 @@ pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
 fn collapse(rules: &PassRules, node: Node, placer: &mut Placer<'_, '_>) -> Option<()> {
     let kinds = rules.gadgets?;
     let gates = block(kinds, &placer.draft.tile, node)?;
+    // A swap has no plain form. Its failure must not be cached, or it would never be aligned.
+    let plain = plain(kinds, &cut_out(&placer.draft.tile, &gates).circuit)?;
     let steps = |old: &Circuit, meter: &mut Meter<'_>| {
         let rules = rules.network.as_ref()?;
-        let outline = meter.proved(Outline::of(rules.cast, &plain(kinds, old)?))?;
+        let outline = meter.proved(Outline::of(rules.cast, &plain))?;
         let steps = meter.proved(prove(rules, old, &outline, MAX_REWRITE_STEPS))?;
         meter.tries += (steps.len() / STEPS_A_TRY) as u64;
         Some(steps)
