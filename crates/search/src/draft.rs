@@ -10,6 +10,7 @@ use regraft_rules::Library;
 use crate::backlog::{Backlog, Finder, Public};
 use crate::budget::Meter;
 use crate::rotations::SpareRotations;
+use crate::routing::Standing;
 use crate::shape::{Shape, Tokened};
 use crate::sites::Sites;
 
@@ -29,6 +30,8 @@ pub(crate) struct Draft {
     pub stay: u64,
     /// Whether work is due or under way that needs the tile as it is, and may outlast a lease.
     pub is_engaged: bool,
+    /// Where the gates stand in their routing.
+    pub routing: Standing,
     pub backlog: Backlog,
     rotations: SpareRotations,
     /// How many windows each gate has been in.
@@ -60,6 +63,7 @@ impl Draft {
             has_slowed: false,
             stay: 0,
             is_engaged: false,
+            routing: Standing::default(),
             rotations: SpareRotations::new(),
             wear: node_table(0, nodes.len()),
             backlog: Backlog::new(library.clone(), Public::new(public, placed)),

@@ -37,6 +37,17 @@ const TAIL_PART: usize = 7;
 /// The share of its tries that a lap which is late still gives a region.
 const LEAST_PACE: f32 = 0.1;
 
+/// What the first pass must know of routing.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Standing {
+    /// Whether a lap follows once swaps are aligned. Later stages would spoil what it is to uncover.
+    pub awaits_lap: bool,
+    /// Whether the swaps have just been taken out, and have left their one-qubit gates in heaps.
+    pub is_unrouted: bool,
+    /// Whether they had to be aligned. A compiler has then disguised the other gates too.
+    pub is_compiled: bool,
+}
+
 pub(crate) struct Lap {
     rules: Arc<RoutingRules>,
     venture: Venture,
@@ -119,6 +130,7 @@ impl Lap {
         let terms = Terms {
             tries: (tries_a_gate * nodes.len() as f32) as u64,
             is_cut,
+            is_compiled: draft.routing.is_compiled,
             style: self.style,
             debt: venture.debt,
             may_borrow: is_cut && venture.may_borrow(nodes.len()),

@@ -17,6 +17,7 @@ use regraft_rules::{Library, Rule, RuleIx};
 use super::pieces::Reader;
 use super::rules::{GadgetRules, QUARTER, named};
 use super::words::{MAX_WORD, Word, WordRules};
+use crate::shape::Token;
 
 /// The stage runs if one gate in this many opens a swap that needs it.
 const GATES_A_SWAP: usize = 512;
@@ -33,6 +34,8 @@ pub(crate) struct AlignRules {
     passes: [(RuleIx, Rule); 2],
     /// Takes a flip of the target from before a CNOT to after it.
     flip_pass: (RuleIx, Rule),
+    /// Take a rotation through a control: to the earlier side, and to the later.
+    rz_passes: [RuleIx; 2],
 }
 
 impl AlignRules {
@@ -42,6 +45,10 @@ impl AlignRules {
             rz: kinds.rz,
             flip: kinds.flip?.0,
             flip_pass: rule("x_past_target")?,
+            rz_passes: [
+                library.need("control_past_rz")?,
+                library.need("rz_past_control")?,
+            ],
             reverse: rule("reverse_cx")?,
             twists: [rule("twist_control")?, rule("twist_target")?],
             passes: [rule("x_past_control")?, rule("z_past_target")?],
@@ -55,6 +62,13 @@ impl AlignRules {
         circuit: &Circuit,
     ) -> Option<Vec<Step>> {
         let mut chain = Chain::new(shortener, circuit);
+        for gap in 1..chain.cnots.len() {
+            for wire in 0..2 {
+                for at in [0, chain.cnots.len() - 1] {
+                    chain = self.expelled(&chain, gap, wire, at).unwrap_or(chain);
+                }
+            }
+        }
         for gap in 1..chain.cnots.len() {
             if chain.cnots[gap].1 == chain.cnots[gap - 1].1 {
                 chain.apply(gap, &self.reverse)?;
@@ -75,7 +89,10 @@ impl AlignRules {
     ) -> Option<Vec<Step>> {
         let is_rz = |word: &Word| word.len() < 2 && word.iter().all(|(op, _)| op.kind == self.rz);
         let bare = |chain| self.twisted(&self.twisted(&chain, 1, 0, Word::is_empty)?, 1, 1, is_rz);
-        let start = Chain::new(shortener, circuit);
+        let mut start = Chain::new(shortener, circuit);
+        for (wire, at) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
+            start = self.expelled(&start, 1, wire, at).unwrap_or(start);
+        }
         let mut chain = start.cnots[0].1.into_iter().find_map(|control| {
             let mut chain = start.clone();
             for at in (0..2).filter(|&at| start.cnots[at].1[0] != control) {
@@ -92,6 +109,54 @@ impl AlignRules {
             chain.apply(0, &self.flip_pass)?;
         }
         Some(bare(chain)?.steps)
+    }
+
+    /// The chain with a rotation taken out of a `gap`, through the CNOT at `at`, if it borders on that.
+    fn expelled<'a>(
+        &self,
+        chain: &Chain<'a>,
+        gap: usize,
+        wire: usize,
+        at: usize,
+    ) -> Option<Chain<'a>> {
+        let is_rotation = |(op, _): &(Op, u32)| !Token::of(op).is_quarter_turns();
+        let has_rotation = chain.words[gap][wire].iter().any(is_rotation);
+        (has_rotation && (at == gap || at + 1 == gap)).then_some(())?;
+        let (mut chain, is_later) = (chain.clone(), at == gap);
+        let is_target = chain.cnots[at].1[1] as usize == wire;
+        if is_target {
+            chain.apply(at, &self.reverse)?;
+        }
+        let last = chain.words[gap][wire].last();
+        if is_later && last.is_some_and(|(op, _)| op.kind == self.flip) {
+            chain.apply(at, &self.passes[0])?;
+        }
+        let word = &mut chain.words[gap][wire];
+        let place = if is_later {
+            word.len().checked_sub(1)?
+        } else {
+            0
+        };
+        word.get(place).filter(|it| is_rotation(it))?;
+        let ((op, number), cnot) = (word.remove(place), &mut chain.cnots[at].0);
+        let (rule, anchor) = (
+            self.rz_passes[usize::from(is_later)],
+            if is_later { number } else { *cnot },
+        );
+        chain.steps.push(Step { rule, anchor });
+        let [first, second] = [chain.numbers.next()?, chain.numbers.next()?];
+        if is_later {
+            *cnot = first;
+            chain.words[at + 1][wire].insert(0, (op, second));
+        } else {
+            *cnot = second;
+            chain.words[at][wire].push((op, first));
+        }
+        chain.shorten();
+        if is_target {
+            chain.apply(at, &self.reverse)?;
+        }
+        Some(chain)
     }
 
     /// The chain with twists that make the word before a CNOT, on one of its sides, as `is_done` asks.
@@ -189,12 +254,30 @@ impl<'a> Chain<'a> {
     }
 }
 
-/// Whether the tile has enough swaps to align. Without them, opposed pairs are left as they are.
-pub(super) fn is_needed(reader: Reader<'_>) -> bool {
+/// Whether the tile has enough swaps to align. An opposed pair is one merged with a CNOT, and
+/// counts as one only if the caller `counts_pairs`.
+pub(super) fn is_needed(reader: Reader<'_>, counts_pairs: bool) -> bool {
+    let is_hidden = |cnots: &[Node]| between(reader, cnots).next().is_some();
+    is_common(reader, |node| match counts_pairs {
+        true => {
+            opposed(reader, node, Exit::Either).is_some_and(|(next, _)| is_hidden(&[node, next]))
+        }
+        false => swap(reader, node).is_some_and(|cnots| is_hidden(&cnots)),
+    })
+}
+
+/// Whether it has enough gadgets with a change of frame inside.
+pub(super) fn has_hidden_gadgets(reader: Reader<'_>) -> bool {
+    let is_hadamard = |node| Some(reader.tile.token(node).kind()) == reader.rules.hadamard;
+    is_common(reader, |node| {
+        gadget_end(reader, node).is_some_and(|end| between(reader, &[node, end]).any(is_hadamard))
+    })
+}
+
+fn is_common(reader: Reader<'_>, opens: impl Fn(Node) -> bool) -> bool {
     let graph = &reader.tile.graph;
-    let is_hidden = |cnots: [Node; 3]| between(reader, &cnots).next().is_some();
-    let mut swaps = (graph.nodes()).filter(|&node| swap(reader, node).is_some_and(is_hidden));
-    swaps.nth(1 + graph.len() / GATES_A_SWAP).is_some()
+    let mut found = graph.nodes().filter(|&node| opens(node));
+    found.nth(1 + graph.len() / GATES_A_SWAP).is_some()
 }
 
 /// The gates, in time order, of the swap or else the opposed pair that `node` opens, unless it is bare.
@@ -202,7 +285,7 @@ pub(super) fn opposed_gates(reader: Reader<'_>, node: Node) -> Option<Vec<Node>>
     if let Some(cnots) = swap(reader, node) {
         return spanned(reader, &cnots, []);
     }
-    let (second, _) = opposed(reader, node)?;
+    let (second, _) = opposed(reader, node, Exit::Either)?;
     swap(reader, second)
         .is_none()
         .then(|| spanned(reader, &[node, second], []))?
@@ -211,19 +294,28 @@ pub(super) fn opposed_gates(reader: Reader<'_>, node: Node) -> Option<Vec<Node>>
 /// The same for what may be a gadget, with the one-qubit gates before it: two CNOTs on one pair
 /// that have the same axis on one of its wires.
 pub(super) fn gadget_gates(reader: Reader<'_>, node: Node) -> Option<Vec<Node>> {
-    let tile = reader.tile;
-    reader.is_cnot(&Port::new(node, 0)).then_some(())?;
-    let is_single = |at: &Port| {
-        tile.token(at.node()).kind().is_gate() && tile.graph.wires(at.node()).len() == 1
-    };
-    let close = (0..2).find_map(|side| {
-        let (end, axis) = reach(reader, Port::new(node, side), AXES[side])?;
-        let mut others = tile.along(Port::new(node, 1 - side), true).take(MAX_WORD);
-        let other = others.find(|at| !is_single(at))?;
-        (axis == AXES[end.side()] && other.node() == end.node()).then_some(end.node())
-    })?;
-    let word = |port| tile.along(port, false).take(MAX_WORD).take_while(is_single);
+    let (tile, close) = (reader.tile, gadget_end(reader, node)?);
+    let word =
+        |port| (tile.along(port, false).take(MAX_WORD)).take_while(|at| is_single(reader, at));
     spanned(reader, &[node, close], tile.ports(node).flat_map(word))
+}
+
+/// The second CNOT of what may be a gadget.
+fn gadget_end(reader: Reader<'_>, node: Node) -> Option<Node> {
+    reader.is_cnot(&Port::new(node, 0)).then_some(())?;
+    (0..2).find_map(|side| {
+        let (end, axis) = reach(reader, Port::new(node, side), AXES[side], Exit::Either)?;
+        let mut others = reader
+            .tile
+            .along(Port::new(node, 1 - side), true)
+            .take(MAX_WORD);
+        let other = others.find(|at| !is_single(reader, at))?;
+        (axis == AXES[end.side()] && other.node() == end.node()).then_some(end.node())
+    })
+}
+
+fn is_single(Reader { tile, .. }: Reader<'_>, at: &Port) -> bool {
+    tile.token(at.node()).kind().is_gate() && tile.graph.wires(at.node()).len() == 1
 }
 
 /// The CNOTs, the gates between them and `others` in time order, if that is more than the CNOTs.
@@ -250,36 +342,63 @@ fn between<'a>(reader: Reader<'a>, cnots: &'a [Node]) -> impl Iterator<Item = No
     ports.flat_map(word).map(Port::node)
 }
 
-/// The three CNOTs of a swap: the third has the axes of the first.
+/// The way by which a rotation may leave the gap between two CNOTs: through one whose axis it has.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Exit {
+    Earlier,
+    Later,
+    Either,
+}
+
+/// The three CNOTs of a swap: the third has the axes of the first. A rotation that only the second
+/// lets pass would make them a gadget and a swap.
 fn swap(reader: Reader<'_>, first: Node) -> Option<[Node; 3]> {
-    let (second, axes) = opposed(reader, first)?;
-    opposed(reader, second)?;
-    let (third, axes) = follow(reader, second, axes)?;
+    let (second, axes) = opposed(reader, first, Exit::Earlier)?;
+    opposed(reader, second, Exit::Later)?;
+    let (third, axes) = follow(reader, second, axes, Exit::Later)?;
     (axes == AXES).then_some([first, second, third])
 }
 
 /// The next CNOT on both wires of the CNOT `node` if its axis is another on each, and the axes of
 /// `node` as they reach it.
-fn opposed(reader: Reader<'_>, node: Node) -> Option<(Node, [Axis; 2])> {
+fn opposed(reader: Reader<'_>, node: Node, exit: Exit) -> Option<(Node, [Axis; 2])> {
     reader.is_cnot(&Port::new(node, 0)).then_some(())?;
-    follow(reader, node, AXES).filter(|(_, axes)| axes[0] != AXES[0] && axes[1] != AXES[1])
+    follow(reader, node, AXES, exit).filter(|(_, axes)| axes[0] != AXES[0] && axes[1] != AXES[1])
 }
 
-/// Takes an axis along a wire to the next CNOT, if only quarter turns and the like lie between.
-fn reach(reader: Reader<'_>, from: Port, mut axis: Axis) -> Option<(Port, Axis)> {
+/// Takes an axis along a wire to the next CNOT, if only quarter turns and the like lie between, and
+/// rotations that can leave by the `exit`.
+fn reach(reader: Reader<'_>, from: Port, mut axis: Axis, exit: Exit) -> Option<(Port, Axis)> {
+    // The first CNOT's own axis, and that of the rotations which it does not let pass.
+    let (mut own, mut held) = (AXES[from.side()], None);
     for at in reader.tile.along(from, true).take(MAX_WORD) {
         if reader.is_cnot(&at) {
-            return Some((at, axis));
+            let can_leave = |held| exit != Exit::Earlier && held == AXES[at.side()];
+            return held.is_none_or(can_leave).then_some((at, axis));
         }
-        axis = axis.after(reader.rules, reader.tile.graph.op(at.node()))?;
+        let op = reader.tile.graph.op(at.node());
+        if op.kind == reader.rules.rz && !reader.tile.token(at.node()).is_quarter_turns() {
+            if exit == Exit::Later || own != AXES[0] || held.is_some() {
+                (*held.get_or_insert(AXES[0]) == AXES[0]).then_some(())?;
+            }
+            continue;
+        }
+        for axis in [&mut axis, &mut own].into_iter().chain(&mut held) {
+            *axis = axis.after(reader.rules, op)?;
+        }
     }
     None
 }
 
 /// The same for an axis on each side of a CNOT, if they reach one CNOT.
-fn follow(reader: Reader<'_>, node: Node, axes: [Axis; 2]) -> Option<(Node, [Axis; 2])> {
-    let (one, first) = reach(reader, Port::new(node, 0), axes[0])?;
-    let (other, second) = reach(reader, Port::new(node, 1), axes[1])?;
+fn follow(
+    reader: Reader<'_>,
+    node: Node,
+    axes: [Axis; 2],
+    exit: Exit,
+) -> Option<(Node, [Axis; 2])> {
+    let (one, first) = reach(reader, Port::new(node, 0), axes[0], exit)?;
+    let (other, second) = reach(reader, Port::new(node, 1), axes[1], exit)?;
     let axes = if one.side() == 0 {
         [first, second]
     } else {

@@ -6,25 +6,48 @@ use super::stage::{AtEachGate, Setting, Stage, start_if};
 use super::{PassRules, align, place};
 use crate::draft::Draft;
 use crate::reuse::Placer;
+use crate::routing::Standing;
 use crate::unswap::Unswap;
 
 pub(super) fn align(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
     let rules = at.rules;
+    let is_needed = |reader| align::is_needed(reader, at.draft.routing.awaits_lap);
     at.notes.has_aligned = rules.align.is_some()
         && rules.words.is_some()
         && rules.unswap.is_some()
-        && rules.reader(&at.draft.tile).is_some_and(align::is_needed);
-    start_if(at.notes.has_aligned, || AtEachGate(place::align_swap))
+        && rules.reader(&at.draft.tile).is_some_and(is_needed);
+    start_if(at.notes.has_aligned, || {
+        AtEachGate(|rules, node, placer| {
+            placer.draft.routing.is_compiled |= placer.draft.routing.awaits_lap;
+            place::align_swap(rules, node, placer);
+        })
+    })
 }
 
 /// Shortens the words that aligned swaps have left, which pile up where the swaps were.
 pub(super) fn shorten(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
     let stage = || AtEachGate(|rules, node, placer| _ = place::shorten(rules, node, placer));
-    start_if(at.notes.has_aligned, stage)
+    let Standing {
+        is_unrouted,
+        is_compiled,
+        ..
+    } = at.draft.routing;
+    start_if(at.notes.has_aligned || is_unrouted && is_compiled, stage)
 }
 
 pub(super) fn align_gadgets(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
-    start_if(at.notes.has_aligned, || AtEachGate(place::align_gadget))
+    let (
+        Standing {
+            awaits_lap,
+            is_unrouted,
+            ..
+        },
+        reader,
+    ) = (at.draft.routing, at.rules.reader(&at.draft.tile));
+    at.notes.is_over |= awaits_lap;
+    let is_hidden = || is_unrouted && reader.is_some_and(align::has_hidden_gadgets);
+    let is_due = !awaits_lap && (at.notes.has_aligned || is_hidden());
+    start_if(is_due, || AtEachGate(place::align_gadget))
 }
 
 pub(super) fn take_out(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {

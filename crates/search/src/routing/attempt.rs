@@ -45,6 +45,8 @@ pub(super) struct Terms {
     pub tries: u64,
     /// Whether another region follows.
     pub is_cut: bool,
+    /// See [`Standing`](super::Standing).
+    pub is_compiled: bool,
     /// The CNOTs that the regions before it have added and not yet paid for.
     pub debt: i64,
     /// Whether it may leave a debt of its closing swaps, for the next region to take out.
@@ -115,6 +117,7 @@ impl Attempt {
                 / nodes.len() as u64,
             steps: MOST_STEPS.saturating_sub(ROUTING_STEPS_A_CNOT * cnots),
             may_go_backwards: !terms.is_cut,
+            is_compiled: terms.is_compiled,
         };
         let device = Device::new(circuit.wires as usize, coupling.pairs())?;
         let plans = Plans::new(device, rules.kinds, &unrouted, allowance, searcher);

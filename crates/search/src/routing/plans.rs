@@ -84,6 +84,8 @@ pub(super) struct Allowance {
     pub steps: usize,
     /// A route that was found backwards has its spare swaps at the start, not at the end.
     pub may_go_backwards: bool,
+    /// See [`Standing`](super::Standing).
+    pub is_compiled: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -123,7 +125,8 @@ impl Plans {
             / JUDGING_PART
             / (1 + JUDGING_TRIES_A_GATE * circuit.gates.len() as u64);
         let rival = |pairs: Option<Arc<Coupling>>| {
-            let trial = Trial::new(searcher, circuit.clone(), pairs).without_scout();
+            let trial =
+                Trial::new(searcher, circuit.clone(), pairs).unrouted(allowance.is_compiled);
             Rival {
                 judged: trial.cost().two_qubit,
                 trial,

@@ -3,6 +3,9 @@
 use super::{Run, Tidying, TileSearch};
 use crate::routing::Lap;
 
+/// With so many tries for each gate, the first lap comes before most of the first pass.
+const EARLY_LAP_TRIES: u64 = 40;
+
 /// The routing of a coupled tile that is no trial.
 #[derive(Default)]
 pub(super) struct Laps {
@@ -42,8 +45,10 @@ impl Run<'_, '_> {
         let Some(lap) = &mut laps.current else {
             // The first pass aligns swaps and shortens words, so that a region holds more.
             let is_ready = self.tile.has_had_first_pass || !effort.routing.is_first();
-            (is_ready && !draft.is_engaged && (*is_whole || !laps.has_lapped)).then_some(())?;
             let rules = self.searcher.memory.routing_rules.as_ref()?;
+            let has_time = draft.stay >= EARLY_LAP_TRIES * draft.cost.gates as u64;
+            draft.routing.awaits_lap = !is_ready && has_time;
+            (is_ready && !draft.is_engaged && (*is_whole || !laps.has_lapped)).then_some(())?;
             effort.routing.is_in_use = true;
             let style = (effort.routing).next_lap(draft.cost.gates, draft.stay, age)?;
             laps.current = Some(Box::new(Lap::new(rules.clone(), draft, style)));
@@ -56,6 +61,7 @@ impl Run<'_, '_> {
                 .routing
                 .note(lap.style, draft.cost.gates, gain, *is_whole, age);
             (laps.current, laps.has_lapped) = (None, true);
+            draft.routing.is_compiled = false;
             (self.tile.tidying, self.tile.until_tidying) = (Some(Tidying::default()), 0);
         }
         Some(())

@@ -11,6 +11,7 @@ use crate::backlog::Trail;
 use crate::budget::Meter;
 use crate::draft::Draft;
 use crate::effort::Effort;
+use crate::routing::Standing;
 
 pub(crate) struct Trial {
     search: TileSearch,
@@ -37,9 +38,14 @@ impl Trial {
         }
     }
 
-    /// The same without the scout, whose unrouted results route no better and take long to prove.
-    pub fn without_scout(mut self) -> Self {
+    /// The same for an unrouted circuit. The scout's results would route no better and take long to prove.
+    pub fn unrouted(mut self, is_compiled: bool) -> Self {
         self.search.may_scout = false;
+        self.search.draft.routing = Standing {
+            awaits_lap: false,
+            is_unrouted: true,
+            is_compiled,
+        };
         self
     }
 
@@ -79,6 +85,7 @@ impl Trial {
         };
         (run.meter.wins, run.meter.unproved) = (0, 0);
         run.advance_and_account();
+        run.tile.draft.routing.is_unrouted &= !run.tile.has_had_first_pass;
         self.tries += run.meter.tries - meter.tries;
         meter.tries = run.meter.tries;
         let stages = std::mem::take(&mut self.search.tally.stages);
