@@ -141,3 +141,26 @@ fn prove_random_plans(is_routed: bool) {
     }
     assert!(refused < 20, "{refused}");
 }
+
+/// A plan that falls behind is cut, and its entanglers are replayed with fewer rotations in view.
+/// Gates after the last of those may join wires, so the replay's device may lack an entangler's pair.
+/// Seed 1679 is such a case.
+#[test]
+fn a_plan_on_a_device_can_be_cut_anywhere() {
+    let library = Library::builtin();
+    let cast = PassRules::new(&library).network.unwrap().cast;
+    let mut cut = 0;
+    for seed in 0..2000 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let circuit = random_circuit(&library, true, &mut rng);
+        let coupling = Arc::new(Coupling::of_circuit(&circuit));
+        let gates = Snapshot::of_root(circuit.clone(), root_id(&circuit, library.id()));
+        let draft = Draft::new(library.clone(), gates, &layout(&circuit), Some(coupling));
+        let region = Region::of_first(&draft, cast, draft.tile.graph.order().into_iter());
+        let (style, whole) = (Style::all(&region)[0], region.gates.len());
+        let mut planner = Planner::new(region, style, 1, rng.random_range(0.1..0.8));
+        while planner.advance().is_some() {}
+        cut += usize::from(planner.finish().region.gates.len() < whole);
+    }
+    assert!(cut > 40, "{cut}");
+}
