@@ -7,7 +7,7 @@ use regraft_circuit::{Circuit, Coupling, Gate, Kind, Op};
 use regraft_rules::Library;
 use regraft_search::Searcher;
 
-use crate::circuits::{circuit, cx, disguised, gadget, h, random, rz, x};
+use crate::circuits::{EIGHTH, circuit, cx, disguised, gadget, h, random, rz, x};
 use crate::judge::{Judge, memory, tries};
 
 /// Routes on a grid so many `columns` wide, by walking each control to its target.
@@ -141,4 +141,79 @@ fn a_tile_larger_than_a_rewrite_is_routed_in_regions() {
     // Now regions lose by their closing swaps. A chain of them is kept whole or not at all.
     let (again, gain) = lapped((judge.chosen.circuit(&judge.ledger), coupling), 4);
     assert!(gain >= 0 && again.cost() <= judge.cost(), "{gain}");
+}
+
+/// With each swap as Qiskit spells it in `cz`.
+fn with_swaps_in_cz(input: &Circuit) -> Circuit {
+    let (mut gates, mut rest) = (Vec::new(), &input.gates[..]);
+    while let Some(gate) = rest.first() {
+        let [a, b] = gate.wires;
+        let is_swap = gate.arity() == 2 && rest.starts_with(&[cx(a, b), cx(b, a), cx(a, b)]);
+        let sx = |wire| [h(wire), rz(2 * EIGHTH, wire), h(wire)];
+        let third = || [sx(a), sx(b), [h(b), cx(a, b), h(b)]].concat();
+        match is_swap {
+            true => gates.extend([third(), third(), third()].concat()),
+            false => gates.push(gate.clone()),
+        }
+        rest = &rest[if is_swap { 3 } else { 1 }..];
+    }
+    circuit(gates)
+}
+
+/// Each CNOT on a line is followed by a swap and merged with it. A numerical synthesis leaves any
+/// rotation `inside` that one of the two CNOTs lets pass.
+fn merged_swaps(inside: bool) -> (Circuit, Coupling) {
+    let (mut rng, mut gates) = (SmallRng::seed_from_u64(5), Vec::new());
+    for _ in 0..400 {
+        let first = rng.random_range(0..5);
+        let [a, b] = if rng.random() {
+            [first, first + 1]
+        } else {
+            [first + 1, first]
+        };
+        let [early, late] = [(); 2].map(|()| rng.random::<u64>() * u64::from(inside));
+        let rx = |turns| [h(a), rz(turns, a), h(a)];
+        gates.extend([rz(early.wrapping_neg(), a), cx(a, b), rz(early, a)]);
+        gates.extend(rx(late));
+        gates.push(cx(b, a));
+        gates.extend(rx(late.wrapping_neg()));
+    }
+    (
+        circuit(gates),
+        (0..5).map(|site| (site, site + 1)).collect(),
+    )
+}
+
+/// What is left straight after a lap that has had its time.
+fn left_by_a_lap((input, coupling): (Circuit, Coupling)) -> i64 {
+    let mut judge = Judge::with(Library::builtin(), input, Some(coupling));
+    let mut searcher = Searcher::new(memory(), 1);
+    let mut search = judge.open(&mut searcher);
+    search.allow_stay(1_500_000);
+    let mut has_routed = false;
+    loop {
+        let harvest = search.run(&mut searcher, tries(2000));
+        judge.take(&harvest);
+        assert!(harvest.stages.0.values().all(|work| work.unproved == 0));
+        let is_routing = harvest.stages.0.contains_key("routing");
+        if has_routed && !is_routing {
+            judge.assert_equal_to_input();
+            return judge.cost().two_qubit;
+        }
+        has_routed |= is_routing;
+    }
+}
+
+#[test]
+fn swaps_in_cz_are_taken_out_as_those_in_cx_are() {
+    let (input, coupling) = routed(&random(9, 150, 4), 3);
+    let in_cz = left_by_a_lap((with_swaps_in_cz(&input), coupling.clone()));
+    let in_cx = left_by_a_lap((input, coupling));
+    assert!(in_cz < in_cx * 11 / 10, "{in_cz} against {in_cx}");
+}
+
+#[test]
+fn a_merged_swap_is_found_with_rotations_inside_that_can_leave() {
+    let [plain, hidden] = [false, true].map(|inside| left_by_a_lap(merged_swaps(inside)));
+    assert!(plain < 200 && hidden < 200, "{plain} and {hidden}");
 }
