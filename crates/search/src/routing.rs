@@ -42,6 +42,8 @@ const LEAST_PACE: f32 = 0.1;
 pub(crate) struct Standing {
     /// Whether a lap follows once swaps are aligned. Later stages would spoil what it is to uncover.
     pub awaits_lap: bool,
+    /// Whether they are.
+    pub is_aligned: bool,
     /// Whether the swaps have just been taken out, and have left their one-qubit gates in heaps.
     pub is_unrouted: bool,
     /// Whether they had to be aligned. A compiler has then disguised the other gates too.

@@ -44,10 +44,26 @@ pub(super) fn align_gadgets(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
         },
         reader,
     ) = (at.draft.routing, at.rules.reader(&at.draft.tile));
-    at.notes.is_over |= awaits_lap;
+    if awaits_lap {
+        return Some(Box::new(CallLap));
+    }
     let is_hidden = || is_unrouted && reader.is_some_and(align::has_hidden_gadgets);
-    let is_due = !awaits_lap && (at.notes.has_aligned || is_hidden());
+    let is_due = at.notes.has_aligned || is_hidden();
     start_if(is_due, || AtEachGate(place::align_gadget))
+}
+
+/// Says that the swaps are ready to be taken out. The pass begins again after the lap.
+struct CallLap;
+
+impl Stage for CallLap {
+    fn gates(&self, _: &PassRules, _: &Draft, _: &mut dyn FnMut() -> Vec<Node>) -> Vec<Node> {
+        Vec::new()
+    }
+
+    fn advance(&mut self, _: &PassRules, placer: &mut Placer<'_, '_>) -> Option<()> {
+        placer.draft.routing.is_aligned = true;
+        None
+    }
 }
 
 pub(super) fn take_out(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {

@@ -44,7 +44,9 @@ impl Run<'_, '_> {
         let (laps, age) = (laps.as_mut()?, effort.age());
         let Some(lap) = &mut laps.current else {
             // The first pass aligns swaps and shortens words, so that a region holds more.
-            let is_ready = self.tile.has_had_first_pass || !effort.routing.is_first();
+            let is_ready = draft.routing.is_aligned
+                || self.tile.has_had_first_pass
+                || !effort.routing.is_first();
             let rules = self.searcher.memory.routing_rules.as_ref()?;
             let has_time = draft.stay >= EARLY_LAP_TRIES * draft.cost.gates as u64;
             draft.routing.awaits_lap = !is_ready && has_time;

@@ -42,9 +42,9 @@ impl Trial {
     pub fn unrouted(mut self, is_compiled: bool) -> Self {
         self.search.may_scout = false;
         self.search.draft.routing = Standing {
-            awaits_lap: false,
             is_unrouted: true,
             is_compiled,
+            ..Standing::default()
         };
         self
     }
