@@ -3,7 +3,8 @@
 use arrayvec::ArrayVec;
 
 use crate::frames::{Axis, Local, MAX_PATH, PAIRS, ends, entangler};
-use crate::question::{Guests, Item, MAX_GUESTS, Question, Way};
+use crate::products::{Guests, MAX_GUESTS};
+use crate::question::{Question, Way};
 use crate::web::{PortIx, Web};
 
 /// The most entanglers to other wires that the search for a block passes.
@@ -22,6 +23,8 @@ struct Wire {
     seen: [Axis; 2],
     /// The name of the last axis.
     latest: Axis,
+    /// How often the axis has changed between neighbours, and once for the first.
+    turns: u8,
 }
 
 impl Wire {
@@ -30,11 +33,12 @@ impl Wire {
         back: Local::IDENTITY,
         seen: [0; 2],
         latest: 0,
+        turns: 0,
     };
 
     /// Takes the next port in. Axes are named in the order in which they come, so that like blocks
     /// ask the same question.
-    #[inline]
+    #[inline(always)]
     fn name(&mut self, web: &Web, port: PortIx) -> Axis {
         let (axis, [first, second]) = (self.back.of(web[port].axis), &mut self.seen);
         self.back = web[port].exit.inverse().then(self.back);
@@ -45,8 +49,10 @@ impl Wire {
         } else {
             *second
         };
-        self.latest = 1 + u8::from(axis != *first) + u8::from(axis != *first && axis != *second);
-        self.latest
+        let name = 1 + u8::from(axis != *first) + u8::from((axis != *first) & (axis != *second));
+        self.turns += u8::from(name != self.latest);
+        self.latest = name;
+        name
     }
 }
 
@@ -122,35 +128,46 @@ impl Block {
     /// Adds the entangler on a `pair` of wires, and the guests before it. `None` if they do not fit.
     #[inline]
     fn add(&mut self, web: &Web, pair: usize, nexts: [PortIx; 3]) -> Option<()> {
-        let (mut count, sizes) = (
-            usize::from(self.question.count),
-            [self.ports.len(), self.starts.len()],
-        );
-        let mut wires = PAIRS[pair].map(|wire| self.wires[wire]);
-        for (wire, state) in PAIRS[pair].into_iter().zip(&mut wires) {
-            let (mut port, mut axis) = (state.ends[1], 0);
-            while port != 0 && web[port].beside[1] != nexts[wire] {
-                port = web[port].beside[1];
-                if self.ports.is_full() || self.starts.is_full() {
-                    self.ports.truncate(sizes[0]);
-                    self.starts.truncate(sizes[1]);
-                    self.question.items[self.question.count.into()..].fill(Item::default());
-                    return None;
-                }
-                if std::mem::replace(&mut axis, state.name(web, port)) != axis {
-                    self.question.items[count] = Item::guest(self.starts.len(), wire, axis);
-                    self.starts.push(self.ports.len() as u8);
-                    count += 1;
-                }
-                self.ports.push(port);
-            }
-            state.name(web, nexts[wire]);
-        }
-        (PAIRS[pair].into_iter().zip(wires)).for_each(|(wire, state)| self.wires[wire] = state);
-        self.question.items[count] = Item(entangler(pair, wires.map(|wire| wire.latest)));
-        self.question.count = count as u8 + 1;
+        let sizes = [self.ports.len(), self.starts.len()];
+        let [one, other] = PAIRS[pair];
+        let wires = self
+            .reach(web, one, nexts[one])
+            .and_then(|first| Some([first, self.reach(web, other, nexts[other])?]));
+        let Some(wires) = wires else {
+            self.ports.truncate(sizes[0]);
+            self.starts.truncate(sizes[1]);
+            self.question.guests[sizes[1]..].fill(0);
+            return None;
+        };
+        [self.wires[one], self.wires[other]] = wires;
+        let question = &mut self.question;
+        question.guest_count = self.starts.len() as u8;
+        question.earlier[self.entanglers.len()] = question.guest_count;
+        (question.path).push(entangler(pair, wires.map(|wire| wire.latest)));
         self.entanglers.push(nexts[PAIRS[pair][0]] & !1);
         Some(())
+    }
+
+    /// Adds the guests of a wire before `next`, and returns the wire as it is after that port.
+    #[inline(always)]
+    fn reach(&mut self, web: &Web, wire: usize, next: PortIx) -> Option<Wire> {
+        let mut state = self.wires[wire];
+        let (mut port, mut axis) = (web[state.ends[1]].beside[1], 0);
+        while (state.latest != 0) & (port != next) {
+            if self.ports.is_full() | self.starts.is_full() {
+                return None;
+            }
+            let is_new = std::mem::replace(&mut axis, state.name(web, port)) != axis;
+            // Without a branch, which would be a guess.
+            self.question.guests[self.starts.len()] = u8::from(is_new) * (axis << (2 * wire));
+            self.starts.push(self.ports.len() as u8);
+            self.starts
+                .truncate(self.starts.len() - usize::from(!is_new));
+            self.ports.push(port);
+            port = web[port].beside[1];
+        }
+        state.name(web, next);
+        Some(state)
     }
 
     /// Two wires or three.
@@ -193,6 +210,7 @@ impl Block {
         for (wire, border) in borders.iter().enumerate() {
             let ([early, late], [first, last], (old, exit)) =
                 (border.axes, way.outer[wire], way.exits[wire]);
+            turns -= i32::from(self.wires[wire].turns) - 1;
             turns -= i32::from(early != 1) + i32::from(late != self.wires[wire].latest);
             let last = exit.of(if last == 0 { early } else { last });
             turns += i32::from(first != 0 && first != early)
@@ -308,7 +326,7 @@ impl Block {
         };
         let mut spare = self.entanglers.clone();
         spare.sort_unstable_by(|a, b| b.cmp(a));
-        let mut place = MAX_PORTS + usize::from(way.count) - self.starts.len();
+        let mut place = MAX_PORTS + usize::from(way.length);
         for item in &way.items[..way.count.into()] {
             if let Some((guest, wire, axis)) = item.as_guest() {
                 (self.guest(guest))

@@ -17,12 +17,30 @@ pub(crate) type Product = u8;
 /// The two wires of each pair.
 pub(crate) const PAIRS: [[usize; 2]; 3] = [[0, 1], [0, 2], [1, 2]];
 pub(crate) const ENTANGLERS: u8 = 27;
+pub(crate) const FRAMES: usize = 6_720;
 /// The most entanglers in a path.
 pub(crate) const MAX_PATH: usize = 6;
 
 /// A local Clifford without its signs, as the image of each axis.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Local(u8);
+
+/// By the images of the axes 1 and 2.
+static THEN: [[Local; 16]; 16] = {
+    let (mut all, mut at) = ([[Local::IDENTITY; 16]; 16], 0);
+    while at < 256 {
+        let next = Local::new(at as u8 & 3, at as u8 >> 2 & 3);
+        all[at / 16][at % 16] = Local::new(next.of(at as u8 >> 4 & 3), next.of(at as u8 >> 6));
+        at += 1;
+    }
+    all
+};
+/// Only the two that keep no axis are not their own inverses.
+static INVERSES: [Local; 16] = {
+    let mut all = THEN[2 << 2 | 1];
+    (all[3 << 2 | 2], all[1 << 2 | 3]) = (Local::new(3, 1), Local::new(2, 3));
+    all
+};
 
 impl Local {
     pub const IDENTITY: Self = Self::new(1, 2);
@@ -34,18 +52,18 @@ impl Local {
     }
 
     #[inline]
-    pub fn of(self, axis: Axis) -> Axis {
+    pub const fn of(self, axis: Axis) -> Axis {
         self.0 >> (2 * axis) & 3
     }
 
     #[inline]
     pub fn then(self, next: Self) -> Self {
-        Self::new(next.of(self.of(1)), next.of(self.of(2)))
+        THEN[usize::from(self.0 >> 2 & 15)][usize::from(next.0 >> 2 & 15)]
     }
 
     #[inline]
     pub fn inverse(self) -> Self {
-        Self(1 << (2 * self.of(1)) | 2 << (2 * self.of(2)) | 3 << (2 * self.of(3)))
+        INVERSES[usize::from(self.0 >> 2 & 15)]
     }
 }
 
@@ -58,11 +76,48 @@ pub(crate) fn entangler(pair: usize, [first, second]: [Axis; 2]) -> u8 {
 /// The wires and axes of an entangler.
 #[inline]
 pub(crate) fn ends(entangler: u8) -> [(usize, Axis); 2] {
-    let [first, second] = PAIRS[usize::from(entangler / 9)];
-    [(first, entangler / 3 % 3 + 1), (second, entangler % 3 + 1)]
+    static ENDS: [[(u8, Axis); 2]; 32] = {
+        let (mut all, mut at) = ([[(0, 0); 2]; 32], 0);
+        while at < ENTANGLERS {
+            let [first, second] = PAIRS[at as usize / 9];
+            all[at as usize] = [(first as u8, at / 3 % 3 + 1), (second as u8, at % 3 + 1)];
+            at += 1;
+        }
+        all
+    };
+    ENDS[usize::from(entangler & 31)].map(|(wire, axis)| (wire.into(), axis))
 }
 
-pub(crate) fn commute(one: Product, other: Product) -> bool {
+/// The entanglers that would merge with this one or cancel it, as bits.
+#[inline]
+pub(crate) fn fusing(entangler: u8) -> u32 {
+    let (pair, row, column) = (entangler / 9, entangler / 3 % 3, entangler % 3);
+    ((0b111_u64 << (3 * row) | 0b001_001_001 << column) << (9 * pair)) as u32
+}
+
+/// The CNOTs, as bits, for each choice of the wires on which the axes 1 and 2 change roles.
+pub(crate) const CNOT_STYLES: [u32; 4] = {
+    // On one pair, the CNOTs between wires with the same roles and with opposite ones.
+    let [same, opposite] = [0b001_010, 0b010_001];
+    [
+        same | same << 9 | same << 18,
+        opposite | opposite << 9 | same << 18,
+        opposite | same << 9 | opposite << 18,
+        same | opposite << 9 | opposite << 18,
+    ]
+};
+
+#[inline]
+pub(crate) fn ones(bits: impl Into<u32>) -> impl Iterator<Item = usize> {
+    let mut bits: u32 = bits.into();
+    std::iter::from_fn(move || {
+        let place = (bits != 0).then(|| bits.trailing_zeros() as usize);
+        bits &= bits.wrapping_sub(1);
+        place
+    })
+}
+
+fn commute(one: Product, other: Product) -> bool {
     let exchanged = (other & 0b01_0101) << 1 | other >> 1 & 0b01_0101;
     (one & exchanged).count_ones().is_multiple_of(2)
 }
@@ -84,19 +139,19 @@ impl Frame {
         }
         self
     }
-
-    /// The wire and axis on which a product lies alone.
-    pub fn find(&self, product: Product) -> Option<(usize, Axis)> {
-        let place = (self.0.as_flattened().iter()).position(|&other| other == product)?;
-        Some((place / 4, place as Axis % 4))
-    }
 }
+
+/// A frame, by the least two of the products that lie on each wire.
+pub(crate) type Planes = [[Product; 2]; 3];
 
 /// How to get to each frame. A frame has a number, as it is seen from where a path has come to.
 pub(crate) struct Atlas {
+    pub frames: Vec<Planes>,
     /// The same frame as it is seen one entangler later.
     pub steps: Vec<[u16; ENTANGLERS as usize]>,
-    /// The same for a product.
+    /// The first frame that differs from it only in the order of its wires.
+    pub unordered: Vec<u16>,
+    /// A product as it is seen one entangler later.
     pub carried: [[Product; 64]; ENTANGLERS as usize],
     /// For a product, the entanglers after which it lies on one wire.
     pub hosting: [u32; 64],
@@ -124,6 +179,14 @@ fn is_on_one_wire(product: Product) -> bool {
 pub(crate) static ATLAS: LazyLock<Atlas> = LazyLock::new(Atlas::new);
 
 impl Atlas {
+    /// The frame that a path ends in, as it is seen from the start.
+    #[inline]
+    pub fn goal(&self, path: impl DoubleEndedIterator<Item = u8>) -> u16 {
+        (path.rev()).fold(0, |frame, it| {
+            self.steps[usize::from(frame)][usize::from(it)]
+        })
+    }
+
     fn new() -> Self {
         let start = [[1, 2], [4, 8], [16, 32]];
         let (mut frames, mut steps) = (vec![start], Vec::new());
@@ -152,7 +215,14 @@ impl Atlas {
             };
             steps.iter().zip(&lengths).map(ways).collect()
         });
+        let mut firsts = FxHashMap::default();
+        let unordered = (frames.iter().zip(0..)).map(|(&(mut planes), number)| {
+            planes.sort_unstable();
+            *firsts.entry(planes).or_insert(number)
+        });
         Self {
+            unordered: unordered.collect(),
+            frames,
             steps,
             carried,
             hosting,

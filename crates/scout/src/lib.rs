@@ -7,18 +7,24 @@
 //!
 //! | Part | Modules |
 //! |---|---|
-//! | Other ways to write a block | `frames`, `question`, `paths`, `answers` |
-//! | The circuit and its moves | `web`, `block`, `shuffle`, `permutation` |
+//! | Other ways to write a block | `frames`, `products`, `question` |
+//! | Finding them where wires are free | `tables`, `renaming` |
+//! | Finding them under a coupling | `paths`, `answers` |
+//! | The circuit and its moves | `web`, `block`, `shuffle`, `jump`, `permutation` |
 //! | Annealing | `trek` |
 
 mod answers;
 mod block;
 mod frames;
+mod jump;
 mod paths;
 mod permutation;
+mod products;
 mod question;
 mod region;
+mod renaming;
 mod shuffle;
+mod tables;
 mod trek;
 mod web;
 

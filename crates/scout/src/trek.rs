@@ -1,28 +1,50 @@
 //! One annealing of one region.
 
 use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt, SeedableRng};
 
 use crate::answers::Answers;
 use crate::block::Block;
 use crate::permutation::Permutation;
-use crate::question::Way;
+use crate::question::Demands;
 use crate::region::{Part, Region};
+use crate::tables::Choice;
 use crate::web::{PortIx, Web};
 
-/// The entanglers in a block, each as likely. A longer one takes far longer to answer.
-const LENGTHS: [usize; 16] = [3, 3, 3, 3, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 5];
+/// How often each kind of move is tried.
+struct Mix {
+    /// Of 256 steps, those that move one rotation, and those that move one entangler.
+    jumps: u64,
+    shuffles: u64,
+    /// The entanglers in a block, each as likely.
+    lengths: [usize; 16],
+    /// How hard a level move is held back for each change of axis that it adds. Most level moves lead
+    /// to circuits in which little commutes, and so away from any gain.
+    turn_strain: f32,
+}
+
+const FREE: Mix = Mix {
+    jumps: 24,
+    shuffles: 40,
+    lengths: [3, 3, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 5, 5, 5, 5],
+    turn_strain: 0.6,
+};
 /// Under a coupling a block has few ways, so that longer ones are soon answered, and far fewer moves
 /// go uphill than are tried.
-const COUPLED_LENGTHS: [usize; 16] = [3, 4, 4, 4, 4, 4, 4, 4, 5, 5, 5, 5, 5, 5, 5, 6];
+const COUPLED: Mix = Mix {
+    jumps: 0,
+    shuffles: 110,
+    lengths: [3, 4, 4, 4, 4, 4, 4, 4, 5, 5, 5, 5, 5, 5, 5, 6],
+    turn_strain: 0.0,
+};
 const COUPLED_HEAT: f32 = 5.0;
-/// Of 256 steps, those that only move one entangler.
-const SHUFFLES: u64 = 110;
+/// Of 16 rotations that have no gadget to leave, those that look for a place that needs none.
+const LEVEL_JUMPS: u64 = 2;
+/// A jump that goes uphill adds two entanglers, so it has this share of the heat.
+const JUMP_HEAT: f32 = 0.2;
 /// The ways of a block that are tried before it is left as it is.
 const ATTEMPTS: usize = 2;
-/// How hard a level move is held back for each change of axis that it adds. Most level moves lead
-/// to circuits in which little commutes, and so away from any gain. A coupling forbids those.
-const TURN_STRAIN: f32 = 0.7;
 /// The share of a trek after which it adds no entangler, but to undo its permutation.
 const COLD_FROM: f32 = 0.85;
 /// The shares between which it undoes its permutation,
@@ -170,11 +192,28 @@ impl Trek {
         steps
     }
 
-    /// Moves one entangler, or writes one block in another way.
+    /// Moves one rotation far away.
+    fn jump(&mut self, lots: u64, rng: &mut SmallRng) -> Option<()> {
+        let web = &mut self.web;
+        let rotation = web.rotation(lots as u32)?;
+        let gadget = web.gadget(rotation);
+        let is_uphill = f32::from((lots >> 32) as u16) < 65536.0 * self.heat * JUMP_HEAT;
+        (gadget.is_some() || is_uphill || (lots >> 48 & 15) < LEVEL_JUMPS).then_some(())?;
+        let landing = web.landing(rotation, lots >> 52 & 1 == 1, rng)?;
+        (gadget.is_some() || is_uphill || !landing.needs_gadget()).then_some(())?;
+        web.land(rotation, landing, gadget, rng);
+        Some(())
+    }
+
+    /// Moves one entangler or one rotation, or writes one block in another way.
     #[inline]
     fn step(&mut self, Scout { answers, rng }: &mut Scout) -> Option<()> {
         let (web, lots) = (&mut self.web, rng.next_u64());
         (web.cost() > 0).then_some(())?;
+        let mix = self.neighbours.as_ref().map_or(&FREE, |_| &COUPLED);
+        if lots & 255 < mix.jumps {
+            return self.jump(lots >> 8, rng);
+        }
         self.idleness.resize(web.cost(), 0);
         let draw = |lots: u64| ((lots >> 40) * web.cost() as u64) as usize >> 24;
         let mut place = draw(lots);
@@ -185,17 +224,13 @@ impl Trek {
             place = draw(lots);
         }
         let seed = web.entanglers + 2 * place as PortIx + (lots >> 39 & 1) as PortIx;
-        if lots & 255 < SHUFFLES {
+        if lots & 255 < mix.jumps + mix.shuffles {
             return web.shuffle(seed, rng);
         }
         let is_sorting = matches!(self.phase, Phase::Sorting(..));
         let is_closing = is_sorting && (lots >> 8 & 31) < CLOSINGS;
         let is_uphill = is_closing || f32::from((lots >> 16) as u16) < 65536.0 * self.heat;
-        let (lengths, turn_strain) = match self.neighbours {
-            None => (&LENGTHS, TURN_STRAIN),
-            Some(_) => (&COUPLED_LENGTHS, 0.0),
-        };
-        let length = match lengths[lots as usize >> 32 & 15] {
+        let length = match mix.lengths[lots as usize >> 32 & 15] {
             _ if is_closing => 1 + (lots >> 32 & 1) as usize,
             length if is_uphill => length.min(3),
             length => length,
@@ -215,13 +250,22 @@ impl Trek {
             Phase::Fixed => false,
         } && labels[..width].iter().all(|&wire| self.is_open[wire]);
         (question.is_uphill, question.is_plain) = (is_uphill, self.course.is_plain);
-        let ways = answers.ways(question, rng);
-        (!ways.is_empty()).then_some(())?;
+        let demands = Demands::of(question);
+        let (mut choice, known) = match self.neighbours {
+            None => (Some(Choice::new(question, &demands, rng)), &[][..]),
+            Some(_) => (None, answers.ways(question, rng)),
+        };
+        let mut draw = |rng: &mut SmallRng| match &mut choice {
+            Some(choice) => choice.draw(rng),
+            None => known.choose(rng).copied(),
+        };
+        let mut first = Some(draw(rng)?);
         *idleness = 0;
         let borders = block.borders(web);
         let (way, times) = (0..ATTEMPTS).find_map(|_| {
-            let way: &Way = &ways[rng.random_range(0..ways.len())];
-            let rise = i32::from(way.count) - i32::from(block.question.count);
+            let path = first.take().or_else(|| draw(rng))?;
+            let way = demands.spell(&path, rng.random());
+            let rise = path.len() as i32 - block.entanglers.len() as i32;
             let exits = way.exits.map(|exit| usize::from(exit.0));
             let swaps = match &mut self.phase {
                 Phase::Sorting(permutation, price) if exits != [0, 1, 2] => {
@@ -233,16 +277,16 @@ impl Trek {
                 _ if is_closing && swaps >= 0.0 => return None,
                 _ if is_closing => PRICE_STRAIN * (1.0 + swaps),
                 _ if swaps != 0.0 => PRICE_STRAIN * (rise.min(0) as f32 + swaps),
-                0 => turn_strain * block.turns(&borders, way) as f32,
+                0 => mix.turn_strain * block.turns(&borders, &way) as f32,
                 _ => 0.0,
             };
             (strain <= 0.0 || rng.random::<f32>() < (-strain).exp()).then_some(())?;
-            Some((way, block.schedule(web, way, rng.next_u64())?))
+            Some((way, block.schedule(web, &way, rng.next_u64())?))
         })?;
         for first in &block.entanglers {
             self.idleness[(first - web.entanglers) as usize / 2] = 0;
         }
-        block.write(web, &borders, way, &times);
+        block.write(web, &borders, &way, &times);
         if let Phase::Sorting(permutation, _) = &mut self.phase {
             for (wire, exit) in way.exits.iter().enumerate() {
                 if usize::from(exit.0) != wire {
