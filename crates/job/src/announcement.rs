@@ -20,6 +20,8 @@ pub(crate) enum Announcement {
     Elapsed(u64),
     /// A circuit is cut into these regions, which may be searched.
     Round(Box<Round>),
+    /// The client wants no more search in these groups.
+    Ended(Vec<GroupId>),
 }
 
 impl Wire for Announcement {}

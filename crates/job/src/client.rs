@@ -1,6 +1,8 @@
 //! The client of a job: it reads the inputs, saves them, follows the results and writes them out.
 
 mod checkpoints;
+mod closing;
+mod counters;
 mod desk;
 mod destination;
 mod faults;

@@ -195,16 +195,49 @@ impl Staged {
     }
 
     /// Gives files their names. All are on the disk first, and so is each name before the next.
-    pub fn commit_in_order<const N: usize>(mut files: [Self; N]) -> anyhow::Result<()> {
+    pub fn commit_in_order(files: impl Into<Vec<Self>>) -> anyhow::Result<()> {
+        Synced::new(files.into())?.name()
+    }
+}
+
+/// Files of one folder that are on the disk, and are to get their names one after another.
+pub(crate) struct Synced(std::vec::IntoIter<Staged>);
+
+impl Synced {
+    pub fn new(mut files: Vec<Staged>) -> anyhow::Result<Self> {
         for file in &mut files {
             file.sync().with_context(|| cannot_write(&file.path))?;
         }
-        files.into_iter().try_for_each(|Self { part, path, .. }| {
-            let renamed = part.expect("it was synced").persist(&path);
-            (renamed.map_err(io::Error::from))
-                .and_then(|()| File::open(folder_of(&path))?.sync_all())
-                .with_context(|| cannot_write(&path))
-        })
+        Ok(Self(files.into_iter()))
+    }
+
+    /// Gives them their names. Each is on the disk before the next.
+    pub fn name(self) -> anyhow::Result<()> {
+        Self::name_all(vec![self]).remove(0)
+    }
+
+    /// Does [`Synced::name`] for `lists` of one folder side by side, so that they share its syncs.
+    pub fn name_all(mut lists: Vec<Self>) -> Vec<anyhow::Result<()>> {
+        let mut outcomes: Vec<_> = lists.iter().map(|_| Ok(())).collect();
+        loop {
+            let mut named = Vec::new();
+            for (list, outcome) in lists.iter_mut().zip(&mut outcomes) {
+                if let Some(Staged { part, path, .. }) = list.0.next().filter(|_| outcome.is_ok()) {
+                    match part.expect("it was synced").persist(&path) {
+                        Ok(()) => named.push((path, outcome)),
+                        Err(failure) => *outcome = Err(failure.error).context(cannot_write(&path)),
+                    }
+                }
+            }
+            let Some((path, _)) = named.first() else {
+                return outcomes;
+            };
+            if let Err(cause) = File::open(folder_of(path)).and_then(|folder| folder.sync_all()) {
+                for (path, outcome) in named {
+                    *outcome = Err(anyhow::anyhow!("{cause}")).context(cannot_write(&path));
+                }
+            }
+        }
     }
 }
 
@@ -238,6 +271,21 @@ mod tests {
         assert!(commit(["d", "a"], "newer").is_err());
         assert!(folder.path().join("d").is_dir() && text("a") == "old a");
         assert_eq!(std::fs::read_dir(folder.path()).unwrap().count(), 4);
+    }
+
+    #[test]
+    fn a_name_that_fails_stops_only_the_later_ones_of_its_own_list() {
+        let folder = tempfile::tempdir().unwrap();
+        std::fs::create_dir(folder.path().join("taken")).unwrap();
+        let stage = |name: &&str| Staged::new(&folder.path().join(name));
+        let list = |names: &[&str]| Synced::new(names.iter().map(stage).collect()).unwrap();
+        let lists = [&["a", "taken", "b"][..], &["c", "d", "e"], &["f"]].map(list);
+        let outcomes = Synced::name_all(lists.into());
+        assert!(matches!(outcomes[..], [Err(_), Ok(()), Ok(())]));
+        let entries = std::fs::read_dir(folder.path()).unwrap();
+        let mut names: Vec<_> = entries.map(|it| it.unwrap().file_name()).collect();
+        names.sort();
+        assert_eq!(names, ["a", "c", "d", "e", "f", "taken"]);
     }
 
     #[test]

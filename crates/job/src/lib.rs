@@ -6,6 +6,7 @@
 //! the client's [`Follower`] checks those and writes the result.
 
 mod announcement;
+mod blocking;
 mod client;
 mod clock;
 mod cpu;

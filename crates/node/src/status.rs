@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use regraft_circuit::Cost;
 use regraft_diff::Rank;
-use regraft_store::{GroupId, Stats};
+use regraft_store::{BestAnswer, GroupId, Stats};
 use serde::{Deserialize, Serialize};
 
 /// One node at one moment.
@@ -104,6 +104,13 @@ impl GroupStatus {
     /// Whether the replica has caught up and holds the saved input.
     pub fn is_serving(&self) -> bool {
         self.ready && self.input_cost.is_some()
+    }
+
+    /// What the replica would say of its best, if all that it has acknowledged is saved. It publishes
+    /// its status between each sync and the acknowledgement of that.
+    pub(crate) fn settled_best(&self) -> Option<BestAnswer> {
+        let (best, settled) = (self.best, self.stats.unsaved_bytes == 0);
+        (self.ready && !self.stale && settled).then_some(BestAnswer { best, settled })
     }
 
     /// The cost of the best selection, or of the input if there is none.

@@ -85,7 +85,11 @@ impl Libraries {
     pub fn lend(&self, circuit: &Arc<Circuit>, packed: &[Batch]) {
         if let Some(Record::Root(root)) = packed.last().and_then(|batch| batch.records.last()) {
             let mut lent = self.lent.lock().expect("no holder panics");
-            lent.retain(|_, circuit| circuit.strong_count() > 0);
+            if lent.len() == lent.capacity() {
+                lent.retain(|_, circuit| circuit.strong_count() > 0);
+                let room = lent.len();
+                lent.reserve(room);
+            }
             lent.insert(root.circuit.clone(), Arc::downgrade(circuit));
         }
     }

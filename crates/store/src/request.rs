@@ -19,7 +19,7 @@ pub enum Request {
     /// The list holds the start IDs that the group's nodes gave **before the first record was sent
     /// to any of them**. A replica whose own start is listed has run since before the group held
     /// anything, so it has lost nothing. A node that has restarted is not listed, however late this
-    /// arrives, and catches up as usual.
+    /// arrives, and catches up as usual. If all gave one, the list is by seat.
     Found(Vec<StartId>),
     /// Answered by [`Response::Saved`] once every record is saved.
     Save(Batch),

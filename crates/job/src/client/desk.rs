@@ -9,12 +9,13 @@ use anyhow::Context;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use regraft_check::Spill;
 use rustix::process::{Resource, getrlimit};
-use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
+use tokio::sync::{Mutex, Semaphore, SemaphorePermit, oneshot};
+use tokio::task::spawn_blocking;
 
 use super::checkpoints::Budget;
-use super::destination::Destination;
+use super::destination::{Destination, Figures, Pair, Prepared};
 use super::outcome;
-use crate::files::Folder;
+use crate::files::{Folder, Synced};
 
 /// How much of all ledgers' entries stays in memory.
 const LEDGER_BYTES: usize = 256 << 20;
@@ -35,6 +36,8 @@ const FILE_LIMIT_PER_SYNC: u64 = 16;
 const QUESTIONS: usize = 256;
 const QUESTION_TURN: Duration = Duration::from_millis(250);
 
+type Unnamed = (Synced, oneshot::Sender<anyhow::Result<()>>);
+
 /// See the module.
 pub(super) struct Desk {
     /// The folder for results and proofs.
@@ -53,6 +56,9 @@ pub(super) struct Desk {
     pub syncs_at_once: usize,
     cores: Semaphore,
     syncs: Semaphore,
+    /// The results that wait for their names, and the turn at giving those.
+    unnamed: parking_lot::Mutex<Vec<Unnamed>>,
+    naming: Mutex<()>,
     questions: Semaphore,
     /// Verifies earlier results, one at a time, on threads that new results do not wait for.
     examiner: Arc<Mutex<Option<ThreadPool>>>,
@@ -105,6 +111,8 @@ impl Desk {
             checkpoints: Budget::new(cores),
             examiner: Arc::default(),
             syncs: Semaphore::new(syncs_at_once),
+            unnamed: Default::default(),
+            naming: Mutex::default(),
             questions: Semaphore::new(QUESTIONS),
             sync_time,
             syncs_at_once,
@@ -123,7 +131,7 @@ impl Desk {
         let (destination, examiner) = (Arc::downgrade(destination), self.examiner.clone());
         tokio::spawn(async move {
             let mut pool = examiner.lock_owned().await;
-            tokio::task::spawn_blocking(move || {
+            spawn_blocking(move || {
                 let builder = ThreadPoolBuilder::new().num_threads(rayon::current_num_threads());
                 *pool = pool.take().or_else(|| builder.build().ok());
                 if let (Some(pool), Some(destination)) = (&*pool, destination.upgrade()) {
@@ -145,9 +153,36 @@ impl Desk {
         }
     }
 
-    /// Waits for a turn at syncing a result.
-    pub async fn disk(&self) -> SemaphorePermit<'_> {
-        self.syncs.acquire().await.expect("it is never closed")
+    /// Whether results wait for their turn at the disk.
+    pub fn has_queue(&self) -> bool {
+        self.syncs.available_permits() == 0
+    }
+
+    /// Does [`Destination::publish`] for the last time, together with other circuits that are ready.
+    pub async fn publish(
+        &self,
+        destination: Arc<Destination>,
+        pair: Pair,
+    ) -> anyhow::Result<Option<Figures>> {
+        let turn = self.syncs.acquire().await?;
+        let (files, _lock) = match spawn_blocking(move || destination.prepare(pair)).await?? {
+            Prepared::Kept(earlier) => return Ok(Some(earlier)),
+            Prepared::New(files, lock) => (files, lock),
+        };
+        drop(turn);
+        let (named, mut outcome) = oneshot::channel();
+        self.unnamed.lock().push((files, named));
+        let _turn = tokio::select! {
+            biased;
+            outcome = &mut outcome => return outcome?.map(|()| None),
+            turn = self.naming.lock() => turn,
+        };
+        let (lists, callers): (Vec<_>, Vec<_>) = self.unnamed.lock().drain(..).unzip();
+        let outcomes = spawn_blocking(|| Synced::name_all(lists)).await?;
+        for (caller, outcome) in callers.into_iter().zip(outcomes) {
+            let _gone = caller.send(outcome);
+        }
+        outcome.await?.map(|()| None)
     }
 
     /// A turn that leaves another core free, if there is one now.

@@ -17,7 +17,7 @@ use regraft_check::{Checker, ProofError, Summary, bridge_header, is_proof_file, 
 use regraft_circuit::{Circuit, Cost, Coupling, Frame, Program, read_qasm};
 
 use super::seal;
-use crate::files::{self, Folder, Staged};
+use crate::files::{self, Folder, Staged, Synced};
 use crate::report::Counts;
 
 /// What a result must be a result of.
@@ -43,6 +43,14 @@ pub(super) struct Pair {
     pub figures: Figures,
 }
 
+/// What is left to do for a result.
+pub(super) enum Prepared {
+    /// Nothing: this cheaper one stays.
+    Kept(Figures),
+    /// To name its files, while the folder's lock is held.
+    New(Synced, Arc<File>),
+}
+
 /// Tells whether a file has been replaced or changed: its inode, length and time of change.
 type Stamp = (u64, u64, i64, i64);
 
@@ -65,6 +73,8 @@ struct State {
     earlier: Earlier,
     /// A bridge from the proof that is there, and how much of the new proof it holds.
     bridge: Option<(Staged, u64)>,
+    /// Whether a new pair is taking the names, so that a look ahead of time would be in vain.
+    is_replaced: bool,
 }
 
 /// See the module.
@@ -147,6 +157,9 @@ impl Destination {
     /// Verifies the earlier pair and begins the bridge, so that the deadline finds that done.
     pub fn examine(&self) {
         let mut state = self.state.lock();
+        if state.is_replaced {
+            return;
+        }
         // What fails now fails again in `publish`, which reports it.
         let _later = (self.refresh(&mut state)).and_then(|()| self.extend_bridge(&mut state, None));
     }
@@ -169,6 +182,7 @@ impl Destination {
                 stamps,
                 earlier,
                 bridge,
+                is_replaced: false,
             };
         }
         Ok(())
@@ -238,18 +252,35 @@ impl Destination {
 
     /// Gives `pair` its names, durably. If a cheaper result stays instead, returns its figures.
     pub fn publish(&self, pair: Pair) -> anyhow::Result<Option<Figures>> {
+        let figures = pair.figures.clone();
+        match self.prepare(pair)? {
+            Prepared::Kept(earlier) => Ok(Some(earlier)),
+            Prepared::New(files, _lock) => {
+                files.name()?;
+                *self.state.lock() = State {
+                    stamps: Some(self.stamps()),
+                    earlier: Earlier::Valid(Box::new(figures)),
+                    ..State::default()
+                };
+                Ok(None)
+            }
+        }
+    }
+
+    /// All of [`Destination::publish`] but the naming. Only one call may be under way.
+    pub fn prepare(&self, pair: Pair) -> anyhow::Result<Prepared> {
         if let Some((proof, circuit)) = pair.proof.part().zip(pair.circuit.part()) {
             let _costs_at_most_a_copy = seal::put(proof, circuit);
         }
         let mut state = self.state.lock();
         // The slow look comes first, so that other clients are seldom kept waiting for it.
         let _again_below = self.refresh(&mut state);
-        let _lock = self.folder.lock()?;
+        let lock = self.folder.lock()?;
         self.refresh(&mut state)?;
         let cost = |figures: &Figures| Cost::new(figures.after.two_qubit, figures.after.gates);
         match &state.earlier {
             Earlier::Valid(earlier) if cost(earlier) < cost(&pair.figures) => {
-                return Ok(Some(Figures::clone(earlier)));
+                return Ok(Prepared::Kept(Figures::clone(earlier)));
             }
             Earlier::Unproved => self.set_aside()?,
             _ => {}
@@ -257,13 +288,12 @@ impl Destination {
         self.extend_bridge(&mut state, Some(&pair.proof))?;
         // If a step fails, the next attempt starts from what it finds.
         let bridge = std::mem::take(&mut *state).bridge;
-        match bridge {
-            Some((bridge, _)) => Staged::commit_in_order([bridge, pair.circuit, pair.proof])?,
-            None => Staged::commit_in_order([pair.proof, pair.circuit])?,
-        }
-        state.stamps = Some(self.stamps());
-        state.earlier = Earlier::Valid(Box::new(pair.figures));
-        Ok(None)
+        state.is_replaced = true;
+        let files = match bridge {
+            Some((bridge, _)) => vec![bridge, pair.circuit, pair.proof],
+            None => vec![pair.proof, pair.circuit],
+        };
+        Ok(Prepared::New(Synced::new(files)?, lock))
     }
 
     /// Copies the circuit that is there to a name that is free.

@@ -66,8 +66,8 @@ impl Inquest {
         if let Some(fault) = tallies.iter().find_map(|tally| tally.fault.clone()) {
             return Some(fault);
         }
-        if let Some(refusal) = self.refused_thread() {
-            return Some(refusal);
+        if let Some(refusal) = self.refusal.get() {
+            return Some(refusal.clone());
         }
         let Some(cluster) = client.cluster() else {
             return symptom;

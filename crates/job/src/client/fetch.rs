@@ -16,10 +16,11 @@ use regraft_store::{Libraries, Root};
 use tokio::task::block_in_place;
 
 use super::Standing;
+use super::counters::last_counts;
 use super::desk::Desk;
 use super::line::Region;
 use super::outcome::{Finished, conclude, failure};
-use super::pursuit::{KnownRoots, fetch_root, last_counts};
+use super::pursuit::{KnownRoots, fetch_root};
 use super::subject::Subject;
 use super::track::{Following, Track};
 use crate::announcement::Announcement;
@@ -129,7 +130,7 @@ fn groups_of(
                 groups.insert(round.home.name, round.home.spec);
             }
             Announcement::Inputs(part) => names.extend(part),
-            Announcement::Closed | Announcement::Elapsed(_) => {}
+            Announcement::Closed | Announcement::Elapsed(_) | Announcement::Ended(_) => {}
         }
     }
     // An input is sent once it is announced. Until then its group may be partial, and gets no search.
@@ -230,6 +231,7 @@ async fn fetch_one(
         subject: Arc::new(subject),
         standing: Arc::new(Standing::new(Instant::now())),
         desk: desk.clone(),
+        ticket: Arc::default(),
     };
     let subject = &following.subject;
     let CircuitBest {

@@ -1,6 +1,7 @@
 //! Gathers what became of each circuit into the reports.
 
 use std::collections::{BTreeMap, HashSet};
+use std::io::Write;
 use std::path::Path;
 
 use anyhow::ensure;
@@ -11,7 +12,7 @@ use super::desk::Desk;
 use super::destination::{head, in_the_way};
 use super::line::Region;
 use super::subject::Subject;
-use crate::files;
+use crate::files::{Staged, Synced};
 use crate::learned::Earnings;
 use crate::protocol::Tally;
 use crate::report::{
@@ -177,10 +178,24 @@ pub(super) fn conclude(
         .iter_mut()
         .for_each(CircuitReport::share_gain_among_rules);
     report.totals = Totals::of(&report.circuits);
-    files::replace(
-        &out.join("report.json"),
-        &serde_json::to_vec_pretty(report)?,
-    )?;
-    files::replace(&out.join("report.html"), render_html(report).as_bytes())?;
+    let stage = |name, write: &dyn Fn(&mut dyn Write) -> anyhow::Result<()>| {
+        let mut file = Staged::new(&out.join(name));
+        file.append(write)?;
+        Synced::new(vec![file])
+    };
+    let (json, html) = rayon::join(
+        || {
+            stage("report.json", &|out| {
+                Ok(out.write_all(&serde_json::to_vec_pretty(report)?)?)
+            })
+        },
+        || {
+            stage("report.html", &|out| {
+                Ok(out.write_all(render_html(report).as_bytes())?)
+            })
+        },
+    );
+    let named = Synced::name_all(vec![json?, html?]);
+    named.into_iter().collect::<anyhow::Result<()>>()?;
     Ok(earnings)
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::try_join_all;
 use regraft_circuit::Circuit;
 use regraft_diff::Rank;
 use regraft_node::{Client, GroupSpec};
@@ -14,11 +14,11 @@ use tokio::sync::watch;
 use tokio::task::{JoinSet, block_in_place, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
-use super::desk::Desk;
+use super::closing::Dismissal;
+use super::counters::counters;
 use super::line::{Line, Region};
-use super::outcome::Counters;
 use super::timetable::Timetable;
-use super::track::{Following, Track, counters};
+use super::track::{Following, Track};
 use crate::regions::{
     Base, CircuitBest, Outcome, Recut, Round, RoundFeed, RoundId, Site, coordinate,
     read_circuit_best,
@@ -152,6 +152,7 @@ enum Turn {
     End,
     Interrupted,
     NewRound,
+    Dismissed(Dismissal),
     /// Some region is out of reach.
     Lost,
 }
@@ -173,6 +174,7 @@ impl Pursuit<'_> {
     /// Follows until the search has ended and the result has settled, or there is no more time.
     pub async fn run(mut self) -> Ending {
         let (standing, timetable) = (self.following.standing.clone(), self.timetable);
+        let ticket = self.following.ticket.clone();
         let home = self.following.subject.whole().spec().clone();
         let (mut feed, mut helpers) = (RoundFeed::new(&self.site.job, home.id), JoinSet::new());
         let (mut ending, mut has_moved) = (Ending::default(), false);
@@ -188,7 +190,7 @@ impl Pursuit<'_> {
             let caught_up = tokio::select! {
                 biased;
                 caught_up = self.catch_up(&mut feed, &home) => caught_up,
-                () = timetable.cutoff() => return Ending { stale: true, ..ending },
+                () = timetable.cutoff_of(&ticket) => return Ending { stale: true, ..ending },
                 () = standing.interruption() => return Ending { stale: true, ..ending },
             };
             if let Err(cause) = &caught_up {
@@ -200,13 +202,14 @@ impl Pursuit<'_> {
             ending.symptom = tracks.iter().find_map(|track| track.symptom.clone());
             match turn {
                 Turn::NewRound => {}
+                Turn::Dismissed(dismissal) => self.search_end = dismissal.search_end,
                 Turn::Lost => {
                     let lost = |track: &Track| track.is_lost.then(|| track.region.spec().id);
                     let lost: Vec<_> = tracks.iter().filter_map(lost).collect();
                     (self.is_cut, has_moved) = (true, true);
                     tokio::select! {
                         _late = timeout(MOVING, self.move_on(&line, &lost)) => {}
-                        () = timetable.cutoff() => {}
+                        () = timetable.cutoff_of(&ticket) => {}
                         () = standing.interruption() => {}
                     }
                 }
@@ -215,6 +218,9 @@ impl Pursuit<'_> {
                     ending.exhausted = tracks.iter().all(|track| track.exhausted);
                     ending.stale = caught_up.is_err() || !tracks.iter().all(is_fresh);
                     ending.stale |= has_moved && !self.is_best_of_all(&feed).await;
+                    // Workers that have not heard of an early end go on.
+                    let is_heard = |it: &Dismissal| it.is_announced && !self.is_cut;
+                    ending.stale |= !ticket.dismissal.get().is_none_or(is_heard);
                     return ending;
                 }
             }
@@ -292,9 +298,17 @@ impl Pursuit<'_> {
             }
             Turn::End
         };
+        let ticket = &self.following.ticket;
+        let dismissed = async {
+            match *ticket.dismissal.wait().await {
+                early if early.search_end < self.search_end => early,
+                _ => std::future::pending().await,
+            }
+        };
         let turn = tokio::select! {
             biased;
-            () = self.timetable.cutoff() => Turn::End,
+            () = self.timetable.cutoff_of(ticket) => Turn::End,
+            dismissal = dismissed => Turn::Dismissed(dismissal),
             () = self.following.standing.interruption() => Turn::Interrupted,
             turn = all_ended => turn,
             () = new_round => Turn::NewRound,
@@ -355,23 +369,4 @@ async fn read_catalogue(client: Client) {
         let _tried_again = client.await_catalogue().await;
         sleep(CATALOGUE_POLL).await;
     }
-}
-
-/// Takes the last counts of the regions that are being followed, as far as that can be done in `time`.
-pub(super) async fn last_counts(
-    client: &Client,
-    line: &Line,
-    desk: &Desk,
-    time: Duration,
-) -> Vec<Counters> {
-    let until = Instant::now() + time;
-    let count = async |region: &Arc<Region>| {
-        let ask = async {
-            let left = until.saturating_duration_since(Instant::now());
-            let spec = region.spec.get().filter(|_| !left.is_zero())?;
-            Some(counters(client, spec, left).await)
-        };
-        desk.ask(ask).await.unwrap_or_default()
-    };
-    join_all(line.regions.iter().map(count)).await
 }

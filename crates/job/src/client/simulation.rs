@@ -235,6 +235,7 @@ async fn run(seed: u64) -> usize {
         );
     }
     let following = Following {
+        ticket: Arc::default(),
         client: client.clone(),
         subject: subject.clone(),
         standing: Arc::new(Standing::new(Instant::now())),

@@ -117,6 +117,11 @@ impl Subject {
         &self.destination.original
     }
 
+    /// The gates of the lowered input.
+    pub fn size(&self) -> usize {
+        self.original().circuit.gates.len()
+    }
+
     /// The line that is being followed.
     pub fn line(&self) -> Arc<Line> {
         self.lines.lock().followed.clone()
@@ -266,7 +271,17 @@ impl Subject {
         stale: bool,
     ) -> anyhow::Result<CircuitReport> {
         let own = pair.figures.clone();
-        let earlier = self.destination.publish(pair)?;
+        Ok(self.report(own, self.destination.publish(pair)?, stopped, stale))
+    }
+
+    /// What to say of a result with these figures of its `own`, unless an `earlier` one has stayed.
+    pub fn report(
+        &self,
+        own: Figures,
+        earlier: Option<Figures>,
+        stopped: StopReason,
+        stale: bool,
+    ) -> CircuitReport {
         tracing::debug!(name = self.name, "written");
         let (kept, chosen) = (earlier.is_some(), own.proof.diffs);
         let Figures {
@@ -275,7 +290,7 @@ impl Subject {
             proof,
         } = earlier.unwrap_or(own);
         let line = self.line();
-        Ok(CircuitReport {
+        CircuitReport {
             name: self.name.clone(),
             written: self.original().frame.written(),
             before: self.before,
@@ -296,6 +311,6 @@ impl Subject {
             stale,
             kept,
             fault: None,
-        })
+        }
     }
 }

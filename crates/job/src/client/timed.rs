@@ -10,20 +10,23 @@ use parking_lot::Mutex;
 use regraft_node::Client;
 use regraft_store::{Libraries, Wire};
 use tokio::sync::{OnceCell, Semaphore, mpsc};
-use tokio::task::{JoinSet, block_in_place, spawn_blocking};
+use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
 use super::Session;
 use super::checkpoints::keep_writing;
+use super::closing::{Closing, STAYING, Ticket};
+use super::counters::last_counts;
 use super::faults::Inquest;
 use super::inputs::InputFile;
 use super::outcome::{Finished, Outcome, failure};
-use super::pursuit::{Ending, KnownRoots, LAST_LOOK, Pursuit, last_counts};
+use super::pursuit::{Ending, KnownRoots, LAST_LOOK, Pursuit};
 use super::subject::Subject;
 use super::submit::{Submission, count_workers};
 use super::timetable::Timetable;
 use super::track::Following;
 use crate::announcement::{Announcement, Entry, Part};
+use crate::blocking::{discard, work_on};
 use crate::clock::reading_gap;
 use crate::protocol::Tally;
 use crate::regions::{Base, Demand, Plan, Site};
@@ -39,6 +42,9 @@ const MAX_PART_CIRCUITS: usize = 256;
 /// So many file names of the greatest length fit into one note.
 const MAX_NOTE_NAMES: usize = 1024;
 const RETRY: Duration = Duration::from_millis(250);
+/// How often to look whether circuits must end early, and how long the announcing of that may take.
+const CLOSING_GAP: Duration = Duration::from_millis(50);
+const CLOSING_PATIENCE: Duration = Duration::from_secs(2);
 const TIMELINE_SAMPLES: u32 = 400;
 
 struct Job {
@@ -48,6 +54,7 @@ struct Job {
     local: Option<Arc<Libraries>>,
     id: String,
     timetable: Timetable,
+    closing: Closing,
     /// Every field but `until_ms` and `circuits`.
     part: Part,
     inquest: Inquest,
@@ -83,6 +90,11 @@ pub(super) async fn run(
         standing.job.get_or_init(|| id.clone());
     }
     let (saved, to_announce) = mpsc::unbounded_channel();
+    // A coordinator would not hear of an early end.
+    let staying = match session.options.regions {
+        Some(2..) => inputs.len(),
+        _ => inputs.len().min(STAYING),
+    };
     let job = Arc::new(Job {
         session: session.clone(),
         client,
@@ -96,7 +108,8 @@ pub(super) async fn run(
             clustered,
             session.options.rewrites.is_some(),
         )
-        .with_syncs(session.desk.sync_time, session.desk.syncs_at_once),
+        .with_results(staying, session.desk.sync_time, session.desk.syncs_at_once),
+        closing: Closing::new(inputs.len(), staying),
         part: Part {
             submitted_ms: 0,
             until_ms: 0,
@@ -112,17 +125,17 @@ pub(super) async fn run(
         uploads: Semaphore::new(UPLOADS),
         saved,
     });
-    let announcer = tokio::spawn(job.clone().announce(to_announce));
-    let timekeeper = tokio::spawn(job.clone().keep_time(time));
-    let doubter = tokio::spawn(job.clone().prepare_inquest(time));
+    let mut chores = JoinSet::new();
+    chores.spawn(job.clone().announce(to_announce));
+    chores.spawn(job.clone().keep_time(time));
+    chores.spawn(job.clone().prepare_inquest(time));
+    chores.spawn(job.clone().end_some_early());
     let mut timeline = Vec::new();
     let mut outcomes = tokio::select! {
         outcomes = job.run_all(inputs) => outcomes,
         () = job.record(&mut timeline, time / TIMELINE_SAMPLES) => unreachable!("recording goes on for ever"),
     };
-    announcer.abort();
-    timekeeper.abort();
-    doubter.abort();
+    drop(chores);
     job.blame_refused_threads(&mut outcomes);
     job.close().await;
     let seconds = standing.elapsed().as_secs_f64();
@@ -194,6 +207,7 @@ impl Job {
         };
         let finished = finished.await;
         self.session.standing.finished.fetch_add(1, Relaxed);
+        self.closing.finish(rank);
         finished
     }
 
@@ -203,11 +217,12 @@ impl Job {
         input: (usize, Demand),
     ) -> anyhow::Result<Finished> {
         let (standing, subject) = (&*self.session.standing, Arc::new(subject));
-        let mut symptom = None;
+        let (ticket, mut symptom) = (self.closing.ticket(input.0), None);
         let submitted = tokio::select! {
             biased;
             () = standing.interruption() => None,
             () = self.timetable.cutoff() => None,
+            _ = ticket.dismissal.wait() => None,
             submitted = self.submit(&subject, input, &mut symptom) => Some(submitted?),
         };
         let Ending {
@@ -231,7 +246,8 @@ impl Job {
                 ending
             }
             None => Ending {
-                stale: standing.job().is_some(),
+                // Nothing better can be saved of a circuit that is never announced.
+                stale: standing.job().is_some() && !ticket.dismissal.initialized(),
                 symptom,
                 ..Ending::default()
             },
@@ -244,7 +260,7 @@ impl Job {
             stopped = StopReason::Interrupted;
         }
         let spec = subject.whole().spec.get().cloned();
-        let (mut finished, tallies) = self.write(subject, stopped, stale).await?;
+        let (mut finished, tallies) = self.write(subject, ticket, stopped, stale).await?;
         let report = &mut finished.report;
         is_searched |= tallies.iter().any(|tally| tally.experience.is_some());
         is_searched &= tallies.iter().all(|tally| tally.fault.is_none());
@@ -267,12 +283,12 @@ impl Job {
     /// A refused thread may have held up any circuit that gained nothing in time: one that was written
     /// before the refusal was noticed, or one whose diffs were found and never checked.
     fn blame_refused_threads(&self, outcomes: &mut [Outcome]) {
+        let Some(refusal) = self.inquest.refused_thread() else {
+            return;
+        };
         for Finished { report, .. } in outcomes.iter_mut().flatten() {
-            if report.stopped == StopReason::Deadline
-                && report.diffs.chosen == 0
-                && let Some(refusal) = self.inquest.refused_thread()
-            {
-                (report.stopped, report.fault) = (StopReason::Fault, Some(refusal));
+            if report.stopped == StopReason::Deadline && report.diffs.chosen == 0 {
+                (report.stopped, report.fault) = (StopReason::Fault, Some(refusal.clone()));
             }
         }
     }
@@ -280,23 +296,36 @@ impl Job {
     async fn write(
         &self,
         subject: Arc<Subject>,
+        ticket: &Ticket,
         stopped: StopReason,
         stale: bool,
     ) -> anyhow::Result<(Finished, Vec<Tally>)> {
         let (desk, line) = (self.session.desk.clone(), subject.line());
         let writing = async {
-            let (staging, publishing) = (subject.clone(), subject.clone());
             let core = desk.core().await;
-            let pair = spawn_blocking(move || staging.stage()).await??;
-            let _disk = desk.disk().await;
+            let (staging, must_wait) = (subject.clone(), desk.has_queue());
+            let stage = move || {
+                let pair = staging.stage()?;
+                if must_wait {
+                    pair.circuit.start_sync();
+                    pair.proof.start_sync();
+                }
+                anyhow::Ok(pair)
+            };
+            let pair = spawn_blocking(stage).await??;
             drop(core);
-            spawn_blocking(move || publishing.publish(pair, stopped, stale)).await?
+            let own = pair.figures.clone();
+            let earlier = desk.publish(subject.destination.clone(), pair).await?;
+            anyhow::Ok(subject.report(own, earlier, stopped, stale))
         };
+        let writing = self.closing.time(ticket, writing);
         let counting = last_counts(&self.client, &line, &desk, self.spare_time());
         let (report, counters) = tokio::join!(writing, counting);
         let tallies = counters.iter().flat_map(|it| it.tallies.clone()).collect();
-        let finished = block_in_place(|| Finished::new(report?, &subject, counters, &desk))?;
-        spawn_blocking(move || drop((subject, line)));
+        let finished = work_on(subject.size(), || {
+            Finished::new(report?, &subject, counters, &desk)
+        })?;
+        discard(subject.size(), (subject, line));
         Ok((finished, tallies))
     }
 
@@ -376,6 +405,8 @@ impl Job {
             self.saved.send((entry.clone(), search_end))?;
         }
         subject.whole().spec.get_or_init(|| entry.spec.clone());
+        let ticket = self.closing.ticket(rank).clone();
+        ticket.group.get_or_init(|| entry.spec.id);
         let plan = Plan::whole(demand.share, job_ms(search_end));
         Ok(Pursuit {
             following: Following {
@@ -383,6 +414,7 @@ impl Job {
                 subject: subject.clone(),
                 standing: session.standing.clone(),
                 desk: session.desk.clone(),
+                ticket,
             },
             site,
             timetable: &self.timetable,
@@ -412,6 +444,27 @@ impl Job {
                 sleep(RETRY).await;
             }
             *self.unannounced.lock() = None;
+        }
+    }
+
+    /// Carries out the [closing](super::closing).
+    async fn end_some_early(self: Arc<Self>) {
+        let left =
+            || (self.timetable.moments().search_end).saturating_duration_since(Instant::now());
+        while let Some(due) = self.closing.due(self.session.standing.elapsed(), left()) {
+            let (sent, unsent): (Vec<_>, Vec<_>) =
+                due.into_iter().partition(|it| it.group.get().is_some());
+            self.closing.dismiss(&unsent, false);
+            let groups = Vec::from_iter(sent.iter().filter_map(|it| it.group.get().copied()));
+            if !groups.is_empty() {
+                let note = Announcement::Ended(groups).to_bytes().into();
+                let patient = self
+                    .client
+                    .with_patience(CLOSING_PATIENCE.min(left() / 4) + RETRY);
+                let is_announced = patient.announce(&self.id, note).await.is_ok();
+                self.closing.dismiss(&sent, is_announced);
+            }
+            sleep(CLOSING_GAP).await;
         }
     }
 

@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
+use tokio::time::sleep_until;
 
+use super::closing::Ticket;
 use super::inputs::InputFile;
 
 /// Writing one gate of a result, with its share of the proof, on a fast core that is free.
@@ -39,9 +41,14 @@ const DRAIN_S_PER_CIRCUIT: f64 = 500e-6;
 /// The syncs that one result waits for, and that the reports do.
 const SYNCS_PER_RESULT: f64 = 6.0;
 const SYNCS_FOR_REPORTS: f64 = 4.0;
+/// One circuit's part in the reports.
+const REPORT_S_PER_CIRCUIT: f64 = 100e-6;
 /// Reading that takes longer than this has been waiting for a core, which says little about writing.
 const MOST_READ_S_PER_GATE: f64 = 5e-6;
 const LEAST_S: f64 = 0.03;
+/// What is left over when all goes as planned, for a stall of the disk or the machine.
+const SLACK_SHARE: f64 = 0.025;
+const MOST_SLACK_S: f64 = 1.0;
 /// A cluster's last steps also wait for disks and the network.
 const CLUSTER_S: f64 = 0.3;
 /// How often a wait for the cutoff looks whether that has moved.
@@ -79,7 +86,8 @@ struct Read {
 /// The moments at which a job moves on.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Moments {
-    search_end: Instant,
+    /// The earliest that any circuit is due to end.
+    pub search_end: Instant,
     /// What has not been checked by now stays out of the results.
     pub cutoff: Instant,
     /// After this, nothing waits for another machine.
@@ -103,6 +111,8 @@ pub(super) struct Timetable {
     cluster_s: f64,
     sync_s: f64,
     circuits: f64,
+    /// Those that are searched to the end, and so have all their work in the last moments.
+    staying: f64,
     is_cut_off: OnceCell<()>,
     write_share: f64,
     guessed: Load,
@@ -130,6 +140,7 @@ impl Timetable {
             cluster_s: if clustered { CLUSTER_S } else { 0.0 },
             sync_s: 0.0,
             circuits: inputs.len() as f64,
+            staying: inputs.len() as f64,
             is_cut_off: OnceCell::new(),
             write_share: WRITE_SHARE + if learns { LEARN_SHARE } else { 0.0 },
             guessed,
@@ -176,15 +187,17 @@ impl Timetable {
             self.writing_s(for_writing, self.cores),
         );
         let write_s = LEAST_S + self.cluster_s / 2.0 + self.write_share * seconds + writing_s;
-        let files_s =
-            self.sync_s + WRITE_S_PER_CIRCUIT * self.circuits / self.cores.min(MOST_WRITERS) as f64;
+        let files_s = self.sync_s
+            + WRITE_S_PER_CIRCUIT * self.staying / self.cores.min(MOST_WRITERS) as f64
+            + REPORT_S_PER_CIRCUIT * self.circuits;
         let write_s = write_s + files_s.min(MOST_MEASURED_SHARE * seconds);
         let drain_s = LEAST_S
             + self.cluster_s
             + DRAIN_SHARE * seconds
             + (LAST_REWRITE_SHARE * seconds).min(LAST_REWRITE_S)
-            + (DRAIN_S_PER_CIRCUIT * self.circuits).min(MOST_MEASURED_SHARE * seconds)
+            + (DRAIN_S_PER_CIRCUIT * self.staying).min(MOST_MEASURED_SHARE * seconds)
             + self.writing_s(for_drain, DRAIN_SPREAD * self.cores);
+        let seconds = seconds - MOST_SLACK_S.min(SLACK_SHARE * seconds);
         let at = |seconds: f64| self.started + Duration::from_secs_f64(seconds.max(0.0));
         Moments {
             search_end: at(seconds - write_s - drain_s),
@@ -203,9 +216,21 @@ impl Timetable {
         self.is_cut_off.get_or_init(watch).await;
     }
 
-    /// Keeps time back for a disk on which a sync takes `one`, and so many results wait `at_once`.
-    pub fn with_syncs(mut self, one: Duration, at_once: usize) -> Self {
-        let turns = (self.circuits / at_once as f64).ceil();
+    /// Waits for the cutoff of the circuit that has this `ticket`.
+    pub async fn cutoff_of(&self, ticket: &Ticket) {
+        let own = async { sleep_until(ticket.dismissal.wait().await.cutoff.into()).await };
+        tokio::select! {
+            biased;
+            () = self.cutoff() => {}
+            () = own => {}
+        }
+    }
+
+    /// Keeps time back for so many results that are `staying` to the end, on a disk where a sync
+    /// takes `one` and so many wait `at_once`.
+    pub fn with_results(mut self, staying: usize, one: Duration, at_once: usize) -> Self {
+        self.staying = staying as f64;
+        let turns = (self.staying / at_once as f64).ceil();
         self.sync_s = one.as_secs_f64() * (SYNCS_PER_RESULT * turns + SYNCS_FOR_REPORTS);
         self
     }
@@ -250,9 +275,9 @@ mod tests {
             );
             (started + time - table.moments().cutoff).as_secs_f64()
         };
-        assert!(kept_s(1_000_000, 100) < 2.0);
-        assert!((6.0..7.5).contains(&kept_s(1_000_000, 1_000)));
-        assert!(kept_s(1_000_000, 60_000) < 26.0);
+        assert!(kept_s(1_000_000, 100) < 3.0);
+        assert!((7.0..8.5).contains(&kept_s(1_000_000, 1_000)));
+        assert!(kept_s(1_000_000, 60_000) < 27.0);
         assert!(kept_s(15_000_000, 100) > 15.0);
     }
 }

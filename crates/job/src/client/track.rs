@@ -12,20 +12,21 @@ use regraft_diff::Rank;
 use regraft_node::{Client, GroupSpec, NodeName};
 use regraft_store::{Follow, GroupId, quorum};
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio::task::{JoinSet, block_in_place};
+use tokio::task::JoinSet;
 use tokio::time::{sleep, sleep_until, timeout_at};
 
 use super::Standing;
+use super::closing::Ticket;
 use super::desk::Desk;
 use super::line::Region;
-use super::outcome::Counters;
 use super::subject::Subject;
 use crate::Follower;
+use crate::blocking::work_on;
 use crate::follower::CheckedPage;
-use crate::link::{StewardLink, ask_node};
+use crate::link::StewardLink;
 use crate::protocol::{Answer, Ask, Call, Quote};
 
-/// With this for each running circuit, a client makes some 6,000 requests a second at most.
+/// With this for each running circuit, a client asks for 1,000 quotes a second at most.
 const PAUSE_PER_CIRCUIT: Duration = Duration::from_millis(1);
 
 /// A group is lost once so many roll calls in a row, this far apart, have missed most of its replicas.
@@ -76,6 +77,7 @@ pub(super) struct Following {
     pub subject: Arc<Subject>,
     pub standing: Arc<Standing>,
     pub desk: Arc<Desk>,
+    pub ticket: Arc<Ticket>,
 }
 
 impl Following {
@@ -121,7 +123,7 @@ impl Track {
             region,
             holders: Default::default(),
             fresh_from: None,
-            is_heard: Arc::default(),
+            is_heard: Arc::new(true.into()),
             promised: None,
             exhausted: false,
             is_searched: false,
@@ -152,6 +154,10 @@ impl Track {
         self
     }
 
+    fn work<T>(&self, work: impl FnOnce() -> T) -> T {
+        work_on(self.following.subject.size(), work)
+    }
+
     /// Reads the best selection, and checks the way to it. It may be dropped at any point.
     pub async fn look(&mut self) -> anyhow::Result<()> {
         let (began, seen) = (Instant::now(), self.region.best());
@@ -168,7 +174,7 @@ impl Track {
 
     /// Checks the way to `target`, unless that is no better than what is checked.
     pub async fn reach(&mut self, target: Option<Rank>) -> anyhow::Result<()> {
-        match block_in_place(|| self.region.update(|follower| follower.aim(target))) {
+        match self.work(|| self.region.update(|follower| follower.aim(target))) {
             Some(first) => self.catch_up(first).await,
             None => Ok(()),
         }
@@ -189,7 +195,7 @@ impl Track {
                 .context("the pages end too soon")?
                 .await??;
             let core = self.following.desk.core().await;
-            let next = block_in_place(|| self.following.subject.take(&self.region, page))?;
+            let next = self.work(|| self.following.subject.take(&self.region, page))?;
             drop(core);
             self.following.show_cost();
             if next.is_none() {
@@ -212,7 +218,7 @@ impl Track {
     async fn follow(&mut self, search_end: Instant, longest_poll: Duration) {
         // No diff can come for a while, so a spare core builds the graph that they will change.
         if let Some(_core) = self.following.desk.spare_core() {
-            block_in_place(|| _ = self.region.follower.read().chosen());
+            self.work(|| _ = self.region.follower.read().chosen());
         }
         let mut poll = SHORTEST_POLL;
         // In a large batch, others are still being saved, and this one has had no search yet.
@@ -229,7 +235,8 @@ impl Track {
                 let until = search_end.max(Instant::now() + QUOTE_PATIENCE);
                 timeout_at(until.into(), self.quote()).await
             };
-            let quote = self.following.desk.ask(patient).await.ok().flatten();
+            let answer = self.following.desk.ask(patient).await.ok().flatten();
+            let quote = answer.flatten();
             // Once search has ended the steward needs a moment to catch up, and is given it.
             if asked < search_end || quote.is_none() {
                 self.promised = quote.map(|quote| quote.cost);
@@ -237,7 +244,15 @@ impl Track {
             let began = Instant::now();
             self.show_workers(quote.is_some_and(|quote| quote.workers > 0));
             self.is_searched |= quote.is_some_and(|quote| quote.is_searched);
-            if let Err(cause) = self.look().await {
+            (self.following.ticket.is_searched).fetch_or(self.is_searched, Relaxed);
+            // A look asks every replica, so it waits for the steward to have news. But the roll call
+            // must hear of a majority now and then.
+            let is_known = |it: Quote| !it.exhausted && it.cost == self.region.cost();
+            let is_quiet = answer.is_some_and(|quote| quote.is_none_or(is_known))
+                && self.symptom.is_none()
+                && self.is_heard.load(Relaxed);
+            if is_quiet && began < search_end {
+            } else if let Err(cause) = self.look().await {
                 tracing::debug!(group = %self.region.spec().id, "cannot follow: {cause:#}");
                 self.symptom = Some(format!("{cause:#}"));
             } else if self.fresh_from.is_none() {
@@ -249,9 +264,12 @@ impl Track {
             let level =
                 quote.is_some_and(|quote| self.is_fresh(began) && self.region.cost() <= quote.cost);
             self.exhausted = level && quote.is_some_and(|quote| quote.exhausted);
-            let deserted = asked >= search_end
-                && quote.is_some_and(|quote| quote.workers + quote.handovers == 0);
-            if self.exhausted || (deserted && level) {
+            let is_settled = match quote {
+                Some(quote) => level && quote.workers + quote.handovers == 0,
+                // Nobody has come to the steward.
+                None => answer.is_some() && self.is_fresh(began),
+            };
+            if self.exhausted || (asked >= search_end && is_settled) {
                 return;
             }
             let now = Instant::now();
@@ -275,9 +293,10 @@ impl Track {
         }
     }
 
-    async fn quote(&self) -> Option<Quote> {
+    /// What the steward says, if it answers. It has no quote before a worker has come.
+    async fn quote(&self) -> Option<Option<Quote>> {
         match self.link.ask(&Ask::Quote).await? {
-            Answer::Quote(quote) => quote,
+            Answer::Quote(quote) => Some(quote),
             _ => None,
         }
     }
@@ -300,7 +319,7 @@ impl Track {
     /// Takes in what a dropped look had already checked.
     pub fn finish(&mut self) {
         if self.fresh_from.is_none()
-            && let Err(cause) = block_in_place(|| self.region.update(Follower::move_up))
+            && let Err(cause) = self.work(|| self.region.update(Follower::move_up))
         {
             tracing::warn!(group = %self.region.spec().id, "a selection was refused: {cause:#}");
         }
@@ -321,7 +340,7 @@ async fn lost(following: &Following, spec: &GroupSpec, is_heard: &AtomicBool, se
     while let Some(cluster) = client.cluster()
         && Instant::now() + 2 * ROLL_CALL_GAP < search_end
     {
-        sleep(ROLL_CALL_GAP.max(2 * following.least_pause())).await;
+        sleep(ROLL_CALL_GAP.max(8 * following.least_pause())).await;
         let is_away = !is_heard.swap(false, Relaxed)
             && !is_present(&spec.replicas, spec.id).await
             && is_present(cluster.catalogue_replicas(), GroupId::CATALOGUE).await;
@@ -331,22 +350,4 @@ async fn lost(following: &Following, spec: &GroupSpec, is_heard: &AtomicBool, se
         }
     }
     std::future::pending().await
-}
-
-/// The counters of the replica that has seen most, and of every steward that answers in time.
-pub(super) async fn counters(client: &Client, spec: &GroupSpec, patience: Duration) -> Counters {
-    let (client, nodes) = (&client.with_patience(patience), || spec.replicas.iter());
-    let (statuses, tallies) = tokio::join!(
-        join_all(nodes().map(|node| client.group_status(node, spec.id))),
-        join_all(nodes().map(|node| ask_node(client, node, spec.id, &Ask::Tally))),
-    );
-    let stats = statuses.into_iter().flatten().map(|group| group.stats);
-    let tallies = tallies.into_iter().filter_map(|answer| match answer {
-        Ok(Answer::Tally(tally)) => Some(*tally),
-        _ => None,
-    });
-    Counters {
-        stats: (stats.max_by_key(|stats| (stats.saved, stats.proposed))).unwrap_or_default(),
-        tallies: tallies.collect(),
-    }
 }

@@ -18,6 +18,7 @@ use super::coordinator::{Coordinator, Errand, Report};
 use super::service::ask_outcome;
 use super::{Outcome, Round, RoundFeed};
 use crate::announcement::{Announcement, Entry};
+use crate::blocking::work_on;
 use crate::link::StewardLink;
 use crate::protocol::{Answer, Ask, Experience};
 
@@ -61,7 +62,7 @@ impl Site {
             frame,
             coupling: self.coupling.as_deref(),
         };
-        let (group, batches) = block_in_place(|| input.pack(rand::random()));
+        let (group, batches) = work_on(root.gates.len(), || input.pack(rand::random()));
         if let Some(local) = &self.local {
             local.lend(root, &batches);
         }

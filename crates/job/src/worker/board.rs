@@ -1,6 +1,6 @@
 //! The jobs that a node has read from the catalogue, and those of their circuits that are open.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -25,6 +25,8 @@ struct Posting {
     /// The highest reading that its client has saved.
     client_ms: u64,
     is_closed: bool,
+    /// The groups that have ended early. Notes come in any order, so one may be opened after that.
+    ended: HashSet<GroupId>,
     open: Option<Arc<OpenJob>>,
     /// Those of each circuit that has any.
     rounds: HashMap<GroupId, Rounds>,
@@ -45,7 +47,9 @@ impl Posting {
         let job = (self.open).get_or_insert_with(|| OpenJob::new(id, &part, clock).into());
         self.end_ms = self.end_ms.max(end_ms);
         job.end_ms.store(self.end_ms, Relaxed);
-        for entry in std::mem::take(&mut part.circuits) {
+        let mut entries = std::mem::take(&mut part.circuits);
+        entries.retain(|entry| !self.ended.contains(&entry.spec.id));
+        for entry in entries {
             let circuit = circuits.entry(entry.spec.id).or_insert_with(|| {
                 CircuitHandle::new(client, job.clone(), (&part, entry), experience.clone()).into()
             });
@@ -101,6 +105,7 @@ impl Board {
             saved_ms: 0,
             end_ms: 0,
             is_closed: false,
+            ended: HashSet::new(),
             open: None,
             rounds: HashMap::new(),
         });
@@ -122,6 +127,12 @@ impl Board {
                     (posting.rounds.entry(round.home.spec.id).or_default()).learn(*round);
                 }
                 Announcement::Closed => posting.is_closed = true,
+                Announcement::Ended(groups) => {
+                    for circuit in groups.iter().filter_map(|id| self.circuits.get(id)) {
+                        circuit.until_ms.fetch_min(posting.clock.now_ms(), Relaxed);
+                    }
+                    posting.ended.extend(groups);
+                }
                 Announcement::Inputs(_) => {}
             }
         }

@@ -22,6 +22,9 @@ use crate::{Error, GroupSpec, GroupStatus, Listing};
 /// How long a replica keeps its thread for the next input, if there are threads to spare.
 const LINGER: Duration = Duration::from_millis(20);
 
+/// How long a new replica waits for its founder, who spares it catching up.
+const FOUNDER_WAIT: Duration = Duration::from_millis(250);
+
 /// A round with more inputs than one save brings shows that many are writing.
 const CROWDED_ROUND: usize = 6;
 /// The least time from the start of such a round to the next. Each costs a sync and eight packets,
@@ -83,7 +86,7 @@ impl GroupHandle {
             epoch: Instant::now(),
             introduced: false,
             opening,
-            due: Some(Instant::now()),
+            due: Some(Instant::now() + FOUNDER_WAIT * u32::from(opening == Opening::Listed)),
             alarm: None,
         };
         (group, driver)

@@ -19,7 +19,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
-use regraft_store::{GroupId, Libraries, Refusal, Request, StartId};
+use regraft_store::{GroupId, Libraries, Refusal, Request, Response, StartId};
 use tokio::sync::watch;
 
 pub use group::GroupHandle;
@@ -254,6 +254,9 @@ impl Host {
             // Reading a long log takes a while, and other replicas can answer meanwhile.
             return Err(Refusal::Unknown.into());
         }
+        if let (Request::Best, Some(answer)) = (&request, group.status().settled_best()) {
+            return Ok(Answer::Store(Response::Best(answer)));
+        }
         match group.request(request).await {
             // The replica has closed, and only a tombstone makes that final.
             Err(Error::Deleted) => self.group(id).and(Err(Refusal::Unknown.into())),
@@ -301,7 +304,7 @@ impl Host {
             if deleted {
                 self.delete(listing.spec.id)
             } else {
-                self.open(&listing, Opening::Awake)
+                self.open(&listing, Opening::Listed)
             }
         }
     }

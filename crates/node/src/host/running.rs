@@ -19,6 +19,8 @@ const LAST_RETRY: Duration = Duration::from_secs(60);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Opening {
     Awake,
+    /// For a group that the catalogue has just listed. Its founder is most likely about to call.
+    Listed,
     /// For old groups, which may be more than memory holds.
     Asleep,
     /// After it has stopped, and then waited for so long.
@@ -75,7 +77,7 @@ impl Host {
     /// The start ID for a replica. One that has stopped needs a new one, which no founder has seen.
     pub(super) fn start_for(&self, opening: Opening) -> StartId {
         match opening {
-            Opening::Awake | Opening::Asleep => self.0.start,
+            Opening::Awake | Opening::Listed | Opening::Asleep => self.0.start,
             Opening::Again(_) => StartId(rand::random()),
         }
     }

@@ -123,6 +123,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     std::mem::forget(runtime);
     let (report, interrupted) = report?;
     let code = display::summary(&report, &args.out, args.json)?;
+    // Likewise, and a huge batch's takes a while to free.
+    std::mem::forget(report);
     Ok(if interrupted {
         ExitCode::from(EXIT_INTERRUPTED)
     } else {

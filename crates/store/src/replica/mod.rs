@@ -25,7 +25,7 @@ use crate::log::{Event, Log};
 use crate::message::Entry;
 use crate::planted::Bug;
 use crate::roster::Roster;
-use crate::vector::{Stream, Vector};
+use crate::vector::{EntryId, Stream, Vector};
 use crate::{
     Batch, Config, Disk, GroupId, Libraries, Limits, Machines, MemoryDisk, Message, Prover,
     RecordId, Refusal, Request, Response, Seat, StartId, Token,
@@ -376,6 +376,7 @@ impl Replica {
     fn found(&mut self, token: Token, starts: &[StartId]) {
         if !self.roster.status().caught_up && starts.contains(&self.roster.me().start) {
             self.roster.found();
+            self.note_founders(starts);
             (self.ready, self.fresh) = (true, true);
             self.announce();
         }
@@ -383,6 +384,22 @@ impl Replica {
             self.reply(token, Response::Founded);
         } else {
             self.refuse(token, Refusal::Unknown);
+        }
+    }
+
+    /// Logs the peers' starts at once if `starts` has one for each seat, which saves a sync for each.
+    /// They have all begun by now, and a status says no more than that of a start that it lists.
+    fn note_founders(&mut self, starts: &[StartId]) {
+        let me = self.roster.me();
+        let is_by_seat =
+            starts.len() == self.roster.peers().count() + 1 && starts[me.seat.index()] == me.start;
+        for seat in self.roster.peers().filter(|_| is_by_seat) {
+            let start = starts[seat.index()];
+            let stream = Stream { seat, start };
+            if !self.roster.held().lists(stream) {
+                self.roster.hold(EntryId { stream, number: 0 });
+                self.append(&Event::Start(stream));
+            }
         }
     }
 

@@ -1,0 +1,19 @@
+//! Work on a circuit from within a task.
+
+/// Work on fewer gates is over before another thread could have taken the task's place.
+const LEAST_GATES: usize = 2_000;
+
+/// Does `work` on a circuit of so many `gates`, without holding up other tasks for long.
+pub(crate) fn work_on<T>(gates: usize, work: impl FnOnce() -> T) -> T {
+    match gates < LEAST_GATES {
+        true => work(),
+        false => tokio::task::block_in_place(work),
+    }
+}
+
+/// Drops what was kept of a circuit of so many `gates`, without waiting long for that.
+pub(crate) fn discard(gates: usize, remains: impl Send + 'static) {
+    if gates >= LEAST_GATES {
+        tokio::task::spawn_blocking(move || drop(remains));
+    }
+}
