@@ -11,9 +11,10 @@ pub(crate) fn work_on<T>(gates: usize, work: impl FnOnce() -> T) -> T {
     }
 }
 
-/// Drops what was kept of a circuit of so many `gates`, without waiting long for that.
-pub(crate) fn discard(gates: usize, remains: impl Send + 'static) {
-    if gates >= LEAST_GATES {
-        tokio::task::spawn_blocking(move || drop(remains));
+/// Likewise, and without waiting for it unless it is over at once.
+pub(crate) fn in_background(gates: usize, work: impl FnOnce() + Send + 'static) {
+    match gates < LEAST_GATES {
+        true => work(),
+        false => drop(tokio::task::spawn_blocking(work)),
     }
 }

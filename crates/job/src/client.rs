@@ -28,7 +28,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use regraft_check::Checker;
-use regraft_circuit::{Coupling, Program};
+use regraft_circuit::{Circuit, Coupling, Gate, Program};
 use regraft_diff::Rewrite;
 use regraft_node::{Client, Cluster, Host};
 use regraft_rules::Library;
@@ -78,12 +78,22 @@ impl CouplingChoice {
         let own = || Some(Arc::new(Coupling::of_circuit(&input.circuit)));
         match self {
             Self::Auto if input.frame.has_hardware_qubits() => own(),
+            Self::Auto if !beginning_may_be_routed(&input.circuit) => None,
             Self::Auto => own().filter(|pairs| pairs.could_be_a_device()),
             Self::All => None,
             Self::Input => own(),
             Self::Fixed(coupling) => Some(coupling.clone()),
         }
     }
+}
+
+/// Most large circuits that are not routed show it at once.
+fn beginning_may_be_routed(circuit: &Circuit) -> bool {
+    const GATES: usize = 20_000;
+
+    let pairs = |gates: &[Gate]| Coupling::of_circuit(&gates.iter().cloned().collect());
+    let pairs = circuit.gates.get(..GATES).map(pairs);
+    pairs.is_none_or(|pairs| pairs == Coupling::default() || pairs.could_be_a_device())
 }
 
 /// What to optimise, and how.
@@ -155,6 +165,7 @@ pub async fn optimize(options: Options, standing: Arc<Standing>) -> anyhow::Resu
         ),
         (Place::Here, Limit::Time(time)) => {
             let host = Host::in_process();
+            host.libraries().stock(&session.checker)?;
             crate::serve(&host, session.options.threads)?;
             let (stopping, standing) = (host.clone(), session.standing.clone());
             let watch = tokio::spawn(async move { standing.halt(stopping.stopped().await) });

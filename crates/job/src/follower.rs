@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::sync::{Arc, OnceLock};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use rayon::prelude::*;
 use regraft_check::{CheckedRewrite, Checker, Chosen, Ledger, MemoryShelf, PREFETCH_DIFFS};
 use regraft_circuit::{Circuit, Cost, Coupling};
@@ -21,16 +21,23 @@ pub(crate) struct CheckedPage {
 }
 
 impl CheckedPage {
-    /// Replays the page's rewrites on all cores.
-    pub fn new(checker: &Checker, page: Followed) -> anyhow::Result<Self> {
+    /// Replays the page's rewrites on all cores, for as long as that `is_wanted`.
+    pub fn new(
+        checker: &Checker,
+        page: Followed,
+        is_wanted: impl Fn() -> bool + Sync,
+    ) -> anyhow::Result<Self> {
         let rewrites = page.batch.records.iter().filter_map(|record| match record {
             Record::Rewrite(rewrite) => Some(rewrite.clone()),
             _ => None,
         });
         let rewrites = Vec::from_iter(rewrites).into_par_iter();
-        let rewrites = rewrites.map(|rewrite| checker.check(rewrite));
+        let rewrites = rewrites.map(|rewrite| {
+            ensure!(is_wanted(), "the page is no longer wanted");
+            Ok(checker.check(rewrite)?)
+        });
         Ok(Self {
-            rewrites: rewrites.collect::<Result<_, _>>()?,
+            rewrites: rewrites.collect::<anyhow::Result<_>>()?,
             page,
         })
     }
@@ -137,7 +144,7 @@ impl Follower {
 
     /// Checks one page, and returns the request for the next.
     pub fn take(&mut self, page: Followed) -> anyhow::Result<Option<Follow>> {
-        self.take_checked(CheckedPage::new(self.ledger.checker(), page)?)
+        self.take_checked(CheckedPage::new(self.ledger.checker(), page, || true)?)
     }
 
     /// Does the rest of [`Follower::take`].

@@ -1,7 +1,7 @@
 //! What nodes and clients say to each other.
 
 use bytes::Bytes;
-use regraft_store::{Cursor, GroupId, Message, Refusal, Request, Response, StartId, Wire};
+use regraft_store::{BlobId, Cursor, GroupId, Message, Refusal, Request, Response, StartId, Wire};
 use serde::{Deserialize, Serialize};
 
 use crate::{GroupStatus, Listing, NodeName, NodeStatus};
@@ -98,6 +98,8 @@ pub(crate) enum Call {
     Status,
     /// Answered by [`Answer::GroupStatus`].
     GroupStatus(GroupId),
+    /// Answered by [`Answer::Greeting`]. The bytes only try the link.
+    Greet(Bytes),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -108,6 +110,8 @@ pub(crate) enum Answer {
     Service(Bytes),
     Status(NodeStatus),
     GroupStatus(GroupStatus),
+    /// With some of the libraries' blobs that the node has on disk.
+    Greeting(StartId, Vec<BlobId>),
 }
 
 /// The body of a reply.

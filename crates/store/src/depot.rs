@@ -53,6 +53,11 @@ impl Depot {
         Ok(id)
     }
 
+    /// The blobs that have been used since the start.
+    pub fn in_use(&self) -> impl Iterator<Item = BlobId> {
+        self.blobs.keys().copied()
+    }
+
     /// Writes again each blob in use whose file is damaged or gone.
     pub fn scrub(&mut self) -> io::Result<()> {
         for (id, blob) in self.blobs.clone() {

@@ -10,11 +10,13 @@ use regraft_circuit::Circuit;
 use regraft_rules::Library;
 
 use crate::depot::Depot;
+use crate::root::packed;
 use crate::{Batch, BlobId, Disk, MAX_BLOB_BYTES, MemoryDisk, Record};
 
 /// How many libraries are kept for groups that have yet to come.
 const KEPT: usize = 8;
 
+const MAX_LISTED_BLOBS: usize = 64;
 const MAX_TEXT_BYTES: u64 = 256 << 20;
 
 type Checkers = VecDeque<(Vec<BlobId>, Arc<Checker>)>;
@@ -46,6 +48,24 @@ impl Libraries {
             checkers: self.checkers.clone(),
             lent: Mutex::default(),
         }
+    }
+
+    /// Stores the library of `checker` and keeps that at hand, so that no group has to bring and
+    /// parse it.
+    pub fn stock(&self, checker: &Arc<Checker>) -> io::Result<()> {
+        let blobs = packed(checker.library());
+        let ids = blobs.iter().map(|(_, blob)| self.depot().put(blob));
+        let ids = ids.collect::<io::Result<_>>()?;
+        let mut kept = self.checkers.lock().expect("no holder panics");
+        kept.truncate(KEPT - 1);
+        kept.push_front((ids, checker.clone()));
+        Ok(())
+    }
+
+    /// Some of the blobs that are on disk. It does not wait for one that is being written.
+    pub fn at_hand(&self) -> Vec<BlobId> {
+        let in_use = |depot: MutexGuard<Depot>| depot.in_use().take(MAX_LISTED_BLOBS).collect();
+        self.depot.try_lock().map(in_use).unwrap_or_default()
     }
 
     /// Mends the files of the libraries that are in use.

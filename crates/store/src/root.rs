@@ -116,7 +116,7 @@ impl Input<'_> {
 type Blobs = Vec<(BlobId, Arc<[u8]>)>;
 
 /// The blobs of a library's compressed text. A batch has one library, so the last is remembered.
-fn packed(library: &Library) -> Blobs {
+pub(crate) fn packed(library: &Library) -> Blobs {
     static LAST: Mutex<Option<(LibraryId, Blobs)>> = Mutex::new(None);
 
     let mut last = LAST.lock().expect("no holder panics");

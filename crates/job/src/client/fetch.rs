@@ -9,7 +9,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use futures_util::future::{join_all, try_join_all};
 use futures_util::{StreamExt, stream};
 use regraft_circuit::codec::Reader;
-use regraft_circuit::{Cost, Frame, Program};
+use regraft_circuit::{Frame, Program};
 use regraft_node::{Client, GroupSpec, Listing};
 use regraft_rules::Library;
 use regraft_store::{Libraries, Root};
@@ -252,7 +252,7 @@ async fn fetch_one(
     }
     stale |= trouble.is_err();
     // Without an answer, the bare input would pass for the best that is saved.
-    if subject.cost() == Cost::new(subject.before.two_qubit, subject.before.gates) {
+    if subject.cost() == subject.input_cost {
         trouble.context("cannot read its best result")?;
     }
     if stale {

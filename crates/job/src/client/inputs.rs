@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, anyhow, bail, ensure};
 use regraft_circuit::{Coupling, read_qasm};
 
-use super::Session;
 use super::subject::Subject;
+use super::{CouplingChoice, Session};
 use crate::files;
 
 /// A statement such as `cx q[12],q[34];` and its line end.
@@ -121,7 +121,7 @@ impl InputFile {
         let program = program.map_err(|error| anyhow!("{path}: {error}"))?;
         drop(text);
         let coupling = session.options.coupling.for_input(&program);
-        if let Some(coupling) = &coupling {
+        if let CouplingChoice::Fixed(coupling) = &session.options.coupling {
             let pairs = Coupling::of_circuit(&program.circuit).pairs();
             if let Some((a, b)) = pairs.into_iter().find(|&(a, b)| !coupling.allows(a, b)) {
                 bail!(
@@ -139,7 +139,7 @@ impl InputFile {
         session
             .standing
             .before
-            .fetch_add(subject.before.two_qubit, Relaxed);
+            .fetch_add(subject.input_cost.two_qubit, Relaxed);
         Ok((subject, began.elapsed()))
     }
 }

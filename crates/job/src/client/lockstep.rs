@@ -106,7 +106,10 @@ impl Bench {
             let Response::Followed(page) = self.request(Request::Follow(follow))? else {
                 bail!("the replica gave the wrong kind of answer");
             };
-            next = subject.take(&whole, CheckedPage::new(&subject.original().checker, page)?)?;
+            next = subject.take(
+                &whole,
+                CheckedPage::new(&subject.original().checker, page, || true)?,
+            )?;
         }
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! A circuit's proof file while it grows. The followers of all its regions write into it.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use anyhow::anyhow;
 use parking_lot::Mutex;
@@ -10,27 +10,35 @@ use regraft_diff::root_id;
 use super::destination::Destination;
 use crate::files::Staged;
 
+type Proof = Mutex<anyhow::Result<(Draft, Staged)>>;
+
 /// See the module.
 pub(super) struct Manuscript {
     destination: Arc<Destination>,
     /// The proof so far, or why it cannot be written.
-    proof: Mutex<anyhow::Result<(Draft, Staged)>>,
+    proof: LazyLock<Proof, Box<dyn FnOnce() -> Proof + Send>>,
     /// How much of its rewrites may wait to be written.
     waiting_bytes: usize,
 }
 
 impl Manuscript {
     pub fn new(destination: Arc<Destination>, waiting_bytes: usize) -> Self {
-        let (input, library) = (
-            &destination.original.circuit,
-            destination.original.checker.library(),
-        );
-        let draft = Draft::new(library.clone(), root_id(input, library.id()));
+        let place = destination.clone();
+        let begin = move || {
+            let (input, library) = (&place.original.circuit, place.original.checker.library());
+            let draft = Draft::new(library.clone(), root_id(input, library.id()));
+            Mutex::new(Ok((draft, Staged::new(&place.proof))))
+        };
         Self {
-            proof: Mutex::new(Ok((draft, Staged::new(&destination.proof)))),
+            proof: LazyLock::new(Box::new(begin)),
             destination,
             waiting_bytes,
         }
+    }
+
+    /// Hashes the input, unless that has been done.
+    pub fn begin(&self) {
+        LazyLock::force(&self.proof);
     }
 
     /// An error of `write` spoils the proof for good.

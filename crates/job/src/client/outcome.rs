@@ -195,7 +195,7 @@ pub(super) fn conclude(
             })
         },
     );
-    let named = Synced::name_all(vec![json?, html?]);
-    named.into_iter().collect::<anyhow::Result<()>>()?;
+    json?.name()?;
+    html?.name()?;
     Ok(earnings)
 }

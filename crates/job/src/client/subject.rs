@@ -1,6 +1,6 @@
 //! One circuit, from its reading to its writing.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use rayon::prelude::*;
@@ -37,13 +37,20 @@ fn join<A: Send, B: Send>(
 pub(super) struct Subject {
     pub name: String,
     pub destination: Arc<Destination>,
-    pub before: Counts,
-    /// The pairs of qubits that the input uses.
-    pairs: Coupling,
+    /// The cost of the lowered input.
+    pub input_cost: Cost,
+    survey: OnceLock<Survey>,
     pub manuscript: Manuscript,
     lines: Mutex<Lines>,
     /// What has been counted of its regions.
     pub account: Mutex<Account>,
+}
+
+/// What the report compares a result with.
+struct Survey {
+    before: Counts,
+    /// The pairs of qubits that the input uses.
+    pairs: Coupling,
 }
 
 struct Lines {
@@ -82,35 +89,40 @@ impl Subject {
 
     /// At the bare input.
     pub fn at(name: String, destination: Arc<Destination>, desk: &Desk) -> Self {
-        let Original {
-            checker, circuit, ..
-        } = &destination.original;
-        let size = circuit.gates.len();
-        let (manuscript, (before, pairs)) = join(
-            size,
-            || Manuscript::new(destination.clone(), desk.waiting_bytes),
-            || {
-                join(
-                    size,
-                    || Counts::of_input(circuit, checker.library()),
-                    || Coupling::of_circuit(circuit),
-                )
-            },
-        );
+        let followed = Arc::new(Line::whole(None, &destination.original, desk));
+        let input_cost = followed.cost();
         let lines = Lines {
-            followed: Arc::new(Line::whole(None, &destination.original, desk)),
+            followed,
             cheaper: None,
-            shown: before.two_qubit,
+            shown: input_cost.two_qubit,
         };
         Self {
             name,
+            manuscript: Manuscript::new(destination.clone(), desk.waiting_bytes),
             destination,
-            before,
-            pairs,
-            manuscript,
+            input_cost,
+            survey: OnceLock::new(),
             lines: Mutex::new(lines),
             account: Mutex::default(),
         }
+    }
+
+    fn survey(&self) -> &Survey {
+        self.survey.get_or_init(|| {
+            let Original {
+                checker, circuit, ..
+            } = self.original();
+            Survey {
+                before: Counts::of_input(circuit, checker.library()),
+                pairs: Coupling::of_circuit(circuit),
+            }
+        })
+    }
+
+    /// Goes over the input for what its result will need. The search need not wait for that.
+    pub fn prepare(&self) {
+        self.manuscript.begin();
+        self.survey();
     }
 
     pub fn original(&self) -> &Original {
@@ -195,7 +207,7 @@ impl Subject {
             checker.library().gate_set(),
             Staged::new(&self.destination.circuit),
         );
-        let is_new = |&(a, b): &(u32, u32)| !self.pairs.allows(a, b);
+        let is_new = |&(a, b): &(u32, u32)| !self.survey().pairs.allows(a, b);
         let size = circuit.gates.len();
         let (written, (after, pairs)) = join(
             size,
@@ -215,6 +227,7 @@ impl Subject {
         &self,
         proof: impl FnOnce() -> anyhow::Result<(Draft, Staged)>,
     ) -> anyhow::Result<Pair> {
+        self.prepare();
         let line = self.lines.lock().best();
         let guards: Vec<_> = line.regions.iter().map(|it| it.follower.read()).collect();
         let followers: Vec<&Follower> = guards.iter().map(|guard| &**guard).collect();
@@ -293,9 +306,9 @@ impl Subject {
         CircuitReport {
             name: self.name.clone(),
             written: self.original().frame.written(),
-            before: self.before,
+            before: self.survey().before,
             after,
-            coupling: Pairs::of(self.original().coupling.as_ref(), &self.pairs),
+            coupling: Pairs::of(self.original().coupling.as_ref(), &self.survey().pairs),
             new_qubit_pairs,
             diffs: DiffCounts {
                 chosen,

@@ -9,7 +9,7 @@ use futures_util::future::join_all;
 use parking_lot::Mutex;
 use regraft_node::Client;
 use regraft_store::{Libraries, Wire};
-use tokio::sync::{OnceCell, Semaphore, mpsc};
+use tokio::sync::{OnceCell, Semaphore, SetOnce, mpsc};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
@@ -26,7 +26,7 @@ use super::submit::{Submission, count_workers};
 use super::timetable::Timetable;
 use super::track::Following;
 use crate::announcement::{Announcement, Entry, Part};
-use crate::blocking::{discard, work_on};
+use crate::blocking::{in_background, work_on};
 use crate::clock::reading_gap;
 use crate::protocol::Tally;
 use crate::regions::{Base, Demand, Plan, Site};
@@ -38,9 +38,13 @@ const GREETING: Duration = Duration::from_secs(15);
 const UPLOADS: usize = 32;
 /// How many groups get a copy of the rewrites to start from, to share the load of serving them.
 const REWRITE_HOLDERS: usize = 8;
+/// A job of so many gates may have groups on most nodes.
+const LARGE_JOB_GATES: u64 = 500_000;
 const MAX_PART_CIRCUITS: usize = 256;
 /// So many file names of the greatest length fit into one note.
 const MAX_NOTE_NAMES: usize = 1024;
+/// Each note makes every node go over all open circuits, so a huge batch has few.
+const NOTE_GAP_PER_CIRCUIT: Duration = Duration::from_micros(20);
 const RETRY: Duration = Duration::from_millis(250);
 /// How often to look whether circuits must end early, and how long the announcing of that may take.
 const CLOSING_GAP: Duration = Duration::from_millis(50);
@@ -57,6 +61,8 @@ struct Job {
     closing: Closing,
     /// Every field but `until_ms` and `circuits`.
     part: Part,
+    /// Set once the catalogue knows the job.
+    is_open: SetOnce<()>,
     inquest: Inquest,
     /// How many search threads there are.
     workers: OnceCell<usize>,
@@ -83,12 +89,7 @@ pub(super) async fn run(
         rand::random::<u16>()
     )
     .replace([':', 'Z'], "");
-    if clustered {
-        name_inputs(&client.with_patience(GREETING.min(time)), &id, &inputs)
-            .await
-            .context("cannot reach the cluster")?;
-        standing.job.get_or_init(|| id.clone());
-    }
+    let names = Vec::from_iter(inputs.iter().map(|input| input.name.clone()));
     let (saved, to_announce) = mpsc::unbounded_channel();
     // A coordinator would not hear of an early end.
     let staying = match session.options.regions {
@@ -118,6 +119,7 @@ pub(super) async fn run(
             job_gates: inputs.iter().map(|input| input.gates).sum(),
             circuits: Vec::new(),
         },
+        is_open: SetOnce::new(),
         inquest: Inquest::default(),
         workers: OnceCell::new(),
         unannounced: Mutex::default(),
@@ -128,11 +130,13 @@ pub(super) async fn run(
     let mut chores = JoinSet::new();
     chores.spawn(job.clone().announce(to_announce));
     chores.spawn(job.clone().keep_time(time));
+    chores.spawn(job.clone().look_around());
     chores.spawn(job.clone().prepare_inquest(time));
     chores.spawn(job.clone().end_some_early());
     let mut timeline = Vec::new();
     let mut outcomes = tokio::select! {
         outcomes = job.run_all(inputs) => outcomes,
+        Err(cause) = job.open(&names, time) => return Err(cause),
         () = job.record(&mut timeline, time / TIMELINE_SAMPLES) => unreachable!("recording goes on for ever"),
     };
     drop(chores);
@@ -157,17 +161,35 @@ pub(super) async fn run(
     ))
 }
 
-/// Saves the names of the inputs, so that `fetch` can tell which never reached the store.
-async fn name_inputs(client: &Client, job: &str, inputs: &[InputFile]) -> anyhow::Result<()> {
-    for part in inputs.chunks(MAX_NOTE_NAMES) {
-        let names = part.iter().map(|input| input.name.clone()).collect();
-        let note = Announcement::Inputs(names).to_bytes();
-        client.announce(job, note.into()).await?;
-    }
-    Ok(())
-}
-
 impl Job {
+    /// Saves the `names` of the inputs, so that `fetch` can tell which never reached the store. They
+    /// are being read meanwhile.
+    async fn open(&self, names: &[String], time: Duration) -> anyhow::Result<()> {
+        if self.client.cluster().is_some() {
+            let client = self.client.with_patience(GREETING.min(time));
+            for part in names.chunks(MAX_NOTE_NAMES) {
+                let note = Announcement::Inputs(part.into()).to_bytes();
+                let saved = client.announce(&self.id, note.into()).await;
+                saved.context("cannot reach the cluster")?;
+            }
+            self.session.standing.job.get_or_init(|| self.id.clone());
+        }
+        Ok(self.is_open.set(())?)
+    }
+
+    /// Does what a large job will need of the network while its first input is being read.
+    async fn look_around(self: Arc<Self>) {
+        if self.part.job_gates >= LARGE_JOB_GATES {
+            tokio::join!(self.workers(), self.client.connect_to_stores());
+        }
+    }
+
+    async fn workers(&self) -> usize {
+        let threads = self.session.options.threads;
+        let count = async || count_workers(&self.client).await.unwrap_or(threads);
+        *self.workers.get_or_init(count).await
+    }
+
     async fn run_all(self: &Arc<Self>, inputs: Vec<InputFile>) -> Vec<Outcome> {
         let mut tasks = Vec::new();
         for (rank, input) in inputs.into_iter().enumerate() {
@@ -196,6 +218,7 @@ impl Job {
         let (session, guessed) = (self.session.clone(), input.gates);
         let read = spawn_blocking(move || input.read(&session)).await;
         self.readers.add_permits(1);
+        self.is_open.wait().await;
         let finished = async {
             let (subject, took) = read??;
             let gates = subject.original().circuit.gates.len();
@@ -234,6 +257,8 @@ impl Job {
             Some(pursuit) => {
                 let (desk, mut checkpoints) = (&self.session.desk, JoinSet::new());
                 desk.examine(&subject.destination);
+                let prepared = subject.clone();
+                in_background(subject.size(), move || prepared.prepare());
                 if self.local.is_some() {
                     checkpoints.spawn(keep_writing(
                         subject.clone(),
@@ -325,7 +350,7 @@ impl Job {
         let finished = work_on(subject.size(), || {
             Finished::new(report?, &subject, counters, &desk)
         })?;
-        discard(subject.size(), (subject, line));
+        in_background(subject.size(), move || drop((subject, line)));
         Ok((finished, tallies))
     }
 
@@ -344,9 +369,8 @@ impl Job {
         let others = self.part.job_gates.saturating_sub(guessed) as f64;
         let share = (gates as f64 + 1.0) / (gates as f64 + 1.0 + others);
         let options = &self.session.options;
-        let count = async || count_workers(&self.client).await.unwrap_or(options.threads);
         let workers = match Demand::may_pay(gates) {
-            true => *self.workers.get_or_init(count).await,
+            true => self.workers().await,
             false => 0,
         };
         Demand {
@@ -444,6 +468,7 @@ impl Job {
                 sleep(RETRY).await;
             }
             *self.unannounced.lock() = None;
+            sleep(NOTE_GAP_PER_CIRCUIT * self.session.standing.circuits().1 as u32).await;
         }
     }
 
@@ -480,6 +505,7 @@ impl Job {
 
     /// Tells the nodes the [job's time](crate::clock), again and again.
     async fn keep_time(self: Arc<Self>, time: Duration) {
+        self.is_open.wait().await;
         loop {
             let note = Announcement::Elapsed(self.session.standing.elapsed().as_millis() as u64);
             let _next_may_do = self.client.announce(&self.id, note.to_bytes().into()).await;
@@ -489,6 +515,7 @@ impl Job {
 
     /// Stops the workers, if it can be done quickly. Otherwise they stop at the end of the search.
     async fn close(&self) {
+        self.is_open.wait().await;
         let closing = self
             .client
             .announce(&self.id, Announcement::Closed.to_bytes().into());

@@ -63,8 +63,10 @@ async fn fetch_ahead(
         next = page.as_ref().ok().and_then(|page| page.next);
         let ((done, pending), checker) = (oneshot::channel(), checker.clone());
         rayon::spawn(move || {
-            let check = || CheckedPage::new(&checker, page?);
-            let _abandoned = done.send(check());
+            // After the cutoff, the results need these threads.
+            let checked = (page.map_err(Into::into))
+                .and_then(|page| CheckedPage::new(&checker, page, || !done.is_closed()));
+            let _abandoned = done.send(checked);
         });
         room.send(pending);
     }

@@ -175,7 +175,10 @@ impl Client {
         let mut seats: Vec<_> = (0..size).map(|step| (first + step) % size).collect();
         // Writers that leave a dead replica spread over the others.
         rand::seq::SliceRandom::shuffle(seats.get_mut(1..).unwrap_or_default(), &mut rand::rng());
-        seats.sort_by_cached_key(|&seat| self.health(&group.replicas[seat]));
+        seats.sort_by_cached_key(|&seat| {
+            let node = &group.replicas[seat];
+            (self.health(node), self.is_narrow(node) == Some(true))
+        });
         if favourite.is_none() {
             self.set_favourite(group, first % size.max(1));
         }

@@ -28,7 +28,9 @@ impl Client {
             .try_for_each_concurrent(BLOBS_UNDER_WAY, save)
             .await?;
 
-        let lacks = |node: &NodeName| self.shared.supplied.lock().get(node) != Some(&ids);
+        let lacks = |node: &NodeName| {
+            self.acquaintance(node, |known| !ids.iter().all(|id| known.blobs.contains(id)))
+        };
         let last = |with_library: bool| Batch {
             records: [if with_library { &library[..] } else { &[] }, &last].concat(),
         };
@@ -50,9 +52,9 @@ impl Client {
             outcome = saving => outcome?,
             never = offers => never,
         };
-        let holders = group.seats().filter(|(seat, _)| holders.contains(seat));
-        let mut supplied = self.shared.supplied.lock();
-        supplied.extend(holders.map(|(_, node)| (node.clone(), ids.clone())));
+        for (_, node) in group.seats().filter(|(seat, _)| holders.contains(seat)) {
+            self.acquaintance(node, |known| known.blobs.extend(&ids));
+        }
         Ok(())
     }
 }

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use super::Client;
 use super::failover::Backoff;
 use crate::catalogue::Entry;
-use crate::protocol::{Answer, Call};
+use crate::protocol::Call;
 use crate::{Catalogue, Error, GroupSpec, Listing, NodeName};
 
 /// How often a new group's dead nodes are swapped for the next in line.
@@ -199,8 +199,9 @@ impl Client {
         let mut replicas = vec![NodeName::local()];
         for _ in 0..PLACEMENT_ROUNDS {
             if let Some(cluster) = self.cluster() {
-                replicas =
-                    cluster.replicas(&id.0, |node| starts.get(node).is_none_or(Result::is_ok));
+                replicas = cluster.replicas(&id.0, |node| {
+                    starts.get(node).is_none_or(Result::is_ok) && self.is_narrow(node) != Some(true)
+                });
             }
             let (asked, unasked): (Vec<_>, Vec<_>) =
                 replicas.iter().partition(|node| starts.contains_key(*node));
@@ -211,7 +212,10 @@ impl Client {
             let needed = quorum(replicas.len()).saturating_sub(live);
             let questions = unasked.iter().map(|node| self.start_of(node));
             let answers = without_stragglers(questions, needed).await;
-            starts.extend(unasked.into_iter().cloned().zip(answers));
+            for (node, answer) in unasked.into_iter().zip(answers) {
+                self.judge(node, &answer);
+                starts.insert(node.clone(), answer);
+            }
         }
         let spec = GroupSpec { id, replicas };
         let answer = |node| starts.get(node).cloned().unwrap_or(Err(Error::TimedOut));
@@ -223,13 +227,6 @@ impl Client {
     /// The machines that these nodes are on.
     pub(crate) fn machines_of(&self, nodes: &[NodeName]) -> Machines {
         (self.cluster()).map_or(Machines::apart(nodes.len()), |all| all.machines_of(nodes))
-    }
-
-    async fn start_of(&self, node: &NodeName) -> Result<StartId, Error> {
-        match self.call(node, Call::Start).await? {
-            Answer::Start(start) => Ok(start),
-            _ => Err(Error::wrong_answer()),
-        }
     }
 
     /// Repeats `attempt` until it succeeds, fails for good, or the client's patience ends.

@@ -1,6 +1,7 @@
 //! The store's client: the same code for a cluster and for one process.
 
 mod failover;
+mod greeting;
 mod input;
 mod jobs;
 
@@ -19,6 +20,7 @@ use regraft_store::{
 };
 use tokio::sync::watch;
 
+use self::greeting::Acquaintance;
 use crate::cluster::Role;
 use crate::network::Network;
 use crate::protocol::{Answer, Call, Outcome};
@@ -40,8 +42,7 @@ pub(crate) struct Connections {
     catalogue_cursor: Mutex<Option<Cursor>>,
     /// For each group lately used, the seat that answered last.
     favourites: Mutex<HashMap<GroupId, usize>>,
-    /// For each node, the last library that it was seen to have.
-    supplied: Mutex<HashMap<NodeName, Vec<BlobId>>>,
+    nodes: Mutex<HashMap<NodeName, Acquaintance>>,
 }
 
 impl Connections {
@@ -59,7 +60,7 @@ impl Connections {
             catalogue: watch::Sender::default(),
             catalogue_cursor: Mutex::default(),
             favourites: Mutex::default(),
-            supplied: Mutex::default(),
+            nodes: Mutex::default(),
         })
     }
 }

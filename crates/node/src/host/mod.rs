@@ -220,6 +220,7 @@ impl Host {
     pub(crate) async fn carry_out(&self, call: Call) -> Result<Answer, Error> {
         let outcome = match call {
             Call::Start => Ok(Answer::Start(self.0.start)),
+            Call::Greet(_) => Ok(Answer::Greeting(self.0.start, self.0.libraries.at_hand())),
             Call::Found(listing, starts) => {
                 self.open(&listing, Opening::Awake);
                 self.request(listing.spec.id, Request::Found(starts)).await
