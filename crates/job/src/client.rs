@@ -12,6 +12,7 @@ mod line;
 mod lockstep;
 mod manuscript;
 mod outcome;
+mod presence;
 mod pursuit;
 mod seal;
 #[cfg(test)]

@@ -153,6 +153,8 @@ enum Turn {
     Interrupted,
     NewRound,
     Dismissed(Dismissal),
+    /// Nodes have given it a first round.
+    Moved,
     /// Some region is out of reach.
     Lost,
 }
@@ -202,6 +204,7 @@ impl Pursuit<'_> {
             ending.symptom = tracks.iter().find_map(|track| track.symptom.clone());
             match turn {
                 Turn::NewRound => {}
+                Turn::Moved => (self.is_cut, has_moved) = (true, true),
                 Turn::Dismissed(dismissal) => self.search_end = dismissal.search_end,
                 Turn::Lost => {
                     let lost = |track: &Track| track.is_lost.then(|| track.region.spec().id);
@@ -308,6 +311,7 @@ impl Pursuit<'_> {
         let turn = tokio::select! {
             biased;
             () = self.timetable.cutoff_of(ticket) => Turn::End,
+            _ = ticket.has_moved.wait(), if !self.is_cut => Turn::Moved,
             dismissal = dismissed => Turn::Dismissed(dismissal),
             () = self.following.standing.interruption() => Turn::Interrupted,
             turn = all_ended => turn,

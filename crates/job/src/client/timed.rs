@@ -20,6 +20,7 @@ use super::counters::last_counts;
 use super::faults::Inquest;
 use super::inputs::InputFile;
 use super::outcome::{Finished, Outcome, failure};
+use super::presence::Presence;
 use super::pursuit::{Ending, KnownRoots, LAST_LOOK, Pursuit};
 use super::subject::Subject;
 use super::submit::{Submission, count_workers};
@@ -27,7 +28,6 @@ use super::timetable::Timetable;
 use super::track::Following;
 use crate::announcement::{Announcement, Entry, Part};
 use crate::blocking::{in_background, work_on};
-use crate::clock::reading_gap;
 use crate::protocol::Tally;
 use crate::regions::{Base, Demand, Plan, Site};
 use crate::report::{Report, Sample, StopReason};
@@ -59,6 +59,7 @@ struct Job {
     id: String,
     timetable: Timetable,
     closing: Closing,
+    presence: Presence,
     /// Every field but `until_ms` and `circuits`.
     part: Part,
     /// Set once the catalogue knows the job.
@@ -110,6 +111,7 @@ pub(super) async fn run(
             session.options.rewrites.is_some(),
         )
         .with_results(staying, session.desk.sync_time, session.desk.syncs_at_once),
+        presence: Presence::new(standing.started(), time),
         closing: Closing::new(inputs.len(), staying),
         part: Part {
             submitted_ms: 0,
@@ -129,7 +131,7 @@ pub(super) async fn run(
     });
     let mut chores = JoinSet::new();
     chores.spawn(job.clone().announce(to_announce));
-    chores.spawn(job.clone().keep_time(time));
+    chores.spawn(job.clone().keep_time());
     chores.spawn(job.clone().look_around());
     chores.spawn(job.clone().prepare_inquest(time));
     chores.spawn(job.clone().end_some_early());
@@ -266,8 +268,9 @@ impl Job {
                         pursuit.search_end,
                     ));
                 }
-                let ending = pursuit.run().await;
+                let mut ending = pursuit.run().await;
                 checkpoints.shutdown().await;
+                ending.stale |= self.local.is_none() && self.presence.is_in_doubt();
                 ending
             }
             None => Ending {
@@ -503,14 +506,10 @@ impl Job {
         tokio::join!(survey, self.inquest.watch_threads());
     }
 
-    /// Tells the nodes the [job's time](crate::clock), again and again.
-    async fn keep_time(self: Arc<Self>, time: Duration) {
+    async fn keep_time(self: Arc<Self>) {
         self.is_open.wait().await;
-        loop {
-            let note = Announcement::Elapsed(self.session.standing.elapsed().as_millis() as u64);
-            let _next_may_do = self.client.announce(&self.id, note.to_bytes().into()).await;
-            sleep(reading_gap(time.as_millis() as u64)).await;
-        }
+        let moved = |group| _ = self.closing.find(group).map(|it| it.has_moved.set(()));
+        self.presence.keep(&self.client, &self.id, moved).await;
     }
 
     /// Stops the workers, if it can be done quickly. Otherwise they stop at the end of the search.

@@ -5,12 +5,11 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use futures_util::future::join_all;
 use regraft_check::Checker;
 use regraft_circuit::Cost;
 use regraft_diff::Rank;
-use regraft_node::{Client, GroupSpec, NodeName};
-use regraft_store::{Follow, GroupId, quorum};
+use regraft_node::{Client, GroupSpec};
+use regraft_store::Follow;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, sleep_until, timeout_at};
@@ -25,13 +24,13 @@ use crate::blocking::work_on;
 use crate::follower::CheckedPage;
 use crate::link::StewardLink;
 use crate::protocol::{Answer, Ask, Call, Quote};
+use crate::regions::{ROLL_CALL_GAP, is_out_of_reach};
 
 /// With this for each running circuit, a client asks for 1,000 quotes a second at most.
 const PAUSE_PER_CIRCUIT: Duration = Duration::from_millis(1);
 
-/// A group is lost once so many roll calls in a row, this far apart, have missed most of its replicas.
+/// A group is lost once so many roll calls in a row have missed most of its replicas.
 const ROLL_CALLS: u32 = 4;
-const ROLL_CALL_GAP: Duration = Duration::from_secs(3);
 
 /// How often a steward is asked who its workers are.
 const HOLDERS_GAP: Duration = Duration::from_secs(1);
@@ -333,19 +332,11 @@ impl Track {
 /// Returns once most replicas of `spec` have long been away while the catalogue's were not, if there
 /// is still time to go on elsewhere.
 async fn lost(following: &Following, spec: &GroupSpec, is_heard: &AtomicBool, search_end: Instant) {
-    let client = &following.client.with_patience(ROLL_CALL_GAP);
-    let is_present = async |nodes: &[NodeName], group| {
-        let statuses = join_all(nodes.iter().map(|node| client.group_status(node, group))).await;
-        statuses.iter().flatten().filter(|it| it.ready).count() >= quorum(nodes.len())
-    };
     let mut missed = 0;
-    while let Some(cluster) = client.cluster()
-        && Instant::now() + 2 * ROLL_CALL_GAP < search_end
-    {
+    while following.client.cluster().is_some() && Instant::now() + 2 * ROLL_CALL_GAP < search_end {
         sleep(ROLL_CALL_GAP.max(8 * following.least_pause())).await;
-        let is_away = !is_heard.swap(false, Relaxed)
-            && !is_present(&spec.replicas, spec.id).await
-            && is_present(cluster.catalogue_replicas(), GroupId::CATALOGUE).await;
+        let is_away =
+            !is_heard.swap(false, Relaxed) && is_out_of_reach(&following.client, spec).await;
         missed = if is_away { missed + 1 } else { 0 };
         if missed == ROLL_CALLS {
             return;
