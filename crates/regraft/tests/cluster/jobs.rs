@@ -3,7 +3,9 @@
 use std::io::{BufRead, BufReader};
 use std::process::{Child, Command, Stdio};
 
-use nix::sys::signal::Signal::SIGSTOP;
+use nix::sys::signal::Signal::{self, SIGINT, SIGSTOP};
+use nix::sys::signal::kill;
+use nix::unistd::Pid;
 use serde_json::Value;
 
 use crate::harness::{Cluster, eventually, regraft, strings, succeed};
@@ -54,10 +56,13 @@ impl<'a> Job<'a> {
         circuit
     }
 
+    pub fn signal(&self, signal: Signal) {
+        kill(Pid::from_raw(self.client.id() as i32), signal).unwrap();
+    }
+
     /// Stops the client as Ctrl-C does.
     pub fn interrupt(&mut self) {
-        let pid = nix::unistd::Pid::from_raw(self.client.id() as i32);
-        nix::sys::signal::kill(pid, nix::sys::signal::Signal::SIGINT).unwrap();
+        self.signal(SIGINT);
         assert_eq!(self.client.wait().unwrap().code(), Some(130));
     }
 
@@ -203,4 +208,55 @@ fn a_job_that_ends_at_once_still_prints_its_id() {
     let line = format!("job {}\n", report["job"].as_str().unwrap());
     let said = String::from_utf8(output.stderr).unwrap();
     assert_eq!(said.matches(&line).count(), 1, "{said}");
+}
+
+/// Of more than 512 circuits the smallest end early, and their workers must hear of that.
+#[test]
+fn nothing_better_is_saved_after_a_fresh_result_of_a_huge_batch() {
+    let cluster = Cluster::searching(5);
+    let [input, out, fetched] = ["in", "out", "fetched"].map(|name| cluster.path(name));
+    std::fs::create_dir(&input).unwrap();
+    for number in 0..700 {
+        let gate = |at: usize| match (number * at + at / 3) % 5 {
+            4 => format!("t q[{}]; h q[{}];", at % 4, (at + 1) % 4),
+            wire => format!("cx q[{wire}],q[{}];", (wire + 1 + at % 3) % 4),
+        };
+        let gates: String = (0..30).map(gate).collect();
+        let text = format!("OPENQASM 2.0; include \"qelib1.inc\"; qreg q[4]; {gates}");
+        std::fs::write(input.join(format!("{number}.qasm")), text).unwrap();
+    }
+    let report = |command: &mut Command, out| -> Value {
+        serde_json::from_slice(&succeed(command.arg("--json").arg("--out").arg(out)).stdout)
+            .unwrap()
+    };
+    let written = report(cluster.command(&["optimize", "--time=15s"]).arg(input), out);
+    let job = written["job"].as_str().unwrap();
+    let mut fetch = cluster.command(&["fetch", job, "--json", "--out"]);
+    // Inputs that there was no time to send are its failures.
+    let saved: Value =
+        serde_json::from_slice(&fetch.arg(fetched).output().unwrap().stdout).unwrap();
+    let written = written["circuits"].as_array().unwrap();
+    assert_eq!(written.len(), 700);
+    let mut compared = 0;
+    for saved in saved["circuits"].as_array().unwrap() {
+        let own = written
+            .iter()
+            .find(|it| it["name"] == saved["name"])
+            .unwrap();
+        if own["stale"] == false {
+            assert_eq!(
+                own["after"]["two_qubit"], saved["after"]["two_qubit"],
+                "{own}"
+            );
+            compared += 1;
+        }
+    }
+    assert!(compared > 0);
+    let total = |side: &str| {
+        written
+            .iter()
+            .map(|it| it[side]["two_qubit"].as_i64())
+            .sum::<Option<i64>>()
+    };
+    assert!(total("after") < total("before"));
 }

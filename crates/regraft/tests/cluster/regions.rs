@@ -1,6 +1,6 @@
 //! Circuits that are cut into regions, or must move, while nodes or their client die.
 
-use nix::sys::signal::Signal::SIGSTOP;
+use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 use serde_json::Value;
 
 use crate::harness::{Cluster, eventually, exchange, regraft, strings, succeed};
@@ -94,4 +94,21 @@ fn a_circuit_whose_group_is_lost_goes_on_in_another() {
     let report = job.verified();
     assert_eq!(report["stale"], true);
     assert!(report["rounds"] == 1 && report["after"]["two_qubit"].as_i64() < Some(best(&circuit)));
+}
+
+#[test]
+fn a_client_that_was_paused_follows_a_circuit_that_nodes_have_moved() {
+    let cluster = Cluster::searching(12);
+    let (mut job, circuit, doomed) = doomed_job(&cluster, "100s");
+    job.signal(SIGSTOP);
+    doomed.iter().for_each(|node| cluster.signal(node, SIGSTOP));
+    let moved = in_round(&cluster, 1);
+    // The old group answers again, so the client has no cause of its own to look further.
+    doomed.iter().for_each(|node| cluster.signal(node, SIGCONT));
+    job.signal(SIGCONT);
+    let later = job.improves_on(best(&moved).min(best(&circuit)));
+    job.improves_on(best(&later));
+    job.interrupt();
+    let report = job.verified();
+    assert!(report["rounds"] == 1, "{report}");
 }
