@@ -14,6 +14,15 @@ pub fn stderr(output: &Output) -> String {
     String::from_utf8_lossy(&output.stderr).into_owned()
 }
 
+#[track_caller]
+pub fn assert_success(line: &str, output: &Output) {
+    let said = stderr(output);
+    assert!(
+        output.status.success() && !said.contains("panicked"),
+        "{line}: {said}"
+    );
+}
+
 impl Desk {
     pub fn new() -> Self {
         Self(TempDir::new().unwrap())
@@ -46,12 +55,7 @@ impl Desk {
 
     #[track_caller]
     pub fn succeed(&self, line: &str) {
-        let output = self.run(line);
-        assert!(
-            output.status.success() && !stderr(&output).contains("panicked"),
-            "{line}: {}",
-            stderr(&output)
-        );
+        assert_success(line, &self.run(line));
     }
 
     pub fn report(&self, out: &str) -> Value {

@@ -11,4 +11,5 @@ mod reports;
 mod results;
 mod rules;
 mod shell;
+mod starvation;
 mod verify;

@@ -1,6 +1,7 @@
 //! Circuits that are cut into regions, in one process.
 
 use crate::harness::Desk;
+use crate::starvation::has_gained;
 
 #[test]
 fn regions_keep_fences_and_couplings_and_have_one_proof_through_their_rounds() {
@@ -29,7 +30,13 @@ fn regions_keep_fences_and_couplings_and_have_one_proof_through_their_rounds() {
         .collect();
     desk.write("in/fenced.qasm", &fenced);
 
-    desk.succeed("optimize in --out out --time 8s --threads 4 --regions 5 --rewrites learnt");
+    let line = "optimize in --threads 4 --regions 5 --rewrites learnt";
+    desk.succeed_fed(line, 8, |report| {
+        let circuits = [1, 2].map(|place| &report["circuits"][place]);
+        circuits
+            .iter()
+            .all(|it| it["rounds"] == 2 && has_gained(it))
+    });
     let report = desk.report("out");
     desk.succeed("verify in/empty.qasm out/empty.qasm out/empty.proof");
     for (name, coupling, circuit) in [("fenced", "all", 1), ("routed", "input", 2)] {
