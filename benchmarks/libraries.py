@@ -140,7 +140,9 @@ def main() -> None:
         steps = sum(each.steps for each in row) / removed
         median = statistics.median(each.steps / each.removed for each in row if each.removed)
         pairs = zip(row, usual, args.circuits, strict=True)
-        lost, worst = max(((b.removed - a.removed) / max(a.before, 1), path.stem) for a, b, path in pairs)
+        lost, worst = max(
+            ((b.removed - a.removed) / max(a.before, 1), path.stem) for a, b, path in pairs
+        )
         figures = f"{removed:10} {share:6.1%} {cut:9.2%} {steps:16.1f} {median:7.1f}"
         print(f"{name[:24]:24} {figures}  {worst} by {lost:.1%}")
 

@@ -23,7 +23,9 @@ def narrow(network: Namespaces, node: str, kilobytes: int) -> None:
     """Limits both ends of the node's cable."""
     shape = f"root tbf rate {8 * kilobytes}kbit burst 4kb latency 400ms".split()
     for host, device in (node, "eth0"), (CLIENT, node):
-        subprocess.run([*network.enter(host), "tc", "qdisc", "add", "dev", device, *shape], check=True)
+        subprocess.run(
+            [*network.enter(host), "tc", "qdisc", "add", "dev", device, *shape], check=True
+        )
 
 
 def run(args: argparse.Namespace, harm: str, cleanup: ExitStack) -> str:
