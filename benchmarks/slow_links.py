@@ -31,7 +31,8 @@ def narrow(network: Namespaces, node: str, kilobytes: int) -> None:
 def run(args: argparse.Namespace, harm: str, cleanup: ExitStack) -> str:
     """One job on a fresh cluster. Every result is verified."""
     folder = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
-    network, nodes = Namespaces(NODES, cleanup), {}
+    network = Namespaces(NODES, cleanup)
+    nodes: dict[str, subprocess.Popen[bytes]] = {}
     cluster, out = f"--cluster={folder}/cluster.toml", folder / "out"
 
     def start(host: str, *arguments: str | Path) -> subprocess.Popen[bytes]:

@@ -231,10 +231,10 @@ fn nothing_better_is_saved_after_a_fresh_result_of_a_huge_batch() {
     };
     let written = report(cluster.command(&["optimize", "--time=15s"]).arg(input), out);
     let job = written["job"].as_str().unwrap();
-    let mut fetch = cluster.command(&["fetch", job, "--json", "--out"]);
+    let mut fetch = cluster.command(&["fetch", job, "--json"]);
+    fetch.arg("--out").arg(fetched);
     // Inputs that there was no time to send are its failures.
-    let saved: Value =
-        serde_json::from_slice(&fetch.arg(fetched).output().unwrap().stdout).unwrap();
+    let saved: Value = serde_json::from_slice(&fetch.output().unwrap().stdout).unwrap();
     let written = written["circuits"].as_array().unwrap();
     assert_eq!(written.len(), 700);
     let mut compared = 0;
