@@ -49,13 +49,6 @@ struct Fan {
     links: Vec<Spoke>,
 }
 
-impl Fan {
-    /// Whether it is the first on some column.
-    fn has_closing_gadget(&self) -> bool {
-        (self.links.iter()).any(|link| matches!(link.closing, Piece::Gadget(_)))
-    }
-}
-
 impl Reader<'_> {
     /// The first pieces along a hub from `start`.
     fn row(self, start: Port) -> impl Iterator<Item = Piece> {
@@ -239,7 +232,7 @@ impl Fans {
                 fan
             });
             let fan = fans.max_by_key(|fan| fan.links.len())?;
-            if !is_gathered && fan.has_closing_gadget() {
+            if !is_gathered && column::any_is_due(rules, reader, &fan) {
                 (starts, is_gathered) = (vec![column::gather_all(rules, placer, &fan)?], true);
                 continue;
             }

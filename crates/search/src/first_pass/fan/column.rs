@@ -6,7 +6,7 @@
 use regraft_diff::graph::Port;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{Fan, MAX_PIECES};
+use super::{Fan, MAX_PIECES, Spoke};
 use crate::derivation::Derivation;
 use crate::first_pass::PassRules;
 use crate::first_pass::lanes::Lanes;
@@ -43,14 +43,32 @@ pub(super) fn sort_all(
     })
 }
 
-/// Gathers the rotations of each column that the fan is the first on. Returns where its first row now starts.
+/// The wires whose columns end at a Hadamard, and that the fan is the first on.
+fn due(rules: &PassRules, reader: Reader<'_>, fan: &Fan) -> impl Iterator<Item = u32> {
+    let is_due = move |link: &&Spoke| {
+        let column = reader.pieces(reader.port(link.closing.first(), link.wire));
+        let end = || reader.after(column.take(MAX_GATHERED).last()?, link.wire);
+        is_gadget(&link.closing)
+            && rules
+                .tuck
+                .is_some_and(|tuck| tuck.is_hadamard(reader, end()))
+    };
+    fan.links.iter().filter(is_due).map(|link| link.wire)
+}
+
+pub(super) fn any_is_due(rules: &PassRules, reader: Reader<'_>, fan: &Fan) -> bool {
+    due(rules, reader, fan).next().is_some()
+}
+
+/// Gathers the rotations of each of those columns. Returns where the fan's first row now starts.
 pub(super) fn gather_all(
     rules: &PassRules,
     placer: &mut Placer<'_, '_>,
     fan: &Fan,
 ) -> Option<Port> {
-    let start = (rules.reader(&placer.draft.tile)?).port(fan.rows[0][0].first(), fan.hubs[0]);
-    let mut wires = FxHashSet::from_iter(fan.links.iter().map(|link| link.wire));
+    let reader = rules.reader(&placer.draft.tile)?;
+    let start = reader.port(fan.rows[0][0].first(), fan.hubs[0]);
+    let mut wires = FxHashSet::from_iter(due(rules, reader, fan));
     change_all(rules, placer, start, |rules, reader, port, _| {
         wires.remove(&reader.wire(port)).then_some(())?;
         let mut lanes = Lanes::new(rules.lanes?, Derivation::new(reader.tile));
@@ -66,11 +84,7 @@ pub(super) fn gather_all(
 fn gather(rules: &PassRules, reader: Reader<'_>, lanes: &mut Lanes<'_>, port: Port) -> Option<()> {
     let wire = reader.wire(port);
     let row: Vec<Piece> = reader.pieces(port).take(MAX_GATHERED).collect();
-    let end = reader.after(*row.last()?, wire);
-    let mut lane = match rules.tuck.filter(|tuck| tuck.is_hadamard(reader, end)) {
-        Some(tuck) => tuck.leave_quarter(reader, lanes, wire, &row)?,
-        None => lanes.lane(wire, &row),
-    };
+    let mut lane = rules.tuck?.leave_quarter(reader, lanes, wire, &row)?;
     lanes.sweep(&mut lane, false)
 }
 
