@@ -2,8 +2,8 @@
 
 use std::hash::BuildHasher;
 
+use regraft_diff::fold_steps;
 use regraft_diff::graph::Node;
-use regraft_diff::{Step, fold_steps};
 use regraft_rules::{Library, RuleIx};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
@@ -11,6 +11,8 @@ use crate::backlog::Finder;
 use crate::budget::Meter;
 use crate::draft::Draft;
 use crate::instances::{Instance, Instances};
+use crate::prover::Unproved;
+use crate::recorder::Recorder;
 use crate::shape::Tokened;
 use crate::window::cut_out;
 
@@ -23,11 +25,33 @@ pub(crate) enum Handle {
     Made(u32),
 }
 
+/// The number of the first gate that steps make. Until they are folded, a standing gate has its node's.
+const FIRST_MADE: u32 = 1 << 31;
+
+impl Handle {
+    pub fn of(number: u32) -> Self {
+        (number.checked_sub(FIRST_MADE)).map_or(Self::Standing(Node(number)), Self::Made)
+    }
+
+    pub fn number(self) -> u32 {
+        match self {
+            Self::Standing(node) => node.0,
+            Self::Made(earlier) => FIRST_MADE + earlier,
+        }
+    }
+}
+
+/// A recorder for gates that go by their [`Handle`]s.
+impl Default for Recorder {
+    fn default() -> Self {
+        Self::new(FIRST_MADE as usize)
+    }
+}
+
 pub(crate) struct Derivation<'a> {
     pub tile: &'a Tokened,
     consumed: Vec<Node>,
-    steps: Vec<(RuleIx, Handle)>,
-    made: u32,
+    pub recorder: Recorder,
 }
 
 impl<'a> Derivation<'a> {
@@ -35,8 +59,7 @@ impl<'a> Derivation<'a> {
         Self {
             tile,
             consumed: Vec::new(),
-            steps: Vec::new(),
-            made: 0,
+            recorder: Recorder::default(),
         }
     }
 
@@ -52,9 +75,8 @@ impl<'a> Derivation<'a> {
 
     /// Adds a step whose rule makes `N` gates, and returns them.
     pub fn apply<const N: usize>(&mut self, rule: RuleIx, anchor: Handle) -> [Handle; N] {
-        let first = self.made;
-        drop(self.apply_many(rule, anchor, N));
-        std::array::from_fn(|at| Handle::Made(first + at as u32))
+        let first = self.recorder.record(rule, anchor.number(), N).start;
+        std::array::from_fn(|at| Handle::of(first + at as u32))
     }
 
     /// The same for a rule that makes `count` gates.
@@ -64,37 +86,31 @@ impl<'a> Derivation<'a> {
         anchor: Handle,
         count: usize,
     ) -> impl Iterator<Item = Handle> + use<> {
-        self.steps.push((rule, anchor));
-        self.made += count as u32;
-        (self.made - count as u32..self.made).map(Handle::Made)
+        self.recorder
+            .record(rule, anchor.number(), count)
+            .map(Handle::of)
     }
 
     /// Forgets the steps, and returns how many there were.
     pub fn discard(&mut self) -> usize {
         self.consumed.clear();
-        self.made = 0;
-        self.steps.drain(..).count()
+        std::mem::take(&mut self.recorder).steps().len()
     }
 
-    /// Replays the steps, unless the cache has their like. `None` if they do not hold.
+    /// Replays the steps, unless the cache has their like. `None` if they change nothing, or
+    /// do not hold, which is counted.
     pub fn fold(
         mut self,
         library: &Library,
         cache: &mut Instances,
         meter: &mut Meter<'_>,
     ) -> Option<Outcome> {
-        meter.tries += (self.steps.len() + self.consumed.len()) as u64 / 4;
+        meter.tries += (self.recorder.steps().len() + self.consumed.len()) as u64 / 4;
         self.tile.graph.sort(&mut self.consumed);
         let numbers: FxHashMap<Node, u32> = self.consumed.iter().copied().zip(0..).collect();
-        let count = self.consumed.len() as u32;
-        let step = |&(rule, anchor): &(RuleIx, Handle)| {
-            let anchor = match anchor {
-                Handle::Standing(node) => *numbers.get(&node)?,
-                Handle::Made(before) => count + before,
-            };
-            Some(Step { rule, anchor })
-        };
-        let steps: Vec<Step> = self.steps.iter().map(step).collect::<Option<_>>()?;
+        let place = |node| numbers.get(&Node(node)).copied();
+        let steps = self.recorder.renumbered(self.consumed.len(), place);
+        let steps = meter.proved(steps.ok_or(Unproved::Stuck))?;
         let circuit = cut_out(self.tile, &self.consumed).circuit;
         let wins = cache.all(FxBuildHasher.hash_one((&circuit, &steps)), || {
             meter.tries += (steps.len() + circuit.gates.len()) as u64 / 2;

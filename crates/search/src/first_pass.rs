@@ -27,7 +27,6 @@ mod pieces;
 mod place;
 pub(crate) mod rules;
 mod runs;
-pub(crate) mod script;
 mod sets;
 mod shallow;
 mod share;

@@ -1,5 +1,6 @@
 //! A cache of proofs replayed on particular angles.
 
+use std::panic::Location;
 use std::sync::Arc;
 
 use regraft_circuit::Circuit;
@@ -46,7 +47,7 @@ impl Instance {
 #[derive(Default)]
 pub(crate) struct Instances {
     by_hash: FxHashMap<u64, Box<[Instance]>>,
-    by_circuit: FxHashMap<Circuit, Box<[Instance]>>,
+    by_circuit: FxHashMap<(&'static Location<'static>, Circuit), Box<[Instance]>>,
     bytes: usize,
 }
 
@@ -57,16 +58,18 @@ impl Instances {
         (self.by_hash.entry(hash)).or_insert_with(|| kept(replay(), &mut self.bytes))
     }
 
-    /// The same for wins that depend on the circuit alone, which is compared in full.
+    /// The same for wins that depend on the circuit alone, which is compared in full, and on who asks:
+    /// one stage may find nothing in a circuit that another can use.
     pub fn of_circuit(
         &mut self,
+        asker: &'static Location<'static>,
         circuit: Circuit,
         replay: impl FnOnce(&Circuit) -> Option<Vec<Win>>,
     ) -> &[Instance] {
         self.make_room();
         self.by_circuit
-            .entry(circuit)
-            .or_insert_with_key(|circuit| {
+            .entry((asker, circuit))
+            .or_insert_with_key(|(_, circuit)| {
                 self.bytes += size_of_val(&circuit.gates[..]);
                 kept(replay(circuit), &mut self.bytes)
             })

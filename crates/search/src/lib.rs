@@ -12,6 +12,8 @@ mod draft;
 mod effort;
 mod faces;
 mod first_pass;
+#[cfg(test)]
+mod fixture;
 mod fused;
 mod index;
 mod instances;
@@ -19,6 +21,7 @@ mod memory;
 mod order;
 mod periods;
 mod prover;
+mod recorder;
 mod repetition;
 mod reuse;
 mod rotations;

@@ -134,17 +134,12 @@ impl Growth<'_> {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::AtomicBool;
-
     use regraft_circuit::{Angle, Circuit, Gate, Op};
-    use regraft_diff::{Snapshot, root_id};
     use regraft_rules::Library;
     use rustc_hash::FxHashSet;
 
     use super::*;
-    use crate::budget::{Budget, Meter};
-    use crate::draft::Draft;
-    use crate::instances::Instances;
+    use crate::fixture::Fixture;
 
     #[test]
     fn copies_fill_a_circuit_whatever_its_angles_and_halve_when_they_outgrow_a_period() {
@@ -163,20 +158,9 @@ mod tests {
         });
         let circuit: Circuit = gates.collect();
         let nodes = Vec::from_iter((0..circuit.gates.len() as u32).map(Node));
-        let gates = Snapshot::of_root(circuit.clone(), root_id(&circuit, library.id()));
-        let budget = Budget {
-            until: None,
-            tries: None,
-            credits: u32::MAX,
-            stop: &AtomicBool::new(false),
-        };
-        let mut placer = Placer {
-            draft: &mut Draft::new(library.clone(), gates, &nodes, None),
-            cache: &mut Instances::default(),
-            meter: &mut Meter::new(budget),
-        };
+        let mut fixture = Fixture::new(&circuit, &nodes, None);
         for (size, count) in [(60, 12), (61, 6), (120, 6), (400, 1)] {
-            let copies = Copies::find(&mut placer, &nodes[..400]).of_size(size);
+            let copies = Copies::find(&mut fixture.placer(), &nodes[..400]).of_size(size);
             assert_eq!(copies.len(), count, "{size} gates");
             assert_eq!(
                 FxHashSet::from_iter(copies.iter().flatten()).len(),

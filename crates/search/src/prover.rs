@@ -67,6 +67,8 @@ pub(crate) enum Unproved {
     Differs,
     #[error("the plan joins two wires that no gate leads between")]
     Disjoint,
+    #[error("the prover has no step that goes on")]
+    Stuck,
     #[error("the proof would take too many steps")]
     TooLong,
     #[error("the steps do not hold: {0}")]

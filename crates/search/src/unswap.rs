@@ -15,7 +15,7 @@ use regraft_diff::graph::{Node, Port};
 use regraft_rules::RuleIx;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-pub(crate) use self::permutation::{Permutation, Recorder};
+pub(crate) use self::permutation::{Permutation, Stepper};
 pub(crate) use self::rules::SwapRules;
 use crate::budget::Meter;
 use crate::derivation::{Derivation, Handle, Outcome};
@@ -174,7 +174,7 @@ impl Permutation<Handle> {
     }
 }
 
-impl Recorder<Handle> for Derivation<'_> {
+impl Stepper<Handle> for Derivation<'_> {
     fn step<const N: usize>(&mut self, rule: RuleIx, anchor: Handle) -> [Handle; N] {
         self.apply(rule, anchor)
     }

@@ -20,6 +20,7 @@ use super::runs::Runs;
 use super::stage::{Setting, Stage};
 use crate::derivation::{Derivation, Handle};
 use crate::draft::Draft;
+use crate::prover::Unproved;
 use crate::reuse::Placer;
 use crate::shape::Tokened;
 use crate::unswap::Unswap;
@@ -112,10 +113,37 @@ impl Braids {
 /// Makes a crossing, and returns its first CNOT.
 fn cross(rules: &PassRules, placer: &mut Placer<'_, '_>, mixers: [Mixer; 2]) -> Option<Node> {
     let Placer { draft, meter, .. } = placer;
-    let (proof, first) = derive(rules, rules.reader(&draft.tile)?, mixers)?;
+    let reader = rules.reader(&draft.tile)?;
+    let ways = [way(reader, mixers, false)?, way(reader, mixers, true)?];
+    let (proof, first) =
+        meter.proved(derive(rules, reader, mixers, ways).ok_or(Unproved::Stuck))?;
     let mut outcome = proof.fold(&draft.library, placer.cache, meter)?;
     outcome.place_all(draft, meter)?;
     outcome.standing(first)
+}
+
+/// A gadget on the wires of two mixers, and what stands on each from its mixer up to that gadget.
+type Way = ([Node; 3], [Vec<Piece>; 2]);
+
+/// The way to the nearest such gadget.
+fn way(reader: Reader<'_>, mixers: [Mixer; 2], forwards: bool) -> Option<Way> {
+    let tile = reader.tile;
+    let [one, other] = [0, 1].map(|side| {
+        let end = Port::new(mixers[side][2 * usize::from(forwards)], 0);
+        let (mut pieces, partner) = (Vec::new(), &tile.graph.wires(mixers[1 - side][0])[0]);
+        for piece in (reader.phases(tile.beside(end, forwards), forwards)).take(MAX_PASSED) {
+            pieces.insert(if forwards { pieces.len() } else { 0 }, piece);
+            match piece {
+                Piece::Gadget(gadget) if tile.graph.wires(gadget[0]).contains(partner) => {
+                    return Some((gadget, pieces));
+                }
+                _ => {}
+            }
+        }
+        None
+    });
+    let ((gadget, one), (same, other)) = (one?, other?);
+    (gadget == same).then_some((gadget, [one, other]))
 }
 
 /// The steps that make a crossing at two mixers, and its first CNOT.
@@ -123,35 +151,18 @@ fn derive<'a>(
     rules: &PassRules,
     reader: Reader<'a>,
     mixers: [Mixer; 2],
+    ways: [Way; 2],
 ) -> Option<(Derivation<'a>, Handle)> {
     let (tile, braid) = (reader.tile, rules.braid?);
     let mut lanes = Lanes::new(rules.lanes?, Derivation::new(tile));
     let wires = mixers.map(|mixer| tile.graph.wires(mixer[0])[0]);
     let mut first = None;
     // The earlier gadget takes in the first mixer, and the later one the second.
-    for (way, forwards) in [false, true].into_iter().enumerate() {
-        let [one, other] = [0, 1].map(|side| {
-            let end = Port::new(mixers[side][2 * way], 0);
-            let (mut pieces, partner) = (Vec::new(), &wires[1 - side]);
-            for piece in reader
-                .phases(tile.beside(end, forwards), forwards)
-                .take(MAX_PASSED)
-            {
-                pieces.insert(if forwards { pieces.len() } else { 0 }, piece);
-                match piece {
-                    Piece::Gadget(gadget) if tile.graph.wires(gadget[0]).contains(partner) => {
-                        return Some((gadget, pieces));
-                    }
-                    _ => {}
-                }
-            }
-            None
-        });
-        let ((gadget, one), (same, other)) = (one?, other?);
-        (gadget == same).then_some(())?;
+    for (way, (gadget, passed)) in ways.into_iter().enumerate() {
+        let forwards = way == 1;
         lanes.pivot_on(gadget, wires[way]);
         let own = gadget.map(|node| lanes.name(node));
-        for (wire, pieces) in wires.into_iter().zip([one, other]) {
+        for (wire, pieces) in wires.into_iter().zip(passed) {
             let mut lane = lanes.lane(wire, &pieces);
             lanes.sort(&mut lane, |_, atom| {
                 own.contains(&atom.names()[0]) != forwards

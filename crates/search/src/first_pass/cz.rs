@@ -13,6 +13,7 @@ use super::PassRules;
 use super::pieces::{Piece, Reader};
 use super::place::{carry, place_derived};
 use super::stage::{Setting, Stage, start_if};
+use crate::prover::Unproved;
 use crate::reuse::Placer;
 
 /// The most pieces that a CZ passes on one wire. They all become part of its diff.
@@ -61,7 +62,9 @@ impl Stage for Czs {
 pub(super) fn merge(rules: &PassRules, placer: &mut Placer<'_, '_>, node: Node) -> Vec<Node> {
     let made = [true, false].into_iter().find_map(|forwards| {
         let way = Way::from(rules.reader(&placer.draft.tile)?, node, forwards)?;
-        place_derived(placer, |tile| proof::derive(rules, tile, &way))
+        place_derived(placer, |tile| {
+            proof::derive(rules, tile, &way).ok_or(Unproved::Stuck)
+        })
     });
     for &node in made.iter().flatten() {
         if placer.draft.tile.graph.is_live(node) && placer.draft.tile.graph.wires(node).len() == 1 {

@@ -85,7 +85,7 @@ fn halve(rules: &PassRules, node: Node, placer: &mut Placer<'_, '_>) {
         place::place(
             rules,
             &gates,
-            |_| Some(vec![Step { rule, anchor: 0 }]),
+            |_| Ok(vec![Step { rule, anchor: 0 }]),
             placer,
         );
     }

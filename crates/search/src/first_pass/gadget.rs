@@ -11,20 +11,24 @@ use regraft_rules::RuleIx;
 use super::PassRules;
 use super::rules::GadgetRules;
 use crate::faces::Face;
+use crate::prover::Unproved;
+use crate::recorder::Recorder;
 
 /// The steps that merge the last gate of `circuit` into the first. Every gate between them must
 /// touch the gadget when its turn comes.
-pub(super) fn prove(rules: &PassRules, circuit: &Circuit) -> Option<Vec<Step>> {
+pub(super) fn prove(rules: &PassRules, circuit: &Circuit) -> Result<Vec<Step>, Unproved> {
+    carry(rules, circuit).ok_or(Unproved::Stuck)
+}
+
+fn carry(rules: &PassRules, circuit: &Circuit) -> Option<Vec<Step>> {
     let [_, passed @ .., last] = &circuit.gates[..] else {
         return None;
     };
-    let numbered = circuit.gates.len() as u32;
     let mut gadget = Gadget {
         proof: GadgetProof {
             rules,
             moves: rules.gadgets?,
-            steps: Vec::new(),
-            numbered,
+            recorder: Recorder::new(circuit.gates.len()),
         },
         pivot: last.wires[0],
         ladders: Default::default(),
@@ -34,15 +38,13 @@ pub(super) fn prove(rules: &PassRules, circuit: &Circuit) -> Option<Vec<Step>> {
     }
     let rz = (gadget.proof.moves.rz, 0);
     gadget.proof.apply::<1>(rules.merge(rz, rz)?, 0);
-    Some(gadget.proof.steps)
+    Some(gadget.proof.recorder.finish())
 }
 
-/// Steps, and the count of gate numbers that they have used.
 struct GadgetProof<'a> {
     rules: &'a PassRules,
     moves: GadgetRules,
-    steps: Vec<Step>,
-    numbered: u32,
+    recorder: Recorder,
 }
 
 /// One of a gadget's CNOTs.
@@ -55,9 +57,8 @@ struct Rung {
 impl GadgetProof<'_> {
     /// Adds a step whose rule makes `N` gates, and returns their numbers.
     fn apply<const N: usize>(&mut self, rule: RuleIx, anchor: u32) -> [u32; N] {
-        self.steps.push(Step { rule, anchor });
-        self.numbered += N as u32;
-        std::array::from_fn(|at| self.numbered - (N - at) as u32)
+        let first = self.recorder.record(rule, anchor, N).start;
+        std::array::from_fn(|at| first + at as u32)
     }
 
     /// Moves the gate `number` past the rung that follows it, at the rung's `side`. Returns the

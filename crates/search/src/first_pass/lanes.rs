@@ -11,9 +11,7 @@ use super::pieces::Piece;
 use super::rules::GadgetRules;
 use crate::derivation::{Derivation, Handle};
 use crate::prover::Unproved;
-
-/// A gate's number among those of some [`Lanes`], which it keeps while steps move it about.
-pub(super) type Name = usize;
+pub(super) use crate::recorder::Name;
 
 /// What a lane lists.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -86,8 +84,6 @@ impl LaneRules {
 pub(super) struct Lanes<'a> {
     rules: LaneRules,
     pub steps: Derivation<'a>,
-    /// By name.
-    gates: Vec<Handle>,
     names: FxHashMap<Node, Name>,
     /// The wire that each mirrored gadget now changes, by its first gate.
     pivots: FxHashMap<Node, u32>,
@@ -98,7 +94,6 @@ impl<'a> Lanes<'a> {
         Self {
             rules,
             steps,
-            gates: Vec::new(),
             names: FxHashMap::default(),
             pivots: FxHashMap::default(),
         }
@@ -108,27 +103,22 @@ impl<'a> Lanes<'a> {
     pub fn name(&mut self, node: Node) -> Name {
         *self.names.entry(node).or_insert_with(|| {
             self.steps.consume([node]);
-            self.gates.push(Handle::Standing(node));
-            self.gates.len() - 1
+            self.steps.recorder.name(Some(node.0))
         })
     }
 
     pub fn handle(&self, name: Name) -> Handle {
-        self.gates[name]
+        Handle::of(self.steps.recorder.number(name))
     }
 
     /// A name for a gate that a step is about to make.
     pub fn fresh(&mut self) -> Name {
-        self.gates.push(Handle::Made(u32::MAX));
-        self.gates.len() - 1
+        self.steps.recorder.name(None)
     }
 
     /// Adds a step whose left side starts with `anchor`, and names the gates that it makes.
     pub fn apply(&mut self, rule: RuleIx, anchor: Name, made: &[Name]) {
-        let handles = self.steps.apply_many(rule, self.gates[anchor], made.len());
-        for (&name, handle) in made.iter().zip(handles) {
-            self.gates[name] = handle;
-        }
+        self.steps.recorder.apply(rule, anchor, made);
     }
 
     fn pivot(&self, gadget: [Node; 3]) -> u32 {
@@ -173,10 +163,7 @@ impl<'a> Lanes<'a> {
     pub fn exchange(&mut self, early: Atom, late: Atom) -> Option<()> {
         let rule = self.rules.exchange(early, late).ok()?;
         let (early, late) = (early.names(), late.names());
-        let made = (self.steps).apply_many(rule, self.gates[early[0]], early.len() + late.len());
-        for (&name, handle) in late.iter().chain(early).zip(made) {
-            self.gates[name] = handle;
-        }
+        (self.steps.recorder).apply(rule, early[0], late.iter().chain(early));
         Some(())
     }
 

@@ -28,6 +28,7 @@ use super::rules::GadgetRules;
 use super::stage::{Setting, Stage, start_if};
 use super::toffoli::{Toffoli, past_turns};
 use super::{PassRules, stack};
+use crate::prover::Unproved;
 use crate::reuse::Placer;
 use crate::shape::Tokened;
 
@@ -289,8 +290,10 @@ impl Pairs {
         });
         if let Some((at, wire)) = moves.pop() {
             let (toffoli, roles) = (&self.sites[at].toffoli, [1 - wire, pivots::USUAL, wire]);
-            self.has_moved |=
-                place_derived(placer, |tile| stack::reorder(rules, tile, toffoli, roles)).is_some();
+            self.has_moved |= place_derived(placer, |tile| {
+                stack::reorder(rules, tile, toffoli, roles).ok_or(Unproved::Stuck)
+            })
+            .is_some();
             return Some(());
         }
         let at = self.respelt;
@@ -298,9 +301,16 @@ impl Pairs {
         self.respelt += 1;
         self.choose(at);
         let site = &self.sites[at];
-        place_derived(placer, |tile| {
-            proof::derive(rules, tile, &site.toffoli, site.spelling)
-        });
+        if proof::is_due(
+            rules.gadgets?,
+            &placer.draft.tile,
+            &site.toffoli,
+            site.spelling,
+        ) {
+            place_derived(placer, |tile| {
+                proof::derive(rules, tile, &site.toffoli, site.spelling).ok_or(Unproved::Stuck)
+            });
+        }
         Some(())
     }
 

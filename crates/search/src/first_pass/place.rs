@@ -1,5 +1,7 @@
 //! Placing the small wins that the first pass finds at one gate.
 
+use std::panic::Location;
+
 use regraft_circuit::Circuit;
 use regraft_diff::graph::Node;
 use regraft_diff::{Step, fold_steps};
@@ -10,6 +12,7 @@ use super::{PassRules, align, carry, gadget, toffoli};
 use crate::backlog::Finder;
 use crate::budget::Meter;
 use crate::derivation::Derivation;
+use crate::prover::Unproved;
 use crate::reuse::Placer;
 use crate::shape::Tokened;
 use crate::window::cut_out;
@@ -19,10 +22,12 @@ pub(super) fn align_swap(rules: &PassRules, node: Node, placer: &mut Placer<'_, 
     let reader = rules.reader(&placer.draft.tile);
     if let Some(gates) = reader.and_then(|reader| align::opposed_gates(reader, node)) {
         let prove = |circuit: &Circuit| {
-            rules
+            let (align, words) = rules
                 .align
-                .as_ref()?
-                .prove_opposed(rules.words.as_ref()?, circuit)
+                .as_ref()
+                .zip(rules.words.as_ref())
+                .ok_or(Unproved::LacksRules)?;
+            Ok(align.prove_opposed(words, circuit).unwrap_or_default())
         };
         place(rules, &gates, prove, placer);
     }
@@ -33,10 +38,12 @@ pub(super) fn align_gadget(rules: &PassRules, node: Node, placer: &mut Placer<'_
     let reader = rules.reader(&placer.draft.tile);
     if let Some(gates) = reader.and_then(|reader| align::gadget_gates(reader, node)) {
         let prove = |circuit: &Circuit| {
-            rules
+            let (align, words) = rules
                 .align
-                .as_ref()?
-                .prove_gadget(rules.words.as_ref()?, circuit)
+                .as_ref()
+                .zip(rules.words.as_ref())
+                .ok_or(Unproved::LacksRules)?;
+            Ok(align.prove_gadget(words, circuit).unwrap_or_default())
         };
         place(rules, &gates, prove, placer);
     }
@@ -78,7 +85,12 @@ pub(super) fn shorten(
     let words = rules.words.as_ref()?;
     let (mut next, mut latest) = (words.word(&placer.draft.tile, node), None);
     while let Some(word) = next.take() {
-        let made = place(rules, &word, |circuit| words.shorten(circuit), placer);
+        let made = place(
+            rules,
+            &word,
+            |circuit| Ok(words.shorten(circuit).unwrap_or_default()),
+            placer,
+        );
         if word.len() == MAX_WORD && placer.meter.has_credit() {
             next = (made.iter()).find_map(|&at| words.word(&placer.draft.tile, at));
         }
@@ -93,7 +105,7 @@ pub(super) fn straighten(rules: &PassRules, node: Node, placer: &mut Placer<'_, 
         return false;
     };
     let rule = spell.straighten;
-    let prove = |_: &Circuit| Some(vec![Step { rule, anchor: 0 }]);
+    let prove = |_: &Circuit| Ok(vec![Step { rule, anchor: 0 }]);
     (spell.slanted_in_layer(reader, node))
         .is_some_and(|gates| !place(rules, &gates, prove, placer).is_empty())
 }
@@ -105,7 +117,7 @@ pub(super) fn deepen(
     placer: &mut Placer<'_, '_>,
 ) -> Option<Vec<Node>> {
     rules.shallow.iter().find_map(|shallow| {
-        let prove = |_: &Circuit| Some(shallow.steps.clone());
+        let prove = |_: &Circuit| Ok(shallow.steps.clone());
         let gates = shallow.at(&placer.draft.tile, node)?;
         Some(place(rules, &gates, prove, placer)).filter(|made| !made.is_empty())
     })
@@ -125,29 +137,36 @@ pub(super) fn carry_outside_toffolis(
     };
     let route = carry::route(rules, tile, node, placer.draft.is_thorough)?;
     (!is_end(node, true) && !is_end(route.gates[0], false))
-        .then(|| place(rules, &route.gates, |_| Some(route.steps), placer))
+        .then(|| place(rules, &route.gates, |_| Ok(route.steps), placer))
 }
 
 /// Carries the gate back, and returns whether it met one to merge with.
 pub(super) fn carry(rules: &PassRules, node: Node, placer: &mut Placer<'_, '_>) -> bool {
     let route = carry::route(rules, &placer.draft.tile, node, placer.draft.is_thorough);
     route
-        .map(|route| place(rules, &route.gates, |_| Some(route.steps), placer))
+        .map(|route| place(rules, &route.gates, |_| Ok(route.steps), placer))
         .is_some()
 }
 
 /// Places what `prove`'s steps make of `gates`, which are in time order, and returns the gates made.
-/// If they leave a gate that does nothing, that is dropped too.
+/// If they leave a gate that does nothing, that is dropped too. No steps mean that there is nothing to do.
+#[track_caller]
 pub(super) fn place(
     rules: &PassRules,
     gates: &[Node],
-    prove: impl FnOnce(&Circuit) -> Option<Vec<Step>>,
+    prove: impl FnOnce(&Circuit) -> Result<Vec<Step>, Unproved>,
     placer: &mut Placer<'_, '_>,
 ) -> Vec<Node> {
-    place_costly(rules, gates, |circuit, _| prove(circuit), placer)
+    let prove = |circuit: &Circuit, meter: &mut Meter<'_>| {
+        meter
+            .proved(prove(circuit))
+            .filter(|steps| !steps.is_empty())
+    };
+    place_costly(rules, gates, prove, placer)
 }
 
-/// The same where the steps take a search, whose tries `prove` counts.
+/// The same where a planner comes first, which may find nothing. `prove` counts tries and failed proofs.
+#[track_caller]
 pub(super) fn place_costly(
     rules: &PassRules,
     gates: &[Node],
@@ -156,22 +175,24 @@ pub(super) fn place_costly(
 ) -> Vec<Node> {
     let circuit = cut_out(&placer.draft.tile, gates).circuit;
     let library = &placer.draft.library;
-    let instances = placer.cache.of_circuit(circuit, |circuit| {
-        let mut steps = prove(circuit, placer.meter)?;
-        placer.meter.tries += (steps.len() + gates.len()) as u64 / 2;
-        let wins = placer.meter.proved(fold_steps(library, circuit, &steps))?;
-        let mut after =
-            (wins.iter()).flat_map(|win| win.rewrite.after().gates.iter().zip(&win.made));
-        let idle = after.find_map(|(gate, &anchor)| {
-            let rule = rules.drop(&gate.op)?;
-            Some(Step { rule, anchor })
+    let instances = placer
+        .cache
+        .of_circuit(Location::caller(), circuit, |circuit| {
+            let mut steps = prove(circuit, placer.meter)?;
+            placer.meter.tries += (steps.len() + gates.len()) as u64 / 2;
+            let wins = placer.meter.proved(fold_steps(library, circuit, &steps))?;
+            let mut after =
+                (wins.iter()).flat_map(|win| win.rewrite.after().gates.iter().zip(&win.made));
+            let idle = after.find_map(|(gate, &anchor)| {
+                let rule = rules.drop(&gate.op)?;
+                Some(Step { rule, anchor })
+            });
+            let dropped = idle.and_then(|step| {
+                steps.push(step);
+                placer.meter.proved(fold_steps(library, circuit, &steps))
+            });
+            dropped.or(Some(wins))
         });
-        let dropped = idle.and_then(|step| {
-            steps.push(step);
-            placer.meter.proved(fold_steps(library, circuit, &steps))
-        });
-        dropped.or(Some(wins))
-    });
     let made = instances.iter().filter_map(|instance| {
         let consumed = instance.consumed(gates)?;
         (placer.draft).place(&instance.rewrite, &consumed, Finder::Pass, placer.meter)
@@ -182,14 +203,16 @@ pub(super) fn place_costly(
 /// Places all that a derivation makes of the tile, and returns the gates made, in time order.
 pub(super) fn place_derived(
     placer: &mut Placer<'_, '_>,
-    derive: impl FnOnce(&Tokened) -> Option<Derivation<'_>>,
+    derive: impl FnOnce(&Tokened) -> Result<Derivation<'_>, Unproved>,
 ) -> Option<Vec<Node>> {
     let Placer {
         draft,
         cache,
         meter,
     } = placer;
-    let mut outcome = derive(&draft.tile)?.fold(&draft.library, cache, meter)?;
+    let mut outcome = meter
+        .proved(derive(&draft.tile))?
+        .fold(&draft.library, cache, meter)?;
     outcome.place_all(draft, meter)?;
     let mut made: Vec<Node> = outcome.made().collect();
     draft.tile.graph.sort(&mut made);

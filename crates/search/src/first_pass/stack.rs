@@ -23,6 +23,7 @@ use super::toffoli::{self, Toffoli};
 use super::{PassRules, PortSet};
 use crate::derivation::Outcome;
 use crate::instances::Instances;
+use crate::prover::Unproved;
 use crate::reuse::Placer;
 use crate::shape::Tokened;
 
@@ -171,9 +172,19 @@ impl Stacks {
             Some(outcome) => outcome,
             None => {
                 let row = self.rows.pop()?;
-                let proof = proof::derive(rules, &draft.tile, &self.toffolis, &row);
                 self.mark(&row, true);
-                proof?.fold(&draft.library, &mut Instances::default(), meter)?
+                let mut gates = row
+                    .iter()
+                    .flat_map(|member| self.toffolis[member.toffoli].gates);
+                gates
+                    .all(|gate| draft.tile.graph.is_live(gate))
+                    .then_some(())?;
+                let proof = proof::derive(rules, &draft.tile, &self.toffolis, &row);
+                meter.proved(proof.ok_or(Unproved::Stuck))?.fold(
+                    &draft.library,
+                    &mut Instances::default(),
+                    meter,
+                )?
             }
         };
         outcome.place(draft, meter)?;

@@ -31,7 +31,7 @@ use crate::first_pass::PassRules;
 use crate::first_pass::carry::FlipRules;
 use crate::first_pass::lanes::LaneRules;
 use crate::first_pass::rules::{GadgetRules, ShuttleRules};
-use crate::first_pass::script::Name;
+use crate::recorder::Name;
 
 /// One line of the new circuit. Old gates are named by their places.
 ///
@@ -108,7 +108,7 @@ pub(crate) fn prove(
         prover.drop_gate(gate)?;
     }
     match prover.is_settled() {
-        true => Ok(prover.net.script.steps),
+        true => Ok(prover.net.recorder.finish()),
         false => Err(Unproved::Differs),
     }
 }

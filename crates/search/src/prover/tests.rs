@@ -1,19 +1,15 @@
 //! Proposals are made by scrambling a circuit with identities, and each result is replayed.
 
-use std::sync::atomic::AtomicBool;
-
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use regraft_circuit::simulate::equal_up_to_phase;
 use regraft_circuit::{Angle, Circuit, Gate, Op};
-use regraft_diff::{Snapshot, Step, Win, fold_steps, root_id};
+use regraft_diff::{Step, Win, fold_steps};
 use regraft_rules::Library;
 
 use super::*;
-use crate::budget::{Budget, Meter};
-use crate::draft::Draft;
 use crate::first_pass::rules::QUARTER;
-use crate::instances::Instances;
+use crate::fixture::Fixture;
 
 pub(super) fn op(name: &str) -> Op {
     Op::plain(Library::builtin().gate_set().kind(name).unwrap())
@@ -150,25 +146,14 @@ fn a_proposal_is_placed_and_the_tile_stays_equal() {
     for seed in 0..20 {
         let [long, short] = twins(6, 6, 40, &mut SmallRng::seed_from_u64(seed));
         let region = Vec::from_iter((0..long.gates.len() as u32).map(Node));
-        let gates = Snapshot::of_root(long.clone(), root_id(&long, library.id()));
-        let mut draft = Draft::new(library.clone(), gates, &region, None);
-        let budget = Budget {
-            until: None,
-            tries: None,
-            credits: u32::MAX,
-            stop: &AtomicBool::new(false),
-        };
-        let mut placer = Placer {
-            draft: &mut draft,
-            cache: &mut Instances::default(),
-            meter: &mut Meter::new(budget),
-        };
+        let mut fixture = Fixture::new(&long, &region, None);
         let proposal = Proposal {
             region: &region,
             replacement: Outline::of(rules.network.as_ref().unwrap().cast, &short).unwrap(),
             most_steps: usize::MAX,
         };
-        placer.propose(&rules, &proposal);
+        fixture.placer().propose(&rules, &proposal);
+        let draft = fixture.draft;
         assert_eq!(draft.cost.two_qubit, cnots(&short), "seed {seed}");
         let result = draft.tile.graph.to_circuit();
         assert!(equal_up_to_phase(library.gate_set(), &long, &result));

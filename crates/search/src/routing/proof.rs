@@ -17,7 +17,7 @@ use rustc_hash::FxHashMap;
 use self::idle_pair::Paths;
 use self::wiring::{EdgeIx, Port, Slot, Wiring};
 use super::rules::{Face, RoutingRules};
-use crate::unswap::{Permutation, Recorder};
+use crate::unswap::{Permutation, Stepper};
 
 /// A region as idle pairs that keep all its wires connected, an unrouted circuit, and swaps.
 pub(super) struct Opened {
@@ -57,7 +57,7 @@ pub(super) fn unroute(
             .iter()
             .flat_map(|&(_, [a, b])| [[a, b], [b, a], [a, b]].map(cnot)),
     );
-    let rewrite = Rewrite::new(region.clone(), after, prover.wiring.steps).ok()?;
+    let rewrite = Rewrite::new(region.clone(), after, prover.wiring.recorder.finish()).ok()?;
     Some(Opened { rewrite, ends })
 }
 
@@ -90,7 +90,7 @@ pub(super) fn route(
     }
     let mut qubit_at: Vec<u32> = (0..opened.wires).collect();
     for &next in &route.moves {
-        (prover.wiring.steps.len() < MAX_REWRITE_STEPS).then_some(())?;
+        (prover.wiring.recorder.steps().len() < MAX_REWRITE_STEPS).then_some(())?;
         match next {
             Move::Swap(a, b) => {
                 prover.swap([a, b].map(|site| qubit_at[usize::from(site)]))?;
@@ -119,7 +119,7 @@ pub(super) fn route(
     }
     (0..opened.wires).for_each(|wire| prover.merge_swaps(wire));
     let after = prover.wiring.to_circuit(prover.emitted.into_iter())?;
-    Rewrite::new(opened, after, prover.wiring.steps).ok()
+    Rewrite::new(opened, after, prover.wiring.recorder.finish()).ok()
 }
 
 struct Prover<'a> {

@@ -9,7 +9,7 @@ use regraft_rules::RuleIx;
 use super::SwapRules;
 
 /// What takes the steps.
-pub(crate) trait Recorder<G> {
+pub(crate) trait Stepper<G> {
     /// Adds a step whose rule makes `N` gates, and returns them.
     fn step<const N: usize>(&mut self, rule: RuleIx, anchor: G) -> [G; N];
 
@@ -85,7 +85,7 @@ impl<G: Copy> Permutation<G> {
         &mut self,
         rules: Option<[RuleIx; 2]>,
         mut wire: u32,
-        proof: &mut impl Recorder<G>,
+        proof: &mut impl Stepper<G>,
     ) -> usize {
         let Some(rules) = rules else { return 0 };
         let (mut bound, mut passed) = (END, 0);
@@ -128,7 +128,7 @@ impl<G: Copy> Permutation<G> {
         rules: &SwapRules,
         mut first: G,
         [mut owner, mut partner]: [u32; 2],
-        proof: &mut impl Recorder<G>,
+        proof: &mut impl Stepper<G>,
     ) -> i64 {
         let mut bound = END;
         loop {
@@ -164,7 +164,7 @@ impl<G: Copy> Permutation<G> {
         mut first: G,
         wires: [u32; 2],
         bound: u64,
-        proof: &mut impl Recorder<G>,
+        proof: &mut impl Stepper<G>,
     ) -> G {
         let floor = rank(wires[0]) + 1;
         let between =

@@ -16,7 +16,9 @@ use crate::first_pass::lanes::{Atom, Lanes};
 use crate::first_pass::pieces::{Piece, Reader};
 use crate::first_pass::place::place_derived;
 use crate::first_pass::rules::{GadgetRules, QUARTER};
+use crate::prover::Unproved;
 use crate::reuse::Placer;
+use crate::shape::Tokened;
 
 #[derive(Clone, Copy)]
 pub(crate) struct TuckRules {
@@ -80,48 +82,74 @@ impl TuckRules {
 
 /// Tucks at the fan that ends with `undo`, if it has the shape for it.
 pub(super) fn place(rules: &PassRules, placer: &mut Placer<'_, '_>, undo: Node) -> Option<()> {
-    place_derived(placer, |tile| derive(rules, rules.reader(tile)?, undo)).map(drop)
+    let site = Site::at(rules.tuck?, rules.reader(&placer.draft.tile)?, undo)?;
+    place_derived(placer, |tile| {
+        site.derive(rules, tile).ok_or(Unproved::Stuck)
+    })
+    .map(drop)
 }
 
-fn derive<'a>(rules: &PassRules, reader: Reader<'a>, undo: Node) -> Option<Derivation<'a>> {
-    let (tile, tuck) = (reader.tile, rules.tuck?);
-    let make = tile.beside(Port::new(undo, 0), false)?.node();
-    let mut before = tile.along(Port::new(make, 1), false);
-    let hadamard = before
-        .next()
-        .filter(|&at| tuck.is_hadamard(reader, Some(at)))?;
-    let is_quarter = |at: &Port| tile.graph.op(at.node()).angle.as_turns() == Some(3 * QUARTER);
-    let quarter = before.next().filter(is_quarter)?;
-    let closing = before
-        .next()
-        .filter(|at| reader.is_cnot(at) && at.side() == 1)?;
-    let rz = before.next().filter(|at| reader.is_rz(at))?;
+struct Site {
+    /// A rotation, the first CNOT, a quarter turn, a Hadamard, and the other two CNOTs.
+    gates: [Node; 6],
+    /// The wire that leads from each CNOT to the next, and what stands on it there.
+    ways: [(u32, Vec<Piece>); 2],
+}
 
-    let mut lanes = Lanes::new(rules.lanes?, Derivation::new(tile));
-    // Takes a gate along its first wire, from `start` to just before `end`.
-    let carry = |lanes: &mut Lanes<'_>, gate, start: Port, end: Node| {
-        let (mut at, wire) = (tile.beside(start, true)?, reader.wire(start));
-        for _ in 0..2 * MAX_PIECES {
-            if at.node() == end {
-                return Some(());
+impl Site {
+    fn at(tuck: TuckRules, reader: Reader<'_>, undo: Node) -> Option<Self> {
+        let tile = reader.tile;
+        let make = tile.beside(Port::new(undo, 0), false)?.node();
+        let mut before = tile.along(Port::new(make, 1), false);
+        let hadamard = before
+            .next()
+            .filter(|&at| tuck.is_hadamard(reader, Some(at)))?;
+        let is_quarter = |at: &Port| tile.graph.op(at.node()).angle.as_turns() == Some(3 * QUARTER);
+        let quarter = before.next().filter(is_quarter)?;
+        let closing = before
+            .next()
+            .filter(|at| reader.is_cnot(at) && at.side() == 1)?;
+        let rz = before.next().filter(|at| reader.is_rz(at))?;
+        let way = |start: Port, end: Node| {
+            let (mut at, wire, mut pieces) =
+                (tile.beside(start, true)?, reader.wire(start), Vec::new());
+            while at.node() != end {
+                let piece = reader
+                    .piece(at, 0)
+                    .filter(|_| pieces.len() < 2 * MAX_PIECES)?;
+                pieces.push(piece);
+                at = reader.after(piece, wire)?;
             }
-            let piece: Piece = reader.piece(at, 0)?;
-            for atom in lanes.lane(wire, &[piece]) {
-                lanes.exchange(Atom::Control(gate), atom)?;
-            }
-            at = reader.after(piece, wire)?;
-        }
-        None
-    };
-    let gates = [rz, closing, quarter, hadamard].map(Port::node);
-    let [rz, moving, ..] = gates.map(|node| lanes.name(node));
-    for cnot in [make, undo] {
-        lanes.name(cnot);
+            Some((wire, pieces))
+        };
+        Some(Self {
+            gates: [
+                rz.node(),
+                closing.node(),
+                quarter.node(),
+                hadamard.node(),
+                make,
+                undo,
+            ],
+            ways: [
+                way(Port::new(closing.node(), 0), make)?,
+                way(Port::new(make, 1), undo)?,
+            ],
+        })
     }
-    carry(&mut lanes, moving, Port::new(closing.node(), 0), make)?;
-    let [first, spare] = [lanes.fresh(), lanes.fresh()];
-    lanes.apply(tuck.fold, rz, &[spare, spare, first, spare, moving, spare]);
-    carry(&mut lanes, moving, Port::new(make, 1), undo)?;
-    lanes.apply(tuck.close, first, &[spare; 3]);
-    Some(lanes.steps)
+
+    fn derive<'a>(&self, rules: &PassRules, tile: &'a Tokened) -> Option<Derivation<'a>> {
+        let (tuck, mut lanes) = (rules.tuck?, Lanes::new(rules.lanes?, Derivation::new(tile)));
+        let [rz, moving, ..] = self.gates.map(|node| lanes.name(node));
+        let carry = |lanes: &mut Lanes<'_>, (wire, pieces): &(u32, Vec<Piece>)| {
+            let mut passed = lanes.lane(*wire, pieces).into_iter();
+            passed.try_for_each(|atom| lanes.exchange(Atom::Control(moving), atom))
+        };
+        carry(&mut lanes, &self.ways[0])?;
+        let [first, spare] = [lanes.fresh(), lanes.fresh()];
+        lanes.apply(tuck.fold, rz, &[spare, spare, first, spare, moving, spare]);
+        carry(&mut lanes, &self.ways[1])?;
+        lanes.apply(tuck.close, first, &[spare; 3]);
+        Some(lanes.steps)
+    }
 }

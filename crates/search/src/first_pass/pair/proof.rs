@@ -6,6 +6,7 @@ use regraft_rules::{Library, RuleIx};
 use crate::derivation::Derivation;
 use crate::first_pass::PassRules;
 use crate::first_pass::lanes::{Atom, Lanes, Name};
+use crate::first_pass::rules::GadgetRules;
 use crate::first_pass::toffoli::{Toffoli, past_turns, turns_beside};
 use crate::shape::Tokened;
 
@@ -63,16 +64,6 @@ pub(super) fn derive<'a>(
 ) -> Option<Derivation<'a>> {
     let (kinds, moves) = (rules.gadgets?, rules.pair?);
     let turns = |end: usize| turns_beside(kinds, tile, toffoli.ends[2][end], end == 1);
-    let is_misplaced =
-        (spelling.turns_last).is_some_and(|last| !turns(usize::from(!last)).is_empty());
-    let is_blocked = spelling.is_shared_on && toffoli.is_mirrored;
-    (spelling.is_negated || spelling.is_reversed || is_misplaced || is_blocked).then_some(())?;
-    toffoli
-        .gates
-        .iter()
-        .all(|&gate| tile.graph.is_live(gate))
-        .then_some(())?;
-
     let mut proof = ToffoliProof::new(
         moves,
         Lanes::new(rules.lanes?, Derivation::new(tile)),
@@ -100,6 +91,23 @@ pub(super) fn derive<'a>(
         proof.pivot_on(0);
     }
     Some(proof.lanes.steps)
+}
+
+/// Whether the Toffoli still stands, and not in that spelling.
+pub(super) fn is_due(
+    kinds: GadgetRules,
+    tile: &Tokened,
+    toffoli: &Toffoli,
+    spelling: Spelling,
+) -> bool {
+    let is_misplaced = || {
+        let turns =
+            |last: bool| turns_beside(kinds, tile, toffoli.ends[2][usize::from(!last)], !last);
+        (spelling.turns_last).is_some_and(|last| !turns(last).is_empty())
+    };
+    let is_blocked = spelling.is_shared_on && toffoli.is_mirrored;
+    (toffoli.gates.iter()).all(|&gate| tile.graph.is_live(gate))
+        && (spelling.is_negated || spelling.is_reversed || is_blocked || is_misplaced())
 }
 
 impl<'a> ToffoliProof<'a> {

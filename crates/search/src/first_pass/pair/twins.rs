@@ -13,6 +13,7 @@ use crate::first_pass::lanes::{Atom, Lanes, Name};
 use crate::first_pass::pieces::{Piece, Reader};
 use crate::first_pass::place::place_derived;
 use crate::first_pass::toffoli::{Toffoli, past_turns, turns_beside};
+use crate::prover::Unproved;
 use crate::reuse::Placer;
 use crate::shape::Tokened;
 
@@ -38,7 +39,9 @@ pub(in crate::first_pass) fn cancel(
     node: Node,
 ) -> Option<Vec<Node>> {
     let twins = Twins::at(rules.reader(&placer.draft.tile)?, node)?;
-    place_derived(placer, |tile| twins.derive(rules, tile))
+    place_derived(placer, |tile| {
+        twins.derive(rules, tile).ok_or(Unproved::Stuck)
+    })
 }
 
 impl Twins {

@@ -23,8 +23,6 @@ pub(super) fn derive<'a>(
     toffolis: &[Toffoli],
     row: &[Member],
 ) -> Option<Derivation<'a>> {
-    let mut gates = row.iter().flat_map(|member| toffolis[member.toffoli].gates);
-    gates.all(|gate| tile.graph.is_live(gate)).then_some(())?;
     let mut proof = StackProof::new(rules, tile)?;
     if row[0].is_open == [false; 2] {
         for member in row {

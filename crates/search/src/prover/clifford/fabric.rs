@@ -5,12 +5,12 @@
 
 use regraft_diff::Step;
 use regraft_diff::graph::{Node, Port};
-use regraft_rules::RuleIx;
 
 use super::lemmas::{Lemma, NetworkRules, Origin, Script};
 use super::sort::Axis;
 use super::sort::Sort;
 use crate::derivation::{Derivation, Handle, Outcome};
+use crate::recorder::Recorder;
 use crate::shape::Tokened;
 
 /// The most wires and the most gates on the right side of a lemma.
@@ -74,10 +74,9 @@ pub(crate) struct Cloth {
     spare_edges: Vec<u32>,
     /// The start of each wire.
     starts: Vec<End>,
-    /// The steps since the last [`Cloth::write`], each with how many gates it makes.
-    steps: Vec<(RuleIx, Handle, u8)>,
+    /// The steps since the last [`Cloth::write`].
+    recorder: Recorder,
     consumed: Vec<Node>,
-    made: u32,
     gain: i64,
 }
 
@@ -129,7 +128,7 @@ impl Cloth {
 
     pub fn unwritten(&self) -> Unwritten {
         Unwritten {
-            steps: self.steps.len(),
+            steps: self.recorder.steps().len(),
             consumed: self.consumed.len(),
             gain: self.gain,
         }
@@ -137,23 +136,14 @@ impl Cloth {
 
     /// The steps, where the gates stood at the nodes from 0 up to `count`.
     pub fn into_steps(self, count: u32) -> Vec<Step> {
-        let step = |(rule, anchor, _)| {
-            let anchor = match anchor {
-                Handle::Standing(node) => node.0,
-                Handle::Made(before) => count + before,
-            };
-            Step { rule, anchor }
-        };
-        self.steps.into_iter().map(step).collect()
+        (self.recorder.renumbered(count as usize, Some)).expect("each old gate has a place")
     }
 
-    /// Hands the steps over. [`Cloth::follow`] must come before any more.
+    /// Hands the steps over to a derivation that has none. [`Cloth::follow`] must come before any more.
     pub fn write(&mut self, proof: &mut Derivation<'_>) {
         proof.consume(self.consumed.drain(..));
-        for (rule, anchor, count) in self.steps.drain(..) {
-            drop(proof.apply_many(rule, anchor, count.into()));
-        }
-        (self.made, self.gain) = (0, 0);
+        proof.recorder = std::mem::take(&mut self.recorder);
+        self.gain = 0;
     }
 
     /// Learns where the gates that the steps made stand in the tile.
@@ -241,7 +231,7 @@ impl<'a> Fabric<'a> {
     }
 
     pub fn steps(&self) -> usize {
-        self.cloth.steps.len()
+        self.cloth.recorder.steps().len()
     }
 
     pub fn start(&self, wire: usize) -> End {
@@ -340,7 +330,7 @@ impl<'a> Fabric<'a> {
     pub fn run(&mut self, script: &Script, left: &[End]) -> [End; LEMMA_GATES] {
         let cloth = &mut *self.cloth;
         let anchor = cloth.gates[left[0].gate()].handle;
-        (cloth.steps).push((script.rule, anchor, script.right.len() as u8));
+        let numbers = (cloth.recorder).record(script.rule, anchor.number(), script.right.len());
         cloth.gain += script.gain;
         let (mut bounds, mut sum) = ([[u32::MAX; 2]; LEMMA_WIRES], Sort::Quarters(0));
         for (end, (wires, is_kept)) in left.iter().zip(&script.left) {
@@ -370,7 +360,7 @@ impl<'a> Fabric<'a> {
             }
         }
         let mut made = [End::default(); LEMMA_GATES];
-        for (part, first) in script.right.iter().zip(&mut made) {
+        for ((part, first), number) in script.right.iter().zip(&mut made).zip(numbers) {
             *first = match part.origin {
                 Origin::New(sort) => cloth.make(sort),
                 Origin::Sum => cloth.make(sum),
@@ -387,8 +377,7 @@ impl<'a> Fabric<'a> {
                     gate.first
                 }
             };
-            cloth.gates[first.gate()].handle = Handle::Made(cloth.made);
-            cloth.made += 1;
+            cloth.gates[first.gate()].handle = Handle::of(number);
             for (end, &(wire, is_last)) in [*first, first.far()].into_iter().zip(&part.ports) {
                 let [before, last] = bounds[wire];
                 let after = match is_last {

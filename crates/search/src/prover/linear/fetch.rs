@@ -5,7 +5,7 @@
 use super::net::{End, Fate, Mark};
 use super::{Prover, Unproved};
 use crate::first_pass::lanes::Atom;
-use crate::first_pass::script::Name;
+use crate::recorder::Name;
 
 /// The most old gates looked at for one that cancels an entry.
 const TWIN_REACH: usize = 128;
@@ -87,7 +87,9 @@ impl Prover<'_> {
         for cnot in [open, close] {
             self.net[cnot].wires = [target, control];
         }
-        self.net.script.apply(self.own.kinds.mirror, open, &gadget);
+        self.net
+            .recorder
+            .apply(self.own.kinds.mirror, open, &gadget);
         Ok(())
     }
 
@@ -201,14 +203,10 @@ impl Prover<'_> {
 
     fn exchange_atoms(&mut self, early: Atom, late: Atom) -> Result<(), Unproved> {
         let rule = self.own.lanes.exchange(early, late)?;
-        let (first, mut made, mut count) = (early.names()[0], [0; 6], 0);
-        for (slot, &gate) in made
-            .iter_mut()
-            .zip(late.names().iter().chain(early.names()))
-        {
-            (*slot, count) = (gate, count + 1);
-        }
-        self.net.script.apply(rule, first, &made[..count]);
+        let first = early.names()[0];
+        self.net
+            .recorder
+            .apply(rule, first, late.names().iter().chain(early.names()));
         let front = End::new(first, usize::from(matches!(early, Atom::Gadget(_))));
         Self::ends_of(&late).for_each(|end| self.net.move_before(end, front));
         Ok(())
@@ -222,7 +220,7 @@ impl Prover<'_> {
             && self.net[earlier.gate()].fate == fate
         {
             let rule = (self.rules).merge(self.net.face(earlier), self.net.face(end));
-            (self.net.script).apply(
+            (self.net.recorder).apply(
                 rule.ok_or(Unproved::Differs)?,
                 earlier.gate(),
                 &[end.gate()],

@@ -10,7 +10,7 @@ use super::net::{End, Mark};
 use super::{Prover, Unproved};
 use crate::faces::ByFace;
 use crate::first_pass::rules::GadgetRules;
-use crate::first_pass::script::Name;
+use crate::recorder::Name;
 
 pub(super) struct IdlePairRules {
     /// By the side of the CNOT that has the pair's control before it.
@@ -69,13 +69,13 @@ impl Prover<'_> {
         let (spawn, cnot) = (self.own.idle.spawn, to_target[0].gate());
         let pair @ [first, second] = [(); 2].map(|()| self.net.add(self.own.kinds.cnot, wires));
         if let [_] = to_target {
-            (self.net.script).apply(spawn[to_control[0].side()], cnot, &[first, second, cnot]);
+            (self.net.recorder).apply(spawn[to_control[0].side()], cnot, &[first, second, cnot]);
         } else {
-            (self.net.script).apply(spawn[to_target[0].side()], cnot, &[first, second, cnot]);
+            (self.net.recorder).apply(spawn[to_target[0].side()], cnot, &[first, second, cnot]);
             self.walk(pair, to_target)?;
             let spent = self.net.add(self.own.kinds.cnot, wires);
-            (self.net.script).apply(spawn[1], first, &[first, second, spent]);
-            self.net.script.apply(self.own.cancel[1], spent, &[]);
+            (self.net.recorder).apply(spawn[1], first, &[first, second, spent]);
+            self.net.recorder.apply(self.own.cancel[1], spent, &[]);
         }
         self.walk(pair, to_control)?;
         for (side, mark) in marks.into_iter().enumerate() {
@@ -154,7 +154,7 @@ impl Prover<'_> {
                 [_, true, _] => (past(to)?[1], to.gate(), [first, second, to.gate()]),
                 _ => (rules.across[from.side()], first, [first, second, to.gate()]),
             };
-            self.net.script.apply(rule, anchor, &made);
+            self.net.recorder.apply(rule, anchor, &made);
         }
         Ok(())
     }

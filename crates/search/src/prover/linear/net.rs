@@ -5,7 +5,7 @@ use std::ops::{Index, IndexMut};
 use regraft_circuit::{Circuit, Kind, NO_WIRE};
 
 use crate::faces::Face;
-use crate::first_pass::script::{Name, Script};
+use crate::recorder::{Name, Recorder};
 
 /// One side of a gate, or a mark.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -74,7 +74,7 @@ pub(super) struct Net {
     nodes: Vec<Node>,
     first_mark: Name,
     pub wires: u32,
-    pub script: Script,
+    pub recorder: Recorder,
 }
 
 impl Net {
@@ -83,7 +83,7 @@ impl Net {
             nodes: Vec::with_capacity(2 * old.gates.len() + MARKS.len() * old.wires as usize),
             first_mark: old.gates.len(),
             wires: old.wires,
-            script: Script::new(old.gates.len()),
+            recorder: Recorder::new(old.gates.len()),
         };
         for (place, gate) in (0..).zip(&old.gates) {
             net.push(gate.op.kind, gate.wires, Some(place));
@@ -103,7 +103,7 @@ impl Net {
     }
 
     fn push(&mut self, kind: Kind, wires: [u32; 2], place: Option<u32>) -> Name {
-        let name = self.script.name(place);
+        let name = self.recorder.name(place);
         let alone = [0, 1].map(|side| End::new(name, side));
         self.nodes.push(Node {
             kind,

@@ -11,7 +11,7 @@ use regraft_circuit::NO_WIRE;
 
 use super::net::{End, Fate, Mark};
 use super::{Prover, Unproved};
-use crate::first_pass::script::Name;
+use crate::recorder::Name;
 
 impl Prover<'_> {
     /// Takes an old gate through the residual.
@@ -84,7 +84,7 @@ impl Prover<'_> {
     pub(super) fn exchange(&mut self, early: End, late: End) -> Result<(), Unproved> {
         let faces = [early, late].map(|end| self.net.face(end));
         if faces == [(self.own.flips.flip, 0); 2] {
-            self.net.script.exchange_names(early.gate(), late.gate());
+            self.net.recorder.exchange_names(early.gate(), late.gate());
             self.net.move_before(late, early);
             return Ok(());
         }
@@ -94,7 +94,7 @@ impl Prover<'_> {
             .map(|(_, rule)| rule);
         let rule = self.rules.swap(faces[0], faces[1]).or(negation);
         let made = [late.gate(), early.gate()];
-        (self.net.script).apply(rule.ok_or(Unproved::Differs)?, early.gate(), &made);
+        (self.net.recorder).apply(rule.ok_or(Unproved::Differs)?, early.gate(), &made);
         self.net.move_before(late, early);
         Ok(())
     }
@@ -130,13 +130,13 @@ impl Prover<'_> {
             let (entry, kind) = (passed.gate(), self.net[passed.gate()].kind);
             copies.push(if let (Some(source), _) = self.sides(entry) {
                 let copy = self.net.add(kind, [self.net.wire(source), onto]);
-                (self.net.script).apply(self.own.shuttle.copy[0], entry, &[copy, gate, entry]);
+                (self.net.recorder).apply(self.own.shuttle.copy[0], entry, &[copy, gate, entry]);
                 self.net.insert_before(End::new(copy, 0), source);
                 self.net.insert_before(End::new(copy, 1), target);
                 copy
             } else {
                 let copy = self.net.add(kind, [onto, NO_WIRE]);
-                (self.net.script).apply(self.own.flips.pass[0], entry, &[gate, entry, copy]);
+                (self.net.recorder).apply(self.own.flips.pass[0], entry, &[gate, entry, copy]);
                 self.net.insert_after(End::new(copy, 0), target);
                 copy
             });
@@ -161,13 +161,13 @@ impl Prover<'_> {
             copies.push(if let Some(control) = control {
                 let from = self.net.wire(control);
                 let copy = self.net.add(self.own.kinds.cnot, [from, onto]);
-                (self.net.script).apply(self.own.shuttle.copy[1], entry, &[gate, copy, entry]);
+                (self.net.recorder).apply(self.own.shuttle.copy[1], entry, &[gate, copy, entry]);
                 (self.net).insert_after(End::new(copy, 0), self.net.mark(from, Mark::Front));
                 self.net.insert_before(End::new(copy, 1), passed.far());
                 copy
             } else {
                 let copy = self.net.add(self.own.flips.flip, [onto, NO_WIRE]);
-                (self.net.script).apply(self.own.flips.pass[1], entry, &[gate, entry, copy]);
+                (self.net.recorder).apply(self.own.flips.pass[1], entry, &[gate, entry, copy]);
                 self.net.insert_after(End::new(copy, 0), passed.far());
                 copy
             });
@@ -212,7 +212,7 @@ impl Prover<'_> {
             }
         }
         self.net
-            .script
+            .recorder
             .apply(self.own.cancel[early.side()], early.gate(), &[]);
         for gate in [early.gate(), late.gate()] {
             self.net[gate].fate = Fate::Cancelled;

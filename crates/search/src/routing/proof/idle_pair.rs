@@ -6,7 +6,7 @@
 use super::Prover;
 use super::wiring::{EdgeIx, Slot};
 use crate::routing::rules::Face;
-use crate::unswap::Recorder;
+use crate::unswap::Stepper;
 
 /// A move of the pair's control, from one edge to another.
 #[derive(Clone, Copy)]

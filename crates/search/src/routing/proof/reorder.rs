@@ -3,7 +3,7 @@
 use super::Prover;
 use super::wiring::{Port, Slot};
 use crate::routing::rules::Face;
-use crate::unswap::Recorder;
+use crate::unswap::Stepper;
 
 impl Prover<'_> {
     /// Moves the CNOT or gadget that starts with `first` back along `wire`, until at most an H lies

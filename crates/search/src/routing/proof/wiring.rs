@@ -3,10 +3,10 @@
 use std::ops::Index;
 
 use regraft_circuit::{Circuit, Gate, Kind, NO_WIRE, Op};
-use regraft_diff::Step;
 use regraft_rules::{Library, MAX_GATES, MAX_WIRES, RuleIx};
 
-use crate::unswap::Recorder;
+use crate::recorder::Recorder;
+use crate::unswap::Stepper;
 
 /// Where a gate is kept. One that a step only moves stays in its slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -48,8 +48,7 @@ pub(super) struct Wiring<'a> {
     starts: Vec<Slot>,
     /// The gates that the latest step made.
     made: Vec<Slot>,
-    numbered: u32,
-    pub steps: Vec<Step>,
+    pub recorder: Recorder,
 }
 
 impl Index<Slot> for Wiring<'_> {
@@ -77,13 +76,12 @@ impl<'a> Wiring<'a> {
             vacant_edges: Vec::new(),
             starts: Vec::new(),
             made: Vec::new(),
-            numbered: 0,
-            steps: Vec::new(),
+            recorder: Recorder::new(circuit.gates.len()),
         };
         let firsts: Vec<EdgeIx> = (0..circuit.wires).map(|wire| this.mint(wire)).collect();
         let mut open = firsts.clone();
-        for gate in &circuit.gates {
-            let slot = this.make(gate.op.clone(), gate.arity());
+        for (gate, number) in circuit.gates.iter().zip(0..) {
+            let slot = this.make(gate.op.clone(), gate.arity(), number);
             for (side, &wire) in gate.wires().iter().enumerate() {
                 let output = this.mint(wire);
                 this.attach(
@@ -94,13 +92,12 @@ impl<'a> Wiring<'a> {
             }
         }
         for (first, last) in firsts.into_iter().zip(open) {
-            let [start, end] = [(); 2].map(|()| this.make(Op::plain(Kind::FENCE), 1));
+            let [start, end] = [(); 2].map(|()| this.make(Op::plain(Kind::FENCE), 1, u32::MAX));
             let nothing = this.mint(NO_WIRE);
             this.attach((start, 0), nothing, first);
             this.attach((end, 0), last, nothing);
             this.starts.push(start);
         }
-        this.numbered = circuit.gates.len() as u32;
         this
     }
 
@@ -139,16 +136,15 @@ impl<'a> Wiring<'a> {
         ))
     }
 
-    fn make(&mut self, op: Op, arity: usize) -> Slot {
+    fn make(&mut self, op: Op, arity: usize, number: u32) -> Slot {
         let (inputs, outputs) = ([EdgeIx(0); 2], [EdgeIx(0); 2]);
         let cell = Cell {
             op,
             arity,
             inputs,
             outputs,
-            number: self.numbered,
+            number,
         };
-        self.numbered += 1;
         Slot(put(
             &mut self.cells,
             self.vacant_slots.pop().map(|it| it.0),
@@ -168,10 +164,7 @@ impl<'a> Wiring<'a> {
     /// side must follow an earlier one on some wire, and the caller knows that they match.
     pub fn apply(&mut self, ix: RuleIx, anchor: Slot, kept: &[(usize, usize)]) -> &[Slot] {
         let rule = self.library.rule(ix).expect("the rule is the library's");
-        self.steps.push(Step {
-            rule: ix,
-            anchor: self[anchor].number,
-        });
+        let numbers = (self.recorder).record(ix, self[anchor].number, rule.right.len());
         let mut matched = [anchor; MAX_GATES];
         let mut stretches = [None::<(EdgeIx, EdgeIx)>; MAX_WIRES];
         for (at, pattern) in rule.left.iter().enumerate() {
@@ -205,14 +198,13 @@ impl<'a> Wiring<'a> {
             (pattern.wires().iter()).for_each(|&wire| lasts[usize::from(wire)] = at);
         }
         self.made.clear();
-        for (at, pattern) in rule.right.iter().enumerate() {
+        for ((at, pattern), number) in rule.right.iter().enumerate().zip(numbers) {
             let slot = match kept.iter().find(|(_, right)| *right == at) {
                 Some(&(left, _)) => {
-                    self.cells[matched[left].0 as usize].number = self.numbered;
-                    self.numbered += 1;
+                    self.cells[matched[left].0 as usize].number = number;
                     matched[left]
                 }
-                None => self.make(Op::plain(pattern.kind), pattern.arity()),
+                None => self.make(Op::plain(pattern.kind), pattern.arity(), number),
             };
             for (side, wire) in pattern.wires().iter().copied().map(usize::from).enumerate() {
                 let (input, end) = stretches[wire].expect("the left side uses every wire");
@@ -286,7 +278,7 @@ fn put<T>(table: &mut Vec<T>, vacant: Option<u32>, entry: T) -> u32 {
     vacant.unwrap_or(table.len() as u32 - 1)
 }
 
-impl Recorder<Slot> for Wiring<'_> {
+impl Stepper<Slot> for Wiring<'_> {
     fn step<const N: usize>(&mut self, rule: RuleIx, anchor: Slot) -> [Slot; N] {
         let made = self.apply(rule, anchor, &[]);
         std::array::from_fn(|at| made[at])
