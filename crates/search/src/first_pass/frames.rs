@@ -6,6 +6,7 @@
 //! give back the circuit that was compiled, which the later stages know.
 
 mod gaps;
+mod paulis;
 mod plan;
 
 use regraft_circuit::{Circuit, Kind};
@@ -22,6 +23,7 @@ use super::words::{MAX_WORD, WordRules};
 use crate::backlog::Finder;
 use crate::draft::Draft;
 use crate::instances::Instance;
+use crate::prover::Unproved;
 use crate::reuse::Placer;
 use crate::shape::Tokened;
 use crate::window::cut_out;
@@ -41,6 +43,8 @@ struct Frame {
     is_reversed: bool,
     /// By the side that each port has before the reversal.
     twists: [u8; 2],
+    /// Whether each is [crossed](paulis), within its twist.
+    crossings: [bool; 2],
 }
 
 pub(crate) struct FrameRules {
@@ -50,6 +54,8 @@ pub(crate) struct FrameRules {
     reverse: (RuleIx, Rule),
     /// By side, for one to three quarter turns.
     twists: [[(RuleIx, Rule); 3]; 2],
+    /// By side.
+    crossings: [(RuleIx, Rule); 2],
 }
 
 impl FrameRules {
@@ -62,6 +68,7 @@ impl FrameRules {
             kinds: [h?, x?, rz?, cx?],
             words: WordRules::absorbing_flips(library)?,
             reverse: rule("reverse_cx")?,
+            crossings: [rule("cross_control")?, rule("cross_target")?],
             twists: [
                 twists(["twist_control", "twist_control_twice", "twist_control_back"])?,
                 twists(["twist_target", "twist_target_twice", "twist_target_back"])?,
@@ -83,6 +90,9 @@ impl FrameRules {
         {
             let twists = &self.twists[side ^ usize::from(frame.is_reversed)];
             chain.apply(0, &twists[usize::from(turns) - 1])?;
+        }
+        for side in (0..2).filter(|&side| frame.crossings[side]) {
+            chain.apply(0, &self.crossings[side ^ usize::from(frame.is_reversed)])?;
         }
         Some(chain.steps)
     }
@@ -138,7 +148,8 @@ impl Stage for Reading {
                 }
             });
         }
-        let frames = plan::frames(&self.gaps, LEAST_SAVING)?;
+        let mut frames = plan::frames(&self.gaps, LEAST_SAVING)?;
+        paulis::cross(at.rules.frames.as_ref()?, &self.gaps, &mut frames);
         Some(Box::new(Framing {
             frames: self.gaps.cnots.into_iter().zip(frames).collect(),
             known: FxHashMap::default(),
@@ -172,7 +183,9 @@ impl Stage for Framing {
         }
         let key = (cut_out(&draft.tile, &gates).circuit, frame);
         let wins = self.known.entry(key).or_insert_with_key(|(circuit, _)| {
-            let steps = rules.prove(circuit, frame).unwrap_or_default();
+            let steps = meter
+                .proved(rules.prove(circuit, frame).ok_or(Unproved::Stuck))
+                .unwrap_or_default();
             meter.tries += steps.len() as u64;
             let wins = meter.proved(fold_steps(&draft.library, circuit, &steps));
             wins.into_iter().flatten().map(Instance::from).collect()

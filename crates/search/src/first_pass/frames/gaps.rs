@@ -5,6 +5,7 @@ use regraft_diff::graph::Node;
 use rustc_hash::FxHashMap;
 
 use super::FrameRules;
+use super::paulis::CROSSED;
 use crate::first_pass::toffoli::EIGHTH;
 use crate::first_pass::words::Word;
 use crate::shape::Tokened;
@@ -25,6 +26,9 @@ const OTHER_RZ: Letters = RZ + 8;
 /// What a gap weighs, by the states of the ports before and after it. A state is four times whether
 /// the CNOT is reversed, plus the port's twist.
 pub(super) struct Weights {
+    pub ops: Vec<Op>,
+    /// Of the ports before and after it.
+    pub sides: [Option<u8>; 2],
     pub by_states: [[i16; 8]; 8],
     /// The least over all twists, by whether each CNOT is reversed.
     pub by_reversals: [[i32; 2]; 2],
@@ -173,12 +177,7 @@ fn shortened(rules: &FrameRules, ops: Vec<Op>) -> Vec<Op> {
 
 fn weights(rules: &FrameRules, word: &[Op], sides: [Option<u8>; 2]) -> Weights {
     let by_states = std::array::from_fn(|early| {
-        std::array::from_fn(|late| {
-            let [_, first] = made(rules, sides[0], early);
-            let [last, _] = made(rules, sides[1], late);
-            let word = shortened(rules, [&first[..], word, &last].concat());
-            word.iter().map(|op| weight(rules, op)).sum::<i32>() as i16
-        })
+        std::array::from_fn(|late| weigh(rules, word, sides, [early, late]) as i16)
     });
     let least = |early: usize, late: usize| {
         let rows = by_states.iter().skip(4 * early).take(4);
@@ -188,7 +187,22 @@ fn weights(rules: &FrameRules, word: &[Op], sides: [Option<u8>; 2]) -> Weights {
     Weights {
         by_reversals: [0, 1].map(|early| [0, 1].map(|late| least(early, late))),
         by_states,
+        ops: word.to_vec(),
+        sides,
     }
+}
+
+/// What a word weighs between ports that have these sides and states.
+pub(super) fn weigh(
+    rules: &FrameRules,
+    word: &[Op],
+    sides: [Option<u8>; 2],
+    [early, late]: [usize; 2],
+) -> i32 {
+    let [_, first] = made(rules, sides[0], early);
+    let [last, _] = made(rules, sides[1], late);
+    let word = shortened(rules, [&first[..], word, &last].concat());
+    word.iter().map(|op| weight(rules, op)).sum()
 }
 
 /// The gates that a state puts before a port, and after it.
@@ -196,17 +210,23 @@ fn made(rules: &FrameRules, side: Option<u8>, state: usize) -> [Vec<Op>; 2] {
     let Some(side) = side else {
         return Default::default();
     };
+    let (is_crossed, state) = (state >= CROSSED, state % CROSSED);
+    let side = usize::from(side) ^ (state / 4);
+    let pauli = Vec::from_iter(is_crossed.then(|| rules.crossings[side].1.right[0].gate(&[]).op));
     let h = Vec::from_iter((state >= 4).then(|| Op::plain(rules.kinds[0])));
     let twist = (state % 4)
         .checked_sub(1)
-        .map(|turns| &rules.twists[usize::from(side) ^ (state / 4)][turns]);
+        .map(|turns| &rules.twists[side][turns]);
     let gates = twist.map_or(&[][..], |(_, rule)| &rule.right);
     let mut parts = gates.split(|gate| gate.arity() == 2);
     let [before, after] = [(); 2].map(|()| {
         let part = parts.next().unwrap_or_default();
         Vec::from_iter(part.iter().map(|gate| gate.gate(&[]).op))
     });
-    [[&h[..], &before].concat(), [after, h].concat()]
+    [
+        [&h[..], &before, &pauli].concat(),
+        [pauli, after, h].concat(),
+    ]
 }
 
 /// Among equals, the angles of a Toffoli are preferred, in their usual signs: it has more of `tdg`

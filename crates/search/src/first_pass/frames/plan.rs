@@ -14,25 +14,39 @@ const REVERSAL: i32 = 2;
 /// A frame for each CNOT, if they save this much for each.
 pub(super) fn frames(gaps: &Gaps, saving: i32) -> Option<Vec<Frame>> {
     let least = i64::from(saving) * gaps.cnots.len() as i64;
-    let now = weight(gaps, |_| 0);
+    let as_it_is = |gap: &Gap, _, _| gaps.weights[gap.weights as usize].by_states[0][0].into();
+    let now = weight(gaps, |_| 0, as_it_is);
     (now > least).then_some(())?;
     let reversals = reversals(gaps);
-    let states = states(gaps, &reversals);
-    (now - weight(gaps, |port| states[port]) > least).then_some(())?;
-    let frame = |(ports, is_reversed): (&[usize], bool)| Frame {
-        is_reversed,
-        twists: [ports[0], ports[1]].map(|state| state as u8 % 4),
+    let between = |gap: &Gap, early: Option<Choice>, late: Option<Choice>| {
+        let state = |(port, twist): Choice| 4 * usize::from(reversals[port / 2]) + twist;
+        let weights = &gaps.weights[gap.weights as usize].by_states;
+        weights[early.map_or(0, state)][late.map_or(0, state)].into()
     };
-    Some(states.chunks(2).zip(reversals).map(frame).collect())
+    let twists = lightest::<4>(gaps, between);
+    (now - weight(gaps, |port| twists[port], between) > least).then_some(())?;
+    let frame = |(ports, &is_reversed): (&[usize], &bool)| Frame {
+        is_reversed,
+        twists: [ports[0] as u8, ports[1] as u8],
+        crossings: [false; 2],
+    };
+    Some(twists.chunks(2).zip(&reversals).map(frame).collect())
 }
 
-/// What all gaps weigh if each port has this state.
-fn weight(gaps: &Gaps, state: impl Fn(usize) -> usize) -> i64 {
+/// A port, and what is chosen for it.
+pub(super) type Choice = (usize, usize);
+
+/// What a gap weighs between the ports before and after it, if it has them.
+pub(super) trait Between: Fn(&Gap, Option<Choice>, Option<Choice>) -> i32 {}
+impl<F: Fn(&Gap, Option<Choice>, Option<Choice>) -> i32> Between for F {}
+
+/// What all gaps weigh with this choice for each port.
+pub(super) fn weight(gaps: &Gaps, choice: impl Fn(usize) -> usize, between: impl Between) -> i64 {
     let at = |(port, [before, after]): (usize, &[Gap; 2])| {
-        let weights = |gap: &Gap| &gaps.weights[gap.weights as usize].by_states;
-        let early = before.far.map_or(0, |far| state(far as usize));
-        let last = after.far.map_or(weights(after)[state(port)][0], |_| 0);
-        i64::from(weights(before)[early][state(port)] + last)
+        let [early, own] = [before.far.map(|far| far as usize), Some(port)]
+            .map(|port| port.map(|port| (port, choice(port))));
+        let last = after.far.map_or_else(|| between(after, own, None), |_| 0);
+        i64::from(between(before, early, own) + last)
     };
     gaps.gaps.iter().enumerate().map(at).sum()
 }
@@ -75,36 +89,27 @@ fn reversals(gaps: &Gaps) -> Vec<bool> {
     reversals
 }
 
-/// The state of each port.
-fn states(gaps: &Gaps, reversals: &[bool]) -> Vec<usize> {
-    let first = |port: usize| 4 * usize::from(reversals[port / 2]);
-    let weights =
-        |port: usize, end: usize| &gaps.weights[gaps.gaps[port][end].weights as usize].by_states;
-    // For each port and twist, the least weight of its wire so far, less that of the lightest twist.
-    let mut sums: Vec<[i32; 4]> = Vec::with_capacity(gaps.gaps.len());
-    let best = |sums: &[[i32; 4]], port: usize, weight: &dyn Fn(usize) -> i16| {
-        let sum = |twist: usize| {
-            (
-                sums[port][twist] + i32::from(weight(first(port) + twist)),
-                twist,
-            )
-        };
-        (1..4).map(sum).fold(sum(0), Ord::min)
+/// For each port, the one of `N` choices that leaves its wire lightest.
+pub(super) fn lightest<const N: usize>(gaps: &Gaps, between: impl Between) -> Vec<usize> {
+    // For each port and choice, the least weight of its wire so far, less that of the lightest choice.
+    let mut sums: Vec<[i32; N]> = Vec::with_capacity(gaps.gaps.len());
+    let best = |sums: &[[i32; N]], port: usize, late: Option<Choice>| {
+        let gap = &gaps.gaps[port][1];
+        let sum = |own: usize| (sums[port][own] + between(gap, Some((port, own)), late), own);
+        (1..N).map(sum).fold(sum(0), Ord::min)
     };
     for (port, [before, _]) in gaps.gaps.iter().enumerate() {
-        let own: [i32; 4] = std::array::from_fn(|twist| {
-            let weight = |early: usize| weights(port, 0)[early][first(port) + twist];
-            before
-                .far
-                .map_or(weight(0).into(), |far| best(&sums, far as usize, &weight).0)
+        let own: [i32; N] = std::array::from_fn(|choice| match before.far {
+            Some(far) => best(&sums, far as usize, Some((port, choice))).0,
+            None => between(before, None, Some((port, choice))),
         });
         let least = own.into_iter().fold(i32::MAX, i32::min);
         sums.push(own.map(|sum| sum - least));
     }
-    let mut states = vec![0; gaps.gaps.len()];
+    let mut choices = vec![0; gaps.gaps.len()];
     for (port, [_, after]) in gaps.gaps.iter().enumerate().rev() {
-        let late = after.far.map_or(0, |far| states[far as usize]);
-        states[port] = first(port) + best(&sums, port, &|own| weights(port, 1)[own][late]).1;
+        let late = after.far.map(|far| (far as usize, choices[far as usize]));
+        choices[port] = best(&sums, port, late).1;
     }
-    states
+    choices
 }
