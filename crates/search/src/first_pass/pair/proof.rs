@@ -93,21 +93,24 @@ pub(super) fn derive<'a>(
     Some(proof.lanes.steps)
 }
 
-/// Whether the Toffoli still stands, and not in that spelling.
+/// Whether the Toffoli still stands, and can be brought into that spelling, and is not in it yet.
 pub(super) fn is_due(
     kinds: GadgetRules,
     tile: &Tokened,
     toffoli: &Toffoli,
     spelling: Spelling,
 ) -> bool {
-    let is_misplaced = || {
-        let turns =
-            |last: bool| turns_beside(kinds, tile, toffoli.ends[2][usize::from(!last)], !last);
-        (spelling.turns_last).is_some_and(|last| !turns(last).is_empty())
+    let has_turns = |last: bool| {
+        !turns_beside(kinds, tile, toffoli.ends[2][usize::from(last)], last).is_empty()
     };
+    let is_misplaced = || spelling.turns_last.is_some_and(|last| has_turns(!last));
     let is_blocked = spelling.is_shared_on && toffoli.is_mirrored;
     (toffoli.gates.iter()).all(|&gate| tile.graph.is_live(gate))
-        && (spelling.is_negated || spelling.is_reversed || is_blocked || is_misplaced())
+        && match spelling.is_negated {
+            // Negation changes a rotation on the third wire, so there must be one.
+            true => has_turns(false) || has_turns(true),
+            false => spelling.is_reversed || is_blocked || is_misplaced(),
+        }
 }
 
 impl<'a> ToffoliProof<'a> {

@@ -61,6 +61,15 @@ impl Twins {
         cnots
             .all(|&cnot| !early.qubits.contains(&tile.graph.wires(cnot)[0]))
             .then_some(())?;
+        // Twins of one sign need a negation, and that needs a rotation on the third wire.
+        let has_turns = |of: &Toffoli| {
+            (0..2).any(|end| !turns_beside(kinds, tile, of.ends[2][end], end == 1).is_empty())
+        };
+        let has_flip = aside
+            .iter()
+            .any(|&gate| Some(tile.token(gate).kind()) == kinds.flip.map(|(x, _)| x));
+        (early.is_negated != late.is_negated || has_flip || has_turns(&early) || has_turns(&late))
+            .then_some(())?;
         let [on_q, on_p] = [1, 0].map(|role| {
             let wire = early.qubits[role];
             let [start, end] = early.ends[role];
