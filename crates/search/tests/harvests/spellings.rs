@@ -2,7 +2,7 @@
 
 use regraft_circuit::{Circuit, Gate};
 
-use crate::circuits::{circuit, cx, gadget, h, rz, toffoli};
+use crate::circuits::{circuit, cx, gadget, h, rz, toffoli, x};
 use crate::judge::Judge;
 
 const QUARTER: u64 = 1 << 62;
@@ -72,4 +72,20 @@ fn reversed_and_twisted_cnots_are_put_right() {
         [twist(p, q), core, twist(p.wrapping_neg(), q.wrapping_neg())].concat()
     };
     assert!(left_by_first_pass(respelt(&plain(), framed)) <= left_by_first_pass(plain()));
+}
+
+#[test]
+fn pauli_gates_that_went_through_cnots_are_taken_back() {
+    let (count, half) = (std::cell::Cell::new(0), 2 * QUARTER);
+    let in_cz = |c: u32, t: u32| {
+        count.set(count.get() + 1);
+        let reversed = [h(c), h(t), cx(t, c), h(c), h(t)];
+        let (before, after) = match count.get() % 5 {
+            0 => (vec![x(c)], vec![x(c), x(t)]),
+            2 => (vec![rz(half, t)], vec![rz(half, t), rz(half, c)]),
+            _ => Default::default(),
+        };
+        [&before[..], &reversed, &after].concat()
+    };
+    assert!(left_by_first_pass(respelt(&plain(), in_cz)) <= left_by_first_pass(plain()));
 }

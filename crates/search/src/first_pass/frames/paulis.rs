@@ -1,6 +1,6 @@
 //! Taking back the Pauli gates that a compiler has moved through CNOTs.
 //!
-//! A compiler that resynthesises the gates on one pair of qubits may leave an X on a control, or a Z on
+//! A compiler that resynthesises two-qubit gates may leave an X on a control, or a Z on
 //! a target, on the other side of a CNOT. *Crossing* a port with that Pauli undoes it, and *kicks* the
 //! CNOT's other port with a Pauli about its own axis. That ties the wires together. So crossings are
 //! first chosen along each wire as if kicks came at will, and then the twists again, given the true kicks.
@@ -14,8 +14,6 @@ use super::{Frame, FrameRules};
 /// What a crossing and a kick weigh themselves, so that none is made for nothing.
 const CROSSING: i32 = 1;
 const KICK: i32 = 1;
-/// More than any word weighs.
-const BARRED: i32 = 1 << 16;
 
 /// Added to a state if its port is crossed.
 pub(super) const CROSSED: usize = 8;
@@ -38,18 +36,8 @@ impl Table<'_> {
     }
 }
 
-/// Whether the CNOT has one on the same pair just before or after it.
-fn is_in_block(gaps: &Gaps, cnot: usize) -> bool {
-    let beside = |side: usize, end: usize| Some(gaps.gaps[2 * cnot + side][end].far? / 2);
-    (0..2).any(|end| beside(0, end).is_some() && beside(0, end) == beside(1, end))
-}
-
 /// Gives the frames crossings and new twists, if that leaves lighter words.
 pub(super) fn cross(rules: &FrameRules, gaps: &Gaps, frames: &mut [Frame]) {
-    let blocks = Vec::from_iter((0..frames.len()).map(|cnot| is_in_block(gaps, cnot)));
-    if !blocks.contains(&true) {
-        return;
-    }
     let weights = vec![Default::default(); gaps.weights.len()];
     let table = Table {
         rules,
@@ -65,14 +53,9 @@ pub(super) fn cross(rules: &FrameRules, gaps: &Gaps, frames: &mut [Frame]) {
     let choices = lightest::<8>(gaps, |gap, early, late| {
         let of = |(port, choice): Choice| state(port, choice % 4, choice >= 4);
         let (from, to) = (early.map_or(0, of), late.map_or(0, of));
-        let own = match late {
-            Some((port, 4..)) if !blocks[port / 2] => return BARRED,
-            Some((_, 4..)) => CROSSING,
-            _ => 0,
-        };
-        let kick = early.filter(|&(port, _)| blocks[port / 2]);
-        let kick = kick.map_or(BARRED, |_| KICK + table.weight(gap, kicked(from), to));
-        own + kick.min(table.weight(gap, from, to))
+        let own = if to >= CROSSED { CROSSING } else { 0 };
+        let with_kick = KICK + table.weight(gap, early.map_or(from, |_| kicked(from)), to);
+        own + with_kick.min(table.weight(gap, from, to))
     });
     let is_crossed = |port: usize| choices[port] >= 4;
     let between = |gap: &Gap, early: Option<Choice>, late: Option<Choice>| {
