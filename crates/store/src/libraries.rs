@@ -88,6 +88,9 @@ impl Libraries {
         }
         let library = unpack(blobs).map_err(|error| format!("the rule library: {error}"))?;
         let checker = Arc::new(Checker::new(library));
+        if let Some((number, cause)) = checker.refused_lemma() {
+            return Err(format!("the rule library: lemma {number}: {cause}"));
+        }
         kept.truncate(KEPT - 1);
         kept.push_front((ids, checker.clone()));
         Ok(checker)

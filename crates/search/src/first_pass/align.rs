@@ -7,8 +7,6 @@
 //! A compiler that has disguised the swaps has disguised the gadgets too. They are aligned in the
 //! same way once the swaps have gone, since a swap often takes a gadget's second CNOT with it.
 
-use std::ops::RangeFrom;
-
 use regraft_circuit::{Circuit, Kind, Op};
 use regraft_diff::Step;
 use regraft_diff::graph::{Node, Port};
@@ -17,6 +15,7 @@ use regraft_rules::{Library, Rule, RuleIx};
 use super::pieces::Reader;
 use super::rules::{GadgetRules, QUARTER, named};
 use super::words::{MAX_WORD, Word, WordRules};
+use crate::recorder::Recorder;
 use crate::shape::Token;
 
 /// The stage runs if one gate in this many opens a swap that needs it.
@@ -77,7 +76,7 @@ impl AlignRules {
                 chain = self.twisted(&chain, gap, side, Word::is_empty)?;
             }
         }
-        Some(chain.steps)
+        Some(chain.recorder.finish())
     }
 
     /// The steps that leave the CNOTs of [`gadget_gates`] with at most a rotation of their target
@@ -108,7 +107,7 @@ impl AlignRules {
         if ends_in_flip(&chain.words[0][target]) {
             chain.apply(0, &self.flip_pass)?;
         }
-        Some(bare(chain)?.steps)
+        Some(bare(chain)?.recorder.finish())
     }
 
     /// The chain with a rotation taken out of a `gap`, through the CNOT at `at`, if it borders on that.
@@ -143,8 +142,8 @@ impl AlignRules {
             self.rz_passes[usize::from(is_later)],
             if is_later { number } else { *cnot },
         );
-        chain.steps.push(Step { rule, anchor });
-        let [first, second] = [chain.numbers.next()?, chain.numbers.next()?];
+        let first = chain.recorder.record(rule, anchor, 2).start;
+        let second = first + 1;
         if is_later {
             *cnot = first;
             chain.words[at + 1][wire].insert(0, (op, second));
@@ -192,8 +191,7 @@ pub(super) struct Chain<'a> {
     cnots: Vec<(u32, [u32; 2])>,
     /// What stands on each wire before each CNOT, and after the last.
     words: Vec<[Word; 2]>,
-    pub steps: Vec<Step>,
-    numbers: RangeFrom<u32>,
+    pub recorder: Recorder,
 }
 
 impl<'a> Chain<'a> {
@@ -211,8 +209,7 @@ impl<'a> Chain<'a> {
             shortener,
             cnots,
             words,
-            steps: Vec::new(),
-            numbers: circuit.gates.len() as u32..,
+            recorder: Recorder::new(circuit.gates.len()),
         };
         chain.shorten();
         chain
@@ -220,8 +217,7 @@ impl<'a> Chain<'a> {
 
     fn shorten(&mut self) {
         for word in self.words.iter_mut().flatten() {
-            self.shortener
-                .shorten_word(word, &mut self.steps, &mut self.numbers);
+            self.shortener.shorten_word(word, &mut self.recorder);
         }
     }
 
@@ -235,9 +231,9 @@ impl<'a> Chain<'a> {
             (op == first.gate(&[]).op).then_some(())?;
             anchor = number;
         }
-        self.steps.push(Step { rule: *ix, anchor });
+        let numbers = self.recorder.record(*ix, anchor, rule.right.len());
         let mut after = None::<[Word; 2]>;
-        for (pattern, number) in rule.right.iter().zip(&mut self.numbers) {
+        for (pattern, number) in rule.right.iter().zip(numbers) {
             if let &[wire] = pattern.wires() {
                 let words = after.as_mut().unwrap_or(&mut self.words[at]);
                 words[wire_of(wire) as usize].push((pattern.gate(&[]).op, number));

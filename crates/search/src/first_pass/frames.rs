@@ -33,6 +33,8 @@ const MAX_KNOWN: usize = 1 << 14;
 /// The frames must save this much for each CNOT. A circuit that saves less was mostly written as it
 /// stands, and its own frames are those that later stages know (see `journal/spellings.md`).
 const LEAST_SAVING: i32 = GATE + GATE / 4;
+/// The same where a compiler's routing has been taken off. That circuit is known to be compiled.
+const LEAST_SAVING_UNROUTED: i32 = GATE / 8;
 /// A large tile is read only if so many stretches of it, of so many gates, save half of that.
 const SAMPLES: usize = 8;
 const SAMPLE_GATES: usize = 1024;
@@ -94,17 +96,18 @@ impl FrameRules {
         for side in (0..2).filter(|&side| frame.crossings[side]) {
             chain.apply(0, &self.crossings[side ^ usize::from(frame.is_reversed)])?;
         }
-        Some(chain.steps)
+        Some(chain.recorder.finish())
     }
 }
 
 pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
-    start_if(at.rules.frames.is_some() && !at.notes.is_walked, || {
-        Reading {
+    start_if(
+        at.rules.frames.is_some() && !at.notes.is_walked && !at.draft.routing.awaits_lap,
+        || Reading {
             gaps: Gaps::default(),
             is_sample: at.draft.tile.graph.len() > 4 * SAMPLES * SAMPLE_GATES,
-        }
-    })
+        },
+    )
 }
 
 struct Reading {
@@ -140,15 +143,17 @@ impl Stage for Reading {
 
     fn finish(mut self: Box<Self>, at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
         self.gaps.close(at.rules.frames.as_ref()?);
+        let least = match at.draft.routing.is_unrouted && at.draft.routing.is_compiled {
+            true => LEAST_SAVING_UNROUTED,
+            false => LEAST_SAVING,
+        };
         if self.is_sample {
-            return start_if(plan::frames(&self.gaps, LEAST_SAVING / 2).is_some(), || {
-                Reading {
-                    gaps: Gaps::default(),
-                    is_sample: false,
-                }
+            return start_if(plan::frames(&self.gaps, least / 2).is_some(), || Reading {
+                gaps: Gaps::default(),
+                is_sample: false,
             });
         }
-        let mut frames = plan::frames(&self.gaps, LEAST_SAVING)?;
+        let mut frames = plan::frames(&self.gaps, least)?;
         paulis::cross(at.rules.frames.as_ref()?, &self.gaps, &mut frames);
         Some(Box::new(Framing {
             frames: self.gaps.cnots.into_iter().zip(frames).collect(),

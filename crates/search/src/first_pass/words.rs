@@ -3,14 +3,13 @@
 //! Lowering leaves Hadamards that undo each other, or would but for a quarter turn between
 //! them. A library changes frame either with a gate that is its own inverse, or with a root of its flip.
 
-use std::ops::RangeFrom;
-
 use regraft_circuit::{Angle, Circuit, Kind, Op};
 use regraft_diff::Step;
 use regraft_diff::graph::{Node, Port};
 use regraft_rules::{Library, Pattern, Rule, RuleIx};
 
 use super::rules::named;
+use crate::recorder::Recorder;
 use crate::shape::Tokened;
 
 /// The most one-qubit gates in a row that are respelt together.
@@ -92,28 +91,20 @@ impl WordRules {
     pub(super) fn shorten(&self, circuit: &Circuit) -> Option<Vec<Step>> {
         let ops = circuit.gates.iter().map(|gate| gate.op.clone());
         let mut word: Word = ops.zip(0..).collect();
-        let (mut steps, mut numbers) = (Vec::new(), word.len() as u32..);
-        self.shorten_word(&mut word, &mut steps, &mut numbers);
-        (word.len() < circuit.gates.len()).then_some(steps)
+        let mut recorder = Recorder::new(word.len());
+        self.shorten_word(&mut word, &mut recorder);
+        (word.len() < circuit.gates.len()).then(|| recorder.finish())
     }
 
-    /// Shortens `word` by further `steps`, whose gates take the next `numbers`.
-    pub(super) fn shorten_word(
-        &self,
-        word: &mut Word,
-        steps: &mut Vec<Step>,
-        numbers: &mut RangeFrom<u32>,
-    ) {
+    /// Shortens `word` by further steps.
+    pub(super) fn shorten_word(&self, word: &mut Word, recorder: &mut Recorder) {
         while let Some((at, (ix, rule), angles)) = (self.shortenings.iter()).find_map(|listed| {
             let mut places = word.windows(listed.1.left.len()).enumerate();
             places.find_map(|(at, gates)| Some((at, listed, bind(&listed.1.left, gates)?)))
         }) {
-            steps.push(Step {
-                rule: *ix,
-                anchor: word[at].1,
-            });
+            let numbers = recorder.record(*ix, word[at].1, rule.right.len());
             let made = rule.right.iter().map(|pattern| pattern.gate(&angles).op);
-            word.splice(at..at + rule.left.len(), made.zip(&mut *numbers));
+            word.splice(at..at + rule.left.len(), made.zip(numbers));
         }
     }
 }

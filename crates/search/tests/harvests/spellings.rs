@@ -87,5 +87,6 @@ fn pauli_gates_that_went_through_cnots_are_taken_back() {
         };
         [&before[..], &reversed, &after].concat()
     };
-    assert!(left_by_first_pass(respelt(&plain(), in_cz)) <= left_by_first_pass(plain()));
+    let [left, usual] = [respelt(&plain(), in_cz), plain()].map(left_by_first_pass);
+    assert!(left <= usual, "{left} against {usual}");
 }

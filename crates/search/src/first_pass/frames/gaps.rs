@@ -8,6 +8,7 @@ use super::FrameRules;
 use super::paulis::CROSSED;
 use crate::first_pass::toffoli::EIGHTH;
 use crate::first_pass::words::Word;
+use crate::recorder::Recorder;
 use crate::shape::Tokened;
 
 /// The weight of a rotation or a flip. An `h` weighs half as much again.
@@ -169,9 +170,7 @@ fn spelt(rules: &FrameRules, letters: Letters) -> Vec<Op> {
 
 fn shortened(rules: &FrameRules, ops: Vec<Op>) -> Vec<Op> {
     let mut word: Word = ops.into_iter().zip(0..).collect();
-    rules
-        .words
-        .shorten_word(&mut word, &mut Vec::new(), &mut (0..));
+    rules.words.shorten_word(&mut word, &mut Recorder::new(0));
     word.into_iter().map(|(op, _)| op).collect()
 }
 

@@ -1,25 +1,20 @@
 //! Plans are proved whether they gain or not, and replayed and simulated.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use regraft_circuit::simulate::equal_up_to_phase;
 use regraft_circuit::{Angle, Circuit, Coupling, Gate, Op};
-use regraft_diff::{Snapshot, root_id};
 use regraft_rules::Library;
 
 use super::plan::{Planner, Style};
 use super::proof::NetworkProof;
 use super::region::Region;
-use crate::budget::{Budget, Meter};
-use crate::draft::Draft;
 use crate::first_pass::PassRules;
 use crate::first_pass::rules::QUARTER;
-use crate::instances::Instances;
+use crate::fixture::Fixture;
 use crate::order::layout;
-use crate::reuse::Placer;
 
 /// If it `is_routed`, its CNOTs keep to a grid of one to three columns.
 fn random_circuit(library: &Library, is_routed: bool, rng: &mut SmallRng) -> Circuit {
@@ -81,9 +76,9 @@ fn prove_random_plans(is_routed: bool) {
         let mut rng = SmallRng::seed_from_u64(seed);
         let circuit = random_circuit(&library, is_routed, &mut rng);
         let coupling = is_routed.then(|| Arc::new(Coupling::of_circuit(&circuit)));
-        let gates = Snapshot::of_root(circuit.clone(), root_id(&circuit, library.id()));
-        let mut draft = Draft::new(library.clone(), gates, &layout(&circuit), coupling.clone());
-        let region = Region::of_first(&draft, rules.cast, draft.tile.graph.order().into_iter());
+        let mut fixture = Fixture::new(&circuit, &layout(&circuit), coupling.clone());
+        let draft = &fixture.draft;
+        let region = Region::of_first(draft, rules.cast, draft.tile.graph.order().into_iter());
         let styles = [Style::all(&region), vec![Style::WIDE]].concat();
         let style = styles[rng.random_range(0..styles.len())];
         let mut planner = Planner::new(
@@ -95,17 +90,6 @@ fn prove_random_plans(is_routed: bool) {
         while planner.advance().is_some() {}
         let plan = planner.finish();
         let expected = draft.cost.two_qubit - plan.lead(1.0) as i64;
-        let budget = Budget {
-            until: None,
-            tries: None,
-            credits: u32::MAX,
-            stop: &AtomicBool::new(false),
-        };
-        let mut placer = Placer {
-            draft: &mut draft,
-            cache: &mut Instances::default(),
-            meter: &mut Meter::new(budget),
-        };
         // A landing alone takes thousands of steps.
         let (mut proof, instalment) = (
             NetworkProof::new(plan, &rules),
@@ -118,12 +102,13 @@ fn prove_random_plans(is_routed: bool) {
             {
                 unplaced = proof.left();
                 is_placed = (proof.land(&rules))
-                    .and_then(|()| proof.place(&rules, &mut placer))
+                    .and_then(|()| proof.place(&rules, &mut fixture.placer()))
                     .is_some();
             }
         }
         // An instalment is refused if it changes nothing, or if one part alone would close a cycle.
         refused += usize::from(!is_placed);
+        let draft = fixture.draft;
         assert!(
             !is_placed || draft.cost.two_qubit == expected,
             "seed {seed}"
@@ -154,8 +139,7 @@ fn a_plan_on_a_device_can_be_cut_anywhere() {
         let mut rng = SmallRng::seed_from_u64(seed);
         let circuit = random_circuit(&library, true, &mut rng);
         let coupling = Arc::new(Coupling::of_circuit(&circuit));
-        let gates = Snapshot::of_root(circuit.clone(), root_id(&circuit, library.id()));
-        let draft = Draft::new(library.clone(), gates, &layout(&circuit), Some(coupling));
+        let draft = Fixture::new(&circuit, &layout(&circuit), Some(coupling)).draft;
         let region = Region::of_first(&draft, cast, draft.tile.graph.order().into_iter());
         let (style, whole) = (Style::all(&region)[0], region.gates.len());
         let mut planner = Planner::new(region, style, 1, rng.random_range(0.1..0.8));
