@@ -137,3 +137,23 @@ fn unpack(blobs: &[u8]) -> Result<Arc<Library>, Box<dyn Error>> {
     }
     Ok(Arc::new(Library::parse(&text)?))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_library_is_refused_if_a_lemma_does_not_follow_by_its_steps() {
+        let checker = |steps: &str| {
+            let rules = "regraft-rules 1\ngate cx cost 1\ncx 0 1; cx 0 1 -> nothing\n";
+            let text = format!("{rules}lemmas 1\ncx 0 1 -> cx 0 1; cx 0 1; cx 0 1 by | {steps}\n");
+            Libraries::default().checker(&zstd::bulk::compress(text.as_bytes(), 1).unwrap())
+        };
+        assert_eq!(checker("0@0").unwrap().library().rules().len(), 2);
+        let refusal = checker("0@2").err().unwrap();
+        assert!(
+            refusal.starts_with("the rule library: lemma 1: "),
+            "{refusal}"
+        );
+    }
+}
