@@ -24,6 +24,9 @@ use crate::protocol::{Answer, Ask, Experience};
 
 /// How long a region's last diffs are waited for. Later ones are lost to the next round.
 const SETTLING: Duration = Duration::from_secs(3);
+/// Everyone waits meanwhile. So after this long, one tile in so many of a crowd's is not waited for.
+const STRAGGLING: Duration = Duration::from_millis(500);
+const STRAGGLER_PART: u32 = 4;
 const SETTLING_POLL: Duration = Duration::from_millis(30);
 /// After this long, a region is carried into the next round as it is.
 const GATHERING: Duration = Duration::from_secs(8);
@@ -127,8 +130,13 @@ impl Site {
 
     /// Returns once a region's workers have gone, and all that they found is in its best.
     async fn settle(&self, spec: &GroupSpec, root_cost: Cost, link: &StewardLink) {
+        let began = Instant::now();
         while let Some(Answer::Quote(Some(quote))) = link.ask(&Ask::Quote).await {
-            if quote.workers + quote.handovers == 0
+            let stragglers = match began.elapsed() >= STRAGGLING && quote.backlog_ms == 0 {
+                true => quote.crowd / STRAGGLER_PART,
+                false => 0,
+            };
+            if quote.workers + quote.handovers <= stragglers
                 && let Ok(best) = self.client.read_best(spec, None).await
                 && (best.rank).map_or(root_cost, |rank| rank.cost) <= quote.cost
             {

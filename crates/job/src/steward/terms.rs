@@ -6,6 +6,8 @@ use crate::pace::repeat_ms;
 pub(super) const MIN_TILE_GATES: usize = 1_000;
 /// A crowd gets tiles down to this size, if that keeps them apart.
 const MIN_DISJOINT_GATES: usize = 700;
+/// Until each gate has had so many milliseconds, overlap wastes more than tiles of this size do.
+const YOUNG_DISJOINT_GATES: (f64, usize) = (8.0, 450);
 /// Bounds a worker's memory, and the size of one message.
 const MAX_TILE_GATES: usize = 520_000;
 /// A worker asks for its next tile while it still holds the last, so some room must stay free.
@@ -160,9 +162,13 @@ impl Terms {
         } else {
             (gates as f64 / (crowd * SLACK + SPARE_TILES)) as usize
         };
+        let least_gates = match YOUNG_DISJOINT_GATES {
+            (ms, least) if spent_s * 1e3 < ms * gates as f64 => least,
+            _ => MIN_DISJOINT_GATES,
+        };
         let tile_gates = if gates < 2 * MIN_TILE_GATES {
             gates
-        } else if share < MIN_DISJOINT_GATES {
+        } else if share < least_gates {
             MIN_TILE_GATES
         } else {
             share.min(MAX_TILE_GATES)
@@ -248,6 +254,13 @@ mod tests {
         };
         let terms = Terms::new(2_000_000, 400, 0.0, 80_000, wants);
         assert_eq!((terms.tile_gates, terms.first_pass_ms), (2_000_000, 80_000));
+    }
+
+    #[test]
+    fn a_crowd_gets_smaller_tiles_and_no_shared_ones_while_wins_are_easy() {
+        let tile = |spent_s| Terms::new(85_000, 100, spent_s, 90_000, Wants::default()).tile_gates;
+        assert!(100 * tile(150.0) <= 85_000 * 4 / 5);
+        assert_eq!(tile(1_500.0), MIN_TILE_GATES);
     }
 
     #[test]

@@ -91,6 +91,15 @@ impl Board {
         self.circuits.retain(|_, circuit| circuit.is_open());
     }
 
+    /// Whether `catalogue` says more of some job. Most of its entries only list a group.
+    pub fn is_behind(&self, catalogue: &Catalogue) -> bool {
+        catalogue.jobs().iter().any(|(id, job)| {
+            self.jobs.get(id).is_none_or(|posting| {
+                posting.read < job.announcements.len() || (job.deleted && !posting.is_closed)
+            })
+        })
+    }
+
     fn take(
         &mut self,
         client: &Client,

@@ -1,11 +1,10 @@
 //! Which circuit a worker asks next. There is no queue and no master: each worker compares what a
 //! few circuits have lately paid for a core-second, and moves when another pays clearly more.
 
-use rand::Rng;
-use rand::seq::IndexedRandom;
-
 /// Moving costs a worker its tile, so the other circuit must pay this many times more.
 const INERTIA: f64 = 1.3;
+/// Regions of one input pay about the same, and their quotes differ mostly by chance.
+const SIBLING_INERTIA: f64 = 3.0;
 /// After so many refusals in a row, a worker waits where it is next refused.
 const MAX_REFUSALS: u32 = 3;
 
@@ -21,29 +20,38 @@ pub(super) struct Prospect {
     pub is_full: bool,
     /// Whether the worker holds a lease there.
     pub is_current: bool,
+    /// Whether it holds one in another region of the same input.
+    pub is_sibling: bool,
 }
 
-/// The index of the circuit to ask, and whether to wait there for room.
-pub(super) fn choose(all: &[Prospect], refusals: u32, rng: &mut impl Rng) -> Option<(usize, bool)> {
+/// The index of the circuit to ask, and whether to wait there for room. A worker with no lease draws
+/// one by size, by its `lot` from 0 to 1.
+pub(super) fn choose(all: &[Prospect], refusals: u32, lot: f64) -> Option<(usize, bool)> {
     if all.iter().any(|it| it.is_current) {
         let pull = |it: &Prospect| match (it.is_current, it.is_full) {
-            (true, _) => it
-                .worth
-                .map_or(0.0, |worth| worth * INERTIA)
-                .max(f64::MIN_POSITIVE),
-            (false, false) if refusals < MAX_REFUSALS => it.worth.unwrap_or(0.0),
+            (true, _) => it.worth.unwrap_or(0.0).max(f64::MIN_POSITIVE),
+            (false, false) if refusals < MAX_REFUSALS => {
+                it.worth.unwrap_or(0.0)
+                    / if it.is_sibling {
+                        SIBLING_INERTIA
+                    } else {
+                        INERTIA
+                    }
+            }
             (false, _) => 0.0,
         };
         let best = (0..all.len()).max_by(|&a, &b| pull(&all[a]).total_cmp(&pull(&all[b])));
         return Some((best?, false));
     }
     // Workers that start together must spread out, and size is all that they know.
-    let mut draw = |is_among: fn(&Prospect) -> bool| {
-        let among: Vec<usize> = (0..all.len()).filter(|&at| is_among(&all[at])).collect();
-        among
-            .choose_weighted(rng, |&at| all[at].gates)
-            .ok()
-            .copied()
+    let draw = |is_among: fn(&Prospect) -> bool| {
+        let mut among = (0..all.len()).filter(|&at| is_among(&all[at]));
+        let mut left = lot * among.clone().map(|at| all[at].gates).sum::<f64>();
+        let is_drawn = |&at: &usize| {
+            left -= all[at].gates;
+            left < 0.0
+        };
+        among.clone().find(is_drawn).or(among.next_back())
     };
     match draw(|it| it.is_untouched && !it.is_full).or_else(|| draw(|it| !it.is_full)) {
         Some(at) => Some((at, refusals >= MAX_REFUSALS)),
@@ -61,6 +69,7 @@ mod tests {
         is_untouched: false,
         is_full: false,
         is_current: false,
+        is_sibling: false,
     };
 
     #[test]
@@ -75,11 +84,21 @@ mod tests {
                 is_full,
                 ..PLAIN
             };
-            choose(&[current, other], 0, &mut rand::rng())
+            choose(&[current, other], 0, 0.5)
         };
         assert_eq!(choice(12.0, false), Some((0, false)));
         assert_eq!(choice(14.0, false), Some((1, false)));
         assert_eq!(choice(99.0, true), Some((0, false)));
+    }
+
+    #[test]
+    fn even_lots_share_a_crowd_out_evenly() {
+        let mut crowds = [0; 4];
+        for worker in 0..56 {
+            let lot = (f64::from(worker) + 0.5) / 56.0;
+            crowds[choose(&[PLAIN; 4], 0, lot).unwrap().0] += 1;
+        }
+        assert_eq!(crowds, [14; 4]);
     }
 
     #[test]
@@ -93,10 +112,9 @@ mod tests {
             is_untouched: true,
             ..PLAIN
         };
-        let rng = &mut rand::rng();
-        assert_eq!(choose(&[PLAIN, untouched], 0, rng), Some((1, false)));
-        assert_eq!(choose(&[full, PLAIN], 1, rng), Some((1, false)));
-        assert_eq!(choose(&[full], 1, rng), Some((0, true)));
-        assert_eq!(choose(&[], 0, rng), None);
+        assert_eq!(choose(&[PLAIN, untouched], 0, 0.5), Some((1, false)));
+        assert_eq!(choose(&[full, PLAIN], 1, 0.5), Some((1, false)));
+        assert_eq!(choose(&[full], 1, 0.5), Some((0, true)));
+        assert_eq!(choose(&[], 0, 0.5), None);
     }
 }

@@ -241,6 +241,7 @@ impl CircuitHandle {
             is_untouched: rate.is_some_and(|rate| rate.seconds == 0.0),
             is_full: state.full_until > Some(now),
             is_current,
+            is_sibling: false,
         })
     }
 

@@ -176,7 +176,7 @@ impl WorkerPool {
                 tokio::time::sleep(pause).await;
             }
             tokio::select! {
-                _ = catalogue.changed() => {}
+                _ = catalogue.wait_for(|catalogue| board.is_behind(catalogue)) => {}
                 () = tokio::time::sleep(SWEEP) => {}
                 _ = host.stopped() => break,
             }

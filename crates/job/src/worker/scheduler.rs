@@ -150,14 +150,28 @@ impl WorkerPool {
             {
                 circuit.hear(quote);
             }
-            circuit.prospect(worker, current.is_some_and(|it| Arc::ptr_eq(it, circuit)))
+            Some(Prospect {
+                is_sibling: current.is_some_and(|it| it.is_sibling_of(circuit)),
+                ..circuit.prospect(worker, current.is_some_and(|it| Arc::ptr_eq(it, circuit)))?
+            })
         };
         let (usable, prospects): (Vec<_>, Vec<Prospect>) = circuits
             .iter()
             .filter_map(|circuit| Some((circuit, prospect(circuit)?)))
             .unzip();
-        let (at, would_wait) = choose(&prospects, refusals, &mut rand::rng())?;
+        let is_crowd = current.is_none() && refusals == 0 && self.all_workers() >= 2 * usable.len();
+        let lot = is_crowd.then(|| self.even_lot()).flatten();
+        let (at, would_wait) = choose(&prospects, refusals, lot.unwrap_or_else(rand::random))?;
         Some((usable[at].clone(), would_wait))
+    }
+
+    /// A lot from this node's own stretch of them, so that a crowd spreads more evenly than by chance.
+    fn even_lot(&self) -> Option<f64> {
+        let cluster = self.client.cluster()?;
+        let mut searchers = cluster.members().iter().filter(|it| it.search);
+        let count = searchers.clone().count();
+        let place = searchers.position(|it| it.name == self.node)?;
+        Some((place as f64 + rand::random::<f64>()) / count as f64)
     }
 
     /// Asks, in the background, how one circuit drawn by size and one drawn evenly are doing, and
