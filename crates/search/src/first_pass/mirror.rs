@@ -1,24 +1,26 @@
 //! Compute, use, uncompute: dropping the gates that are later undone, and whose result nothing reads.
 //!
 //! The stage works on whole Toffolis, so it runs before any other has respelt them. It cancels those
-//! that can be brought together, drops the dead pairs of [mirrors](plan), and does both again until
+//! that can be brought together, drops the dead pairs of [mirrors](dead), and does both again until
 //! nothing is left. Then it takes needless [controls](control) off, and last gives the Toffolis that
 //! mirrors have left their relative-phase form.
 
+mod batch;
 mod control;
-mod growth;
-mod plan;
-mod proof;
+mod dead;
+mod relax;
 
 use regraft_diff::MAX_REWRITE_GATES;
 use regraft_diff::graph::Node;
 
-use self::plan::{Aim, Survey};
-use super::toffoli::Toffoli;
+use self::batch::Batch;
+use super::toffoli::starts_zigzag;
 use super::{PassRules, Setting, Stage};
 use crate::prover::Unproved;
 use crate::prover::toffoli::atom::{Atom, Name, Shape};
 use crate::prover::toffoli::net::{Net, Refusal};
+use crate::prover::toffoli::sweep;
+use crate::prover::toffoli::values::Values;
 use crate::reuse::Placer;
 
 /// The gates or atoms taken between two looks at the clock.
@@ -31,13 +33,10 @@ const WORK_A_TRY: u64 = 4;
 /// remove. A mirror that removes little often uncovers much.
 const GATES_A_GATE: usize = 4;
 const GATES_A_CNOT: usize = 50;
-
-/// Whatever they remove, they end after this many tries for each gate and this part of the worker's
-/// stay, since cheaper stages wait.
-const TRIES_A_GATE: u64 = 8;
-const STAY_PART: u64 = 4;
 /// What reading a tile and its first survey take for each gate.
 const OUTLAY: u64 = 4;
+
+type Lift = fn(&mut Net, Name) -> Option<()>;
 
 enum Task {
     /// Toffolis first, so that no part of one is taken for a smaller atom.
@@ -48,24 +47,37 @@ enum Task {
     Uncontrol(Vec<Atom>),
 }
 
+/// What is to become of the gates that mirror each other.
+#[derive(Clone, Copy)]
+enum Aim {
+    Drop,
+    Relax,
+}
+
+struct Survey {
+    aim: Aim,
+    values: Values,
+    /// Those not proved yet.
+    batches: Vec<Batch>,
+    /// Whether some goals have been left for the next survey.
+    is_partial: bool,
+}
+
 struct Mirrors {
     net: Net,
+    lifts: &'static [Lift],
     task: Option<Task>,
-    /// The tile's gates that were read.
-    gates: Name,
     /// Whether a mirror has lost gates, or has turned out too large, since the last survey.
     is_stirred: bool,
     /// Words that were shortened make a mirror larger than it seems.
     max_gates: usize,
     /// How many more gates the proofs of mirrors may pass.
     allowance: usize,
-    /// The tries that are left for them.
-    tries: u64,
 }
 
 pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
     let (tile, kinds) = (&at.draft.tile, at.rules.gadgets.filter(|_| at.is_free())?);
-    let is_toffoli = |&node: &Node| Toffoli::at(kinds, tile, node, |_| true).is_some();
+    let is_toffoli = |&node: &Node| starts_zigzag(kinds, tile, node);
     at.draft.library.has_stage("mirrors").then_some(())?;
     tile.graph
         .nodes()
@@ -73,11 +85,21 @@ pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
         .nth(1 + tile.graph.len() / GATES_A_TOFFOLI)?;
     Some(Box::new(Mirrors {
         net: Net::new(at.draft.library.clone(), tile.graph.wire_count())?,
+        lifts: match at.draft.library.has_stage("wide_mirrors") {
+            true => &[
+                Net::lift_toffoli,
+                Net::lift_margolus,
+                Net::lift_triad,
+                Net::lift_gadget,
+                Net::lift_wide,
+                Net::lift_maslov,
+                Net::lift_commutator,
+            ],
+            false => &[Net::lift_toffoli, Net::lift_margolus, Net::lift_gadget],
+        },
         task: None,
-        gates: 0,
         is_stirred: false,
         max_gates: MAX_REWRITE_GATES * 7 / 8,
-        tries: TRIES_A_GATE * tile.graph.len() as u64 + at.draft.stay / STAY_PART,
         allowance: GATES_A_GATE * tile.graph.len(),
     }))
 }
@@ -89,12 +111,11 @@ impl Stage for Mirrors {
 
     fn take(&mut self, _: &PassRules, placer: &mut Placer<'_, '_>, node: Node, _: &mut Vec<Node>) {
         self.net.push(&placer.draft.tile, node);
-        self.gates = self.net.names();
     }
 
     fn advance(&mut self, _: &PassRules, placer: &mut Placer<'_, '_>) -> Option<()> {
         self.task = Some(match self.task.take() {
-            None => Task::Lift(0, 0..self.gates),
+            None => Task::Lift(0, 0..self.net.names()),
             Some(Task::Lift(round, names)) => self.lift(round, names),
             Some(Task::Cancel(atoms)) => self.cancel(atoms, placer),
             Some(Task::Prove(survey)) => self.prove(survey, placer)?,
@@ -107,8 +128,7 @@ impl Stage for Mirrors {
 
 impl Mirrors {
     fn lift(&mut self, round: usize, mut names: std::ops::Range<Name>) -> Task {
-        let Some(lift) = [Net::lift_toffoli, Net::lift_margolus, Net::lift_gadget].get(round)
-        else {
+        let Some(lift) = self.lifts.get(round) else {
             self.shorten_words();
             return Task::Cancel(self.classical_atoms());
         };
@@ -117,7 +137,7 @@ impl Mirrors {
             self.net.work += 1;
         }
         match names.is_empty() {
-            true => Task::Lift(round + 1, 0..self.gates),
+            true => Task::Lift(round + 1, 0..self.net.names()),
             false => Task::Lift(round, names),
         }
     }
@@ -175,44 +195,54 @@ impl Mirrors {
     }
 
     fn survey(&mut self, aim: Aim) -> Task {
-        let survey = Survey::new(&self.net, aim);
-        self.net.work += 2 * survey.size() as u64;
-        Task::Prove(Box::new(survey))
+        let values = Values::new(&self.net);
+        let goals = match aim {
+            Aim::Drop => dead::goals(&self.net, &values),
+            Aim::Relax => relax::goals(&values),
+        };
+        let (batches, is_partial) = batch::sort(&values, goals, self.max_gates);
+        self.net.work += 6 * values.events.len() as u64;
+        Task::Prove(Box::new(Survey {
+            aim,
+            values,
+            batches,
+            is_partial,
+        }))
     }
 
     fn prove(&mut self, mut survey: Box<Survey>, placer: &mut Placer<'_, '_>) -> Option<Task> {
-        let Some(mirror) = survey.next_mirror(self.max_gates.min(self.allowance)) else {
+        let Some(batch) = survey.batches.pop() else {
             return match (survey.aim, std::mem::take(&mut self.is_stirred)) {
                 (Aim::Drop, true) => {
                     self.shorten_words();
                     Some(Task::Cancel(self.classical_atoms()))
                 }
                 (Aim::Drop, false) => Some(Task::Uncontrol(self.classical_atoms())),
-                (Aim::Relax, is_stirred) => is_stirred.then(|| self.survey(Aim::Relax)),
+                (Aim::Relax, is_stirred) => {
+                    (is_stirred && survey.is_partial).then(|| self.survey(Aim::Relax))
+                }
             };
         };
+        let Batch { gates, gain, .. } = batch;
         // One that is too large is taken again and again, each time for less.
-        let is_spent =
-            2 * mirror.gates > self.max_gates && mirror.gates > GATES_A_CNOT * mirror.gain;
-        if mirror.gain > 0 && !is_spent && self.tries > 0 {
-            self.allowance -= mirror.gates;
-            let result = self
-                .net
-                .attempt(placer, |net| proof::prove(net, &mirror.pairs, survey.aim));
-            self.tries = self.tries.saturating_sub(self.net.work / WORK_A_TRY);
+        let is_spent = 2 * gates > self.max_gates && gates > GATES_A_CNOT * gain;
+        if gates <= self.allowance + GATES_A_CNOT * gain && !is_spent {
+            let goals = batch.into_goals();
+            let result =
+                (self.net).attempt(placer, |net| sweep::prove(net, &survey.values, &goals));
             match result {
-                Ok(()) => self.allowance += GATES_A_CNOT * mirror.gain,
-                Err(Refusal::TooLarge(gates)) => {
-                    self.max_gates = mirror.gates * MAX_REWRITE_GATES / gates * 15 / 16;
+                Ok(()) => self.allowance += GATES_A_CNOT * gain,
+                Err(Refusal::TooLarge(size)) => {
+                    self.max_gates = self
+                        .max_gates
+                        .min(gates * MAX_REWRITE_GATES / size * 15 / 16);
+                    survey.is_partial = true;
                 }
-                Err(refusal) => {
-                    if matches!(refusal, Refusal::Underived) {
-                        placer.meter.proved(Err::<(), _>(Unproved::Differs));
-                    }
-                    return Some(Task::Prove(survey));
-                }
+                Err(Refusal::Underived) => _ = placer.meter.proved(Err::<(), _>(Unproved::Differs)),
+                Err(Refusal::Failed) => {}
             }
-            self.is_stirred = true;
+            self.allowance = self.allowance.saturating_sub(gates);
+            self.is_stirred |= matches!(result, Ok(()) | Err(Refusal::TooLarge(_)));
         }
         Some(Task::Prove(survey))
     }

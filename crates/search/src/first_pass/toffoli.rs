@@ -68,6 +68,24 @@ pub(super) fn is_end(kinds: GadgetRules, tile: &Tokened, cnot: Node, forwards: b
     chain.count() % 2 == 0
 }
 
+/// Whether `node` is the first of three CNOTs onto one wire, the outer two alike, with opposite eighths or
+/// sixteenths between. Each gate with two or three controls has such, exact or not.
+pub(super) fn starts_zigzag(kinds: GadgetRules, tile: &Tokened, node: Node) -> bool {
+    let next = |cnot: Node| {
+        (tile.token(cnot).kind() == kinds.cnot).then_some(())?;
+        let rz = tile.beside(target(cnot), true)?;
+        let turns = (tile.token(rz.node()).kind() == kinds.rz).then(|| tile.graph.op(rz.node()))?;
+        let after = tile.beside(rz, true).filter(|port| port.side() == 1)?;
+        Some((turns.angle.as_turns()?, after.node()))
+    };
+    let zigzag = next(node).and_then(|(one, second)| Some((one, next(second)?)));
+    zigzag.is_some_and(|(one, (two, third))| {
+        one == two.wrapping_neg()
+            && [EIGHTH, EIGHTH / 2].contains(&one.min(two))
+            && past_turns(kinds, tile, control(node), true) == Some(control(third))
+    })
+}
+
 fn control(cnot: Node) -> Port {
     Port::new(cnot, 0)
 }

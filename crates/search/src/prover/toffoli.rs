@@ -2,8 +2,13 @@
 //!
 //! A [`Net`] is a copy of the tile. [Lifting](lift) groups its gates into [atoms](atom), however they
 //! were spelt. A planner then makes [moves] within [`Net::attempt`], and each writes its own steps.
+//! Or it reads the net's [values], and hands [goals](sweep::Goal) about equal ones to the [sweep].
 
 pub(crate) mod atom;
+mod cells;
 mod lift;
 mod moves;
 pub(crate) mod net;
+pub(crate) mod sweep;
+pub(crate) mod values;
+mod wide;

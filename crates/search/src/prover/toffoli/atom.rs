@@ -7,6 +7,8 @@ pub(crate) type Name = u32;
 /// A gate, and one of its sides.
 pub(crate) type End = (Name, usize);
 
+pub(crate) const MAX_LEGS: usize = 4;
+
 /// What an atom is. `needs.txt` spells the larger ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Shape {
@@ -22,6 +24,15 @@ pub(crate) enum Shape {
     Toffoli,
     /// A Toffoli up to phases, in three CNOTs.
     Margolus,
+    /// Four CNOTs from two wires in turn onto a third, with opposite rotations between.
+    Triad,
+    /// A flip with three controls, in 14 CNOTs.
+    WideToffoli,
+    /// The same up to phases, in seven.
+    WideMargolus,
+    /// The same up to other phases, in six: `rc3x` with `true`, or else its inverse. It is a Margolus gate with a
+    /// Toffoli's square for its middle CNOT.
+    Maslov(bool),
 }
 
 /// Gates with consecutive names, that follow each other directly on each of their wires.
@@ -52,6 +63,8 @@ pub(crate) enum Part {
     Control,
     /// A gadget, on the wire of its rotation.
     Gadget,
+    /// A triad, on its third wire.
+    Triad,
     X,
     Target,
     /// The ten gates on the target of a Toffoli.
@@ -65,6 +78,7 @@ impl Part {
         match self {
             Part::Rz | Part::Control | Part::X | Part::Target => 1,
             Part::Gadget => 3,
+            Part::Triad => 7,
             Part::Square => 10,
             Part::Rigid(gates, _) => gates,
         }
@@ -73,10 +87,21 @@ impl Part {
     /// The side of its first and last gates that is on the wire.
     fn side(self) -> usize {
         match self {
-            Part::Gadget | Part::Target => 1,
+            Part::Gadget | Part::Triad | Part::Target => 1,
             Part::Rigid(_, side) => side,
             _ => 0,
         }
+    }
+
+    /// The lemmas that take it forwards past half a swap, and back.
+    pub fn hops(self) -> Option<[&'static str; 2]> {
+        Some(match self {
+            Part::Rz => ["board_rz", "alight_rz"],
+            Part::Control => ["board_control", "alight_control"],
+            Part::Gadget => ["board_gadget", "alight_gadget"],
+            Part::Triad => ["board_triad", "alight_triad"],
+            _ => return None,
+        })
     }
 
     /// The lemma that puts `late` before this part.
@@ -91,6 +116,13 @@ impl Part {
             (Part::Gadget, Part::Rz) => "gadget_past_rz",
             (Part::Gadget, Part::Control) => "gadget_past_control",
             (Part::Gadget, Part::Gadget) => "gadget_past_gadget",
+            (Part::Rz, Part::Triad) => "rz_past_triad",
+            (Part::Control, Part::Triad) => "control_past_triad",
+            (Part::Gadget, Part::Triad) => "gadget_past_triad",
+            (Part::Triad, Part::Triad) => "triad_past_triad",
+            (Part::Triad, Part::Rz) => "triad_past_rz",
+            (Part::Triad, Part::Control) => "triad_past_control",
+            (Part::Triad, Part::Gadget) => "triad_past_gadget",
             (Part::X, Part::Target) => "x_past_target",
             (Part::X, Part::Square) => "x_past_square",
             (Part::Target, Part::X) => "target_past_x",
@@ -110,13 +142,47 @@ impl Shape {
             Shape::Gadget => 3,
             Shape::Toffoli => 15,
             Shape::Margolus => 9,
+            Shape::Triad => 7,
+            Shape::WideToffoli => 31,
+            Shape::WideMargolus => 17,
+            Shape::Maslov(_) => 18,
             _ => 1,
+        }
+    }
+
+    pub fn cnots(self) -> usize {
+        match self {
+            Shape::Cx => 1,
+            Shape::Gadget => 2,
+            Shape::Margolus => 3,
+            Shape::Triad => 4,
+            Shape::Toffoli | Shape::Maslov(_) => 6,
+            Shape::WideMargolus => 7,
+            Shape::WideToffoli => 14,
+            _ => 0,
+        }
+    }
+
+    /// The classical gate that undoes this one.
+    pub fn inverse(self) -> Shape {
+        match self {
+            Shape::Maslov(is_inverse) => Shape::Maslov(!is_inverse),
+            _ => self,
+        }
+    }
+
+    /// Its relative-phase form.
+    pub fn relaxed(self) -> Shape {
+        match self {
+            Shape::Toffoli => Shape::Margolus,
+            Shape::WideToffoli => Shape::WideMargolus,
+            _ => self,
         }
     }
 
     /// The parts of each leg in time order, with the place of each one's first gate.
     fn legs(self) -> &'static [&'static [(Part, u32)]] {
-        use Part::{Control, Gadget, Rigid, Rz, Square, Target, X};
+        use Part::{Control, Gadget, Rigid, Rz, Square, Target, Triad, X};
         match self {
             Shape::Rz => &[&[(Rz, 0)]],
             Shape::X => &[&[(X, 0)]],
@@ -140,14 +206,59 @@ impl Shape {
                 &[(Control, 2), (Control, 6)],
                 &[(Rigid(9, 0), 0)],
             ],
+            Shape::Triad => &[
+                &[(Control, 2), (Control, 6)],
+                &[(Control, 0), (Control, 4)],
+                &[(Triad, 0)],
+            ],
+            Shape::WideToffoli => &[
+                &[
+                    (Rz, 0),
+                    (Control, 3),
+                    (Control, 5),
+                    (Control, 8),
+                    (Control, 12),
+                    (Control, 21),
+                    (Control, 29),
+                ],
+                &[
+                    (Rz, 1),
+                    (Gadget, 3),
+                    (Control, 6),
+                    (Control, 10),
+                    (Control, 17),
+                    (Control, 25),
+                ],
+                &[
+                    (Rz, 2),
+                    (Triad, 6),
+                    (Control, 15),
+                    (Control, 19),
+                    (Control, 23),
+                    (Control, 27),
+                ],
+                &[(Rigid(18, 0), 13)],
+            ],
+            Shape::WideMargolus => &[
+                &[(Control, 8)],
+                &[(Control, 4), (Control, 12)],
+                &[(Control, 2), (Control, 6), (Control, 10), (Control, 14)],
+                &[(Rigid(17, 0), 0)],
+            ],
+            Shape::Maslov(_) => &[
+                &[(Control, 2), (Control, 15)],
+                &[(Control, 5), (Control, 9)],
+                &[(Control, 7), (Control, 11)],
+                &[(Rigid(18, 0), 0)],
+            ],
         }
     }
 
     /// Whether it flips its last wire where all its others are 1, up to a phase.
     pub fn is_classical(self) -> bool {
         matches!(
-            self,
-            Shape::X | Shape::Cx | Shape::Toffoli | Shape::Margolus
+            self.relaxed(),
+            Shape::X | Shape::Cx | Shape::Margolus | Shape::WideMargolus | Shape::Maslov(_)
         )
     }
 }
@@ -159,6 +270,15 @@ impl Atom {
 
     pub fn width(self) -> usize {
         self.shape.legs().len()
+    }
+
+    /// The rotation that gives its angle, if it is only a phase.
+    pub fn rotation(self) -> Option<Name> {
+        match self.shape {
+            Shape::Rz => Some(self.first),
+            Shape::Gadget | Shape::Triad => Some(self.first + 1),
+            _ => None,
+        }
     }
 
     pub fn leg(self, index: usize) -> Leg {
@@ -195,10 +315,15 @@ impl Leg {
 
     pub fn axis(self) -> Option<Axis> {
         match self.atom.shape.legs()[self.index][0].0 {
-            Part::Rz | Part::Control | Part::Gadget => Some(Axis::Z),
+            Part::Rz | Part::Control | Part::Gadget | Part::Triad => Some(Axis::Z),
             Part::X | Part::Target | Part::Square => Some(Axis::X),
             Part::Rigid(..) => None,
         }
+    }
+
+    /// Whether it leaves its wire's value as it is.
+    pub fn is_read(self) -> bool {
+        self.axis() == Some(Axis::Z)
     }
 
     pub fn commutes_with(self, other: Leg) -> bool {

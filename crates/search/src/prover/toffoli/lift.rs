@@ -15,11 +15,11 @@ const MAX_ROTATIONS: usize = 8;
 type Gadget = [Name; 3];
 
 impl Net {
-    fn is_single(&self, name: Name, shape: Shape) -> bool {
+    pub(super) fn is_single(&self, name: Name, shape: Shape) -> bool {
         self.atom(name).shape == shape
     }
 
-    fn is_rotation_by(&self, name: Name, turns: u64) -> bool {
+    pub(super) fn is_rotation_by(&self, name: Name, turns: u64) -> bool {
         self.is_single(name, Shape::Rz) && self.angle(name).as_turns() == Some(turns)
     }
 
@@ -30,7 +30,7 @@ impl Net {
     }
 
     /// The rotation that is next on a CNOT's target, and the CNOT onto that wire after it.
-    fn hop(&self, cnot: Name, forwards: bool) -> Option<[Name; 2]> {
+    pub(super) fn hop(&self, cnot: Name, forwards: bool) -> Option<[Name; 2]> {
         let rz = self.beside((cnot, 1), forwards)?;
         let (next, side) = self
             .is_single(rz.0, Shape::Rz)
@@ -38,7 +38,7 @@ impl Net {
         (side == 1 && self.is_single(next, Shape::Cx)).then_some([rz.0, next])
     }
 
-    fn share_control(&self, early: Name, late: Name) -> bool {
+    pub(super) fn share_control(&self, early: Name, late: Name) -> bool {
         self.past_rotations((early, 0), true) == Some((late, 0))
     }
 
@@ -68,6 +68,11 @@ impl Net {
 
     /// Lifts the Toffoli whose square of four CNOTs starts with `first`, if there is one.
     pub fn lift_toffoli(&mut self, first: Name) -> Option<()> {
+        self.lift_square(first, None)
+    }
+
+    /// The same, if it is known on which side of the square its target's own rotation is.
+    pub(super) fn lift_square(&mut self, first: Name, is_single_last: Option<bool>) -> Option<()> {
         let ([_, one, second, two, third], turns) = self.zigzag(first)?;
         let [three, fourth] = self.hop(third, true)?;
         (self.is_rotation_by(three, turns) && self.share_control(second, fourth)).then_some(())?;
@@ -99,8 +104,9 @@ impl Net {
             self.rewrite("reverse_gadget", &[gadget], &[gadget])?;
         }
 
-        let is_single_last =
-            self.is_single_beside((fourth, 1), true) > self.is_single_beside((first, 1), false);
+        let is_single_last = is_single_last.unwrap_or_else(|| {
+            self.is_single_beside((fourth, 1), true) > self.is_single_beside((first, 1), false)
+        });
         let lemma = match (turns == EIGHTH, is_single_last) {
             (true, false) => "lift_plus_before",
             (true, true) => "lift_plus_after",
@@ -127,7 +133,7 @@ impl Net {
     }
 
     /// Merges a rotation with all those that stand beside it on one side.
-    fn merge_beside(&mut self, rz: Name, forwards: bool) -> Option<()> {
+    pub(super) fn merge_beside(&mut self, rz: Name, forwards: bool) -> Option<()> {
         while let Some((other, _)) = self.beside((rz, 0), forwards)
             && self.is_single(other, Shape::Rz)
         {
@@ -170,7 +176,11 @@ impl Net {
     }
 
     /// Sorts a stretch of controls and gadgets by `rank`, after the single rotations among them.
-    fn sort_parts(&mut self, [first, last]: [End; 2], rank: impl Fn(Name) -> u8) -> Option<()> {
+    pub(super) fn sort_parts(
+        &mut self,
+        [first, last]: [End; 2],
+        rank: impl Fn(Name) -> u8,
+    ) -> Option<()> {
         let (mut parts, mut end) = (Vec::new(), first);
         loop {
             let (name, side) = end;
@@ -217,6 +227,23 @@ impl Net {
             &[&[open, before], &inner[..], &after].concat(),
             time,
         );
+        Some(())
+    }
+
+    /// Lifts the triad that starts with `first`, if there is one.
+    pub fn lift_triad(&mut self, first: Name) -> Option<()> {
+        let [one, second] = self
+            .is_single(first, Shape::Cx)
+            .then(|| self.hop(first, true))??;
+        let [two, third] = self.hop(second, true)?;
+        let [three, fourth] = self.hop(third, true)?;
+        (self.share_control(first, third) && self.share_control(second, fourth)).then_some(())?;
+        (self.angle(one) == self.angle(three) && *self.angle(two) == -self.angle(one))
+            .then_some(())?;
+        self.sort_parts([(first, 0), (third, 0)], |_| 1)?;
+        self.sort_parts([(second, 0), (fourth, 0)], |_| 1)?;
+        let gates = [first, one, second, two, third, three, fourth];
+        self.group(Shape::Triad, &gates, self.time(second));
         Some(())
     }
 

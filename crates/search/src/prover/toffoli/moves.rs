@@ -98,19 +98,22 @@ impl Net {
         Some(())
     }
 
-    /// Makes `wire` the first control of a Toffoli.
-    pub fn lead_with(&mut self, toffoli: Atom, wire: u32) -> Option<()> {
-        match self.wire_of(toffoli.leg(0)) == wire {
-            true => Some(()),
-            false => self.rewrite("reverse_toffoli", &[toffoli], &[toffoli]),
-        }
+    /// Makes `wire` the first leg of a Toffoli, a gadget or a triad. It must be one of the first two.
+    pub fn lead_with(&mut self, atom: Atom, wire: u32) -> Option<()> {
+        let lemma = match atom.shape {
+            _ if self.wire_of(atom.leg(0)) == wire => return Some(()),
+            Shape::Gadget => "reverse_gadget",
+            Shape::Triad => "reverse_triad",
+            _ => "reverse_toffoli",
+        };
+        self.rewrite(lemma, &[atom], &[atom])
     }
 
-    /// Whether both are the same gate.
+    /// Whether one undoes the other.
     pub fn are_alike(&self, one: Atom, other: Atom) -> bool {
         let has =
             |ours: usize, theirs| self.wire_of(one.leg(ours)) == self.wire_of(other.leg(theirs));
-        one.shape == other.shape
+        one.shape.inverse() == other.shape
             && ((0..one.width()).all(|leg| has(leg, leg))
                 || one.shape == Shape::Toffoli && has(0, 1) && has(1, 0) && has(2, 2))
     }
@@ -125,22 +128,78 @@ impl Net {
         .then_some(early)
     }
 
+    /// Brings `late` to just after `early`, which is on the same wires.
+    fn bring_after(&mut self, early: Atom, late: Atom) -> Option<()> {
+        self.lead_with(late, self.wire_of(early.leg(0)))?;
+        (early.legs().zip(late.legs())).try_for_each(|(goal, leg)| self.bring(leg, goal, true))
+    }
+
     /// Brings an atom to its inverse, and cancels them.
     pub fn cancel(&mut self, early: Atom, late: Atom) -> Option<()> {
+        if early.target().axis().is_none() {
+            let word = self.shorten(self.beside(early.target().end(true), true))?;
+            (word.into_iter()).try_for_each(|x| self.pass_cube_with_x(x, late))?;
+        }
+        self.bring_after(early, late)?;
         let lemma = match early.shape {
             Shape::X => "cancel_x",
             Shape::Cx => "cancel_cx",
-            Shape::Gadget => "cancel_gadgets",
             Shape::Margolus => "cancel_margolus",
-            _ => {
-                self.lead_with(late, self.wire_of(early.leg(0)))?;
-                "cancel_toffolis"
+            Shape::WideToffoli | Shape::WideMargolus | Shape::Maslov(_) => {
+                return self.cancel_wide(early, late);
             }
+            _ => "cancel_toffolis",
         };
-        for (goal, leg) in early.legs().zip(late.legs()) {
-            self.bring(leg, goal, true)?;
-        }
         self.rewrite(lemma, &[early, late], &[])
+    }
+
+    /// Brings a phase to one on the same stretches of wire, and adds it to that.
+    pub fn merge(&mut self, own: Atom, other: Atom) -> Option<()> {
+        self.bring_after(own, other)?;
+        let lemma = match own.shape {
+            Shape::Rz => "merge_rz",
+            Shape::Gadget => "merge_gadgets",
+            _ => "merge_triads",
+        };
+        self.rewrite(lemma, &[own, other], &[own])
+    }
+
+    /// Removes a phase whose angle is 0, and splits a gadget whose angle is pi.
+    pub fn clear(&mut self, phase: Atom) -> Option<()> {
+        let lemma = match (phase.shape, self.angle(phase.rotation()?).as_turns()) {
+            (Shape::Rz, Some(0)) => "drop_zero",
+            (Shape::Gadget, Some(0)) => "drop_zero_gadget",
+            (Shape::Triad, Some(0)) => "drop_zero_triad",
+            (Shape::Gadget, Some(turns)) if turns == 2 * QUARTER => {
+                let singles = [(); 2].map(|()| self.fresh(Shape::Rz, 0));
+                return self.rewrite("split_pauli_gadget", &[phase], &singles);
+            }
+            _ => return Some(()),
+        };
+        self.rewrite(lemma, &[phase], &[])
+    }
+
+    /// Splits a Toffoli into a Margolus gate that uses `wire` once, and phases. Those of an early
+    /// gate follow it. Those of a late one are their inverses, in the same order, and precede it.
+    pub fn relax(&mut self, toffoli: Atom, wire: u32, is_early: bool) -> Option<(Atom, Vec<Atom>)> {
+        if toffoli.shape == Shape::WideToffoli {
+            return self.relax_wide(toffoli, is_early);
+        }
+        self.lead_with(toffoli, wire)?;
+        let margolus = self.fresh(Shape::Margolus, self.time(toffoli.first));
+        let shapes = [
+            Shape::Rz,
+            Shape::Rz,
+            Shape::Rz,
+            Shape::Gadget,
+            Shape::Gadget,
+        ];
+        let phases @ [a, b, c, pair, cz] = shapes.map(|shape| self.fresh(shape, 0));
+        match is_early {
+            true => self.rewrite("relax_early", &[toffoli], &[margolus, a, b, c, pair, cz])?,
+            false => self.rewrite("relax_late", &[toffoli], &[cz, pair, a, b, c, margolus])?,
+        }
+        Some((margolus, phases.into()))
     }
 
     /// The one-qubit gates in a row that start at `first`.

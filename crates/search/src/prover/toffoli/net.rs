@@ -50,6 +50,7 @@ struct Step {
 }
 
 /// Why an attempt changed nothing.
+#[derive(Debug)]
 pub(crate) enum Refusal {
     /// A lemma did not fit.
     Underived,
