@@ -10,13 +10,17 @@
 mod decode;
 mod estimate;
 mod plan;
+mod settled;
 mod sums;
 mod values;
 
+use std::cmp::Reverse;
 use std::ops::RangeInclusive;
 
 use regraft_diff::graph::{Node, Port};
+use rustc_hash::FxHashSet;
 
+use self::settled::Settled;
 use self::values::{Known, Values};
 use super::PassRules;
 use super::stage::{Setting, Stage, start_if};
@@ -27,11 +31,22 @@ use crate::shape::Tokened;
 /// The fewest CNOTs in a column. Shorter ones gain next to nothing.
 const MIN_CNOTS: usize = 5;
 /// The most gates in a column. A longer one is taken in parts.
-const MAX_GATES: usize = 128;
+const MAX_GATES: usize = 512;
 /// The fewest CNOTs before a seam. Small tables do better in one column.
 const MIN_PART: usize = 16;
 /// How far a column's span reaches beyond its gates, in the mean gap between them.
 const MARGIN_GAPS: u64 = 4;
+
+/// A column looks for lighter ones beside so many of its CNOTs, and so far along each source.
+const SAMPLED_CNOTS: usize = 24;
+const ROW_GATES: usize = 96;
+
+/// The beam is one wider for so many tries that each gate of the tile has ahead of it. It then takes a
+/// sixteenth of the time where all is tables. Four times the width saves about 3% of a column.
+const TRIES_A_WIDTH: u64 = 6;
+const WIDTHS: [u64; 2] = [16, 2048];
+/// Its width if the time is not known.
+const USUAL_WIDTH: u64 = 64;
 
 /// Some labels of the tile, which stand for times.
 type Span = RangeInclusive<u64>;
@@ -43,30 +58,42 @@ struct Column {
     cnots: Vec<Node>,
     /// When it may read other wires.
     span: Span,
-    /// Whether it has been cut short of another part.
-    goes_on: bool,
+    ending: Ending,
 }
 
-/// A column that has been rerouted, or found good as it is.
-#[derive(Clone)]
-struct Settled {
-    /// Of all its parts so far.
-    span: Span,
-    goes_on: bool,
+/// Why a column ends.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Ending {
+    /// Its wire does something else.
+    Whole,
+    /// Its wire goes on in another table.
+    Seam,
+    /// It is long, and goes on in another part.
+    Cut,
+}
+
+impl Column {
+    /// Orders columns by their CNOTs, and those that were cut short by how soon they had them.
+    fn weight(&self) -> (usize, Reverse<u64>) {
+        match self.ending {
+            Ending::Cut => (MAX_GATES, Reverse(self.span.end() - self.span.start())),
+            _ => (self.cnots.len(), Reverse(0)),
+        }
+    }
 }
 
 /// How far the rerouting has come in one tile.
-pub(super) struct SyndromeDecoding {
-    /// For each wire, its latest column.
-    settled: Vec<Option<Settled>>,
+struct SyndromeDecoding {
+    settled: Settled,
     /// For each wire, whether its next column has let another go first.
     has_yielded: Vec<bool>,
     known: Known,
+    width: usize,
 }
 
 pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
     start_if(at.rules.linear.is_some() && at.is_free(), || {
-        SyndromeDecoding::new(at.draft)
+        SyndromeDecoding::new(at.draft, at.notes.time)
     })
 }
 
@@ -83,70 +110,82 @@ impl Stage for SyndromeDecoding {
 }
 
 impl SyndromeDecoding {
-    pub fn new(draft: &Draft) -> Self {
-        let wires = draft.tile.graph.wire_count() as usize;
+    fn new(draft: &Draft, time: Option<u64>) -> Self {
+        let graph = &draft.tile.graph;
+        let width = time.map(|time| time / TRIES_A_WIDTH / graph.len().max(1) as u64);
         Self {
-            settled: vec![None; wires],
-            has_yielded: vec![false; wires],
+            settled: Settled::new(graph.wire_count()),
+            has_yielded: vec![false; graph.wire_count() as usize],
             known: Known::default(),
+            width: width.unwrap_or(USUAL_WIDTH).clamp(WIDTHS[0], WIDTHS[1]) as usize,
         }
     }
 
     /// Reroutes the column that the gate is in, if any. Returns gates to take next, last first.
-    pub fn reroute(
+    fn reroute(
         &mut self,
         rules: &PassRules,
         placer: &mut Placer<'_, '_>,
         node: Node,
     ) -> Option<Vec<Node>> {
-        let (tile, cnot) = (&placer.draft.tile, rules.gadgets?.cnot);
+        let tile = &placer.draft.tile;
         let column = self.column(rules, tile, node)?;
         self.has_yielded[column.wire as usize] = true;
-        if let Some(other) = self.column_before(rules, tile, &column) {
+        if let Some(other) = self.lighter_column(rules, tile, &column) {
             return Some(vec![node, other]);
         }
         self.has_yielded[column.wire as usize] = false;
-        let settled = &mut self.settled[column.wire as usize];
-        let first_part = settled.take().filter(|earlier| earlier.goes_on);
-        let start = first_part.map_or(*column.span.start(), |earlier| *earlier.span.start());
-        *settled = Some(Settled {
-            span: start..=*column.span.end(),
-            goes_on: column.goes_on,
-        });
-        let values = Values::around(rules, cnot, tile, &column, &self.settled, &mut self.known)?;
+        (self.settled).add(column.wire, column.span.clone(), column.ending);
+        self.decode(rules, placer, &column)
+    }
+
+    /// Returns the gates made.
+    fn decode(
+        &mut self,
+        rules: &PassRules,
+        placer: &mut Placer<'_, '_>,
+        column: &Column,
+    ) -> Option<Vec<Node>> {
+        let (tile, cnot) = (&placer.draft.tile, rules.gadgets?.cnot);
+        let values = Values::around(rules, cnot, tile, column, &self.settled, &mut self.known)?;
         placer.meter.tries += values.all.len() as u64 / 2;
-        let chosen = decode::shorter_sum(&values, &mut placer.meter.tries)?;
-        let plan = plan::of(tile, &column, &values, &chosen);
+        let chosen = decode::shorter_sum(&values, self.width, &mut placer.meter.tries)?;
+        let plan = plan::of(tile, column, &values, &chosen);
         placer.place_gains(rules, &plan)
     }
 
-    /// A CNOT of another column that reads some wire just before this one does. Columns go in that
-    /// order, so that a proof has only the CNOTs of settled ones to pass.
-    fn column_before(&self, rules: &PassRules, tile: &Tokened, column: &Column) -> Option<Node> {
-        let before = |&cnot: &Node| tile.beside(Port::new(cnot, 0), false);
-        let others = column
-            .cnots
-            .iter()
-            .filter_map(before)
-            .filter(|port| port.side() == 0);
-        others.map(Port::node).find(|&other| {
-            let wire = tile.graph.wires(other).get(1);
-            wire.is_some_and(|&wire| !self.has_yielded[wire as usize])
-                && self.column(rules, tile, other).is_some()
-        })
+    /// A CNOT of the lightest column that reads the same values, if that is lighter than this one.
+    /// What a column costs depends on its weight only while it has few others to read.
+    fn lighter_column(&self, rules: &PassRules, tile: &Tokened, column: &Column) -> Option<Node> {
+        let cnot = rules.gadgets?.cnot;
+        let is_control = |port: &Port| (tile.token(port.node()).kind(), port.side()) == (cnot, 0);
+        let row = |&node: &Node| {
+            let way = |forwards| tile.along(Port::new(node, 0), forwards).take(ROW_GATES);
+            [false, true].map(|forwards| way(forwards).take_while(is_control))
+        };
+        let mut seen = FxHashSet::default();
+        let is_new = |&other: &Node| {
+            let wire = tile.graph.wires(other)[1];
+            !self.has_yielded[wire as usize] && seen.insert(wire)
+        };
+        let others = column.cnots.iter().take(SAMPLED_CNOTS).flat_map(row);
+        let weighed = |other| Some((self.column(rules, tile, other)?.weight(), other));
+        let (weight, other) = (others.flatten().map(Port::node).filter(is_new))
+            .filter_map(weighed)
+            .min()?;
+        (weight < column.weight()).then_some(other)
     }
 
-    /// The first unsettled part of the column of the CNOT at `node`, unless it is short or the wire has been settled that far.
+    /// The first unsettled part of the column of the CNOT at `node`, unless it is short or settled.
     fn column(&self, rules: &PassRules, tile: &Tokened, node: Node) -> Option<Column> {
         let (cnot, graph) = (rules.gadgets?.cnot, &tile.graph);
         let is_cnot = |node: &Node| tile.token(*node).kind() == cnot;
         let wire = is_cnot(&node).then(|| graph.wires(node)[1])?;
-        let settled = self.settled[wire as usize].as_ref();
-        let earliest = settled.map_or(0, |settled| settled.span.end() + 1);
+        let gap = self.settled.gap(wire, graph.label(node))?;
         let time = |port: Port| graph.label(port.node());
         let belongs = |port: &Port| {
             let face = (tile.token(port.node()).kind(), port.side());
-            rules.commutes(face, (cnot, 1)) && time(*port) >= earliest
+            rules.commutes(face, (cnot, 1)) && gap.contains(&time(*port))
         };
         let middle = Some(Port::new(node, 1)).filter(belongs)?;
         let earlier = tile.along(middle, false).take_while(belongs);
@@ -183,11 +222,17 @@ impl SyndromeDecoding {
             .map_or(u64::MAX, |port| time(port) - 1);
         Some(Column {
             wire,
-            goes_on: tile.beside(last, true).is_some_and(|next| belongs(&next)),
+            ending: match tile.beside(last, true).filter(belongs) {
+                None => Ending::Whole,
+                Some(_) if gates.len() == MAX_GATES => Ending::Cut,
+                Some(_) => Ending::Seam,
+            },
             cnots,
             gates,
-            span: from.max(earliest).max(time(first).saturating_sub(margin))
-                ..=to.min(time(last).saturating_add(margin)),
+            span: from
+                .max(*gap.start())
+                .max(time(first).saturating_sub(margin))
+                ..=to.min(*gap.end()).min(time(last).saturating_add(margin)),
         })
     }
 }

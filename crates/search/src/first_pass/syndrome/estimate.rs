@@ -1,22 +1,21 @@
-//! How many more CNOTs the rest of a column is likely to need.
+//! How many more CNOTs the rest of a column is likely to need than others with the same lead.
 //!
-//! A variable is a *total*, which a settled column ends with, or else a *source*. Each source from
-//! the lead on costs a little whether the rest has it or not, since the values yet to be taken will
-//! upset it. One that the rest has costs more, the nearer it is. A total must be read again some
-//! time, but that may remove a source too, unless few are left.
+//! A variable is a *total*, which a settled column ends with, or else a *source*. A source that the
+//! rest has costs more, the nearer it is, since the values yet to be taken will upset the others. A
+//! total must be read again some time, but that may remove a source too, unless few are left.
 
-use super::sums::{Sums, window};
+use super::sums::{Sums, WINDOW, window};
 
-/// The CNOTs for each source: this share of what the column has now, but no more than the second.
-const SHARE_NEEDED: f32 = 0.66;
-const MOST_FOR_A_SOURCE: f32 = 0.22;
-/// What a source costs besides if it is the lead, and how that falls with each variable after it.
-const LEAD_COST: f32 = 0.29;
-const DECAY: f32 = 0.91;
+/// What a source costs if it is the lead, and how that falls with each variable after it.
+const LEAD_COST: f32 = 0.33;
+const DECAY: f32 = 0.94;
 /// What a total costs while many sources are left, and when none is.
-const TOTAL_COSTS: [f32; 2] = [0.3, 0.77];
+const TOTAL_COSTS: [f32; 2] = [0.18, 0.6];
 /// With this many sources left it costs the mean of the two.
-const FEW_SOURCES: f32 = 10.0;
+const FEW_SOURCES: f32 = 6.0;
+
+/// The bytes of a window that are looked at.
+const NEAR_BYTES: usize = 5;
 
 /// What the search reads of a sum before it decides to keep it. Each part is linear.
 #[derive(Clone, Copy, Default)]
@@ -41,7 +40,6 @@ impl Summary {
 
 /// The costs for a rest with some lead.
 struct Outlook {
-    base: f32,
     each_total: f32,
     /// The sources in its window.
     sources: u64,
@@ -51,30 +49,26 @@ pub(super) struct Estimator {
     /// By lead, to a whole window past the last variable.
     outlooks: Vec<Outlook>,
     /// For each of a window's first bytes.
-    near_costs: [[f32; 256]; 3],
+    near_costs: [[f32; 256]; NEAR_BYTES],
 }
 
 impl Estimator {
-    /// For a column that now has this many `cnots`.
-    pub fn new(is_total: &[bool], cnots: usize) -> Self {
-        let (mut sources, mut left) = (Sums::zeros(1, is_total.len() + 64), 0.0);
+    pub fn new(is_total: &[bool]) -> Self {
+        let (mut sources, mut left) = (Sums::zeros(1, is_total.len() + WINDOW), 0.0);
         for number in (0..is_total.len()).filter(|&number| !is_total[number]) {
             sources.flip(0, number);
             left += 1.0;
         }
-        let rate = (SHARE_NEEDED * cnots as f32 / left).min(MOST_FOR_A_SOURCE);
         let outlook = |lead| {
             let ([early, late], sources) = (TOTAL_COSTS, window(sources.row(0), lead));
             let each_total = early + (late - early) * FEW_SOURCES / (FEW_SOURCES + left);
-            let base = rate * left;
             left -= (sources & 1) as f32;
             Outlook {
-                base,
                 each_total,
                 sources,
             }
         };
-        let (mut near_costs, mut cost) = ([[0.0; 256]; 3], LEAD_COST);
+        let (mut near_costs, mut cost) = ([[0.0; 256]; NEAR_BYTES], LEAD_COST);
         for costs in &mut near_costs {
             for bit in 0..8 {
                 (0..1 << bit).for_each(|low| costs[1 << bit | low] = costs[low] + cost);
@@ -82,19 +76,17 @@ impl Estimator {
             }
         }
         Self {
-            outlooks: (0..is_total.len() + 64).map(outlook).collect(),
+            outlooks: (0..is_total.len() + WINDOW).map(outlook).collect(),
             near_costs,
         }
     }
 
-    /// For a rest whose window starts at the variable `first`. `None` unless it is below `cutoff`.
-    pub fn cost_below(&self, cutoff: f32, first: usize, rest: &Summary) -> Option<f32> {
+    /// For a rest whose window starts at the variable `first`.
+    pub fn cost(&self, first: usize, rest: &Summary) -> f32 {
         let skipped = rest.near.trailing_zeros();
         let outlook = &self.outlooks[first + skipped as usize];
         let near = (rest.near.wrapping_shr(skipped) & outlook.sources).to_le_bytes();
         let near = (self.near_costs.iter().zip(near)).map(|(costs, byte)| costs[usize::from(byte)]);
-        let is_low = |cost: &f32| *cost < cutoff;
-        let sources = Some(outlook.base + near.sum::<f32>()).filter(is_low)?;
-        Some(sources + outlook.each_total * rest.totals.count_ones() as f32).filter(is_low)
+        near.sum::<f32>() + outlook.each_total * rest.totals.count_ones() as f32
     }
 }

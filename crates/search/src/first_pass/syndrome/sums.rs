@@ -1,5 +1,8 @@
 //! Sums of variables, as rows of bits.
 
+/// The variables in a [`window`].
+pub(super) const WINDOW: usize = 64;
+
 pub(super) struct Sums {
     /// With a spare word at the end of each row, so that a window can start at any variable.
     width: usize,

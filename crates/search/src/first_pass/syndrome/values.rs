@@ -8,7 +8,7 @@ use crate::first_pass::PassRules;
 use crate::shape::Tokened;
 
 /// No more CNOTs are followed once there are this many values.
-const MAX_VALUES: usize = 1 << 13;
+const MAX_VALUES: usize = 1 << 15;
 /// The most gates looked at each way along a wire that keeps its value.
 const REACH: usize = 256;
 
@@ -75,7 +75,7 @@ struct Flood<'a> {
     cnot: Kind,
     tile: &'a Tokened,
     column: &'a Column,
-    settled: &'a [Option<Settled>],
+    settled: &'a Settled,
     values: Values,
     known: &'a mut Known,
     /// CNOTs that change a known value, or add one to a settled column.
@@ -90,7 +90,7 @@ impl Values {
         cnot: Kind,
         tile: &Tokened,
         column: &Column,
-        settled: &[Option<Settled>],
+        settled: &Settled,
         known: &mut Known,
     ) -> Option<Self> {
         known.numbers.resize(tile.graph.capacity(), [0; 2]);
@@ -138,13 +138,9 @@ impl Flood<'_> {
         self.rules.commutes(face, (self.cnot, 0)) && self.is_in_span(port)
     }
 
-    /// Whether the CNOT is in a settled column, or in the next part of one, which must stay unread.
-    /// `None` if it is in neither.
     fn is_settled(&self, cnot: Node) -> Option<bool> {
-        let settled = self.settled[self.tile.graph.wires(cnot)[1] as usize].as_ref()?;
-        let time = self.tile.graph.label(cnot);
-        let is_settled = settled.span.contains(&time);
-        (is_settled || settled.goes_on && time > *settled.span.end()).then_some(is_settled)
+        let graph = &self.tile.graph;
+        self.settled.at(graph.wires(cnot)[1], graph.label(cnot))
     }
 
     fn follow(&mut self, node: Node) {
