@@ -25,7 +25,9 @@ use crate::{Device, MERGED_SWAP_COST, Move, Route, SWAP_COST, Site, Task};
 const CHOICES: usize = 4;
 /// How much the pull of the goals counts at the start. It grows to one at the end, since until then
 /// other swaps will move the qubits anyway.
-const LEAST_HOMING: f64 = 0.05;
+const LEAST_HOMING: [f64; 2] = [0.05, 0.4];
+/// Within those bounds it is this, over the interactions for each qubit. Few swaps follow in a shallow task.
+const HOMING_DEPTH: f64 = 1.5;
 /// The fewest and most tries at the closing swaps.
 const CLOSINGS: [usize; 2] = [2, 64];
 
@@ -106,7 +108,9 @@ impl Beam {
         brood.moves.clear();
         brood.cutoff = i32::MAX;
         let share = self.done as f64 / self.task.interactions.len() as f64;
-        let homing = LEAST_HOMING + (1.0 - LEAST_HOMING) * share * share;
+        let least = (HOMING_DEPTH * sites as f64 / self.task.interactions.len() as f64)
+            .clamp(LEAST_HOMING[0], LEAST_HOMING[1]);
+        let homing = least + (1.0 - least) * share * share;
         brood.homing = (f64::from(UNIT) * homing) as i32;
         let (mut layout, mut path, mut choices) = (Vec::new(), Vec::new(), Vec::new());
         for (parent, summary) in self.summaries.iter().enumerate() {

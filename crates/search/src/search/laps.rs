@@ -1,6 +1,6 @@
 //! Starting and ending the laps that route a tile anew.
 
-use super::{Run, Tidying, TileSearch};
+use super::{Run, TileSearch};
 use crate::routing::Lap;
 
 /// With so many tries for each gate, the first lap comes before most of the first pass.
@@ -64,7 +64,7 @@ impl Run<'_, '_> {
                 .note(lap.style, draft.cost.gates, gain, *is_whole, age);
             (laps.current, laps.has_lapped) = (None, true);
             draft.routing.is_compiled = false;
-            (self.tile.tidying, self.tile.until_tidying) = (Some(Tidying::default()), 0);
+            (self.tile.tidying, self.tile.until_tidying) = (None, 0);
         }
         Some(())
     }
