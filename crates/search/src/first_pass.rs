@@ -19,6 +19,7 @@ mod linear;
 mod mirror;
 mod network;
 mod pair;
+mod parity_checks;
 mod parity_network;
 mod patience;
 mod peephole;
@@ -63,6 +64,7 @@ const STAGES: &[(&str, Start)] = &[
     ("swaps", swaps::take_out),
     ("swaps", swaps::shorten),
     ("swaps", swaps::align_gadgets),
+    ("parity_checks", parity_checks::start),
     ("mirrors", mirror::start),
     ("carrying", peephole::first),
     ("stacks", stack::start),

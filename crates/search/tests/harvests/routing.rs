@@ -217,3 +217,69 @@ fn a_merged_swap_is_found_with_rotations_inside_that_can_leave() {
     let [plain, hidden] = [false, true].map(|inside| left_by_a_lap(merged_swaps(inside)));
     assert!(plain < 200 && hidden < 200, "{plain} and {hidden}");
 }
+
+/// Rounds of a surface code's checks on a square of data qubits, in the usual interleaved order.
+/// A `stray` CNOT in one round adds to one member alone.
+fn surface_code(side: i32, rounds: usize, stray: bool) -> Circuit {
+    let data = |row, column| {
+        let is_inside = (0..side).contains(&row) && (0..side).contains(&column);
+        is_inside.then_some((row * side + column) as u32)
+    };
+    let corners = (0..=side).flat_map(|row| (0..=side).map(move |column| (row, column)));
+    let checks = corners.map(|(row, column)| (row, column, (row + column) % 2 == 0));
+    let checks =
+        checks.filter(|&(row, column, is_x)| (if is_x { column } else { row }) % side != 0);
+    let checks = Vec::from_iter(checks.zip((side * side) as u32..));
+    let mut gates = Vec::new();
+    for round in 0..rounds {
+        for step in 0..4 {
+            for &((row, column, is_x), ancilla) in &checks {
+                let (down, right) = if is_x {
+                    (step / 2, step % 2)
+                } else {
+                    (step % 2, step / 2)
+                };
+                let pair = |member| {
+                    if is_x {
+                        cx(ancilla, member)
+                    } else {
+                        cx(member, ancilla)
+                    }
+                };
+                gates.extend(data(row - 1 + down, column - 1 + right).map(pair));
+            }
+        }
+        if stray && round == rounds / 2 {
+            gates.extend(
+                gates
+                    .iter()
+                    .find(|gate| gate.wires[0] >= (side * side) as u32)
+                    .cloned(),
+            );
+        }
+        gates.extend(
+            checks
+                .iter()
+                .map(|&(_, ancilla)| Gate::one(Op::plain(Kind::FENCE), ancilla)),
+        );
+    }
+    circuit(gates)
+}
+
+#[test]
+fn a_parity_that_is_checked_in_every_round_is_held_on_the_pairs() {
+    for (stray, percent) in [(false, 55), (true, 85)] {
+        let input = surface_code(5, 20, stray);
+        let coupling = Coupling::of_circuit(&input);
+        let mut judge = Judge::with(Library::builtin(), input, Some(coupling));
+        let before = judge.cost().two_qubit;
+        let harvest = judge.lease(&mut Searcher::new(memory(), 1), tries(300_000));
+        let work = &harvest.stages.0["parity_checks"];
+        assert_eq!(work.unproved, 0);
+        assert!(
+            100 * (before - work.gain) < percent * before,
+            "{} of {before}",
+            work.gain
+        );
+    }
+}
