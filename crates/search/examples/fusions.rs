@@ -32,6 +32,9 @@ const SAMPLE_STEPS: usize = 300_000;
 struct Args {
     /// OpenQASM files. One whose pairs could be a device's keeps to them.
     files: Vec<PathBuf>,
+    /// Files that are not learned from, but show what the fusions are worth.
+    #[arg(long, num_args = 1..)]
+    check: Vec<PathBuf>,
     /// The tries for each file.
     #[arg(long, default_value_t = 5_000_000)]
     tries: u64,
@@ -105,11 +108,22 @@ fn main() -> Result<()> {
     let args = Args::parse();
     let listed = Library::resolve(None)?;
     let mut library = Arc::new(listed.with_lemmas_and_fusions(""));
-    let samples = args
-        .files
-        .par_iter()
-        .map(|file| search(file, &library, args.tries));
-    let samples = samples.collect::<Result<Vec<_>>>()?;
+    let sampled = |files: &[PathBuf]| -> Result<Vec<Sample>> {
+        (files
+            .par_iter()
+            .map(|file| search(file, &library, args.tries)))
+        .collect()
+    };
+    let (samples, checks) = (sampled(&args.files)?, sampled(&args.check)?);
+    let check = |fuser: &Fuser| {
+        let shares = checks.par_iter().map(|sample| weigh(fuser, sample).0);
+        shares.sum::<f64>() / checks.len().max(1) as f64
+    };
+    let stored = Fuser::new(Arc::new(listed.with_lemmas()));
+    println!(
+        "the stored fusions leave {:.3} of the checks' steps",
+        check(&stored)
+    );
     let (mut text, mut lines) = (HEADING.to_owned(), HashMap::<RuleIx, usize>::new());
     for _ in 0..args.rounds {
         let fuser = Fuser::new(library.clone());
@@ -119,8 +133,9 @@ fn main() -> Result<()> {
             .collect();
         let left = weighed.iter().map(|(left, _)| left).sum::<f64>() / weighed.len() as f64;
         println!(
-            "{} fusions leave {left:.3} of the steps",
-            library.fusions().count()
+            "{} fusions leave {left:.3} of the steps, and {:.3} of the checks'",
+            library.fusions().count(),
+            check(&fuser)
         );
         let mut savings = HashMap::<Fusion, f64>::new();
         for (fusion, saving) in weighed.into_iter().flat_map(|(_, savings)| savings) {
