@@ -17,7 +17,7 @@ did not replay looked like no gain. The stages were an enum of 19 variants, thre
 The plan was a second, sparse prover for phase polynomials. But the networks' prover already had the algebra, and above all the
 tedious part, which is clearing local Cliffords from between two gates. Its limit of 64 wires was two bit sets, and its cost was
 in how it was driven. So I made it sparse and gave it a schedule. Phase polynomials and swaps are special cases.
-The matrix prover for dense linear maps stays, since it is eight times shorter there.
+The matrix prover for dense linear maps stayed, since it is eight times shorter there.
 
 The prover carries the *residual* Clifford between the new gates so far and the old ones fetched. A proof is short if that stays small.
 The schedule follows it in a sparse tableau, takes any gate that thins it, and passes a gate that both circuits hold for no step.
@@ -62,8 +62,8 @@ that the first pass placed in eleven circuits. The table has the rewrites that i
 | Stacks | 207 of 266 | 4,205 | 56,971 | 14 |
 
 This was before the remedies above, and I did not repeat it. Only CZ merging passed, and narrowly. I left it too: the shared prover
-chooses its own directions and local Cliffords, and later stages recognise gates by their spelling. So no stage moved, and the recorders
-are still five. `first_pass` lost the 2,000 lines of the two provers that are now shared.
+chooses its own directions and local Cliffords, and later stages recognise gates by their spelling. So no stage moved to this prover.
+Five moved later to [a second one](linear-prover.md).
 
 ## What it cannot do
 

@@ -1,7 +1,7 @@
 //! The first pass: a list of directed stages, each of which goes once through the tile.
 //!
-//! A stage either writes its own steps, or hands a [`Proposal`](crate::prover::Proposal) to the
-//! shared prover. Each has an [allowance] of time, which grows with what it gains.
+//! A stage hands a cheaper circuit to one of the [shared provers](crate::prover), or else applies a few
+//! lemmas of its own. Each has an [allowance] of time, which grows with what it gains.
 
 mod align;
 mod allowance;
