@@ -10,16 +10,19 @@
 //! | Other ways to write a block | `frames`, `products`, `question` |
 //! | Finding them where wires are free | `tables`, `renaming` |
 //! | Finding them under a coupling | `paths`, `answers` |
-//! | The circuit and its moves | `web`, `block`, `shuffle`, `jump`, `permutation` |
+//! | The circuit and its moves | `web`, `block`, `shuffle`, `permutation` |
 //! | Annealing | `trek` |
+//! | Regions that repeat | `program`, `passage`, `periods` |
 
 mod answers;
 mod block;
 mod frames;
-mod jump;
+mod passage;
 mod paths;
+mod periods;
 mod permutation;
 mod products;
+mod program;
 mod question;
 mod region;
 mod renaming;
@@ -28,5 +31,6 @@ mod tables;
 mod trek;
 mod web;
 
+pub use periods::Periods;
 pub use region::{Part, Region, Stretch};
-pub use trek::{Course, Scout, Trek};
+pub use trek::{Course, Permuting, Scout, Trek};

@@ -1,6 +1,7 @@
 //! What a trek starts from, and what it ends with.
 
 use crate::frames::{Axis, Local};
+use crate::passage::Passage;
 use crate::web::{PortIx, TIMELESS, Web};
 
 /// A gate without the local Cliffords around it. An axis is 1 for `X`, 2 for `Z` and 3 for `Y`, as they
@@ -11,6 +12,20 @@ pub enum Part {
     Entangler([u32; 2], [u8; 2]),
     /// A rotation, by its wire and axis.
     Rotation(u32, u8),
+}
+
+impl Part {
+    /// Whether it costs a CNOT.
+    pub fn is_entangler(&self) -> bool {
+        matches!(self, Part::Entangler(..))
+    }
+
+    pub(crate) fn wires(&self) -> &[u32] {
+        match self {
+            Part::Entangler(wires, _) => wires,
+            Part::Rotation(wire, _) => std::slice::from_ref(wire),
+        }
+    }
 }
 
 /// One wire of a region. A path outside the region may lead from one stretch to another, so the
@@ -73,8 +88,26 @@ impl Region {
 }
 
 impl Web {
-    /// In time order. Each port must know its wire.
-    pub fn parts(&self) -> Vec<Part> {
+    /// With every wire open.
+    pub fn of(passage: Passage) -> Self {
+        let region = Region {
+            wires: vec![Stretch::default(); passage.exits.len()],
+            parts: (0..).zip(passage.parts).collect(),
+            neighbours: None,
+        };
+        let mut web = region.web();
+        let last = |&(wire, _): &(u32, Local)| web[2 * wire + 1].beside[0];
+        let lasts = Vec::from_iter(passage.exits.iter().map(last));
+        for ((last, (_, local)), end) in lasts.into_iter().zip(passage.exits).zip((1..).step_by(2))
+        {
+            web[last].exit = local.inverse();
+            web.join(last, end);
+        }
+        web
+    }
+
+    /// Each port must know its wire.
+    pub fn passage(&self) -> Passage {
         // For each wire, its latest port, and the way from the axes there to those at the start.
         let mut fronts =
             Vec::from_iter((0..self.wires() as PortIx).map(|wire| (2 * wire, Local::IDENTITY)));
@@ -103,6 +136,10 @@ impl Web {
             parts.push(Part::Entangler(wires, axes));
         }
         (0..self.wires() as u32).for_each(|wire| _ = reach(&mut parts, wire));
-        parts
+        let mut passage = Passage::new(self.wires(), parts);
+        for (wire, (end, back)) in (0..).zip(fronts) {
+            passage.exits[end as usize / 2] = (wire, back);
+        }
+        passage
     }
 }

@@ -36,7 +36,13 @@ impl Web {
     fn run_end(&self, mut port: PortIx, forwards: bool) -> (PortIx, Axis) {
         let mut axis = self[port].axis;
         for _ in 0..MAX_RUN {
-            (port, axis) = self.pass(port, axis, forwards);
+            let next = self[port].beside[usize::from(forwards)];
+            let step = if forwards {
+                self[port].exit
+            } else {
+                self[next].exit.inverse()
+            };
+            (port, axis) = (next, step.of(axis));
             if self[port].axis != axis {
                 break;
             }

@@ -6,6 +6,7 @@ use rand::{Rng, RngExt, SeedableRng};
 
 use crate::answers::Answers;
 use crate::block::Block;
+use crate::passage::Passage;
 use crate::permutation::Permutation;
 use crate::question::Demands;
 use crate::region::{Part, Region};
@@ -14,8 +15,7 @@ use crate::web::{PortIx, Web};
 
 /// How often each kind of move is tried.
 struct Mix {
-    /// Of 256 steps, those that move one rotation, and those that move one entangler.
-    jumps: u64,
+    /// Of 256 steps, those that only move one entangler.
     shuffles: u64,
     /// The entanglers in a block, each as likely.
     lengths: [usize; 16],
@@ -25,42 +25,44 @@ struct Mix {
 }
 
 const FREE: Mix = Mix {
-    jumps: 24,
-    shuffles: 40,
+    shuffles: 44,
     lengths: [3, 3, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 5, 5, 5, 5],
-    turn_strain: 0.6,
+    turn_strain: 0.4,
 };
 /// Under a coupling a block has few ways, so that longer ones are soon answered, and far fewer moves
 /// go uphill than are tried.
 const COUPLED: Mix = Mix {
-    jumps: 0,
     shuffles: 110,
     lengths: [3, 4, 4, 4, 4, 4, 4, 4, 5, 5, 5, 5, 5, 5, 5, 6],
     turn_strain: 0.0,
 };
 const COUPLED_HEAT: f32 = 5.0;
-/// Of 16 rotations that have no gadget to leave, those that look for a place that needs none.
-const LEVEL_JUMPS: u64 = 2;
-/// A jump that goes uphill adds two entanglers, so it has this share of the heat.
-const JUMP_HEAT: f32 = 0.2;
 /// The ways of a block that are tried before it is left as it is.
 const ATTEMPTS: usize = 2;
+/// A trek of up to so many steps for each entangler has no time to go uphill.
+const COLD_LENGTH: f32 = 200.0;
+const HEAT_A_DOUBLING: f32 = 0.02;
+const MOST_HEAT: f32 = 0.11;
 /// The share of a trek after which it adds no entangler, but to undo its permutation.
 const COLD_FROM: f32 = 0.85;
 /// The shares between which it undoes its permutation,
-const SORTING: [f32; 2] = [0.8, 0.97];
+const SORTING: [f32; 2] = [0.7, 0.97];
 /// the price in entanglers of a wire that misses its end, at first and at last,
-const PRICES: [f32; 2] = [0.5, 1.8];
+const PRICES: [f32; 2] = [0.5, 2.2];
 /// how hard each entangler's worth holds a move back,
 const PRICE_STRAIN: f32 = 3.5;
 /// and of 32 blocks, those that look for a way to bring a wire home by one more entangler.
-const CLOSINGS: u64 = 4;
+const CLOSINGS: u64 = 5;
 /// Of 256 draws, the most that pass over an entangler whose blocks have had no other way. Each such
 /// block takes it one part in so many nearer to that.
 const MOST_IDLENESS: u8 = 240;
 const IDLE_RATE: u8 = 8;
 /// The steps for each entangler between two spreadings of the times.
 const STEPS_A_ROUND: usize = 16;
+/// Steps stay among so many entanglers at a time, whose neighbourhoods fit in the second-level cache.
+const BATCH: usize = 256;
+/// The least number of rounds in a trek.
+const LEAST_ROUNDS: u64 = 64;
 /// The frames that a search for paths visits in the time of one step.
 const VISITS_A_STEP: u64 = 8;
 
@@ -88,9 +90,35 @@ pub struct Course {
     /// The share of the first steps that add an entangler.
     pub heat: f32,
     /// Whether wires may be permuted on the way.
-    pub may_permute: bool,
+    pub permuting: Permuting,
     /// Whether blocks of CNOTs alone are to stay so.
     pub is_plain: bool,
+}
+
+impl Course {
+    /// One of so many `steps` over so many `entanglers`, with the heat that suits its length.
+    pub fn new(steps: u64, entanglers: usize) -> Self {
+        let doublings = (steps as f32 / entanglers.max(1) as f32 / COLD_LENGTH).log2();
+        Self {
+            steps,
+            heat: (HEAT_A_DOUBLING * doublings).clamp(0.0, MOST_HEAT),
+            permuting: Permuting::Undone,
+            is_plain: true,
+        }
+    }
+}
+
+/// Whether a trek permutes wires. Under a coupling none does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Permuting {
+    /// It does not.
+    Never,
+    /// It does so freely at first, and undoes that towards its end.
+    Undone,
+    /// It undoes a permutation from its start.
+    Undoing,
+    /// It does so freely, for a caller that can use any permutation.
+    Kept,
 }
 
 /// What becomes of a way that permutes wires.
@@ -115,6 +143,8 @@ pub struct Trek {
     steps: u64,
     /// By entangler, a count that rises while the blocks from it have no other way.
     idleness: Vec<u8>,
+    /// The entanglers that this round has yet to come to, by their first ports, last first.
+    agenda: Vec<PortIx>,
 }
 
 impl Trek {
@@ -125,18 +155,53 @@ impl Trek {
         } else {
             1.0
         };
-        let web = region.web();
-        let is_free = course.may_permute && region.neighbours.is_none();
+        if region.neighbours.is_some() {
+            course.permuting = Permuting::Never;
+        }
+        Self {
+            neighbours: region.neighbours.clone(),
+            ..Self::through(region.web(), course)
+        }
+    }
+
+    pub(crate) fn over(passage: Passage, course: Course) -> Self {
+        Self::through(Web::of(passage), course)
+    }
+
+    fn through(web: Web, course: Course) -> Self {
         Self {
             is_open: (0..web.wires()).map(|wire| web.is_open(wire)).collect(),
-            neighbours: region.neighbours.clone(),
-            phase: if is_free { Phase::Free } else { Phase::Fixed },
+            neighbours: None,
+            phase: match course.permuting {
+                Permuting::Never => Phase::Fixed,
+                _ => Phase::Free,
+            },
             heat: course.heat,
             steps: 0,
             idleness: Vec::new(),
+            agenda: Vec::new(),
             course,
             web,
         }
+    }
+
+    /// The circuit in hand.
+    pub(crate) fn passage(&mut self) -> Passage {
+        Permutation::of(&mut self.web);
+        self.web.passage()
+    }
+
+    /// Takes another circuit for the rest of its course.
+    pub(crate) fn go_on_with(&mut self, passage: Passage) {
+        *self = Self {
+            steps: self.steps,
+            ..Self::over(passage, self.course)
+        };
+    }
+
+    /// The share of its course that it has gone.
+    pub(crate) fn progress(&self) -> f32 {
+        self.steps as f32 / self.course.steps.max(1) as f32
     }
 
     /// Whether it has come to its end.
@@ -150,9 +215,9 @@ impl Trek {
     }
 
     /// The region as it has become, in time order.
-    pub fn finish(mut self) -> Vec<Part> {
+    pub fn finish(&mut self) -> Vec<Part> {
         Permutation::of(&mut self.web).close(&mut self.web);
-        self.web.parts()
+        self.passage().parts
     }
 
     /// Goes through what is left of its course in at most so many `steps`.
@@ -164,11 +229,30 @@ impl Trek {
         }
     }
 
-    /// Goes on for one round, and returns the steps that this has taken.
+    /// Goes on for some milliseconds, and returns the steps that this has taken.
     pub fn advance(&mut self, scout: &mut Scout) -> u64 {
-        let progress = self.steps as f32 / self.course.steps as f32;
+        if self.agenda.is_empty() {
+            self.begin_round();
+        }
+        let batch = (self.agenda).split_off(self.agenda.len().saturating_sub(BATCH));
+        let most =
+            self.course.steps * batch.len() as u64 / (LEAST_ROUNDS * self.cost().max(1) as u64);
+        let count = ((STEPS_A_ROUND * batch.len()) as u64).min(1 + most);
+        let visits = scout.answers.visits;
+        (0..count).for_each(|_| _ = self.step(scout, &batch));
+        let steps = count + (scout.answers.visits - visits) / VISITS_A_STEP;
+        self.steps += steps;
+        steps
+    }
+
+    fn begin_round(&mut self) {
+        let progress = self.progress();
         self.heat = self.course.heat * (1.0 - progress / COLD_FROM).max(0.0);
-        let sorted = (progress - SORTING[0]) / (SORTING[1] - SORTING[0]);
+        let sorted = match self.course.permuting {
+            Permuting::Kept => -1.0,
+            Permuting::Undoing => progress / SORTING[1],
+            _ => (progress - SORTING[0]) / (SORTING[1] - SORTING[0]),
+        };
         let price = PRICES[0] + (PRICES[1] - PRICES[0]) * sorted;
         self.phase = match std::mem::replace(&mut self.phase, Phase::Fixed) {
             Phase::Free if sorted < 0.0 => Phase::Free,
@@ -180,42 +264,24 @@ impl Trek {
             }
             Phase::Fixed => Phase::Fixed,
         };
-        self.web.set_times(&self.web.order());
-        let (count, visits) = (
-            (STEPS_A_ROUND * self.web.cost()) as u64,
-            scout.answers.visits,
-        );
-        let count = count.min(1 + self.course.steps / 64);
-        (0..count).for_each(|_| _ = self.step(scout));
-        let steps = count + (scout.answers.visits - visits) / VISITS_A_STEP;
-        self.steps += steps;
-        steps
+        self.agenda = self.web.order();
+        self.web.set_times(&self.agenda);
+        self.agenda.retain(|&port| self.web.is_entangler(port));
+        self.agenda.reverse();
     }
 
-    /// Moves one rotation far away.
-    fn jump(&mut self, lots: u64, rng: &mut SmallRng) -> Option<()> {
-        let web = &mut self.web;
-        let rotation = web.rotation(lots as u32)?;
-        let gadget = web.gadget(rotation);
-        let is_uphill = f32::from((lots >> 32) as u16) < 65536.0 * self.heat * JUMP_HEAT;
-        (gadget.is_some() || is_uphill || (lots >> 48 & 15) < LEVEL_JUMPS).then_some(())?;
-        let landing = web.landing(rotation, lots >> 52 & 1 == 1, rng)?;
-        (gadget.is_some() || is_uphill || !landing.needs_gadget()).then_some(())?;
-        web.land(rotation, landing, gadget, rng);
-        Some(())
-    }
-
-    /// Moves one entangler or one rotation, or writes one block in another way.
+    /// Moves one entangler, or writes one block in another way.
     #[inline]
-    fn step(&mut self, Scout { answers, rng }: &mut Scout) -> Option<()> {
+    fn step(&mut self, Scout { answers, rng }: &mut Scout, batch: &[PortIx]) -> Option<()> {
         let (web, lots) = (&mut self.web, rng.next_u64());
         (web.cost() > 0).then_some(())?;
         let mix = self.neighbours.as_ref().map_or(&FREE, |_| &COUPLED);
-        if lots & 255 < mix.jumps {
-            return self.jump(lots >> 8, rng);
-        }
         self.idleness.resize(web.cost(), 0);
-        let draw = |lots: u64| ((lots >> 40) * web.cost() as u64) as usize >> 24;
+        // One that has gone has left its number to another, or to none.
+        let draw = |lots: u64| {
+            let first = batch[((lots >> 40) as usize * batch.len()) >> 24];
+            ((first - web.entanglers) as usize / 2).min(web.cost() - 1)
+        };
         let mut place = draw(lots);
         while self.idleness[place] > 0
             && let lots = rng.next_u64()
@@ -224,7 +290,7 @@ impl Trek {
             place = draw(lots);
         }
         let seed = web.entanglers + 2 * place as PortIx + (lots >> 39 & 1) as PortIx;
-        if lots & 255 < mix.jumps + mix.shuffles {
+        if lots & 255 < mix.shuffles {
             return web.shuffle(seed, rng);
         }
         let is_sorting = matches!(self.phase, Phase::Sorting(..));

@@ -87,15 +87,6 @@ impl Web {
         (self.ports.len() - self.entanglers as usize) / 2
     }
 
-    /// One of the rotations, drawn by `lots`.
-    #[inline]
-    pub fn rotation(&self, lots: u32) -> Option<PortIx> {
-        let place = (u64::from(lots) * u64::from(self.entanglers - self.rotations)) >> 32;
-        // The last port may only fill the room before the entanglers.
-        let is_real = |&port: &PortIx| port < self.entanglers && self[port].axis != 0;
-        Some(self.rotations + place as PortIx).filter(is_real)
-    }
-
     /// Whether nothing outside holds either end of the wire, so that it may change places with others.
     pub fn is_open(&self, wire: usize) -> bool {
         [0, 1].map(|end| self.ports[2 * wire + end].time) == OPEN_TIMES

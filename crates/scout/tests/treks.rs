@@ -2,7 +2,7 @@
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use regraft_scout::{Course, Part, Region, Scout, Stretch, Trek};
+use regraft_scout::{Course, Part, Periods, Permuting, Region, Scout, Stretch, Trek};
 
 /// A Pauli product on up to 32 wires, two bits for each.
 type Product = u64;
@@ -83,7 +83,7 @@ fn course(seed: u64) -> Course {
     Course {
         steps: 30_000,
         heat: 0.03,
-        may_permute: seed & 1 == 0,
+        permuting: [Permuting::Undone, Permuting::Never][seed as usize & 1],
         is_plain: seed & 2 == 0,
     }
 }
@@ -149,4 +149,61 @@ fn a_stretch_that_ends_stays_before_one_that_begins() {
             "seed {seed}"
         );
     }
+}
+
+/// So many steps of evolution on a random graph. Each has a layer of gadgets about each of the `axes`, and
+/// then a rotation about the axis 1 on every wire.
+fn evolution(wires: u32, axes: &[u8], periods: usize, rng: &mut SmallRng) -> Vec<Part> {
+    let pairs = (0..wires).flat_map(|one| (0..one).map(move |other| [one, other]));
+    let edges = Vec::from_iter(pairs.filter(|_| rng.random_bool(0.4)));
+    let gadget = |axis: u8, wires: [u32; 2]| {
+        let entangler = Part::Entangler(wires, [axis, axis % 2 + 1]);
+        [entangler, Part::Rotation(wires[1], axis), entangler]
+    };
+    let layers = (axes.iter()).flat_map(|&axis| edges.iter().flat_map(move |&it| gadget(axis, it)));
+    let period = Vec::from_iter(layers.chain((0..wires).map(|wire| Part::Rotation(wire, 1))));
+    period.repeat(periods)
+}
+
+fn search_periods(wires: usize, old: &[Part], steps: u64) -> Option<Vec<Part>> {
+    let (mut periods, mut scout) = (Periods::new(wires, old.to_vec(), steps)?, Scout::new(5));
+    loop {
+        periods.advance(&mut scout);
+        if let Some(new) = periods.result() {
+            return Some(new);
+        }
+    }
+}
+
+#[test]
+fn periods_keep_their_meaning_and_lose_a_seventh() {
+    // With a mirror alone, of an even and an odd number; with a ring too; and with a ring alone.
+    let kinds: [(&[u8], usize); 4] = [(&[2], 4), (&[2], 7), (&[2], 17), (&[2, 3], 9)];
+    for (seed, (axes, periods)) in (0..).zip(kinds) {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let mut old = evolution(10, axes, periods, &mut rng);
+        // It ends with gates that do not repeat, in another frame than it began in.
+        old.extend(random(10, 10, 8, &mut rng));
+        let new = search_periods(10, &old, 300_000).expect("it repeats");
+        assert_eq!(meaning(&old, 10), meaning(&new, 10), "seed {seed}");
+        assert!(
+            7 * cost(&new) < 6 * cost(&old),
+            "{} of {}",
+            cost(&new),
+            cost(&old)
+        );
+    }
+}
+
+#[test]
+fn periods_with_no_time_still_keep_their_meaning() {
+    let old = evolution(10, &[2], 20, &mut SmallRng::seed_from_u64(1));
+    let new = search_periods(10, &old, 0).expect("it repeats");
+    assert_eq!(meaning(&old, 10), meaning(&new, 10));
+}
+
+#[test]
+fn a_region_that_does_not_repeat_has_no_periods() {
+    let old = random(12, 12, 600, &mut SmallRng::seed_from_u64(2));
+    assert!(search_periods(12, &old, 1_000).is_none());
 }

@@ -23,6 +23,7 @@ mod parity_checks;
 mod parity_network;
 mod patience;
 mod peephole;
+mod periods;
 mod phase_folding;
 mod pieces;
 mod place;
@@ -82,6 +83,7 @@ const STAGES: &[(&str, Start)] = &[
     ("known_rewrites", give_way),
     ("syndrome_decoding", syndrome::start),
     ("sharing", share::start),
+    ("periods", periods::start),
     ("pauli_networks", network::start),
 ];
 

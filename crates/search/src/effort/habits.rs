@@ -3,9 +3,11 @@
 use serde::{Deserialize, Serialize};
 
 /// The least and the most gates for a far scout. Its result may have more, and must fit in one rewrite.
-const FAR_GATES: [u32; 2] = [1_000, 9_000];
+const FAR_GATES: [u32; 2] = [1_000, 48_000];
+/// The most until a proof has shown how many steps a gate takes.
+const FIRST_FAR_GATES: u32 = 20_000;
 /// The steps that its proof should stay within.
-const FAR_STEPS: usize = regraft_diff::MAX_REWRITE_STEPS / 3;
+const FAR_STEPS: usize = regraft_diff::MAX_REWRITE_STEPS * 2 / 5;
 /// The bounds of [`Habits::caution`], and the factor by which a trek that gains nothing moves it.
 const CAUTIONS: [f32; 2] = [0.5, 6.0];
 const CAUTION_STEP: f32 = 1.6;
@@ -25,7 +27,7 @@ impl Default for Habits {
     fn default() -> Self {
         Self {
             cursor: 0.0,
-            far_gates: FAR_GATES[1],
+            far_gates: FIRST_FAR_GATES,
             caution: 1.0,
         }
     }
@@ -44,7 +46,7 @@ impl Habits {
 
     /// Notes that a far scout's proof on so many `gates` has taken at least so many `steps`.
     pub fn note_proof(&mut self, gates: usize, steps: usize) {
-        let fitting = (gates * FAR_STEPS / steps.max(1)).min(5 * self.far_gates as usize / 4);
+        let fitting = (gates * FAR_STEPS / steps.max(1)).min(2 * self.far_gates as usize);
         self.far_gates = (fitting as u32).clamp(FAR_GATES[0], FAR_GATES[1]);
     }
 

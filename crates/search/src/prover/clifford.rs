@@ -16,6 +16,7 @@ mod pair;
 mod rebuild;
 mod residual;
 mod schedule;
+pub(crate) mod scouted;
 mod shortcuts;
 mod shuffle;
 mod sort;

@@ -19,7 +19,7 @@ const NEAR_GATES: [f32; 2] = [250.0, 2_000.0];
 
 /// The least and the most gates for each qubit that a near region follows, and a far one.
 const NEAR_DEPTHS: Range<usize> = 0..100;
-const FAR_DEPTHS: Range<usize> = 30..300;
+const FAR_DEPTHS: Range<usize> = 100..600;
 /// A trek gains about as the logarithm of its steps for each CNOT does, between these two.
 const LENGTHS: [f32; 2] = [30.0, 15_000.0];
 /// The fewest that it gets, with which the proof takes about as long.
@@ -80,10 +80,7 @@ impl Run<'_, '_> {
         let mut all = Vec::from_iter(tile.graph.nodes().filter(is_known));
         self.meter.tries += all.len() as u64 / 16;
         let last = all.len().checked_sub(1)?;
-        let size = self
-            .searcher
-            .rng
-            .random_range(3 * most_gates / 4..=most_gates);
+        let size = all.len().div_ceil(all.len().div_ceil(most_gates.max(1)));
         let depth = self.searcher.rng.random_range(FAR_DEPTHS);
         let cursor = &mut self.tile.effort.habits.cursor;
         let middle = ((*cursor * all.len() as f32) as usize).min(last);

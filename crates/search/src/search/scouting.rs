@@ -3,7 +3,7 @@
 use rand::RngExt;
 use regraft_circuit::Cost;
 use regraft_diff::graph::{Node, Port};
-use regraft_scout::{Course, Part, Region, Stretch, Trek};
+use regraft_scout::{Course, Part, Permuting, Region, Stretch, Trek};
 
 use super::Run;
 use super::regions::{LEAST_LENGTH, pooled};
@@ -11,34 +11,28 @@ use crate::draft::Draft;
 use crate::effort::Method;
 use crate::instances::Instance;
 use crate::prover::Proposal;
-use crate::prover::clifford::{self, Axis, Cast, Entangler, Outline};
+use crate::prover::clifford::scouted::{
+    STEPS_A_GAIN, TRIES_A_STEP, for_prover, for_scout, steps_left,
+};
+use crate::prover::clifford::{Cast, Outline};
 use crate::window::{Cutting, cut_out};
 
-/// The tries that a step of the scout takes as long as.
-const TRIES_A_STEP: f32 = 1.5;
-/// The share of the worker's stay that a trek may plan for, and that at which it hurries.
-const STAY_SHARES: [f32; 2] = [0.5, 0.8];
+/// The share of the worker's stay that a trek may plan for.
+const STAY_SHARE: f32 = 0.7;
 /// A trek wears its gates as so many windows do, and those that it makes inherit that.
 const WEAR: u32 = 8;
 /// Treks are so long that going once over the tile takes this part of the stay. One long trek gains more
 /// than several short ones, and takes one proof.
-const STAY_PART: f32 = 0.35;
+const STAY_PART: f32 = 0.65;
 /// The least and the most steps that a trek has, for each that its gates have had so far.
-const LENGTHS_AN_AGE: [f32; 2] = [0.5, 10.0];
-/// A trek of up to so many steps for each CNOT has no time to go uphill.
-const COLD_LENGTH: f32 = 400.0;
-const HEAT_A_DOUBLING: f32 = 0.025;
-const MOST_HEAT: f32 = 0.11;
+const LENGTHS_AN_AGE: [f32; 2] = [0.5, 24.0];
+/// Until the tile is old enough for that long one, each pass is this many times shorter than the next.
+const LENGTH_RATIO: f32 = 12.0;
 /// Undoing a permutation takes up to one CNOT for each wire. With these many for each wire, that
 /// freedom never pays for it, and always does.
 const PERMUTING_DEPTHS: [f32; 2] = [5.0, 40.0];
 /// The share of treks that keep to CNOTs, which pays on most circuits.
 const PLAIN: f64 = 0.85;
-/// The most steps of proof that a CNOT is worth.
-const STEPS_A_GAIN: usize = 30_000;
-
-/// The scout's axes, from 1.
-const AXES: [Axis; 3] = [Axis::X, Axis::Z, Axis::Y];
 
 /// One use of the scout. Nothing else may change the tile until it is over.
 pub(super) struct Scouting {
@@ -96,12 +90,13 @@ impl Run<'_, '_> {
         let gates_a_cnot = cost.gates as f32 / cost.two_qubit.max(1) as f32;
         let most_steps = match self.tile.draft.stay {
             0 => self.meter.longest_walk() as f32,
-            stay => STAY_SHARES[0] * stay as f32,
+            stay => STAY_SHARE * stay as f32,
         } / TRIES_A_STEP;
         let age = self.tile.effort.yields.age * gates_a_cnot / TRIES_A_STEP;
         let share =
             STAY_PART * self.tile.draft.stay as f32 / TRIES_A_STEP / cost.two_qubit.max(1) as f32;
-        let length = share.clamp(LENGTHS_AN_AGE[0] * age, LENGTHS_AN_AGE[1] * age);
+        let passes = (share / (LENGTHS_AN_AGE[1] * age)).log(LENGTH_RATIO).ceil();
+        let length = (share / LENGTH_RATIO.powf(passes.max(0.0))).max(LENGTHS_AN_AGE[0] * age);
         let most_gates = (most_steps / LEAST_LENGTH * gates_a_cnot) as usize;
         let mut copies = self.regions(
             method,
@@ -130,16 +125,16 @@ impl Run<'_, '_> {
         let depth = cnots as f32 / open.count() as f32 / self.tile.effort.habits.caution;
         let rng = &mut self.searcher.rng;
         // One that is shorter than earlier treks must not melt what they have found.
-        let heat = length / wanted * HEAT_A_DOUBLING * (length / COLD_LENGTH).log2();
-        let course = Course {
-            steps: (length * cnots as f32) as u64,
-            heat: heat.clamp(0.0, MOST_HEAT) * rng.random_range(0.3..1.3),
-            may_permute: depth > rng.random_range(PERMUTING_DEPTHS[0]..PERMUTING_DEPTHS[1]),
-            is_plain: rng.random_bool(PLAIN) && region.neighbours.is_none(),
-        };
+        let mut course = Course::new((length * cnots as f32) as u64, cnots);
+        course.heat *= length / wanted * rng.random_range(0.6..1.3);
+        course.is_plain = rng.random_bool(PLAIN) && region.neighbours.is_none();
+        let may_permute = depth > rng.random_range(PERMUTING_DEPTHS[0]..PERMUTING_DEPTHS[1]);
+        if !may_permute {
+            course.permuting = Permuting::Never;
+        }
         let trekking = Trekking {
             trek: Trek::new(&region, course),
-            may_permute: course.may_permute,
+            may_permute,
             copies,
             wires: region.wires.len(),
             cnots,
@@ -161,9 +156,7 @@ impl Run<'_, '_> {
             Task::Trekking(mut trekking) => {
                 let stay = self.tile.draft.stay;
                 if stay > 0 {
-                    trekking
-                        .trek
-                        .hurry((STAY_SHARES[1] * stay as f32 / TRIES_A_STEP) as u64);
+                    trekking.trek.hurry(steps_left(stay, trekking.cnots));
                 }
                 let steps = trekking.trek.advance(&mut self.searcher.scout);
                 self.meter.tries += (steps as f32 * TRIES_A_STEP) as u64;
@@ -192,7 +185,7 @@ impl Run<'_, '_> {
     /// Proposes what the trek has found, if that gains.
     fn propose(&mut self, trekking: Trekking, method: Method) -> Option<Task> {
         let Trekking {
-            trek,
+            mut trek,
             may_permute,
             mut copies,
             wires,
@@ -277,28 +270,4 @@ fn region(draft: &Draft, cast: Cast, nodes: &[Node], cutting: &Cutting) -> Optio
         parts: times.map(label).zip(parts).collect(),
         neighbours,
     })
-}
-
-fn for_scout(part: clifford::Part) -> Part {
-    let number = |axis: Axis| {
-        (1..)
-            .zip(AXES)
-            .find_map(|(at, it)| (it == axis).then_some(at))
-            .expect("all are listed")
-    };
-    match part {
-        clifford::Part::Entangler(it) => Part::Entangler(it.wires, it.axes.map(number)),
-        clifford::Part::Rotation(wire, axis) => Part::Rotation(wire, number(axis)),
-    }
-}
-
-fn for_prover(part: Part) -> clifford::Part {
-    let axis = |number: u8| AXES[usize::from(number - 1)];
-    match part {
-        Part::Entangler(wires, axes) => clifford::Part::Entangler(Entangler {
-            wires,
-            axes: axes.map(axis),
-        }),
-        Part::Rotation(wire, number) => clifford::Part::Rotation(wire, axis(number)),
-    }
 }

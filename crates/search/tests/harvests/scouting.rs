@@ -49,6 +49,24 @@ fn the_scout_gains_on_layers_of_phases_and_they_come_back_equal() {
 }
 
 #[test]
+fn periods_are_searched_once_for_all_between_fences() {
+    for rounds in [5, 18] {
+        let mut input = qaoa(11, &[1, 3], rounds);
+        let fences = || (0..11).map(|wire| Gate::one(Op::plain(Kind::FENCE), wire));
+        input.gates.splice(..0, fences());
+        input.gates.extend(fences());
+        let (mut judge, mut searcher) = (Judge::new(input), Searcher::new(memory(), 1));
+        let mut search = judge.open(&mut searcher);
+        search.allow_stay(1_000_000);
+        let harvest = search.run(&mut searcher, tries(1_200_000));
+        judge.take(&harvest);
+        let gain = harvest.stages.0["periods"].gain;
+        assert!(gain >= 2 * rounds as i64, "{gain} in {rounds} rounds");
+        judge.assert_equal_to_input();
+    }
+}
+
+#[test]
 fn it_gains_on_more_wires_than_a_word_has_bits() {
     let mut judge = Judge::new(qaoa(90, &[1, 9], 3));
     assert!(scouted(&mut judge, 4_000_000) >= 5);

@@ -1,0 +1,234 @@
+//! The search of a region whose rotations repeat, as in QAOA or Trotter steps.
+//!
+//! It looks only at products, so angles and spelling may differ between periods. Two things then pay:
+//!
+//! - **A ring.** Two periods are annealed for all, and their seam moves round as they cool.
+//! - **A mirror.** Layers that commute within themselves read the same backwards. The second half is then
+//!   the first in reverse, which may end in any frame and need not undo its permutation.
+//!
+//! Either gives a skeleton of entanglers, which then hosts the region's own rotations. Those that it
+//! cannot host stay on the old entanglers, whose other gates cancel. See `journal/periods.md`.
+
+use crate::passage::Passage;
+use crate::program::{Program, Quota};
+use crate::region::Part;
+use crate::trek::{Course, Permuting, Scout, Trek};
+
+/// The fewest periods that are worth a mirror,
+const LEAST_PERIODS: u32 = 4;
+/// the periods in a ring, and the fewest that it must stand for to make up for its two ends.
+const RING_PERIODS: u32 = 2;
+const LEAST_RINGED: u32 = 8;
+/// How often the seam moves, by how much of the ring each time, and the share of the trek by which it is done.
+const SHIFTS: u32 = 24;
+const SHIFT: f32 = 0.5;
+const SHIFTING: f32 = 0.9;
+/// The share of its rotations that a skeleton must host, as the old gates show before any search.
+const HOSTED: f32 = 0.9;
+/// The steps for each entangler of a trek that only cancels gates,
+const TIDYING_LENGTH: u64 = 150;
+/// and beyond which no trek gains.
+const MOST_LENGTH: u64 = 250_000;
+
+/// For each trek, its share of the steps that are left, and of the usual heat.
+const HALF: (f32, f32) = (0.96, 1.0);
+const RING: (f32, f32) = (0.65, 1.0);
+const ENTRY: (f32, f32) = (0.05, 0.5);
+const UNROLLED: (f32, f32) = (0.85, 0.5);
+
+/// What the trek in hand is over.
+enum Task {
+    /// The ring, with the entanglers that lead to its seam, and how often that has moved.
+    Ring(Passage, u32),
+    /// Those entanglers, for this ring.
+    Entry(Passage),
+    /// The first half, and how often its end has been trimmed.
+    Half(u32),
+    /// The rest of the region, which follows these gates.
+    Rest(Passage),
+    /// The rounds of the ring and that rest, if there is no mirror.
+    Unrolled,
+    /// The result, whose permutation it undoes.
+    Whole,
+}
+
+/// A region that repeats, under search.
+pub struct Periods {
+    program: Program,
+    periods: u32,
+    /// The rotations of the first half, if the second mirrors it.
+    half: Option<Quota>,
+    /// The steps that it may still take.
+    steps: u64,
+    task: Task,
+    trek: Trek,
+}
+
+fn tidying(passage: Passage) -> Trek {
+    let course = Course::new(TIDYING_LENGTH * passage.cost() as u64, passage.cost());
+    Trek::over(
+        passage,
+        Course {
+            heat: 0.0,
+            permuting: Permuting::Kept,
+            ..course
+        },
+    )
+}
+
+fn annealing(passage: Passage, steps: f32, heat: f32) -> Trek {
+    let course = Course::new(
+        (steps as u64).min(MOST_LENGTH * passage.cost() as u64),
+        passage.cost(),
+    );
+    Trek::over(
+        passage,
+        Course {
+            heat: heat * course.heat,
+            permuting: Permuting::Kept,
+            ..course
+        },
+    )
+}
+
+fn sum(quota: &[u32]) -> f32 {
+    quota.iter().sum::<u32>() as f32
+}
+
+impl Periods {
+    /// A search of about so many `steps`, unless the `parts` do not repeat. Any two wires may be joined.
+    pub fn new(wires: usize, parts: Vec<Part>, steps: u64) -> Option<Self> {
+        let mut program = Program::new(Passage::new(wires, parts));
+        let periods = program.repeats();
+        (periods >= LEAST_PERIODS).then(|| program.find_clashes())??;
+        let all = Vec::from_iter(program.counts());
+        // The rotations of the first so many periods, and the old gates as far as they need them.
+        let first = |count: u32| {
+            let quota = Vec::from_iter(all.iter().map(|all| (all * count + periods / 2) / periods));
+            let gates = program.old_with(|class, at| at < quota[class]).trimmed();
+            (quota, gates)
+        };
+        let (half, start) = first(periods / 2);
+        let mirrored = program.host(&start.clone().then(&start.undoing()), &all).1;
+        let half = Some(half).filter(|half| sum(&mirrored) >= HOSTED * 2.0 * sum(half));
+        let (quota, ring) = first(RING_PERIODS);
+        let ring = ring.clone().then(&ring.undoing());
+        let twice = program.host(&ring.clone().then(&ring), &all).1;
+        let covered = if half.is_some() { periods / 2 } else { periods };
+        let (task, trek) = if covered >= LEAST_RINGED && sum(&twice) >= HOSTED * 2.0 * sum(&quota) {
+            (
+                Task::Ring(Passage::new(wires, Vec::new()), 0),
+                tidying(ring),
+            )
+        } else {
+            half.as_ref()?;
+            (
+                Task::Half(0),
+                annealing(start, HALF.0 * steps as f32, HALF.1),
+            )
+        };
+        Some(Self {
+            program,
+            periods,
+            half,
+            steps,
+            task,
+            trek,
+        })
+    }
+
+    /// Takes at most so many more `steps`.
+    pub fn hurry(&mut self, steps: u64) {
+        self.steps = self.steps.min(steps);
+        if matches!(
+            self.task,
+            Task::Ring(_, 1..) | Task::Half(_) | Task::Unrolled | Task::Whole
+        ) {
+            self.trek.hurry(self.steps);
+        }
+    }
+
+    /// The region as it has become, once the search is over.
+    pub fn result(&mut self) -> Option<Vec<Part>> {
+        (matches!(self.task, Task::Whole) && self.trek.is_over()).then(|| self.trek.finish())
+    }
+
+    /// Goes on for some milliseconds, and returns the steps that this has taken.
+    pub fn advance(&mut self, scout: &mut Scout) -> u64 {
+        if self.trek.is_over() {
+            self.begin_next();
+        }
+        let moves = (self.trek.progress() / SHIFTING * SHIFTS as f32) as u32;
+        match &mut self.task {
+            Task::Ring(entry, shifts @ 1..) if *shifts <= moves.min(SHIFTS) => {
+                let mut ring = self.trek.passage();
+                let start = ring.split_off_start((SHIFT * ring.parts.len() as f32) as usize);
+                *entry = entry.clone().then(&start.skeleton());
+                *shifts += 1;
+                self.trek.go_on_with(ring.then(&start));
+            }
+            Task::Half(trims) if *trims < moves => {
+                *trims += 1;
+                let half = self.trek.passage().trimmed();
+                self.trek.go_on_with(half);
+            }
+            _ => {}
+        }
+        let steps = self.trek.advance(scout);
+        self.steps = self.steps.saturating_sub(steps);
+        steps
+    }
+
+    fn begin_next(&mut self) {
+        let found = self.trek.passage();
+        let (all, steps) = (Vec::from_iter(self.program.counts()), self.steps as f32);
+        (self.task, self.trek) = match std::mem::replace(&mut self.task, Task::Whole) {
+            Task::Ring(entry, 0) => (
+                Task::Ring(entry, 1),
+                annealing(found, RING.0 * steps, RING.1),
+            ),
+            Task::Ring(entry, _) => (
+                Task::Entry(found),
+                annealing(entry, ENTRY.0 * steps, ENTRY.1),
+            ),
+            Task::Entry(ring) => {
+                let rounds = (0..self.periods.div_ceil(RING_PERIODS) + 1).map(|_| &ring);
+                let (exit, skeleton) = (found.undoing(), rounds.fold(found, Passage::then));
+                let (start, done) = match &self.half {
+                    Some(half) => self.program.host(&skeleton, half),
+                    None => self.program.host(&skeleton.then(&exit), &all),
+                };
+                let (task, start) = match self.half {
+                    Some(_) => (Task::Half(0), start.trimmed()),
+                    None => (Task::Unrolled, start.then(&self.rest(&done))),
+                };
+                (task, annealing(start, UNROLLED.0 * steps, UNROLLED.1))
+            }
+            Task::Half(_) => {
+                let half = found.trimmed();
+                let (made, done) = self.program.host(&half.clone().then(&half.undoing()), &all);
+                (Task::Rest(made), tidying(self.rest(&done)))
+            }
+            Task::Rest(made) => (Task::Whole, self.closing(made.then(&found))),
+            Task::Unrolled => (Task::Whole, self.closing(found)),
+            Task::Whole => return,
+        };
+    }
+
+    /// The old entanglers, with the rotations that are not `done`.
+    fn rest(&self, done: &[u32]) -> Passage {
+        self.program.old_with(|class, at| at >= done[class])
+    }
+
+    fn closing(&self, whole: Passage) -> Trek {
+        let course = Course::new(self.steps, whole.cost());
+        Trek::over(
+            whole,
+            Course {
+                heat: 0.0,
+                permuting: Permuting::Undoing,
+                ..course
+            },
+        )
+    }
+}

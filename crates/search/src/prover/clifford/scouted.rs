@@ -1,0 +1,46 @@
+//! Between the scout and the rest of the search: its parts as the prover's, and its steps as tries.
+
+use regraft_scout::Part;
+
+use crate::prover::clifford::{self, Axis, Entangler};
+
+/// The tries that a step of the scout takes as long as.
+pub(crate) const TRIES_A_STEP: f32 = 1.5;
+/// The tries that are kept for the proof, for each CNOT of the region.
+const PROOF_TRIES: f32 = 150.0;
+/// The share of the worker's stay within which a search and its proof must end.
+const STAY_SHARE: f32 = 0.9;
+/// The most steps of proof that a CNOT is worth.
+pub(crate) const STEPS_A_GAIN: usize = 30_000;
+
+/// The scout's axes, from 1.
+const AXES: [Axis; 3] = [Axis::X, Axis::Z, Axis::Y];
+
+/// The most steps that the search of so many `cnots` may still take, in a `stay` of so many tries.
+pub(crate) fn steps_left(stay: u64, cnots: usize) -> u64 {
+    ((STAY_SHARE * stay as f32 - PROOF_TRIES * cnots as f32) / TRIES_A_STEP) as u64
+}
+
+pub(crate) fn for_scout(part: clifford::Part) -> Part {
+    let number = |axis: Axis| {
+        (1..)
+            .zip(AXES)
+            .find_map(|(at, it)| (it == axis).then_some(at))
+            .expect("all are listed")
+    };
+    match part {
+        clifford::Part::Entangler(it) => Part::Entangler(it.wires, it.axes.map(number)),
+        clifford::Part::Rotation(wire, axis) => Part::Rotation(wire, number(axis)),
+    }
+}
+
+pub(crate) fn for_prover(part: Part) -> clifford::Part {
+    let axis = |number: u8| AXES[usize::from(number - 1)];
+    match part {
+        Part::Entangler(wires, axes) => clifford::Part::Entangler(Entangler {
+            wires,
+            axes: axes.map(axis),
+        }),
+        Part::Rotation(wire, number) => clifford::Part::Rotation(wire, axis(number)),
+    }
+}
