@@ -28,13 +28,15 @@ const BATCH: usize = 512;
 /// With fewer Toffolis than one for so many gates, the tile is not worth reading.
 const GATES_A_TOFFOLI: usize = 1000;
 /// About how many gates are consumed by steps in the time of one try.
-const WORK_A_TRY: u64 = 4;
+const WORK_A_TRY: u64 = 2;
 /// The proofs of mirrors may pass this many gates for each of the tile's, and for each CNOT that they
 /// remove. A mirror that removes little often uncovers much.
 const GATES_A_GATE: usize = 4;
 const GATES_A_CNOT: usize = 50;
 /// What reading a tile and its first survey take for each gate.
 const OUTLAY: u64 = 4;
+/// With fewer tries than this for each gate, only those Toffolis are relaxed that later stages would miss.
+const LEISURE: u64 = 500;
 
 type Lift = fn(&mut Net, Name) -> Option<()>;
 
@@ -52,6 +54,7 @@ enum Task {
 enum Aim {
     Drop,
     Relax,
+    Inline,
 }
 
 struct Survey {
@@ -73,6 +76,7 @@ struct Mirrors {
     max_gates: usize,
     /// How many more gates the proofs of mirrors may pass.
     allowance: usize,
+    is_hurried: bool,
 }
 
 pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
@@ -99,6 +103,7 @@ pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
         },
         task: None,
         is_stirred: false,
+        is_hurried: (1..LEISURE * tile.graph.len() as u64).contains(&at.draft.stay),
         max_gates: MAX_REWRITE_GATES * 7 / 8,
         allowance: GATES_A_GATE * tile.graph.len(),
     }))
@@ -198,7 +203,8 @@ impl Mirrors {
         let values = Values::new(&self.net);
         let goals = match aim {
             Aim::Drop => dead::goals(&self.net, &values),
-            Aim::Relax => relax::goals(&values),
+            Aim::Relax => relax::goals(&values, self.is_hurried),
+            Aim::Inline => relax::inlines(&values),
         };
         let (batches, is_partial) = batch::sort(&values, goals, self.max_gates);
         self.net.work += 6 * values.events.len() as u64;
@@ -218,9 +224,9 @@ impl Mirrors {
                     Some(Task::Cancel(self.classical_atoms()))
                 }
                 (Aim::Drop, false) => Some(Task::Uncontrol(self.classical_atoms())),
-                (Aim::Relax, is_stirred) => {
-                    (is_stirred && survey.is_partial).then(|| self.survey(Aim::Relax))
-                }
+                (Aim::Relax, true) if survey.is_partial => Some(self.survey(Aim::Relax)),
+                (Aim::Relax, _) => Some(self.survey(Aim::Inline)),
+                (Aim::Inline, _) => None,
             };
         };
         let Batch { gates, gain, .. } = batch;

@@ -3,10 +3,28 @@
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
-use regraft_circuit::Gate;
+use regraft_circuit::{Gate, GateSet, Op, read_qasm};
 
 use crate::circuits::{EIGHTH, circuit, cx, disturb, gadget, h, rz, spelt_anyhow, toffoli, x};
 use crate::judge::Judge;
+
+/// A standard gate, as it is lowered.
+fn lowered(statement: &str, wires: &[u32]) -> Vec<Gate> {
+    let operands = Vec::from_iter(wires.iter().map(|wire| format!("q[{wire}]"))).join(",");
+    let source = format!("qreg q[16]; {statement} {operands};");
+    read_qasm(source.as_bytes(), &GateSet::nam())
+        .unwrap()
+        .circuit
+        .gates
+}
+
+fn inverse(gates: &[Gate]) -> Vec<Gate> {
+    let invert = |gate: &Gate| Gate {
+        op: Op::new(gate.op.kind, -&gate.op.angle),
+        ..gate.clone()
+    };
+    gates.iter().rev().map(invert).collect()
+}
 
 /// A flip of the last wire where all the others are 1.
 type Flip = Vec<u32>;
@@ -21,6 +39,7 @@ fn passed(gates: impl IntoIterator<Item = Gate>) -> (Judge, i64) {
 
 fn spelt(flip: &Flip) -> Vec<Gate> {
     match flip[..] {
+        [_, _, _, _] => lowered("c3x", flip),
         [a, b, target] => toffoli(a, b, target),
         [control, target] => vec![cx(control, target)],
         _ => vec![x(flip[0])],
@@ -140,6 +159,114 @@ fn random_mirrors_come_back_equal() {
         disturb(&mut gates, wires, seed % 3, &mut rng);
         passed(gates).0.assert_equal_to_input();
     }
+}
+
+/// Gates with up to three controls, exact or not, each spelt forwards or backwards.
+fn any_gates(wires: u32, count: usize, rng: &mut SmallRng) -> Vec<Vec<Gate>> {
+    let kinds = [
+        ("x", 1),
+        ("x", 1),
+        ("t", 1),
+        ("cx", 2),
+        ("cx", 2),
+        ("cs", 2),
+        ("ccx", 3),
+        ("ccx", 3),
+        ("rccx", 3),
+        ("c3x", 4),
+        ("rc3x", 4),
+    ];
+    let mut all = Vec::from_iter(0..wires);
+    let gate = |_| {
+        all.shuffle(rng);
+        let (name, width) = kinds[rng.random_range(0..kinds.len())];
+        let gates = lowered(name, &all[..width]);
+        if rng.random() { inverse(&gates) } else { gates }
+    };
+    (0..count).map(gate).collect()
+}
+
+#[test]
+fn random_programs_that_undo_their_parts_come_back_equal() {
+    for seed in 0..40 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let wires = rng.random_range(5..9);
+        let mut parts: Vec<Vec<Gate>> = any_gates(wires, 6, &mut rng);
+        for _ in 0..8 {
+            let [outer, inner] = [(); 2].map(|()| parts[rng.random_range(0..parts.len())].clone());
+            let read = rz(rng.random(), rng.random_range(0..wires));
+            let undone = if rng.random_ratio(3, 4) {
+                inverse(&outer)
+            } else {
+                outer.clone()
+            };
+            let part = match rng.random_range(0..4) {
+                0 => [outer, inner].concat(),
+                1 => [outer, vec![read], undone].concat(),
+                _ => [outer, inner, undone].concat(),
+            };
+            parts.extend((part.len() < 400).then_some(part));
+        }
+        let whole = parts[6..].concat();
+        let middle = vec![rz(rng.random(), 0), rz(rng.random(), 1)];
+        passed([whole.clone(), middle, inverse(&whole)].concat())
+            .0
+            .assert_equal_to_input();
+    }
+}
+
+#[test]
+fn a_table_that_is_run_again_loses_its_unread_columns_too() {
+    for levels in [3, 8] {
+        let columns = Vec::from_iter(2 * levels + 1..2 * levels + 5);
+        let flips = table(0, levels, &columns, &mut SmallRng::seed_from_u64(1));
+        // The first child of each node is taken where its address wire is 0.
+        let mut writes = vec![0; columns[3] as usize + 1];
+        let once = Vec::from_iter(flips.iter().flat_map(|flip| {
+            let target = flip[flip.len() - 1];
+            writes[target as usize] += u32::from(target < columns[0]);
+            match writes[target as usize] % 4 {
+                1 => [vec![x(flip[1])], spelt(flip), vec![x(flip[1])]].concat(),
+                3 => Vec::new(),
+                _ => spelt(flip),
+            }
+        }));
+        let (judge, _) = passed([&once[..], &[rz(12_345, columns[0])], &once].concat());
+        let result = judge.chosen.circuit(&judge.ledger);
+        let is_on_unread = |gate: &&Gate| gate.wires().iter().any(|&wire| wire > columns[0]);
+        assert_eq!(result.gates.iter().filter(is_on_unread).count(), 0);
+        if levels == 3 {
+            judge.assert_equal_to_input();
+        }
+    }
+}
+
+#[test]
+fn gates_with_three_controls_are_dropped_or_cost_seven() {
+    let flips = Vec::from_iter((0..40).map(|at| [0, 2, 3, 5].map(|by| (at + by) % 7).to_vec()));
+    let middle: Vec<Gate> = (0..7).map(|wire| rz(12_345, wire)).collect();
+    let dead: Vec<Flip> = (flips.iter())
+        .flat_map(|flip| [flip.clone(), vec![flip[3], flip[0], flip[1], 7]])
+        .collect();
+    let (judge, cnots) = passed(mirror(&dead, &middle, spelt));
+    assert!(cnots <= 2 * 7 * 40, "{cnots}");
+    judge.assert_equal_to_input();
+}
+
+#[test]
+fn a_product_that_is_read_once_is_inlined() {
+    let borrowing = |at: u32| {
+        let [a, b, c, target] = [0, 2, 3, 5].map(|by| (at + by) % 7);
+        [vec![a, b, 7], vec![7, c, target], vec![a, b, 7]]
+    };
+    let middle: Vec<Gate> = (0..8).map(|wire| rz(12_345, wire)).collect();
+    let (judge, cnots) = passed(mirror(
+        &Vec::from_iter((0..30).flat_map(borrowing)),
+        &middle,
+        spelt,
+    ));
+    assert!(cnots <= 2 * 7 * 30, "{cnots}");
+    judge.assert_equal_to_input();
 }
 
 /// A rotation of `wire` about any axis, controlled by wire 0.

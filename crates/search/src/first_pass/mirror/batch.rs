@@ -74,6 +74,7 @@ fn gain(values: &Values, goal: &Goal) -> usize {
     let shape = values.event(goal.events()[0]).atom.shape;
     match goal {
         Goal::Relax(..) => 2 * (shape.cnots() - shape.relaxed().cnots()),
+        Goal::Inline(_) => 4,
         _ => goal.events().len() * shape.cnots(),
     }
 }
@@ -128,10 +129,20 @@ impl Sorter<'_> {
                 match goal {
                     _ if leg.is_read() => self.carry(pair[0], pair[1], late.versions[leg.index]),
                     Goal::Relax(..) => self.due.push([late.before(), early.after]),
+                    Goal::Inline(_) => continue,
                     _ => {}
                 }
                 self.cover(pair[0], pair[1], late.versions[leg.index]);
             }
+        }
+        for &id in goal
+            .events()
+            .iter()
+            .filter(|_| matches!(goal, Goal::Inline(_)))
+        {
+            let [read, undo] = [self.values.ahead(id, 1)?.0, self.values.ahead(id, 2)?.0];
+            self.cover(id, undo, self.values.event(id).after);
+            self.cover(read, read, self.values.event(read).after);
         }
         while let Some([late, early]) = self.due.pop() {
             let version = self.unproved(late);

@@ -55,7 +55,14 @@ pub(super) fn goals(net: &Net, values: &Values) -> Vec<Goal> {
 /// The sets of like phases that read the same families and sum to nothing.
 fn pools(net: &Net, values: &Values) -> Vec<Goal> {
     let (mut open, mut goals) = (FxHashMap::<Term, Vec<(Id, u64)>>::default(), Vec::new());
+    // A rotation can be carried off only if a CNOT lies before it, to make a cell of.
+    let mut has_cnot = vec![false; values.wires.len()];
     for (event, id) in values.events.iter().zip(0..) {
+        let wire = |version| values.version(version).wire as usize;
+        if event.atom.width() > 1 || matches!(event.atom.shape, Shape::Opaque(_)) {
+            let versions = event.versions[..event.atom.width()].iter();
+            versions.for_each(|&version| has_cnot[wire(version)] = event.atom.shape.cnots() > 0);
+        }
         let Some(rz) = event.atom.rotation() else {
             continue;
         };
@@ -71,6 +78,9 @@ fn pools(net: &Net, values: &Values) -> Vec<Goal> {
         }
         key[..2].sort_unstable();
         let (earlier, mut sum) = (open.entry(key).or_default(), angle);
+        if !has_cnot[wire(event.after)] {
+            earlier.clear();
+        }
         let found = (earlier.iter().enumerate().rev().take(MAX_POOL)).find_map(|(at, other)| {
             sum = sum.wrapping_add(other.1);
             let is_opposite = other.1 == angle.wrapping_neg();

@@ -16,6 +16,9 @@ pub(super) struct Cell {
     pub source: Atom,
 }
 
+/// A leg that is deeper than this in a cell may be worth turning the cell over.
+const MAX_DEPTH: usize = 2;
+
 impl Net {
     pub(super) fn cnots<const N: usize>(&mut self) -> [Atom; N] {
         [(); N].map(|()| self.fresh(Shape::Cx, 0))
@@ -140,6 +143,36 @@ impl Net {
     pub(super) fn alight(&mut self, cell: Cell, leg: Leg) -> Option<()> {
         self.bring(leg, cell.source.target(), true)?;
         self.transfer(cell, leg, false)
+    }
+
+    /// Makes `leg` quick to take out of `cell`. Legs leave most quickly in the reverse of the order in
+    /// which they came. For the other order they move to an *annex*: a cell within the cell.
+    pub(super) fn surface(&mut self, cell: Cell, annexes: &mut Vec<Cell>, leg: Leg) -> Option<()> {
+        let (depth, wall) = (self.along(leg, false).enumerate()).find(|(_, leg)| !leg.is_read())?;
+        if let Some(&annex) = annexes.iter().find(|annex| annex.source == wall.atom) {
+            let source = annex.source.leg(0);
+            self.surface(cell, annexes, source)?;
+            let wall = self.along(source, false).find(|leg| !leg.is_read())?;
+            self.bring(source, wall, true)?;
+            self.alight(annex, leg)?;
+            if self.next_leg(annex.source.target(), true)?.atom == annex.closer {
+                annexes.retain(|other| other.source != annex.source);
+                self.close_cell(annex)?;
+            }
+        } else if depth > MAX_DEPTH {
+            let is_end = |leg: &Leg| {
+                leg.atom == cell.closer || annexes.iter().any(|annex| annex.restorer == leg.atom)
+            };
+            let legs = self.along(wall, true).take_while(|leg| !is_end(leg));
+            let legs = Vec::from_iter(legs.take(2 * depth));
+            if legs.len() < 2 * depth {
+                let annex = self.open_cell(legs.last()?.end(true))?;
+                (legs.into_iter()).try_for_each(|leg| self.board(annex, leg))?;
+                annexes.push(annex);
+                self.surface(cell, annexes, leg)?;
+            }
+        }
+        Some(())
     }
 
     /// Takes a leg back past an `x`. Returns the write that this leaves on its atom's target, if any.

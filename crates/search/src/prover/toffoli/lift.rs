@@ -217,16 +217,15 @@ impl Net {
                 .filter(|end| self.is_single(end.0, Shape::H))?;
             Some([rz.0, h.0])
         };
-        (turns != EIGHTH).then_some(())?;
-        let [before, open] = outer((first, 1), false, EIGHTH)?;
+        let [before, open] = outer((first, 1), false, turns.wrapping_neg())?;
         let after = outer((inner[4], 1), true, turns)?;
         self.sort_parts([(first, 0), (inner[4], 0)], |_| 1)?;
-        let time = self.time(inner[2]);
-        self.group(
-            Shape::Margolus,
-            &[&[open, before], &inner[..], &after].concat(),
-            time,
-        );
+        let gates = [&[open, before], &inner[..], &after].concat();
+        let margolus = self.group(Shape::Margolus, &gates, self.time(inner[2]));
+        if turns == EIGHTH {
+            let [before, after] = [(); 2].map(|()| self.fresh(Shape::Rz, 0));
+            self.rewrite("negate_margolus", &[margolus], &[before, margolus, after])?;
+        }
         Some(())
     }
 

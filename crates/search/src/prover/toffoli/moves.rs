@@ -202,6 +202,30 @@ impl Net {
         Some((margolus, phases.into()))
     }
 
+    /// Takes the CNOT that first reads a Margolus gate's target back past that. This leaves a Toffoli on
+    /// the CNOT's target, whose phases are returned. Those of a late one are the inverses of an early one's.
+    pub(super) fn inline(&mut self, margolus: Atom, is_early: bool) -> Option<[Atom; 3]> {
+        let read = self.next_leg(margolus.target(), true)?;
+        self.ungroup(read.atom);
+        let toffoli = self.pass_write(margolus, self.atom(read.end(false).0))?;
+        self.lead_with(
+            toffoli,
+            self.wire_of(margolus.leg(0))
+                .min(self.wire_of(margolus.leg(1))),
+        )?;
+        if !is_early {
+            self.rewrite("negate_square", &[toffoli], &[toffoli])?;
+        }
+        self.ungroup(toffoli);
+        let [second, gadget @ .., first]: [Name; 5] =
+            std::array::from_fn(|at| toffoli.first + 10 + at as Name);
+        Some([
+            self.atom(first),
+            self.atom(second),
+            self.group(Shape::Gadget, &gadget, 0),
+        ])
+    }
+
     /// The one-qubit gates in a row that start at `first`.
     pub fn word(&self, first: Option<End>) -> Vec<Name> {
         let ends = std::iter::successors(first, |&end| self.beside(end, true));

@@ -25,12 +25,15 @@ pub(crate) enum Goal {
     /// Two exact gates, of which the second restores the target's value, take their relative-phase
     /// form. Toffolis then use the control on the wire of this version only once.
     Relax([Id; 2], Id),
+    /// Each of two Margolus gates is undone by the next write on its target, and one CNOT reads that
+    /// between. Those CNOTs get the products themselves, whose phases then cancel.
+    Inline([Id; 2]),
 }
 
 impl Goal {
     pub fn events(&self) -> &[Id] {
         match self {
-            Goal::Drop(pair) | Goal::Relax(pair, _) => pair,
+            Goal::Drop(pair) | Goal::Relax(pair, _) | Goal::Inline(pair) => pair,
             Goal::Pool(events) => events,
         }
     }
@@ -64,6 +67,7 @@ impl Rider {
 
 struct Carrier {
     cell: Cell,
+    annexes: Vec<Cell>,
     value: Value,
     /// The legs that it holds. It is closed when the last has left.
     riders: usize,
@@ -112,9 +116,12 @@ pub(crate) fn prove(net: &mut Net, values: &Values, goals: &[Goal]) -> Option<()
     }
     sweep.by_value.is_empty().then_some(())?;
     for goal in goals {
-        if let Goal::Drop(pair) = goal {
-            let [early, late] = pair.map(|event| values.event(event).atom);
-            net.cancel(early, late)?;
+        let atom = |event| values.event(event).atom;
+        match *goal {
+            Goal::Drop([early, late]) => net.cancel(atom(early), atom(late))?,
+            Goal::Inline(pair) => (pair.into_iter())
+                .try_for_each(|id| net.cancel(atom(id), atom(values.ahead(id, 2)?.0)))?,
+            _ => {}
         }
     }
     Some(())
@@ -137,14 +144,17 @@ impl Sweep<'_> {
                 self.stand(carrier);
             }
         }
-        let own = match goal {
-            Some((number, goal)) => self.meet(&mut event, id, number, goal)?,
-            None => Vec::new(),
-        };
-        let mut boarders = Vec::from_iter(own.into_iter().map(|atom| (Rider::new(atom), None)));
+        // What is inlined must be passed while it is whole.
+        let (mut boarders, is_inlined) = (Vec::new(), matches!(goal, Some((_, Goal::Inline(_)))));
+        if let Some(goal) = goal.filter(|_| !is_inlined) {
+            self.meet(&mut event, id, goal, &mut boarders)?;
+        }
         passing.retain(|&carrier| self.carriers[carrier].riders > 0);
         for &carrier in &passing {
             self.pass(carrier, &event, &mut boarders)?;
+        }
+        if let Some(goal) = goal.filter(|_| is_inlined) {
+            self.meet(&mut event, id, goal, &mut boarders)?;
         }
         // A new cell blocks its wire, so all are opened before the event's own legs leave.
         let legs = boarders.iter().flat_map(|(rider, _)| rider.legs());
@@ -163,8 +173,14 @@ impl Sweep<'_> {
         (passing.into_iter()).try_for_each(|carrier| self.go_on(carrier, &event))
     }
 
-    /// Does a goal's part at one of its events, and returns the atoms to send to the next.
-    fn meet(&mut self, event: &mut Event, id: Id, number: usize, goal: &Goal) -> Option<Vec<Atom>> {
+    /// Does a goal's part at one of its events. What it sends to the next is to board.
+    fn meet(
+        &mut self,
+        event: &mut Event,
+        id: Id,
+        (number, goal): (usize, &Goal),
+        boarders: &mut Vec<Boarder>,
+    ) -> Option<()> {
         let (is_first, arrived) = (
             goal.events()[0] == id,
             std::mem::take(&mut self.sent[number]),
@@ -177,6 +193,9 @@ impl Sweep<'_> {
             }
             (event.atom, own) = self.net.relax(event.atom, wire, is_first)?;
         }
+        if let Goal::Inline(_) = goal {
+            own = self.net.inline(event.atom, is_first)?.into();
+        }
         for (&own, rider) in own.iter().zip(arrived) {
             // What a CNOT leaves behind it, if one of the two is negated, is an `x` that stays.
             self.fetch(&rider, &Rider::new(own))?;
@@ -187,7 +206,9 @@ impl Sweep<'_> {
                 }
             }
         }
-        Some(if is_first { Vec::new() } else { own })
+        let sent = own.into_iter().filter(|_| !is_first);
+        boarders.extend(sent.map(|atom| (Rider::new(atom), None)));
+        Some(())
     }
 
     /// Takes a carrier's source past the event's write.
@@ -285,6 +306,7 @@ impl Sweep<'_> {
     /// Returns the write that a negation leaves.
     fn alight(&mut self, seat: usize, leg: Leg) -> Option<Option<Atom>> {
         let carrier = &mut self.carriers[seat];
+        self.net.surface(carrier.cell, &mut carrier.annexes, leg)?;
         let left = carrier.x.map_or(Some(None), |x| self.net.pass_x(x, leg))?;
         self.net.alight(carrier.cell, leg)?;
         carrier.riders -= 1;
@@ -327,6 +349,7 @@ impl Sweep<'_> {
         let carrier = self.carriers.len();
         self.carriers.push(Carrier {
             cell: self.net.open_cell(end)?,
+            annexes: Vec::new(),
             value,
             riders: 0,
             version,

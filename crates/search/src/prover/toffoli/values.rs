@@ -192,6 +192,14 @@ impl Values {
         &self.events[event as usize]
     }
 
+    /// The event so many places further along the last wire of this one, and its leg there.
+    pub fn ahead(&self, id: Id, places: isize) -> Option<(Id, Leg)> {
+        let event = self.event(id);
+        let place = (event.places[event.atom.width() - 1] as usize).checked_add_signed(places)?;
+        let &(id, leg) = self.wires[self.version(event.after).wire as usize].get(place)?;
+        Some((id, self.event(id).atom.leg(leg.into())))
+    }
+
     /// The leg of `event` on the wire of `version`.
     pub fn leg_on(&self, event: &Event, version: Id) -> usize {
         let is_on = |&own: &Id| self.version(own).wire == self.version(version).wire;
