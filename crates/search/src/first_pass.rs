@@ -95,6 +95,7 @@ const FRESH_PART: i64 = 20;
 
 /// Lets quicker work go first, here and on other tiles, if time is short and the tile is fresh.
 fn give_way(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
+    at.notes.is_late = true;
     let (began, time) = at.notes.began.zip(at.notes.time)?;
     at.notes.gives_way = time < HURRIED_TRIES_A_GATE * began.gates as u64
         && (began - at.draft.cost).two_qubit * FRESH_PART > began.two_qubit;
@@ -175,7 +176,7 @@ impl FirstPass {
             Some((stage, _)) => stage.finish(setting),
             None => STAGES[self.place].1(setting),
         };
-        let allowance = Allowance::new(draft.cost, self.notes.time);
+        let allowance = Allowance::new(draft.cost, self.notes.time, self.notes.is_late);
         match next.filter(|stage| allowance.covers(stage.outlay())) {
             Some(stage) => {
                 self.waiting = stage.gates(rules, draft, &mut || self.order.last_first(draft));

@@ -14,6 +14,10 @@ const LEAST_TRIES_A_GATE: u64 = 2;
 const LAST_CNOT_FACTOR: u64 = 12;
 /// No other work is faster than this many tries for a CNOT, however short the time.
 const LEAST_TRIES_A_CNOT: u64 = 300;
+/// An early stage earns at most this part of the time so, since later stages might have removed the same CNOTs.
+const EARNED_PART: u64 = 6;
+/// But no later stage is quicker than this many tries for a CNOT.
+const QUICK_TRIES_A_CNOT: u64 = 50;
 /// So many other gates count as one CNOT. Stages that respell a circuit remove only those.
 const GATES_A_CNOT: i64 = 4;
 
@@ -21,6 +25,7 @@ const GATES_A_CNOT: i64 = 4;
 pub(super) struct Allowance {
     trusted: u64,
     tries_a_cnot: u64,
+    most_earned: u64,
     /// The tile's cost when the stage began, and the least since.
     began: Cost,
     least: i64,
@@ -28,13 +33,15 @@ pub(super) struct Allowance {
 }
 
 impl Allowance {
-    /// For a tile of this `cost` that has so many `tries` in all, if that is known.
-    pub fn new(cost: Cost, tries: Option<u64>) -> Self {
+    /// For a tile of this `cost` that has so many `tries` in all, if that is known. A stage
+    /// `is_late` if the quick ones have had their turn.
+    pub fn new(cost: Cost, tries: Option<u64>, is_late: bool) -> Self {
         let tries = tries.unwrap_or(u64::MAX);
         let for_each_cnot = tries / cost.two_qubit.max(1) as u64;
         Self {
             trusted: (tries / TRUSTED_PART).max(LEAST_TRIES_A_GATE * cost.gates as u64),
             tries_a_cnot: (for_each_cnot.saturating_mul(LAST_CNOT_FACTOR)).max(LEAST_TRIES_A_CNOT),
+            most_earned: if is_late { tries } else { tries / EARNED_PART },
             began: cost,
             least: cost.two_qubit,
             spent: 0,
@@ -53,7 +60,9 @@ impl Allowance {
         self.least = self.least.min(cost.two_qubit);
         let gain = self.began - cost;
         let cnots = gain.two_qubit + (gain.gates - gain.two_qubit).max(0) / GATES_A_CNOT;
-        let earned = self.tries_a_cnot.saturating_mul(cnots.max(0) as u64);
+        let cnots = cnots.max(0) as u64;
+        let earned = (self.tries_a_cnot.saturating_mul(cnots)).min(self.most_earned);
+        let earned = earned.max(QUICK_TRIES_A_CNOT * cnots);
         cost.two_qubit > self.least || self.spent <= self.trusted.saturating_add(earned)
     }
 }
@@ -69,7 +78,7 @@ mod tests {
 
     /// The CNOTs that a stage removes from 100,000 at so many tries for each, before it is stopped.
     fn gain(tries_a_cnot: u64, time: Option<u64>) -> i64 {
-        let mut allowance = Allowance::new(cost(100_000), time);
+        let mut allowance = Allowance::new(cost(100_000), time, false);
         let gains =
             (1..=50_000).take_while(|gain| allowance.spend(tries_a_cnot, cost(100_000 - gain)));
         gains.count() as i64
@@ -77,17 +86,18 @@ mod tests {
 
     #[test]
     fn a_slow_stage_is_stopped_only_in_a_hurry_and_a_quick_one_never() {
-        let (hurry, leisure) = (Some(2_000_000), Some(200_000_000));
+        let (hurry, leisure) = (Some(2_000_000), Some(2_000_000_000));
         assert!(gain(5_000, hurry) < 200);
         assert_eq!([leisure, None].map(|time| gain(5_000, time)), [50_000; 2]);
-        assert_eq!(gain(100, Some(0)), 50_000);
-        let covers = |time| Allowance::new(cost(100_000), time).covers(5);
+        assert!((5_000..15_000).contains(&gain(100, hurry)));
+        assert_eq!(gain(40, Some(0)), 50_000);
+        let covers = |time| Allowance::new(cost(100_000), time, false).covers(5);
         assert_eq!([hurry, leisure, None].map(covers), [false, true, true]);
     }
 
     #[test]
     fn a_stage_may_win_back_what_it_has_added() {
-        let mut allowance = Allowance::new(cost(1_000), Some(0));
+        let mut allowance = Allowance::new(cost(1_000), Some(0), false);
         assert!(allowance.spend(1_000_000, cost(1_010)));
         assert!(!allowance.spend(1, cost(999)));
     }

@@ -70,6 +70,8 @@ pub(crate) struct Notes {
     pub has_left_swaps: bool,
     /// The tile's gadgets, if they have been read and no win has changed them.
     pub(super) runs: Option<Runs>,
+    /// Whether only the slow stages are left.
+    pub is_late: bool,
     /// Whether other work is to come before the later stages.
     pub gives_way: bool,
 }

@@ -45,8 +45,8 @@ const ROW_GATES: usize = 96;
 /// sixteenth of the time where all is tables. Four times the width saves about 3% of a column.
 const TRIES_A_WIDTH: u64 = 6;
 const WIDTHS: [u64; 2] = [16, 2048];
-/// Its width if the time is not known.
-const USUAL_WIDTH: u64 = 64;
+/// Its width if the time is not known, or walks have left only scraps of columns.
+const USUAL_WIDTH: u64 = 32;
 
 /// Some labels of the tile, which stand for times.
 type Span = RangeInclusive<u64>;
@@ -93,7 +93,7 @@ struct SyndromeDecoding {
 
 pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
     start_if(at.rules.linear.is_some() && at.is_free(), || {
-        SyndromeDecoding::new(at.draft, at.notes.time)
+        SyndromeDecoding::new(at.draft, at.notes.time.filter(|_| !at.notes.is_walked))
     })
 }
 
