@@ -179,6 +179,7 @@ impl Effort {
             centre_lessons: std::mem::take(&mut self.centre_lessons),
             worth_lesson: std::mem::take(&mut self.worth_lesson),
             routing: self.routing.report(),
+            yields: self.yields.report(),
             ..*self
         }
     }
@@ -238,6 +239,7 @@ impl Effort {
     /// Notes what a trek has gained in a tile of `gates`.
     pub(crate) fn record_scouting(&mut self, method: Method, gain: i64, tries: u64, gates: i64) {
         self.yields.record(method, gain, tries, gates);
+        self.yields.count_trek(method);
         self.stalled = if gain > 0 {
             0
         } else {

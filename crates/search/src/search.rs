@@ -85,6 +85,8 @@ pub struct TileSearch {
     has_had_first_pass: bool,
     /// Whether that has left its slow stages for later, since other tiles gain faster.
     has_given_way: bool,
+    /// Whether a short search is nearly over, and the rest of it goes to gates without a cost.
+    is_closing: bool,
     is_whole: bool,
     race: Option<Race>,
     laps: Option<Laps>,
@@ -131,10 +133,11 @@ impl Searcher {
         &mut self,
         tile: Tile,
         coupling: Option<Arc<Coupling>>,
-        effort: Effort,
+        mut effort: Effort,
     ) -> TileSearch {
         let nodes = layout(&tile.gates.circuit);
         let draft = Draft::new(self.memory.library.clone(), tile.gates, &nodes, coupling);
+        effort.yields.begin(draft.cost.gates, &mut self.rng);
         let mut heard = 0;
         self.memory.news(&mut heard);
         TileSearch {
@@ -154,6 +157,7 @@ impl TileSearch {
             effort,
             has_had_first_pass: false,
             has_given_way: false,
+            is_closing: false,
             is_whole: false,
             race: None,
             laps: None,
@@ -187,6 +191,7 @@ impl TileSearch {
     pub fn allow_stay(&mut self, tries: u64) {
         self.draft.stay = self.pace.tries_in(tries);
         self.time = Some(self.draft.stay);
+        self.close_if_due();
     }
 
     /// Whether the worker should stay: the tile is being rebuilt as a whole, or is about to be.
@@ -341,7 +346,10 @@ impl<'b> Run<'_, 'b> {
             "walks"
         } else {
             let tries = self.meter.tries;
-            self.walk_or_scout();
+            match self.tile.is_closing {
+                true => self.try_window(),
+                false => self.walk_or_scout(),
+            }
             self.tile.until_tidying = self
                 .tile
                 .until_tidying

@@ -5,7 +5,8 @@
 
 use regraft_diff::graph::Node;
 
-use super::Run;
+use super::walk::TIE_BREAK_AGE;
+use super::{Run, TileSearch};
 use crate::effort::SMALL_TILE_GATES;
 use crate::first_pass::FirstPass;
 use crate::order::last_first;
@@ -32,6 +33,9 @@ const BRISK_TRIES_A_GAIN: u64 = 300;
 const EARLY_TRIES_A_GAIN: u64 = 150;
 const GATES_AN_EARLY_TRY: u64 = 4;
 
+/// The part of a short search that goes to closing it.
+const CLOSING_SHARE: f32 = 0.08;
+
 #[derive(Default)]
 pub(super) struct Tidying {
     first_pass: FirstPass,
@@ -41,6 +45,18 @@ pub(super) struct Tidying {
     unpaid_tries: u64,
     /// How far the early walks have fallen behind, in tries.
     arrears: u64,
+}
+
+impl TileSearch {
+    /// Gives the last of the time to a thorough pass, and to wins that remove only gates without a
+    /// cost. A longer search has long been taking those.
+    pub(super) fn close_if_due(&mut self) {
+        let spent = self.effort.age() * self.draft.cost.gates as f32;
+        let is_due = (self.draft.stay as f32) < CLOSING_SHARE * spent;
+        if is_due && !self.is_closing && self.effort.age() < TIE_BREAK_AGE {
+            (self.is_closing, self.until_tidying) = (true, 0);
+        }
+    }
 }
 
 impl Run<'_, '_> {
@@ -63,8 +79,9 @@ impl Run<'_, '_> {
                 &mut self.tile.draft,
                 self.searcher.memory.pass_rules.clone(),
             );
-            draft.is_thorough =
-                self.tile.effort.age() > THOROUGH_AGE || draft.cost.gates < SMALL_TILE_GATES;
+            draft.is_thorough = self.tile.is_closing
+                || self.tile.effort.age() > THOROUGH_AGE
+                || draft.cost.gates < SMALL_TILE_GATES;
             tidying.first_pass.advance(&rules, &mut self.placer());
             tidying.unpaid_tries += unpaid(self);
             name = stage;

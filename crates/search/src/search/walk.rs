@@ -20,7 +20,7 @@ const MAX_DRAWS: usize = 64;
 /// The most places that wait to be followed up.
 const MAX_LEADS: usize = 64;
 /// The tries for each gate after which there is time for gates without a cost.
-const TIE_BREAK_AGE: f32 = 500.0;
+pub(super) const TIE_BREAK_AGE: f32 = 500.0;
 /// The longest proof that is worth the removal of one gate without a cost.
 const STEPS_A_FREE_GATE: i64 = 50;
 /// In a tile of this many gates, walks are held to so many moves at first. Longer ones take too
@@ -31,15 +31,15 @@ const BRIEF_MOVES: usize = 1 << 13;
 const BRIEF_IDLE_MOVES: usize = 800;
 /// Later a walk may make this many moves for each try that a gate has had.
 const MOVES_AN_AGE: f32 = 4.0;
-/// But a smaller tile than this may be one of hundreds, unless it is whole, and their steps all
-/// pass through one core of each replica. Its walks stay brief.
+/// But a smaller tile than this may be one of hundreds, and their steps all pass through one
+/// core of each replica. Its walks stay brief while the store has no time for long proofs.
 const UNCROWDED_TILE_GATES: i64 = 8_000;
 
 /// The most moves of a walk in a tile of so many `gates`, each of which has had `age` tries.
-fn most_moves(gates: i64, age: f32, is_whole: bool) -> usize {
+fn most_moves(gates: i64, age: f32, is_lavish: bool) -> usize {
     match gates {
         ..BRIEF_TILE_GATES => usize::MAX,
-        BRIEF_TILE_GATES..UNCROWDED_TILE_GATES if !is_whole => BRIEF_MOVES,
+        BRIEF_TILE_GATES..UNCROWDED_TILE_GATES if !is_lavish => BRIEF_MOVES,
         _ => BRIEF_MOVES.max((MOVES_AN_AGE * age) as usize),
     }
 }
@@ -139,7 +139,11 @@ impl Run<'_, '_> {
         annealer.tuning.hot *= plan.heat();
         annealer.tuning.cold *= plan.heat();
         let gates = self.tile.draft.cost.gates;
-        let most = most_moves(gates, self.tile.effort.age(), self.tile.is_whole);
+        let most = most_moves(
+            gates,
+            self.tile.effort.age(),
+            self.tile.is_whole || self.tile.may_scout,
+        );
         annealer.tuning.moves = usual.moves.min(most);
         if gates >= BRIEF_TILE_GATES {
             annealer.tuning.idle_moves = BRIEF_IDLE_MOVES;
@@ -230,7 +234,9 @@ impl Run<'_, '_> {
     /// Whether it is time for wins that remove only gates without a cost. Early on they would
     /// scramble a repetitive circuit.
     fn breaks_ties(&self) -> bool {
-        self.tile.effort.age() > TIE_BREAK_AGE || self.tile.draft.cost.two_qubit == 0
+        self.tile.effort.age() > TIE_BREAK_AGE
+            || self.tile.is_closing
+            || self.tile.draft.cost.two_qubit == 0
     }
 
     /// Places such a win, unless its proof is long.
@@ -240,12 +246,16 @@ impl Run<'_, '_> {
         let steps = found.rewrite.steps().len();
         if is_timely && steps as i64 <= STEPS_A_FREE_GATE * found.gain.gates {
             self.tile.effort.account(0, steps, draft.cost.gates);
-            draft.place(
-                &found.rewrite,
-                &found.consumed,
-                Finder::Walk,
-                &mut self.meter,
-            );
+            if self.tile.is_closing {
+                self.place_everywhere(found);
+            } else {
+                draft.place(
+                    &found.rewrite,
+                    &found.consumed,
+                    Finder::Walk,
+                    &mut self.meter,
+                );
+            }
         }
     }
 }
@@ -255,7 +265,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn walks_grow_with_age_unless_their_tile_may_be_one_of_a_crowds() {
+    fn walks_grow_with_age_unless_a_small_tile_must_spare_the_store() {
         let (young, old) = (100.0, 50_000.0);
         assert_eq!(most_moves(50_000, young, false), BRIEF_MOVES);
         assert!(most_moves(50_000, old, false) > 16 * BRIEF_MOVES);
