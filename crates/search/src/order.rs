@@ -64,7 +64,7 @@ impl Order {
         } else if held != self.held {
             let is_old = |&node: &Node| draft.backlog.serial(node) < self.held;
             let old = self.nodes.iter().rev().copied().filter(is_old);
-            self.nodes = after_ancestors(graph, old.chain(graph.nodes()));
+            self.nodes = after_ancestors(graph, old.chain((0..graph.capacity() as u32).map(Node)));
             self.nodes.reverse();
         }
         self.held = held;

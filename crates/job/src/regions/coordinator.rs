@@ -35,7 +35,7 @@ pub(crate) enum Errand {
 /// What came of an errand.
 pub(crate) enum Report {
     /// With nothing, if the region is out of reach.
-    Gathered(usize, Option<Outcome>, Option<Experience>),
+    Gathered(usize, Option<Outcome>, Option<Box<Experience>>),
     Founded(usize, GroupSpec),
 }
 
@@ -91,7 +91,7 @@ impl Coordinator {
         match (report, &mut self.stage) {
             (Report::Gathered(place, outcome, more), Stage::Gathering(outcomes, experience)) => {
                 outcomes[place] = outcome;
-                experience.extend(more);
+                experience.extend(more.map(|more| *more));
             }
             (Report::Founded(place, spec), Stage::Founding(round)) => {
                 round.part.circuits[place].spec = spec;

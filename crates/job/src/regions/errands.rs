@@ -115,7 +115,7 @@ impl Site {
                 Some(Report::Gathered(
                     place,
                     outcome.ok().flatten(),
-                    experience.ok().flatten(),
+                    experience.ok().flatten().map(Box::new),
                 ))
             }
             Errand::Found(place, name, root) => {
