@@ -368,7 +368,7 @@ impl Steward {
             payoff.spend(progress.work.search_s);
         }
         let lease = self.leases.report(&progress, now_ms);
-        if let Some(lease) = lease.filter(|_| progress.exhausted && progress.last_diff.is_none()) {
+        if let Some(lease) = lease.filter(|lease| progress.exhausted && lease.is_all_in()) {
             self.exhaustion.add(lease);
         }
         self.reports.push(progress);

@@ -59,6 +59,11 @@ pub(super) struct Lease {
 }
 
 impl Lease {
+    /// Whether the extractor has every diff that has been reported.
+    pub fn is_all_in(&self) -> bool {
+        self.awaited.is_none()
+    }
+
     /// Whether the tile was cut for a first pass, an opening or a far smaller crowd.
     fn is_outsize(&self, terms: Terms, extractor: &Extractor) -> bool {
         self.gates > 2 * terms.tile_gates && terms.tile_gates < extractor.gate_count()

@@ -244,6 +244,8 @@ impl Worker {
             .diffs
             .fetch_add(parcel.diffs.len() as u64, Relaxed);
         (parcel.progress.released, parcel.progress.worker) = (released, self.name.clone());
+        // The tile is exhausted only together with the harvests that are still on their way.
+        parcel.progress.exhausted &= run.circuit.is_clear(self.id);
         Some(self.outbox.send(parcel))
     }
 }
