@@ -16,6 +16,11 @@ pub struct Message {
 }
 
 impl Message {
+    /// Whether it only tells what its sender holds, which is quickly taken in.
+    pub fn is_status(&self) -> bool {
+        matches!(self.body, Body::Status { .. })
+    }
+
     /// About how many bytes the message takes.
     pub fn weight(&self) -> usize {
         size_of::<Self>()

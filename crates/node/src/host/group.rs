@@ -282,11 +282,22 @@ impl Driver {
             }
             let has_room = pool::has_room();
             if crowded && has_room && !shared.inbox.is_backed_up() {
-                std::thread::sleep(CROWDED_PACE.saturating_sub(began.elapsed()));
+                self.pace(began + CROWDED_PACE)?;
             }
             linger = LINGER * u32::from(has_room && self.due.is_some());
         }
         Ok(self.pause())
+    }
+
+    /// Lets records gather `until` the next round. Acknowledgements cost no sync, so they do not wait.
+    fn pace(&mut self, until: Instant) -> Result<(), Stop> {
+        while Instant::now() < until {
+            match self.group.inbox().take_statuses(until) {
+                statuses if statuses.is_empty() => break,
+                statuses => self.round(statuses)?,
+            }
+        }
+        Ok(())
     }
 
     fn pause(&mut self) -> Pause {

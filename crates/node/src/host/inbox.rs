@@ -99,6 +99,7 @@ pub(super) struct Inbox {
     /// `None` once closed.
     lanes: Mutex<Option<[Lane; 4]>>,
     filled: Condvar,
+    has_status: Condvar,
     /// What to do at the next input, while no thread waits for it.
     stirred: Mutex<Option<Box<dyn FnOnce() + Send>>>,
     pushed_back: AtomicU64,
@@ -115,6 +116,7 @@ impl Inbox {
         Self {
             lanes: Mutex::new(Some(Default::default())),
             filled: Condvar::new(),
+            has_status: Condvar::new(),
             stirred: Mutex::new(None),
             pushed_back: AtomicU64::new(0),
         }
@@ -139,6 +141,7 @@ impl Inbox {
             self.pushed_back.fetch_add(is_request.into(), Relaxed);
             return Err(Refusal::Busy.into());
         }
+        let is_status = matches!(&input, Input::Message(it) if it.is_status());
         lane.weight += weight;
         lane.inputs.push_back(Queued {
             input,
@@ -146,6 +149,9 @@ impl Inbox {
             since: now,
         });
         drop(guard);
+        if is_status {
+            self.has_status.notify_one();
+        }
         self.notify();
         Ok(())
     }
@@ -166,6 +172,24 @@ impl Inbox {
             }
         }
         Some(round)
+    }
+
+    /// Takes the peers' statuses ahead of their turn, waiting for the first until `deadline`.
+    pub fn take_statuses(&self, deadline: Instant) -> Vec<Input> {
+        let is_status = |it: &Queued| matches!(&it.input, Input::Message(it) if it.is_status());
+        let has_none = |lanes: &mut Option<[Lane; 4]>| {
+            (lanes.as_ref()).is_some_and(|lanes| !lanes[PEERS].inputs.iter().any(is_status))
+        };
+        let mut lanes = self.lanes.lock();
+        self.has_status
+            .wait_while_until(&mut lanes, has_none, deadline);
+        let Some(lane) = lanes.as_mut().map(|lanes| &mut lanes[PEERS]) else {
+            return Vec::new();
+        };
+        let (statuses, others): (VecDeque<_>, _) = lane.inputs.drain(..).partition(is_status);
+        lane.inputs = others;
+        lane.weight -= statuses.iter().map(|it| it.weight).sum::<usize>();
+        statuses.into_iter().map(|it| it.input).collect()
     }
 
     /// Whether it is open and nothing waits.
@@ -241,6 +265,21 @@ mod tests {
             ]
         ));
         inbox.push(blob()).unwrap();
+    }
+
+    #[test]
+    fn taking_statuses_leaves_all_else_in_its_order() {
+        let (inbox, now) = (Inbox::new(), Instant::now());
+        let inputs = [Input::Nudge(Seat(1)), request(Request::Best), Input::Woken];
+        inputs
+            .into_iter()
+            .for_each(|input| inbox.push(input).unwrap());
+        assert!(inbox.take_statuses(now).is_empty());
+        let round = inbox.take_round(now).unwrap();
+        assert!(matches!(
+            round[..],
+            [Input::Request(..), Input::Nudge(_), Input::Woken]
+        ));
     }
 
     #[test]
