@@ -56,3 +56,32 @@ Mutated requests go to a live group of two, and mutated peer messages to a live 
 (`REGRAFT_FUZZ_ROUNDS=3000`: nearly 5 million mutated requests). They found nothing. Writing them did make me
 see that a version vector out of order would send a fetch past the end of the log, which looks like
 damage and stops the node. Such vectors are now refused when they are decoded.
+
+## After the fix to catching up
+
+All four older bounds hold with [copies that must be recent](four-of-five.md#an-older-hole-that-this-search-found), on four busy cores:
+
+| Bounds | States at `b029919` | Now | Time |
+|---|--:|--:|--:|
+| `--restarts 2 --late 0` | 6,807,798 | 2,824,709 | 217 s |
+| `--restarts 0 --blackout --late 1` | 4,802,480 | 169,163 | 5 s |
+| `--restarts 2 --late 1 --quick` | 358,872 | 303,723 | 28 s |
+| `--restarts 3 --late 0 --quick` | 2,656,646 | 1,955,435 | 91 s |
+
+The second has two reductions, which apply once a blackout was the last fault. Catching up then asks of a status only whether it lists all five starts, and which
+it lists of its own seat, so the rest is not hashed. And once three hold the record and have denied nothing, no step can break a promise, so one path is followed.
+
+## A blackout with stale replicas
+
+Those reductions did not do: it had not ended after 27 core-minutes. A replica that goes on stale gives up its turn, so all five catch up side by side, and
+the product of what each has heard is the state.
+
+| Option | |
+|---|---|
+| Keep the turns | Finishes, but leaves out the very interleavings that found the last hole |
+| **Follow the first replica that might go wrong** (`--straggler`) | 5,532 states, in under a second |
+
+Until some replica catches up without the record, none that lacks it is caught up, and one that asks a holder is safe for good. So what the others have heard
+cannot matter, and they may claim to know any starts. The replica's real `Roster` never catches up against that, and it does with each of three planted bugs.
+The argument is by hand, and covers a blackout after the save. One *before* the save, with an old acknowledgement still on its way, rests on what each
+peer knew when, so it cannot be cut in this way. That case is checked only without stale replicas, and by the simulation.

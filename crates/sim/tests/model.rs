@@ -105,3 +105,25 @@ fn a_record_cannot_slip_past_a_replica_that_copies_from_all() {
     assert!(keeps_three_copies(None));
     assert!(!keeps_three_copies(Some(Bug::MixCopiesOfAnyAge)));
 }
+
+#[test]
+fn all_five_may_restart_and_go_on_stale_in_any_order() {
+    let checker = regraft_sim::model::Straggler::default().checker();
+    checker.threads(4).spawn_dfs().join().assert_properties();
+}
+
+#[cfg(debug_assertions)]
+#[test]
+fn following_one_replica_through_a_blackout_finds_the_bugs_in_catching_up() {
+    use regraft_store::planted::Bug;
+
+    for bug in [
+        Bug::SkipCatchUp,
+        Bug::CopyFromAnyThree,
+        Bug::TrustFourOfFive,
+    ] {
+        let checker = regraft_sim::model::Straggler { bug: Some(bug) }.checker();
+        let checker = checker.finish_when(stateright::HasDiscoveries::AnyFailures);
+        (checker.spawn_dfs().join()).assert_any_discovery("it never catches up without the record");
+    }
+}

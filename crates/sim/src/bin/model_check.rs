@@ -1,9 +1,11 @@
 //! Explores every state of the model within the given bounds.
 
+use std::fmt::Debug;
+use std::hash::Hash;
 use std::time::Instant;
 
 use clap::Parser;
-use regraft_sim::model::Bounds;
+use regraft_sim::model::{Bounds, Straggler};
 use stateright::{Checker, Model};
 
 /// Checks saving, catch-up and reading the best, exhaustively.
@@ -27,18 +29,33 @@ struct Args {
     /// Leave out the read of the best.
     #[arg(long)]
     no_read: bool,
+    /// Instead: a blackout after the save, with replicas going on stale in any order.
+    #[arg(long, exclusive = true)]
+    straggler: bool,
 }
 
 fn main() -> std::io::Result<()> {
     let args = Args::parse();
+    if args.straggler {
+        return check(Straggler::default());
+    }
     let mut bounds = Bounds::default();
     (bounds.restarts, bounds.blackout, bounds.late_statuses) =
         (args.restarts, args.blackout, args.late);
     (bounds.quick, bounds.impatient) = (args.quick, args.impatient);
     bounds.no_read = args.no_read;
+    check(bounds)
+}
+
+fn check<M>(model: M) -> std::io::Result<()>
+where
+    M: Model + Send + Sync + 'static,
+    M::State: Clone + Debug + Hash + PartialEq + Send + Sync,
+    M::Action: Clone + Debug + PartialEq,
+{
     let began = Instant::now();
     let threads = std::thread::available_parallelism()?.get();
-    let checker = bounds.checker().threads(threads).spawn_dfs().join();
+    let checker = model.checker().threads(threads).spawn_dfs().join();
     println!(
         "{} states in {:.0} s",
         checker.unique_state_count(),

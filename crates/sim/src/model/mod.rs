@@ -8,6 +8,7 @@
 //! answer are one step, and only [`Bounds::late_statuses`] messages arrive late. The simulation has
 //! none of these limits.
 
+mod straggler;
 mod symmetry;
 
 use std::cmp::Reverse;
@@ -17,6 +18,8 @@ use regraft_diff::{Rank, SelectionId};
 use regraft_store::protocol::{EntryId, Roster, Status, Stream, Vector};
 use regraft_store::{BestAnswer, BestRead, Machines, Seat, StartId, quorum};
 use stateright::{Model, Property};
+
+pub use self::straggler::Straggler;
 
 const REPLICAS: usize = 5;
 const DECIDER: usize = 0;
@@ -96,6 +99,8 @@ pub struct State {
     late_left: u8,
     restarts_left: u8,
     blackout_left: bool,
+    /// Whether a blackout was the last fault, so that every start is final and none has heard an older.
+    is_calm: bool,
     /// The replica that is part-way through catching up, if they take turns.
     turn: Option<usize>,
 
@@ -211,6 +216,13 @@ impl State {
         self.turn = self.turn.filter(|_| bounds.blackout || bounds.quick);
     }
 
+    /// Whether no step can break a promise any more. With no fault left no disk loses the record, and
+    /// only a replica without it can deny it.
+    fn is_beyond_harm(&self) -> bool {
+        let is_sure = |&seat: &usize| self.holds(seat) && !self.denials[seat];
+        self.is_calm && self.saved && (0..REPLICAS).filter(is_sure).count() >= quorum(REPLICAS)
+    }
+
     fn read_is_wrong(&self) -> bool {
         let record = Rank {
             cost: Cost::default(),
@@ -243,6 +255,7 @@ impl Model for Bounds {
             late_left: self.late_statuses,
             restarts_left: self.restarts,
             blackout_left: self.blackout,
+            is_calm: false,
             turn: None,
 
             losses: 0,
@@ -297,6 +310,11 @@ impl Model for Bounds {
                 choices.filter(|wiped| lost(&|at| wiped >> at & 1 == 1) <= MAX_LOST_DISKS);
             actions.extend(allowed.map(Action::Blackout));
         }
+        if state.is_beyond_harm() {
+            // One way to the end is enough to show that all catch up.
+            let moves = |action: &Action| self.next_state(state, *action).is_some();
+            *actions = actions.iter().copied().find(moves).into_iter().collect();
+        }
     }
 
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
@@ -334,6 +352,7 @@ impl Model for Bounds {
                     );
                 }
                 (next.blackout_left, next.turn) = (false, None);
+                next.is_calm = next.restarts_left == 0;
             }
             Action::Ask(asker, peer) => next.ask(asker, peer),
             Action::Answer(seat) => next.denials[seat] = true,
