@@ -11,6 +11,7 @@ mod inputs;
 mod line;
 mod lockstep;
 mod manuscript;
+mod original;
 mod outcome;
 mod presence;
 mod pursuit;

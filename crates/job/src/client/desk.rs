@@ -9,7 +9,7 @@ use anyhow::Context;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use regraft_check::Spill;
 use rustix::process::{Resource, getrlimit};
-use tokio::sync::{Mutex, Semaphore, SemaphorePermit, oneshot};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, SemaphorePermit, oneshot};
 use tokio::task::spawn_blocking;
 
 use super::checkpoints::Budget;
@@ -34,7 +34,12 @@ const SYNCS: u64 = 32;
 const FILE_LIMIT_PER_SYNC: u64 = 16;
 /// How many groups are asked something at once, and how long a silent one keeps its turn.
 const QUESTIONS: usize = 256;
+/// How many pages may be on their way from a replica to a follower. Decoded, one takes several MiB.
+const PAGES: usize = 48;
 const QUESTION_TURN: Duration = Duration::from_millis(250);
+
+/// Is held until a page has been taken.
+pub(super) type PageRoom = OwnedSemaphorePermit;
 
 type Unnamed = (Synced, oneshot::Sender<anyhow::Result<()>>);
 
@@ -60,6 +65,7 @@ pub(super) struct Desk {
     unnamed: parking_lot::Mutex<Vec<Unnamed>>,
     naming: Mutex<()>,
     questions: Semaphore,
+    pages: Arc<Semaphore>,
     /// Verifies earlier results, one at a time, on threads that new results do not wait for.
     examiner: Arc<Mutex<Option<ThreadPool>>>,
 }
@@ -114,6 +120,7 @@ impl Desk {
             unnamed: Default::default(),
             naming: Mutex::default(),
             questions: Semaphore::new(QUESTIONS),
+            pages: Arc::new(Semaphore::new(PAGES)),
             sync_time,
             syncs_at_once,
             spill: Arc::new(Spill::new(LEDGER_BYTES, file)),
@@ -151,6 +158,18 @@ impl Desk {
             Ok(answer) => answer,
             Err(_) => question.await,
         }
+    }
+
+    /// Fetches a page once there is room for it, and returns that room too. A silent group gives
+    /// its room up, and waits for it again when the page comes.
+    pub async fn fetch_page<T>(&self, fetch: impl Future<Output = T>) -> (T, Option<PageRoom>) {
+        let room = self.pages.clone().acquire_owned().await.ok();
+        let mut fetch = std::pin::pin!(fetch);
+        if let Ok(page) = tokio::time::timeout(QUESTION_TURN, &mut fetch).await {
+            return (page, room);
+        }
+        drop(room);
+        (fetch.await, self.pages.clone().acquire_owned().await.ok())
     }
 
     /// Whether results wait for their turn at the disk.

@@ -13,20 +13,13 @@ use std::sync::Arc;
 
 use anyhow::{Context, bail};
 use parking_lot::Mutex;
-use regraft_check::{Checker, ProofError, Summary, bridge_header, is_proof_file, verify_file};
-use regraft_circuit::{Circuit, Cost, Coupling, Frame, Program, read_qasm};
+use regraft_check::{ProofError, Summary, bridge_header, is_proof_file, verify_file};
+use regraft_circuit::{Cost, Program, read_qasm};
 
+use super::original::Original;
 use super::seal;
 use crate::files::{self, Folder, Staged, Synced};
 use crate::report::Counts;
-
-/// What a result must be a result of.
-pub(super) struct Original {
-    pub checker: Arc<Checker>,
-    pub frame: Frame,
-    pub circuit: Arc<Circuit>,
-    pub coupling: Option<Arc<Coupling>>,
-}
 
 /// What the report says of a pair of files.
 #[derive(Clone)]
@@ -196,7 +189,8 @@ impl Destination {
             files::read(path).with_context(|| format!("cannot read {}", path.display()))
         };
         let (Original { checker, .. }, proof) = (&self.original, read(&self.proof)?);
-        if !regraft_check::is_proof_for(checker.library(), &self.original.circuit, &proof) {
+        let circuit = self.original.circuit();
+        if !regraft_check::is_proof_for(checker.library(), &circuit, &proof) {
             return Ok(match seal::holds(&self.proof, &self.circuit) {
                 true => Earlier::Replaceable,
                 false => Earlier::Unproved,
@@ -208,7 +202,7 @@ impl Destination {
         };
         let input = Program {
             frame: self.original.frame.clone(),
-            circuit: Circuit::clone(&self.original.circuit),
+            circuit: Arc::unwrap_or_clone(circuit),
         };
         let coupling = self.original.coupling.as_deref();
         Ok(

@@ -11,8 +11,8 @@ use regraft_diff::Rank;
 use regraft_node::GroupSpec;
 
 use super::desk::Desk;
-use super::destination::Original;
 use super::manuscript::Manuscript;
+use super::original::Original;
 use crate::Follower;
 use crate::regions::{Round, RoundId, Span};
 
@@ -81,20 +81,21 @@ fn retire(
     (manuscript, spliced): (&Manuscript, &mut Spliced),
 ) -> anyhow::Result<Vec<Numbered>> {
     let mut results: Vec<_> = regions.iter().map(|region| region.root.clone()).collect();
-    let changed = || (0..regions.len()).filter(|&place| picks[place].is_some());
-    let guards: Vec<_> = changed()
-        .map(|place| regions[place].follower.read())
-        .collect();
-    let mut placed = Vec::new();
-    for (place, follower) in changed().zip(&guards) {
-        let (ledger, chosen) = (follower.ledger(), follower.chosen_at(picks[place])?);
-        let numbering = manuscript.place((&regions[place].root, ledger, &chosen), spliced)?;
-        placed.push((numbering, ledger, chosen));
-    }
-    let graphs = (placed.into_par_iter())
-        .map(|(numbering, ledger, chosen)| numbering.result(ledger, &chosen));
-    for (place, graph) in changed().zip(graphs.collect::<Vec<_>>()) {
-        results[place] = graph;
+    let changed = Vec::from_iter((0..regions.len()).filter(|&place| picks[place].is_some()));
+    // A few at a time, since the graph of a pick may be a copy.
+    for places in changed.chunks(rayon::current_num_threads()) {
+        let guards = Vec::from_iter(places.iter().map(|&place| regions[place].follower.read()));
+        let mut placed = Vec::new();
+        for (&place, follower) in places.iter().zip(&guards) {
+            let (ledger, chosen) = (follower.ledger(), follower.chosen_at(picks[place])?);
+            let numbering = manuscript.place((&regions[place].root, ledger, &chosen), spliced)?;
+            placed.push((numbering, ledger, chosen));
+        }
+        let graphs = (placed.into_par_iter())
+            .map(|(numbering, ledger, chosen)| numbering.result(ledger, &chosen));
+        for (&place, graph) in places.iter().zip(graphs.collect::<Vec<_>>()) {
+            results[place] = graph;
+        }
     }
     Ok(results)
 }
@@ -111,7 +112,7 @@ pub(super) struct Line {
 impl Line {
     /// The input as one region.
     pub fn whole(spec: Option<GroupSpec>, original: &Original, desk: &Desk) -> Self {
-        let root = Numbered::input(original.circuit.clone());
+        let root = Numbered::input(original.circuit());
         Self {
             round: None,
             spliced: None,
@@ -130,7 +131,7 @@ impl Line {
     /// A copy of the diffs that lead to the regions' roots.
     pub fn spliced(&self, original: &Original) -> Spliced {
         let gate_set = original.checker.library().gate_set();
-        (self.spliced.clone()).unwrap_or_else(|| Spliced::new(&original.circuit, gate_set))
+        (self.spliced.clone()).unwrap_or_else(|| Spliced::new(&original.circuit(), gate_set))
     }
 
     /// What `round`, which follows this line, does to its regions.

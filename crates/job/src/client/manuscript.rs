@@ -25,7 +25,7 @@ impl Manuscript {
     pub fn new(destination: Arc<Destination>, waiting_bytes: usize) -> Self {
         let place = destination.clone();
         let begin = move || {
-            let (input, library) = (&place.original.circuit, place.original.checker.library());
+            let (input, library) = (&place.original.circuit(), place.original.checker.library());
             let draft = Draft::new(library.clone(), root_id(input, library.id()));
             Mutex::new(Ok((draft, Staged::new(&place.proof))))
         };

@@ -19,6 +19,7 @@ use super::counters::counters;
 use super::line::{Line, Region};
 use super::timetable::Timetable;
 use super::track::{Following, Track};
+use crate::blocking::in_background;
 use crate::regions::{
     Base, CircuitBest, Outcome, Recut, Round, RoundFeed, RoundId, Site, coordinate,
     read_circuit_best,
@@ -69,6 +70,13 @@ impl Following {
             line = Arc::new(self.step(&line, step.clone(), known).await?);
             self.subject.adopt(line.clone());
             self.show_cost();
+        }
+        if done == 0 && !path.is_empty() {
+            let subject = self.subject.clone();
+            in_background(subject.size(), move || {
+                subject.prepare();
+                subject.original().put_away();
+            });
         }
         Ok(())
     }

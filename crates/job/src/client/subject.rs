@@ -9,9 +9,10 @@ use regraft_circuit::{Circuit, Cost, Coupling, Program, write_qasm};
 use regraft_store::{Batch, Follow, GroupId, Input};
 
 use super::desk::Desk;
-use super::destination::{Destination, Figures, Original, Pair};
+use super::destination::{Destination, Figures, Pair};
 use super::line::{Line, Region};
 use super::manuscript::Manuscript;
+use super::original::Original;
 use super::outcome::Account;
 use crate::Follower;
 use crate::files::Staged;
@@ -77,12 +78,7 @@ impl Subject {
         coupling: Option<Arc<Coupling>>,
         desk: &Desk,
     ) -> anyhow::Result<Self> {
-        let original = Original {
-            checker,
-            frame: program.frame,
-            circuit: Arc::new(program.circuit),
-            coupling,
-        };
+        let original = Original::new(program, checker, coupling);
         let destination = Destination::new(desk.out.clone(), &name, original, desk.force)?;
         Ok(Self::at(name, Arc::new(destination), desk))
     }
@@ -109,9 +105,7 @@ impl Subject {
 
     fn survey(&self) -> &Survey {
         self.survey.get_or_init(|| {
-            let Original {
-                checker, circuit, ..
-            } = self.original();
+            let (checker, circuit) = (&self.original().checker, &self.original().circuit());
             Survey {
                 before: Counts::of_input(circuit, checker.library()),
                 pairs: Coupling::of_circuit(circuit),
@@ -131,7 +125,7 @@ impl Subject {
 
     /// The gates of the lowered input.
     pub fn size(&self) -> usize {
-        self.original().circuit.gates.len()
+        self.original().size
     }
 
     /// The line that is being followed.
@@ -181,7 +175,7 @@ impl Subject {
         let original = self.original();
         Input {
             library: original.checker.library(),
-            circuit: &original.circuit,
+            circuit: &original.circuit(),
             frame: &self.encoded_frame(),
             coupling: original.coupling.as_deref(),
         }
@@ -246,7 +240,7 @@ impl Subject {
             }
             Ok(draft.end(spliced, out)?)
         };
-        let size = self.original().circuit.gates.len();
+        let size = self.size();
         let (circuit, proof) = join(
             size,
             || self.stage_circuit(spelt.unwrap_or_else(joined)),

@@ -55,7 +55,7 @@ impl Submission<'_> {
     /// Saves the circuit in a group of its own.
     pub async fn whole(&mut self) -> anyhow::Result<GroupSpec> {
         let (input, frame) = (
-            &self.subject.original().circuit,
+            &self.subject.original().circuit(),
             self.subject.encoded_frame(),
         );
         self.save(input, &frame, self.rewrites).await
@@ -68,7 +68,7 @@ impl Submission<'_> {
         now_ms: u64,
         known: &mut KnownRoots,
     ) -> anyhow::Result<GroupSpec> {
-        let (site, input) = (self.site, &self.subject.original().circuit);
+        let (site, input) = (self.site, self.subject.original().circuit());
         let outcomes = vec![Some(Outcome {
             pick: None,
             circuit: input.clone(),

@@ -223,7 +223,7 @@ impl Job {
         self.is_open.wait().await;
         let finished = async {
             let (subject, took) = read??;
-            let gates = subject.original().circuit.gates.len();
+            let gates = subject.size();
             tracing::debug!(name = subject.name, gates, ?took, "read");
             let demand = self.demand(gates, guessed).await;
             self.timetable

@@ -5,7 +5,6 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use regraft_check::Checker;
 use regraft_circuit::Cost;
 use regraft_diff::Rank;
 use regraft_node::{Client, GroupSpec};
@@ -16,7 +15,7 @@ use tokio::time::{sleep, sleep_until, timeout_at};
 
 use super::Standing;
 use super::closing::Ticket;
-use super::desk::Desk;
+use super::desk::{Desk, PageRoom};
 use super::line::Region;
 use super::subject::Subject;
 use crate::Follower;
@@ -45,20 +44,24 @@ const QUOTE_PATIENCE: Duration = Duration::from_millis(80);
 const PAGES_AHEAD: usize = 2;
 
 /// A page that has been fetched, and whose rewrites are being checked.
-type Pending = oneshot::Receiver<anyhow::Result<CheckedPage>>;
+type Pending = (
+    oneshot::Receiver<anyhow::Result<CheckedPage>>,
+    Option<PageRoom>,
+);
 
 /// Fetches pages from `first` on while `pages` has room, and starts the check of each.
 async fn fetch_ahead(
-    (client, spec): (Client, GroupSpec),
-    checker: Arc<Checker>,
+    following: Following,
+    spec: GroupSpec,
     first: Follow,
     pages: mpsc::Sender<Pending>,
 ) {
-    let mut next = Some(first);
+    let (checker, mut next) = (&following.subject.original().checker, Some(first));
     while let Some(follow) = next
         && let Ok(room) = pages.reserve().await
     {
-        let page = client.follow(&spec, follow).await;
+        let fetch = following.client.follow(&spec, follow);
+        let (page, memory) = following.desk.fetch_page(fetch).await;
         next = page.as_ref().ok().and_then(|page| page.next);
         let ((done, pending), checker) = (oneshot::channel(), checker.clone());
         rayon::spawn(move || {
@@ -67,7 +70,7 @@ async fn fetch_ahead(
                 .and_then(|page| CheckedPage::new(&checker, page, || !done.is_closed()));
             let _abandoned = done.send(checked);
         });
-        room.send(pending);
+        room.send((pending, memory));
     }
 }
 
@@ -184,17 +187,13 @@ impl Track {
     /// Takes every page from `first` on. Fetching, replaying steps and placing diffs overlap.
     async fn catch_up(&mut self, first: Follow) -> anyhow::Result<()> {
         let (sender, mut pages) = mpsc::channel(PAGES_AHEAD);
-        let source = (self.following.client.clone(), self.region.spec().clone());
-        let checker = self.following.subject.original().checker.clone();
+        let (following, spec) = (self.following.clone(), self.region.spec().clone());
         // Dropping the set ends its task.
         let mut fetcher = JoinSet::new();
-        fetcher.spawn(fetch_ahead(source, checker, first, sender));
+        fetcher.spawn(fetch_ahead(following, spec, first, sender));
         loop {
-            let page = pages
-                .recv()
-                .await
-                .context("the pages end too soon")?
-                .await??;
+            let (page, _memory) = pages.recv().await.context("the pages end too soon")?;
+            let page = page.await??;
             let core = self.following.desk.core().await;
             let next = self.work(|| self.following.subject.take(&self.region, page))?;
             drop(core);

@@ -1,0 +1,54 @@
+//! A circuit as it was read.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use regraft_check::Checker;
+use regraft_circuit::{Circuit, Coupling, Frame, Program};
+use regraft_store::Root;
+
+enum Gates {
+    Listed(Arc<Circuit>),
+    /// In an eighth of the memory.
+    Encoded(Box<[u8]>),
+}
+
+/// What a result must be a result of.
+pub(super) struct Original {
+    pub checker: Arc<Checker>,
+    pub frame: Frame,
+    pub coupling: Option<Arc<Coupling>>,
+    /// How many gates it has, once lowered.
+    pub size: usize,
+    gates: Mutex<Gates>,
+}
+
+impl Original {
+    pub fn new(program: Program, checker: Arc<Checker>, coupling: Option<Arc<Coupling>>) -> Self {
+        Self {
+            checker,
+            frame: program.frame,
+            coupling,
+            size: program.circuit.gates.len(),
+            gates: Mutex::new(Gates::Listed(Arc::new(program.circuit))),
+        }
+    }
+
+    /// The lowered input. After [`Original::put_away`] it is decoded for each call.
+    pub fn circuit(&self) -> Arc<Circuit> {
+        match &*self.gates.lock() {
+            Gates::Listed(circuit) => circuit.clone(),
+            Gates::Encoded(bytes) => Arc::new(Root::decode_circuit(bytes).expect("it was encoded")),
+        }
+    }
+
+    /// Says that the gates will seldom be needed again, since regions have copies of them.
+    pub fn put_away(&self) {
+        let mut gates = self.gates.lock();
+        if let Gates::Listed(circuit) = &*gates {
+            let mut bytes = Vec::new();
+            circuit.encode(&mut bytes);
+            *gates = Gates::Encoded(bytes.into());
+        }
+    }
+}
