@@ -3,11 +3,13 @@
     python -m benchmarks.slow_links FILE...
 
 Each node has a network namespace, which takes root, `ip` and `tc`. The two are harmed before the
-job starts, or else (`late`) they are the first two replicas of its largest circuit.
+job starts, or else (`late`) they are the first two replicas of its largest circuit. A dead node's
+machine refuses connections at once, and a `silent` one says nothing, as after a power loss.
 """
 
 import argparse
 import json
+import signal
 import subprocess
 import tempfile
 from contextlib import ExitStack
@@ -16,7 +18,7 @@ from pathlib import Path
 from checks.network import CLIENT, Namespaces
 
 NODES = [f"node{number}" for number in range(8)]
-HARMS = ["none", "dead", "slow", "late-dead", "late-slow"]
+HARMS = ["none", "dead", "slow", "late-dead", "late-silent", "late-slow"]
 
 
 def narrow(network: Namespaces, node: str, kilobytes: int) -> None:
@@ -51,6 +53,8 @@ def run(args: argparse.Namespace, harm: str, cleanup: ExitStack) -> str:
         for node in victims:
             if harm.endswith("dead"):
                 nodes[node].kill()
+            elif harm.endswith("silent"):
+                nodes[node].send_signal(signal.SIGSTOP)
             else:
                 narrow(network, node, args.kilobytes)
 
