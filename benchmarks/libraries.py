@@ -3,7 +3,8 @@
     python benchmarks/libraries.py --rules rz-sx-x-cz --ecc nam_325_ecc.json CIRCUIT...
 
 Each circuit is optimised on one core with each library, and each result is verified. With `--old`,
-that program is run too, with its default library. `--slice 2000 --time 30s` is 15 ms of search a gate.
+that program is run too, with its defaults. The others may join any two qubits, as the first release
+did by default. `--slice 2000 --time 30s` is 15 ms of search a gate.
 """
 
 import argparse
@@ -25,6 +26,7 @@ class Entrant:
     name: str
     program: str
     rules: str
+    options: tuple[str, ...] = ("--coupling", "all")
 
 
 @dataclass(frozen=True)
@@ -82,7 +84,8 @@ def sliced(circuit: Path, gates: int, folder: Path) -> Path:
 def measure(entrant: Entrant, circuit: Path, time: str) -> Outcome:
     with tempfile.TemporaryDirectory() as out:
         common = ("--rules", entrant.rules, "--threads", 1)
-        run(entrant.program, "optimize", circuit, "--out", out, "--time", time, *common)
+        options = ("--out", out, "--time", time, *common, *entrant.options)
+        run(entrant.program, "optimize", circuit, *options)
         result = Path(out) / circuit.name
         files = (circuit, result, result.with_suffix(".proof"))
         verdict = json.loads(run(entrant.program, "verify", *files, "--json", *common))
@@ -100,7 +103,7 @@ def entrants(args: argparse.Namespace, folder: Path) -> list[Entrant]:
         path.write_text(disturbed(run(args.regraft, "rules", "generate"), seed))
         libraries[path.name] = str(path)
         print(path.name, run(args.regraft, "rules", "check", path).count("\noff: "), "stages off")
-    old = [Entrant("old", args.old, DEFAULT)] if args.old else []
+    old = [Entrant("old", args.old, DEFAULT, ())] if args.old else []
     return [Entrant(name, args.regraft, rules) for name, rules in libraries.items()] + old
 
 
