@@ -32,5 +32,5 @@ mod trek;
 mod web;
 
 pub use periods::Periods;
-pub use region::{Part, Region, Stretch};
+pub use region::{Neighbours, Part, Region, Stretch};
 pub use trek::{Course, Permuting, Scout, Trek};

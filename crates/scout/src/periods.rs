@@ -11,7 +11,7 @@
 
 use crate::passage::Passage;
 use crate::program::{Program, Quota};
-use crate::region::Part;
+use crate::region::{Neighbours, Part};
 use crate::trek::{Course, Permuting, Scout, Trek};
 
 /// The fewest periods that are worth a mirror,
@@ -25,19 +25,37 @@ const SHIFT: f32 = 0.5;
 const SHIFTING: f32 = 0.9;
 /// The share of its rotations that a skeleton must host, as the old gates show before any search.
 const HOSTED: f32 = 0.9;
+/// The share of the old cost that a trial must come below.
+const LEAD: f32 = 0.995;
+/// The last trek has this part of the steps, up to so many for each entangler.
+const CLOSING_PART: u64 = 25;
+const MOST_CLOSING: u64 = 500;
 /// The steps for each entangler of a trek that only cancels gates,
 const TIDYING_LENGTH: u64 = 150;
+/// of a trial,
+const TRIAL_LENGTH: f32 = 1_500.0;
 /// and beyond which no trek gains.
 const MOST_LENGTH: u64 = 250_000;
 
 /// For each trek, its share of the steps that are left, and of the usual heat.
-const HALF: (f32, f32) = (0.96, 1.0);
-const RING: (f32, f32) = (0.65, 1.0);
+const TRIAL: (f32, f32) = (0.2, 1.0);
+const HALF: (f32, f32) = (1.0, 1.0);
+const RING: (f32, f32) = (0.7, 1.0);
 const ENTRY: (f32, f32) = (0.05, 0.5);
-const UNROLLED: (f32, f32) = (0.85, 0.5);
+const UNROLLED: (f32, f32) = (1.0, 0.5);
+
+/// What is searched for all.
+#[derive(Clone, Copy)]
+enum Shape {
+    Ring,
+    Half,
+}
 
 /// What the trek in hand is over.
 enum Task {
+    /// A ring or a half, whose gates only cancel, and then the same for a short trial, from this cost.
+    Tidying(Shape),
+    Trial(Shape, usize),
     /// The ring, with the entanglers that lead to its seam, and how often that has moved.
     Ring(Passage, u32),
     /// Those entanglers, for this ring.
@@ -56,39 +74,34 @@ enum Task {
 pub struct Periods {
     program: Program,
     periods: u32,
+    neighbours: Neighbours,
     /// The rotations of the first half, if the second mirrors it.
     half: Option<Quota>,
-    /// The steps that it may still take.
+    /// The steps that it may still take before its last trek, and in that.
     steps: u64,
+    closing_steps: u64,
     task: Task,
     trek: Trek,
 }
 
-fn tidying(passage: Passage) -> Trek {
-    let course = Course::new(TIDYING_LENGTH * passage.cost() as u64, passage.cost());
-    Trek::over(
-        passage,
-        Course {
-            heat: 0.0,
-            permuting: Permuting::Kept,
-            ..course
-        },
-    )
+/// A trek of so many `steps`, with this share of the usual `heat`.
+fn trek(
+    passage: Passage,
+    neighbours: &Neighbours,
+    steps: f32,
+    heat: f32,
+    permuting: Permuting,
+) -> Trek {
+    let cost = passage.cost();
+    let mut course = Course::new((steps as u64).min(MOST_LENGTH * cost as u64), cost);
+    (course.heat, course.permuting) = (heat * course.heat, permuting);
+    course.is_plain = neighbours.is_none();
+    Trek::over(passage, neighbours.clone(), course)
 }
 
-fn annealing(passage: Passage, steps: f32, heat: f32) -> Trek {
-    let course = Course::new(
-        (steps as u64).min(MOST_LENGTH * passage.cost() as u64),
-        passage.cost(),
-    );
-    Trek::over(
-        passage,
-        Course {
-            heat: heat * course.heat,
-            permuting: Permuting::Kept,
-            ..course
-        },
-    )
+fn tidying(passage: Passage, neighbours: &Neighbours) -> Trek {
+    let steps = TIDYING_LENGTH * passage.cost() as u64;
+    trek(passage, neighbours, steps as f32, 0.0, Permuting::Kept)
 }
 
 fn sum(quota: &[u32]) -> f32 {
@@ -96,10 +109,12 @@ fn sum(quota: &[u32]) -> f32 {
 }
 
 impl Periods {
-    /// A search of about so many `steps`, unless the `parts` do not repeat. Any two wires may be joined.
-    pub fn new(wires: usize, parts: Vec<Part>, steps: u64) -> Option<Self> {
+    /// A search of about so many `steps`, unless the `parts` do not repeat.
+    pub fn new(wires: usize, parts: Vec<Part>, neighbours: Neighbours, steps: u64) -> Option<Self> {
         let mut program = Program::new(Passage::new(wires, parts));
         let periods = program.repeats();
+        // The permutation that a router has left would be dear to make again.
+        (neighbours.is_none() || 2 * program.strayed <= wires).then_some(())?;
         (periods >= LEAST_PERIODS).then(|| program.find_clashes())??;
         let all = Vec::from_iter(program.counts());
         // The rotations of the first so many periods, and the old gates as far as they need them.
@@ -110,41 +125,56 @@ impl Periods {
         };
         let (half, start) = first(periods / 2);
         let mirrored = program.host(&start.clone().then(&start.undoing()), &all).1;
-        let half = Some(half).filter(|half| sum(&mirrored) >= HOSTED * 2.0 * sum(half));
+        let mut half = Some(half).filter(|half| sum(&mirrored) >= HOSTED * 2.0 * sum(half));
         let (quota, ring) = first(RING_PERIODS);
         let ring = ring.clone().then(&ring.undoing());
         let twice = program.host(&ring.clone().then(&ring), &all).1;
+        let may_ring = sum(&twice) >= HOSTED * 2.0 * sum(&quota);
+        // A mirror is of little use if some permutation must be made all the same.
+        if may_ring
+            && periods >= LEAST_RINGED
+            && (neighbours.is_some() || 2 * program.strayed > wires)
+        {
+            half = None;
+        }
         let covered = if half.is_some() { periods / 2 } else { periods };
-        let (task, trek) = if covered >= LEAST_RINGED && sum(&twice) >= HOSTED * 2.0 * sum(&quota) {
-            (
-                Task::Ring(Passage::new(wires, Vec::new()), 0),
-                tidying(ring),
-            )
+        let (task, trek) = if may_ring && covered >= LEAST_RINGED {
+            (Task::Tidying(Shape::Ring), tidying(ring, &neighbours))
         } else {
             half.as_ref()?;
-            (
-                Task::Half(0),
-                annealing(start, HALF.0 * steps as f32, HALF.1),
-            )
+            (Task::Tidying(Shape::Half), tidying(start, &neighbours))
         };
-        Some(Self {
+        let mut search = Self {
             program,
             periods,
+            neighbours,
             half,
-            steps,
+            steps: 0,
+            closing_steps: 0,
             task,
             trek,
-        })
+        };
+        search.plan(steps);
+        Some(search)
+    }
+
+    /// Plans for so many more `steps` instead, unless its long treks have begun.
+    pub fn plan(&mut self, steps: u64) {
+        if let Task::Tidying(_) | Task::Trial(..) = self.task {
+            self.closing_steps =
+                (steps / CLOSING_PART).min(MOST_CLOSING * self.program.old.cost() as u64);
+            self.steps = steps - self.closing_steps;
+        }
     }
 
     /// Takes at most so many more `steps`.
     pub fn hurry(&mut self, steps: u64) {
-        self.steps = self.steps.min(steps);
-        if matches!(
-            self.task,
-            Task::Ring(_, 1..) | Task::Half(_) | Task::Unrolled | Task::Whole
-        ) {
-            self.trek.hurry(self.steps);
+        self.closing_steps = self.closing_steps.min(steps);
+        self.steps = self.steps.min(steps - self.closing_steps);
+        match self.task {
+            Task::Tidying(_) | Task::Rest(_) => {}
+            Task::Whole => self.trek.hurry(steps),
+            _ => self.trek.hurry(self.steps),
         }
     }
 
@@ -160,7 +190,7 @@ impl Periods {
         }
         let moves = (self.trek.progress() / SHIFTING * SHIFTS as f32) as u32;
         match &mut self.task {
-            Task::Ring(entry, shifts @ 1..) if *shifts <= moves.min(SHIFTS) => {
+            Task::Ring(entry, shifts) if *shifts < moves.min(SHIFTS) => {
                 let mut ring = self.trek.passage();
                 let start = ring.split_off_start((SHIFT * ring.parts.len() as f32) as usize);
                 *entry = entry.clone().then(&start.skeleton());
@@ -183,13 +213,17 @@ impl Periods {
         let found = self.trek.passage();
         let (all, steps) = (Vec::from_iter(self.program.counts()), self.steps as f32);
         (self.task, self.trek) = match std::mem::replace(&mut self.task, Task::Whole) {
-            Task::Ring(entry, 0) => (
-                Task::Ring(entry, 1),
-                annealing(found, RING.0 * steps, RING.1),
-            ),
+            Task::Tidying(shape) => {
+                let steps = (TRIAL_LENGTH * found.cost() as f32).min(TRIAL.0 * steps);
+                (
+                    Task::Trial(shape, found.cost()),
+                    self.annealing(found, steps, TRIAL.1),
+                )
+            }
+            Task::Trial(shape, tidied) => self.after_trial(shape, tidied, found),
             Task::Ring(entry, _) => (
                 Task::Entry(found),
-                annealing(entry, ENTRY.0 * steps, ENTRY.1),
+                self.annealing(entry, ENTRY.0 * steps, ENTRY.1),
             ),
             Task::Entry(ring) => {
                 let rounds = (0..self.periods.div_ceil(RING_PERIODS) + 1).map(|_| &ring);
@@ -202,17 +236,44 @@ impl Periods {
                     Some(_) => (Task::Half(0), start.trimmed()),
                     None => (Task::Unrolled, start.then(&self.rest(&done))),
                 };
-                (task, annealing(start, UNROLLED.0 * steps, UNROLLED.1))
+                (task, self.annealing(start, UNROLLED.0 * steps, UNROLLED.1))
             }
             Task::Half(_) => {
                 let half = found.trimmed();
                 let (made, done) = self.program.host(&half.clone().then(&half.undoing()), &all);
-                (Task::Rest(made), tidying(self.rest(&done)))
+                (
+                    Task::Rest(made),
+                    tidying(self.rest(&done), &self.neighbours),
+                )
             }
             Task::Rest(made) => (Task::Whole, self.closing(made.then(&found))),
             Task::Unrolled => (Task::Whole, self.closing(found)),
             Task::Whole => return,
         };
+    }
+
+    /// Gives up unless the trial is ahead of the old gates, and soon ends unless annealing has gained.
+    fn after_trial(&mut self, shape: Shape, tidied: usize, found: Passage) -> (Task, Trek) {
+        let periods = match shape {
+            Shape::Ring => RING_PERIODS,
+            Shape::Half => self.periods / 2,
+        };
+        let (old, cost) = (&self.program.old, found.cost() as f32);
+        let expected = cost * self.periods as f32 / periods as f32 + self.program.strayed as f32;
+        if expected > LEAD * old.cost() as f32 {
+            self.closing_steps = 0;
+            return (Task::Whole, self.closing(old.clone()));
+        } else if found.cost() >= tidied {
+            self.steps = self.steps.min(4 * TIDYING_LENGTH * old.cost() as u64);
+        }
+        let (task, (share, heat)) = match shape {
+            Shape::Ring => (
+                Task::Ring(Passage::new(old.exits.len(), Vec::new()), 0),
+                RING,
+            ),
+            Shape::Half => (Task::Half(0), HALF),
+        };
+        (task, self.annealing(found, share * self.steps as f32, heat))
     }
 
     /// The old entanglers, with the rotations that are not `done`.
@@ -221,14 +282,16 @@ impl Periods {
     }
 
     fn closing(&self, whole: Passage) -> Trek {
-        let course = Course::new(self.steps, whole.cost());
-        Trek::over(
+        trek(
             whole,
-            Course {
-                heat: 0.0,
-                permuting: Permuting::Undoing,
-                ..course
-            },
+            &self.neighbours,
+            self.closing_steps as f32,
+            0.0,
+            Permuting::Undoing,
         )
+    }
+
+    fn annealing(&self, passage: Passage, steps: f32, heat: f32) -> Trek {
+        trek(passage, &self.neighbours, steps, heat, Permuting::Kept)
     }
 }

@@ -20,6 +20,8 @@ struct Class {
 pub(crate) struct Program {
     /// The region as it was.
     pub old: Passage,
+    /// The wires that it leaves with other products than they began with.
+    pub strayed: usize,
     /// By the hash of a product, its class.
     numbers: FxHashMap<u64, u32>,
     classes: Vec<Class>,
@@ -84,7 +86,11 @@ impl Program {
                 }
             }
         }
+        let starts = Hashes::new(old.exits.len()).0;
+        let has_strayed =
+            |(start, end): &(&[u64; 4], &[u64; 4])| start.iter().any(|it| !end.contains(it));
         Self {
+            strayed: starts.iter().zip(&hashes.0).filter(has_strayed).count(),
             old,
             numbers,
             classes,

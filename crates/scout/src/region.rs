@@ -38,6 +38,9 @@ pub struct Stretch {
     pub before: Option<u64>,
 }
 
+/// For each wire, the others that an entangler may join it to, unless it may join any two.
+pub type Neighbours = Option<Vec<Vec<u32>>>;
+
 /// Some gates of a circuit.
 #[derive(Clone, Debug, Default)]
 pub struct Region {
@@ -45,8 +48,8 @@ pub struct Region {
     pub wires: Vec<Stretch>,
     /// Each after its time, which rises along each wire.
     pub parts: Vec<(u64, Part)>,
-    /// For each wire, the others that an entangler may join it to, unless it may join any two.
-    pub neighbours: Option<Vec<Vec<u32>>>,
+    /// The pairs that a coupling allows.
+    pub neighbours: Neighbours,
 }
 
 impl Region {

@@ -9,7 +9,7 @@ use crate::block::Block;
 use crate::passage::Passage;
 use crate::permutation::Permutation;
 use crate::question::Demands;
-use crate::region::{Part, Region};
+use crate::region::{Neighbours, Part, Region};
 use crate::tables::Choice;
 use crate::web::{PortIx, Web};
 
@@ -136,7 +136,7 @@ pub struct Trek {
     web: Web,
     course: Course,
     is_open: Vec<bool>,
-    neighbours: Option<Vec<Vec<u32>>>,
+    neighbours: Neighbours,
     phase: Phase,
     /// The share of steps that add an entangler now.
     heat: f32,
@@ -149,29 +149,21 @@ pub struct Trek {
 
 impl Trek {
     /// Starts from the region as it is.
-    pub fn new(region: &Region, mut course: Course) -> Self {
-        course.heat *= if region.neighbours.is_some() {
-            COUPLED_HEAT
-        } else {
-            1.0
-        };
-        if region.neighbours.is_some() {
-            course.permuting = Permuting::Never;
-        }
-        Self {
-            neighbours: region.neighbours.clone(),
-            ..Self::through(region.web(), course)
-        }
+    pub fn new(region: &Region, course: Course) -> Self {
+        Self::through(region.web(), region.neighbours.clone(), course)
     }
 
-    pub(crate) fn over(passage: Passage, course: Course) -> Self {
-        Self::through(Web::of(passage), course)
+    pub(crate) fn over(passage: Passage, neighbours: Neighbours, course: Course) -> Self {
+        Self::through(Web::of(passage), neighbours, course)
     }
 
-    fn through(web: Web, course: Course) -> Self {
+    fn through(web: Web, neighbours: Neighbours, mut course: Course) -> Self {
+        if neighbours.is_some() {
+            (course.heat, course.permuting) = (course.heat * COUPLED_HEAT, Permuting::Never);
+        }
         Self {
             is_open: (0..web.wires()).map(|wire| web.is_open(wire)).collect(),
-            neighbours: None,
+            neighbours,
             phase: match course.permuting {
                 Permuting::Never => Phase::Fixed,
                 _ => Phase::Free,
@@ -193,10 +185,9 @@ impl Trek {
 
     /// Takes another circuit for the rest of its course.
     pub(crate) fn go_on_with(&mut self, passage: Passage) {
-        *self = Self {
-            steps: self.steps,
-            ..Self::over(passage, self.course)
-        };
+        self.web = Web::of(passage);
+        self.idleness.clear();
+        self.agenda.clear();
     }
 
     /// The share of its course that it has gone.

@@ -166,7 +166,10 @@ fn evolution(wires: u32, axes: &[u8], periods: usize, rng: &mut SmallRng) -> Vec
 }
 
 fn search_periods(wires: usize, old: &[Part], steps: u64) -> Option<Vec<Part>> {
-    let (mut periods, mut scout) = (Periods::new(wires, old.to_vec(), steps)?, Scout::new(5));
+    let (mut periods, mut scout) = (
+        Periods::new(wires, old.to_vec(), None, steps)?,
+        Scout::new(5),
+    );
     loop {
         periods.advance(&mut scout);
         if let Some(new) = periods.result() {

@@ -12,7 +12,7 @@ use super::stage::{Setting, Stage, start_if};
 use crate::draft::Draft;
 use crate::prover::Proposal;
 use crate::prover::clifford::scouted::{
-    STEPS_A_GAIN, TRIES_A_STEP, for_prover, for_scout, steps_left,
+    STEPS_A_GAIN, TRIES_A_STEP, for_prover, for_scout, neighbours, steps_left,
 };
 use crate::prover::clifford::{Cast, Outline, Sort};
 use crate::reuse::Placer;
@@ -28,9 +28,9 @@ const STAY_PART: f32 = 0.8;
 /// No result shows until the search is over, so it takes at most so many steps for each CNOT.
 const MOST_LENGTH: f32 = 40_000.0;
 /// The fewest tries for each CNOT with which that pays for the proof.
-const LEAST_TRIES: u64 = 600;
+const LEAST_TRIES: u64 = 200;
 /// With more CNOTs for each rotation, most are for walks and Pauli networks to cancel.
-const MOST_CNOTS_A_ROTATION: usize = 2;
+const MOST_CNOTS_A_ROTATION: usize = 5;
 /// So many of a slice's rotations, one in this many, may be T gates. Walks know identities among those.
 const T_PART: usize = 4;
 
@@ -49,12 +49,20 @@ struct Search {
     gates: Vec<Node>,
     wires: usize,
     cnots: usize,
+    /// Its share of the stay.
+    share: f32,
+}
+
+impl Search {
+    fn steps(cnots: usize, share: f32, draft: &Draft) -> u64 {
+        (share * draft.stay as f32 / TRIES_A_STEP).min(MOST_LENGTH * cnots as f32) as u64
+    }
 }
 
 pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
     let (cast, draft) = (at.rules.network.as_ref()?.cast, at.draft);
     let has_time = draft.stay > LEAST_TRIES * draft.cost.two_qubit as u64;
-    let is_due = has_time && at.is_free() && !at.notes.is_walked && !draft.is_engaged;
+    let is_due = has_time && !draft.routing.is_unrouted && !at.notes.is_walked && !draft.is_engaged;
     start_if(is_due, || Slices::new(draft, cast))
 }
 
@@ -119,7 +127,8 @@ impl Slices {
         let draft = &*placer.draft;
         let [cnots, rotations] =
             [Sort::Cnot, Sort::Rotation].map(|it| count(draft, cast, &gates, it));
-        let share = cnots as f32 / draft.cost.two_qubit.min((2 * self.cnots) as i64).max(1) as f32;
+        let share =
+            STAY_PART * cnots as f32 / self.cnots.max(draft.cost.two_qubit as usize / 2) as f32;
         self.cnots -= cnots;
         placer.meter.tries += gates.len() as u64 / 8;
         let is_t = |node: &&Node| {
@@ -129,21 +138,20 @@ impl Slices {
         (cnots <= MOST_CNOTS_A_ROTATION * rotations).then_some(())?;
         (T_PART * gates.iter().filter(is_t).count() <= rotations).then_some(())?;
         draft.tile.graph.sort(&mut gates);
-        let Outline { wires, parts } =
-            Outline::of(cast, &cut_out(&draft.tile, &gates).circuit).ok()?;
+        let circuit = cut_out(&draft.tile, &gates).circuit;
+        let Outline { wires, parts } = Outline::of(cast, &circuit).ok()?;
         placer.meter.tries += gates.len() as u64 / 2;
-        let steps = STAY_PART * share * draft.stay as f32 / TRIES_A_STEP;
-        let steps = steps.min(MOST_LENGTH * cnots as f32);
-        let periods = Periods::new(
-            wires,
+        let (parts, steps) = (
             parts.into_iter().map(for_scout).collect(),
-            steps as u64,
-        )?;
+            Search::steps(cnots, share, draft),
+        );
+        let periods = Periods::new(wires, parts, neighbours(draft, &circuit, &gates), steps)?;
         Some(Search {
             periods,
             gates,
             wires,
             cnots,
+            share,
         })
     }
 }
@@ -161,6 +169,8 @@ impl Stage for Slices {
             return Some(());
         };
         let Some(parts) = search.periods.result() else {
+            // The pace that turns time into tries is known better by now.
+            (search.periods).plan(Search::steps(search.cnots, search.share, placer.draft));
             search
                 .periods
                 .hurry(steps_left(placer.draft.stay, search.cnots));
@@ -176,17 +186,14 @@ impl Stage for Slices {
         } = self.search.take()?;
         let gain = cnots.saturating_sub(parts.iter().filter(|it| it.is_entangler()).count());
         let parts = parts.into_iter().map(for_prover).collect();
-        if gain > 0 {
-            placer.propose(
-                rules,
-                &Proposal {
-                    region: &gates,
-                    replacement: Outline { wires, parts },
-                    most_steps: STEPS_A_GAIN * gain,
-                },
-            );
-        }
+        let proposal = Proposal {
+            region: &gates,
+            replacement: Outline { wires, parts },
+            most_steps: STEPS_A_GAIN * gain,
+        };
+        let has_gained = gain > 0 && !placer.propose(rules, &proposal).wins.is_empty();
         placer.draft.is_engaged = false;
-        Some(())
+        // The other slices are like this one.
+        has_gained.then_some(())
     }
 }

@@ -12,7 +12,7 @@ use crate::effort::Method;
 use crate::instances::Instance;
 use crate::prover::Proposal;
 use crate::prover::clifford::scouted::{
-    STEPS_A_GAIN, TRIES_A_STEP, for_prover, for_scout, steps_left,
+    STEPS_A_GAIN, TRIES_A_STEP, for_prover, for_scout, neighbours, steps_left,
 };
 use crate::prover::clifford::{Cast, Outline};
 use crate::window::{Cutting, cut_out};
@@ -24,6 +24,8 @@ const WEAR: u32 = 8;
 /// Treks are so long that going once over the tile takes this part of the stay. One long trek gains more
 /// than several short ones, and takes one proof.
 const STAY_PART: f32 = 0.65;
+/// The same for a tile of fewer gates that is not all of its circuit. Its seams must move more often.
+const SMALL_STAY_PART: (i64, f32) = (10_000, 0.25);
 /// The least and the most steps that a trek has, for each that its gates have had so far.
 const LENGTHS_AN_AGE: [f32; 2] = [0.5, 24.0];
 /// Until the tile is old enough for that long one, each pass is this many times shorter than the next.
@@ -93,8 +95,12 @@ impl Run<'_, '_> {
             stay => STAY_SHARE * stay as f32,
         } / TRIES_A_STEP;
         let age = self.tile.effort.yields.age * gates_a_cnot / TRIES_A_STEP;
+        let part = match SMALL_STAY_PART {
+            (gates, part) if cost.gates < gates && !self.tile.is_whole => part,
+            _ => STAY_PART,
+        };
         let share =
-            STAY_PART * self.tile.draft.stay as f32 / TRIES_A_STEP / cost.two_qubit.max(1) as f32;
+            part * self.tile.draft.stay as f32 / TRIES_A_STEP / cost.two_qubit.max(1) as f32;
         let passes = (share / (LENGTHS_AN_AGE[1] * age)).log(LENGTH_RATIO).ceil();
         let length = (share / LENGTH_RATIO.powf(passes.max(0.0))).max(LENGTHS_AN_AGE[0] * age);
         let most_gates = (most_steps / LEAST_LENGTH * gates_a_cnot) as usize;
@@ -260,14 +266,9 @@ fn region(draft: &Draft, cast: Cast, nodes: &[Node], cutting: &Cutting) -> Optio
         .parts
         .into_iter()
         .map(for_scout);
-    let neighbours = draft.allowed_pairs(circuit, nodes).map(|pairs| {
-        let near =
-            |wire| Vec::from_iter((0..circuit.wires).filter(|&other| pairs.allows(wire, other)));
-        (0..circuit.wires).map(near).collect()
-    });
     Some(Region {
         wires: cutting.ends.iter().map(stretch).collect(),
         parts: times.map(label).zip(parts).collect(),
-        neighbours,
+        neighbours: neighbours(draft, circuit, nodes),
     })
 }

@@ -1,7 +1,10 @@
 //! Between the scout and the rest of the search: its parts as the prover's, and its steps as tries.
 
-use regraft_scout::Part;
+use regraft_circuit::Circuit;
+use regraft_diff::graph::Node;
+use regraft_scout::{Neighbours, Part};
 
+use crate::draft::Draft;
 use crate::prover::clifford::{self, Axis, Entangler};
 
 /// The tries that a step of the scout takes as long as.
@@ -19,6 +22,13 @@ const AXES: [Axis; 3] = [Axis::X, Axis::Z, Axis::Y];
 /// The most steps that the search of so many `cnots` may still take, in a `stay` of so many tries.
 pub(crate) fn steps_left(stay: u64, cnots: usize) -> u64 {
     ((STAY_SHARE * stay as f32 - PROOF_TRIES * cnots as f32) / TRIES_A_STEP) as u64
+}
+
+/// The coupling on the wires of `circuit`, whose gates stand at `nodes`.
+pub(crate) fn neighbours(draft: &Draft, circuit: &Circuit, nodes: &[Node]) -> Neighbours {
+    let pairs = draft.allowed_pairs(circuit, nodes)?;
+    let near = |wire| Vec::from_iter((0..circuit.wires).filter(|&other| pairs.allows(wire, other)));
+    Some((0..circuit.wires).map(near).collect())
 }
 
 pub(crate) fn for_scout(part: clifford::Part) -> Part {
