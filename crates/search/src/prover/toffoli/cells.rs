@@ -78,10 +78,7 @@ impl Net {
     /// Removes a write that nothing in the cell follows.
     pub(super) fn discard(&mut self, cell: Cell, write: Atom) -> Option<()> {
         let copy = self.pass_write(write, cell.closer)?;
-        match write.shape {
-            Shape::X => self.cancel(write, copy),
-            _ => self.cancel(copy, write),
-        }
+        self.cancel(copy, write)
     }
 
     /// Removes a CNOT whose control is first in the cell, and so reads 0.

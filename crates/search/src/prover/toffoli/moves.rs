@@ -61,6 +61,10 @@ impl Net {
 
     /// Puts the part `late` before the part `early`, which it follows directly.
     pub fn exchange_parts(&mut self, early: (Part, Name), late: (Part, Name)) -> Option<()> {
+        if (early.0, late.0) == (Part::X, Part::X) {
+            self.swap_names(early.1, late.1);
+            return Some(());
+        }
         let [first, second] = [early, late].map(|(part, name)| name..name + part.gates());
         let (left, count) = side([first.clone(), second.clone()]);
         let lemma = early.0.exchange(late.0)?;

@@ -219,6 +219,14 @@ impl Net {
         }
     }
 
+    /// Puts two equal gates in each other's place. It takes no step.
+    pub(super) fn swap_names(&mut self, one: Name, other: Name) {
+        let spare = self.fresh(Shape::X, 0).first;
+        for (old, new) in [(one, spare), (other, one), (spare, other)] {
+            self.rename(old, new);
+        }
+    }
+
     fn rename(&mut self, old: Name, new: Name) {
         let Gate {
             op,
