@@ -1,7 +1,7 @@
 //! When a circuit is routed anew, and how hard.
 //!
 //! Walks and the scout blur the swaps that a lap must find. So the *opening* laps come before them,
-//! each far more thorough than the last. Later laps take turns with them, and get fewer turns if
+//! for as long as they pay. Later laps take turns with them, and get fewer turns if
 //! they do not pay. See journal/routing.md.
 
 use serde::{Deserialize, Serialize};
@@ -23,12 +23,12 @@ const PAUSES: [f32; 2] = [6.0, 2.0];
 const LATER_SHARE: f32 = 0.3;
 const LATER_TRIES: [f32; 2] = [100.0, 3000.0];
 /// A lap has paid if it removes one part in this many: a later one, and one of the opening.
-const PAYING_PARTS: [i64; 2] = [200, 30];
-/// After one that removes this part, the next is worth having even if it is no more thorough: each
-/// of its regions holds more of the circuit.
-const SHRINKING_PART: i64 = 4;
-/// With fewer tries for each gate than this, walks gain more all the same.
-const LEAST_TRIES_SHRUNK: f32 = 150.0;
+const PAYING_PARTS: [f32; 2] = [200.0, 50.0];
+/// After one that has paid, the next is worth having even if it is less thorough: its regions hold more
+/// of the circuit, and have other seams. But walks gain more than a lap with fewer tries for each gate
+/// than this, or than this share of the last one's.
+const LEAST_TRIES_AGAIN: f32 = 150.0;
+const LEAST_SHARE_AGAIN: f32 = 0.3;
 /// Tiles overlap and shrink, so a lap over this much of a circuit counts as one over all of it.
 const WHOLE: f32 = 0.95;
 /// Walks take more off another router's output than off ours, which has merged its swaps already. So
@@ -53,19 +53,30 @@ pub(crate) struct Schedule {
     /// The number of the lap that is under way or next, and the share of the circuit that has had it.
     lap: u32,
     covered: f32,
+    /// What it has done in that share.
+    tally: Tally,
     /// The one before it.
     last: Option<Outcome>,
     /// The tries that walks must have had for each gate before it starts. Zero in the opening.
     due_age: f32,
     /// The lap that a worker has ended since it last reported, and the gates that its tile has left.
-    news: Option<(u32, i64, Outcome)>,
+    news: Option<(u32, i64, Tally)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 struct Outcome {
     tries_a_gate: f32,
     has_paid: bool,
-    has_shrunk: bool,
+}
+
+/// Sums over the tiles of one lap. One tile alone says little: some gain a tenth, and some nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Tally {
+    /// The CNOTs that they had, and those that it has removed.
+    cnots: f32,
+    gain: f32,
+    /// Their tries for each gate, each times its CNOTs.
+    tries: f32,
 }
 
 impl Schedule {
@@ -94,7 +105,8 @@ impl Schedule {
             None => Some(most.clamp(FIRST_TRIES[0], FIRST_TRIES[1])),
             Some(last) if self.is_opening() => {
                 let [least, next] = GROWTH.map(|growth| growth * last.tries_a_gate);
-                (most >= least || last.has_shrunk && most > LEAST_TRIES_SHRUNK).then_some(
+                let again = LEAST_TRIES_AGAIN.max(LEAST_SHARE_AGAIN * last.tries_a_gate);
+                (most >= least || last.has_paid && most > again).then_some(
                     if most > 2.0 * GROWTH[0] * next {
                         next
                     } else {
@@ -109,7 +121,7 @@ impl Schedule {
             }),
         };
         let Some(tries_a_gate) = tries else {
-            (self.lap, self.covered) = (self.lap.saturating_add(1), 0.0);
+            self.count_lap();
             self.pause(age);
             return None;
         };
@@ -130,21 +142,31 @@ impl Schedule {
         is_whole: bool,
         age: f32,
     ) {
-        let outcome = Outcome {
-            tries_a_gate: style.tries_a_gate,
-            has_shrunk: gain * SHRINKING_PART > cnots,
-            has_paid: gain * PAYING_PARTS[usize::from(self.is_opening())] > cnots,
+        let cnots = cnots.max(1) as f32;
+        let tally = Tally {
+            cnots,
+            gain: gain as f32,
+            tries: style.tries_a_gate * cnots,
         };
-        self.news = Some((self.lap, gates, outcome));
+        self.news = Some((self.lap, gates, tally));
         if is_whole {
-            self.end_lap(outcome, age);
+            self.end_lap(tally, age);
         }
     }
 
-    fn end_lap(&mut self, outcome: Outcome, age: f32) {
+    fn count_lap(&mut self) {
+        (self.lap, self.covered, self.tally) = (self.lap.saturating_add(1), 0.0, Tally::default());
+    }
+
+    fn end_lap(&mut self, Tally { cnots, gain, tries }: Tally, age: f32) {
+        let outcome = Outcome {
+            tries_a_gate: (tries / cnots.max(1.0)).round(),
+            has_paid: gain * PAYING_PARTS[usize::from(self.is_opening())] > cnots,
+        };
         // A quick lap does not show what a thorough one could gain.
         let goes_on = outcome.has_paid || outcome.tries_a_gate <= FIRST_TRIES[0];
-        (self.lap, self.covered, self.last) = (self.lap.saturating_add(1), 0.0, Some(outcome));
+        self.count_lap();
+        self.last = Some(outcome);
         if !(self.is_opening() && goes_on) {
             self.pause(age);
         }
@@ -165,29 +187,28 @@ impl Schedule {
 
     /// Takes in a worker's report on a circuit of so many `gates`, unless its numbers are not numbers.
     pub fn merge(&mut self, other: &Self, gates: usize, age: f32) {
-        let outcomes = other
-            .last
-            .into_iter()
-            .chain(other.news.map(|(.., outcome)| outcome));
-        if !outcomes
-            .map(|it| it.tries_a_gate)
-            .chain([other.due_age])
-            .all(f32::is_finite)
-        {
+        let tallies = other.news.map(|(.., tally)| tally).into_iter();
+        let mut numbers = (tallies.flat_map(|it| [it.cnots, it.gain, it.tries]))
+            .chain(other.last.map(|it| it.tries_a_gate))
+            .chain([other.due_age]);
+        if !numbers.all(f32::is_finite) {
             return;
         }
         self.is_in_use |= other.is_in_use;
         if other.lap > self.lap {
             *self = Self {
                 covered: 0.0,
+                tally: Tally::default(),
                 news: None,
                 ..*other
             };
-        } else if let Some((_, tile_gates, outcome)) = other.news.filter(|news| news.0 == self.lap)
-        {
+        } else if let Some((_, tile_gates, tally)) = other.news.filter(|news| news.0 == self.lap) {
             self.covered += tile_gates.max(0) as f32 / gates.max(1) as f32;
+            self.tally.cnots += tally.cnots;
+            self.tally.gain += tally.gain;
+            self.tally.tries += tally.tries;
             if self.covered >= WHOLE {
-                self.end_lap(outcome, age);
+                self.end_lap(self.tally, age);
             }
         }
     }

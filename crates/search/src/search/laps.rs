@@ -5,6 +5,8 @@ use crate::routing::Lap;
 
 /// With so many tries for each gate, the first lap comes before most of the first pass.
 const EARLY_LAP_TRIES: u64 = 40;
+/// A tile is taken to be kept, with no lease renewed, once each gate has had so many more tries.
+const KEPT_AGE: f32 = 50.0;
 
 /// The routing of a coupled tile that is no trial.
 #[derive(Default)]
@@ -14,6 +16,9 @@ pub(super) struct Laps {
     /// Whether the current lap began straight after another, and no lease has been renewed since.
     /// The worker is then free to go, or one tile would hold it from lap to lap.
     is_unclaimed: bool,
+    /// The age at which a lap has ended since then. Time that is too short for this worker to go over the
+    /// tile again may do for several, so only one that keeps the tile may call the next lap off.
+    ended_at: Option<f32>,
 }
 
 impl Laps {
@@ -27,7 +32,7 @@ impl TileSearch {
     pub fn renew(&mut self) {
         self.laps
             .iter_mut()
-            .for_each(|laps| laps.is_unclaimed = false);
+            .for_each(|laps| (laps.is_unclaimed, laps.ended_at) = (false, None));
     }
 }
 
@@ -52,7 +57,12 @@ impl Run<'_, '_> {
             draft.routing.awaits_lap = !is_ready && has_time;
             (is_ready && !draft.is_engaged && (*is_whole || !laps.has_lapped)).then_some(())?;
             effort.routing.is_in_use = true;
-            let style = (effort.routing).next_lap(draft.cost.gates, draft.stay, age)?;
+            let mut schedule = effort.routing;
+            let style = schedule.next_lap(draft.cost.gates, draft.stay, age);
+            if style.is_some() || laps.ended_at.is_none_or(|then| age > then + KEPT_AGE) {
+                effort.routing = schedule;
+            }
+            let style = style?;
             laps.current = Some(Box::new(Lap::new(rules.clone(), draft, style)));
             laps.is_unclaimed = laps.has_lapped;
             return Some(());
@@ -62,7 +72,7 @@ impl Run<'_, '_> {
             effort
                 .routing
                 .note(lap.style, draft.cost.gates, gain, *is_whole, age);
-            (laps.current, laps.has_lapped) = (None, true);
+            (laps.current, laps.has_lapped, laps.ended_at) = (None, true, Some(age));
             draft.routing.is_compiled = false;
             (self.tile.tidying, self.tile.until_tidying) = (None, 0);
         }
