@@ -18,7 +18,7 @@ use self::focus::Focus;
 use self::history::History;
 use self::outlook::{Forecast, UNIT};
 use self::state::{State, StateMut, Summary};
-use crate::tokens::swap_tokens;
+use crate::tokens::{shorten, swap_tokens};
 use crate::{Device, MERGED_SWAP_COST, Move, Route, SWAP_COST, Site, Task};
 
 /// The most interactions that a routing tries next.
@@ -29,7 +29,22 @@ const LEAST_HOMING: [f64; 2] = [0.05, 0.4];
 /// Within those bounds it is this, over the interactions for each qubit. Few swaps follow in a shallow task.
 const HOMING_DEPTH: f64 = 1.5;
 /// The fewest and most tries at the closing swaps.
-const CLOSINGS: [usize; 2] = [2, 64];
+const CLOSINGS: [usize; 2] = [2, 16];
+
+/// Shortening them may take this many times their share of the route's CNOTs, as a share of the
+/// search's work: if the next region will take them out again, and otherwise.
+const SHORTENING: [f64; 2] = [0.3, 3.0];
+/// The work for each of them beyond which that gains little.
+const MOST_SHORTENING: u64 = 6000;
+
+/// The swaps that bring the qubits of one routing to their goals.
+struct Closing {
+    /// Its place in the last layer.
+    routing: usize,
+    swaps: Vec<[Site; 2]>,
+    /// The beam's work at which they are final.
+    until: u64,
+}
 
 /// A routing in progress.
 pub struct Beam {
@@ -48,6 +63,9 @@ pub struct Beam {
     brood: Brood,
     seen: FxHashSet<u64>,
     rng: SmallRng,
+    closing: Option<Closing>,
+    /// Whether the closing swaps will stay in the circuit, and so are worth more time. They do at first.
+    pub keeps_closing: bool,
 }
 
 impl Beam {
@@ -73,6 +91,8 @@ impl Beam {
             brood: Brood::default(),
             seen: FxHashSet::default(),
             rng: SmallRng::seed_from_u64(seed),
+            closing: None,
+            keeps_closing: true,
         }
     }
 
@@ -81,10 +101,10 @@ impl Beam {
         self.brood.work
     }
 
-    /// Makes one more layer, or returns the route once every interaction is done.
+    /// Makes one more layer, or works on the closing swaps. Returns the route once they are final.
     pub fn advance(&mut self) -> Option<Route> {
         if self.done == self.task.interactions.len() {
-            return Some(self.finish());
+            return self.close();
         }
         self.done += 1;
         self.focus.advance(&self.task, self.done, |qubit| {
@@ -204,39 +224,56 @@ impl Beam {
         (self.history).prune(self.summaries.iter_mut().map(|it| &mut it.trail));
     }
 
-    /// Brings the qubits of the best routings to their goals, and returns the cheapest.
-    fn finish(&mut self) -> Route {
+    fn close(&mut self) -> Option<Route> {
+        let mut closing = self.closing.take().unwrap_or_else(|| self.best_closing());
+        if self.brood.work < closing.until {
+            self.brood.work += shorten(&self.device, &mut closing.swaps, &mut self.rng);
+            self.closing = Some(closing);
+            return None;
+        }
+        let mut moves = self.history.moves(self.summaries[closing.routing].trail);
+        moves.extend(closing.swaps.iter().map(|&[a, b]| Move::Swap(a, b)));
+        let cnots = self.cnots(closing.routing, &closing.swaps);
+        Some(Route { moves, cnots })
+    }
+
+    fn words_of(&self, routing: usize) -> &[u16] {
+        &self.tables[0][routing * self.words..][..self.words]
+    }
+
+    /// Those of a routing of the last layer that ends in these `swaps`.
+    fn cnots(&self, routing: usize, swaps: &[[Site; 2]]) -> u32 {
+        let (words, sites) = (&mut self.words_of(routing).to_vec(), self.device.sites());
+        let mut cnots = self.task.cnots() + self.summaries[routing].cost;
+        for &[a, b] in swaps {
+            let merges = State::new(words, sites).merges(a, b);
+            cnots += if merges { MERGED_SWAP_COST } else { SWAP_COST };
+            StateMut { words, sites }.swap(a, b);
+        }
+        cnots
+    }
+
+    /// Brings the qubits of the best routings to their goals, and takes the cheapest.
+    fn best_closing(&mut self) -> Closing {
+        let sites = self.device.sites();
+        let attempts = self.width.clamp(CLOSINGS[0], CLOSINGS[1]);
         let ending = |attempt: usize| {
-            let at = attempt % self.summaries.len();
-            let mut words = self.tables[0][at * self.words..][..self.words].to_vec();
-            let sites = self.device.sites();
-            let goal = |&qubit: &u16| self.task.goals[usize::from(qubit)];
-            let goals: Vec<Site> = State::new(&words, sites)
-                .qubit_at
-                .iter()
-                .map(goal)
-                .collect();
+            let routing = attempt % self.summaries.len();
+            let qubits = State::new(self.words_of(routing), sites).qubit_at.iter();
+            let goals = Vec::from_iter(qubits.map(|&qubit| self.task.goals[usize::from(qubit)]));
             let swaps = swap_tokens(&self.device, &goals, &mut self.rng);
-            let mut cost = self.summaries[at].cost;
-            for &[a, b] in &swaps {
-                let merges = State::new(&words, sites).merges(a, b);
-                cost += if merges { MERGED_SWAP_COST } else { SWAP_COST };
-                StateMut {
-                    words: &mut words,
-                    sites,
-                }
-                .swap(a, b);
-            }
             self.brood.work += ((swaps.len() + 8) * sites / 16) as u64;
-            (cost, at, swaps)
+            (self.cnots(routing, &swaps), routing, swaps)
         };
-        let attempts = (0..self.width.clamp(CLOSINGS[0], CLOSINGS[1])).map(ending);
-        let (cost, at, swaps) = attempts.min().expect("there is an attempt");
-        let mut moves = self.history.moves(self.summaries[at].trail);
-        moves.extend(swaps.into_iter().map(|[a, b]| Move::Swap(a, b)));
-        Route {
-            moves,
-            cnots: self.task.cnots() + cost,
+        let attempts = (0..attempts).map(ending);
+        let (cnots, routing, swaps) = attempts.min().expect("there is an attempt");
+        let share = f64::from(SWAP_COST) * swaps.len() as f64 / f64::from(cnots.max(1));
+        let work = SHORTENING[usize::from(self.keeps_closing)] * share * self.brood.work as f64;
+        let until = self.brood.work + (work as u64).min(MOST_SHORTENING * swaps.len() as u64);
+        Closing {
+            routing,
+            swaps,
+            until,
         }
     }
 }

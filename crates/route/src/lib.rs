@@ -2,10 +2,13 @@
 //!
 //! [`Unrouted`] takes the swaps out of a circuit. A [`Task`] lists the two-qubit interactions that
 //! are left, and which of them commute. A [`Beam`] searches for the cheapest [`Route`] through them
-//! that leaves every qubit where the circuit did. Nothing here proves anything.
+//! that leaves every qubit where the circuit did. A [`Refinement`] goes on from there. Nothing here
+//! proves anything.
 
 mod beam;
 mod device;
+mod neighbourhood;
+mod refine;
 mod task;
 mod tokens;
 mod unroute;
@@ -14,6 +17,7 @@ use regraft_circuit::{Circuit, Kind};
 
 pub use beam::Beam;
 pub use device::Device;
+pub use refine::Refinement;
 pub use task::{Interaction, Task};
 pub use unroute::{Piece, Unrouted};
 

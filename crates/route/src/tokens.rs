@@ -1,8 +1,11 @@
 //! Token swapping: few swaps on a device's pairs that bring every qubit to its goal.
 
+mod shorten;
+
 use rand::seq::SliceRandom;
 use rand::{Rng, RngExt};
 
+pub(crate) use self::shorten::shorten;
 use crate::{Device, Site};
 
 /// The swaps that sort `goals`, which holds for each site the goal of the qubit on it.

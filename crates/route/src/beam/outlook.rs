@@ -162,7 +162,11 @@ impl Forecast {
             lanes,
             goals: task.goals.clone(),
             cache: std::iter::repeat_with(Pulls::default)
-                .take(CACHE_SLOTS)
+                .take(
+                    (4 * task.goals.len() + task.interactions.len())
+                        .next_power_of_two()
+                        .min(CACHE_SLOTS),
+                )
                 .collect(),
         }
     }
@@ -182,7 +186,7 @@ impl Forecast {
     #[inline]
     pub fn pulls(&mut self, progress: &Progress<'_>, qubit: Qubit) -> &Pulls {
         let key = progress.hash.wrapping_add(u64::from(qubit) + 1);
-        let slot = key as usize % CACHE_SLOTS;
+        let slot = key as usize & (self.cache.len() - 1);
         if self.cache[slot].key != key {
             self.cache[slot].key = key;
             self.fill(slot, progress, qubit);

@@ -116,7 +116,7 @@ impl Attempt {
             beam_tries: terms.tries * BEAM_PERCENT / 100 * (3 * routing).min(nodes.len()) as u64
                 / nodes.len() as u64,
             steps: MOST_STEPS.saturating_sub(ROUTING_STEPS_A_CNOT * cnots),
-            may_go_backwards: !terms.is_cut,
+            is_last: !terms.is_cut,
             is_compiled: terms.is_compiled,
         };
         let device = Device::new(circuit.wires as usize, coupling.pairs())?;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use regraft_circuit::{Circuit, Coupling};
-use regraft_route::{Beam, Device, Kinds, Route, Site, Task, Unrouted};
+use regraft_route::{Beam, Device, Kinds, Refinement, Route, Site, Task, Unrouted};
 
 use crate::Searcher;
 use crate::backlog::Trail;
@@ -33,6 +33,10 @@ const JUDGING_WIDTHS: [u64; 2] = [2, 64];
 const JUDGING_TRIES_A_GATE: u64 = 4;
 /// Four times the width saves about 3% of the CNOTs up to here, and less beyond.
 const MAX_WIDTH: u64 = 2048;
+/// The share of the beam's tries that refining its route gets instead.
+const REFINING_PERCENT: u64 = 45;
+/// The most work that refining a route gets for each move.
+const MOST_REFINING_A_MOVE: u64 = 30_000;
 
 /// An unrouted circuit that is equal to the region's.
 pub(super) struct Plan {
@@ -82,8 +86,9 @@ pub(super) struct Allowance {
     pub beam_tries: u64,
     /// The steps of one rival.
     pub steps: usize,
-    /// A route that was found backwards has its spare swaps at the start, not at the end.
-    pub may_go_backwards: bool,
+    /// Whether no region follows to take the closing swaps out. Only then may the route be found
+    /// backwards, which puts them at the start.
+    pub is_last: bool,
     /// See [`Standing`](super::Standing).
     pub is_compiled: bool,
 }
@@ -96,6 +101,7 @@ enum Round {
     Final(usize),
     Backwards,
     Wide,
+    Refining,
     Over,
 }
 
@@ -109,6 +115,8 @@ pub(super) struct Plans {
     /// The local search, and the free one.
     rivals: Vec<Rival>,
     routing: Option<Routing>,
+    /// Of the best route, with the work that is left for it.
+    refinement: Option<(Refinement, u64)>,
     pub best: Option<Routed>,
 }
 
@@ -146,6 +154,7 @@ impl Plans {
             judging_width: width.clamp(JUDGING_WIDTHS[0], JUDGING_WIDTHS[1]),
             round: Round::Heat,
             routing: None,
+            refinement: None,
             best: None,
         };
         this.judge(
@@ -190,18 +199,51 @@ impl Plans {
             }
             Round::Backwards => {
                 let plan = self.best.as_ref()?.plan.clone();
-                if self.allowance.may_go_backwards {
+                if self.allowance.is_last {
                     self.begin(plan, self.judging_width, true, searcher);
                 }
                 self.round = Round::Wide;
             }
             Round::Wide => {
                 let best = self.best.as_ref()?;
-                let width = (self.allowance.beam_tries / best.tries_a_width).min(MAX_WIDTH);
+                let tries = self.allowance.beam_tries * (100 - REFINING_PERCENT) / 100;
+                let width = (tries / best.tries_a_width).min(MAX_WIDTH);
                 self.begin(best.plan.clone(), width.max(1), best.is_backwards, searcher);
-                self.round = Round::Over;
+                self.round = Round::Refining;
             }
+            Round::Refining => self.refine(searcher, meter)?,
             Round::Over => return None,
+        }
+        Some(())
+    }
+
+    /// Refines the best route for a slice.
+    fn refine(&mut self, searcher: &mut Searcher, meter: &mut Meter<'_>) -> Option<()> {
+        let (
+            best,
+            Allowance {
+                beam_tries,
+                is_last,
+                ..
+            },
+        ) = (self.best.as_mut()?, self.allowance);
+        let (refinement, left) = self.refinement.get_or_insert_with(|| {
+            let (device, task) = (self.device.clone(), best.plan.task.clone());
+            let work = WORK_A_TRY * beam_tries * REFINING_PERCENT / 100;
+            let most = MOST_REFINING_A_MOVE * best.route.moves.len() as u64;
+            (
+                Refinement::new(device, task, &best.route, is_last, searcher.rng.random()),
+                work.min(most),
+            )
+        });
+        let mut work = 0;
+        while work < SLICE_WORK.min(*left) {
+            work += refinement.advance();
+        }
+        meter.tries += 1 + work / WORK_A_TRY;
+        *left = left.saturating_sub(work);
+        if *left == 0 {
+            (best.route, self.round) = (refinement.route(), Round::Over);
         }
         Some(())
     }
@@ -269,12 +311,13 @@ impl Plans {
     ) -> &mut Routing {
         let reversal = is_backwards.then(|| Arc::new(plan.task.reversed()));
         let task = reversal.as_ref().unwrap_or(&plan.task).clone();
-        let beam = Beam::new(
+        let mut beam = Beam::new(
             self.device.clone(),
             task,
             width as usize,
             searcher.rng.random(),
         );
+        beam.keeps_closing = self.allowance.is_last;
         self.routing.insert(Routing {
             plan,
             beam,
