@@ -1,5 +1,7 @@
 //! Reads a file, statement by statement, into a lowered circuit and its frame.
 
+mod pieces;
+
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
@@ -40,7 +42,8 @@ fn read(source: &[u8], gate_set: &GateSet, tracks_phase: bool) -> Result<(Progra
         QasmError::after(&source[..error.valid_up_to()], "the file is not UTF-8 text")
     })?;
     refuse_ambiguous_comments(text)?;
-    let mut cursor = Cursor::new(text.trim_start_matches('\u{feff}'));
+    let text = text.trim_start_matches('\u{feff}');
+    let mut cursor = Cursor::new(text);
     let stated = header(&mut cursor)?;
     let read_as = |version| {
         let mut assumed_totals = None;
@@ -49,9 +52,7 @@ fn read(source: &[u8], gate_set: &GateSet, tracks_phase: bool) -> Result<(Progra
             cursor.version = version;
             let mut reader = Reader::new(source, version, gate_set, tracks_phase);
             reader.registers.assumed_totals = assumed_totals;
-            while cursor.peek() != Token::End {
-                reader.statement(&mut cursor)?;
-            }
+            reader.read_all(text, &mut cursor)?;
             assumed_totals = Some(reader.registers.totals());
             if reader.registers.assumed_totals.or(assumed_totals) == assumed_totals {
                 return reader.finish(&cursor);
@@ -136,6 +137,11 @@ pub(super) struct Reader<'a> {
     /// Indexed by a hash of the head.
     recent: Vec<Recent<'a>>,
     calls_expanded: u64,
+    /// How many of the last statements were calls that made no fence.
+    calls_in_a_row: u64,
+    /// The limits, which are lower for the reader of a [piece](pieces).
+    most_gates: usize,
+    most_calls_in_gate: u64,
     /// The qubits that gates were called on, while the file may be Braket's.
     busy: FxHashSet<u32>,
     lowered: Lowered,
@@ -166,6 +172,9 @@ impl<'a> Reader<'a> {
             declarations: Vec::new(),
             recent: vec![empty; slots.min(MAX_SLOTS)],
             calls_expanded: 0,
+            calls_in_a_row: 0,
+            most_gates: MAX_GATES,
+            most_calls_in_gate: u64::MAX,
             busy: FxHashSet::default(),
             lowered: Lowered {
                 gates: Circuit::room_for(likely_gates(source)),
@@ -191,14 +200,14 @@ impl<'a> Reader<'a> {
     /// Reads a statement, unless it depends on what is only known when the program runs.
     #[inline]
     fn flat_statement(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
-        let head = cursor.head();
+        let (head, calls) = (cursor.head(), std::mem::take(&mut self.calls_in_a_row));
         let hash = FxBuildHasher.hash_one(head);
         let slot = hash as usize & (self.recent.len() - 1);
         let recent = &self.recent[slot];
         if let Some(head) = head.filter(|&head| hash == recent.hash && same_text(head, recent.head))
         {
             cursor.take_head(head);
-            return self.apply(cursor, slot);
+            return self.apply(cursor, slot, calls);
         }
         if let Some(outcome) = self.declaration(cursor, "") {
             return outcome;
@@ -223,7 +232,7 @@ impl<'a> Reader<'a> {
             _ => {
                 self.recent[slot].hash = hash;
                 self.lower(cursor, head.unwrap_or(""), slot)?;
-                self.apply(cursor, slot)
+                self.apply(cursor, slot, calls)
             }
         }
     }
@@ -255,6 +264,9 @@ impl<'a> Reader<'a> {
         let (gate, arguments) = self
             .scope
             .head(cursor, &|name| self.symbols.get(name).cloned())?;
+        if gate.calls > self.most_calls_in_gate {
+            return Err(cursor.error("a gate is too large for a piece"));
+        }
         let recent = &mut self.recent[slot];
         recent
             .template
@@ -277,9 +289,10 @@ impl<'a> Reader<'a> {
         Ok(())
     }
 
-    /// Reads the operands of the call in `slot`, and appends its lowering on them.
+    /// Reads the operands of the call in `slot`, and appends its lowering on them. It follows so many
+    /// `calls` in a row.
     #[inline]
-    fn apply(&mut self, cursor: &mut Cursor, slot: usize) -> Result<()> {
+    fn apply(&mut self, cursor: &mut Cursor, slot: usize, calls: u64) -> Result<()> {
         let Recent {
             gate: Some(gate),
             template,
@@ -298,7 +311,7 @@ impl<'a> Reader<'a> {
             .len()
             .max(self.lowered.written.gates as usize)
             + size
-            > MAX_GATES
+            > self.most_gates
         {
             return Err(cursor.error(LowerError::TooManyGates));
         }
@@ -314,6 +327,7 @@ impl<'a> Reader<'a> {
                 .append(template, &wires, &self.registers, cursor.version))
             .map_err(|error| cursor.error(error))?;
         }
+        self.calls_in_a_row = (calls + 1) * u64::from(template.fences.is_empty());
         Ok(())
     }
 

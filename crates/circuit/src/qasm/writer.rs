@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::io::{self, Write};
 
+use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
 use super::Version;
@@ -11,7 +12,7 @@ use super::frame::Frame;
 use super::registers::{Form, Holds, Register};
 use crate::{Angle, Circuit, Gate, GateSet, Kind};
 
-const CHUNK_BYTES: usize = 1 << 16;
+const PIECE_GATES: usize = 1 << 15;
 const MAX_REMEMBERED_ANGLES: usize = 1 << 12;
 
 /// Writes `circuit` as OpenQASM of the frame's version. Placeholders are left out; apart from them,
@@ -27,28 +28,29 @@ pub fn write_qasm(
     let qubits = frame
         .holding(Holds::Qubits)
         .flat_map(|register| (0..register.size).map(|index| register.wire_name(index).to_string()));
-    let (text, angles) = (Vec::new(), FxHashMap::default());
-    let mut writer = Writer {
+    let qubits = Vec::from_iter(qubits);
+    let writer = || Writer {
         frame,
         gate_set,
-        qubits: qubits.collect(),
-        angles,
-        text,
+        qubits: &qubits,
+        angles: FxHashMap::default(),
+        text: Vec::new(),
     };
-    writer.header(circuit)?;
-    for gate in &circuit.gates {
-        writer.gate(gate).ok_or_else(|| {
-            io::Error::new(
-                io::ErrorKind::InvalidInput,
-                format!("{gate:?} does not belong in this file"),
-            )
-        })?;
-        if writer.text.len() >= CHUNK_BYTES {
+    let mut first = writer();
+    first.header(circuit)?;
+    out.write_all(&first.text)?;
+    // Each core keeps one writer, with its memory and its angles, for a piece of every round.
+    let count = rayon::current_num_threads().min(circuit.gates.len().div_ceil(PIECE_GATES));
+    let mut writers = Vec::from_iter((0..count).map(|_| writer()));
+    for round in circuit.gates.chunks(count.max(1) * PIECE_GATES) {
+        let pieces = writers.par_iter_mut().zip(round.par_chunks(PIECE_GATES));
+        pieces.try_for_each(|(writer, gates)| writer.gates(gates))?;
+        for writer in &mut writers {
             out.write_all(&writer.text)?;
             writer.text.clear();
         }
     }
-    out.write_all(&writer.text)
+    Ok(())
 }
 
 /// The qubits that the file must name, and that no statement of `circuit` does: those that the frame
@@ -79,7 +81,7 @@ fn unnamed_qubits(frame: &Frame, circuit: &Circuit, qubits: usize) -> BTreeSet<u
 struct Writer<'a> {
     frame: &'a Frame,
     gate_set: &'a GateSet,
-    qubits: Vec<String>,
+    qubits: &'a [String],
     angles: FxHashMap<&'a Angle, String>,
     text: Vec<u8>,
 }
@@ -122,6 +124,16 @@ impl<'a> Writer<'a> {
             writeln!(self.text, "{identity} {};", self.qubits[wire as usize])?;
         }
         Ok(())
+    }
+
+    fn gates(&mut self, gates: &'a [Gate]) -> io::Result<()> {
+        match gates.iter().find(|gate| self.gate(gate).is_none()) {
+            None => Ok(()),
+            Some(gate) => Err(io::Error::new(
+                io::ErrorKind::InvalidInput,
+                format!("{gate:?} does not belong in this file"),
+            )),
+        }
     }
 
     fn gate(&mut self, gate: &'a Gate) -> Option<()> {
