@@ -207,9 +207,10 @@ impl Subject {
             size,
             || file.append(|mut out| Ok(write_qasm(frame, &circuit, gates, &mut out)?)),
             || {
-                (
-                    Counts::of(&circuit, gates),
-                    Coupling::of_circuit(&circuit).pairs(),
+                join(
+                    size,
+                    || Counts::of(&circuit, gates),
+                    || Coupling::of_circuit(&circuit).pairs(),
                 )
             },
         );

@@ -329,6 +329,7 @@ impl Job {
         stale: bool,
     ) -> anyhow::Result<(Finished, Vec<Tally>)> {
         let (desk, line) = (self.session.desk.clone(), subject.line());
+        tracing::debug!(name = subject.name, "its writing begins");
         let writing = async {
             let core = desk.core().await;
             let (staging, must_wait) = (subject.clone(), desk.has_queue());
