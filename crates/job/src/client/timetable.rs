@@ -159,7 +159,9 @@ impl Timetable {
         for (read, pieces) in self.read.lock().iter_mut().zip(pieces) {
             read.guessed += guessed as f64;
             read.gates.add(gates as f64, pieces);
-            read.seconds.add(seconds, pieces);
+            // Reading has been shared among cores as well as writing will be.
+            read.seconds
+                .add(seconds, 1f64.max(pieces / CUT_WRITE_PIECES));
         }
     }
 
