@@ -14,6 +14,7 @@ use smallvec::SmallVec;
 use crate::neighbourhood::Neighbourhood;
 use crate::{
     BRIDGE_COST, Beam, Device, Interaction, MERGED_SWAP_COST, Move, Route, SWAP_COST, Site, Task,
+    Unrouted,
 };
 
 /// The most sites of a neighbourhood, and its most interactions, lie in these ranges.
@@ -74,6 +75,20 @@ impl Refinement {
             cost,
             rng,
         }
+    }
+
+    /// Starts from the route that was taken out of a circuit, whose `task` this is.
+    pub fn of_original(
+        device: Arc<Device>,
+        task: Arc<Task>,
+        original: &Unrouted,
+        seed: u64,
+    ) -> Option<Self> {
+        let route = Route {
+            moves: original.moves(&task, &device)?,
+            cnots: 0,
+        };
+        Some(Self::new(device, task, &route, true, seed))
     }
 
     /// The route as it stands, which is no dearer than it was.

@@ -2,7 +2,7 @@
 
 use regraft_circuit::{Circuit, Gate, Kind};
 
-use crate::{NONE, Site, successors};
+use crate::{Device, Move, NONE, Site, Task, successors};
 
 /// Some gates of a routed circuit that are taken at once, by the place of the first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,6 +26,8 @@ pub struct Unrouted {
     pub circuit: Circuit,
     /// The site on which each qubit ends.
     pub goals: Vec<Site>,
+    /// The sites of each swap, after how many of the circuit's gates it comes.
+    swaps: Vec<(usize, [Site; 2])>,
 }
 
 impl Unrouted {
@@ -47,6 +49,7 @@ impl Unrouted {
         ready.retain(|&at| unmet[at as usize] == 0);
         let mut qubit_at: Vec<u32> = (0..routed.wires).collect();
         let (mut pieces, mut circuit) = (Vec::new(), Circuit::new(routed.wires));
+        let mut swaps = Vec::new();
         while let Some(at) = ready.pop() {
             let run = std::iter::successors(Some(at), opposed).take(3);
             let (count, last) = (1..).zip(run).last().unwrap_or((1, at));
@@ -58,6 +61,7 @@ impl Unrouted {
                 (circuit.gates).push(gate.map_wires(|wire| qubit_at[wire as usize]));
             }
             if count > 1 {
+                swaps.push((circuit.gates.len(), gate.wires.map(|wire| wire as Site)));
                 qubit_at.swap(gate.wires[0] as usize, gate.wires[1] as usize);
             }
             let waiting = ready.len();
@@ -78,10 +82,54 @@ impl Unrouted {
             pieces,
             circuit,
             goals,
+            swaps,
         }
     }
 
-    /// The same for a circuit that the permutation `goals` follows.
+    /// The moves that the original made, as a way through the `task` of its circuit. `None` if it
+    /// breaks the device's map.
+    pub(crate) fn moves(&self, task: &Task, device: &Device) -> Option<Vec<Move>> {
+        let mut site_of = Vec::from_iter(0..self.goals.len() as Site);
+        let (mut qubit_at, mut moves) = (site_of.clone(), Vec::new());
+        let mut swaps = self.swaps.iter().peekable();
+        for (number, it) in (0..).zip(&task.interactions) {
+            while let Some(&(_, [a, b])) = swaps.next_if(|swap| swap.0 <= it.gate as usize) {
+                site_of.swap(
+                    qubit_at[usize::from(a)].into(),
+                    qubit_at[usize::from(b)].into(),
+                );
+                qubit_at.swap(a.into(), b.into());
+                moves.push(Move::Swap(a, b));
+            }
+            let [from, to] = it.qubits.map(|qubit| site_of[usize::from(qubit)]);
+            let hop = device.hops(from, to).next()?;
+            match device.distance(from, to) {
+                1 => moves.push(Move::Interact(number)),
+                2 if it.gadget.is_none() => moves.push(Move::Bridge(number, hop)),
+                2 => moves.extend([
+                    Move::Swap(from, hop),
+                    Move::Interact(number),
+                    Move::Swap(from, hop),
+                ]),
+                _ => return None,
+            }
+        }
+        moves.extend(swaps.map(|&(_, [a, b])| Move::Swap(a, b)));
+        Some(moves)
+    }
+
+    /// A circuit of which nothing is taken out, and that the permutation `goals` follows.
+    pub fn plain(circuit: &Circuit, goals: &[Site]) -> Self {
+        Self {
+            bridges: Vec::new(),
+            pieces: (0..circuit.gates.len() as u32).map(Piece::Gate).collect(),
+            circuit: circuit.clone(),
+            goals: goals.to_vec(),
+            swaps: Vec::new(),
+        }
+    }
+
+    /// Unroutes a circuit that the permutation `goals` follows.
     pub fn before(routed: &Circuit, goals: &[Site], cnot: Kind) -> Self {
         let mut this = Self::new(routed, cnot);
         (this.goals.iter_mut()).for_each(|goal| *goal = goals[usize::from(*goal)]);

@@ -7,8 +7,8 @@ use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use regraft_circuit::{Circuit, Gate, GateSet, Op};
 use regraft_route::{
-    BRIDGE_COST, Beam, Device, Kinds, MERGED_SWAP_COST, Move, Route, SWAP_COST, Site, Task,
-    Unrouted,
+    BRIDGE_COST, Beam, Device, Kinds, MERGED_SWAP_COST, Move, Refinement, Route, SWAP_COST, Site,
+    Task, Unrouted,
 };
 
 fn kinds() -> Kinds {
@@ -147,4 +147,57 @@ fn swaps_merged_swaps_and_bridges_are_taken_out() {
 #[test]
 fn a_device_in_pieces_is_refused() {
     assert!(Device::new(4, [(0, 1), (2, 3)]).is_none());
+}
+
+#[test]
+fn a_refined_route_is_valid_and_shorter() {
+    let mut totals = [0; 2];
+    for seed in 0..6 {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let device = grid(24, 1 + seed as u32);
+        let pair = |_| {
+            let control = rng.random_range(0..24);
+            (control, (control + rng.random_range(1..8)) % 24)
+        };
+        let task = Task::new(&cnots(24, (0..120).map(pair)), kinds(), (0..24).collect());
+        let route = search(&device, &task, 2);
+        let mut refinement = Refinement::new(
+            device.clone(),
+            task.clone().into(),
+            &route,
+            seed % 2 == 0,
+            seed,
+        );
+        (0..300).for_each(|_| _ = refinement.advance());
+        assert_valid(&device, &task, &refinement.route());
+        assert!(refinement.route().cnots <= route.cnots);
+        totals = [
+            totals[0] + route.cnots,
+            totals[1] + refinement.route().cnots,
+        ];
+    }
+    assert!(totals[1] < totals[0] * 97 / 100, "{totals:?}");
+}
+
+#[test]
+fn the_route_that_a_circuit_has_can_be_refined() {
+    let swap = |a, b| [(a, b), (b, a), (a, b)];
+    let detour = [swap(0, 1), swap(3, 4), swap(1, 2)].concat();
+    let back = detour.iter().rev().copied();
+    let routed = cnots(
+        5,
+        detour
+            .iter()
+            .copied()
+            .chain([(0, 1), (1, 2), (0, 1), (1, 2)])
+            .chain(back),
+    );
+    let (device, unrouted) = (grid(5, 1), Unrouted::new(&routed, kinds().cnot));
+    let task = Task::new(&unrouted.circuit, kinds(), unrouted.goals.clone());
+    let mut refinement =
+        Refinement::of_original(device.clone(), task.clone().into(), &unrouted, 1).unwrap();
+    assert_valid(&device, &task, &refinement.route());
+    (0..100).for_each(|_| _ = refinement.advance());
+    assert_valid(&device, &task, &refinement.route());
+    assert!(refinement.route().cnots < 12, "{:?}", refinement.route());
 }

@@ -56,10 +56,6 @@ impl Trail {
         self.ends.splice(places, ends);
     }
 
-    pub fn len(&self) -> usize {
-        self.ends.len()
-    }
-
     pub fn steps(&self) -> usize {
         self.links.iter().map(|link| link.0.steps().len()).sum()
     }

@@ -15,7 +15,6 @@ use crate::Searcher;
 use crate::backlog::Trail;
 use crate::budget::Meter;
 use crate::draft::allowed_pairs;
-use crate::search::Trial;
 use crate::shape::Tokened;
 use crate::window::cut_out;
 
@@ -25,12 +24,8 @@ const LEAST_ROUTING_PART: usize = 100;
 /// less where under a third of the gates are there for routing.
 const RIVALS_PERCENT: u64 = 35;
 const BEAM_PERCENT: u64 = 50;
-/// What polishing may take on top of that.
-const POLISHING_PERCENT: u64 = 40;
 /// How much of its closing swaps a region may count on the next to take out.
 const BORROWING_PERCENT: i64 = 80;
-/// No polishing brings a route ahead that has this many percent of the CNOTs that it must beat.
-const HOPELESS_PERCENT: i64 = 112;
 /// The steps that are written, or replayed, in the time of one try.
 const STEPS_A_TRY: usize = 4;
 /// The steps that a proof may have before its lemmas are spelt out.
@@ -64,28 +59,20 @@ pub(super) enum Ending {
     Lost,
 }
 
-enum Phase {
-    Planning(Box<Plans>),
-    /// The region may have had walks, so a route may need some too before it is ahead.
-    Polishing(Box<(Trial, Trail)>),
-}
-
 pub(super) struct Attempt {
     region: Box<Region>,
-    phase: Phase,
+    plans: Box<Plans>,
 }
 
 struct Region {
     library: Arc<Library>,
     rules: Arc<RoutingRules>,
     circuit: Circuit,
-    coupling: Arc<Coupling>,
     unrouted: Unrouted,
     terms: Terms,
     /// A result must have fewer CNOTs than this.
     bar: i64,
     toll: i64,
-    closing_gates: usize,
 }
 
 impl Attempt {
@@ -120,89 +107,65 @@ impl Attempt {
             is_compiled: terms.is_compiled,
         };
         let device = Device::new(circuit.wires as usize, coupling.pairs())?;
-        let plans = Plans::new(device, rules.kinds, &unrouted, allowance, searcher);
-        let toll = (terms.style.margin * (cnots - routing) as f32) as i64;
+        let plans = match terms.style.only_refines {
+            true => Plans::refining(device, rules.kinds, &unrouted, allowance, searcher)?,
+            false => Plans::new(device, rules.kinds, &unrouted, allowance, searcher),
+        };
+        let toll = (terms.style.margin * cnots as f32) as i64;
         let region = Box::new(Region {
             library: searcher.library().clone(),
             rules: rules.clone(),
-            coupling: Arc::new(coupling),
             circuit,
             unrouted,
             terms,
             bar: cnots as i64 - terms.debt - toll,
             toll,
-            closing_gates: 0,
         });
         Some(Self {
             region,
-            phase: Phase::Planning(Box::new(plans)),
+            plans: Box::new(plans),
         })
     }
 
     /// Does a little more, and gives the attempt back unless it has ended.
-    pub fn advance(self, searcher: &mut Searcher, meter: &mut Meter<'_>) -> Result<Self, Ending> {
-        let Self { mut region, phase } = self;
-        let phase = match phase {
-            Phase::Planning(mut plans) => match plans.advance(searcher, meter) {
-                Some(()) => Ok(Phase::Planning(plans)),
-                None => region.take(&plans.best.ok_or(Ending::Lost)?, searcher, meter),
-            },
-            Phase::Polishing(polishing) => region.polish(polishing, searcher, meter),
-        };
-        Ok(Self {
-            phase: phase?,
-            region,
-        })
+    pub fn advance(
+        mut self,
+        searcher: &mut Searcher,
+        meter: &mut Meter<'_>,
+    ) -> Result<Self, Ending> {
+        if self.plans.advance(searcher, meter).is_some() {
+            return Ok(self);
+        }
+        let won = self
+            .plans
+            .best
+            .and_then(|best| self.region.take(&best, meter));
+        Err(won.unwrap_or(Ending::Lost))
     }
 }
 
 impl Region {
-    /// Proves the best route, unless it is hopeless.
-    fn take(
-        &mut self,
-        best: &Routed,
-        searcher: &Searcher,
-        meter: &mut Meter<'_>,
-    ) -> Result<Phase, Ending> {
-        self.closing_gates = SWAP_COST as usize * best.route.closing_swaps();
-        if self.terms.may_borrow {
-            self.bar += self.closing_gates as i64 * BORROWING_PERCENT / 100;
-        }
-        let hopeless = if self.terms.style.polishes {
-            HOPELESS_PERCENT
-        } else {
-            100
-        };
-        if 100 * i64::from(best.route.cnots) >= hopeless * self.bar {
-            return Err(Ending::Lost);
-        }
-        let (circuit, trail) = self.prove(best).ok_or(Ending::Lost)?;
-        meter.tries += ((trail.steps() - best.plan.trail.steps()) / STEPS_A_TRY) as u64;
-        if self.library.gate_set().cost_of(&circuit).two_qubit < self.bar {
-            return Err(self.fold(&trail, meter));
-        }
-        let trial = Trial::new(searcher, circuit, Some(self.coupling.clone()));
-        Ok(Phase::Polishing(Box::new((trial, trail))))
-    }
-
-    fn polish(
-        &mut self,
-        mut polishing: Box<(Trial, Trail)>,
-        searcher: &mut Searcher,
-        meter: &mut Meter<'_>,
-    ) -> Result<Phase, Ending> {
-        let (trial, trail) = &mut *polishing;
-        let stay = (self.terms.tries * POLISHING_PERCENT / 100).saturating_sub(trial.tries);
-        trial.advance(searcher, meter, [stay; 2]);
-        if trial.cost().two_qubit < self.bar {
-            trail.append(0..trail.len(), &trial.outcome().1);
-            return Err(self.fold(trail, meter));
-        }
-        let is_spent = trial.is_settled() && stay == 0;
-        match is_spent || trial.is_exhausted() || trial.steps + trail.steps() > MOST_STEPS {
-            true => Err(Ending::Lost),
-            false => Ok(Phase::Polishing(polishing)),
-        }
+    /// Proves the best route, if it is cheap enough.
+    fn take(&self, best: &Routed, meter: &mut Meter<'_>) -> Option<Ending> {
+        let Terms {
+            style,
+            is_cut,
+            may_borrow,
+            ..
+        } = self.terms;
+        let closing_gates = SWAP_COST as usize * best.route.closing_swaps();
+        let is_borrowing = may_borrow && !style.only_refines;
+        let bar =
+            self.bar + i64::from(is_borrowing) * closing_gates as i64 * BORROWING_PERCENT / 100;
+        (i64::from(best.route.cnots) < bar).then_some(())?;
+        let (circuit, trail) = self.prove(best)?;
+        meter.tries += ((2 * trail.steps() - best.plan.trail.steps()) / STEPS_A_TRY) as u64;
+        (self.library.gate_set().cost_of(&circuit).two_qubit < bar).then_some(())?;
+        Some(Ending::Won {
+            wins: meter.proved(trail.fold(&self.library, &self.circuit))?,
+            toll: self.toll,
+            closing_gates: (is_cut && !style.only_refines).then_some(closing_gates),
+        })
     }
 
     /// The routed circuit of a plan, and the way to it. `None` if that is too long for a rewrite.
@@ -230,15 +193,5 @@ impl Region {
         let routed = rewrite.after().clone();
         trail.push(rewrite);
         Some((routed, trail))
-    }
-
-    fn fold(&mut self, trail: &Trail, meter: &mut Meter<'_>) -> Ending {
-        meter.tries += (trail.steps() / STEPS_A_TRY) as u64;
-        let wins = trail.fold(&self.library, &self.circuit);
-        meter.proved(wins).map_or(Ending::Lost, |wins| Ending::Won {
-            wins,
-            toll: self.toll,
-            closing_gates: self.terms.is_cut.then_some(self.closing_gates),
-        })
     }
 }

@@ -165,6 +165,51 @@ impl Plans {
         this
     }
 
+    /// Keeps the region's own gates and route, and only refines that. `None` if it has no route.
+    pub fn refining(
+        device: Device,
+        kinds: Kinds,
+        region: &Unrouted,
+        allowance: Allowance,
+        searcher: &mut Searcher,
+    ) -> Option<Self> {
+        let (device, circuit) = (Arc::new(device), &region.circuit);
+        // Swaps that came to light once the others had gone would be missing from its route.
+        let task = Arc::new(Task::new(circuit, kinds, region.goals.clone()));
+        let plan = Arc::new(Plan {
+            unrouted: Unrouted::plain(circuit, &region.goals),
+            task,
+            circuit: circuit.clone(),
+            trail: Trail::empty(circuit.gates.len()),
+        });
+        let refinement = Refinement::of_original(
+            device.clone(),
+            plan.task.clone(),
+            region,
+            searcher.rng.random(),
+        )?;
+        let route = refinement.route();
+        let work = (WORK_A_TRY * (allowance.rival_tries + allowance.beam_tries))
+            .min(MOST_REFINING_A_MOVE * route.moves.len() as u64);
+        Some(Self {
+            device,
+            kinds,
+            goals: region.goals.clone(),
+            allowance,
+            judging_width: JUDGING_WIDTHS[0],
+            round: Round::Refining,
+            rivals: Vec::new(),
+            routing: None,
+            refinement: Some((refinement, work)),
+            best: Some(Routed {
+                plan,
+                route,
+                is_backwards: false,
+                tries_a_width: 1,
+            }),
+        })
+    }
+
     /// Does a little more. `None` once the best is final.
     pub fn advance(&mut self, searcher: &mut Searcher, meter: &mut Meter<'_>) -> Option<()> {
         if let Some(routing) = self.routing.take() {

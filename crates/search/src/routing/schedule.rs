@@ -1,8 +1,8 @@
 //! When a circuit is routed anew, and how hard.
 //!
 //! Walks and the scout blur the swaps that a lap must find. So the *opening* laps come before them,
-//! for as long as they pay. Later laps take turns with them, and get fewer turns if
-//! they do not pay. See journal/routing.md.
+//! for as long as they pay. Later laps only refine the route that there is: once before walks, and
+//! then in turns with them, of which they get fewer if they do not pay. See journal/routing.md.
 
 use serde::{Deserialize, Serialize};
 
@@ -19,11 +19,13 @@ const MOST_TRIES: f32 = 8000.0;
 const LEAST_AGE: f32 = 300.0;
 /// By how much the tries of walks grow before a later lap, if the last did not pay and if it did.
 const PAUSES: [f32; 2] = [6.0, 2.0];
-/// A later lap has this share of the tries that walks have had, within these bounds.
+/// The age at which the first later lap is due. Before walks it gains most.
+const AT_ONCE: f32 = -1.0;
+/// A later lap has this share of the tries that walks have had, or the last lap, within these bounds.
 const LATER_SHARE: f32 = 0.3;
 const LATER_TRIES: [f32; 2] = [100.0, 3000.0];
 /// A lap has paid if it removes one part in this many: a later one, and one of the opening.
-const PAYING_PARTS: [f32; 2] = [200.0, 50.0];
+const PAYING_PARTS: [f32; 2] = [200.0, 30.0];
 /// After one that has paid, the next is worth having even if it is less thorough: its regions hold more
 /// of the circuit, and have other seams. But walks gain more than a lap with fewer tries for each gate
 /// than this, or than this share of the last one's.
@@ -32,16 +34,16 @@ const LEAST_SHARE_AGAIN: f32 = 0.3;
 /// Tiles overlap and shrink, so a lap over this much of a circuit counts as one over all of it.
 const WHOLE: f32 = 0.95;
 /// Walks take more off another router's output than off ours, which has merged its swaps already. So
-/// until they have run, replacing it must remove this share of the CNOTs that are no swap's.
+/// until they have run, replacing it must remove this share of its CNOTs.
 const MARGIN: f32 = 0.05;
 
 /// How one lap goes about its regions.
 #[derive(Clone, Copy)]
 pub(crate) struct Style {
     pub tries_a_gate: f32,
-    /// Whether the tile has had walks, so that a new route gets some before the two are compared.
-    pub polishes: bool,
-    /// What a new route must remove, as a share of the CNOTs that are no swap's.
+    /// Whether it only refines the route that there is. After walks no new one would beat that.
+    pub only_refines: bool,
+    /// What a new route must remove, as a share of the CNOTs.
     pub margin: f32,
 }
 
@@ -114,8 +116,8 @@ impl Schedule {
                     },
                 )
             }
-            Some(_) => (most >= LATER_TRIES[0]).then(|| {
-                (LATER_SHARE * age)
+            Some(last) => (most >= FIRST_TRIES[0]).then(|| {
+                (LATER_SHARE * age.max(last.tries_a_gate))
                     .clamp(LATER_TRIES[0], LATER_TRIES[1])
                     .min(most)
             }),
@@ -123,12 +125,12 @@ impl Schedule {
         let Some(tries_a_gate) = tries else {
             self.count_lap();
             self.pause(age);
-            return None;
+            return self.next_lap(gates, stay, age);
         };
         let is_foreign = self.is_opening() && has_paid != Some(true);
         Some(Style {
             tries_a_gate,
-            polishes: !self.is_opening(),
+            only_refines: !self.is_opening(),
             margin: if is_foreign { MARGIN } else { 0.0 },
         })
     }
@@ -174,7 +176,10 @@ impl Schedule {
 
     fn pause(&mut self, age: f32) {
         let has_paid = self.last.is_some_and(|last| last.has_paid);
-        self.due_age = PAUSES[usize::from(has_paid)] * age.max(LEAST_AGE);
+        self.due_age = match self.is_opening() {
+            true => AT_ONCE,
+            false => PAUSES[usize::from(has_paid)] * age.max(LEAST_AGE),
+        };
     }
 
     /// A copy for [`Self::merge`].
@@ -218,12 +223,16 @@ impl Schedule {
 mod tests {
     use super::*;
 
-    /// The laps of a whole circuit that come before any walk, if each removes `percent`.
-    fn opening(gates: i64, tries_a_gate: u64, percent: i64) -> Vec<u64> {
+    /// The laps of a whole circuit that come before any walk, if the first removes `percent`
+    /// and each other half of what the last did.
+    fn opening(gates: i64, tries_a_gate: u64, mut percent: i64) -> Vec<u64> {
         let (mut schedule, mut left) = (Schedule::default(), tries_a_gate);
         let lap = || {
-            let style = schedule.next_lap(gates, left * gates as u64, 0.0)?;
+            let style = schedule
+                .next_lap(gates, left * gates as u64, 0.0)
+                .filter(|it| !it.only_refines)?;
             schedule.note(style, gates, [percent, 100], true, 0.0);
+            percent /= 2;
             let tries = style.tries_a_gate.round() as u64;
             left = left.saturating_sub(tries);
             Some(tries)
@@ -232,18 +241,46 @@ mod tests {
     }
 
     #[test]
-    fn the_opening_grows_with_the_time_and_leaves_most_of_it_to_walks() {
+    fn the_opening_grows_with_the_time_and_goes_on_while_it_pays() {
         assert_eq!(opening(100_000, 0, 10), [20]);
-        assert_eq!(opening(100_000, 1020, 10), [20, 350]);
+        assert_eq!(opening(100_000, 1020, 10), [20, 350, 228]);
         assert_eq!(opening(100_000, 6260, 10), [20, 240, 2100]);
-        assert_eq!(opening(10_000, 1000, 10), [350]);
-        assert_eq!(opening(10_000, 1 << 40, 10), [2000, 8000]);
+        assert_eq!(opening(10_000, 1000, 10), [350, 228]);
+        assert_eq!(opening(10_000, 1 << 40, 10), [2000, 8000, 8000]);
     }
 
     #[test]
     fn the_opening_ends_with_a_thorough_lap_that_has_not_paid() {
         assert_eq!(opening(100_000, 1 << 40, 0), [20, 240]);
         assert_eq!(opening(10_000, 1 << 40, 0), [2000]);
+    }
+
+    #[test]
+    fn a_route_is_refined_once_before_walks_and_then_only_after_many() {
+        let (mut schedule, stay) = (Schedule::default(), 10_000_000);
+        for only_refines in [false, true] {
+            let style = schedule.next_lap(10_000, stay, 0.0).unwrap();
+            assert_eq!(style.only_refines, only_refines);
+            schedule.note(style, 10_000, [0, 100], true, 0.0);
+        }
+        assert!(schedule.next_lap(10_000, stay, 1000.0).is_none());
+        assert!(
+            schedule
+                .next_lap(10_000, stay, 2000.0)
+                .is_some_and(|it| it.only_refines)
+        );
+    }
+
+    #[test]
+    fn a_lap_has_paid_by_all_its_tiles_and_not_by_the_last() {
+        let mut shared = Schedule::default();
+        for gain in [30, 0] {
+            let mut worker = Schedule::default();
+            let style = worker.next_lap(500, 1 << 30, 0.0).unwrap();
+            worker.note(style, 500, [gain, 100], false, 0.0);
+            shared.merge(&worker.report(), 1000, 0.0);
+        }
+        assert!(!shared.is_first() && shared.is_opening());
     }
 
     #[test]

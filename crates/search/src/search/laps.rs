@@ -7,6 +7,8 @@ use crate::routing::Lap;
 const EARLY_LAP_TRIES: u64 = 40;
 /// A tile is taken to be kept, with no lease renewed, once each gate has had so many more tries.
 const KEPT_AGE: f32 = 50.0;
+/// Several workers could share the next lap over a tile with so many gates.
+const SHARED_TILE_GATES: i64 = 40_000;
 
 /// The routing of a coupled tile that is no trial.
 #[derive(Default)]
@@ -59,9 +61,10 @@ impl Run<'_, '_> {
             effort.routing.is_in_use = true;
             let mut schedule = effort.routing;
             let style = schedule.next_lap(draft.cost.gates, draft.stay, age);
-            if style.is_some() || laps.ended_at.is_none_or(|then| age > then + KEPT_AGE) {
-                effort.routing = schedule;
-            }
+            let goes_on = style.is_some_and(|style| !style.only_refines);
+            let is_kept = laps.ended_at.is_none_or(|then| age > then + KEPT_AGE);
+            (goes_on || is_kept || draft.cost.gates < SHARED_TILE_GATES).then_some(())?;
+            effort.routing = schedule;
             let style = style?;
             laps.current = Some(Box::new(Lap::new(rules.clone(), draft, style)));
             laps.is_unclaimed = laps.has_lapped;
