@@ -17,6 +17,7 @@ mod gadget;
 pub(crate) mod lanes;
 mod linear;
 mod mirror;
+mod multi_control;
 mod network;
 mod pair;
 mod parity_checks;
@@ -67,6 +68,7 @@ const STAGES: &[(&str, Start)] = &[
     ("swaps", swaps::align_gadgets),
     ("parity_checks", parity_checks::start),
     ("mirrors", mirror::start),
+    ("multi_controls", multi_control::start),
     ("carrying", peephole::first),
     ("stacks", stack::start),
     ("toffoli_pairs", pair::start),

@@ -10,6 +10,7 @@
 
 pub(crate) mod clifford;
 pub(crate) mod linear;
+pub(crate) mod path_sum;
 #[cfg(test)]
 mod tests;
 pub(crate) mod toffoli;

@@ -14,6 +14,9 @@ use crate::normal::Sides;
 
 /// How many gates more than its parent a circuit may have, unless a definition adds them.
 const MAX_GROWTH: usize = 6;
+/// A rule that matches so many gates, as those of Toffolis do, fits in few places. So it may double
+/// them in a search's first move, and what it makes is looked at next.
+const LONG_RULE: usize = 15;
 
 /// A rule's use on a circuit in its canonical order.
 #[derive(Clone)]
@@ -110,8 +113,9 @@ impl Search<'_> {
             }
             let growth = right.len().saturating_sub(left.len());
             let is_unfolding = left.len() == 1 && !deriver.header.is_declared(left[0].kind);
-            let is_short =
-                gates.len() + growth <= MAX_LENGTH && (growth <= MAX_GROWTH || is_unfolding);
+            let is_leap = depth == 0 && left.len() >= LONG_RULE.max(growth);
+            let is_modest = growth <= MAX_GROWTH || is_unfolding || is_leap;
+            let is_short = gates.len() + growth <= MAX_LENGTH && is_modest;
             let Some(made) = is_short
                 .then(|| instantiate([left, right], matched))
                 .flatten()
@@ -169,7 +173,11 @@ impl Search<'_> {
         self.least[side] = self.least[side].min((weight, number));
         let goal = self.states.get(self.least[1 - side].1);
         let distance = goal.map_or(0, |goal| self.distance(&state.gates, &goal.gates));
-        let promise = weight + 2 * distance + 3 * state.depth;
+        let is_long = |(_, last): &(usize, Move)| last.matched.len() >= LONG_RULE;
+        let promise = match state.depth == 1 && state.parent.as_ref().is_some_and(is_long) {
+            true => 0,
+            false => weight + 2 * distance + 3 * state.depth,
+        };
         self.open[side].push((Reverse(promise), number));
         self.states.push(state);
     }

@@ -8,6 +8,7 @@ mod judge;
 mod layers;
 mod linear_regions;
 mod mirrors;
+mod multi_controls;
 mod networks;
 mod openings;
 mod pairs;

@@ -123,6 +123,7 @@ impl Part {
             (Part::Triad, Part::Rz) => "triad_past_rz",
             (Part::Triad, Part::Control) => "triad_past_control",
             (Part::Triad, Part::Gadget) => "triad_past_gadget",
+            (Part::X, Part::X) => "x_past_x",
             (Part::X, Part::Target) => "x_past_target",
             (Part::X, Part::Square) => "x_past_square",
             (Part::Target, Part::X) => "target_past_x",

@@ -73,11 +73,42 @@ impl Net {
 
     /// The same for legs.
     pub fn exchange(&mut self, early: Leg, late: Leg) -> Option<()> {
+        if self.exchange_whole(early, late).is_some() {
+            return Some(());
+        }
         for early in early.parts().rev() {
             late.parts()
                 .try_for_each(|late| self.exchange_parts(early, late))?;
         }
         Some(())
+    }
+
+    /// The same in one step, for the controls of CNOTs and of Toffolis.
+    fn exchange_whole(&mut self, early: Leg, late: Leg) -> Option<()> {
+        const LEMMAS: [[&str; 3]; 3] = [
+            [
+                "control_past_control",
+                "control_past_first_leg",
+                "control_past_second_leg",
+            ],
+            [
+                "first_leg_past_control",
+                "first_leg_past_first_leg",
+                "first_leg_past_second_leg",
+            ],
+            [
+                "second_leg_past_control",
+                "second_leg_past_first_leg",
+                "second_leg_past_second_leg",
+            ],
+        ];
+        let kind = |leg: Leg| match (leg.atom.shape, leg.index) {
+            (Shape::Cx, 0) => Some(0),
+            (Shape::Toffoli, index @ 0..2) => Some(1 + index),
+            _ => None,
+        };
+        let (lemma, [early, late]) = (LEMMAS[kind(early)?][kind(late)?], [early.atom, late.atom]);
+        (early != late).then(|| self.rewrite(lemma, &[early, late], &[late, early]))?
     }
 
     /// Moves `leg` along its wire, whichever way that is, to just after `goal` or just before it.

@@ -146,6 +146,11 @@ impl Net {
         self.gates.len() as Name
     }
 
+    /// How many steps are not placed.
+    pub fn step_count(&self) -> usize {
+        self.steps.len()
+    }
+
     pub fn wire_count(&self) -> u32 {
         self.wires.len() as u32
     }
