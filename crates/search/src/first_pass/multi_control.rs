@@ -7,6 +7,7 @@
 
 mod plan;
 mod regions;
+mod spectrum;
 mod terms;
 mod toggles;
 

@@ -18,6 +18,7 @@ use rustc_hash::FxHashMap;
 
 use self::cells::{Cells, Source};
 use self::cube::{Cube, Wire, wires_in};
+pub(crate) use self::phases::Expansion;
 pub(crate) use self::sum::{PathSum, Stuck};
 use self::witness::Witness;
 use super::toffoli::net::Net;
@@ -25,6 +26,9 @@ use super::toffoli::net::Net;
 pub(crate) const EIGHTH: u64 = 1 << 61;
 pub(crate) const QUARTER: u64 = 2 * EIGHTH;
 pub(crate) const HALF: u64 = 2 * QUARTER;
+
+/// The least angle that a lemma makes from nothing.
+const GRAIN: u64 = HALF >> 12;
 
 /// A gate on the wires of a region.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -61,7 +65,11 @@ pub(crate) fn is_clifford_t(angle: &Angle) -> bool {
     angle.as_turns().is_some_and(|turns| turns % EIGHTH == 0)
 }
 
-/// The angles that a new circuit may have, since no rule divides one. Each is a power of T, or an
+fn grains(angle: &Angle) -> Option<u64> {
+    (angle.as_turns()).and_then(|turns| (turns % GRAIN == 0).then_some(turns / GRAIN))
+}
+
+/// The angles that a new circuit may have, since no rule divides one. Each is a multiple of π/4096, or an
 /// angle of the path sum, doubled so many times.
 pub(crate) struct Bank(FxHashMap<Angle, (Angle, u8)>);
 
@@ -71,7 +79,7 @@ impl Bank {
         let mut level =
             Vec::from_iter(sum.terms().into_iter().map(|term| (term.1.clone(), term.1)));
         for doublings in 0..sum.wire_count() {
-            level.retain(|(angle, _)| !is_clifford_t(angle) && !bank.contains_key(angle));
+            level.retain(|(angle, _)| grains(angle).is_none() && !bank.contains_key(angle));
             for (angle, source) in &mut level {
                 bank.extend(
                     [-&*angle, angle.clone()].map(|key| (key, (source.clone(), doublings))),
@@ -87,7 +95,7 @@ impl Bank {
     }
 
     pub fn has(&self, angle: &Angle) -> bool {
-        is_clifford_t(angle) || self.0.contains_key(angle)
+        grains(angle).is_some() || self.0.contains_key(angle)
     }
 }
 
@@ -95,8 +103,8 @@ impl Bank {
 pub(crate) struct Claim<'a> {
     pub wires: usize,
     pub old: &'a [Gate],
-    /// The phases that are [expanded](PathSum::expand) before the new circuit takes its angles.
-    pub is_expanded: fn(&Angle) -> bool,
+    /// What is done before the new circuit takes its angles.
+    pub expansion: Expansion,
     pub new: &'a [Gate],
 }
 
@@ -132,7 +140,7 @@ pub(crate) fn prove(net: &mut Net, claim: &Claim<'_>) -> Option<()> {
     let (slots, parked) = cells.set_up(claim.old, claim.wires)?;
     let mut sum = PathSum::new(cells, slots, usize::MAX);
     sum.run_all(claim.old).ok()?;
-    sum.expand(claim.is_expanded).ok()?;
+    sum.expand(claim.expansion).ok()?;
     let (slots, bank) = (sum.slots(), Bank::of(&sum));
     sum.witness.insert(&slots, claim.new, &bank)?;
     let global = sum.undo(claim.new)?;

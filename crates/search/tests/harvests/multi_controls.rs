@@ -112,7 +112,7 @@ fn the_rows_of_a_table_of_bits_merge() {
         on_state(state, 4, &Vec::from_iter(targets.flat_map(flip)))
     };
     let left = passed(&Vec::from_iter((0..16).flat_map(&mut row)));
-    assert!(left <= 350, "{left}");
+    assert!(left <= 170, "{left}");
 }
 
 #[test]
@@ -126,6 +126,14 @@ fn gates_that_were_built_with_fine_angles_meet_those_that_were_not() {
         inverse(&fine),
     ];
     assert_eq!(passed(&gates.concat()), 0);
+}
+
+#[test]
+fn an_oracle_that_was_built_with_fine_angles_takes_one_gray_code() {
+    let marked = [3, 6, 9, 12, 16, 21, 26, 31];
+    let term = |state| on_state(state, 5, &gray_code(&[0, 1, 2, 3, 4], 5));
+    let left = passed(&marked.map(term).concat());
+    assert!(left <= 62, "{left} of {}", 8 * 62);
 }
 
 #[test]

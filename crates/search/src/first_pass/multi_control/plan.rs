@@ -2,26 +2,23 @@
 
 use std::collections::BTreeMap;
 
-use regraft_circuit::Angle;
 use rustc_hash::FxHashMap;
 
+use super::spectrum;
 use super::terms::{Terms, Turn};
 use super::toggles::{
     Gates, Toggle, around, cnots, exact_toggle, rough_toggle, sign_flip, tidy_cost, tidy_toggle,
 };
 use crate::prover::path_sum::cube::{Cube, Esop, Wire, wires_in};
-use crate::prover::path_sum::{Claim, Gate, PathSum, is_clifford_t};
+use crate::prover::path_sum::{Claim, Expansion, Gate, PathSum, is_clifford_t};
 
 /// How many cubes may be handled for each gate of a region, in reading it or in trying one plan.
 const FUEL_A_GATE: usize = 60;
 /// The most rotations on one wire that are compared, as the next of a tour.
 const MAX_COMPARED: usize = 512;
 
-/// Either rotations stay on the sums that they were on, or all are taken apart and pooled.
-const EXPANSIONS: [fn(&Angle) -> bool; 2] = [is_clifford_t, |_| true];
-
 pub(super) struct Plan {
-    is_expanded: fn(&Angle) -> bool,
+    expansion: Expansion,
     pub gates: Gates,
 }
 
@@ -30,15 +27,33 @@ impl Plan {
     /// cubes that it has handled to `work`.
     pub fn new(old: &[Gate], wires: usize, most: usize, work: &mut usize) -> Option<Plan> {
         let fuel = FUEL_A_GATE * old.len();
-        let mut sum = PathSum::new((), vec![(); wires], fuel);
-        let mut is_read = sum.run_all(old).is_ok();
-        let mut plans = Vec::new();
-        for is_expanded in EXPANSIONS {
-            is_read = is_read && sum.expand(is_expanded).is_ok();
-            let gates = is_read.then(|| build(&sum, most)).flatten();
-            plans.extend(gates.map(|gates| (Plan { is_expanded, gates }, sum.clone())));
+        let mut read = PathSum::new((), vec![(); wires], fuel);
+        let is_read = read
+            .run_all(old)
+            .and_then(|()| read.expand(Expansion::Coarse));
+        *work += fuel - read.fuel;
+        let (flips, negated) = is_read.ok().and_then(|()| flips(&read))?;
+        let (mut plans, has_fine) = (Vec::new(), non_cliffords(old)[1] > 0);
+        for expansion in [Expansion::Coarse, Expansion::Plain, Expansion::All] {
+            let mut sum = read.clone();
+            sum.fuel = fuel / 4;
+            let is_expanded = sum.expand(expansion).is_ok();
+            *work += fuel / 4 - sum.fuel;
+            let is_new = expansion == Expansion::Coarse || sum.terms() != read.terms();
+            let with_toffolis = (is_expanded && is_new).then(|| build(&sum, &flips, most));
+            let is_dense = is_expanded && has_fine && expansion == Expansion::All;
+            let with_parities = is_dense.then(|| spectrum::build(&sum, &flips));
+            for mut gates in [with_toffolis, with_parities]
+                .into_iter()
+                .flatten()
+                .flatten()
+            {
+                gates.extend(wires_in(negated).map(Gate::X));
+                plans.extend(
+                    (cnots(&gates) <= most).then(|| (Plan { expansion, gates }, sum.clone())),
+                );
+            }
         }
-        *work += fuel - sum.fuel;
         plans.sort_by_key(|(plan, _)| cnots(&plan.gates));
         let is_proved = |(plan, mut sum): (Plan, PathSum<()>)| {
             *work += old.len();
@@ -54,7 +69,7 @@ impl Plan {
         Claim {
             wires,
             old,
-            is_expanded: self.is_expanded,
+            expansion: self.expansion,
             new: &self.gates,
         }
     }
@@ -73,7 +88,26 @@ fn non_cliffords(gates: &[Gate]) -> [usize; 2] {
     counts
 }
 
-fn build(sum: &PathSum<()>, most: usize) -> Option<Gates> {
+/// The wires that each cube is added to, if none of them reads another, and the wires that end negated.
+fn flips(sum: &PathSum<()>) -> Option<(BTreeMap<Cube, u64>, u64)> {
+    let (mut targets, mut negated) = (BTreeMap::<Cube, u64>::new(), 0);
+    for wire in 0..sum.wire_count() {
+        let mut added = sum.value(wire)?.plus(&[Cube::of(wire)]);
+        added.merge(added.to_vec(), 1 << wire, |_, _| Some(()))?;
+        for &cube in added.iter() {
+            *if cube == Cube::ONE {
+                &mut negated
+            } else {
+                targets.entry(cube).or_default()
+            } |= 1 << wire;
+        }
+    }
+    let written = targets.values().fold(0, |all, wires| all | wires);
+    (targets.keys().all(|cube| cube.wires & written == 0)).then_some((targets, negated))
+}
+
+/// The phases of `sum` and then `flips`, from Toffolis.
+fn build(sum: &PathSum<()>, flips: &BTreeMap<Cube, u64>, most: usize) -> Option<Gates> {
     let all = u64::MAX >> (u64::BITS - u32::from(sum.wire_count()));
     let terms = Terms::of(sum)?;
     let (mut gates, mut left) = (Vec::new(), most);
@@ -97,30 +131,15 @@ fn build(sum: &PathSum<()>, most: usize) -> Option<Gates> {
                 .min_by_key(|gates| cnots(gates))?,
         )?;
     }
-    let (mut targets, mut negated) = (BTreeMap::<Cube, u64>::new(), 0);
-    for wire in 0..sum.wire_count() {
-        let mut added = sum.value(wire)?.plus(&[Cube::of(wire)]);
-        added.merge(added.to_vec(), 1 << wire, |_, _| Some(()))?;
-        for &cube in added.iter() {
-            *if cube == Cube::ONE {
-                &mut negated
-            } else {
-                targets.entry(cube).or_default()
-            } |= 1 << wire;
-        }
-    }
-    let written = targets.values().fold(0, |all, wires| all | wires);
-    for (cube, wires) in targets {
+    for (&cube, &wires) in flips {
         let first = wires.ilog2() as Wire;
         let fan = Vec::from_iter(wires_in(wires ^ 1 << first).map(|wire| Gate::Cx(first, wire)));
         let alone = |wire: Wire| exact_toggle(wire, cube, all & !cube.wires & !(1 << wire));
-        (cube.wires & written == 0).then_some(())?;
         match cube.degree() {
             1 => wires_in(wires).try_for_each(|wire| push(alone(wire)?))?,
             _ => push(around(&fan, &alone(first)?))?,
         }
     }
-    gates.extend(wires_in(negated).map(Gate::X));
     Some(gates)
 }
 

@@ -6,7 +6,7 @@ use regraft_circuit::Angle;
 use rustc_hash::FxHashMap;
 
 use super::cells::{Cell, Cells, Source};
-use super::{Bank, EIGHTH, Gate};
+use super::{Bank, EIGHTH, Gate, grains};
 use crate::prover::toffoli::atom::{Atom, End, Shape};
 
 type Pair = [Atom; 2];
@@ -238,14 +238,20 @@ impl Cells<'_> {
     /// Makes a pair into the rotations by `-angle` and by `angle`.
     fn make_opposites(&mut self, pair: Pair, angle: &Angle, bank: &Bank) -> Option<()> {
         let [a, b] = pair.map(|atom| atom.first);
-        let mut lemma = "turn_opposites";
         if let Some(turns) = angle.as_turns().filter(|turns| turns % EIGHTH == 0) {
             self.net.apply("idle_pair_to_zero", &[a, b], &[a, b])?;
             for _ in 0..(turns as i64 / EIGHTH as i64).abs() {
-                self.net.apply(lemma, &[a, b], &[a, b])?;
+                self.net.apply("turn_opposites", &[a, b], &[a, b])?;
+            }
+        } else if let Some(grains) = grains(angle) {
+            self.net.apply("idle_pair_to_zero", &[a, b], &[a, b])?;
+            for bit in (0..=grains.ilog2()).rev() {
+                self.net.apply("double_opposites", &[a, b], &[a, b])?;
+                if grains >> bit & 1 == 1 {
+                    self.net.apply("nudge_opposites", &[a, b], &[a, b])?;
+                }
             }
         } else {
-            lemma = "double_opposites";
             let (source, doublings) = bank.get(angle)?;
             let shadows = [source.shadow(), (-source).shadow()];
             let (rz, _) = self.lead(pair, |cells, (gate, _)| {
@@ -256,7 +262,7 @@ impl Cells<'_> {
             self.net
                 .apply("idle_pair_to_rz", &[rz, a, b], &[rz, a, b])?;
             for _ in 0..*doublings {
-                self.net.apply(lemma, &[a, b], &[a, b])?;
+                self.net.apply("double_opposites", &[a, b], &[a, b])?;
             }
         }
         match self.net.angle(b) == angle {

@@ -18,6 +18,16 @@ const MAX_PAIRED: usize = 12;
 /// Inputs at which a path variable's phases are added up before any is split.
 const PROBES: [u64; 3] = [0, u64::MAX, 0x9e37_79b9_7f4a_7c15];
 
+/// Which phases are taken apart into phases on single cubes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Expansion {
+    /// The powers of T, most of which belong to Toffolis and cancel.
+    Coarse,
+    /// Those, and into cubes with no negated literal, so that all cancel that can.
+    Plain,
+    All,
+}
+
 fn is_clifford(angle: &Angle) -> bool {
     angle.as_turns().is_some_and(|turns| turns % QUARTER == 0)
 }
@@ -58,9 +68,14 @@ impl<W: Witness> PathSum<W> {
             && self.cancel(table, |angle| !is_clifford(angle))?)
     }
 
-    /// Leaves the phases with an angle that `is_due` on single cubes. They depend on no path.
-    pub fn expand(&mut self, is_due: fn(&Angle) -> bool) -> Run {
-        self.expand_in(MAX_WIRES, is_due)
+    /// Rewrites the phases that depend on no path.
+    pub fn expand(&mut self, expansion: Expansion) -> Run {
+        self.expand_in(MAX_WIRES, is_clifford_t)?;
+        match expansion {
+            Expansion::Coarse => Ok(()),
+            Expansion::Plain => self.cancel(MAX_WIRES, is_clifford_t).map(drop),
+            Expansion::All => self.expand_in(MAX_WIRES, |_| true),
+        }
     }
 
     /// Shows that all phases cancel, and returns the slot of the global phase if one is left.

@@ -11,7 +11,7 @@ use super::cube::{Cube, Esop, MAX_WIRES, Wire, wires_in};
 use super::witness::Witness;
 use super::{Gate, HALF, QUARTER, is_clifford_t};
 
-/// The most cubes that a wire may hold.
+/// The most cubes that a wire may hold while only values are followed.
 const MAX_CUBES: usize = 64;
 /// The most path variables on one wire at a time, and the most that follow each other within one.
 const MAX_NESTED: usize = 4;
@@ -158,7 +158,11 @@ impl<W: Witness> PathSum<W> {
         };
         let is_small = value.cubes.len() <= MAX_CUBES * if value.paths == 0 { 1 } else { 2 };
         self.values[usize::from(wire)] = value;
-        run.and(is_small.then_some(()).ok_or(Stuck::Spent))
+        run.and(
+            (is_small || self.keeps_phases)
+                .then_some(())
+                .ok_or(Stuck::Spent),
+        )
     }
 
     fn negate(&mut self, value: &mut Value<W::Slot>, wire: Wire) -> Run {
