@@ -70,6 +70,12 @@ a phase layer on a grid ended at 1,421, against 1,345, because neither the route
 | Tuning the weights for each circuit, by a random search on its first third | Nothing clear in 10 s |
 | A free network that prefers each wire's latest partners, so as to route better | At best 1% fewer once routed on a grid or a line, and up to 23% more |
 
+## A panic
+
+A plan that is cut is replayed with fewer rotations in view, and so on a device that may lack an entangler's pair. e700201 mended that by
+inference. With it taken out, one of 20,000 random plans panics, at the check that some rotation in view waits for no other; with it, none does.
+That seed is now in the tests. The test on a line leaves 291 to 324 cx over ten seeds, against its limit of 360.
+
 ## What is left
 
 Fan-outs of a table, Fourier ladders and QAOA on large devices cost three to eight times their free count, and are too wide for this.

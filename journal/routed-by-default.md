@@ -18,6 +18,7 @@ qubits. The Python passes know more, and use it: a Qiskit layout, or pytket's no
 
 That cost is not always small. Three of 39 public circuits have only such pairs and lost much: at 60 s `surface_d11` ends at 9,680 against
 3,063, `dtc_n100` at 19,800 against 15,260, and `h6_lowrank_n12` at 4,303 against 2,518. Those are the medians of three runs of the release and of `e1085a4`.
+[Another entry](parity-checks.md) says what was won back on the pairs.
 
 The choice is made once, by the client that reads the file, and is stored in the circuit's root as any coupling map is. So no format
 changed, and `fetch` reports it from the root. `verify` still requires no pairs by default, so that earlier results verify.

@@ -125,13 +125,8 @@ polished between them. Later laps polish their route before they compare, and se
 
 ## What is left
 
-- Wide circuits gain little with time. The generated one on 250 qubits was at 30,857 to 32,661 after 30 s on one core, and at 30,446 and 31,337
-  after 50 times that. Its free count is about 8,500, so routing still triples it.
-- `prepare_alias` ended near 5,500 while its first lap was a quick one, and at 5,856 to 6,261 since. I did
-  not find which change did that.
-- A route whose swaps are needed for the final permutation anyway gains nothing: `qugan_n395`, routed naively on 399 qubits,
-  has 3,144 cx of its own and 16,080 routed, and ours is longer. The old route's layouts could guide the beam.
+Later entries: [refining routes](refining-routes.md), which replaced the later laps, and [merged swaps](merged-swaps.md).
+
 - The beam does not know that a swap which is undone, with only commuting gates between, costs two cx and not three.
 - Runs follow an axis through `h` alone. Other Cliffords end them.
-- Blocks that levels 2 and 3 rebuilt numerically keep any swap inside them. Their visible swaps are routed anew.
 - Regions end at fences, so a circuit with a fence every few dozen gates gets little more than walks.
