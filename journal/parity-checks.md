@@ -17,11 +17,10 @@ a round and adds two that have no pair.
 | **Let one member hold a check's whole sum** | Chosen. If no other check reads that member, every gate that is left is one that the input had. The sum is made and unmade across the ancilla, at two cx for each member. |
 
 At first only checks on the border have such a member. Each frees its other members for the next, so all 60 Z checks are taken in one pass.
-The stage leaves 4,774 cx, and the scout 4,552, at 2M tries. The shared prover for linear circuits proves it.
+That leaves 4,774 cx. The same move with controls and targets exchanged then takes the X checks, to 4,073, and the scout ends at 3,752, at 2M tries. The shared prover for linear circuits proves it.
 
 - The first version stopped at 7,050, because the gates that it had made anew were not taken again.
 - A sum is made as early and unmade as late as the order of the gates allows, so that later checks lose no round.
-- The same move with controls and targets exchanged would take the X checks from 1.7 cx a round to one. I estimate 400 cx. Not built.
 
 Like any exact optimisation of such a circuit, this keeps what it computes and not its tolerance of faults.
 

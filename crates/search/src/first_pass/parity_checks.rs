@@ -5,7 +5,8 @@
 //! as it was, that member can hold the sum throughout. Each round then takes one CNOT, and nothing need
 //! be added to the holder. The sum is made and unmade across the ancilla, so no new pair is used.
 //!
-//! The other members are then read by one check fewer, and may hold a sum in their turn.
+//! The other members are then read by one check fewer, and may hold a sum in their turn. All of this also
+//! holds with controls and targets exchanged.
 
 use std::hash::BuildHasher;
 
@@ -47,10 +48,26 @@ impl Stage for Checks {
         node: Node,
         waiting: &mut Vec<Node>,
     ) {
+        for side in 0..2 {
+            if placer.draft.tile.graph.is_live(node) {
+                self.hold(rules, placer, Port::new(node, side), waiting);
+            }
+        }
+    }
+}
+
+impl Checks {
+    /// Lets the member with this `read` hold its check's sum, if it can.
+    fn hold(
+        &mut self,
+        rules: &PassRules,
+        placer: &mut Placer<'_, '_>,
+        read: Port,
+        waiting: &mut Vec<Node>,
+    ) {
         let Some(reader) = rules.reader(&placer.draft.tile) else {
             return;
         };
-        let read = Port::new(node, 0);
         if !reader.is_cnot(&read) || std::mem::take(self.tried.at(read)) {
             return;
         }
@@ -59,13 +76,13 @@ impl Stage for Checks {
         };
         placer.meter.tries += (check.rounds.len() * REACH) as u64;
         (check.holder_reads().skip(1)).for_each(|read| *self.tried.at(read) = true);
-        if let Some(mut made) = check
-            .plan()
-            .and_then(|plan| placer.place_gains(rules, &plan))
-        {
+        let plan = check.plan(true).or_else(|| check.plan(false));
+        if let Some(mut made) = plan.and_then(|plan| placer.place_gains(rules, &plan)) {
             // The other members' gates have been made anew, and may now be a holder's.
             placer.draft.tile.graph.sort(&mut made);
-            (made.iter()).for_each(|&gate| *self.tried.at(Port::new(gate, 0)) = false);
+            for port in made.iter().flat_map(|&gate| placer.draft.tile.ports(gate)) {
+                *self.tried.at(port) = false;
+            }
             waiting.extend(made.into_iter().rev());
         }
     }
@@ -74,6 +91,8 @@ impl Stage for Checks {
 struct Check<'a> {
     reader: Reader<'a>,
     holder: u32,
+    /// The side of its CNOTs that the members are on.
+    side: usize,
     /// The CNOTs of each, in the ancilla's order.
     rounds: Vec<Vec<Node>>,
 }
@@ -81,21 +100,23 @@ struct Check<'a> {
 impl<'a> Check<'a> {
     /// The check whose first round has this read, for as long as nothing else reads that member.
     fn held_by(reader: Reader<'a>, first: Port) -> Option<Self> {
+        let side = first.side();
         let (tile, ancilla) = (reader.tile, |read: &Port| {
-            reader.wire(Port::new(read.node(), 1))
+            reader.wire(Port::new(read.node(), 1 - side))
         });
         let ports = std::iter::once(first).chain(tile.along(first, true));
         let reads = (ports
             .take(ROUNDS[1] * REACH)
             .take_while(|port| reader.is_cnot(port)))
-        .filter(|port| port.side() == 0)
+        .filter(|port| port.side() == side)
         .take_while(|read| ancilla(read) == ancilla(&first));
         let members = |round: &[Node]| {
-            let mut members = Vec::from_iter(round.iter().map(|&cnot| tile.graph.wires(cnot)[0]));
+            let mut members =
+                Vec::from_iter(round.iter().map(|&cnot| tile.graph.wires(cnot)[side]));
             members.sort_unstable();
             members
         };
-        let mut rounds = reads.map(|read| run(reader, Port::new(read.node(), 1)));
+        let mut rounds = reads.map(|read| run(reader, Port::new(read.node(), 1 - side)));
         let opening = rounds.next()?;
         let wanted = members(&opening);
         (wanted.len() > 1 && wanted.is_sorted_by(|a, b| a < b)).then_some(())?;
@@ -104,12 +125,17 @@ impl<'a> Check<'a> {
         (rounds.len() >= ROUNDS[0]).then(|| Self {
             reader,
             holder: reader.wire(first),
+            side,
             rounds,
         })
     }
 
     fn holder_reads(&self) -> impl Iterator<Item = Port> {
-        let reads = self.rounds.iter().flatten().map(|&cnot| Port::new(cnot, 0));
+        let reads = self
+            .rounds
+            .iter()
+            .flatten()
+            .map(|&cnot| Port::new(cnot, self.side));
         reads.filter(|&read| self.reader.wire(read) == self.holder)
     }
 
@@ -122,12 +148,15 @@ impl<'a> Check<'a> {
     /// The farther that is, the more rounds later checks can hold a sum for.
     fn margin(&self, forwards: bool) -> Option<Vec<Port>> {
         let (reader, tile, round) = (self.reader, self.reader.tile, self.end(forwards));
-        let outermost = Port::new(round[usize::from(forwards) * (round.len() - 1)], 1);
+        let outermost = Port::new(
+            round[usize::from(forwards) * (round.len() - 1)],
+            1 - self.side,
+        );
         let mut stops = Vec::from_iter(tile.beside(outermost, forwards).map(Port::node));
         let mut margin = Vec::new();
-        for read in round.iter().map(|&cnot| Port::new(cnot, 0)) {
+        for read in round.iter().map(|&cnot| Port::new(cnot, self.side)) {
             for (count, port) in tile.along(read, forwards).enumerate() {
-                let reads_holder = port.side() == 0 && reader.wire(port) == self.holder;
+                let reads_holder = port.side() == self.side && reader.wire(port) == self.holder;
                 if count == REACH || !reader.is_cnot(&port) || reads_holder {
                     stops.push(port.node());
                     break;
@@ -155,13 +184,21 @@ impl<'a> Check<'a> {
         Some(margin)
     }
 
-    /// All the members' ports while the sum is held.
-    fn ports(&self) -> Option<Vec<Port>> {
-        let (mut ports, last) = (
-            [self.margin(false)?, self.margin(true)?].concat(),
-            self.end(true),
-        );
-        for first in self.end(false).iter().map(|&cnot| Port::new(cnot, 0)) {
+    /// All the members' ports while the sum is held. Margins may reach into the making of other sums.
+    fn ports(&self, has_margins: bool) -> Option<Vec<Port>> {
+        let margin = |forwards| {
+            if has_margins {
+                self.margin(forwards)
+            } else {
+                Some(Vec::new())
+            }
+        };
+        let (mut ports, last) = ([margin(false)?, margin(true)?].concat(), self.end(true));
+        for first in self
+            .end(false)
+            .iter()
+            .map(|&cnot| Port::new(cnot, self.side))
+        {
             let mut later = self
                 .reader
                 .tile
@@ -189,11 +226,11 @@ impl<'a> Check<'a> {
         let (mut earlier, mut gates) = (FxHashMap::<Node, usize>::default(), Vec::new());
         for &port in ports {
             let (node, value) = (port.node(), added.entry(reader.wire(port)).or_default());
-            if port.side() == 0 {
+            if port.side() == self.side {
                 (round_of.get(&node)).inspect(|&&round| sums[round] ^= *value);
                 continue;
             }
-            let source = Port::new(node, 0);
+            let source = Port::new(node, self.side);
             (!members.contains(&reader.wire(source))).then_some(())?;
             let run = run(reader, source);
             let place = run.iter().position(|&gate| gate == node)?;
@@ -204,14 +241,18 @@ impl<'a> Check<'a> {
         (is_kept && sums.iter().all(|&sum| sum == 0)).then_some(gates)
     }
 
-    fn plan(&self) -> Option<Plan> {
-        let (reader, ports) = (self.reader, self.ports()?);
+    fn plan(&self, has_margins: bool) -> Option<Plan> {
+        let (reader, ports) = (self.reader, self.ports(has_margins)?);
         let is_held = |port: Port| reader.wire(port) == self.holder;
-        let reads = self.rounds.iter().flatten().map(|&cnot| Port::new(cnot, 0));
+        let reads = self
+            .rounds
+            .iter()
+            .flatten()
+            .map(|&cnot| Port::new(cnot, self.side));
         let writes = ports
             .iter()
             .copied()
-            .filter(|&port| port.side() == 1 && is_held(port));
+            .filter(|&port| port.side() != self.side && is_held(port));
         let spare = reads.filter(|&read| !is_held(read)).chain(writes);
         let spare = FxHashSet::from_iter(spare.map(Port::node));
         (spare.len() > 4 * self.end(false).len()).then_some(())?;
@@ -219,12 +260,16 @@ impl<'a> Check<'a> {
         region.extend(ports.iter().map(|port| port.node()));
         let mut plan = Plan::new(reader.tile, region);
         let toggle = |plan: &mut Plan, round: &[Node]| {
-            let mut reads = Vec::from_iter(round.iter().map(|&cnot| Port::new(cnot, 0)));
+            let mut reads = Vec::from_iter(round.iter().map(|&cnot| Port::new(cnot, self.side)));
             reads.sort_by_key(|&read| !is_held(read));
-            let ancilla = Port::new(round[0], 1);
+            let ancilla = Port::new(round[0], 1 - self.side);
+            let mut add = |from, to| match self.side {
+                0 => plan.add(from, to),
+                _ => plan.add(to, from),
+            };
             for _ in 0..2 {
-                plan.add(ancilla, reads[0]);
-                reads[1..].iter().for_each(|&read| plan.add(read, ancilla));
+                add(ancilla, reads[0]);
+                reads[1..].iter().for_each(|&read| add(read, ancilla));
             }
         };
         toggle(&mut plan, self.end(false));
