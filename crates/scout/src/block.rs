@@ -8,9 +8,9 @@ use crate::question::{Question, Way};
 use crate::web::{PortIx, Web};
 
 /// The most entanglers to other wires that the search for a block passes.
-const MAX_PASSED: usize = 16;
+const MAX_PASSED: usize = 28;
 /// The most ports that its guests have.
-const MAX_PORTS: usize = 24;
+const MAX_PORTS: usize = 32;
 
 /// One of a block's wires.
 #[derive(Clone, Copy)]

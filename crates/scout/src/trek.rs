@@ -25,7 +25,7 @@ struct Mix {
 }
 
 const FREE: Mix = Mix {
-    shuffles: 44,
+    shuffles: 28,
     lengths: [3, 3, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 5, 5, 5, 5],
     turn_strain: 0.4,
 };
@@ -295,7 +295,9 @@ impl Trek {
         let mut block = Block::read(web, seed, length, (lots >> 36 & 7 | 8).trailing_zeros());
         let idleness = &mut self.idleness[place];
         *idleness += u8::from(!is_uphill) * ((MOST_IDLENESS - *idleness) / IDLE_RATE);
-        (block.entanglers.len() >= 2 || is_closing).then_some(())?;
+        // Two entanglers on three wires have no other way of their length but their other order.
+        let least = if is_uphill { 2 } else { block.width() };
+        (block.entanglers.len() >= least || is_closing).then_some(())?;
         let (labels, width) = (block.labels(web), block.width());
         if let Some(all) = &self.neighbours {
             block.keep_to(web, |one, other| all[one].contains(&(other as u32)));
