@@ -78,6 +78,8 @@ const STAGES: &[(&str, Start)] = &[
     ("braids", braid::start),
     ("parity_networks", runs::start),
     ("parity_networks", parity_network::start),
+    ("fan_outs", fan::at_leads),
+    ("tours", fan::tour::start),
     ("fan_outs", fan::start),
     ("cz_merging", cz::start),
     ("linear_regions", linear::start),

@@ -8,6 +8,7 @@
 
 mod column;
 mod plan;
+pub(super) mod tour;
 mod tuck;
 
 use regraft_diff::graph::{Node, Port};
@@ -137,6 +138,7 @@ impl Reader<'_> {
 /// How far the joining has come in one tile.
 #[derive(Default)]
 pub(super) struct Fans {
+    takes_leads: bool,
     /// Ports in rows that have no fan worth joining.
     barren: PortSet,
     /// Where the ladder goes on that the budget has interrupted, and whether it began at a lead.
@@ -147,8 +149,15 @@ pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
     start_if(at.rules.linear.is_some(), Fans::default)
 }
 
+/// The same for the ladders that begin at a [lead](Fans::is_lead), which come first.
+pub(super) fn at_leads(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
+    start_if(at.rules.linear.is_some(), || Fans {
+        takes_leads: true,
+        ..Fans::default()
+    })
+}
+
 impl Stage for Fans {
-    /// The leads come first.
     fn gates(
         &self,
         rules: &PassRules,
@@ -156,10 +165,7 @@ impl Stage for Fans {
         all: &mut dyn FnMut() -> Vec<Node>,
     ) -> Vec<Node> {
         let mut gates = all();
-        let leads = gates
-            .iter()
-            .filter(|&&at| Self::is_lead(rules, &draft.tile, at));
-        gates.extend(Vec::from_iter(leads.copied()));
+        gates.retain(|&at| !self.takes_leads || Self::is_lead(rules, &draft.tile, at));
         gates
     }
 

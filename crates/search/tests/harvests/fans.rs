@@ -6,7 +6,7 @@ use rand::{RngExt, SeedableRng};
 use regraft_circuit::Gate;
 use regraft_search::Searcher;
 
-use crate::circuits::{circuit, disturb, gadget, h, rz};
+use crate::circuits::{circuit, cx, disturb, gadget, h, rz};
 use crate::judge::{Judge, memory, tries};
 
 /// A Fourier transform with arbitrary angles, in which each qubit reaches `reach` others.
@@ -83,6 +83,46 @@ fn disturbed_ladders_come_back_equal() {
         let mut judge = Judge::new(circuit(gates));
         let harvest = judge.lease(&mut searcher, tries(20_000));
         assert!(harvest.gain.two_qubit > 0, "seed {seed}");
+        judge.assert_equal_to_input();
+    }
+}
+
+/// Adds a constant in the Fourier basis, under the two controls that follow the `wires`.
+fn doubly_controlled_adder(wires: u32, rng: &mut SmallRng) -> Vec<Gate> {
+    let mut phase = |control, target| {
+        let [own, other, both] = rng.random();
+        let gadget = gadget(both, control, target);
+        [&[rz(own, control)][..], &gadget, &[rz(other, target)]].concat()
+    };
+    let (one, other, pair) = (wires, wires + 1, vec![cx(wires, wires + 1)]);
+    let phases = (0..wires).flat_map(|target| {
+        let [first, second, third] = [other, other, one].map(|control| phase(control, target));
+        [first, pair.clone(), second, pair.clone(), third].concat()
+    });
+    phases.collect()
+}
+
+#[test]
+fn a_doubly_controlled_phase_takes_four_cx_for_each_target() {
+    let mut rng = SmallRng::seed_from_u64(4);
+    let mut judge = Judge::new(circuit(doubly_controlled_adder(40, &mut rng)));
+    judge.first_pass_alone();
+    assert!(judge.cost().two_qubit <= 4 * 40 + 2, "{:?}", judge.cost());
+}
+
+#[test]
+fn disturbed_adders_under_two_controls_come_back_equal() {
+    for seed in 0..30 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let (adder, there) = (
+            doubly_controlled_adder(7, &mut rng),
+            ladder(7, 6, false, &mut rng),
+        );
+        let back = ladder(7, 6, false, &mut rng).into_iter().rev().collect();
+        let mut gates = [there, adder, back].concat();
+        disturb(&mut gates, 9, seed / 2, &mut rng);
+        let mut judge = Judge::new(circuit(gates));
+        judge.first_pass_alone();
         judge.assert_equal_to_input();
     }
 }

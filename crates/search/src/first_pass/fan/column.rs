@@ -83,6 +83,7 @@ pub(super) fn gather_all(
 /// have a quarter turn and no other.
 fn gather(rules: &PassRules, reader: Reader<'_>, lanes: &mut Lanes<'_>, port: Port) -> Option<()> {
     let wire = reader.wire(port);
+    let port = first_gadget(reader, port);
     let row: Vec<Piece> = reader.pieces(port).take(MAX_GATHERED).collect();
     let mut lane = rules.tuck?.leave_quarter(reader, lanes, wire, &row)?;
     lanes.sweep(&mut lane, false)
@@ -131,9 +132,7 @@ fn sort<'a>(
     tries: &mut u64,
 ) -> Option<Derivation<'a>> {
     let (tile, tuck, wire) = (reader.tile, rules.tuck?, reader.wire(port));
-    let before = reader.phases(tile.beside(port, false), false);
-    let first = before.take(MAX_PIECES).filter(is_gadget).last();
-    let start = first.map_or(port, |first| reader.port(first.first(), wire));
+    let start = first_gadget(reader, port);
     let column: Vec<Piece> = reader.phases(Some(start), true).take(MAX_PIECES).collect();
     let end = reader.after(*column.last()?, wire);
     let mut after = tile.along(end?, true).take(MAX_PIECES);
@@ -163,6 +162,13 @@ fn sort<'a>(
     lanes.sweep(&mut lane, false)?;
     lanes.sort(&mut lane, |_, atom| keys.get(&atom.names()[0]))?;
     Some(lanes.steps)
+}
+
+/// Where the first gadget starts that has only phases between it and the one that starts at `port`.
+fn first_gadget(reader: Reader<'_>, port: Port) -> Port {
+    let before = reader.phases(reader.tile.beside(port, false), false);
+    let first = before.take(MAX_PIECES).filter(is_gadget).last();
+    first.map_or(port, |first| reader.port(first.first(), reader.wire(port)))
 }
 
 fn is_gadget(piece: &Piece) -> bool {
