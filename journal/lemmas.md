@@ -65,25 +65,32 @@ A fused step matches more gates, so time falls much less than steps do. One proo
 
 ## Measured
 
-Share of the default library's gain, on one core each. Single runs on a busy machine, every result verified:
+Share of the default library's gain on all 48 real and large circuits, 30 s on one core each, on a quiet machine, every result verified:
 
-| Library | 12 larger circuits, 30 s | 12 smaller ones, 8 s |
+| Library | `8b30d75`, keeping the pairs of routed inputs | `20a6ac6`, any pair |
 |---|---:|---:|
-| `nam_325_ecc.json`, imported | 97.9% | 100.3% |
-| `Nam_4_4`, imported | 100.7% | 100.5% |
-| `rz-sx-x-cz` | 97.1% | 100.2% |
-| `rz-sx-x-ecr` | 98.0% | 100.5% |
-| The default, shuffled, with gates exchanged, less a tenth | 101.8% | 99.8% |
+| `nam_325_ecc.json`, imported | 100.0% | 100.1% |
+| `Nam_4_4`, imported | 100.5% | 101.3% |
+| `rz-sx-x-cz` | 100.2% | 99.6% |
+| `rz-sx-x-ecr` | 99.9% | 100.1% |
+| The default, shuffled, with gates exchanged, less a tenth | 100.2% | 101.1% |
+| `b029919`, with any pair in both runs | 98.1% | 97.7% |
 
-    python benchmarks/libraries.py --rules rz-sx-x-cz --rules rz-sx-x-ecr --disturbed 1 \
-        --ecc nam_325_ecc.json --ecc Nam_4_4_complete_ECC_set.json --time 30s CIRCUIT...
+    python benchmarks/libraries.py --rules rz-sx-x-cz --rules rz-sx-x-ecr --disturbed 1 --old OLD \
+        --ecc nam_325_ecc.json --ecc Nam_4_4_complete_ECC_set.json --jobs 30 CIRCUIT...
 
-The larger are ae_integral_n12, c2h4_jw_n28, dtc_n100, grover_mqt_n11, h6_lowrank_n12, qrom_1024x16, shor_n18, weightedsum_n24, adder_2048,
-gf2^128_mult, hwb10 and qftadd_512. The worst is c2h4_jw_n28, where three libraries removed 8 to 11% of its gates less.
-The disturbed library lost the stage `controls`, and `rules check` named the rule.
+The disturbed library lost one stage, which `rules check` named. In the second run `b029919` left fewer `cx` than the default on
+three circuits by more than 1%: qftmult_n32 (3.4%), weightedsum_n24 (3.1%) and shor_rsa_n34 (2.5%). In the first, four that look routed ended 22 to 86% higher
+than with it, since they kept their pairs.
 
-At 15 ms of search a gate, on slices of 2,000 gates from eight real circuits, `verify` replays 97 steps for each `cx` removed, where `b029919`
-had 321 (medians 54 and 156): `benchmarks/libraries.py --old OLD --time 30s SLICE...`.
+Steps that `verify` replays for each `cx` removed, at 15 ms of search a gate (`--slice 2000` of the same 48):
 
-`rules check`, which loads a library and derives its lemmas, takes 0.2 to 0.3 s of processor time for the default, `rz-sx-x-ecr` and an imported one,
-0.65 s for `rz-sx-x-cz`, and up to 0.9 s for one that lacks rules.
+| | Ours | `b029919` | Ratio | Ratio of the medians |
+|---|---:|---:|---:|---:|
+| `8b30d75` | 87 | 248 | 0.35 | 0.47 |
+| `20a6ac6` | 77 | 186 | 0.42 | 0.63 |
+
+**That misses the aim of a third.** Eight of those circuits had given 0.30. A few long walks make most of either sum, so it moves much from run to run.
+More fusions will not close the gap. Learned anew, 2,550 leave 38.3% of the steps of twelve other circuits, 3,000 leave 37.7%, and 5,250 leave 35.6%. I kept 3,000.
+
+`rules check`, which loads a library and derives its lemmas, takes 0.16 s for the default, 0.20 s for `rz-sx-x-ecr` and 0.31 s for `rz-sx-x-cz`.

@@ -98,3 +98,31 @@ through a gate onto its other wire, which no frame undoes.
 I hoped that the lightest spelling would help every circuit. It does not: qrom_1024x16 went from 9,785 to 11,837 and heisenberg_n225 from 1,260 to 1,530, since the
 stages know those as they are written. Such circuits save at most about one gate for each `cx`, and compiled ones one to four, so the stage runs from
 1.25. On routed circuits it is a wash: at 16 million tries two of level 3 ended 1 and 4% lower, and two of level 1 ended 1 and 5% **higher**.
+
+## Pauli gates
+
+Level 2 also moves an X through a control, or a Z through a target, which leaves a copy on the other wire. That ties wires together, so the best
+choice is a problem of decoding. I relax it: Viterbi's algorithm chooses these *crossings* along each wire as if the copies came at will, and
+then chooses the twists again with the true copies.
+
+I first allowed crossings only in runs of gates on one pair, thinking that Qiskit resynthesised nothing else. It does, and the 130 `x` that were left
+in gf2^32_mult broke its stacks. A crossing must be cheap: at twice the price that circuit ended at 2,837.
+
+| `cx` left by the search in 1.5 to 2 s, level 2, single runs | In `cx` | `cz`, before | After | `ecr`, before | After |
+|---|---:|---:|---:|---:|---:|
+| gf2^32_mult | 2,630 | 3,962 | 2,661 | 2,902 | 3,045 |
+| zzmap_n50 | 2,548 | 3,842 | 2,550 | 4,085 | 3,691 |
+| qpe_n80 | 1,334 | 1,848 | 1,334 | 2,240 | 2,223 |
+| qftmult_n32 | 1,521 | 1,698 | 1,394 | 2,497 | 2,297 |
+| hrsmult_n33 | 4,061 | 4,312 | 4,270 | 5,733 | 5,655 |
+| select_hubbard_8x8 | 2,333 | 2,344 | 2,333 | 3,837 | 3,815 |
+
+In `ecr` the twists are by arbitrary angles, merged into their neighbours and rounded: select_hubbard_8x8 has 3,362 decimal angles there, and none in `cx`.
+The whole program, 30 s, leaves this of uccsd_n8:
+
+| | `cx` | `cz` | `ecr` | `rxx` |
+|---|---:|---:|---:|---:|
+| Level 1 (`cx` as it was written) | 306 | 307 | 312 | 307 |
+| Level 2 | 328 | 791 | 1,108 | 1,108 |
+
+Its decimal angles at level 2 number 637, 1,514, 2,373 and 2,310. I take that for the cause, but have not shown that no exact rule could do better.
