@@ -183,6 +183,13 @@ impl Reader<'_> {
         let other = self.around(middle, 2 * REACH, |at| {
             (from..=to).contains(&self.time(at.node()))
         });
+        // The shuttle must not pass gates that have not been looked at.
+        let [earliest, latest] =
+            [(other[0], false), (other[other.len() - 1], true)].map(|(end, forwards)| {
+                self.tile
+                    .beside(end, forwards)
+                    .map(|at| self.time(at.node()))
+            });
         let mut ties = ties.iter().peekable();
         let is_free = |port: &Port| self.meeting(*port, self.side) == Meeting::Free;
         let (mut tally, mut passed) = (Tally::default(), 0);
@@ -198,6 +205,10 @@ impl Reader<'_> {
                 passed += 1;
             }
             let tie = ties.next_if(|tie| usize::from(tie.place) == place);
+            if earliest.is_some_and(|time| now <= time) || latest.is_some_and(|time| now >= time) {
+                tally.stop();
+                continue;
+            }
             let twin = tie.and_then(|tie| tie.twin).filter(|&twin| {
                 let is_unused = pairs.iter().all(|&(_, [_, used])| used != twin);
                 is_unused && reaches(&other, passed, twin, is_free)
