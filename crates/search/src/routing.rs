@@ -36,6 +36,9 @@ const REGION_GATES: usize = USUAL_REWRITE_GATES - 5 * (REGION_QUBITS + 2);
 const TAIL_PART: usize = 7;
 /// The share of its tries that a lap which is late still gives a region.
 const LEAST_PACE: f32 = 0.1;
+/// A region takes the best route that it has once the stay has fallen to this part of what it was.
+/// On a slow machine it would otherwise show nothing by the deadline.
+const LATE_PART: u64 = 3;
 
 /// What the first pass must know of routing.
 #[derive(Clone, Copy, Default)]
@@ -56,6 +59,8 @@ pub(crate) struct Lap {
     pub style: Style,
     /// What would be left of the stay, had every region taken just its tries.
     planned_stay: f32,
+    /// The stay below which the present region is late.
+    late_stay: u64,
     /// The gates of the present region, in time order, and the work on it.
     current: Option<(Vec<Node>, Attempt)>,
     /// The two-qubit gates that the tile had when the lap began.
@@ -69,6 +74,7 @@ impl Lap {
             venture: Venture::new(draft, Front::new(&draft.tile.graph)),
             style,
             planned_stay: draft.stay.max(1) as f32,
+            late_stay: 0,
             current: None,
             cnots: draft.cost.two_qubit,
         }
@@ -81,9 +87,12 @@ impl Lap {
         searcher: &mut Searcher,
         meter: &mut Meter<'_>,
     ) -> Option<()> {
-        let Some((nodes, attempt)) = self.current.take() else {
+        let Some((nodes, mut attempt)) = self.current.take() else {
             return self.begin_region(draft, searcher, meter);
         };
+        if draft.stay < self.late_stay {
+            attempt.hurry();
+        }
         let venture = &mut self.venture;
         match attempt.advance(searcher, meter) {
             Ok(attempt) => self.current = Some((nodes, attempt)),
@@ -137,6 +146,7 @@ impl Lap {
             debt: venture.debt,
             may_borrow: is_cut && venture.may_borrow(nodes.len()),
         };
+        self.late_stay = draft.stay / LATE_PART;
         match Attempt::new(
             &self.rules,
             (&venture.tile, &nodes),

@@ -127,6 +127,11 @@ impl Attempt {
         })
     }
 
+    /// Ends the search as soon as there is a route.
+    pub fn hurry(&mut self) {
+        self.plans.hurry();
+    }
+
     /// Does a little more, and gives the attempt back unless it has ended.
     pub fn advance(
         mut self,

@@ -262,6 +262,16 @@ impl Plans {
         Some(())
     }
 
+    /// Makes the best route final, if there is one. A wide beam that is under way is lost.
+    pub fn hurry(&mut self) {
+        if let Some(best) = &mut self.best {
+            if let Some((refinement, _)) = self.refinement.take() {
+                best.route = refinement.route();
+            }
+            (self.routing, self.round) = (None, Round::Over);
+        }
+    }
+
     /// Refines the best route for a slice.
     fn refine(&mut self, searcher: &mut Searcher, meter: &mut Meter<'_>) -> Option<()> {
         let (

@@ -24,6 +24,8 @@ const AT_ONCE: f32 = -1.0;
 /// A later lap has this share of the tries that walks have had, or the last lap, within these bounds.
 const LATER_SHARE: f32 = 0.3;
 const LATER_TRIES: [f32; 2] = [100.0, 3000.0];
+/// With time for fewer, walks need it more.
+const LEAST_LATER_TRIES: f32 = 40.0;
 /// A lap has paid if it removes one part in this many: a later one, and one of the opening.
 const PAYING_PARTS: [f32; 2] = [200.0, 30.0];
 /// After one that has paid, the next is worth having even if it is less thorough: its regions hold more
@@ -116,7 +118,7 @@ impl Schedule {
                     },
                 )
             }
-            Some(last) => (most >= FIRST_TRIES[0]).then(|| {
+            Some(last) => (most >= LEAST_LATER_TRIES).then(|| {
                 (LATER_SHARE * age.max(last.tries_a_gate))
                     .clamp(LATER_TRIES[0], LATER_TRIES[1])
                     .min(most)
