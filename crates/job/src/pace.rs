@@ -16,7 +16,7 @@ pub(crate) const OVERDUE_MS: u64 = 300;
 /// A worker takes about 450 bytes for each gate of a first pass.
 const MAX_WHOLE_PASS_GATES: usize = 2_500_000;
 /// The pass, with its checking, then takes up to a third of the time on a slow machine.
-const WHOLE_PASS_GATES_PER_MS: u64 = 10;
+const WHOLE_PASS_GATES_PER_MS: u64 = 15;
 const PROMPT_NODES: usize = 64;
 const GRACE_MS_A_NODE: u64 = 12;
 const LONGEST_GRACE_MS: u64 = 6_000;

@@ -41,7 +41,7 @@ const PAUSE_GATES_PER_MS: u64 = 2_500;
 const PAUSES_PER_ROUND: u64 = 40;
 /// The first round lasts until a slow machine has given its regions their first pass, and the store
 /// has checked that. So many pauses must be left then, or it is the only round.
-const FIRST_PASS_GATES_PER_MS: usize = 25;
+const FIRST_PASS_GATES_PER_MS: usize = 30;
 const PAUSES_AFTER_FIRST: u64 = 5;
 const MAX_ROUNDS: u64 = 6;
 /// Gains slow down, so later rounds are longer: the share of time is the share of rounds to this power.

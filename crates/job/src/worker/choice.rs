@@ -20,7 +20,7 @@ pub(super) struct Prospect {
     pub is_full: bool,
     /// Whether the worker holds a lease there.
     pub is_current: bool,
-    /// Whether it holds one in another region of the same input.
+    /// Whether it holds one in another region of the same input, and others hold some here.
     pub is_sibling: bool,
 }
 

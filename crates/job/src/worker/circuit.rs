@@ -210,6 +210,12 @@ impl CircuitHandle {
         quote.map_or(1, |quote| quote.crowd.max(1) as usize)
     }
 
+    /// Whether some worker held a lease when the steward was last heard.
+    pub fn has_holders(&self) -> bool {
+        let quote = self.state.lock().quote.and_then(|(quote, _)| quote);
+        quote.is_some_and(|quote| quote.workers > 0)
+    }
+
     pub fn last_steward(&self) -> Option<u64> {
         self.state.lock().steward
     }

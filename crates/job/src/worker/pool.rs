@@ -70,6 +70,8 @@ pub(crate) struct WorkerPool {
     posts: Mutex<Vec<Arc<Post>>>,
     /// When other circuits were last sampled.
     pub(super) sampled: Mutex<Instant>,
+    /// How many lots for a first circuit have been drawn.
+    pub(super) lots: AtomicUsize,
 }
 
 impl WorkerPool {
@@ -90,6 +92,7 @@ impl WorkerPool {
             diffs: AtomicU64::new(0),
             posts: Mutex::default(),
             sampled: Mutex::new(Instant::now()),
+            lots: AtomicUsize::new(0),
         });
         tokio::spawn(pool.clone().follow_catalogue(host.clone()));
         if threads > 0 && pool.client.cluster().is_some() {

@@ -151,7 +151,8 @@ impl WorkerPool {
                 circuit.hear(quote);
             }
             Some(Prospect {
-                is_sibling: current.is_some_and(|it| it.is_sibling_of(circuit)),
+                is_sibling: current.is_some_and(|it| it.is_sibling_of(circuit))
+                    && circuit.has_holders(),
                 ..circuit.prospect(worker, current.is_some_and(|it| Arc::ptr_eq(it, circuit)))?
             })
         };
@@ -165,13 +166,15 @@ impl WorkerPool {
         Some((usable[at].clone(), would_wait))
     }
 
-    /// A lot from this node's own stretch of them, so that a crowd spreads more evenly than by chance.
+    /// A lot from this node's own stretches of them, so that a crowd spreads more evenly than by
+    /// chance. They lie far apart, or a region would lose all its workers with one node.
     fn even_lot(&self) -> Option<f64> {
         let cluster = self.client.cluster()?;
         let mut searchers = cluster.members().iter().filter(|it| it.search);
         let count = searchers.clone().count();
         let place = searchers.position(|it| it.name == self.node)?;
-        Some((place as f64 + rand::random::<f64>()) / count as f64)
+        let stretch = self.lots.fetch_add(1, Relaxed) % self.threads * count + place;
+        Some((stretch as f64 + rand::random::<f64>()) / (count * self.threads) as f64)
     }
 
     /// Asks, in the background, how one circuit drawn by size and one drawn evenly are doing, and
@@ -211,9 +214,12 @@ impl WorkerPool {
         }
     }
 
+    /// It counts as work, since a steward that is lost with all its workers has nobody else to miss it.
     fn ask_quote(&self, circuit: Arc<CircuitHandle>) {
+        let (hold_ms, crowd) = (0, circuit.crowd());
+        let need = Need::Work { hold_ms, crowd };
         self.runtime.spawn(timeout(QUOTE_PATIENCE, async move {
-            if let Some(Answer::Quote(quote)) = circuit.link.ask(&Ask::Quote).await {
+            if let Some(Answer::Quote(quote)) = circuit.link.ask_for(&Ask::Quote, need).await {
                 circuit.hear(quote);
             }
         }));
