@@ -37,14 +37,26 @@ So the size that we had was the worst of both: it paid nearly all of the seams' 
 | Cut between blocks | The best, if blocks can be found: see below |
 | **No seams if there is time, and else as many as the crowd needs** | Chosen |
 
-A circuit of up to 2.5 million gates stays whole if the job has 0.1 ms for each gate, which is 200 s for 2 million. Twice the search gains about 1%, so 1.5%
+A circuit of up to 2.5 million gates stays whole if the job has a second for each 15,000, which is 133 s for 2 million. Twice the search gains about 1%, so 1.5%
 is worth a third of the time. In a batch nobody waits, and a quarter of the night's gates are in circuits that used to be cut. Routed circuits are left out, since
 the holder would go on to route all of it alone.
 
 Otherwise the first round has a region for every two workers, down to 70,000 gates, and one for every 14, down to 50,000.
 
-The price: a long job's first minute is slower than a short job's, and a short job's crowd cannot win back what its seams have lost. That
-counts against the aim that 400 machines reach in 90 s what 25 do in 16 minutes.
+## What each gains
+
+The default circuit on one-core virtual machines, one run each. The first row is from `64e3167`, whose search was weaker too.
+
+| Machines | First regions | The crowd has tiles after | 10 s | 20 s | 50 s | 90 s |
+|--:|--:|--:|--:|--:|--:|--:|
+| 400 | 7 | about 10 s | 606,872 | 483,282 | 472,002 | 466,390 |
+| 400 | 28 | about 4 s | 498,918 | 480,263 | 471,311 | 468,429 |
+| 25 | 12 | | 560,425 | 496,234 | 479,150 | 474,531 |
+| 25, `--time 220s` | 1 | 38 s | 897,015 | 897,015 | 483,956 | **464,889** |
+
+**25 machines with no seams pass 400 with seams after about a minute.** They ended at 459,604 after 215 s, and no node passed 1,214 MiB. So on this circuit the aims
+conflict: the opening that is far ahead at 20 s cannot reach in 90 s what 25 machines do in 16 minutes. By its end alone, a job of 100 s should open uncut too. I kept
+jobs of up to two minutes on the quick opening, since they are for those who want an early answer, and a circuit that seams do not harm would lose a third of its time.
 
 ## What failed: finding the blocks
 

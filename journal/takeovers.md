@@ -61,3 +61,11 @@ removed, in three alternating runs. "Late" harms the circuit's first two replica
 46 one-core machines, two million gates in one group, killed after 24 s in a full store. The first takeover began 0.5 s later. But the successor's first
 answer came after 11 s, since it builds the graph on the core that is taking in the backlog, and nothing holds the workers back meanwhile. They searched on.
 It counted 1.5% of the gain as redone or undone, and 2.1% in another run; what the dead one had counted is lost.
+
+## The night's 158
+
+A node counted each attempt, saved or not. A replica that was cut off found its steward silent, waited its 30 s, and wrote a note that could not be saved until the
+partition ended. It would then depose a steward that had been well all along. 40 machines were cut off for a minute, and held about 150 replicas: 30 in office, whose takeovers were
+true, and 120 that could make false ones. That fits 158, but the night's logs are gone, so it is an inference.
+
+A replica that cannot reach a majority now never takes over, only saved takeovers are counted, and a steward that is deposed alive says so. Two runs of 100 s on 400 machines had none.
