@@ -65,13 +65,13 @@ is 0.5 ms for each gate instead of 150 ms. 3,000 circuits of 20 gates for 30 s o
 | `eb705ad` | 819 to 882 | 1.7 to 1.8 GiB |
 | `0a6a659` | 3,000 | 0.55 to 0.57 GiB |
 
-## The four that remain
+## The four that were left
 
 | Throttle | Why it is not part of the window |
 |---|---|
 | Leases that lengthen with the crowd | They bound the cutting of tiles, which costs the steward the same when no diff comes at all. The window sees only diffs. |
 | The gap between selections | A selection may cost each replica a search of the whole graph, however few its diffs. And the window's own signal waits for that replica. |
-| Brief walks in small tiles | They keep proofs short from a crowd's first lease, before any queue can show. They could follow the scout's allowance; I have not measured that. |
+| Brief walks in small tiles | They now are: they bind only a worker that is outside the scout's allowance. I have not measured that by itself. |
 | The pace of crowded rounds | It is a group commit: 6 ms in which saves share a sync. It holds no load back, and serves the store's own clients, which have no steward. |
 
 With 14 workers to a region, the stewards' logs that I read showed no queue at all.

@@ -44,3 +44,12 @@ The curves end where the run did, which flatters any rule that is near to sharin
 
 Gains now come in lumps, at the end of a trek or a lap, so the past says little. No rule that looks back was clearly better than ours, and I left it alone.
 The 1 to 2% that foresight would give needs the search to say what it has under way.
+
+## Two more ways to get no worker
+
+The promise check found both, after the changes above and [the new opening](opening.md).
+
+- **A region that loses its steward with all its workers.** With a node's threads all in one region, a partition took both, and nobody was left to miss the steward: a new best
+  came after 11.2 s, where 5 are allowed. A node's threads now start in different regions, and a sampled quote that gets no answer alerts the other replicas. It then took 3.6 s.
+- **A trek on a first pass's tile.** The holder of a whole circuit of 12,000 gates began a trek of 20 s while the other workers waited, and nothing was saved meanwhile.
+  Such a holder now begins none if it has company. Three threads left 2,072 cx after 25 s, against 2,084.

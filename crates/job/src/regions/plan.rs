@@ -16,6 +16,8 @@ const MAX_FIRST_CUT: f64 = 0.012;
 const MIN_REGION_GATES: usize = 25_000;
 /// A first pass in regions of this size loses hardly more than one in the largest.
 const FIRST_REGION_GATES: usize = 70_000;
+/// Each region is a group to found and follow, so idle workers are a reason for only so many.
+const MAX_REGIONS_FOR_IDLE: usize = 64;
 /// Below this it loses more than a crowd gains by the further groups.
 const MIN_FIRST_REGION_GATES: usize = 50_000;
 /// One replica's core checks the proofs of about this many workers, while gains come easily.
@@ -160,11 +162,12 @@ impl Plan {
         let for_workers =
             (self.workers as usize / WORKERS_PER_REGION).min(gates / MIN_REGION_GATES);
         let later = gates.div_ceil(MAX_REGION_GATES).max(for_workers);
+        let for_idle = (self.workers as usize / 2).min(MAX_REGIONS_FOR_IDLE);
         let wanted = match is_first {
             true if opens_whole(gates, self.end_ms()) => 1,
             true if repeats => gates.div_ceil(MAX_OPENING_GATES),
             true => (later.min(gates / MIN_FIRST_REGION_GATES))
-                .max((self.workers as usize / 2).min(gates / FIRST_REGION_GATES)),
+                .max(for_idle.min(gates / FIRST_REGION_GATES)),
             false => later,
         };
         (self.regions.map_or(wanted, |regions| regions as usize)).clamp(1, gates.max(1))

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed, Ordering::SeqCst};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use regraft_search::{Effort, Memory, Searcher, repeats};
+use regraft_search::{Effort, Memory, Searcher, TileSearch, repeats};
 
 use super::cycle::{Cycle, Step};
 use super::holding::Holding;
@@ -14,7 +14,7 @@ use super::run::TileRun;
 use super::scheduler::{Held, Leased, Standpoint};
 use crate::cpu::CoreShare;
 use crate::panics::{AFTER_PANIC, survive};
-use crate::protocol::Grant;
+use crate::protocol::{Grant, LeaseTerms, Quote};
 
 struct Worker {
     pool: Arc<WorkerPool>,
@@ -48,6 +48,15 @@ pub(super) fn work(pool: &Arc<WorkerPool>, name: &str) {
             pool.report_fault(&circuit, &cause);
         }
         std::thread::sleep(AFTER_PANIC);
+    }
+}
+
+/// Tells the search which of its methods a lease allows. A trek on a first pass's tile could keep
+/// the circuit's other workers waiting for most of the job.
+fn set_methods(search: &mut TileSearch, terms: Option<LeaseTerms>, is_frugal: bool, quote: Quote) {
+    search.set_frugal(is_frugal);
+    if terms.is_some_and(|it| it.is_fresh) && quote.crowd > 1 {
+        search.forgo_treks();
     }
 }
 
@@ -118,7 +127,7 @@ impl Worker {
         }
         let mut search = searcher.open(tile, setting.coupling, effort);
         search.set_whole(terms.is_some_and(|terms| terms.is_whole));
-        search.set_frugal(leased.is_frugal);
+        set_methods(&mut search, terms, leased.is_frugal, leased.quote);
         let mut cycle = Cycle::new(terms, self.now_ms());
         if is_opening {
             search.allow_race(leased.race_tries);
@@ -168,7 +177,8 @@ impl Worker {
                         (Duration::from_millis(search_ms), Instant::now() + stay);
                     run.core_share = self.core_share.get();
                     run.search.renew();
-                    run.search.set_frugal(is_frugal);
+                    let terms = run.holding.as_ref().map(|holding| holding.terms);
+                    set_methods(&mut run.search, terms, is_frugal, quote);
                     let is_exhausted = run.search.is_exhausted();
                     cycle.extend(search_ms, quote.backlog_ms > 0, is_exhausted, self.now_ms());
                 }

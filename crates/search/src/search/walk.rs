@@ -51,6 +51,11 @@ impl TileSearch {
         self.may_scout = !is_frugal;
         self.draft.has_slowed &= !is_frugal;
     }
+
+    /// Begins no trek until the next [`Self::set_frugal`], because other workers wait for the tile.
+    pub fn forgo_treks(&mut self) {
+        self.may_scout = false;
+    }
 }
 
 /// A win, and the gates of the tile that it consumes.
