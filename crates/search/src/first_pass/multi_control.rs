@@ -5,6 +5,7 @@
 //! circuit that shares what neighbouring terms have in common, and hands both to the path-sum prover.
 //! While that gains it starts again, since the regions then reach further.
 
+mod ladders;
 mod plan;
 mod regions;
 mod spectrum;
@@ -24,10 +25,13 @@ use crate::prover::path_sum::prove;
 use crate::prover::toffoli::net::{Net, Refusal};
 use crate::reuse::Placer;
 
-/// The gates of the first region, and the most of any. Each is as large as should take so many steps.
+/// The gates of the first region, and the most of any. Each is as large as should take this much of
+/// the steps that it may.
 const FIRST_GATES: usize = 6_000;
 const MAX_GATES: usize = 30_000;
-const AIMED_STEPS: usize = MAX_REWRITE_STEPS * 2 / 3;
+const AIMED_PERCENT: usize = 66;
+/// A step takes about five tries, and a proof may take half of the time that is left.
+const STAY_A_STEP: u64 = 10;
 /// With less time than for regions of this size, the stage does not run.
 const LEAST_GATES: usize = 1_000;
 /// Two gates with three controls have about so many CNOTs.
@@ -132,9 +136,14 @@ impl MultiControls {
         let mut net = Net::new(library.clone(), tile.graph.wire_count())?;
         region.nodes.iter().for_each(|&node| net.push(tile, node));
         let claim = plan.claim(&region.gates, region.wires);
+        // No proof can be cut short and taken up again, so none may outlast the worker's stay.
+        let most_steps = match placer.draft.stay {
+            0 => MAX_REWRITE_STEPS,
+            stay => MAX_REWRITE_STEPS.min((stay / STAY_A_STEP) as usize),
+        };
         let mut steps = 1;
         let placed = net.attempt(placer, |net| {
-            let proved = prove(net, &claim);
+            let proved = prove(net, &claim, most_steps);
             steps += net.step_count();
             proved
         });
@@ -144,10 +153,11 @@ impl MultiControls {
                 self.earned +=
                     WORK_A_CNOT * (toggles::cnots(claim.old) - toggles::cnots(claim.new));
                 let in_time = placer.draft.stay / PROOF_PART / PROOF_TRIES_A_GATE;
-                let fitting = (AIMED_STEPS * region.gates.len() / steps).min(MAX_GATES);
+                let fitting =
+                    (most_steps * AIMED_PERCENT / 100 * region.gates.len() / steps).min(MAX_GATES);
                 self.most_gates = fitting.min(self.most_gates.max(in_time as usize));
             }
-            Err(Refusal::Underived) if steps <= MAX_REWRITE_STEPS => {
+            Err(Refusal::Underived) if steps <= most_steps => {
                 placer.meter.proved(Err::<(), _>(Unproved::Differs));
                 return Some(());
             }

@@ -133,10 +133,9 @@ impl PathSum<()> {
     }
 }
 
-/// Rewrites a net of just the old gates into the new ones. It gives up once the steps are
-/// too many for a rewrite.
-pub(crate) fn prove(net: &mut Net, claim: &Claim<'_>) -> Option<()> {
-    let mut cells = Cells::new(net);
+/// Rewrites a net of just the old gates into the new ones. It gives up after about `most_steps`.
+pub(crate) fn prove(net: &mut Net, claim: &Claim<'_>, most_steps: usize) -> Option<()> {
+    let mut cells = Cells::new(net, most_steps);
     let (slots, parked) = cells.set_up(claim.old, claim.wires)?;
     let mut sum = PathSum::new(cells, slots, usize::MAX);
     sum.run_all(claim.old).ok()?;

@@ -91,9 +91,10 @@ fn multiplexer(states: u32, axis: &[Gate], rng: &mut SmallRng) -> Vec<Gate> {
 #[test]
 fn a_table_of_rotations_takes_a_short_step_for_each() {
     let rng = &mut SmallRng::seed_from_u64(1);
-    for axis in [vec![], vec![rz(6 * EIGHTH, 6), h(6)]] {
+    // About Y, no region can start before the first rotation, which is within a mirror.
+    for (axis, most) in [(vec![], 150), (vec![rz(6 * EIGHTH, 6), h(6)], 400)] {
         let left = passed(&multiplexer(12, &axis, rng));
-        assert!(left <= 200, "{left} of {}", 12 * 96);
+        assert!(left <= most, "{left} of {}", 12 * 96);
     }
 }
 
@@ -134,6 +135,21 @@ fn an_oracle_that_was_built_with_fine_angles_takes_one_gray_code() {
     let term = |state| on_state(state, 5, &gray_code(&[0, 1, 2, 3, 4], 5));
     let left = passed(&marked.map(term).concat());
     assert!(left <= 62, "{left} of {}", 8 * 62);
+}
+
+#[test]
+fn the_terms_of_an_oracle_share_their_prefixes_in_any_order() {
+    let rng = &mut SmallRng::seed_from_u64(3);
+    let term = |[a, b, c, d]: [u32; 4]| {
+        let rungs = [toffoli(a, b, 6), toffoli(c, 6, 7), toffoli(d, 7, 8)];
+        let undone = rungs.iter().rev().flatten().cloned();
+        [rungs.concat(), vec![rz(rng.random(), 8)], undone.collect()].concat()
+    };
+    // No two neighbours start alike. In a trie they take 3 + 6 + 12 rungs of six CNOTs.
+    let ends = [[3, 4], [3, 5], [4, 5], [4, 3]];
+    let terms = ends.map(|[c, d]| [[0, 1, c, d], [0, 2, c, d], [1, 2, c, d]]);
+    let left = passed(&Vec::from_iter(terms.concat().into_iter().flat_map(term)));
+    assert!(left <= 21 * 6, "{left} of {}", 12 * 36);
 }
 
 #[test]

@@ -4,16 +4,21 @@ use std::collections::BTreeMap;
 
 use rustc_hash::FxHashMap;
 
-use super::spectrum;
 use super::terms::{Terms, Turn};
 use super::toggles::{
     Gates, Toggle, around, cnots, exact_toggle, rough_toggle, sign_flip, tidy_cost, tidy_toggle,
 };
+use super::{ladders, spectrum};
 use crate::prover::path_sum::cube::{Cube, Esop, Wire, wires_in};
 use crate::prover::path_sum::{Claim, Expansion, Gate, PathSum, is_clifford_t};
 
 /// How many cubes may be handled for each gate of a region, in reading it or in trying one plan.
 const FUEL_A_GATE: usize = 60;
+/// The percentage of CNOTs that sorted ladders may keep. Later stages take as much of them as before.
+const MOST_KEPT_SORTED: usize = 90;
+/// The most phases that are built from Toffolis, which takes time that grows as their square.
+const MAX_TERMS: usize = 1200;
+const MAX_PRODUCTS: usize = 3;
 /// The most rotations on one wire that are compared, as the next of a tour.
 const MAX_COMPARED: usize = 512;
 
@@ -28,30 +33,41 @@ impl Plan {
     pub fn new(old: &[Gate], wires: usize, most: usize, work: &mut usize) -> Option<Plan> {
         let fuel = FUEL_A_GATE * old.len();
         let mut read = PathSum::new((), vec![(); wires], fuel);
-        let is_read = read
-            .run_all(old)
-            .and_then(|()| read.expand(Expansion::Coarse));
+        let is_read = read.run_all(old).is_ok();
         *work += fuel - read.fuel;
-        let (flips, negated) = is_read.ok().and_then(|()| flips(&read))?;
+        let (flips, negated) = is_read.then(|| flips(&read))??;
         let (mut plans, has_fine) = (Vec::new(), non_cliffords(old)[1] > 0);
+        let known = Vec::from_iter(read.terms().into_iter().map(|term| term.0));
+        let (mut last_terms, most_sorted) = (None, cnots(old) * MOST_KEPT_SORTED / 100);
         for expansion in [Expansion::Coarse, Expansion::Plain, Expansion::All] {
             let mut sum = read.clone();
-            sum.fuel = fuel / 4;
-            let is_expanded = sum.expand(expansion).is_ok();
-            *work += fuel / 4 - sum.fuel;
-            let is_new = expansion == Expansion::Coarse || sum.terms() != read.terms();
-            let with_toffolis = (is_expanded && is_new).then(|| build(&sum, &flips, most));
+            sum.fuel = fuel / 2;
+            let is_due = expansion != Expansion::All || has_fine && !has_ladders(&read);
+            let is_expanded = is_due && sum.expand(expansion).is_ok();
+            *work += fuel / 2 - sum.fuel;
+            if expansion == Expansion::Coarse {
+                read = sum.clone();
+            }
+            let terms = is_expanded.then(|| sum.terms());
+            let count = terms.as_ref().map_or(0, Vec::len);
+            let is_new = count <= MAX_TERMS && is_expanded && terms != last_terms;
+            last_terms = terms;
+            *work += usize::from(is_new) * count * count.min(MAX_COMPARED) / 8;
             let is_dense = is_expanded && has_fine && expansion == Expansion::All;
-            let with_parities = is_dense.then(|| spectrum::build(&sum, &flips));
-            for mut gates in [with_toffolis, with_parities]
-                .into_iter()
-                .flatten()
-                .flatten()
-            {
+            let ways = [
+                (is_new && flips.is_empty()).then(|| (ladders::build(&sum, &known), most_sorted)),
+                is_new.then(|| (build(&sum, &flips, most), most)),
+                is_dense.then(|| (spectrum::build(&sum, &flips), most)),
+            ];
+            for (gates, most) in ways.into_iter().flatten() {
+                let Some(mut gates) = gates.filter(|gates| cnots(gates) <= most) else {
+                    continue;
+                };
                 gates.extend(wires_in(negated).map(Gate::X));
-                plans.extend(
-                    (cnots(&gates) <= most).then(|| (Plan { expansion, gates }, sum.clone())),
-                );
+                plans.push((Plan { expansion, gates }, sum.clone()));
+            }
+            if !is_expanded && expansion == Expansion::Coarse {
+                break;
             }
         }
         plans.sort_by_key(|(plan, _)| cnots(&plan.gates));
@@ -73,6 +89,14 @@ impl Plan {
             new: &self.gates,
         }
     }
+}
+
+/// Whether some phase is on a sum of many products. Taken apart, it would be a great many.
+fn has_ladders(sum: &PathSum<()>) -> bool {
+    let products = |sum: &Esop| sum.iter().filter(|cube| cube.degree() > 1).count();
+    sum.terms()
+        .iter()
+        .any(|(sum, _)| products(sum) > MAX_PRODUCTS)
 }
 
 /// The T gates, and the finer rotations.

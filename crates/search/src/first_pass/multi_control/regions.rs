@@ -13,6 +13,8 @@ use crate::prover::path_sum::{Gate, PathSum, Stuck};
 const MAX_SKIPPED: usize = 512;
 /// How many cubes a survey may handle at first, and for each gate that it runs.
 const FUEL: [usize; 2] = [4096, 24];
+/// In a shorter survey, a wire that is not at rest is more likely an ancilla than one only added to.
+const LEAST_RUN_FOR_SINKS: usize = 500;
 /// Narrower cubes are those of Toffolis, which other stages know.
 const LEAST_DEGREE: u32 = 3;
 
@@ -186,7 +188,7 @@ impl Surveyor {
     /// Moves the cut on, and returns the regions on the way that hold wide gates.
     pub fn advance(&mut self, graph: &Graph, most_gates: usize) -> Vec<Region> {
         let survey = self.survey(graph, most_gates);
-        let lengths = self.cut(&survey.tracks);
+        let lengths = self.cut(&survey.tracks, survey.run >= LEAST_RUN_FOR_SINKS);
         let regions = self.regions(graph, &survey.tracks, &lengths);
         let ends = |lengths: Vec<usize>| {
             let last = |(track, length): (&Track, usize)| Some(track.stops[..length].last()?.0);
@@ -225,13 +227,11 @@ impl Surveyor {
             barriers: Vec::new(),
             run: 0,
         };
-        for time in self.first..self.entries.len() {
+        let first = self.first;
+        for time in first..self.entries.len() {
             let is_stuck =
                 survey.run > 0 && survey.blocked.count_ones() as usize == survey.tracks.len();
-            if is_stuck
-                || survey.run >= most_gates
-                || time - self.first > MAX_SKIPPED + 4 * survey.run
-            {
+            if is_stuck || survey.run >= most_gates || time - first > MAX_SKIPPED + 4 * survey.run {
                 break;
             }
             self.work += 1;
@@ -262,6 +262,15 @@ impl Surveyor {
             opening: NEVER,
             widened: NEVER,
         }));
+        // Before a control, a Hadamard opens the wire for good, as at the start of an algorithm.
+        let next = |&earlier: &Time| Some(self.entries.get(earlier as usize)?.next_on(qubit));
+        let word = std::iter::successors(Some(self.fronts[qubit as usize]), next);
+        let is_h = |&at: &Time| graph.op(self.entries[at as usize].node).kind == self.kinds[0];
+        if self.entries[time as usize].qubits[0] == qubit
+            && let Some(last) = word.take_while(|&at| at < time).filter(is_h).last()
+        {
+            self.take_through(last);
+        }
         let mut earlier = self.fronts[qubit as usize];
         while earlier < time {
             self.run(graph, survey, earlier);
@@ -331,7 +340,7 @@ impl Surveyor {
     }
 
     /// How many gates of each track lie before the last cut at which all are at rest.
-    fn cut(&self, tracks: &[Track]) -> Vec<usize> {
+    fn cut(&self, tracks: &[Track], has_sinks: bool) -> Vec<usize> {
         let last_rest = |track: &Track, barred: u64, length: usize| {
             (track.stops[..length].iter())
                 .rposition(|stop| stop.1 & barred == 0)
@@ -339,7 +348,8 @@ impl Surveyor {
         };
         let is_sink = |&(track, _): &(&Track, Wire)| {
             let closed = track.stops.iter().rposition(|stop| stop.1 != u64::MAX);
-            closed.is_some_and(|closed| 2 * last_rest(track, u64::MAX, closed + 1) <= closed)
+            has_sinks
+                && closed.is_some_and(|closed| 2 * last_rest(track, u64::MAX, closed + 1) <= closed)
         };
         let sinks = tracks
             .iter()

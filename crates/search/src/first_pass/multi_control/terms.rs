@@ -128,13 +128,9 @@ impl Terms {
             Some(0) => {}
             Some(HALF) => self.signs.add([cube]),
             Some(turns) if turns % QUARTER == 0 && cube.degree() == 2 => {
-                let half = Turn::of(Angle::from_turns(turns / 2));
-                let wires = [cube.wires.trailing_zeros(), cube.wires.ilog2()];
-                let literals = wires.map(|wire| cube.on(1 << wire));
-                for (wire, literal) in wires.into_iter().zip(literals) {
-                    self.rotate(wire as Wire, &[literal], &half);
+                for (sum, angle) in halved(cube, turns) {
+                    self.rotate(sum.wires().ilog2() as Wire, &sum, &Turn::of(angle));
                 }
-                self.rotate(wires[1] as Wire, &literals, &half.times(-1));
             }
             _ => self.raise(cube, turn)?,
         }
@@ -174,4 +170,12 @@ fn pivots(sum: &Esop) -> impl Iterator<Item = Wire> {
     let literals = sum.iter().filter(|cube| cube.degree() == 1);
     let wires = literals.map(|cube| cube.wires.ilog2() as Wire);
     wires.filter(|&wire| sum.iter().filter(|cube| cube.has(wire)).count() == 1)
+}
+
+/// A phase on a cube of two literals, as rotations by half of it on each and on their sum.
+pub(super) fn halved(cube: Cube, turns: u64) -> [(Esop, Angle); 3] {
+    let half = Angle::from_turns(turns / 2);
+    let [a, b] = [cube.wires.trailing_zeros(), cube.wires.ilog2()].map(|wire| cube.on(1 << wire));
+    [(&[a][..], 1), (&[b], 1), (&[a, b], -1)]
+        .map(|(sum, sign)| (sum.iter().copied().collect(), half.times(sign)))
 }

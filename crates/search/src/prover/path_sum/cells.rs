@@ -7,7 +7,6 @@
 
 use std::ops::{Index, IndexMut};
 
-use regraft_diff::MAX_REWRITE_STEPS;
 use rustc_hash::FxHashMap;
 
 use super::cube::Cube;
@@ -69,6 +68,7 @@ pub(crate) struct Cells<'a> {
     pub(super) nodes: FxHashMap<Cube, Cell>,
     /// How many nodes there may be before the unread ones are removed.
     pub(super) node_limit: usize,
+    most_steps: usize,
 }
 
 impl Index<Cell> for Cells<'_> {
@@ -86,17 +86,18 @@ impl IndexMut<Cell> for Cells<'_> {
 }
 
 impl<'a> Cells<'a> {
-    pub(super) fn new(net: &'a mut Net) -> Self {
+    pub(super) fn new(net: &'a mut Net, most_steps: usize) -> Self {
         Self {
             net,
             contents: Vec::new(),
             nodes: FxHashMap::default(),
             node_limit: 0,
+            most_steps,
         }
     }
 
     pub(super) fn has_room(&self) -> bool {
-        self.net.step_count() < MAX_REWRITE_STEPS
+        self.net.step_count() < self.most_steps
     }
 
     pub(super) fn fresh<const N: usize>(&mut self, shape: Shape) -> [Atom; N] {
