@@ -30,8 +30,19 @@ should not have mattered, and a line of output for each column showed why: a thi
 - **The width follows the time**: one more rest for each six tries that a gate has ahead of it, from 16 to 2,048. That is about a twelfth of a run on
   nothing but tables. Later passes find only scraps, and keep to 32.
 
-A table over 300,000 gates no longer waits for a second pass, [unless time is short](stage-budgets.md). A lease could end during that pass, and the next holder began with other
-stages, so the result depended on where the clock fell.
+Columns of three `cx` are now taken too, not only of five. That is 100 fewer on the non-repeating circuit, at no cost that I could measure.
+
+## Why the large table varied
+
+The search alone now left 94,358 of `qrom_8192x32`, but the whole program 101,456. Its proof had removed 63% of the first three fifths, and 55% of the rest. That
+rest was in a tile that began with rows which an earlier tile had decoded.
+
+There a column's first `cx` may read another column. The search then followed all that column's later values, though it was not settled, and read them. That
+made one column very cheap, and cut the other into scraps of ten `cx`. So the result depended on where the seeded tiles fell, and any table that follows a `cx` between
+two of its columns was hurt. An unsettled column of over eight gates is now left unread. On 1,024 decoded rows and 1,024 raw ones, the first pass leaves 24,216, not 26,632.
+Three gates and twenty did as well.
+
+A table over 300,000 gates also no longer waits for a second pass, [unless time is short](stage-budgets.md).
 
 ## What did not help
 

@@ -29,11 +29,13 @@ use crate::reuse::Placer;
 use crate::shape::Tokened;
 
 /// The fewest CNOTs in a column. Shorter ones gain next to nothing.
-const MIN_CNOTS: usize = 5;
+const MIN_CNOTS: usize = 3;
 /// The most gates in a column. A longer one is taken in parts.
 const MAX_GATES: usize = 512;
 /// The fewest CNOTs before a seam. Small tables do better in one column.
 const MIN_PART: usize = 16;
+/// A seam has so many CNOTs from one wire before it, and from another after.
+const SEAM_CNOTS: usize = 5;
 /// How far a column's span reaches beyond its gates, in the mean gap between them.
 const MARGIN_GAPS: u64 = 4;
 
@@ -204,13 +206,13 @@ impl SyndromeDecoding {
             (run.iter().all(|&cnot| graph.wires(cnot)[0] == first)).then_some(first)
         };
         let is_seam = |both: &[Node]| {
-            let (early, late) = both.split_at(MIN_CNOTS);
+            let (early, late) = both.split_at(SEAM_CNOTS);
             source(early)
                 .zip(source(late))
                 .is_some_and(|(early, late)| early != late)
         };
-        let mut seams = MIN_PART..=cnots.len() - MIN_CNOTS;
-        if let Some(at) = seams.find(|&at| is_seam(&cnots[at - MIN_CNOTS..at + MIN_CNOTS])) {
+        let mut seams = MIN_PART..=cnots.len().saturating_sub(SEAM_CNOTS);
+        if let Some(at) = seams.find(|&at| is_seam(&cnots[at - SEAM_CNOTS..at + SEAM_CNOTS])) {
             gates.truncate(gates.iter().position(|&gate| gate == cnots[at])?);
             cnots.truncate(at);
         }

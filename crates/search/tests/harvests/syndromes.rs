@@ -112,3 +112,24 @@ fn a_table_keeps_its_coupling_and_its_fences() {
     let mut fenced = Judge::new(circuit(gates));
     assert!(cnots_after_first_pass(&mut fenced) < before * 8 / 10);
 }
+
+#[test]
+fn a_table_loses_as_much_after_cnots_between_its_columns() {
+    let table = random_table(300, 12, &mut SmallRng::seed_from_u64(4));
+    let ladder = (1..12).map(|column| cx(column, column + 1));
+    let [alone, after] = [table.clone(), ladder.chain(table).collect()]
+        .map(|gates| cnots_after_first_pass(&mut Judge::new(circuit(gates))));
+    assert!(after < alone + 40, "{after} against {alone}");
+}
+
+#[test]
+fn every_table_on_the_same_wires_is_decoded() {
+    let rng = &mut SmallRng::seed_from_u64(5);
+    let tables = [(); 6].map(|()| random_table(100, 12, rng));
+    let left = |gates| cnots_after_first_pass(&mut Judge::new(circuit(gates)));
+    let apart: i64 = tables.iter().cloned().map(left).sum();
+    let wall = |wire| Gate::one(Op::plain(Kind::FENCE), wire);
+    let walled = |table: Vec<Gate>| table.into_iter().chain((0..=12).map(wall));
+    let together = left(tables.into_iter().flat_map(walled).collect());
+    assert!(together < apart * 103 / 100, "{together} against {apart}");
+}

@@ -12,6 +12,9 @@ const MAX_VALUES: usize = 1 << 15;
 /// The most gates looked at each way along a wire that keeps its value.
 const REACH: usize = 256;
 
+/// A column of more gates than this is not read until it is settled.
+const LONG_GATES: usize = 8;
+
 /// A place in [`Values::all`].
 pub(super) type ValueIx = usize;
 
@@ -143,6 +146,17 @@ impl Flood<'_> {
         self.settled.at(graph.wires(cnot)[1], graph.label(cnot))
     }
 
+    /// Whether many gates that commute with a target follow it. To read among them would cut a column
+    /// that has yet to be rerouted.
+    fn opens_long_column(&self, target: Port) -> bool {
+        let belongs = |port: &Port| {
+            let face = (self.tile.token(port.node()).kind(), port.side());
+            self.rules.commutes(face, (self.cnot, 1))
+        };
+        let mut column = self.tile.along(target, true).take_while(belongs);
+        column.nth(LONG_GATES).is_some()
+    }
+
     fn follow(&mut self, node: Node) {
         let target = Port::new(node, 1);
         let before = self.value_into(target);
@@ -194,7 +208,10 @@ impl Flood<'_> {
             if self.is_cnot(port) {
                 self.known.set(port, value);
                 let is_other = tile.graph.wires(node)[1] != self.column.wire;
-                if is_other && self.is_settled(node).unwrap_or(!keeps) {
+                if is_other
+                    && (self.is_settled(node))
+                        .unwrap_or_else(|| !keeps && !self.opens_long_column(port))
+                {
                     self.unfollowed.push(node);
                 }
             }
