@@ -35,8 +35,8 @@ const GATES_A_GATE: usize = 4;
 const GATES_A_CNOT: usize = 50;
 /// What reading a tile and its first survey take for each gate.
 const OUTLAY: u64 = 4;
-/// With fewer tries than this for each gate, only those Toffolis are relaxed that later stages would miss.
-const LEISURE: u64 = 500;
+/// Relaxing a pair takes about 800 tries. All are relaxed if that comes to a tenth of the time at most.
+const STAY_A_PAIR: u64 = 8_000;
 
 type Lift = fn(&mut Net, Name) -> Option<()>;
 
@@ -54,7 +54,7 @@ enum Task {
 enum Aim {
     Drop,
     Relax,
-    Inline,
+    Products,
 }
 
 struct Survey {
@@ -76,7 +76,8 @@ struct Mirrors {
     max_gates: usize,
     /// How many more gates the proofs of mirrors may pass.
     allowance: usize,
-    is_hurried: bool,
+    /// How many pairs there is time to relax.
+    most_pairs: usize,
 }
 
 pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
@@ -103,7 +104,7 @@ pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
         },
         task: None,
         is_stirred: false,
-        is_hurried: (1..LEISURE * tile.graph.len() as u64).contains(&at.draft.stay),
+        most_pairs: (at.draft.stay.wrapping_sub(1) / STAY_A_PAIR) as usize,
         max_gates: MAX_REWRITE_GATES * 7 / 8,
         allowance: GATES_A_GATE * tile.graph.len(),
     }))
@@ -139,8 +140,8 @@ impl Mirrors {
         };
         for name in names.by_ref().take(16 * BATCH) {
             _ = self.net.is_live(name).then(|| lift(&mut self.net, name));
-            self.net.work += 1;
         }
+        self.net.work += BATCH as u64;
         match names.is_empty() {
             true => Task::Lift(round + 1, 0..self.net.names()),
             false => Task::Lift(round, names),
@@ -203,8 +204,8 @@ impl Mirrors {
         let values = Values::new(&self.net);
         let goals = match aim {
             Aim::Drop => dead::goals(&self.net, &values),
-            Aim::Relax => relax::goals(&values, self.is_hurried),
-            Aim::Inline => relax::inlines(&values),
+            Aim::Relax => relax::goals(&values, self.most_pairs),
+            Aim::Products => relax::products(&values),
         };
         let (batches, is_partial) = batch::sort(&values, goals, self.max_gates);
         self.net.work += 6 * values.events.len() as u64;
@@ -225,8 +226,8 @@ impl Mirrors {
                 }
                 (Aim::Drop, false) => Some(Task::Uncontrol(self.classical_atoms())),
                 (Aim::Relax, true) if survey.is_partial => Some(self.survey(Aim::Relax)),
-                (Aim::Relax, _) => Some(self.survey(Aim::Inline)),
-                (Aim::Inline, _) => None,
+                (Aim::Relax, _) => Some(self.survey(Aim::Products)),
+                (Aim::Products, _) => None,
             };
         };
         let Batch { gates, gain, .. } = batch;

@@ -269,6 +269,38 @@ fn a_product_that_is_read_once_is_inlined() {
     judge.assert_equal_to_input();
 }
 
+#[test]
+fn toffolis_that_add_the_same_product_cost_four_whatever_their_targets() {
+    // Phase folding does not see that wire 0 comes back to its value.
+    let round = |at: u32| {
+        let flips = [vec![at + 2, at + 3, 0]];
+        let away = mirror(&flips, &[rz(12_345, 0)], spelt);
+        [toffoli(0, 1, at + 4), away, vec![h(at + 4)]].concat()
+    };
+    let (judge, cnots) = passed((0..4).flat_map(round));
+    assert!(cnots <= 4 * (4 + 2 * 3), "{cnots}");
+    judge.assert_equal_to_input();
+}
+
+#[test]
+fn an_adder_of_margolus_gates_of_either_sign_keeps_only_the_bits_that_are_read() {
+    let spell = |flip: &Flip| match flip[..] {
+        [_, _, _] => {
+            let gates = lowered("rccx", flip);
+            let is_negated = flip[0] % 4 == 0;
+            let negated = gates
+                .iter()
+                .flat_map(|gate| inverse(std::slice::from_ref(gate)));
+            if is_negated { negated.collect() } else { gates }
+        }
+        _ => spelt(flip),
+    };
+    let around = |bits| passed(mirror(&adder(bits), &[rz(12_345, 3)], spell));
+    let (narrow, needed) = around(3);
+    narrow.assert_equal_to_input();
+    assert_eq!(around(7).1, needed);
+}
+
 /// A rotation of `wire` about any axis, controlled by wire 0.
 fn controlled_rotation(wire: u32, rng: &mut SmallRng) -> Vec<Gate> {
     let [axis, angle]: [u64; 2] = [rng.random_range(0..4) * 2 * EIGHTH, rng.random()];

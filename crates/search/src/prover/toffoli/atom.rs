@@ -24,6 +24,8 @@ pub(crate) enum Shape {
     Toffoli,
     /// A Toffoli up to phases, in three CNOTs.
     Margolus,
+    /// A Toffoli without the phase on its controls, or the inverse of that: four CNOTs.
+    Square,
     /// Four CNOTs from two wires in turn onto a third, with opposite rotations between.
     Triad,
     /// A flip with three controls, in 14 CNOTs.
@@ -143,6 +145,7 @@ impl Shape {
             Shape::Gadget => 3,
             Shape::Toffoli => 15,
             Shape::Margolus => 9,
+            Shape::Square => 10,
             Shape::Triad => 7,
             Shape::WideToffoli => 31,
             Shape::WideMargolus => 17,
@@ -156,7 +159,7 @@ impl Shape {
             Shape::Cx => 1,
             Shape::Gadget => 2,
             Shape::Margolus => 3,
-            Shape::Triad => 4,
+            Shape::Triad | Shape::Square => 4,
             Shape::Toffoli | Shape::Maslov(_) => 6,
             Shape::WideMargolus => 7,
             Shape::WideToffoli => 14,
@@ -200,6 +203,11 @@ impl Shape {
                     (Rz, 14),
                 ],
                 &[(Control, 1), (Control, 5), (Rz, 10), (Gadget, 11)],
+                &[(Square, 0)],
+            ],
+            Shape::Square => &[
+                &[(Control, 3), (Control, 7)],
+                &[(Control, 1), (Control, 5)],
                 &[(Square, 0)],
             ],
             Shape::Margolus => &[

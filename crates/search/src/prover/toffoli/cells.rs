@@ -17,7 +17,7 @@ pub(super) struct Cell {
 }
 
 /// A leg that is deeper than this in a cell may be worth turning the cell over.
-const MAX_DEPTH: usize = 2;
+const MAX_DEPTH: usize = 6;
 
 impl Net {
     pub(super) fn cnots<const N: usize>(&mut self) -> [Atom; N] {
@@ -161,8 +161,8 @@ impl Net {
                 leg.atom == cell.closer || annexes.iter().any(|annex| annex.restorer == leg.atom)
             };
             let legs = self.along(wall, true).take_while(|leg| !is_end(leg));
-            let legs = Vec::from_iter(legs.take(2 * depth));
-            if legs.len() < 2 * depth {
+            let legs = Vec::from_iter(legs.take(depth + depth / 2));
+            if legs.len() < depth + depth / 2 {
                 let annex = self.open_cell(legs.last()?.end(true))?;
                 (legs.into_iter()).try_for_each(|leg| self.board(annex, leg))?;
                 annexes.push(annex);

@@ -21,7 +21,7 @@ fn side(groups: impl IntoIterator<Item = std::ops::Range<Name>>) -> ([Name; MAX_
 
 impl Net {
     /// Applies a lemma to whole atoms.
-    pub fn rewrite(&mut self, lemma: &str, left: &[Atom], right: &[Atom]) -> Option<()> {
+    pub fn rewrite(&mut self, lemma: &'static str, left: &[Atom], right: &[Atom]) -> Option<()> {
         let [left, right] = [left, right].map(|atoms| side(atoms.iter().map(|atom| atom.names())));
         self.apply(lemma, &left.0[..left.1], &right.0[..right.1])
     }
@@ -237,28 +237,38 @@ impl Net {
         Some((margolus, phases.into()))
     }
 
-    /// Takes the CNOT that first reads a Margolus gate's target back past that. This leaves a Toffoli on
-    /// the CNOT's target, whose phases are returned. Those of a late one are the inverses of an early one's.
-    pub(super) fn inline(&mut self, margolus: Atom, is_early: bool) -> Option<[Atom; 3]> {
+    /// Takes the CNOT that first reads a Margolus gate's target back past that. Returns the Toffoli that
+    /// this leaves on the CNOT's target.
+    pub(super) fn inline(&mut self, margolus: Atom) -> Option<Atom> {
         let read = self.next_leg(margolus.target(), true)?;
         self.ungroup(read.atom);
-        let toffoli = self.pass_write(margolus, self.atom(read.end(false).0))?;
-        self.lead_with(
-            toffoli,
-            self.wire_of(margolus.leg(0))
-                .min(self.wire_of(margolus.leg(1))),
-        )?;
+        self.pass_write(margolus, self.atom(read.end(false).0))
+    }
+
+    /// As [`Self::relax`], but into a square and the phases on its controls, which all precede it.
+    pub(super) fn split(
+        &mut self,
+        toffoli: Atom,
+        wire: u32,
+        is_early: bool,
+    ) -> Option<(Atom, Vec<Atom>)> {
+        self.lead_with(toffoli, wire)?;
         if !is_early {
             self.rewrite("negate_square", &[toffoli], &[toffoli])?;
         }
         self.ungroup(toffoli);
-        let [second, gadget @ .., first]: [Name; 5] =
-            std::array::from_fn(|at| toffoli.first + 10 + at as Name);
-        Some([
-            self.atom(first),
-            self.atom(second),
-            self.group(Shape::Gadget, &gadget, 0),
-        ])
+        let names = Vec::from_iter(toffoli.names());
+        let square = self.group(Shape::Square, &names[..10], self.time(toffoli.first));
+        let gadget = self.group(Shape::Gadget, &names[11..14], 0);
+        let [first, second] = [14, 10].map(|at| self.atom(names[at]));
+        for (own, legs) in square.legs().zip([
+            [gadget.leg(0), first.leg(0)],
+            [second.leg(0), gadget.leg(1)],
+        ]) {
+            legs.into_iter()
+                .try_for_each(|leg| self.exchange(own, leg))?;
+        }
+        Some((square, vec![first, second, gadget]))
     }
 
     /// The one-qubit gates in a row that start at `first`.

@@ -62,6 +62,8 @@ pub(crate) enum Refusal {
 
 pub(crate) struct Net {
     library: Arc<Library>,
+    /// The lemmas that have been used, by the address of their name.
+    lemmas: FxHashMap<(usize, usize), Option<RuleIx>>,
     /// Those of `rz`, `x`, `h` and `cx`.
     kinds: [Kind; 4],
     gates: Vec<Gate>,
@@ -97,6 +99,7 @@ impl Net {
         Some(Self {
             kinds: [rz?, x?, h?, cx?],
             library,
+            lemmas: FxHashMap::default(),
             gates: Vec::new(),
             edges: vec![[NONE; 2]; wires as usize],
             wires: (0..wires).map(|edge| [edge; 2]).collect(),
@@ -248,9 +251,10 @@ impl Net {
 
     /// Applies a lemma to the gates `left`, and gives what it makes the names `right`. `None`, with
     /// nothing changed, if it does not fit.
-    pub fn apply(&mut self, lemma: &str, left: &[Name], right: &[Name]) -> Option<()> {
+    pub fn apply(&mut self, lemma: &'static str, left: &[Name], right: &[Name]) -> Option<()> {
         let library = self.library.clone();
-        let index = library.need(lemma)?;
+        let known = self.lemmas.entry((lemma.as_ptr().addr(), lemma.len()));
+        let index = (*known.or_insert_with(|| library.need(lemma)))?;
         let rule = library.rule(index)?;
         debug_assert_eq!(
             [rule.left.len(), rule.right.len()],

@@ -28,12 +28,16 @@ pub(crate) enum Goal {
     /// Each of two Margolus gates is undone by the next write on its target, and one CNOT reads that
     /// between. Those CNOTs get the products themselves, whose phases then cancel.
     Inline([Id; 2]),
+    /// Two Toffolis that add the same product, to any wires, lose the phases on their controls.
+    Split([Id; 2]),
 }
 
 impl Goal {
     pub fn events(&self) -> &[Id] {
         match self {
-            Goal::Drop(pair) | Goal::Relax(pair, _) | Goal::Inline(pair) => pair,
+            Goal::Drop(pair) | Goal::Relax(pair, _) | Goal::Inline(pair) | Goal::Split(pair) => {
+                pair
+            }
             Goal::Pool(events) => events,
         }
     }
@@ -144,16 +148,19 @@ impl Sweep<'_> {
                 self.stand(carrier);
             }
         }
-        // What is inlined must be passed while it is whole.
-        let (mut boarders, is_inlined) = (Vec::new(), matches!(goal, Some((_, Goal::Inline(_)))));
-        if let Some(goal) = goal.filter(|_| !is_inlined) {
+        // What will be no classical write any more is passed while it is whole.
+        let (mut boarders, is_broken) = (
+            Vec::new(),
+            matches!(goal, Some((_, Goal::Inline(_) | Goal::Split(_)))),
+        );
+        if let Some(goal) = goal.filter(|_| !is_broken) {
             self.meet(&mut event, id, goal, &mut boarders)?;
         }
         passing.retain(|&carrier| self.carriers[carrier].riders > 0);
         for &carrier in &passing {
             self.pass(carrier, &event, &mut boarders)?;
         }
-        if let Some(goal) = goal.filter(|_| is_inlined) {
+        if let Some(goal) = goal.filter(|_| is_broken) {
             self.meet(&mut event, id, goal, &mut boarders)?;
         }
         // A new cell blocks its wire, so all are opened before the event's own legs leave.
@@ -185,17 +192,30 @@ impl Sweep<'_> {
             goal.events()[0] == id,
             std::mem::take(&mut self.sent[number]),
         );
-        let mut own = vec![event.atom];
-        if let Goal::Relax(_, once) = *goal {
-            let wire = self.values.version(once).wire;
-            if event.atom.shape == Shape::Toffoli && self.values.leg_on(event, once) == 1 {
-                event.versions.swap(0, 1);
+        let wire = |version| self.values.version(version).wire;
+        let lead = match *goal {
+            Goal::Relax(_, once) => wire(once),
+            _ => (event.controls().iter().copied().map(wire).min()).unwrap_or(NONE),
+        };
+        let is_turned = event.atom.shape == Shape::Toffoli && wire(event.versions[1]) == lead;
+        let own = match goal {
+            Goal::Drop(_) | Goal::Pool(_) => vec![event.atom],
+            Goal::Inline(_) => {
+                let toffoli = self.net.inline(event.atom)?;
+                self.net.split(toffoli, lead, is_first)?.1
             }
-            (event.atom, own) = self.net.relax(event.atom, wire, is_first)?;
-        }
-        if let Goal::Inline(_) = goal {
-            own = self.net.inline(event.atom, is_first)?.into();
-        }
+            Goal::Relax(..) | Goal::Split(_) => {
+                let part = if let Goal::Split(_) = goal {
+                    Net::split
+                } else {
+                    Net::relax
+                };
+                let (write, phases) = part(self.net, event.atom, lead, is_first)?;
+                event.atom = write;
+                event.versions.swap(0, usize::from(is_turned));
+                phases
+            }
+        };
         for (&own, rider) in own.iter().zip(arrived) {
             // What a CNOT leaves behind it, if one of the two is negated, is an `x` that stays.
             self.fetch(&rider, &Rider::new(own))?;
