@@ -1,7 +1,7 @@
 //! Compute, use, uncompute: dropping the gates that are later undone, and whose result nothing reads.
 //!
-//! The stage works on whole Toffolis, so it runs before any other has respelt them. It cancels those
-//! that can be brought together, drops the dead pairs of [mirrors](dead), and does both again until
+//! The stage works on whole Toffolis, so it runs before any other has respelt them. It cancels those,
+//! and gadgets, that can be brought together, drops the dead pairs of [mirrors](dead), and does both again until
 //! nothing is left. Then it takes needless [controls](control) off, and last gives the Toffolis that
 //! mirrors have left their relative-phase form.
 
@@ -12,9 +12,11 @@ mod relax;
 
 use regraft_diff::MAX_REWRITE_GATES;
 use regraft_diff::graph::Node;
+use rustc_hash::FxHashMap;
 
 use self::batch::Batch;
-use super::toffoli::starts_zigzag;
+use super::rules::GadgetRules;
+use super::toffoli::{next_turn, starts_zigzag};
 use super::{PassRules, Setting, Stage};
 use crate::prover::Unproved;
 use crate::prover::toffoli::atom::{Atom, Name, Shape};
@@ -22,11 +24,14 @@ use crate::prover::toffoli::net::{Net, Refusal};
 use crate::prover::toffoli::sweep;
 use crate::prover::toffoli::values::Values;
 use crate::reuse::Placer;
+use crate::shape::Tokened;
 
 /// The gates or atoms taken between two looks at the clock.
 const BATCH: usize = 512;
 /// With fewer Toffolis than one for so many gates, the tile is not worth reading.
 const GATES_A_TOFFOLI: usize = 1000;
+/// Unless it has two opposite gadgets for so many.
+const GATES_A_GADGET_PAIR: usize = 40;
 /// About how many gates are consumed by steps in the time of one try.
 const WORK_A_TRY: u64 = 2;
 /// The proofs of mirrors may pass this many gates for each of the tile's, and for each CNOT that they
@@ -37,11 +42,23 @@ const GATES_A_CNOT: usize = 50;
 const OUTLAY: u64 = 4;
 /// Relaxing a pair takes about 800 tries. All are relaxed if that comes to a tenth of the time at most.
 const STAY_A_PAIR: u64 = 8_000;
+/// A sweep cannot be broken off, and takes about 40 tries a gate. It may have a quarter of the time.
+const STAY_A_GATE: u64 = 160;
 
 type Lift = fn(&mut Net, Name) -> Option<()>;
 
+/// Toffolis first, so that no part of one is taken for a smaller atom. Wide gates are made of those.
+const ALL_LIFTS: &[Lift] = &[
+    Net::lift_toffoli,
+    Net::lift_margolus,
+    Net::lift_triad,
+    Net::lift_gadget,
+    Net::lift_wide,
+    Net::lift_maslov,
+    Net::lift_commutator,
+];
+
 enum Task {
-    /// Toffolis first, so that no part of one is taken for a smaller atom.
     Lift(usize, std::ops::Range<Name>),
     /// These atoms, last first.
     Cancel(Vec<Atom>),
@@ -69,6 +86,7 @@ struct Survey {
 struct Mirrors {
     net: Net,
     lifts: &'static [Lift],
+    has_toffolis: bool,
     task: Option<Task>,
     /// Whether a mirror has lost gates, or has turned out too large, since the last survey.
     is_stirred: bool,
@@ -80,32 +98,50 @@ struct Mirrors {
     most_pairs: usize,
 }
 
+/// Whether many gadgets have an opposite one on the same wires, as where a Fourier transform is undone.
+fn has_opposite_gadgets(kinds: GadgetRules, tile: &Tokened) -> bool {
+    let mut counts = FxHashMap::<_, [usize; 2]>::default();
+    for node in tile.graph.nodes() {
+        let wires = tile.graph.wires(node);
+        if let Some([rz, _]) =
+            next_turn(kinds, tile, node).filter(|&[_, next]| tile.graph.wires(next) == wires)
+        {
+            let angle = tile.graph.op(rz).angle.shadow() as i64;
+            let key = (
+                wires[0].min(wires[1]),
+                wires[0].max(wires[1]),
+                angle.unsigned_abs(),
+            );
+            counts.entry(key).or_default()[usize::from(angle < 0)] += 1;
+        }
+    }
+    let pairs: usize = counts.values().map(|&[plus, minus]| plus.min(minus)).sum();
+    pairs * GATES_A_GADGET_PAIR > tile.graph.len()
+}
+
 pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
     let (tile, kinds) = (&at.draft.tile, at.rules.gadgets.filter(|_| at.is_free())?);
-    let is_toffoli = |&node: &Node| starts_zigzag(kinds, tile, node);
     at.draft.library.has_stage("mirrors").then_some(())?;
-    tile.graph
-        .nodes()
-        .filter(is_toffoli)
-        .nth(1 + tile.graph.len() / GATES_A_TOFFOLI)?;
+    let mut zigzags = (tile.graph.nodes()).filter(|&node| starts_zigzag(kinds, tile, node));
+    let has_toffolis = zigzags
+        .nth(1 + tile.graph.len() / GATES_A_TOFFOLI)
+        .is_some();
+    (has_toffolis || has_opposite_gadgets(kinds, tile)).then_some(())?;
+    let stay = Some(at.draft.stay)
+        .filter(|&stay| stay > 0)
+        .unwrap_or(u64::MAX);
     Some(Box::new(Mirrors {
         net: Net::new(at.draft.library.clone(), tile.graph.wire_count())?,
-        lifts: match at.draft.library.has_stage("wide_mirrors") {
-            true => &[
-                Net::lift_toffoli,
-                Net::lift_margolus,
-                Net::lift_triad,
-                Net::lift_gadget,
-                Net::lift_wide,
-                Net::lift_maslov,
-                Net::lift_commutator,
-            ],
-            false => &[Net::lift_toffoli, Net::lift_margolus, Net::lift_gadget],
+        lifts: match (has_toffolis, at.draft.library.has_stage("wide_mirrors")) {
+            (true, true) => ALL_LIFTS,
+            (true, false) => &[Net::lift_toffoli, Net::lift_margolus, Net::lift_gadget],
+            (false, _) => &[Net::lift_gadget],
         },
+        has_toffolis,
         task: None,
         is_stirred: false,
-        most_pairs: (at.draft.stay.wrapping_sub(1) / STAY_A_PAIR) as usize,
-        max_gates: MAX_REWRITE_GATES * 7 / 8,
+        most_pairs: (stay / STAY_A_PAIR) as usize,
+        max_gates: (MAX_REWRITE_GATES * 7 / 8).min((stay / STAY_A_GATE) as usize),
         allowance: GATES_A_GATE * tile.graph.len(),
     }))
 }
@@ -123,7 +159,7 @@ impl Stage for Mirrors {
         self.task = Some(match self.task.take() {
             None => Task::Lift(0, 0..self.net.names()),
             Some(Task::Lift(round, names)) => self.lift(round, names),
-            Some(Task::Cancel(atoms)) => self.cancel(atoms, placer),
+            Some(Task::Cancel(atoms)) => self.cancel(atoms, placer)?,
             Some(Task::Prove(survey)) => self.prove(survey, placer)?,
             Some(Task::Uncontrol(atoms)) => self.uncontrol(atoms, placer)?,
         });
@@ -136,7 +172,7 @@ impl Mirrors {
     fn lift(&mut self, round: usize, mut names: std::ops::Range<Name>) -> Task {
         let Some(lift) = self.lifts.get(round) else {
             self.shorten_words();
-            return Task::Cancel(self.classical_atoms());
+            return Task::Cancel(self.wide_atoms());
         };
         for name in names.by_ref().take(16 * BATCH) {
             _ = self.net.is_live(name).then(|| lift(&mut self.net, name));
@@ -159,21 +195,23 @@ impl Mirrors {
         }
     }
 
-    /// Those with controls, last first.
-    fn classical_atoms(&mut self) -> Vec<Atom> {
+    /// Gadgets, and flips with controls. Last first.
+    fn wide_atoms(&mut self) -> Vec<Atom> {
         let net = &self.net;
         let atoms =
             (0..net.names()).filter(|&name| net.is_live(name) && net.atom(name).first == name);
         let atoms = atoms.map(|name| net.atom(name));
         let mut atoms: Vec<_> = atoms
-            .filter(|atom| atom.shape.is_classical() && atom.width() > 1)
+            .filter(|atom| {
+                atom.shape == Shape::Gadget || atom.shape.is_classical() && atom.width() > 1
+            })
             .collect();
         atoms.sort_by_key(|atom| std::cmp::Reverse(net.time(atom.first)));
         self.net.work += atoms.len() as u64;
         atoms
     }
 
-    fn cancel(&mut self, mut atoms: Vec<Atom>, placer: &mut Placer<'_, '_>) -> Task {
+    fn cancel(&mut self, mut atoms: Vec<Atom>, placer: &mut Placer<'_, '_>) -> Option<Task> {
         for late in std::iter::from_fn(|| atoms.pop()).take(BATCH) {
             self.net.work += 4;
             let Some(early) = self.net.twin(late) else {
@@ -195,9 +233,9 @@ impl Mirrors {
             }
         }
         if !atoms.is_empty() {
-            return Task::Cancel(atoms);
+            return Some(Task::Cancel(atoms));
         }
-        self.survey(Aim::Drop)
+        self.has_toffolis.then(|| self.survey(Aim::Drop))
     }
 
     fn survey(&mut self, aim: Aim) -> Task {
@@ -222,9 +260,9 @@ impl Mirrors {
             return match (survey.aim, std::mem::take(&mut self.is_stirred)) {
                 (Aim::Drop, true) => {
                     self.shorten_words();
-                    Some(Task::Cancel(self.classical_atoms()))
+                    Some(Task::Cancel(self.wide_atoms()))
                 }
-                (Aim::Drop, false) => Some(Task::Uncontrol(self.classical_atoms())),
+                (Aim::Drop, false) => Some(Task::Uncontrol(self.wide_atoms())),
                 (Aim::Relax, true) if survey.is_partial => Some(self.survey(Aim::Relax)),
                 (Aim::Relax, _) => Some(self.survey(Aim::Products)),
                 (Aim::Products, _) => None,

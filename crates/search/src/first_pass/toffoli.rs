@@ -68,15 +68,20 @@ pub(super) fn is_end(kinds: GadgetRules, tile: &Tokened, cnot: Node, forwards: b
     chain.count() % 2 == 0
 }
 
+/// The rotation that is next on a CNOT's target, and the CNOT onto that wire after it.
+pub(super) fn next_turn(kinds: GadgetRules, tile: &Tokened, cnot: Node) -> Option<[Node; 2]> {
+    (tile.token(cnot).kind() == kinds.cnot).then_some(())?;
+    let rz = tile.beside(target(cnot), true)?;
+    let after = (tile.token(rz.node()).kind() == kinds.rz).then(|| tile.beside(rz, true))??;
+    (after.side() == 1).then_some([rz.node(), after.node()])
+}
+
 /// Whether `node` is the first of three CNOTs onto one wire, the outer two alike, with opposite eighths or
 /// sixteenths between. Each gate with two or three controls has such, exact or not.
 pub(super) fn starts_zigzag(kinds: GadgetRules, tile: &Tokened, node: Node) -> bool {
     let next = |cnot: Node| {
-        (tile.token(cnot).kind() == kinds.cnot).then_some(())?;
-        let rz = tile.beside(target(cnot), true)?;
-        let turns = (tile.token(rz.node()).kind() == kinds.rz).then(|| tile.graph.op(rz.node()))?;
-        let after = tile.beside(rz, true).filter(|port| port.side() == 1)?;
-        Some((turns.angle.as_turns()?, after.node()))
+        let [rz, after] = next_turn(kinds, tile, cnot)?;
+        Some((tile.graph.op(rz).angle.as_turns()?, after))
     };
     let zigzag = next(node).and_then(|(one, second)| Some((one, next(second)?)));
     zigzag.is_some_and(|(one, (two, third))| {

@@ -287,7 +287,7 @@ fn an_adder_of_margolus_gates_of_either_sign_keeps_only_the_bits_that_are_read()
     let spell = |flip: &Flip| match flip[..] {
         [_, _, _] => {
             let gates = lowered("rccx", flip);
-            let is_negated = flip[0] % 4 == 0;
+            let is_negated = flip[0].is_multiple_of(4);
             let negated = gates
                 .iter()
                 .flat_map(|gate| inverse(std::slice::from_ref(gate)));
@@ -299,6 +299,22 @@ fn an_adder_of_margolus_gates_of_either_sign_keeps_only_the_bits_that_are_read()
     let (narrow, needed) = around(3);
     narrow.assert_equal_to_input();
     assert_eq!(around(7).1, needed);
+}
+
+#[test]
+fn a_fourier_transform_that_is_undone_keeps_only_the_wires_that_are_read() {
+    let around = |wires: u32| {
+        let row = |wire: u32| {
+            let phases =
+                (0..wire).flat_map(move |other| gadget(EIGHTH >> (wire - other), other, wire));
+            phases.chain([h(wire)])
+        };
+        let transform = Vec::from_iter((0..wires).flat_map(row));
+        passed([transform.clone(), vec![rz(12_345, 2)], inverse(&transform)].concat())
+    };
+    let (narrow, needed) = around(6);
+    narrow.assert_equal_to_input();
+    assert_eq!(around(30).1, needed);
 }
 
 /// A rotation of `wire` about any axis, controlled by wire 0.

@@ -3,7 +3,7 @@
 //! The legs on a wire that do not commute with a flip are *walls*. Two equal writes with no wall between
 //! them are dead. Their own controls then fall as walls, and so do phases that sum to nothing.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 
 use rustc_hash::FxHashMap;
 
@@ -24,23 +24,25 @@ struct Search<'a> {
     links: Vec<Vec<[u32; 2]>>,
     /// The writes after a wall that have no match yet.
     gaps: FxHashMap<Wall, FxHashMap<Term, Id>>,
-    /// Those whose walls have yet to fall.
-    due: VecDeque<Goal>,
+    /// Those whose walls have yet to fall, by their width and first event.
+    due: BTreeMap<(Id, Id), Goal>,
     is_taken: Vec<bool>,
 }
 
-/// In an order in which each needs only earlier ones.
+/// Each needs only earlier ones. Narrow ones go first, so that a mirror that is too large for one rewrite
+/// loses its inner part.
 pub(super) fn goals(net: &Net, values: &Values) -> Vec<Goal> {
     let mut search = Search {
         values,
         links: Vec::new(),
         gaps: FxHashMap::default(),
-        due: pools(net, values).into(),
+        due: BTreeMap::new(),
         is_taken: vec![false; values.events.len()],
     };
+    (pools(net, values).into_iter()).for_each(|goal| search.add(goal));
     (0..values.wires.len() as u32).for_each(|wire| search.read(wire));
     let mut goals = Vec::new();
-    while let Some(goal) = search.due.pop_front() {
+    while let Some((_, goal)) = search.due.pop_first() {
         for event in goal.events().iter().map(|&event| values.event(event)) {
             for leg in event.atom.legs().filter(|leg| leg.axis() != Some(Axis::X)) {
                 let wire = values.version(event.versions[leg.index]).wire;
@@ -131,6 +133,11 @@ fn keep_useful(values: &Values, mut goals: Vec<Goal>) -> Vec<Goal> {
 }
 
 impl Search<'_> {
+    fn add(&mut self, goal: Goal) {
+        let (first, last) = (goal.events()[0], goal.events()[goal.events().len() - 1]);
+        self.due.insert((last - first, first), goal);
+    }
+
     fn read(&mut self, wire: u32) {
         let on = &self.values.wires[wire as usize];
         let (mut wall, mut gap) = (0, FxHashMap::default());
@@ -145,7 +152,7 @@ impl Search<'_> {
             } else if event.atom.shape != Shape::X {
                 let key = self.key(event);
                 match gap.remove(&key) {
-                    Some(early) => self.due.push_back(Goal::Drop([early, id])),
+                    Some(early) => self.add(Goal::Drop([early, id])),
                     None => _ = gap.insert(key, id),
                 }
             }
@@ -175,16 +182,13 @@ impl Search<'_> {
         let mut gaps =
             [before, wall].map(|wall| self.gaps.remove(&(wire, wall)).unwrap_or_default());
         gaps.sort_by_key(|gap| gap.len());
-        let ([small, mut gap], mut pairs) = (gaps, Vec::new());
+        let [small, mut gap] = gaps;
         for (key, one) in small {
             match gap.remove(&key) {
-                Some(other) => pairs.push([one.min(other), one.max(other)]),
+                Some(other) => self.add(Goal::Drop([one.min(other), one.max(other)])),
                 None => _ = gap.insert(key, one),
             }
         }
-        // Inner pairs first, so that outer ones need not pass them.
-        pairs.sort_unstable_by_key(|&[_, late]| late);
-        self.due.extend(pairs.into_iter().map(Goal::Drop));
         self.settle((wire, before), gap);
     }
 
@@ -209,7 +213,7 @@ impl Search<'_> {
                 || early.atom.shape == Shape::WideToffoli);
         is_inverse.then(|| {
             (pair.iter()).for_each(|&event| self.is_taken[event as usize] = true);
-            self.due.push_back(Goal::Drop(pair));
+            self.add(Goal::Drop(pair));
         })
     }
 }

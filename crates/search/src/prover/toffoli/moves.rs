@@ -148,9 +148,12 @@ impl Net {
     pub fn are_alike(&self, one: Atom, other: Atom) -> bool {
         let has =
             |ours: usize, theirs| self.wire_of(one.leg(ours)) == self.wire_of(other.leg(theirs));
+        let angle = |atom: Atom| atom.rotation().map(|rz| self.angle(rz));
         one.shape.inverse() == other.shape
             && ((0..one.width()).all(|leg| has(leg, leg))
+                || one.shape == Shape::Gadget && has(0, 1) && has(1, 0)
                 || one.shape == Shape::Toffoli && has(0, 1) && has(1, 0) && has(2, 2))
+            && (angle(one).zip(angle(other))).is_none_or(|(one, other)| *one == -other)
     }
 
     /// The earlier atom that `late` can be brought back to, and cancels.
@@ -171,6 +174,10 @@ impl Net {
 
     /// Brings an atom to its inverse, and cancels them.
     pub fn cancel(&mut self, early: Atom, late: Atom) -> Option<()> {
+        if early.shape == Shape::Gadget {
+            self.merge(early, late)?;
+            return self.clear(early);
+        }
         if early.target().axis().is_none() {
             let word = self.shorten(self.beside(early.target().end(true), true))?;
             (word.into_iter()).try_for_each(|x| self.pass_cube_with_x(x, late))?;

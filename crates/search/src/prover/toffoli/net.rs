@@ -79,12 +79,23 @@ pub(crate) struct Net {
     pub work: u64,
 }
 
-#[derive(Default)]
 struct Undo {
+    /// The attempt ends when there are so many steps, since no rewrite could hold them.
+    most_steps: usize,
     /// How many origins there were when the attempt began.
     origins: u32,
     /// The gates of that time that it has changed, as they were.
     gates: Vec<(Name, Gate)>,
+}
+
+impl Default for Undo {
+    fn default() -> Self {
+        Self {
+            most_steps: usize::MAX,
+            origins: 0,
+            gates: Vec::new(),
+        }
+    }
 }
 
 fn port((name, side): End) -> u32 {
@@ -261,6 +272,7 @@ impl Net {
             [left.len(), right.len()],
             "{lemma}"
         );
+        (self.steps.len() < self.undo.most_steps).then_some(())?;
         let mut fit = self.fit(rule, left)?;
         let step = self.steps.len() as u32;
         self.steps.push(Step {
@@ -380,7 +392,11 @@ impl Net {
             (self.steps.len(), self.consumed.len(), self.origins.len());
         let (gates, edges) = (self.gates.len(), self.edges.len());
         self.undo.origins = origins as u32;
-        let derived = derive(self).ok_or(Refusal::Underived);
+        self.undo.most_steps = steps + MAX_REWRITE_STEPS;
+        let derived = derive(self).ok_or(match self.steps.len() < self.undo.most_steps {
+            true => Refusal::Underived,
+            false => Refusal::TooLarge(2 * MAX_REWRITE_GATES),
+        });
         let placed = derived.and_then(|()| self.place(steps, placer));
         let edited = std::mem::take(&mut self.undo).gates;
         if placed.is_ok() {
