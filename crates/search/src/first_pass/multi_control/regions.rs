@@ -13,7 +13,8 @@ use crate::prover::path_sum::{Gate, PathSum, Stuck};
 const MAX_SKIPPED: usize = 512;
 /// How many cubes a survey may handle at first, and for each gate that it runs.
 const FUEL: [usize; 2] = [4096, 24];
-/// In a shorter survey, a wire that is not at rest is more likely an ancilla than one only added to.
+/// In a shorter survey, a wire that is not at rest is more likely an ancilla than one only added to,
+/// unless it goes on in another basis.
 const LEAST_RUN_FOR_SINKS: usize = 500;
 /// Narrower cubes are those of Toffolis, which other stages know.
 const LEAST_DEGREE: u32 = 3;
@@ -71,6 +72,8 @@ struct Survey {
     sum: PathSum<()>,
     tracks: Vec<Track>,
     blocked: u64,
+    /// Those that a Hadamard has opened for good.
+    opened: u64,
     barriers: Vec<Time>,
     run: usize,
 }
@@ -188,7 +191,12 @@ impl Surveyor {
     /// Moves the cut on, and returns the regions on the way that hold wide gates.
     pub fn advance(&mut self, graph: &Graph, most_gates: usize) -> Vec<Region> {
         let survey = self.survey(graph, most_gates);
-        let lengths = self.cut(&survey.tracks, survey.run >= LEAST_RUN_FOR_SINKS);
+        let may_sink = if survey.run < LEAST_RUN_FOR_SINKS {
+            survey.opened
+        } else {
+            u64::MAX
+        };
+        let lengths = self.cut(&survey.tracks, may_sink);
         let regions = self.regions(graph, &survey.tracks, &lengths);
         let ends = |lengths: Vec<usize>| {
             let last = |(track, length): (&Track, usize)| Some(track.stops[..length].last()?.0);
@@ -224,6 +232,7 @@ impl Surveyor {
             sum: PathSum::of_values(FUEL[0]),
             tracks: Vec::new(),
             blocked: 0,
+            opened: 0,
             barriers: Vec::new(),
             run: 0,
         };
@@ -313,6 +322,7 @@ impl Surveyor {
                 .for_each(|&time| self.entries[time as usize].is_barrier = true);
             survey.barriers.extend(barriers);
             survey.blocked |= wires | opened;
+            survey.opened |= opened;
             return;
         }
         for wire in wires_in(wires) {
@@ -339,8 +349,9 @@ impl Surveyor {
         }
     }
 
-    /// How many gates of each track lie before the last cut at which all are at rest.
-    fn cut(&self, tracks: &[Track], has_sinks: bool) -> Vec<usize> {
+    /// How many gates of each track lie before the last cut at which all are at rest. A wire of
+    /// `may_sink` that has long been added to is at rest if it holds nothing of any other such.
+    fn cut(&self, tracks: &[Track], may_sink: u64) -> Vec<usize> {
         let last_rest = |track: &Track, barred: u64, length: usize| {
             (track.stops[..length].iter())
                 .rposition(|stop| stop.1 & barred == 0)
@@ -348,14 +359,14 @@ impl Surveyor {
         };
         let is_sink = |&(track, _): &(&Track, Wire)| {
             let closed = track.stops.iter().rposition(|stop| stop.1 != u64::MAX);
-            has_sinks
-                && closed.is_some_and(|closed| 2 * last_rest(track, u64::MAX, closed + 1) <= closed)
+            closed.is_some_and(|closed| 2 * last_rest(track, u64::MAX, closed + 1) <= closed)
         };
         let sinks = tracks
             .iter()
             .zip(0..)
             .filter(is_sink)
-            .fold(0u64, |sinks, (_, wire)| sinks | 1 << wire);
+            .fold(0u64, |sinks, (_, wire)| sinks | 1 << wire)
+            & may_sink;
         let mut lengths = Vec::from_iter(tracks.iter().map(|track| track.stops.len()));
         let mut due = Vec::from_iter(lengths.iter().copied().enumerate());
         while let Some((wire, most)) = due.pop() {
