@@ -180,7 +180,9 @@ impl FirstPass {
             Some((stage, _)) => stage.finish(setting),
             None => STAGES[self.place].1(setting),
         };
-        let allowance = Allowance::new(draft.cost, self.notes.time, self.notes.is_late);
+        let is_late =
+            self.notes.is_late || next.as_ref().is_some_and(|stage| stage.is_unrivalled());
+        let allowance = Allowance::new(draft.cost, self.notes.time, is_late);
         match next.filter(|stage| allowance.covers(stage.outlay())) {
             Some(stage) => {
                 self.waiting = stage.gates(rules, draft, &mut || self.order.last_first(draft));

@@ -78,6 +78,10 @@ pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
 }
 
 impl Stage for MultiControls {
+    fn is_unrivalled(&self) -> bool {
+        true
+    }
+
     fn take(&mut self, _: &PassRules, placer: &mut Placer<'_, '_>, node: Node, _: &mut Vec<Node>) {
         self.surveyor.push(&placer.draft.tile.graph, node);
     }

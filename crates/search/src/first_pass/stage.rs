@@ -19,6 +19,11 @@ pub(crate) trait Stage: Send {
         0
     }
 
+    /// Whether it removes only what no later stage would, and so may earn as much time as a late one.
+    fn is_unrivalled(&self) -> bool {
+        false
+    }
+
     /// The gates to take, last first, given all of the tile's. Where a stage depends on their order,
     /// its wins must consume only gates before the one taken.
     fn gates(&self, _: &PassRules, _: &Draft, all: &mut dyn FnMut() -> Vec<Node>) -> Vec<Node> {
