@@ -33,7 +33,7 @@ pub(crate) struct Draft {
     /// Where the gates stand in their routing.
     pub routing: Standing,
     pub backlog: Backlog,
-    rotations: SpareRotations,
+    pub rotations: SpareRotations,
     /// How many windows each gate has been in.
     pub wear: Vec<u32>,
     /// Built at first use, which spares the first pass its upkeep.

@@ -34,6 +34,11 @@ impl SpareRotations {
         }
     }
 
+    /// The T gates that any win may add.
+    pub fn t_count(&self) -> usize {
+        self.common.t.max(0) as usize
+    }
+
     /// `None` if `rewrite` adds more rotations than it may spend.
     pub fn inherit(
         &self,

@@ -96,6 +96,8 @@ struct Mirrors {
     allowance: usize,
     /// How many pairs there is time to relax.
     most_pairs: usize,
+    /// The T gates that relaxing may add. Later stages need some too.
+    spare_t: usize,
 }
 
 /// Whether many gadgets have an opposite one on the same wires, as where a Fourier transform is undone.
@@ -140,6 +142,7 @@ pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
         has_toffolis,
         task: None,
         is_stirred: false,
+        spare_t: 0,
         most_pairs: (stay / STAY_A_PAIR) as usize,
         max_gates: (MAX_REWRITE_GATES * 7 / 8).min((stay / STAY_A_GATE) as usize),
         allowance: GATES_A_GATE * tile.graph.len(),
@@ -156,6 +159,7 @@ impl Stage for Mirrors {
     }
 
     fn advance(&mut self, _: &PassRules, placer: &mut Placer<'_, '_>) -> Option<()> {
+        self.spare_t = placer.draft.rotations.t_count() * 3 / 4;
         self.task = Some(match self.task.take() {
             None => Task::Lift(0, 0..self.net.names()),
             Some(Task::Lift(round, names)) => self.lift(round, names),
@@ -242,7 +246,7 @@ impl Mirrors {
         let values = Values::new(&self.net);
         let goals = match aim {
             Aim::Drop => dead::goals(&self.net, &values),
-            Aim::Relax => relax::goals(&values, self.most_pairs),
+            Aim::Relax => relax::goals(&values, self.most_pairs, self.spare_t),
             Aim::Products => relax::products(&values),
         };
         let (batches, is_partial) = batch::sort(&values, goals, self.max_gates);

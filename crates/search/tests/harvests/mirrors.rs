@@ -254,6 +254,18 @@ fn gates_with_three_controls_are_dropped_or_cost_seven() {
 }
 
 #[test]
+fn gates_with_three_controls_cost_six_where_dead_toffolis_pay_for_the_t_gates() {
+    let wide = (0..20).map(|at| [0, 2, 3, 5].map(|by| (at + by) % 7).to_vec());
+    let flips = Vec::from_iter(
+        wide.flat_map(|flip| [vec![flip[3], flip[0], 7], vec![flip[3], flip[1], 8], flip]),
+    );
+    let middle: Vec<Gate> = (0..7).map(|wire| rz(12_345, wire)).collect();
+    let (judge, cnots) = passed(mirror(&flips, &middle, spelt));
+    assert!(cnots <= 2 * 6 * 20, "{cnots}");
+    judge.assert_equal_to_input();
+}
+
+#[test]
 fn a_product_that_is_read_once_is_inlined() {
     let borrowing = |at: u32| {
         let [a, b, c, target] = [0, 2, 3, 5].map(|by| (at + by) % 7);

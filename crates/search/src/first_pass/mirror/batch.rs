@@ -74,6 +74,7 @@ fn gain(values: &Values, goal: &Goal) -> usize {
     let shape = values.event(goal.events()[0]).atom.shape;
     match goal {
         Goal::Relax(..) => 2 * (shape.cnots() - shape.relaxed().cnots()),
+        Goal::Shorten(_) => 2 * (shape.cnots() - Shape::Maslov(true).cnots()),
         Goal::Inline(_) | Goal::Split(_) => 4,
         _ => goal.events().len() * shape.cnots(),
     }
@@ -128,7 +129,9 @@ impl Sorter<'_> {
             for leg in late.atom.legs() {
                 match goal {
                     _ if leg.is_read() => self.carry(pair[0], pair[1], late.versions[leg.index]),
-                    Goal::Relax(..) => self.due.push([late.before(), early.after]),
+                    Goal::Relax(..) | Goal::Shorten(_) => {
+                        self.due.push([late.before(), early.after])
+                    }
                     Goal::Inline(_) | Goal::Split(_) => {
                         (pair.iter())
                             .for_each(|&id| self.cover(id, id, self.values.event(id).after));

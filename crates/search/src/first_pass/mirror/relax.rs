@@ -10,11 +10,13 @@ use crate::prover::toffoli::values::{Event, Id, Term, Values, mix};
 const MAX_PASSED: isize = 4;
 /// So many Toffolis in a row on one target cost less in a stack than relaxed.
 const MIN_STACK: usize = 32;
+const T_A_MASLOV_PAIR: usize = 16;
 /// The same against losing only the phase on their controls.
 const MIN_STACK_UNSPLIT: usize = 4;
 
-/// The narrowest first. Of more than `most`, only those that later stages would miss.
-pub(super) fn goals(values: &Values, most: usize) -> Vec<Goal> {
+/// The narrowest first. Of more than `most`, only those that later stages would miss. They may add up to
+/// `spare_t` T gates.
+pub(super) fn goals(values: &Values, most: usize, mut spare_t: usize) -> Vec<Goal> {
     let (mut open, mut goals) = (FxHashMap::default(), Vec::new());
     let is_left = left_to_later_stages(values, MIN_STACK);
     for (event, id) in values.events.iter().zip(0..) {
@@ -24,6 +26,14 @@ pub(super) fn goals(values: &Values, most: usize) -> Vec<Goal> {
         }
         let controls = product(values, event);
         match open.remove(&(controls, values.value(event.before()).0)) {
+            Some(early)
+                if shape == Shape::WideToffoli
+                    && spare_t >= T_A_MASLOV_PAIR
+                    && values.value(values.event(early).after) == values.value(event.before()) =>
+            {
+                spare_t -= T_A_MASLOV_PAIR;
+                goals.push(Goal::Shorten([early, id]));
+            }
             Some(early) => goals.push(Goal::Relax([early, id], used_once(values, [early, id]))),
             None => _ = open.insert((controls, values.value(event.after).0), id),
         }

@@ -25,6 +25,8 @@ pub(crate) enum Goal {
     /// Two exact gates, of which the second restores the target's value, take their relative-phase
     /// form. Toffolis then use the control on the wire of this version only once.
     Relax([Id; 2], Id),
+    /// The same for two gates with three controls, into `rc3x`. Their target is not negated between them.
+    Shorten([Id; 2]),
     /// Each of two Margolus gates is undone by the next write on its target, and one CNOT reads that
     /// between. Those CNOTs get the products themselves, whose phases then cancel.
     Inline([Id; 2]),
@@ -35,9 +37,11 @@ pub(crate) enum Goal {
 impl Goal {
     pub fn events(&self) -> &[Id] {
         match self {
-            Goal::Drop(pair) | Goal::Relax(pair, _) | Goal::Inline(pair) | Goal::Split(pair) => {
-                pair
-            }
+            Goal::Drop(pair)
+            | Goal::Relax(pair, _)
+            | Goal::Shorten(pair)
+            | Goal::Inline(pair)
+            | Goal::Split(pair) => pair,
             Goal::Pool(events) => events,
         }
     }
@@ -204,13 +208,12 @@ impl Sweep<'_> {
                 let toffoli = self.net.inline(event.atom)?;
                 self.net.split(toffoli, lead, is_first)?.1
             }
-            Goal::Relax(..) | Goal::Split(_) => {
-                let part = if let Goal::Split(_) = goal {
-                    Net::split
-                } else {
-                    Net::relax
+            _ => {
+                let (write, phases) = match goal {
+                    Goal::Split(_) => self.net.split(event.atom, lead, is_first)?,
+                    Goal::Shorten(_) => self.net.relax_to_maslov(event.atom, is_first)?,
+                    _ => self.net.relax(event.atom, lead, is_first)?,
                 };
-                let (write, phases) = part(self.net, event.atom, lead, is_first)?;
                 event.atom = write;
                 event.versions.swap(0, usize::from(is_turned));
                 phases

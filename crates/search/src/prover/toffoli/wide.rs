@@ -242,6 +242,39 @@ impl Net {
         Some((relaxed, phases))
     }
 
+    /// As [`Net::relax`], but to `rc3x` or its inverse. That has a CNOT less, and eight T gates.
+    pub(super) fn relax_to_maslov(
+        &mut self,
+        gate: Atom,
+        is_early: bool,
+    ) -> Option<(Atom, Vec<Atom>)> {
+        let (relaxed, mut phases) = self.relax_wide(gate, is_early)?;
+        let maslov = self.fresh(Shape::Maslov(is_early), self.time(gate.first));
+        let shapes = [Shape::Rz, Shape::Triad, Shape::Rz, Shape::Rz, Shape::Gadget];
+        let made @ [rz, triad, a, b, gadget] = shapes.map(|shape| self.fresh(shape, 0));
+        let [open, cnot, close] = [Shape::H, Shape::Cx, Shape::H].map(|shape| self.fresh(shape, 0));
+        match is_early {
+            true => self.rewrite(
+                "expose_inverse_product",
+                &[relaxed],
+                &[maslov, rz, triad, open, cnot, close],
+            )?,
+            false => self.rewrite(
+                "expose_product",
+                &[relaxed],
+                &[open, cnot, close, triad, rz, maslov],
+            )?,
+        }
+        if is_early {
+            self.rewrite("peel_late_cz", &[cnot, close], &[close, a, b, gadget])?;
+        } else {
+            self.rewrite("peel_early_cz", &[open, cnot], &[a, b, gadget, open])?;
+        }
+        self.rewrite("cancel_h", &[open, close], &[])?;
+        phases.extend(made);
+        Some((maslov, phases))
+    }
+
     /// Takes an `x` past the target of the exact gate that it precedes.
     pub(super) fn pass_cube_with_x(&mut self, x: Name, gate: Atom) -> Option<()> {
         let cube = Vec::from_iter(gate.names().skip(CUBE));
