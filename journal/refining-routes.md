@@ -73,6 +73,14 @@ lack of its own time. Laps now go on while their sum over all tiles pays.
 Later runs of the last setting left 60,277 to 64,502 at twice the load, so this is weak evidence. On one thread, repeating changed nothing, and
 laps that grow threefold or fivefold, not twelvefold, were 0.5 to 3% worse.
 
+## Runs of seconds
+
+At 3 s on a crowded machine, two of 33 untuned circuits came back unchanged where the release had removed 30 and 60%: their one region was still being searched at the
+deadline. A region now takes the best route that it has once its stay has fallen to a third.
+
+The release is still ahead on 14 of the 33 at 3 s, against a build without link-time optimisation. I tried putting the first pass first again below 150 tries a gate, and ending a lap that gains slowly. At 2M tries that
+was worse on nine of 14 circuits, by up to 48%, and better on four, so I dropped it.
+
 ## What is left
 
 - The first lap of a tile of up to 520,000 gates is one worker's, at about 50 µs a gate.
