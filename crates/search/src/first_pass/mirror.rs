@@ -41,9 +41,9 @@ const GATES_A_CNOT: usize = 50;
 /// What reading a tile and its first survey take for each gate.
 const OUTLAY: u64 = 4;
 /// Relaxing a pair takes about 800 tries. All are relaxed if that comes to a tenth of the time at most.
-const STAY_A_PAIR: u64 = 8_000;
+const TIME_A_PAIR: u64 = 8_000;
 /// A sweep cannot be broken off, and takes about 40 tries a gate. It may have a quarter of the time.
-const STAY_A_GATE: u64 = 160;
+const TIME_A_GATE: u64 = 160;
 
 type Lift = fn(&mut Net, Name) -> Option<()>;
 
@@ -129,9 +129,7 @@ pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
         .nth(1 + tile.graph.len() / GATES_A_TOFFOLI)
         .is_some();
     (has_toffolis || has_opposite_gadgets(kinds, tile)).then_some(())?;
-    let stay = Some(at.draft.stay)
-        .filter(|&stay| stay > 0)
-        .unwrap_or(u64::MAX);
+    let time = at.notes.time.unwrap_or(u64::MAX);
     Some(Box::new(Mirrors {
         net: Net::new(at.draft.library.clone(), tile.graph.wire_count())?,
         lifts: match (has_toffolis, at.draft.library.has_stage("wide_mirrors")) {
@@ -143,8 +141,8 @@ pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
         task: None,
         is_stirred: false,
         spare_t: 0,
-        most_pairs: (stay / STAY_A_PAIR) as usize,
-        max_gates: (MAX_REWRITE_GATES * 7 / 8).min((stay / STAY_A_GATE) as usize),
+        most_pairs: (time / TIME_A_PAIR) as usize,
+        max_gates: (MAX_REWRITE_GATES * 7 / 8).min((time / TIME_A_GATE) as usize),
         allowance: GATES_A_GATE * tile.graph.len(),
     }))
 }
