@@ -25,8 +25,8 @@ const SHIFT: f32 = 0.5;
 const SHIFTING: f32 = 0.9;
 /// The share of its rotations that a skeleton must host, as the old gates show before any search.
 const HOSTED: f32 = 0.9;
-/// The share of the old cost that a trial must come below.
-const LEAD: f32 = 0.995;
+/// The share of the old cost that a trial must come below, if annealing has gained nothing and if it has.
+const LEADS: [f32; 2] = [0.995, 1.015];
 /// The last trek has this part of the steps, up to so many for each entangler.
 const CLOSING_PART: u64 = 25;
 const MOST_CLOSING: u64 = 500;
@@ -260,10 +260,11 @@ impl Periods {
         };
         let (old, cost) = (&self.program.old, found.cost() as f32);
         let expected = cost * self.periods as f32 / periods as f32 + self.program.strayed as f32;
-        if expected > LEAD * old.cost() as f32 {
+        let has_gained = found.cost() < tidied;
+        if expected > LEADS[usize::from(has_gained)] * old.cost() as f32 {
             self.closing_steps = 0;
             return (Task::Whole, self.closing(old.clone()));
-        } else if found.cost() >= tidied {
+        } else if !has_gained {
             self.steps = self.steps.min(4 * TIDYING_LENGTH * old.cost() as u64);
         }
         let (task, (share, heat)) = match shape {
