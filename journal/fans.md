@@ -107,3 +107,21 @@ Joining a row of m links still takes m²/2 exchanges on its second hub, so the p
 - **The dual fan**, one control onto the same two targets. In a table of density d, two columns share
   d x d of the rows and differ in more, so it loses over any long stretch.
 - Fans stop at any stray gate inside a controlled phase, so a non-repeating transform gains little.
+
+## Adders under two controls
+
+A quarter of `shor_rsa_n34` is doubly controlled phases, at eight cx for each target. Walks brought them to four, but in another order for
+each target, so no rows were left to join. A stage now spells them all as one *tour*, between the ladders and the other fans. Its first version found
+ten in 24,000 cx: each had an unmerged rotation on the parity of its controls. That now stays behind as a gadget, and phase folding runs again.
+
+A column's rotations were gathered just before its ladder, where they kept an adder's last row from being joined to it. They now go
+before the column's first gadget. The search alone, single runs:
+
+| | Before | Tours | And gathered from the first gadget |
+|---|---:|---:|---:|
+| An eighth of `shor_rsa_n34`, cx left after 1 s | 16,327 | 12,739 | |
+| after 4 s | 12,198 | 11,983 | |
+| fourier, 20,000 gates, cx that fans remove | 2,568 | 2,568 | 2,739 |
+
+The whole circuit, 30 s on a quiet machine, went from 94,516, 94,207 and 94,445 to 94,009, 93,328 and 91,956. I had expected a tenth. About half of the
+tours' last rows are still not joined, and I did not find why.

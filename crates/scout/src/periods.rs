@@ -19,12 +19,15 @@ const LEAST_PERIODS: u32 = 4;
 /// the periods in a ring, and the fewest that it must stand for to make up for its two ends.
 const RING_PERIODS: u32 = 2;
 const LEAST_RINGED: u32 = 8;
-/// How often the seam moves, by how much of the ring each time, and the share of the trek by which it is done.
+/// How often the seam moves, and in a trial, by how much of the ring each time, and the share of the trek by which it is done.
 const SHIFTS: u32 = 24;
+const TRIAL_SHIFTS: u32 = 4;
 const SHIFT: f32 = 0.5;
 const SHIFTING: f32 = 0.9;
 /// The share of its rotations that a skeleton must host, as the old gates show before any search.
 const HOSTED: f32 = 0.9;
+/// How many times as many entanglers as the region that test may go through.
+const MOST_UNROLLED: usize = 32;
 /// The share of the old cost that a trial must come below, if annealing has gained nothing and if it has.
 const LEADS: [f32; 2] = [0.995, 1.015];
 /// The last trek has this part of the steps, up to so many for each entangler.
@@ -56,12 +59,10 @@ enum Task {
     /// A ring or a half, whose gates only cancel, and then the same for a short trial, from this cost.
     Tidying(Shape),
     Trial(Shape, usize),
-    /// The ring, with the entanglers that lead to its seam, and how often that has moved.
-    Ring(Passage, u32),
-    /// Those entanglers, for this ring.
+    Ring,
+    /// The entanglers that lead to the seam of this ring.
     Entry(Passage),
-    /// The first half, and how often its end has been trimmed.
-    Half(u32),
+    Half,
     /// The rest of the region, which follows these gates.
     Rest(Passage),
     /// The rounds of the ring and that rest, if there is no mirror.
@@ -82,6 +83,10 @@ pub struct Periods {
     closing_steps: u64,
     task: Task,
     trek: Trek,
+    /// How often this trek's seam has moved, or its end has been trimmed.
+    moves: u32,
+    /// The entanglers that lead to the ring's seam.
+    entry: Passage,
 }
 
 /// A trek of so many `steps`, with this share of the usual `heat`.
@@ -102,6 +107,11 @@ fn trek(
 fn tidying(passage: Passage, neighbours: &Neighbours) -> Trek {
     let steps = TIDYING_LENGTH * passage.cost() as u64;
     trek(passage, neighbours, steps as f32, 0.0, Permuting::Kept)
+}
+
+/// The rounds of a ring that host so many `periods`, wherever its seam lies.
+fn rounds(periods: u32) -> usize {
+    periods.div_ceil(RING_PERIODS) as usize + 1
 }
 
 fn sum(quota: &[u32]) -> f32 {
@@ -125,16 +135,20 @@ impl Periods {
         };
         let (half, start) = first(periods / 2);
         let mirrored = program.host(&start.clone().then(&start.undoing()), &all).1;
-        let mut half = Some(half).filter(|half| sum(&mirrored) >= HOSTED * 2.0 * sum(half));
-        let (quota, ring) = first(RING_PERIODS);
+        // An odd period stays as it is.
+        let wanted = HOSTED * sum(&all) * (periods & !1) as f32 / periods as f32;
+        let mut half = Some(half).filter(|_| sum(&mirrored) >= wanted);
+        let ring = first(RING_PERIODS).1;
         let ring = ring.clone().then(&ring.undoing());
-        let twice = program.host(&ring.clone().then(&ring), &all).1;
-        let may_ring = sum(&twice) >= HOSTED * 2.0 * sum(&quota);
+        // Its gates may reach far beyond two periods, but not so far that they would take long to repeat.
+        let may_ring = periods >= LEAST_RINGED
+            && ring.cost() * rounds(periods) <= MOST_UNROLLED * program.old.cost()
+            && {
+                let skeleton = (1..rounds(periods)).fold(ring.clone(), |all, _| all.then(&ring));
+                sum(&program.host(&skeleton, &all).1) >= wanted
+            };
         // A mirror is of little use if some permutation must be made all the same.
-        if may_ring
-            && periods >= LEAST_RINGED
-            && (neighbours.is_some() || 2 * program.strayed > wires)
-        {
+        if may_ring && (neighbours.is_some() || 2 * program.strayed > wires) {
             half = None;
         }
         let covered = if half.is_some() { periods / 2 } else { periods };
@@ -153,6 +167,8 @@ impl Periods {
             closing_steps: 0,
             task,
             trek,
+            moves: 0,
+            entry: Passage::new(wires, Vec::new()),
         };
         search.plan(steps);
         Some(search)
@@ -188,21 +204,22 @@ impl Periods {
         if self.trek.is_over() {
             self.begin_next();
         }
-        let moves = (self.trek.progress() / SHIFTING * SHIFTS as f32) as u32;
-        match &mut self.task {
-            Task::Ring(entry, shifts) if *shifts < moves.min(SHIFTS) => {
-                let mut ring = self.trek.passage();
-                let start = ring.split_off_start((SHIFT * ring.parts.len() as f32) as usize);
-                *entry = entry.clone().then(&start.skeleton());
-                *shifts += 1;
-                self.trek.go_on_with(ring.then(&start));
+        let (most, is_ring) = match self.task {
+            Task::Trial(Shape::Ring, _) => (TRIAL_SHIFTS, true),
+            Task::Ring => (SHIFTS, true),
+            Task::Half => (SHIFTS, false),
+            _ => (0, false),
+        };
+        if self.moves < most.min((self.trek.progress() / SHIFTING * most as f32) as u32) {
+            self.moves += 1;
+            let mut passage = self.trek.passage();
+            if is_ring {
+                let start = passage.split_off_start((SHIFT * passage.parts.len() as f32) as usize);
+                self.entry = self.entry.clone().then(&start.skeleton());
+                self.trek.go_on_with(passage.then(&start));
+            } else {
+                self.trek.go_on_with(passage.trimmed());
             }
-            Task::Half(trims) if *trims < moves => {
-                *trims += 1;
-                let half = self.trek.passage().trimmed();
-                self.trek.go_on_with(half);
-            }
-            _ => {}
         }
         let steps = self.trek.advance(scout);
         self.steps = self.steps.saturating_sub(steps);
@@ -211,6 +228,7 @@ impl Periods {
 
     fn begin_next(&mut self) {
         let found = self.trek.passage();
+        self.moves = 0;
         let (all, steps) = (Vec::from_iter(self.program.counts()), self.steps as f32);
         (self.task, self.trek) = match std::mem::replace(&mut self.task, Task::Whole) {
             Task::Tidying(shape) => {
@@ -221,24 +239,24 @@ impl Periods {
                 )
             }
             Task::Trial(shape, tidied) => self.after_trial(shape, tidied, found),
-            Task::Ring(entry, _) => (
+            Task::Ring => (
                 Task::Entry(found),
-                self.annealing(entry, ENTRY.0 * steps, ENTRY.1),
+                self.annealing(self.entry.clone(), ENTRY.0 * steps, ENTRY.1),
             ),
             Task::Entry(ring) => {
-                let rounds = (0..self.periods.div_ceil(RING_PERIODS) + 1).map(|_| &ring);
+                let rounds = std::iter::repeat_n(&ring, rounds(self.periods));
                 let (exit, skeleton) = (found.undoing(), rounds.fold(found, Passage::then));
                 let (start, done) = match &self.half {
                     Some(half) => self.program.host(&skeleton, half),
                     None => self.program.host(&skeleton.then(&exit), &all),
                 };
                 let (task, start) = match self.half {
-                    Some(_) => (Task::Half(0), start.trimmed()),
+                    Some(_) => (Task::Half, start.trimmed()),
                     None => (Task::Unrolled, start.then(&self.rest(&done))),
                 };
                 (task, self.annealing(start, UNROLLED.0 * steps, UNROLLED.1))
             }
-            Task::Half(_) => {
+            Task::Half => {
                 let half = found.trimmed();
                 let (made, done) = self.program.host(&half.clone().then(&half.undoing()), &all);
                 (
@@ -268,11 +286,8 @@ impl Periods {
             self.steps = self.steps.min(4 * TIDYING_LENGTH * old.cost() as u64);
         }
         let (task, (share, heat)) = match shape {
-            Shape::Ring => (
-                Task::Ring(Passage::new(old.exits.len(), Vec::new()), 0),
-                RING,
-            ),
-            Shape::Half => (Task::Half(0), HALF),
+            Shape::Ring => (Task::Ring, RING),
+            Shape::Half => (Task::Half, HALF),
         };
         (task, self.annealing(found, share * self.steps as f32, heat))
     }
