@@ -145,6 +145,11 @@ impl Yields {
         rates.map(|rate| (rate / best).powi(2).max(LEAST_WEIGHT))
     }
 
+    /// What walks have lately gained for each try.
+    pub fn walking_rate(&self) -> f32 {
+        self.methods[Method::Walk as usize].rate()
+    }
+
     /// A scout that has earned its turn, or else walks.
     pub fn choose(&self, gates: i64, is_coupled: bool, rng: &mut impl Rng) -> Method {
         let is_brisk = (self.methods[..2].iter()).any(|it| it.rate() * SCOUT_TRIES_A_GAIN > 1.0);

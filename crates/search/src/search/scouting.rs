@@ -30,6 +30,8 @@ const SMALL_STAY_PART: (i64, f32) = (10_000, 0.25);
 const LENGTHS_AN_AGE: [f32; 2] = [0.5, 24.0];
 /// Until the tile is old enough for that long one, each pass is this many times shorter than the next.
 const LENGTH_RATIO: f32 = 12.0;
+/// It is shorter too while walks, at their present rate, would remove this share of the CNOTs in its time.
+const WALKERS_SHARE: f32 = 0.2;
 /// Undoing a permutation takes up to one CNOT for each wire. With these many for each wire, that
 /// freedom never pays for it, and always does.
 const PERMUTING_DEPTHS: [f32; 2] = [5.0, 40.0];
@@ -101,7 +103,9 @@ impl Run<'_, '_> {
         };
         let share =
             part * self.tile.draft.stay as f32 / TRIES_A_STEP / cost.two_qubit.max(1) as f32;
-        let passes = (share / (LENGTHS_AN_AGE[1] * age)).log(LENGTH_RATIO).ceil();
+        let walking = self.tile.effort.yields.walking_rate() * TRIES_A_STEP;
+        let longest = (LENGTHS_AN_AGE[1] * age).min(WALKERS_SHARE / walking);
+        let passes = (share / longest).log(LENGTH_RATIO).ceil();
         let length = (share / LENGTH_RATIO.powf(passes.max(0.0))).max(LENGTHS_AN_AGE[0] * age);
         let most_gates = (most_steps / LEAST_LENGTH * gates_a_cnot) as usize;
         let mut copies = self.regions(
