@@ -24,9 +24,9 @@ const SHIFTS: u32 = 24;
 const TRIAL_SHIFTS: u32 = 4;
 const SHIFT: f32 = 0.5;
 const SHIFTING: f32 = 0.9;
-/// The share of its rotations that a skeleton must host, as the old gates show before any search.
+/// The share of its rotations that a skeleton must host,
 const HOSTED: f32 = 0.9;
-/// How many times as many entanglers as the region that test may go through.
+/// and how many times as many entanglers as the region it may have.
 const MOST_UNROLLED: usize = 32;
 /// The share of the old cost that a trial must come below, if annealing has gained nothing and if it has.
 const LEADS: [f32; 2] = [0.995, 1.015];
@@ -118,6 +118,24 @@ fn sum(quota: &[u32]) -> f32 {
     quota.iter().sum::<u32>() as f32
 }
 
+/// Whether these gates of a ring or a half would host nearly all rotations. One that they miss holds up
+/// all later ones that it does not commute with.
+fn hosts(program: &Program, shape: Shape, entry: &Passage, gates: &Passage) -> bool {
+    let (all, periods) = (Vec::from_iter(program.counts()), program.repeats());
+    let skeleton = match shape {
+        Shape::Half => gates.clone().then(&gates.undoing()),
+        Shape::Ring if gates.cost() * rounds(periods) > MOST_UNROLLED * program.old.cost() => {
+            return false;
+        }
+        Shape::Ring => {
+            std::iter::repeat_n(gates, rounds(periods)).fold(entry.clone(), Passage::then)
+        }
+    };
+    // An odd period stays as it is.
+    let wanted = HOSTED * sum(&all) * (periods & !1) as f32 / periods as f32;
+    sum(&program.host(&skeleton, &all).1) >= wanted
+}
+
 impl Periods {
     /// A search of about so many `steps`, unless the `parts` do not repeat.
     pub fn new(wires: usize, parts: Vec<Part>, neighbours: Neighbours, steps: u64) -> Option<Self> {
@@ -134,19 +152,11 @@ impl Periods {
             (quota, gates)
         };
         let (half, start) = first(periods / 2);
-        let mirrored = program.host(&start.clone().then(&start.undoing()), &all).1;
-        // An odd period stays as it is.
-        let wanted = HOSTED * sum(&all) * (periods & !1) as f32 / periods as f32;
-        let mut half = Some(half).filter(|_| sum(&mirrored) >= wanted);
+        let entry = Passage::new(wires, Vec::new());
+        let mut half = Some(half).filter(|_| hosts(&program, Shape::Half, &entry, &start));
         let ring = first(RING_PERIODS).1;
         let ring = ring.clone().then(&ring.undoing());
-        // Its gates may reach far beyond two periods, but not so far that they would take long to repeat.
-        let may_ring = periods >= LEAST_RINGED
-            && ring.cost() * rounds(periods) <= MOST_UNROLLED * program.old.cost()
-            && {
-                let skeleton = (1..rounds(periods)).fold(ring.clone(), |all, _| all.then(&ring));
-                sum(&program.host(&skeleton, &all).1) >= wanted
-            };
+        let may_ring = periods >= LEAST_RINGED && hosts(&program, Shape::Ring, &entry, &ring);
         // A mirror is of little use if some permutation must be made all the same.
         if may_ring && (neighbours.is_some() || 2 * program.strayed > wires) {
             half = None;
@@ -168,7 +178,7 @@ impl Periods {
             task,
             trek,
             moves: 0,
-            entry: Passage::new(wires, Vec::new()),
+            entry,
         };
         search.plan(steps);
         Some(search)
@@ -231,6 +241,12 @@ impl Periods {
         self.moves = 0;
         let (all, steps) = (Vec::from_iter(self.program.counts()), self.steps as f32);
         (self.task, self.trek) = match std::mem::replace(&mut self.task, Task::Whole) {
+            // The old gates may have hosted by chance what the search does not keep a place for.
+            Task::Tidying(shape) | Task::Trial(shape, _)
+                if !hosts(&self.program, shape, &self.entry, &found) =>
+            {
+                self.give_up()
+            }
             Task::Tidying(shape) => {
                 let steps = (TRIAL_LENGTH * found.cost() as f32).min(TRIAL.0 * steps);
                 (
@@ -280,8 +296,7 @@ impl Periods {
         let expected = cost * self.periods as f32 / periods as f32 + self.program.strayed as f32;
         let has_gained = found.cost() < tidied;
         if expected > LEADS[usize::from(has_gained)] * old.cost() as f32 {
-            self.closing_steps = 0;
-            return (Task::Whole, self.closing(old.clone()));
+            return self.give_up();
         } else if !has_gained {
             self.steps = self.steps.min(4 * TIDYING_LENGTH * old.cost() as u64);
         }
@@ -290,6 +305,11 @@ impl Periods {
             Shape::Half => (Task::Half, HALF),
         };
         (task, self.annealing(found, share * self.steps as f32, heat))
+    }
+
+    fn give_up(&mut self) -> (Task, Trek) {
+        self.closing_steps = 0;
+        (Task::Whole, self.closing(self.program.old.clone()))
     }
 
     /// The old entanglers, with the rotations that are not `done`.

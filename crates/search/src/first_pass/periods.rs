@@ -18,13 +18,14 @@ use crate::prover::clifford::{Cast, Outline, Sort};
 use crate::reuse::Placer;
 use crate::window::cut_out;
 
-/// The most gates in a slice, and the most CNOTs. Its proof is one rewrite.
+/// The most gates in a slice, and the most CNOTs. Its proof is one rewrite, and takes up to about 110 steps
+/// for each CNOT. With over two CNOTs for each rotation, products are longer and it takes twice as many.
 const MAX_GATES: usize = 48_000;
-const MAX_CNOTS: usize = 14_000;
+const MAX_CNOTS: [usize; 2] = [11_000, 5_500];
 /// Walks and the plain scout do as well on fewer CNOTs.
 const MIN_CNOTS: usize = 100;
 /// The part of the worker's stay that the search of all the tile may take.
-const STAY_PART: f32 = 0.8;
+const STAY_PART: f32 = 0.75;
 /// No result shows until the search is over, so it takes at most so many steps for each CNOT.
 const MOST_LENGTH: f32 = 40_000.0;
 /// The fewest tries for each CNOT with which that pays for the proof.
@@ -95,10 +96,11 @@ impl Slices {
         let (mut waiting, mut all) = (Vec::new(), 0);
         for level in levels.iter().rev() {
             let cnots = count(draft, cast, level, Sort::Cnot);
+            let is_long = cnots > 2 * count(draft, cast, level, Sort::Rotation);
             let slices = level
                 .len()
                 .div_ceil(MAX_GATES)
-                .max(cnots.div_ceil(MAX_CNOTS));
+                .max(cnots.div_ceil(MAX_CNOTS[usize::from(is_long)]));
             if cnots >= MIN_CNOTS {
                 waiting.extend(
                     level
