@@ -16,6 +16,8 @@ const FUEL: [usize; 2] = [4096, 24];
 /// In a shorter survey, a wire that is not at rest is more likely an ancilla than one only added to,
 /// unless it goes on in another basis.
 const LEAST_RUN_FOR_SINKS: usize = 500;
+/// The most gates between two Hadamards that are first taken for a pair, on a wire that is a control there.
+const MAX_OPEN_GATES: usize = 16;
 /// Narrower cubes are those of Toffolis, which other stages know.
 const LEAST_DEGREE: u32 = 3;
 
@@ -271,11 +273,16 @@ impl Surveyor {
             opening: NEVER,
             widened: NEVER,
         }));
-        // Before a control, a Hadamard opens the wire for good, as at the start of an algorithm.
+        // Before a control, a Hadamard opens the wire for good, unless another soon follows.
         let next = |&earlier: &Time| Some(self.entries.get(earlier as usize)?.next_on(qubit));
         let word = std::iter::successors(Some(self.fronts[qubit as usize]), next);
         let is_h = |&at: &Time| graph.op(self.entries[at as usize].node).kind == self.kinds[0];
         if self.entries[time as usize].qubits[0] == qubit
+            && !(word
+                .clone()
+                .skip_while(|&at| at < time)
+                .take(MAX_OPEN_GATES))
+            .any(|at| at != NEVER && is_h(&at))
             && let Some(last) = word.take_while(|&at| at < time).filter(is_h).last()
         {
             self.take_through(last);
