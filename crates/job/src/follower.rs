@@ -124,6 +124,12 @@ impl Follower {
         self.chosen.get().map_or(self.root_cost, Chosen::cost)
     }
 
+    /// The gates of [`Follower::chosen`], with its fences.
+    pub(crate) fn size(&self) -> usize {
+        let removed = self.root_cost.gates - self.cost().gates;
+        (self.ledger.root().gates.len()).saturating_add_signed(-removed as isize)
+    }
+
     /// The selection that [`Follower::chosen`] is, or `None` for the bare root.
     pub fn best(&self) -> Option<Rank> {
         self.best

@@ -185,13 +185,18 @@ impl Subject {
     /// The graphs of `followers`, one after another.
     fn joined(followers: &[&Follower]) -> Circuit {
         let graph = |follower: &&Follower| follower.chosen().circuit(follower.ledger());
-        let mut parts: Vec<Circuit> = followers.par_iter().map(graph).collect();
-        let mut circuit = parts.remove(0);
-        (circuit.gates).reserve_exact(parts.iter().map(|part| part.gates.len()).sum());
-        parts
-            .into_iter()
-            .for_each(|part| circuit.gates.extend(part.gates));
-        circuit
+        if let [whole] = followers {
+            return graph(whole);
+        }
+        let mut gates = Circuit::room_for(followers.iter().map(|it| it.size()).sum());
+        // A few at a time, or every gate would be in memory once more.
+        for followers in followers.chunks(rayon::current_num_threads()) {
+            for mut part in followers.par_iter().map(graph).collect::<Vec<_>>() {
+                gates.append(&mut part.gates);
+            }
+        }
+        let wires = followers[0].ledger().root().wires;
+        Circuit { wires, gates }
     }
 
     /// Stages the result. Also returns the counts and the new pairs of qubits.
