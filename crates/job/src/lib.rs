@@ -28,5 +28,5 @@ mod worker;
 
 pub use client::{CouplingChoice, Limit, Options, Place, Standing, fetch, fetch_circuit, optimize};
 pub use follower::Follower;
-pub use service::serve;
+pub use service::{Serving, serve};
 pub use steward::{Lender, News, Reading, Reply, Steward, Ticket};

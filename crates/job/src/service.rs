@@ -11,15 +11,25 @@ use crate::worker::{self, WorkerPool};
 
 /// Starts a steward for each of the host's replicas, and `threads` workers. They run until the host
 /// stops. Must be called within a runtime.
-pub fn serve(host: &Host, threads: usize) -> anyhow::Result<()> {
+pub fn serve(host: &Host, threads: usize) -> anyhow::Result<Serving> {
     let stewards = Arc::new(Stewards::new(host.client(), threads)?);
     let workers = worker::start(host, stewards.clone(), threads)?;
     host.set_service(Arc::new(JobService {
         regions: RegionService::start(host),
-        stewards,
+        stewards: stewards.clone(),
         workers,
     }));
-    Ok(())
+    Ok(Serving(stewards))
+}
+
+/// What [`serve`] has started. It goes on if this is dropped.
+pub struct Serving(Arc<Stewards>);
+
+impl Serving {
+    /// Has each of the stewards' threads do `chore`, once it is free.
+    pub fn on_each_thread(&self, chore: fn()) {
+        self.0.on_each_thread(chore);
+    }
 }
 
 struct JobService {

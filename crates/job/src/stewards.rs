@@ -77,6 +77,10 @@ impl Stewards {
         (self.mailboxes.lock()).insert(id, Mailbox { inputs, notices });
     }
 
+    pub fn on_each_thread(&self, chore: fn()) {
+        self.resources.threads.spawn_broadcast(move |_| chore());
+    }
+
     pub fn stop(&self, group: GroupId) {
         self.mailboxes.lock().remove(&group);
     }

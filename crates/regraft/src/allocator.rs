@@ -29,15 +29,21 @@ pub fn heed_address_limit() {
     }
 }
 
+/// Frees the calling thread's pages whose blocks other threads have freed.
+pub fn collect() {
+    // SAFETY: it touches no block that is in use, and may run beside other threads.
+    unsafe { libmimalloc_sys::mi_collect(true) };
+}
+
 /// Gives freed memory back to the system. Both allocators otherwise do so only as they are used,
 /// which an idle process does not.
 pub fn give_back() {
-    // SAFETY: neither call touches a block that is in use, and both may run beside other threads.
+    collect();
+    // SAFETY: it touches no block that is in use, and may run beside other threads.
+    #[cfg(target_env = "gnu")]
     unsafe {
-        libmimalloc_sys::mi_collect(true);
-        #[cfg(target_env = "gnu")]
-        nix::libc::malloc_trim(0);
-    }
+        nix::libc::malloc_trim(0)
+    };
 }
 
 /// Calls a method of the allocator that serves blocks of some size.

@@ -7,9 +7,12 @@ use std::time::Duration;
 
 use anyhow::bail;
 use regraft_check::Checker;
+use regraft_job::Serving;
 use regraft_node::{Cluster, Host, NodeName, NodeStatus};
 use regraft_rules::Library;
 use tokio::signal::unix::{SignalKind, signal};
+
+use crate::allocator::{collect, give_back};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -45,15 +48,27 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 }
 
 /// Gives back freed memory whenever the node has been nearly idle. A busy one would soon need it again.
-async fn give_back_memory() {
+async fn give_back_memory(serving: Serving) {
     const GAP: Duration = Duration::from_secs(10);
+    const HOLD: Duration = Duration::from_millis(3);
     const IDLE_CORES: f64 = 0.1;
 
     loop {
         let before = NodeStatus::of_process().cpu_seconds;
         tokio::time::sleep(GAP).await;
         if NodeStatus::of_process().cpu_seconds - before < IDLE_CORES * GAP.as_secs_f64() {
-            crate::allocator::give_back();
+            // A thread's freed blocks keep their pages until that very thread looks.
+            serving.on_each_thread(collect);
+            rayon::spawn_broadcast(|_| collect());
+            for _ in 0..tokio::runtime::Handle::current().metrics().num_workers() {
+                // Each holds its thread for a moment, so that the next must take another.
+                tokio::spawn(async {
+                    collect();
+                    std::thread::sleep(HOLD);
+                });
+            }
+            tokio::time::sleep(4 * HOLD).await;
+            give_back();
         }
     }
 }
@@ -67,7 +82,7 @@ async fn serve(args: &Args, cluster: &Cluster, cores: usize) -> anyhow::Result<E
     let searcher = cluster.member(&args.name).filter(|member| member.search);
     let listed = searcher.map_or(0, |member| member.threads.unwrap_or(cores));
     let threads = args.threads.map_or(listed, usize::from);
-    regraft_job::serve(&host, threads)?;
+    let serving = regraft_job::serve(&host, threads)?;
     if threads > 0 {
         // Its workers load the usual library anyway, and its replicas can share that.
         let libraries = host.libraries().clone();
@@ -79,7 +94,7 @@ async fn serve(args: &Args, cluster: &Cluster, cores: usize) -> anyhow::Result<E
         args.name
     );
 
-    tokio::spawn(give_back_memory());
+    tokio::spawn(give_back_memory(serving));
 
     // Nothing is flushed on the way out: whatever was acknowledged is on disk already.
     tokio::select! {
