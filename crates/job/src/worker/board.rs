@@ -207,6 +207,28 @@ mod tests {
     }
 
     #[test]
+    fn a_circuit_that_has_ended_early_is_closed_whichever_note_comes_first() {
+        let entry = |id| {
+            let mut entry = Entry::unsaved("a".into(), Default::default());
+            entry.spec.id = GroupId([id; 16]);
+            entry
+        };
+        let open = Announcement::Open(Part {
+            until_ms: HOUR_MS,
+            circuits: vec![entry(1), entry(2)],
+            ..Part::default()
+        });
+        let mut notes = [open, Announcement::Ended(vec![GroupId([1; 16])])];
+        for _ in 0..2 {
+            let (mut board, client) = (Board::default(), Host::in_process().client());
+            board.take(&client, "night", notes.clone().into_iter());
+            let open = board.circuits.iter().filter(|(_, it)| it.is_open());
+            assert!(open.map(|(id, _)| *id).eq([GroupId([2; 16])]));
+            notes.reverse();
+        }
+    }
+
+    #[test]
     fn the_time_left_depends_on_no_wall_clock_and_outlasts_a_restart() {
         let unix_ms = SystemTime::now()
             .duration_since(UNIX_EPOCH)
