@@ -40,3 +40,36 @@ The store under load, on five local nodes, old and new in turn:
 | Diffs a second at `--rate 0` | 345, 321, 329 thousand | 328, 315, 304 thousand |
 
 The new build is a little behind in each pair, by 2 to 8%. I did not find out whether the pool or the new extractor is the cause.
+
+## What a group still costs
+
+On six one-core machines, 30,000 circuits of 20 gates are founded at about 140 a second, and then searched at about 80. So each takes some 80 ms of the
+cluster's cores, of which search has 7. By the profile of one node, a fifth is the network's tunnel, a quarter the kernel under syncs and wake-ups, and no
+function has over 4%. About a hundred messages and a dozen syncs go into each circuit, whatever its size.
+
+| Change | Saves for each circuit |
+|---|---|
+| A replica logs all five starts from its founder's list, and waits 250 ms for that list | Up to 20 syncs, and 80 statuses |
+| The best is read from a replica's published status, if it holds nothing unsaved | A wake-up of a pool thread for each read |
+| The client looks only when the steward quotes another cost | Five of the six requests of a poll |
+| Only the first steward is asked for its counts, unless there has been a takeover | Eight of ten requests |
+
+Together with [the closing](deadline.md#thousands-of-circuits), 3,000 circuits on six nodes that share four busy cores went from 1,483 with a gain in 40 s to 2,708.
+That is one run each, at different loads. I did not measure the changes apart. The next factor needs many small circuits in one group, which is not built.
+
+## The store against `b029919`, again
+
+The deficit above did not repeat on a quiet server. I had two suspects, and tried each by a switch, in three rounds of 14 s. The host was contended in the second.
+
+| `scale blow-up` | `b029919` | This build |
+|---|---|---|
+| Thousands of diffs a second | 310 to 326; 227 to 325; 282 to 297 | 334; 264; 295 |
+| The same, with no scrub | | 334; 271; 307 |
+| The same, with peers' entries decoded on other cores | | 338; 251; 300 |
+| Slowest 1% at `--rate 50500` | 19.4, 28.4; 16.8, 19.6; 20.4, 20.4 ms | 19.4; 21.4; 20.1 ms |
+| **The same, taking in acknowledgements during the pace** | | **11.9; 21.2; 13.3 ms** |
+| The median save, likewise | 11.4 to 11.7 ms | 6.4; 9.3; 7.2 ms |
+
+So neither the pool nor the scrub costs anything that shows, and runs of one build differ by more than the builds do. What sets the latency is
+[the pace](store-stalls.md#pacing-42f78c7): a save waited for up to 6 ms three times, at its replica, at the peers, and at its replica again for their statuses.
+A status needs no sync, so the third wait is gone. Decoding ahead gained nothing sure, and was dropped.

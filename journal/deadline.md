@@ -83,3 +83,68 @@ Three alternating runs of 2 million gates on nine shared cores, without a cluste
 | First tile | 0.7 to 0.9 s | 0.6 to 0.9 s |
 
 The first tile came no sooner here. Most likely these runs got pages that the host had backed already, and then there is little clearing to share.
+
+## Thousands of circuits
+
+3,000 circuits of 20 gates took 32.7 and 39.6 s of 30, and 30,000 took 98.6 s of 90. At the cutoff every circuit had a last look (6 requests),
+its counts (10), two files with four syncs, and several hand-offs of its task to another thread. An unsearched one also started a thread, to see
+whether that was the fault. Two constants guessed what all that takes.
+
+Writing 3,000 pairs of small files on the busy server, from Python:
+
+| Way | Making them | The rest | |
+|---|--:|--:|---|
+| Each pair syncs its files and twice the folder, 32 at once | 0.28 s | 2.03 s | As it was |
+| All share two syncs of the folder | 0.29 s | 1.13 s | |
+| **That, with write-back begun as each file is made** | 0.59 s | 0.71 s | Begun only when results queue for the disk |
+| One `syncfs` | 0.27 s | 9.48 s | It waits for every other program's files |
+
+Cheaper is not yet on time, since the cost still depends on the disk.
+
+| Option | |
+|---|---|
+| Larger constants | 4 ms a circuit is 120 s of a job, where 0.5 ms is usual |
+| Write every result ahead, and only rename at the end | Twice the work for any that changes, and 60,000 `.part` files after a kill |
+| Stagger the ends when the circuits are announced | Fixed before anything is measured, and blind to which circuits have been searched |
+| **End circuits in batches, at twice the pace that the first ones showed** (`client/closing.rs`) | Needs one more note, so that workers leave them and a fresh result stays the best |
+
+The largest 512 stay to the end, so the night is untouched. Every job also keeps 2.5% in hand, up to a second: a promise scenario had met its deadline by 0.16 s.
+
+| | Before | After |
+|---|---|---|
+| 3,000, `--time 30s --threads 4` | 26.6, 32.7, 39.6 s | 28.0, 28.5, 27.9 s, in 616 to 643 MiB. All gain, and none is stale. |
+| 30,000 on six nodes, `--time 90s` | Exit code 1 after 98.6 s | Exit code 0 after 83.0 s, none stale. 3,462 gain. |
+| 30,000 on six nodes, `--time 420s` | 15 stale | 410 s, none stale. 25,038 gain. |
+| The same with `--time 500s`, and a later scheduler | | 490 s, none stale. All gain. The client takes 1.5 GiB. |
+
+The clusters of the last column are six one-core machines; those before shared one server. See [cheap groups](cheap-groups.md) for why so few gain in 90 s.
+
+Two more faults showed on starved cores:
+
+- **Pages were still checked after the cutoff.** Up to three for each region waited in the pool that the writing needs. A check now stops when nobody waits for it.
+- **A circuit ended as `exhausted` without its gain.** Its worker had nothing left to try, and said so while its harvest was still on its way. Such a report no longer counts.
+
+The slack is no guarantee: with the server's load at 200, a promise scenario took 30.19 s of 30.
+
+## The first tile
+
+The roofline for 2 million gates is about 0.1 s: 38 MB to parse and 8 MB to send, on eight cores. Before, each step waited for the last.
+
+| Step, on four busy cores | Before | Now |
+|---|---|---|
+| Load the library and derive its lemmas | 0.3 s | The same. Reading needs its gate set, which the lemmas can change. |
+| Greet the catalogue, count the workers, connect to the replicas | In turn | While the input is read |
+| Read and lower | 0.46 to 0.50 s | 0.20 to 0.30 s: runs of calls are read in pieces, on all cores (`qasm/reader/pieces.rs`) |
+| Hash and count the input, and list its pairs twice | Before the cut | After the announcement. The first 20,000 gates mostly show that it is not routed. |
+| Cut into 30 regions | 0.4 s | The same |
+| Send the built-in library with each region, and parse it on each node | 150 copies | None: a node that searches has it |
+| **The first tile**, three alternating runs on five nodes that share those cores | 2.17, 1.85, 2.02 s | 2.14, 1.36, 1.84 s |
+
+The later program was built without link-time optimisation, and the load moved between 35 and 65, so the sum is rough. Writing the text of 2 million gates now takes
+0.09 s on four cores instead of 0.22 s. From the cutoff to the named files took 0.4 to 0.7 s.
+
+## Three tests that failed when starved
+
+Their runs have 5 or 8 s. On a twelfth of a core a job may rightly do nothing in that time. Longer times for all would slow every run, and a plain retry
+would hide a job that stalls by itself. So a run is repeated, four times as long, only if it fell short *and* the kernel's counts show that it waited for a core
+for over half of its time and ran for under half. The assertions are as they were.
