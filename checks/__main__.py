@@ -15,7 +15,9 @@ from multiprocessing.process import BaseProcess
 from pathlib import Path
 
 from checks import (
+    batch_scenarios,
     client_scenarios,
+    content_scenarios,
     crowd_scenarios,
     damage_scenarios,
     edition_scenarios,
@@ -26,6 +28,7 @@ from checks import (
     job_scenarios,
     library_scenarios,
     limit_scenarios,
+    link_scenarios,
     minority_scenarios,
     region_scenarios,
     rest_scenarios,
@@ -72,6 +75,16 @@ REGIONS: dict[str, Callable[[Trial], None]] = {
     "group-moved": region_scenarios.group_moved,
     "region-moved": region_scenarios.region_moved,
 }
+MOVES: dict[str, Callable[[Trial], None]] = {
+    "orphan-moved": partial(region_scenarios.orphan_moved, False),
+    "orphan-region-moved": partial(region_scenarios.orphan_moved, True),
+    "moved-unseen": region_scenarios.moved_unseen,
+}
+RECENT: dict[str, Callable[[Trial], None]] = {
+    "recent-upgrade": rest_scenarios.upgrade,
+    "recent-rounds": region_scenarios.upgraded,
+    "recent-files": partial(edition_scenarios.old_files, libraries=content_scenarios.LIBRARIES),
+}
 SCENARIOS: dict[str, Callable[[Trial], None]] = {
     "crashes": store_scenarios.crashes,
     "partitions": store_scenarios.partitions,
@@ -101,6 +114,16 @@ SCENARIOS: dict[str, Callable[[Trial], None]] = {
     "crowd-regions-killed": partial(crowd_scenarios.killed, cut=True),
     "crowd-regions-cut-off": partial(crowd_scenarios.cut_off, cut=True),
     **REGIONS,
+    **MOVES,
+    "whole-first-round": region_scenarios.whole_first_round,
+    "wardens-lost": batch_scenarios.wardens_lost,
+    "late-job": batch_scenarios.late_job,
+    "huge-batch": batch_scenarios.huge_batch,
+    "slow-links": link_scenarios.slow_from_the_start,
+    "slow-extractor": link_scenarios.slow_extractor,
+    "rotations": content_scenarios.rotations,
+    "long-files": content_scenarios.long_files,
+    **RECENT,
     "routed-libraries": library_scenarios.routed,
     "libraries-lost": library_scenarios.lost,
     "upgrade": rest_scenarios.upgrade,
@@ -137,7 +160,9 @@ SCENARIOS: dict[str, Callable[[Trial], None]] = {
     "foreign-files": folder_scenarios.foreign_files,
     "fetch-deleted": folder_scenarios.fetch_deleted,
 }
-NEED_OLD = {"upgrade", "old-files", "old-poison", "old-hosts"}
+# The option that names the earlier release, for each scenario that needs one.
+RELEASES = dict.fromkeys(("upgrade", "old-files", "old-poison", "old-hosts"), "old")
+RELEASES |= dict.fromkeys(RECENT, "recent")
 # The scenarios of one wave run side by side. This one mostly waits, so it runs beside the others.
 IDLE_WAVE = ["asleep-two-dead", "asleep-wiped", "asleep-damaged", "asleep-running"]
 WAVES = {
@@ -161,6 +186,10 @@ WAVES = {
         ["crowd-regions-cut-off"],
         list(REGIONS)[:5],
         list(REGIONS)[5:],
+        [*MOVES, "late-job"],
+        ["whole-first-round"],
+        ["wardens-lost", "huge-batch", "slow-links", "slow-extractor"],
+        [*RECENT, "rotations", "long-files"],
         ["four-of-five", "routed-libraries", "libraries-lost"],
         ["upgrade", "old-files", "many-restarted", "client-stopped", "client-disk-full"],
         ["client-limits", "node-limits", "no-workers", "status-wait", "poison", "old-poison"],
@@ -184,6 +213,7 @@ def parse_arguments() -> argparse.Namespace:
     shared = argparse.ArgumentParser(add_help=False)
     shared.add_argument("--regraft", type=Path, default=Path("target/release/regraft"))
     shared.add_argument("--old", type=Path, help="an earlier release, for upgrade and old-*")
+    shared.add_argument("--recent", type=Path, help="one that has regions, for recent-*")
     shared.add_argument("--seed", type=int, default=1)
     shared.add_argument("--out", type=Path, help="a new folder in which to keep records and logs")
     modes = parser.add_subparsers(dest="mode", required=True)
@@ -218,7 +248,8 @@ def run_scenario(name: str, arguments: argparse.Namespace, folder: Path) -> None
             client = Client(Program([binary], arguments.cluster), record, folder, cleanup)
             store_scenarios.observe(client, seed, arguments.seconds)
         else:
-            chance, old = random.Random(seed), arguments.old and arguments.old.resolve()
+            release = getattr(arguments, RELEASES.get(name, "old"))
+            chance, old = random.Random(seed), release and release.resolve()
             SCENARIOS[name](Trial(binary, folder, seed, full, record, cleanup, chance, old))
         record.add("done")
     record.close()
@@ -247,9 +278,10 @@ def run_all(arguments: argparse.Namespace) -> list[bool]:
     waves = [["observe"]]
     if arguments.mode in WAVES:
         names = set(arguments.only)
-        for name in sorted(names & NEED_OLD) if arguments.old is None else ():
-            print(f"{name}: skipped, since --old names no earlier release", flush=True)
-            names.remove(name)
+        for name, option in RELEASES.items():
+            if name in names and getattr(arguments, option) is None:
+                print(f"{name}: skipped, since --{option} names no earlier release", flush=True)
+                names.remove(name)
         waves = [[n for n in wave if n in names] for wave in WAVES[arguments.mode]]
         if arguments.together:
             waves = [[name for wave in waves for name in wave]]
@@ -273,8 +305,8 @@ def main() -> int:
     elif not arguments.regraft.is_file():
         print(f"{arguments.regraft} is missing: build it, or give --regraft", file=sys.stderr)
         return 2
-    elif arguments.old and not arguments.old.is_file():
-        print(f"{arguments.old}, given as --old, is missing", file=sys.stderr)
+    elif lost := [it for it in (arguments.old, arguments.recent) if it and not it.is_file()]:
+        print(f"{lost[0]}, given as an earlier release, is missing", file=sys.stderr)
         return 2
     else:
         held = run_all(arguments)

@@ -168,6 +168,12 @@ class Cluster:
         self._network.drop(pair for a, b in parted for pair in itertools.product(a, b))
         self._record.add("fault", start, action="partition", sides=sides, one_way=one_way)
 
+    def throttle(self, bytes_a_second: int, *nodes: str) -> None:
+        assert isinstance(self._network, Namespaces)
+        for node in nodes:
+            self._network.throttle(node, bytes_a_second)
+            self._record.add("fault", action="throttle", node=node, bytes_a_second=bytes_a_second)
+
     def _signal(self, nodes: Sequence[str], number: signal.Signals) -> None:
         for node in nodes:
             self._running[node].send_signal(number)

@@ -9,7 +9,7 @@ LIBRARIES = ("h-x-rz-cx", "rz-sx-x-cz")
 TRIES = "2M"
 
 
-def old_files(trial: Trial) -> None:
+def old_files(trial: Trial, libraries: tuple[str, ...] = LIBRARIES) -> None:
     """For each built-in library: the old proofs, and those of a run from the old rewrites file."""
     assert trial.old_binary is not None
     old, new = (Program([binary], trial.folder) for binary in (trial.old_binary, trial.binary))
@@ -18,7 +18,7 @@ def old_files(trial: Trial) -> None:
     for family in FAMILIES:
         options = ("--family", family, "--gates", 5_000, "--seed", trial.seed)
         old.must("generate", "--out", inputs / f"{family}.qasm", *options)
-    for library in LIBRARIES:
+    for library in libraries:
         rules, rewrites = ("--rules", library), trial.folder / f"{library}.rewrites"
         for age, program in (("old", old), ("new", new)):
             out = trial.folder / f"{age}-{library}"

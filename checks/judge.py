@@ -3,7 +3,15 @@
 from collections import Counter
 from pathlib import Path
 
-from checks import judge_client, judge_jobs, judge_outings, judge_rounds, judge_store, record
+from checks import (
+    judge_client,
+    judge_contents,
+    judge_jobs,
+    judge_outings,
+    judge_rounds,
+    judge_store,
+    record,
+)
 from checks.evidence import Evidence, Finding, Violation
 from checks.record import Json
 
@@ -12,7 +20,7 @@ SHOWN_OF_EACH_PROMISE = 5
 
 def findings(events: list[Json]) -> list[Finding]:
     evidence = Evidence(events)
-    judges = (judge_store, judge_jobs, judge_client, judge_outings, judge_rounds)
+    judges = (judge_store, judge_jobs, judge_client, judge_outings, judge_rounds, judge_contents)
     rules = (rule for each in judges for rule in each.RULES)
     return [found for rule in rules for found in rule(evidence)]
 

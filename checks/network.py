@@ -59,6 +59,12 @@ class Namespaces(Loopback):
             ]
             self._feed(host, ["nft", "-f", "-"], rules)
 
+    def throttle(self, node: str, bytes_a_second: int) -> None:
+        """From now on, the node's link carries so much each way."""
+        for host, device in ((CLIENT, node), (node, "eth0")):
+            queue = f"tbf rate {bytes_a_second}bps burst 4kb latency 500ms"
+            self._feed(host, ["tc", "-batch", "-"], [f"qdisc add dev {device} root {queue}"])
+
     def _feed(self, host: str, command: list[str], lines: list[str]) -> None:
         script = "\n".join(lines) + "\n"
         subprocess.run([*self.enter(host), *command], input=script, text=True, check=True)

@@ -159,18 +159,102 @@ def region_moved(trial: Trial) -> None:
     _move(trial, cluster, rounds, rounds.first_regions(), least_rounds=2)
 
 
-def _move(
-    trial: Trial, cluster: Cluster, rounds: Rounds, groups: list[Group], least_rounds: int
-) -> None:
+def orphan_moved(cut: bool, trial: Trial) -> None:
+    """The same befalls a circuit or a region whose client has died, so that nodes must move it."""
+    cluster, rounds = _start(trial, stores=12, options=CUT if cut else (), seconds=100)
+    groups = rounds.first_regions() if cut else [rounds.whole]
+    rounds.job.kill_client()
+    _move(trial, cluster, rounds, groups, least_rounds=2 if cut else 1, orphan=True)
+
+
+def moved_unseen(trial: Trial) -> None:
+    """Nodes move a circuit while its client and three replicas are frozen. Then all four wake."""
+    cluster, rounds = _start(trial, stores=12, options=(), seconds=100)
+    _, frozen = _doomed(cluster, [rounds.whole])
+    rounds.job.signal_client(signal.SIGSTOP)
+    cluster.pause(*frozen)
+    trial.record.wait("a new group", lambda: rounds.current)
+    cluster.resume(*frozen)
+    rounds.job.signal_client(signal.SIGCONT)
+    rounds.whole.wait_for_new_best()
+    rounds.job.finish()
+    rounds.conclude()
+    trial.record.add("last word", job=rounds.job.name)
+
+
+def whole_first_round(trial: Trial) -> None:
+    """A circuit that is due to be cut has time for a first pass with no seam, in one region.
+
+    During that pass, the busiest worker's node and the region's extractor die.
+    """
+    cluster = trial.cluster([STORES] * 7 + ["store=no threads=4"] * 4)
+    job = Job(cluster.client, "job", trial.seed, [1_100_000], 120, small=False)
+    workers = cluster.nodes[7:]
+    job.start()
+    rounds = Rounds(trial, cluster, job, pause_seconds=4)
+    first = rounds.first_regions()
+    if len(first) != 1:
+        trial.record.add("crash", what=f"the first round has {len(first)} regions")
+
+    def lead() -> float:
+        second, most = sorted(map(cluster.processor_seconds, workers))[-2:]
+        return most - second
+
+    trial.record.wait("a worker holds the circuit", lambda: lead() > 1, 0.01)
+    dead = (max(workers, key=cluster.processor_seconds), first[0].replicas[0])
+    cluster.kill(*dead)
+    best = rounds.whole.watched.get("cost")
+    trial.record.add("figure", what=f"the fault came at {job.elapsed():.1f} s, at a best of {best}")
+    job.finish()
+    _replace(cluster, *dead)
+    rounds.conclude(least_rounds=2)
+
+
+def upgraded(trial: Trial) -> None:
+    """An earlier release leaves a cut, routed circuit on `cz` in its first round to this one."""
+    cluster = trial.install_old().cluster([STORES] * 5 + [SEARCHES] * WORKERS)
+    client, rules = cluster.client, "rz-sx-x-cz"
+    job = Job(client, "job", trial.seed, [GATES], 60, options=CUT, rules=rules, routed=True)
+    job.start()
+    rounds = Rounds(trial, cluster, job)
+    rounds.whole.wait_for_new_best()
+    job.kill_client()
+    job.fetch()
+    trial.upgrade(cluster)
+    rounds.whole.watch()
+    rounds.whole.wait_for_new_best()
+    cluster.kill(*rounds.whole.replicas[:2])
+    _replace(cluster, *rounds.whole.replicas[:2])
+    rounds.wait_for_deadline()
+    time.sleep(5)  # The job's time stood still while all were down.
+    rounds.conclude(least_rounds=2)
+
+
+def _doomed(cluster: Cluster, groups: list[Group]) -> tuple[Group, tuple[str, ...]]:
+    """A group, and three of its replicas that the catalogue can best spare."""
     catalogue = set(cluster.catalogue())
     trios = ((each, trio) for each in groups for trio in itertools.combinations(each.replicas, 3))
-    victim, dead = min(trios, key=lambda choice: len(catalogue.intersection(choice[1])))
+    return min(trios, key=lambda choice: len(catalogue.intersection(choice[1])))
+
+
+def _move(
+    trial: Trial,
+    cluster: Cluster,
+    rounds: Rounds,
+    groups: list[Group],
+    least_rounds: int,
+    orphan: bool = False,
+) -> None:
+    victim, dead = _doomed(cluster, groups)
     time.sleep(1)
     cluster.kill(*dead)
     start = trial.record.now()
     trial.record.wait("a new group", lambda: rounds.current and victim.id not in rounds.current)
     moved = trial.record.now()
-    rounds.job.finish()
+    if orphan:
+        rounds.wait_for_deadline()
+    else:
+        rounds.job.finish()
     rounds.job.fetch()
     trial.record.add("moved", start, circuit=rounds.whole.name, moved=moved)
     cluster.start(*dead)
