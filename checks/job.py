@@ -150,7 +150,7 @@ class Job:
         )
         end, verdict = self._record.now(), self._client.verify(source, output, *self._rules)
         fields = {"circuit": group.name, "verify": verdict, "text": None, **reply.json()}
-        self._record.add("graph", start, end=end, **fields)
+        self._record.add("graph", start, end=end, own_gates=bool(self._rules), **fields)
 
     def delete(self) -> None:
         program = self._client.program
