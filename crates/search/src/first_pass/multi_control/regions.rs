@@ -192,13 +192,25 @@ impl Surveyor {
 
     /// Moves the cut on, and returns the regions on the way that hold wide gates.
     pub fn advance(&mut self, graph: &Graph, most_gates: usize) -> Vec<Region> {
-        let survey = self.survey(graph, most_gates);
+        let mut survey = self.survey(graph, most_gates);
         let may_sink = if survey.run < LEAST_RUN_FOR_SINKS {
             survey.opened
         } else {
             u64::MAX
         };
         let lengths = self.cut(&survey.tracks, may_sink);
+        if 4 * lengths.iter().sum::<usize>() < survey.run && survey.barriers.is_empty() {
+            // A wire that has stayed open from its start may be what kept the others from a cut.
+            let is_open = |track: &&Track| {
+                track.opening != NEVER && track.stops.iter().all(|stop| stop.1 == u64::MAX)
+            };
+            let open = survey
+                .tracks
+                .iter()
+                .filter(is_open)
+                .filter(|track| track.stops.len() > MAX_OPEN_GATES);
+            survey.barriers.extend(open.map(|track| track.opening));
+        }
         let regions = self.regions(graph, &survey.tracks, &lengths);
         let ends = |lengths: Vec<usize>| {
             let last = |(track, length): (&Track, usize)| Some(track.stops[..length].last()?.0);
