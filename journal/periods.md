@@ -42,6 +42,7 @@ The whole program on one core. These also have the [faster scout](scout-speed.md
 | Ising chain with second neighbours, 60 steps | 7,200 | 20 s | 4,734 | 4,580 |
 | Heisenberg model, triangular lattice | 6,720 | 20 s | 3,360 | 3,360 |
 | QAOA, 36 qubits, seven edges each, 30 rounds | 7,560 | 90 s | 5,520 | 4,974 |
+| QAOA, 100 qubits, six edges each, 60 rounds | 36,000 | 90 s, and now 40 s | 31,707 | 30,994 |
 
 A Hubbard model of 24 qubits is taken for routed, and goes from 5,359 (20 s) to 5,045 (30 s). With no coupling the search alone reaches 3,638.
 
@@ -64,13 +65,15 @@ the steps, and on 24 from 203 to 196.
 | Fault | Remedy |
 |---|---|
 | Phase estimation repeats its products in blocks. Its first two periods passed the test, and 37 s of 60 gained nothing. | The old gates must host nine tenths of all rotations, and a slice that gains nothing ends the stage. |
+| The old gates hosted some early rotations by chance, and the annealed ones did not. Those held up all the others. | The same test after the gates have cancelled, and after the trial |
+| The Hubbard model's proof took 1.6 million steps in one run. Another run gained nothing at all, most likely from the limit of 2.1 million. | Slices are half as large where products are long. |
 | A Heisenberg lattice had all its gain after a moment, and showed it after 15 s. | A short trial. If annealing adds nothing, the search soon ends. |
 | That trial kept its seam, so it was behind a braid and gave up. | It moves the seam too. |
 | A slice that starts within a braid must end on a permutation anyway, and its mirror cost 3%. | No mirror there. |
 
 ## What is not built
 
-- **One proof with angle variables.** A lemma has at most 32 gates, and is fixed when a job starts. The proof is one rewrite for each slice of up to 14,000 cx, at 50 to 110
+- **One proof with angle variables.** A lemma has at most 32 gates, and is fixed when a job starts. The proof is one rewrite for each slice of up to 11,000 cx, at 50 to 200
   steps for each, which is a few percent of the search's time.
 - **One search for many workers or slices.** Each slice searches its own ring, and pays about two cx for each qubit at its ends. With 15 ms a gate, a
   ring has hundreds of thousands of steps for each cx anyway. With 1 ms or less, large sparse circuits gain little.

@@ -50,6 +50,8 @@ qubits so, and cut the others into 500 to 900 stretches. Their proofs took only 
 
 A far trek now takes up to 48,000 gates. It goes through them in batches that fit the cache. A later hot trek erases an earlier one, so the
 last pass gets 65% of the stay, and each before it a twelfth of the next. A crowd's small tiles get 25%, since their seams must move.
+At first such a trek starved walks that were still gaining. A shorter one now goes first if they would remove a fifth of the cx in its time. After 12 s, that took
+`shor_n18` from 6,095 to 5,468 and a Draper adder from 2,626 to 2,579; `fourier` went from 5,093 to 5,138.
 
 | cx left after 30 s on one core | `7cfa0ad` | Tables | And whole tiles |
 |---|---:|---:|---:|

@@ -87,6 +87,8 @@ pub struct Periods {
     moves: u32,
     /// The entanglers that lead to the ring's seam.
     entry: Passage,
+    /// The ring to take up if the mirror fails.
+    spare: Option<Passage>,
 }
 
 /// A trek of so many `steps`, with this share of the usual `heat`.
@@ -162,6 +164,7 @@ impl Periods {
             half = None;
         }
         let covered = if half.is_some() { periods / 2 } else { periods };
+        let spare = (may_ring && covered < LEAST_RINGED).then(|| ring.clone());
         let (task, trek) = if may_ring && covered >= LEAST_RINGED {
             (Task::Tidying(Shape::Ring), tidying(ring, &neighbours))
         } else {
@@ -179,6 +182,7 @@ impl Periods {
             trek,
             moves: 0,
             entry,
+            spare,
         };
         search.plan(steps);
         Some(search)
@@ -262,6 +266,11 @@ impl Periods {
             Task::Entry(ring) => {
                 let rounds = std::iter::repeat_n(&ring, rounds(self.periods));
                 let (exit, skeleton) = (found.undoing(), rounds.fold(found, Passage::then));
+                let mirrors = |half: &Quota| {
+                    let start = self.program.host(&skeleton, half).0.trimmed();
+                    hosts(&self.program, Shape::Half, &self.entry, &start)
+                };
+                self.half = self.half.clone().filter(mirrors);
                 let (start, done) = match &self.half {
                     Some(half) => self.program.host(&skeleton, half),
                     None => self.program.host(&skeleton.then(&exit), &all),
@@ -307,7 +316,12 @@ impl Periods {
         (task, self.annealing(found, share * self.steps as f32, heat))
     }
 
+    /// Goes on with the spare ring, or else ends with the old gates.
     fn give_up(&mut self) -> (Task, Trek) {
+        if let Some(ring) = self.spare.take() {
+            self.half = None;
+            return (Task::Tidying(Shape::Ring), tidying(ring, &self.neighbours));
+        }
         self.closing_steps = 0;
         (Task::Whole, self.closing(self.program.old.clone()))
     }

@@ -20,7 +20,7 @@ struct Class {
 pub(crate) struct Program {
     /// The region as it was.
     pub old: Passage,
-    /// The wires that it leaves with other products than they began with.
+    /// The wires that it leaves with the products that another began with.
     pub strayed: usize,
     /// By the hash of a product, its class.
     numbers: FxHashMap<u64, u32>,
@@ -87,10 +87,15 @@ impl Program {
             }
         }
         let starts = Hashes::new(old.exits.len()).0;
-        let has_strayed =
-            |(start, end): &(&[u64; 4], &[u64; 4])| start.iter().any(|it| !end.contains(it));
+        let owners = starts.iter().zip(0..);
+        let owners = FxHashMap::from_iter(
+            owners.flat_map(|(axes, wire)| [1, 2, 3].map(|it| (axes[it], wire))),
+        );
+        let has_strayed = |&(end, wire): &(&[u64; 4], usize)| {
+            (end[1..].iter()).all(|it| owners.get(it).is_some_and(|&owner| owner != wire))
+        };
         Self {
-            strayed: starts.iter().zip(&hashes.0).filter(has_strayed).count(),
+            strayed: hashes.0.iter().zip(0..).filter(has_strayed).count(),
             old,
             numbers,
             classes,
