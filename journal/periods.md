@@ -68,6 +68,8 @@ the steps, and on 24 from 203 to 196.
 | The old gates hosted some early rotations by chance, and the annealed ones did not. Those held up all the others. | The same test after the gates have cancelled, and after the trial |
 | The Hubbard model's proof took 1.6 million steps in one run. Another run gained nothing at all, most likely from the limit of 2.1 million. | Slices are half as large where products are long. |
 | A Heisenberg lattice had all its gain after a moment, and showed it after 15 s. | A short trial. If annealing adds nothing, the search soon ends. |
+| In a short run the pieces that had passed the seam had 3 to 9 steps each to cancel, and a dense graph ended above its start. | They get 80, and a short search moves the seam less often. Below 10,000 steps for each cx, a ring must be a tenth ahead after its trial. |
+| On a crowded machine the last slice came too late to be checked, in two runs of 15 s out of four. | The search takes two thirds of the stay, not four fifths, and keeps more for its proof. |
 | That trial kept its seam, so it was behind a braid and gave up. | It moves the seam too. |
 | A slice that starts within a braid must end on a permutation anyway, and its mirror cost 3%. | No mirror there. |
 

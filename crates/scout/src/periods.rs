@@ -24,12 +24,18 @@ const SHIFTS: u32 = 24;
 const TRIAL_SHIFTS: u32 = 4;
 const SHIFT: f32 = 0.5;
 const SHIFTING: f32 = 0.9;
+/// What has passed the seam must cancel again, which takes so many steps for each entangler. So the seam
+/// moves at most once while the ring's have so many.
+const ENTRY_LENGTH: f32 = 80.0;
+const LENGTH_A_SHIFT: f32 = 500.0;
 /// The share of its rotations that a skeleton must host,
 const HOSTED: f32 = 0.9;
 /// and how many times as many entanglers as the region it may have.
 const MOST_UNROLLED: usize = 32;
 /// The share of the old cost that a trial must come below, if annealing has gained nothing and if it has.
 const LEADS: [f32; 2] = [0.995, 1.015];
+/// With fewer steps for each entangler a ring's ends stay rough, so it must come below this share.
+const SHORT_RING: (f32, f32) = (10_000.0, 0.9);
 /// The last trek has this part of the steps, up to so many for each entangler.
 const CLOSING_PART: u64 = 25;
 const MOST_CLOSING: u64 = 500;
@@ -85,6 +91,8 @@ pub struct Periods {
     trek: Trek,
     /// How often this trek's seam has moved, or its end has been trimmed.
     moves: u32,
+    /// How often the seam is to move.
+    shifts: u32,
     /// The entanglers that lead to the ring's seam.
     entry: Passage,
     /// The ring to take up if the mirror fails.
@@ -181,6 +189,7 @@ impl Periods {
             task,
             trek,
             moves: 0,
+            shifts: 0,
             entry,
             spare,
         };
@@ -202,7 +211,7 @@ impl Periods {
         self.closing_steps = self.closing_steps.min(steps);
         self.steps = self.steps.min(steps - self.closing_steps);
         match self.task {
-            Task::Tidying(_) | Task::Rest(_) => {}
+            Task::Tidying(_) | Task::Entry(_) | Task::Rest(_) => {}
             Task::Whole => self.trek.hurry(steps),
             _ => self.trek.hurry(self.steps),
         }
@@ -220,7 +229,7 @@ impl Periods {
         }
         let (most, is_ring) = match self.task {
             Task::Trial(Shape::Ring, _) => (TRIAL_SHIFTS, true),
-            Task::Ring => (SHIFTS, true),
+            Task::Ring => (self.shifts, true),
             Task::Half => (SHIFTS, false),
             _ => (0, false),
         };
@@ -259,10 +268,11 @@ impl Periods {
                 )
             }
             Task::Trial(shape, tidied) => self.after_trial(shape, tidied, found),
-            Task::Ring => (
-                Task::Entry(found),
-                self.annealing(self.entry.clone(), ENTRY.0 * steps, ENTRY.1),
-            ),
+            Task::Ring => {
+                let steps = (ENTRY.0 * steps).max(ENTRY_LENGTH * self.entry.cost() as f32);
+                let entry = self.annealing(self.entry.clone(), steps, ENTRY.1);
+                (Task::Entry(found), entry)
+            }
             Task::Entry(ring) => {
                 let rounds = std::iter::repeat_n(&ring, rounds(self.periods));
                 let (exit, skeleton) = (found.undoing(), rounds.fold(found, Passage::then));
@@ -304,7 +314,11 @@ impl Periods {
         let (old, cost) = (&self.program.old, found.cost() as f32);
         let expected = cost * self.periods as f32 / periods as f32 + self.program.strayed as f32;
         let has_gained = found.cost() < tidied;
-        if expected > LEADS[usize::from(has_gained)] * old.cost() as f32 {
+        let lead = match shape {
+            Shape::Ring if (self.steps as f32) < SHORT_RING.0 * cost => SHORT_RING.1,
+            _ => LEADS[usize::from(has_gained)],
+        };
+        if expected > lead * old.cost() as f32 {
             return self.give_up();
         } else if !has_gained {
             self.steps = self.steps.min(4 * TIDYING_LENGTH * old.cost() as u64);
@@ -313,7 +327,9 @@ impl Periods {
             Shape::Ring => (Task::Ring, RING),
             Shape::Half => (Task::Half, HALF),
         };
-        (task, self.annealing(found, share * self.steps as f32, heat))
+        let steps = share * self.steps as f32;
+        self.shifts = SHIFTS.min((steps / cost / LENGTH_A_SHIFT) as u32);
+        (task, self.annealing(found, steps, heat))
     }
 
     /// Goes on with the spare ring, or else ends with the old gates.

@@ -25,7 +25,7 @@ const MAX_CNOTS: [usize; 2] = [11_000, 5_500];
 /// Walks and the plain scout do as well on fewer CNOTs.
 const MIN_CNOTS: usize = 100;
 /// The part of the worker's stay that the search of all the tile may take.
-const STAY_PART: f32 = 0.75;
+const STAY_PART: f32 = 0.66;
 /// No result shows until the search is over, so it takes at most so many steps for each CNOT.
 const MOST_LENGTH: f32 = 40_000.0;
 /// The fewest tries for each CNOT with which that pays for the proof.

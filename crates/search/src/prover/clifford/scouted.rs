@@ -9,8 +9,8 @@ use crate::prover::clifford::{self, Axis, Entangler};
 
 /// The tries that a step of the scout takes as long as.
 pub(crate) const TRIES_A_STEP: f32 = 1.5;
-/// The tries that are kept for the proof, for each CNOT of the region.
-const PROOF_TRIES: f32 = 150.0;
+/// The tries that are kept for writing and checking the proof, for each CNOT of the region.
+const PROOF_TRIES: f32 = 350.0;
 /// The share of the worker's stay within which a search and its proof must end.
 const STAY_SHARE: f32 = 0.9;
 /// The most steps of proof that a CNOT is worth.
