@@ -43,7 +43,8 @@ fn scouted(judge: &mut Judge, budget: u64) -> i64 {
 
 #[test]
 fn the_scout_gains_on_layers_of_phases_and_they_come_back_equal() {
-    let mut judge = Judge::new(qaoa(12, &[1, 2, 5], 12));
+    // More rounds would go to the stage for periods first.
+    let mut judge = Judge::new(qaoa(12, &[1, 2, 5], 3));
     assert!(scouted(&mut judge, 3_000_000) >= 5);
     judge.assert_equal_to_input();
 }
