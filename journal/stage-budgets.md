@@ -24,8 +24,8 @@ On later tiles a sweep of the first tile's wins does the same at about 100 tries
 
 ## The design
 
-**Giving way.** With under 32 tries for each gate of a fresh tile, the pass pauses before its slow stages. Known rewrites are placed, and walks
-run for as long as they gain faster than decoding would. On a table they stop after a quarter of a try for each gate, before they can cut its columns. The
+**Giving way.** With under 24 tries for each gate of a fresh tile, the pass pauses before its slow stages. Known rewrites are placed, and walks
+run for as long as they gain faster than decoding would, unless the sweep alone removed a thirtieth. On a table they stop after a quarter of a try for each gate, before they can cut its columns. The
 worker then leaves for a fresh tile, and if there is none the pass goes on where it was. With more time nothing waits, whatever the tile's size.
 
 **An allowance for every stage** replaces the threshold for mirrors.

@@ -82,9 +82,9 @@ const STAGES: &[(&str, Start)] = &[
     ("tours", fan::tour::start),
     ("fan_outs", fan::start),
     ("cz_merging", cz::start),
+    ("known_rewrites", give_way),
     ("linear_regions", linear::start),
     ("linear_regions", swaps::take_out_again),
-    ("known_rewrites", give_way),
     ("syndrome_decoding", syndrome::start),
     ("sharing", share::start),
     ("periods", periods::start),
@@ -93,7 +93,7 @@ const STAGES: &[(&str, Start)] = &[
 
 /// A pass is in a hurry if its tile has fewer tries than this for each gate, which the slow stages
 /// after [`give_way`] could take alone.
-const HURRIED_TRIES_A_GATE: u64 = 32;
+const HURRIED_TRIES_A_GATE: u64 = 24;
 /// A pass that removes one part in this many is taken for a tile's first.
 const FRESH_PART: i64 = 20;
 

@@ -91,7 +91,7 @@ pub struct TileSearch {
     race: Option<Race>,
     laps: Option<Laps>,
     pace: Pace,
-    /// The stay, if one has ever been promised.
+    /// The tries that the tile has ahead of it, if the caller has ever said.
     time: Option<u64>,
     may_scout: bool,
     /// The trek under way, if any.
@@ -191,7 +191,13 @@ impl TileSearch {
     pub fn allow_stay(&mut self, tries: u64) {
         self.draft.stay = self.pace.tries_in(tries);
         self.time = Some(self.draft.stay);
-        self.close_if_due();
+    }
+
+    /// Says that a circuit of so many `gates` has so many `tries` left in all, and promises no stay.
+    /// Stages are then budgeted by this tile's share.
+    pub fn expect_tries(&mut self, tries: u64, gates: i64) {
+        let share = (self.draft.cost.gates as f64 / gates.max(1) as f64).min(1.0);
+        self.time = Some((tries as f64 * share) as u64);
     }
 
     /// Whether the worker should stay: the tile is being rebuilt as a whole, or is about to be.
@@ -219,6 +225,7 @@ impl TileSearch {
             && !run.meter.is_spent()
             && run.tile.has_given_way == had_given_way
         {
+            run.tile.close_if_due(run.meter.tries);
             run.advance_and_account();
         }
         let tries = run.meter.tries;

@@ -187,6 +187,7 @@ impl Bench {
                 stop: &standing.interrupted,
             };
             let (search, lease, is_whole) = open.as_mut().context("a lease came without a tile")?;
+            search.expect_tries(tries - self.spent, quote.cost.gates);
             if *is_whole && original.coupling.is_some() {
                 // Routing sizes its laps by the stay.
                 search.set_whole(true);

@@ -6,7 +6,7 @@
 use regraft_diff::graph::Node;
 
 use super::walk::TIE_BREAK_AGE;
-use super::{Run, TileSearch};
+use super::{IDLE_WINS_AGE, Run, TileSearch};
 use crate::effort::SMALL_TILE_GATES;
 use crate::first_pass::FirstPass;
 use crate::order::last_first;
@@ -32,6 +32,8 @@ const BRISK_TRIES_A_GAIN: u64 = 300;
 /// need. They stop when they have fallen behind by one try for so many gates.
 const EARLY_TRIES_A_GAIN: u64 = 150;
 const GATES_AN_EARLY_TRY: u64 = 4;
+/// If known rewrites remove one CNOT in this many, other tiles have taught what walks would find first.
+const LEARNT_PART: i64 = 30;
 
 /// The part of a short search that goes to closing it.
 const CLOSING_SHARE: f32 = 0.08;
@@ -45,17 +47,22 @@ pub(super) struct Tidying {
     unpaid_tries: u64,
     /// How far the early walks have fallen behind, in tries.
     arrears: u64,
+    /// What the sweep before them has gained.
+    swept_gain: i64,
 }
 
 impl TileSearch {
     /// Gives the last of the time to a thorough pass, and to wins that remove only gates without a
-    /// cost. A longer search has long been taking those.
-    pub(super) fn close_if_due(&mut self) {
+    /// cost. A longer search has long been taking those. So many `tries` have passed since the time was told.
+    pub(super) fn close_if_due(&mut self, tries: u64) {
         let spent = self.effort.age() * self.draft.cost.gates as f32;
-        let is_due = (self.draft.stay as f32) < CLOSING_SHARE * spent;
-        if is_due && !self.is_closing && self.effort.age() < TIE_BREAK_AGE {
-            (self.is_closing, self.until_tidying) = (true, 0);
+        let left = self.time.map(|time| time.saturating_sub(tries) as f32);
+        let is_due = left.is_some_and(|left| left < CLOSING_SHARE * spent);
+        let is_due = is_due && (IDLE_WINS_AGE..TIE_BREAK_AGE).contains(&self.effort.age());
+        if is_due && !self.is_closing {
+            self.until_tidying = 0;
         }
+        self.is_closing = is_due;
     }
 }
 
@@ -70,8 +77,15 @@ impl Run<'_, '_> {
         };
         let mut name = "known_rewrites";
         if tidying.first_pass.gives_way() {
-            if !self.sweep(&mut tidying) {
-                self.walk_early(&mut tidying);
+            let cost = self.tile.draft.cost.two_qubit;
+            if self.sweep(&mut tidying) {
+                tidying.swept_gain += cost - self.tile.draft.cost.two_qubit;
+            } else if tidying.swept_gain * LEARNT_PART > cost || !self.walk_early(&mut tidying) {
+                // The worker may now leave for another tile, and otherwise the pass goes on.
+                tidying.first_pass.go_on();
+                tidying.unswept = None;
+                (self.tile.has_had_first_pass, self.tile.has_given_way) = (true, true);
+            } else {
                 name = "walks";
             }
         } else if let Some(stage) = tidying.first_pass.name() {
@@ -125,17 +139,12 @@ impl Run<'_, '_> {
         !gates.is_empty()
     }
 
-    /// Walks one window. Once walks have slowed, the worker may leave for another tile, and
-    /// otherwise the pass goes on.
-    fn walk_early(&mut self, tidying: &mut Tidying) {
+    /// Walks one window, and returns whether walks are still brisk.
+    fn walk_early(&mut self, tidying: &mut Tidying) -> bool {
         let (cost, tries) = (self.tile.draft.cost, self.meter.tries);
         self.try_window();
         let earned = EARLY_TRIES_A_GAIN * (cost - self.tile.draft.cost).two_qubit.max(0) as u64;
         tidying.arrears = (tidying.arrears + self.meter.tries - tries).saturating_sub(earned);
-        if tidying.arrears * GATES_AN_EARLY_TRY > cost.gates as u64 {
-            tidying.first_pass.go_on();
-            tidying.unswept = None;
-            (self.tile.has_had_first_pass, self.tile.has_given_way) = (true, true);
-        }
+        tidying.arrears * GATES_AN_EARLY_TRY <= cost.gates as u64
     }
 }
