@@ -32,7 +32,7 @@ worker then leaves for a fresh tile, and if there is none the pass goes on where
 
 | A stage has | Why |
 |---|---|
-| A sixteenth of the tile's time, and at least two tries for each gate | Some only prepare for others, or gain at their end |
+| A sixteenth of the tile's time, and at least two tries for each gate, and 200,000 | Some only prepare for others, or gain at their end |
 | For each `cx`, twelve times the time that the tile has for each of its own | About what the last `cx` of the run will cost |
 | Of that, at most a sixth of the time, unless it is among the slow stages or needs under 50 tries for each | Mirrors once took 11 s of 15 on `multiplier_n400`, for 95,000 `cx` that phase folding removes in 2.6 s. That run ended at 114,092, not 71,000. |
 

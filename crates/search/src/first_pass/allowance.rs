@@ -9,6 +9,8 @@ use regraft_circuit::Cost;
 const TRUSTED_PART: u64 = 16;
 /// and always enough to go through the tile and prepare it for later ones.
 const LEAST_TRIES_A_GATE: u64 = 2;
+/// Nor is a stage cut off for less than this, which is about a tenth of a second.
+const LEAST_TRIES: u64 = 200_000;
 /// A search that takes all the time removes its last CNOTs at about this many times the time for
 /// each of the tile's. So that is what a CNOT is worth.
 const LAST_CNOT_FACTOR: u64 = 12;
@@ -39,7 +41,9 @@ impl Allowance {
         let tries = tries.unwrap_or(u64::MAX);
         let for_each_cnot = tries / cost.two_qubit.max(1) as u64;
         Self {
-            trusted: (tries / TRUSTED_PART).max(LEAST_TRIES_A_GATE * cost.gates as u64),
+            trusted: (tries / TRUSTED_PART)
+                .max(LEAST_TRIES_A_GATE * cost.gates as u64)
+                .max(LEAST_TRIES),
             tries_a_cnot: (for_each_cnot.saturating_mul(LAST_CNOT_FACTOR)).max(LEAST_TRIES_A_CNOT),
             most_earned: if is_late { tries } else { tries / EARNED_PART },
             began: cost,
