@@ -41,14 +41,14 @@ const PROOF_TRIES_A_GATE: u64 = 300;
 const PROOF_PART: u64 = 4;
 /// How much of a survey's or a plan's work is done in the time of one try.
 const WORK_A_TRY: usize = 3;
-/// The search for regions may work this much, or on a fresh tile for this part of the time. It earns
+/// The search for regions may work this much, or for this part of the time. It earns
 /// one more for each so many gates, and so much for each CNOT removed. In debt, it passes over gates unseen.
-const TRUSTED_WORK: usize = 200_000;
-const TRUSTED_PART: u64 = 100;
+const TRUSTED_WORK: usize = 60_000;
+const TRUSTED_PART: u64 = 1000;
 const GATES_A_WORK: usize = 2;
 const WORK_A_CNOT: usize = 200;
 /// The percentage of a region's CNOTs that a plan may keep: as the circuit was written, and after a
-/// plan or a walk. Later stages take more of the first.
+/// plan. Later stages take more of the first.
 const MOST_KEPT: [usize; 2] = [60, 88];
 
 struct MultiControls {
@@ -66,15 +66,16 @@ struct MultiControls {
 
 pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
     let library = &at.draft.library;
-    (at.is_free() && at.draft.cost.two_qubit >= LEAST_CNOTS && library.has_stage("path_sums"))
-        .then_some(())?;
+    // Walks leave few wide gates whole, and a dearer pass is repeated less often.
+    let is_due = at.is_free() && !at.notes.is_walked && at.draft.cost.two_qubit >= LEAST_CNOTS;
+    (is_due && library.has_stage("path_sums")).then_some(())?;
     let kind = |lemma| Some(library.rule(library.need(lemma)?)?.left[0].kind);
     let [h, x, rz, cx] = ["cancel_h", "cancel_x", "merge_rz", "cancel_cx"].map(kind);
     let in_time = (at.notes.time).map_or(u64::MAX, |time| time / PROOF_PART / PROOF_TRIES_A_GATE);
     let most_gates = in_time.min(FIRST_GATES as u64) as usize;
-    let time = at.notes.time.filter(|_| !at.notes.is_walked).unwrap_or(0);
+    let time = at.notes.time.unwrap_or(0);
     let trusted = (time / TRUSTED_PART) as usize * WORK_A_TRY;
-    MultiControls::round([h?, x?, rz?, cx?], most_gates, at.notes.is_walked, trusted)
+    MultiControls::round([h?, x?, rz?, cx?], most_gates, false, trusted)
 }
 
 impl Stage for MultiControls {
