@@ -56,6 +56,11 @@ The four QAOA circuits of `layers`, 30 s, three alternating runs on a quiet mach
 | Six for each of 24 | 1,136; 1,119; 1,126 | 1,120; 1,115; 1,119 |
 | All. **The aim of 9,400 is missed.** | 10,157; 10,152; 10,174 | 9,984; 9,991; 9,976 |
 
+At `e961fb3`, which gives the search less of the time, one run on the busy machine left 10,020.
+
+With four workers for 25 s, only one searches the periods. That took the circuit of 36 qubits to 5,233, against 5,731 for `7cfa0ad`. But 150 rounds on 100 qubits
+have too little time for a ring, and ended **higher**: 79,687 against 79,118. I did not find why.
+
 I doubt that any search of entanglers reaches that aim. On a graph with no short cycle I found no gain but the braid's, one cx for two qubits at each mixing.
 That leaves 4,200 and 3,600 of the two large circuits, and their few cycles give the rest. Two rounds on 50 qubits went from 441 cx to 433 with twelve times
 the steps, and on 24 from 203 to 196.
