@@ -89,11 +89,9 @@ gates before their turn; only those that have been taken once are taken again.
 
 - Twins do not cancel across another Toffoli on their target, nor across a seam between tiles.
 - If a Toffoli's single rotations come after its pair, a cx between its controls just after it can be mistaken for the pair.
-- A ladder on dirty wires ends at ten cx for each control, where Qiskit builds one with eight. The difference is a phase that cancels
-  only because the whole ladder restores its wires. Every proof of that which I found doubles in length with each rung.
+- These stages leave a ladder on dirty wires at ten cx for each control. [Mirrors](mirrors.md) now take it to eight.
 - Ladders that Qiskit has built come back nearly as they were: 0 to 1% for single ones, and 5 to 18% for circuits made of them.
-- A gate with three controls, in the spelling with fourteen cx, is not paired. Where one is undone, I estimate that about twelve cx are left
-  for each, and that seven would do. Its sign can be changed only by an identity on four wires that the library has in no usable form.
+- A gate with three controls is not paired here, but by mirrors.
 
 ## What the first pass costs
 
