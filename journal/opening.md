@@ -45,12 +45,12 @@ Otherwise the first round has a region for every two workers, down to 70,000 gat
 
 ## What each gains
 
-The default circuit on one-core virtual machines, one run each. The first row is from `64e3167`, whose search was weaker too.
+The default circuit on one-core virtual machines, one run each, at `e31ad83`. The first row is from `64e3167`, whose search differs too.
 
 | Machines | First regions | The crowd has tiles after | 10 s | 20 s | 50 s | 90 s |
 |--:|--:|--:|--:|--:|--:|--:|
 | 400 | 7 | about 10 s | 606,872 | 483,282 | 472,002 | 466,390 |
-| 400 | 28 | about 4 s | 498,918 | 480,263 | 471,311 | 468,429 |
+| 400 | 28 | 4 to 6 s | 498,918 | 480,263 | 471,311 | 468,429 |
 | 25 | 12 | | 560,425 | 496,234 | 479,150 | 474,531 |
 | 25, `--time 220s` | 1 | 38 s | 897,015 | 897,015 | 483,956 | **464,889** |
 

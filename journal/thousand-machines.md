@@ -125,3 +125,45 @@ With a quiet core for each circuit, in three alternating runs. All results verif
 The non-repeating circuit on 40 machines for 70 s (`e700201`, one run, nodes that had just run another batch). About 20 s in, the machine that
 extracted for two of the seven regions lost power for good. There were two takeovers, 0.14% of the saved gain was redone or undone, where 5% is
 allowed, and the result, 561,891, verified and was not stale. This was not tried on 400 or 1,000.
+
+## Again, with a shared opening
+
+After [the opening](opening.md) was rebuilt. The same kind of machines and command, one build (`e31ad83`), one run each, nodes restarted with empty disks.
+Every result verifies, none is stale, and there was no takeover on 400. The smaller clusters ran side by side and shared one client machine.
+
+| Machines | First regions | 10 s | 15 s | 20 s | 30 s | 50 s | 90 s | End | Redone + undone | Searching |
+|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| **Default** | | | | | | | | | | |
+| 25 | 12 | 560,425 | 507,730 | 496,234 | 486,060 | 479,150 | 474,531 | 473,924 | 0.01% | 76% |
+| 100 | 28 | 538,982 | 501,356 | 488,715 | 480,333 | 475,986 | 471,901 | 471,206 | 0.0% | 83% |
+| 400 | 28 | 498,918 | 485,191 | 480,263 | 475,122 | 471,311 | 468,429 | 467,565 | 0.00% | 85% |
+| **Non-repeating** | | | | | | | | | | |
+| 25 | 12 | 685,884 | 656,211 | 629,217 | 598,387 | 577,758 | 561,582 | 559,132 | 0.00% | 73% |
+| 100 | 28 | 680,959 | 624,554 | 591,682 | 570,795 | 560,767 | 548,840 | 547,367 | 0.02% | 80% |
+| 400 | 28 | 598,275 | 575,143 | 564,485 | 553,247 | 546,966 | 539,878 | 538,575 | 0.03% | 86% |
+
+| Aim | Default | Non-repeating |
+|---|---|---|
+| At most 2% redone or undone | Met up to 400 | Met up to 400 |
+| From 15 s on, more are never behind fewer | Met up to 400 | Met up to 400 |
+| 400 search for 85% of the time | Just met | Met |
+| 400 reach in 20 s what 25 reach in 90 s | **Missed**: between 30 and 40 s | **Missed**: between 20 and 25 s |
+| 400 reach in 90 s what 25 reach in 16 minutes | **Missed** widely: 25 open uncut, and had 459,604 after 215 s | **Missed** by 0.3% of the gain (538,977), and passed by 96 s |
+| 1,000 machines | Not run | Not run |
+
+At 20 s the 400 are about where 25 stood after 90 s before, but those have gained too. The store no longer holds a crowd back: none of 5,000 lines of the stewards' logs
+shows a queue. What does is the size of tiles. On the default circuit, 400 machines gave the far scout 19,500 s on tiles of about 2,000 gates and it removed 16,000 cx;
+100 gave it 5,700 s on tiles four times as large, and it removed 29,000. Walks made up some of that. A crowd needs a way to share one large trek.
+
+**100 machines on the non-repeating circuit got slower in the first 30 s** (591,682 at 20 s, against 572,153), and so did 25. Their first pass has more stages than it had, and
+each node now holds more replicas. I have not told those apart.
+
+### The gain that was redone on 998
+
+I gave 100 machines 170,000 gates in one group, which is a region's share of that run, with each steward logging its course. Two runs of 25 s wasted 2.2% and 5.3%.
+None of it came from the first pass, a lapse or a takeover. It began in the second in which the circuit shrank below 980 gates for each worker, where tiles start to
+overlap, while the first lap's easy wins were still there: 3.6% of all gain was lost in that one second. 998 machines cross that line on the default circuit, and
+crowded regions cross it sooner. In another run, workers flocked between regions on chance differences in their quotes, from 9 to 57 in one region within 5 s.
+
+So tiles now shrink further before they overlap, while a circuit is young, and workers stay in their regions. My first cure, no overlap until each gate has had 0.5 ms, was in
+the run with 5.3%: a crowd spends that in half a second. I had expected to find a first pass done twice, since 12% is about one region's.
