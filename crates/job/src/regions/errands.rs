@@ -12,7 +12,7 @@ use regraft_rules::Library;
 use regraft_store::{Input, Libraries, Wire, better};
 use tokio::sync::Semaphore;
 use tokio::task::{JoinSet, block_in_place};
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, timeout, timeout_at};
 
 use super::coordinator::{Coordinator, Errand, Report};
 use super::service::ask_outcome;
@@ -24,6 +24,8 @@ use crate::protocol::{Answer, Ask, Experience};
 
 /// How long a region's last diffs are waited for. Later ones are lost to the next round.
 const SETTLING: Duration = Duration::from_secs(3);
+/// A store that is still working off a flood has this long, while no gap between its gains is longer than that.
+const DRAINING: (Duration, Duration) = (Duration::from_secs(7), Duration::from_secs(1));
 /// Everyone waits meanwhile. So after this long, one tile in so many of a crowd's is not waited for.
 const STRAGGLING: Duration = Duration::from_millis(500);
 const STRAGGLER_PART: u32 = 4;
@@ -106,7 +108,7 @@ impl Site {
             Errand::Gather(place, Entry { spec, cost, .. }) => {
                 let began = Instant::now();
                 let link = StewardLink::new(&self.client, &spec);
-                let _late = timeout(SETTLING, self.settle(&spec, cost, &link)).await;
+                let _late = timeout(DRAINING.0, self.settle(&spec, cost, &link)).await;
                 tracing::debug!(place, took = ?began.elapsed(), "a region has settled");
                 let (outcome, experience) = tokio::join!(
                     timeout(GATHERING, self.outcome(&spec)),
@@ -130,8 +132,15 @@ impl Site {
 
     /// Returns once a region's workers have gone, and all that they found is in its best.
     async fn settle(&self, spec: &GroupSpec, root_cost: Cost, link: &StewardLink) {
-        let began = Instant::now();
-        while let Some(Answer::Quote(Some(quote))) = link.ask(&Ask::Quote).await {
+        let (began, mut cost) = (Instant::now(), root_cost);
+        let mut until = began + SETTLING;
+        while Instant::now() < until
+            && let Ok(Some(Answer::Quote(Some(quote)))) =
+                timeout_at(until.into(), link.ask(&Ask::Quote)).await
+        {
+            if std::mem::replace(&mut cost, quote.cost) != quote.cost {
+                until = until.max(Instant::now() + DRAINING.1);
+            }
             let stragglers = match began.elapsed() >= STRAGGLING && quote.backlog_ms == 0 {
                 true => quote.crowd / STRAGGLER_PART,
                 false => 0,
