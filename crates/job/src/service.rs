@@ -17,18 +17,19 @@ pub fn serve(host: &Host, threads: usize) -> anyhow::Result<Serving> {
     host.set_service(Arc::new(JobService {
         regions: RegionService::start(host),
         stewards: stewards.clone(),
-        workers,
+        workers: workers.clone(),
     }));
-    Ok(Serving(stewards))
+    Ok(Serving(stewards, workers))
 }
 
 /// What [`serve`] has started. It goes on if this is dropped.
-pub struct Serving(Arc<Stewards>);
+pub struct Serving(Arc<Stewards>, Arc<WorkerPool>);
 
 impl Serving {
-    /// Has each of the stewards' threads do `chore`, once it is free.
+    /// Has each thread of the stewards and of the idle workers do `chore`, once it is free.
     pub fn on_each_thread(&self, chore: fn()) {
         self.0.on_each_thread(chore);
+        self.1.on_each_thread(chore);
     }
 }
 

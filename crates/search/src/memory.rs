@@ -115,15 +115,18 @@ impl Memory {
             index.insert(known);
         }
         if index.memory_bytes() > MAX_INDEX_BYTES {
-            let mut kept = Index::default();
-            for known in ranked(&index) {
-                if kept.memory_bytes() < MAX_INDEX_BYTES / 2 {
-                    kept.insert(known);
-                }
-            }
-            *index = kept;
+            *index = most_useful(&index, MAX_INDEX_BYTES / 2);
         }
         Some(index.insert(known))
+    }
+
+    /// Forgets the less useful rewrites, until the others take about `bytes`.
+    pub fn shrink_to(&self, bytes: usize) {
+        self.news.lock().recent.clear();
+        let mut index = self.index.write();
+        if index.memory_bytes() > bytes {
+            *index = most_useful(&index, bytes);
+        }
     }
 
     pub(crate) fn announce(&self, known: Arc<Known>) {
@@ -145,6 +148,17 @@ impl Memory {
             .cloned()
             .collect()
     }
+}
+
+/// The rewrites of the highest rank, in about `bytes`.
+fn most_useful(index: &Index, bytes: usize) -> Index {
+    let mut kept = Index::default();
+    for known in ranked(index) {
+        if kept.memory_bytes() < bytes {
+            kept.insert(known);
+        }
+    }
+    kept
 }
 
 /// By total gain, and the newer first among equals.

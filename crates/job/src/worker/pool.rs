@@ -72,6 +72,8 @@ pub(crate) struct WorkerPool {
     pub(super) sampled: Mutex<Instant>,
     /// How many lots for a first circuit have been drawn.
     pub(super) lots: AtomicUsize,
+    /// The latest chore for the workers that have nothing to search.
+    pub(super) chore: watch::Sender<fn()>,
 }
 
 impl WorkerPool {
@@ -93,6 +95,7 @@ impl WorkerPool {
             posts: Mutex::default(),
             sampled: Mutex::new(Instant::now()),
             lots: AtomicUsize::new(0),
+            chore: watch::Sender::new(|| ()),
         });
         tokio::spawn(pool.clone().follow_catalogue(host.clone()));
         if threads > 0 && pool.client.cluster().is_some() {
@@ -110,6 +113,11 @@ impl WorkerPool {
         self.stewards.search_clocks.0.lock().push(clock);
         self.posts.lock().push(post.clone());
         post
+    }
+
+    /// Has the thread of each idle worker do `chore`.
+    pub(crate) fn on_each_thread(&self, chore: fn()) {
+        self.chore.send_replace(chore);
     }
 
     /// Ends the searches of circuits that have closed.

@@ -16,6 +16,11 @@ use crate::cpu::CoreShare;
 use crate::panics::{AFTER_PANIC, survive};
 use crate::protocol::{Grant, LeaseTerms, Quote};
 
+/// How long a worker has had nothing to search when it frees what it keeps from job to job.
+const REST_AFTER: Duration = Duration::from_secs(120);
+/// The rewrites that a resting node keeps for its next job.
+const RESTING_MEMORY_BYTES: usize = 24 << 20;
+
 struct Worker {
     pool: Arc<WorkerPool>,
     name: String,
@@ -63,7 +68,7 @@ fn set_methods(search: &mut TileSearch, terms: Option<LeaseTerms>, is_frugal: bo
 impl Worker {
     fn run(&mut self) {
         let pool = self.pool.clone();
-        while pool.runtime.block_on(pool.wait_for_work()) {
+        while pool.runtime.block_on(self.idle()) {
             let mut next = pool
                 .runtime
                 .block_on(pool.next_lease(self.id, Standpoint::Idle));
@@ -71,6 +76,24 @@ impl Worker {
                 next = self.serve(run, cycle);
             }
             *self.post.circuit.lock() = None;
+        }
+    }
+
+    /// Does chores, and in time rests, until some circuit is open. False once the node has stopped.
+    async fn idle(&mut self) -> bool {
+        let mut chore = self.pool.chore.subscribe();
+        let rest_at = tokio::time::Instant::now() + REST_AFTER;
+        loop {
+            tokio::select! {
+                biased;
+                is_running = self.pool.wait_for_work() => return is_running,
+                Ok(()) = chore.changed() => (*chore.borrow())(),
+                () = tokio::time::sleep_until(rest_at), if self.searcher.is_some() => {
+                    if let Some((memory, _)) = self.searcher.take() {
+                        memory.shrink_to(RESTING_MEMORY_BYTES);
+                    }
+                }
+            }
         }
     }
 

@@ -238,6 +238,19 @@ fn learnt_rewrites_serve_another_process_without_a_walk() {
 }
 
 #[test]
+fn a_shrunk_memory_keeps_only_what_it_has_room_for() {
+    for (bytes, is_kept) in [(1 << 20, true), (0, false)] {
+        let memory = memory();
+        let searcher = &mut Searcher::new(memory.clone(), 10);
+        Judge::new(triangles(4, 1)).lease(searcher, tries(100_000));
+        memory.shrink_to(bytes);
+        let mut judge = Judge::new(triangles(3, 77));
+        let harvest = judge.lease(&mut Searcher::new(memory, 11), tries(200));
+        assert_eq!(harvest.reused >= 3, is_kept, "{bytes}");
+    }
+}
+
+#[test]
 fn a_toffoli_meets_its_inverse_across_a_long_computation() {
     let busy = (0..400).flat_map(|_| [cx(2, 3), h(2), h(3), rz(12345, 2), h(2), rz(678, 3)]);
     let fence = [Gate::one(Op::plain(Kind::FENCE), 2)];
