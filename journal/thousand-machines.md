@@ -167,3 +167,16 @@ crowded regions cross it sooner. In another run, workers flocked between regions
 
 So tiles now shrink further before they overlap, while a circuit is young, and workers stay in their regions. My first cure, no overlap until each gate has had 0.5 ms, was in
 the run with 5.3%: a crowd spends that in half a second. I had expected to find a first pass done twice, since 12% is about one region's.
+
+### Three more runs on 400
+
+At `d760129`, one run each. All results verify.
+
+- **The density of 998.** 800,000 gates of the default circuit for 50 s, in 16 regions, have as many gates for each worker. 0.63% was redone and 0.52% undone, with no takeover.
+  That is the nearest that I came to 998 machines, which I did not run again.
+- **Extractors killed.** In a job of 24 s on the non-repeating circuit, six of the 28 stewards were killed in the first flood, and their successors every 4 s: 26 machines
+  in all. The first takeovers began about 0.2 s after the kills. It stood at 556,340 after 20 s, and the result was stale, since those groups lost most of their replicas. The survivors
+  counted 0.01% as redone or undone; what the dead had counted is lost. So a short job, with a later search, was past what 25 had reached in 90 s.
+- **An uncut first pass.** The default circuit for 145 s ended at **457,722**, against 467,565 in 96 s with seams. But the pass was in only after 62 s, workers searched for 44% of the time,
+  and 4.8% of the gain was undone: the round ended 9 s into the crowd's first lap, with 400 workers on one group, and the coordinator waited 3 s for a backlog of 9.
+  It now waits up to 7 s while gains still come in, which I have not measured. That round should end when the pass is in, not at a planned time.
