@@ -31,7 +31,8 @@ Twelve threads on four cores, 100,000 mixed gates, 25 s, one run each. The later
 | Walks count four times | 19% | 34,592 |
 | No far scout | 32% | 34,695 |
 
-So no schedule of these methods turns 1 ms into 15. That takes planners.
+So no schedule of these methods turns 1 ms into 15. That takes planners. On the 18 held-out circuits of up to 7,000 gates, one run each on a busy server,
+1 ms a gate now leaves 19,566 where `b029919` leaves 19,579 at 15 ms. But one adder gives 198 of that, and twelve of the 18 are behind, by up to 8%.
 
 `qftmult_n32` is no matter of shares either. After 16M tries the release leaves 1,266 in the mean of four seeds, we leave 1,292, and 1,283 without
 scouts. I did not find the other 1.3%.

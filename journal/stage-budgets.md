@@ -64,6 +64,22 @@ at its roofline would give the rest of a 20 s run 6 s more. At the pace of decod
 | mimalloc keeps freed memory for 10 s, not 1 s | Half the page faults, and the same system time: 3.2 and 1.4 s against 2.9 and 1.2 s |
 | `codegen-units = 1` | Level within the noise, and slower to build |
 
+## Where it ended
+
+Two million gates, one core, 20 s. **The regression is nearly gone, but we are not ahead.**
+
+| `cx` left | `b029919` | Now |
+|---|---|---|
+| `1c3c467`, a quiet machine, two seeds in three alternating runs | 595,291 to 635,013; mean 616,457 | 600,440 to 642,709; mean 625,335 |
+| `2d68f7c`, a shared server, six runs side by side | 607,711 to 664,745; mean 637,957 | 608,925 to 683,589; mean 648,877 |
+| `1c3c467` in 10 s, three runs | 765,723 to 833,385 | 759,969 to 794,327 |
+
+The first result comes after 1.9 to 2.9 s, against 2.3 to 4.2 s. Before the stages for multi-controlled gates and tours were added, four runs left
+572,834 to 606,471 against 593,129 to 635,940. I did not find out whether those stages or the noise took that lead. On `multiplier_n400` and `adder_2048` the first
+result is later than the release's, 3 to 5 s against 1 to 2 s, since mirrors now goes first for some seconds.
+
+`--tries` had no budgets at first. Mirrors then took all that was left of 2.5M tries on 250,000 routed gates, which ended at 44,524 `cx`. With budgets it is 27,312.
+
 ## A fault on the way
 
 A new order of gates failed a test of the backlog. A fold leaves out any part of its chain that changes nothing, and the gates of

@@ -44,6 +44,19 @@ Three gates and twenty did as well.
 
 A table over 300,000 gates also no longer waits for a second pass, [unless time is short](stage-budgets.md).
 
+## Whole runs
+
+One quiet core for 28 s, three alternating runs of `1c3c467`. The generated circuits have 100,000 gates and a seed that I had not tuned on. Their gain includes that of
+the day's other stages.
+
+| `cx` left | `b029919` | Now |
+|---|---|---|
+| Look-ups | 31,826 to 31,887 | 29,772 to 29,836 |
+| The same, non-repeating | 34,761 to 34,972 | 33,978 to 34,225 |
+| `qrom_8192x32`, three seeds | 100,969 to 123,160 | 96,441 to 96,997 in eight runs, and 108,321 in one |
+
+That one may have [given way](stage-budgets.md), since 28 s was at the threshold, which is now lower. I did not confirm it. At 60 s two seeds left 94,688 and 94,759.
+
 ## What did not help
 
 | | |
