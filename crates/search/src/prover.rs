@@ -5,8 +5,9 @@
 //! | [`linear`] | CNOTs, X and Rz: linear maps, and phase polynomials whose gadgets are reordered |
 //! | [`clifford`] | Clifford gates and rotations about Pauli products, so also phase polynomials and swaps |
 //! | [`toffoli`] | Networks of flips with up to three controls, and phases: moves, and goals about equal values |
+//! | [`path_sum`] | Any two circuits on up to 64 wires that permute basis states and give them phases |
 //!
-//! They take any number of wires. Identities that hold only at a quarter of pi, as between two
+//! The others take any number of wires. Identities that hold only at a quarter of pi, as between two
 //! spellings of a Toffoli, are lemmas of the library.
 
 pub(crate) mod clifford;
