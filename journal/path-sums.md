@@ -89,7 +89,7 @@ changed nothing in it and took 25,000 tries. I take that for a later second pass
 
 ## What is left
 
-- `mcx_noaux_n60` is read, and comes to one cube, but no plan is cheaper. Its chain of rotations is an incrementer, and the linear incrementers have carries, whose sums of
+- `mcx_noaux_n60` is read, and each of its regions comes to a few cubes, but no plan that I saw saved over 3%. Its chain of rotations is an incrementer, and the linear incrementers have carries, whose sums of
   cubes are exponential. Sharing a flag among blocks would leave about 11,000 by my estimate, but needs wires from outside the region.
 - A region borrows only wires that its gates touch.
 - Cascades, as in `qwalk`, where targets are read; and circuits controlled gate by gate, whose controlled Hadamards permute nothing.
