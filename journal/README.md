@@ -36,30 +36,37 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Matching a batch of tries without branches](batched-matching.md)
 - [A scout that is ten to thirty times faster, and that no proof can follow](scout.md)
 - [The scout again, with a prover](scout-with-proof.md)
+- [A faster scout, and longer treks](scout-speed.md)
 - [Shorter paths between two wires](two-wires.md)
 
 ## Searching a tile
 
 - [The first pass: far rotations, and as few diffs as possible](first-pass.md)
 - [Planners propose, provers prove](shared-provers.md)
+- [One prover for CNOTs, X and Rz](linear-prover.md)
 - [Carrying swaps to the end](swaps.md)
 - [Joining fans](fans.md)
 - [Sharing xors between wires](shuttles.md)
 - [Stacking rows of Toffolis](stacks.md)
 - [Toffolis that cancel in pairs](toffoli-pairs.md)
 - [Compute, use, uncompute](mirrors.md)
+- [Runs of multi-controlled gates, by their path sums](path-sums.md)
 - [Rerouting the columns of a table](reroutes.md)
+- [Decoding more of a table](table-columns.md)
 - [Tangles of xors](tangles.md)
 - [Pauli networks](pauli-networks.md)
 - [Layers of commuting phases: webs and braids](layers.md)
+- [Periods: a ring and a mirror](periods.md)
 - [One circuit, many spellings](spellings.md)
 - [Swaps in cz and ecr](alignment.md)
 - [A faster first pass, and cheap gains first](first-pass-speed.md)
+- [Budgets for the stages, and the regression on two million gates](stage-budgets.md)
 - [Wins wait in the tile, and are folded on the way out](backlog.md)
 - [Windows that are not convex](windows.md)
 - [Reuse: two indexes, shapes without angles, and the order of discovery](reuse.md)
 - [One memory of rewrites for all threads](shared-memory.md)
 - [How hard to search](effort.md)
+- [Sharing time between walks and scouts in a crowd](sharing-time.md)
 - [Two more ways to steer walks, neither kept](where-to-walk.md)
 - [Circuits that repeat: who gets an opening, for how long, and a race](races.md)
 - [Late in a search: many small changes, measured at once](late-walks.md)
@@ -71,6 +78,9 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Which circuits stay on their own qubit pairs](routed-by-default.md)
 - [Routing anew](routing.md)
 - [Pauli networks on the device](device-networks.md)
+- [Refining routes](refining-routes.md)
+- [Swaps that a compiler has merged or respelt](merged-swaps.md)
+- [Chains and lattices that stay on their pairs](parity-checks.md)
 
 ## Extraction
 
@@ -102,6 +112,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [What a node spends when it is not searching](quiet-nodes.md)
 - [How a node knows what it holds](membership.md)
 - [The transport, and how a client finds a live replica](transport.md)
+- [Nodes behind slow links](slow-links.md)
 
 ## Running a job
 
@@ -115,6 +126,8 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [A steward changes by a saved takeover](takeovers.md)
 - [One flow control](flow-control.md)
 - [The first pass gets the largest tiles](first-pass-tiles.md)
+- [The opening of a huge circuit: no seams, or many](opening.md)
+- [Who sees to a circuit that nobody is looking at](wardens.md)
 - [Ending on time](deadline.md)
 - [A deadline that compares no two clocks](job-time.md)
 - [Replacing a circuit and its proof together](replacing-results.md)
