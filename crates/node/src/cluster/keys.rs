@@ -17,7 +17,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 use super::{ClusterError, write_private};
 
 /// The ALPN name of this version of the wire protocol.
-pub(crate) const PROTOCOL: &[u8] = b"regraft/4";
+pub(crate) const PROTOCOL: &[u8] = b"regraft/5";
 const AUTHORITY_FILE: &str = "ca.pem";
 
 /// Which of the cluster's two keys a process holds.
