@@ -73,3 +73,22 @@ The deficit above did not repeat on a quiet server. I had two suspects, and trie
 So neither the pool nor the scrub costs anything that shows, and runs of one build differ by more than the builds do. What sets the latency is
 [the pace](store-stalls.md#pacing-42f78c7): a save waited for up to 6 ms three times, at its replica, at the peers, and at its replica again for their statuses.
 A status needs no sync, so the third wait is gone. Decoding ahead gained nothing sure, and was dropped.
+
+## Memory after five real batches
+
+Five batches of `generate --circuits 200 --gates 1M`, 15 s each, left six one-core machines at 577 to 643 MiB 330 s later, against 80 when idle.
+The aim is 200 above idle.
+
+My first guess was the workers: a node keeps up to 256 MiB of rewrites from job to job, and nothing made a search thread give back its freed
+pages. `72cf8b0` mends both: after two idle minutes a worker drops its searcher and keeps 24 MiB of rewrites. At 330 s six local nodes still had
+629 to 739 MiB, so that was not the main cause. One run on `d1edab2` with different nodes told the causes apart, in MiB:
+
+| Node | Idle | After the batches | 150 s later | 330 s | 370 s | 430 s |
+|---|--:|--:|--:|--:|--:|--:|
+| The default, three nodes | 81 to 84 | 1,265 to 1,343 | 942 to 972 | 516 to 585 | 468 to 568 | 242, 247, 354 |
+| No huge pages | 65 | 1,208 | 902 | 547 | 467 | 229 |
+| No search thread | 25 | 1,216 | 909 | 530 | 434 | 185 |
+| Neither | 15 | 1,094 | 835 | 466 | 381 | 151 |
+
+So replicas hold nearly all of it, and 330 s was too early to look, on that busy server at least: memory fell until 430 s, and not after. Five of the six nodes end 136 to
+164 MiB above idle. One ends 271 above, and I did not find why. A search thread adds next to nothing to that; I did not measure what it added before `72cf8b0`.
