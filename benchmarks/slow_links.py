@@ -15,6 +15,7 @@ import tempfile
 from contextlib import ExitStack
 from pathlib import Path
 
+from benchmarks.slow_nodes import largest_replicas, verified_gain
 from checks.network import CLIENT, Namespaces
 
 NODES = [f"node{number}" for number in range(8)]
@@ -69,14 +70,9 @@ def run(args: argparse.Namespace, harm: str, cleanup: ExitStack) -> str:
     options = [cluster, f"--out={out}", f"--time={args.seconds}s", "--json"]
     client = start(CLIENT, "optimize", *args.files, *options)
     if harm.startswith("late"):
-        while not (circuits := json.loads(regraft("status", "--json", cluster))["circuits"]):
-            pass
-        largest = max(circuits, key=lambda each: (each["input_cost"] or {}).get("gates", 0))
-        hurt(largest["replicas"][:2])
+        hurt(largest_replicas(regraft, cluster)[:2])
     report = json.loads(client.communicate()[0])
-    for file in args.files:
-        regraft("verify", file, out / file.name, (out / file.name).with_suffix(".proof"))
-    removed = report["totals"]["two_qubit_before"] - report["totals"]["two_qubit_after"]
+    removed = verified_gain(regraft, args.files, out)
     stale = sum(circuit["stale"] for circuit in report["circuits"])
     return f"{harm} {removed} ({stale} stale, {report['seconds']:.1f} s)"
 

@@ -12,6 +12,7 @@ import subprocess
 import tempfile
 import threading
 import time
+from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -27,6 +28,22 @@ def throttle(pids: list[int], done: threading.Event) -> None:
             for pid in pids:
                 os.kill(pid, sent)
             time.sleep(pause_s)
+
+
+def largest_replicas(regraft: Callable[..., bytes], cluster: str) -> list[str]:
+    """The replicas of the job's largest circuit, as soon as it has any circuit."""
+    while not (circuits := json.loads(regraft("status", "--json", cluster))["circuits"]):
+        pass
+    largest = max(circuits, key=lambda each: (each["input_cost"] or {}).get("gates", 0))
+    return list(largest["replicas"])
+
+
+def verified_gain(regraft: Callable[..., bytes], files: list[Path], out: Path) -> int:
+    """The two-qubit gates that a finished job has removed. Every result must verify."""
+    for file in files:
+        regraft("verify", file, out / file.name, (out / file.name).with_suffix(".proof"))
+    totals = json.loads((out / "report.json").read_text())["totals"]
+    return int(totals["two_qubit_before"] - totals["two_qubit_after"])
 
 
 def run(args: argparse.Namespace, harm: str, cleanup: ExitStack) -> str:
@@ -56,14 +73,9 @@ def run(args: argparse.Namespace, harm: str, cleanup: ExitStack) -> str:
     job = ["optimize", *args.files, cluster, f"--out={out}", f"--time={args.seconds}s", "--json"]
     client = subprocess.Popen([args.program, *job], stdout=subprocess.PIPE, stderr=subprocess.PIPE)
     if harm.startswith("late"):
-        while not (circuits := json.loads(regraft("status", "--json", cluster))["circuits"]):
-            pass
-        largest = max(circuits, key=lambda each: (each["input_cost"] or {}).get("gates", 0))
-        hurt(largest["replicas"][:2])
+        hurt(largest_replicas(regraft, cluster)[:2])
     report = json.loads(client.communicate()[0])
-    for file in args.files:
-        regraft("verify", file, out / file.name, (out / file.name).with_suffix(".proof"))
-    removed = report["totals"]["two_qubit_before"] - report["totals"]["two_qubit_after"]
+    removed = verified_gain(regraft, args.files, out)
     gains = [circuit["gain"] for circuit in report["circuits"]]
     wasted = sum(gain["redone"] + gain["undone"] for gain in gains)
     return f"{harm} {removed} ({100 * wasted / max(1, sum(g['saved'] for g in gains)):.0f}% redone)"

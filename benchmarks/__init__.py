@@ -1,0 +1,1 @@
+"""Benchmarks of the `regraft` program. Each module says how it is run."""
