@@ -18,6 +18,8 @@ CUT = ("--regions", 3)
 """With those, the manual promises two rounds."""
 WORKERS = 3
 FAULT_SECONDS = 12
+ROOM_TO_MOVE = 12
+"""Storing nodes."""
 
 
 def _start(
@@ -29,6 +31,11 @@ def _start(
     workers = cluster.nodes[stores:]
     cluster.pause(*workers)  # `status` takes longer to list a job than its flood lasts.
     job.start()
+    while stores == ROOM_TO_MOVE and set(job.groups[0].replicas) == set(cluster.catalogue()):
+        job.kill_client()  # To lose this group is to lose the catalogue, and then nothing moves.
+        job.delete()
+        job = Job(cluster.client, f"{job.name}+", trial.seed, [GATES], seconds, options=options)
+        job.start()
     rounds = Rounds(trial, cluster, job)
     before = rounds.whole.best().get("cost")
     cluster.resume(*workers)
@@ -149,19 +156,19 @@ def storm(trial: Trial) -> None:
 
 def group_moved(trial: Trial) -> None:
     """Three replicas of a circuit that is not cut are dead from its first flood to the end."""
-    cluster, rounds = _start(trial, stores=12, options=(), seconds=60)
+    cluster, rounds = _start(trial, stores=ROOM_TO_MOVE, options=(), seconds=60)
     _move(trial, cluster, rounds, [rounds.whole], least_rounds=1)
 
 
 def region_moved(trial: Trial) -> None:
     """The same befalls one region."""
-    cluster, rounds = _start(trial, stores=12, seconds=60)
+    cluster, rounds = _start(trial, stores=ROOM_TO_MOVE, seconds=60)
     _move(trial, cluster, rounds, rounds.first_regions(), least_rounds=2)
 
 
 def orphan_moved(cut: bool, trial: Trial) -> None:
     """The same befalls a circuit or a region whose client has died, so that nodes must move it."""
-    cluster, rounds = _start(trial, stores=12, options=CUT if cut else (), seconds=100)
+    cluster, rounds = _start(trial, stores=ROOM_TO_MOVE, options=CUT if cut else (), seconds=100)
     groups = rounds.first_regions() if cut else [rounds.whole]
     rounds.job.kill_client()
     _move(trial, cluster, rounds, groups, least_rounds=2 if cut else 1, orphan=True)
@@ -169,7 +176,7 @@ def orphan_moved(cut: bool, trial: Trial) -> None:
 
 def moved_unseen(trial: Trial) -> None:
     """Nodes move a circuit while its client and three replicas are frozen. Then all four wake."""
-    cluster, rounds = _start(trial, stores=12, options=(), seconds=100)
+    cluster, rounds = _start(trial, stores=ROOM_TO_MOVE, options=(), seconds=100)
     _, frozen = _doomed(cluster, [rounds.whole])
     rounds.job.signal_client(signal.SIGSTOP)
     cluster.pause(*frozen)
