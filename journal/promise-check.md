@@ -343,3 +343,57 @@ margins were 0.16 s at a deadline, and 9.9 s of 10 without a try, in `minority-e
 | Two threads, no cluster | 20.9 and 20.2 | 0 | 0 | 19,720 | 19,820 |
 
 So the release has the weakness too, and it has grown. My guess, not tested: such a worker knows only the few circuits that it samples.
+
+## Wardens, moves without a client, slow links and long files
+
+Fourteen more scenarios. Three start from what `7cfa0ad` has stored, since `b029919` has no regions. Unlike the last 26, they were not run on
+a release that lacks the feature, so their power to fail is shown only by the judge's own tests on doctored records.
+
+**A first run on 12be0bc, at loads of about 200 on 32 cores: 64 of 78 held.** All 14 failures were of a time limit or of gain. Search threads run at a low
+priority, and in `libraries-lost` each had 0.3 s of processor time in 20. Such a run says little of timing.
+
+**It found one regression, by its yardstick and not by a verdict.** Ten tries a gate left 44,524 `cx` of the routed circuit, where 7cfa0ad leaves 28,898.
+Under `--tries` no stage had a budget, and `mirrors` took all that was left. 16f5bff mends it: 27,312. The yardstick comes from the build under test,
+so a regression loosens six scenarios without failing any. Compare it with the last run's.
+
+### The whole check at d1edab2
+
+One run with seed 1 took 15 minutes. The binary was supplied as that commit's release build. The crowds had 7 cores, and three other lanes 15.
+**89 of 92 held**, `libraries-lost` among them. No limit was changed.
+
+**`crowd-paused` and `crowd-cut-off` took 5.71 and 7.05 s to fail over.** The second had failed on 12be0bc too, with 6.09 s. To tell load from a regression
+I timed only that step, alternately, on 15 cores:
+
+| The extractor is | 7cfa0ad | d1edab2 |
+|---|---|---|
+| Frozen | 2.24, 2.25, 2.73 s | 3.93, 2.43, 2.02 s |
+| Cut off | 8.98, 2.44, 7.29 s | 4.28, 4.31, 2.30 s |
+
+That shows no regression, and it does not undo the failures. **A crowd on one uncut circuit does not reliably fail over within 5 s,** in either release. I did not find
+where the time goes. In both failures the fault came before the first selection.
+
+**I made two mistakes in the new scenarios.**
+
+- `recent-rounds` ends with an export, which was not marked as being in its library's gates. So the judge compared its one-qubit gates with the store's.
+- In `moved-unseen` the circuit landed on the catalogue's very five nodes of twelve, so freezing three stopped the catalogue, and nothing may move then. All five scenarios
+  of moves now start another job in that case. One further run held. By chance that placement comes once in 792, and I saw it in 20. Those 20 shared
+  2.55 nodes with the catalogue on average, where chance gives 2.08. That is too few to tell whether placement favours the catalogue's nodes.
+
+### A second reading of changed tests
+
+| Change | As strict? |
+|---|---|
+| 07b31e4: three timed tests run again with 4 and 16 times as long, if they fell short while starved | Yes on a machine with cores to spare, and no assertion changed. On a starved one it is looser: an attempt that fell short is dropped without being verified, so a rare fault can hide there. |
+| 1ee2bf3: a completed library has no more rules than the basis, for under 40 lines | Looser by about the 7 rules that joined the basis, and it now grows with that unnoticed. The same stages must come on. |
+| 9b1b31e: the basis has under 60 rules, for under 40 | Looser than its 40 need. Every derivation is still checked. |
+| c8c32f9: up to 10 of a huge batch's 700 fresh results may be beaten later, for none | **No.** The test was new, and the guarantees promise a fresh read, not a last one. `huge-batch` still allows none, and held. |
+| 9ff07f0: the time kept back is 1 s more in three bounds | Yes. They move by exactly the documented slack. |
+| 9790892: the schedule of opening laps has one more | Yes, still exact. |
+| 0538feb: a table of rotations leaves at most 150 about Z and 400 about Y, for 200 each | Stricter for one, and twice as loose for the other. The test was new. |
+| e961fb3: the scout's test has 3 rounds for 12 | The same gain is asked of a smaller circuit. |
+| 75aeb09: the blackout's model is reduced | Yes, as far as I can test. With the reductions off it holds too, in 248,514 states for 169,163. With them on it finds all four planted bugs that I tried. Most of the fall from 4.8 million is thus not their doing. `--straggler` rests on an argument by hand. |
+| `the_next_night_starts_from_the_last` | Unchanged since 7cfa0ad. |
+| The shared fixture of the provers' tests; `choose` takes a lot for a generator | Yes. No expected value changed. |
+| The three crowds give `--regions 1` | Yes: the same load on one group as before. Two of the three also run with the default. |
+| First passes give `--coupling all` | Yes: it restores the yardstick. Faults in a first pass with the default coupling are left to `routed-libraries`. |
+| A stale listing may lack saved diffs | A little looser than the guarantees, since the judge excuses one in any scenario. In the run on 12be0bc only `four-of-five` had any. |
