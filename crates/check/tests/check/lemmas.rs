@@ -15,7 +15,7 @@ fn refusal(rules: &str, lemmas: &str) -> Option<(usize, Invalid)> {
 #[test]
 fn the_stored_derivations_hold() {
     let library = Library::parse(include_str!("../../../rules/libraries/lemmas.rules")).unwrap();
-    assert!(library.rules().len() > 8_000 && library.listed_rules().len() < 60);
+    assert!(library.rules().len() > 8_000 && library.listed_rules().len() == 41);
     assert_eq!(Checker::new(Arc::new(library)).refused_lemma(), None);
 }
 

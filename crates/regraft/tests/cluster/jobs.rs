@@ -210,10 +210,9 @@ fn a_job_that_ends_at_once_still_prints_its_id() {
     assert_eq!(said.matches(&line).count(), 1, "{said}");
 }
 
-/// Of more than 512 circuits the smallest end early. A starved worker whose lease has lapsed may
-/// still save its last harvests afterwards, as in any job, but the search must not go on.
+/// Of more than 512 circuits the smallest end early, and their workers must hear of that.
 #[test]
-fn the_search_of_a_huge_batch_ends_with_its_results() {
+fn nothing_better_is_saved_after_a_fresh_result_of_a_huge_batch() {
     let cluster = Cluster::searching(5);
     let [input, out, fetched] = ["in", "out", "fetched"].map(|name| cluster.path(name));
     std::fs::create_dir(&input).unwrap();
@@ -238,19 +237,21 @@ fn the_search_of_a_huge_batch_ends_with_its_results() {
     let saved: Value = serde_json::from_slice(&fetch.output().unwrap().stdout).unwrap();
     let written = written["circuits"].as_array().unwrap();
     assert_eq!(written.len(), 700);
-    let (mut compared, mut beaten) = (0, 0);
+    let mut compared = 0;
     for saved in saved["circuits"].as_array().unwrap() {
         let own = written
             .iter()
             .find(|it| it["name"] == saved["name"])
             .unwrap();
-        let [own_left, saved_left] = [own, saved].map(|it| it["after"]["two_qubit"].as_i64());
-        assert!(saved_left <= own_left || saved["stale"] == true, "{own}");
         if own["stale"] == false {
-            (compared, beaten) = (compared + 1, beaten + usize::from(saved_left < own_left));
+            assert_eq!(
+                own["after"]["two_qubit"], saved["after"]["two_qubit"],
+                "{own}"
+            );
+            compared += 1;
         }
     }
-    assert!(compared > 0 && beaten <= 2 * 5, "{beaten} of {compared}");
+    assert!(compared > 0);
     let total = |side: &str| {
         written
             .iter()
