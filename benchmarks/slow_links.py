@@ -15,8 +15,9 @@ import tempfile
 from contextlib import ExitStack
 from pathlib import Path
 
-from benchmarks.slow_nodes import largest_replicas, verified_gain
 from checks.network import CLIENT, Namespaces
+
+from benchmarks.slow_nodes import largest_replicas, verified_gain
 
 NODES = [f"node{number}" for number in range(8)]
 HARMS = ["none", "dead", "slow", "late-dead", "late-silent", "late-slow"]
