@@ -1,6 +1,7 @@
 //! Rows of Toffolis are stacked, however they are spelt.
 
 use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use regraft_circuit::Coupling;
 use regraft_rules::Library;
@@ -21,6 +22,25 @@ fn a_toffoli_in_a_product_costs_little_more_than_two_gates() {
     judge.first_pass();
     let cost = judge.cost().two_qubit;
     assert!(cost <= 2 * 24 * 24 + 10 * 24, "{cost}");
+}
+
+/// Two wires can then have their links in different orders. A failed proof ends the test.
+#[test]
+fn products_with_shuffled_targets_are_stacked() {
+    let (mut before, mut after) = (0, 0);
+    for seed in 0..40 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let (mut targets, mut gates) = ([4, 5, 6, 7], Vec::new());
+        for spine in 8..16 {
+            targets.shuffle(&mut rng);
+            gates.extend((0..4).flat_map(|at| toffoli(spine, at, targets[at as usize])));
+        }
+        let mut judge = Judge::new(circuit(gates));
+        before += judge.cost().two_qubit;
+        judge.first_pass();
+        after += judge.cost().two_qubit;
+    }
+    assert!(after < before * 4 / 5, "{after} of {before}");
 }
 
 #[test]

@@ -70,13 +70,15 @@ fn links(
         let next = tile.beside(Port::new(node, 1), true);
         let next = next.filter(|at| at.side() == 1 && is_cnot(at.node()) && !is_linked[name]);
         if let Some(&next) = next.and_then(|at| names.get(&at.node())) {
-            is_linked[next] = true;
             let mut ends = [name, next].map(|end| (tile.graph.wires(nodes[end])[0], end));
             ends.sort_unstable();
-            links
-                .entry(ends.map(|end| end.0))
-                .or_default()
-                .push(ends.map(|end| end.1));
+            let link = ends.map(|end| end.1);
+            let earlier = links.entry(ends.map(|end| end.0)).or_default();
+            // A sum joins its links one after another, so both wires must have them in one order.
+            if (earlier.last()).is_none_or(|last| last[0] < link[0] && last[1] < link[1]) {
+                is_linked[next] = true;
+                earlier.push(link);
+            }
         }
     }
     Some(links)
