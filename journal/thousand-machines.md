@@ -180,3 +180,47 @@ At `d760129`, one run each. All results verify.
 - **An uncut first pass.** The default circuit for 145 s ended at **457,722**, against 467,565 in 96 s with seams. But the pass was in only after 62 s, workers searched for 44% of the time,
   and 4.8% of the gain was undone: the round ended 9 s into the crowd's first lap, with 400 workers on one group, and the coordinator waited 3 s for a backlog of 9.
   It now waits up to 7 s while gains still come in, which I have not measured. That round should end when the pass is in, not at a planned time.
+
+## The night again
+
+`d1edab2`, one run, with the same batch, library and kinds of fault as [before](#the-night). The power losses came at 4.5 minutes, and the partition at 7.2.
+
+| cx left | 60 s | 300 s | 600 s | End | Unrouted | Routed |
+|---|--:|--:|--:|--:|--:|--:|
+| `e700201` | 7,285,848 | 7,021,327 | 6,911,145 | 6,799,631 | 5,533,465 | 1,266,166 |
+| `d1edab2` | 7,421,438 | 6,808,260 | 6,712,747 | 6,628,089 | 5,519,198 | 1,108,891 |
+
+All 300 verify and were on time. The tenth left 666,884, against the 785,716 of `b029919`'s one earlier run: **15.1% fewer, where the aim is a quarter**.
+
+**The unrouted generated circuits did not move**: 590,320 on the tenth, against 590,011. The new planners took 10% off the public circuits and 18% off the held-out
+ones, and I had expected some of that here. But they find structure that our generator does not make: `multi_controls` removed 39 cx from the whole night, `tours` 1,258 and
+`periods` 3,401. Nearly all of the night's progress is the router's refining.
+
+| Stage | Core-seconds | cx removed from tiles | For each second |
+|---|--:|--:|--:|
+| Far scout | 280,411 | 329,187 | 1.2 |
+| Near scout | 79,327 | 124,972 | 1.6 |
+| Walks | 68,292 | 1,079,258 | 16 |
+| Routing | 18,830 | 2,514,602 | 134 |
+| Syndrome decoding | 3,429 | 426,267 | 124 |
+| Pauli networks | 2,525 | 108,254 | 43 |
+
+These are means, and the early seconds of each stage are its best. Still, the scouts take four fifths of the night. More time for routing and decoding is the trial to make next.
+
+The run showed two more things.
+
+- **3.3% of the saved gain was redone**, against 1.1% in all before. One Fourier circuit has 148,234 of it, which is 41% of what it saved, and two more have a quarter each.
+  That looks like a first pass that was handed out twice. I kept no steward's log, and have not found the cause.
+- **Two failed proofs**, both in the stacks of one circuit. Two wires had their links in different orders, and the steps that sum them assumed one order. `433200c` leaves such links
+  out. On that circuit the stage now gains 977 where it gained 976. The failure showed only because failed proofs are now counted.
+
+## Held-out circuits
+
+33 circuits from MQT Bench, Qiskit, Qualtran and PennyLane were only measured, and never tuned on. One run each of `b029919` and `d1edab2`, side by side on eight-core machines, all verified.
+
+| cx left of 211,456 | `b029919` | `d1edab2` | Aim |
+|---|--:|--:|---|
+| 15 ms a gate, at most 900 s | 104,139 | 85,353 | 12% fewer: met, with 18% |
+| 1 ms a gate, at least 1 s | 107,474 | 87,253 | What `b029919` leaves at 15 ms: met in total, but 17 of the 33 are behind |
+
+The totals flatter it. Five circuits give 17,519 of the 18,786, and the median circuit ends 1.3% lower. Fifteen times the time buys 2%, so minutes still pay little.
