@@ -96,3 +96,9 @@ Such a run now gives its last twelfth to a thorough pass and to those wins, each
 | `multiplier_n400` | 161,260 (70,382) | 156,600 (72,689) |
 
 The multiplier's `cx` differ by the luck of its [race](races.md), which is over long before.
+
+## Still later on large Toffoli circuits
+
+At `d1edab2` the nine large circuits [keep 43% more after 6 s](public-circuits.md) than with `b029919`. In one such run each on a busy server, `mirrors` took all the
+time for search: 1.8 million tries for 1,416 cx of `multiplier_n400`, and 2.6 million for 22,548 of `adder_2048`. No later stage ran. By its outlay of four tries
+a gate the budget should have ruled it out on the multiplier, so the tile's size or its time is not what the budget assumes. That is not found, and not mended.
