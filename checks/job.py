@@ -95,7 +95,7 @@ class Job:
         self._waiter.join()
 
     def id(self) -> str | None:
-        lines = (self._folder / "log").read_text().splitlines()
+        *lines, _unfinished = (self._folder / "log").read_text().split("\n")
         return next((line.split()[1] for line in lines if line.startswith("job ")), None)
 
     def _find_groups(self) -> bool:
