@@ -397,3 +397,25 @@ where the time goes. In both failures the fault came before the first selection.
 | The three crowds give `--regions 1` | Yes: the same load on one group as before. Two of the three also run with the default. |
 | First passes give `--coupling all` | Yes: it restores the yardstick. Faults in a first pass with the default coupling are left to `routed-libraries`. |
 | A stale listing may lack saved diffs | A little looser than the guarantees, since the judge excuses one in any scenario. In the run on 12be0bc only `four-of-five` had any. |
+
+## The same check on `433200c`
+
+The same lanes, with 15 cores for the crowds and 17 for the rest: 90 of 92 held. `crowd-paused` and `crowd-cut-off` failed over in 3.14 and 2.53 s, but `crowd-regions-cut-off`
+took 5.66 s. So a crowd misses the 5 s now and then, in one scenario or another. In `orphan-midway` the recorder crashed on a half-written line; after that was mended, it held.
+
+The run before it, as the manual gave it:
+
+One run of `full` on `d1edab2`, with `b029919` as `--old` and `7cfa0ad` as `--recent`, in four lanes on 22 cores: **89 of 92 scenarios held**.
+No result was wrong, and nothing saved was lost.
+
+| Failed | Why |
+|---|---|
+| `crowd-paused`, `crowd-cut-off` | A new best came 5.71 s and 7.05 s after the extractor was lost, and 5 s are allowed. Their 112 search threads and 13 nodes shared 7 cores. |
+| `moved-unseen` | A mistake in the scenario, which froze most of the catalogue too. It avoids that now, and held in one further run. |
+
+| Measure | Limit | Worst seen |
+|---|---|---|
+| Time left at a job's deadline | 0 s | 0.26 s |
+| A new best after the extractor is lost | 5 s | **7.05 s**; 2.60 s outside those two crowds |
+| Time without a try, in a crowd or a minority | 10 s | 6.0 s |
+| Share removed with two nodes dead, or the opener lost | 95% | 98.9% |
