@@ -1,9 +1,13 @@
 //! Real node processes on real sockets, seen as a user sees them.
 
+mod durability;
 mod faults;
+mod freshness;
 mod harness;
 mod jobs;
 mod operations;
+mod operator;
 mod regions;
+mod scheduling;
 mod store;
 mod unsearched;

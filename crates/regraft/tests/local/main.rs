@@ -2,14 +2,17 @@
 
 mod batches;
 mod circuits;
+mod folder;
 mod harness;
 mod large_angles;
 mod limits;
 mod properties;
+mod reading;
 mod regions;
 mod reports;
 mod results;
 mod rules;
 mod shell;
 mod starvation;
+mod verdicts;
 mod verify;

@@ -1,0 +1,1 @@
+//! What is saved stays saved, through moves, damage and failed disks.

@@ -1,0 +1,1 @@
+//! The operator's steps, done as the manual gives them.

@@ -1,0 +1,1 @@
+//! Workers reach every circuit, and extraction does not depend on timing.

@@ -1,0 +1,1 @@
+//! A result means what its input meant, and runs where it ran.

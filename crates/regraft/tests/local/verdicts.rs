@@ -1,0 +1,1 @@
+//! `verify` and `explain` give a verdict on any file.
