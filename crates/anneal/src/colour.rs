@@ -47,9 +47,9 @@ impl Colours {
             by_kind: [[Colour::RIGID; 2]; 256],
             swaps: FxHashMap::default(),
         };
-        for (index, rule) in library.unfused_rules().iter().enumerate() {
+        for (index, rule) in library.usable_rules() {
             if let Some(key) = swap_of(library, rule) {
-                colours.swaps.entry(key).or_insert(RuleIx(index as u32));
+                colours.swaps.entry(key).or_insert(index);
             }
         }
         let mut used = 0;

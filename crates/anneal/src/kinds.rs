@@ -78,7 +78,7 @@ impl Kinds {
             facts,
             constants: Vec::new(),
         };
-        for (index, rule) in (0..).map(RuleIx).zip(library.unfused_rules()) {
+        for (index, rule) in library.usable_rules() {
             let kind = rule.left[0].kind;
             kinds.facts[usize::from(kind.0)].learn(index, rule, gates.has_angle(kind));
         }

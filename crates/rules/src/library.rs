@@ -5,7 +5,7 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
-use regraft_circuit::GateSet;
+use regraft_circuit::{Circuit, GateSet, Kind};
 
 use crate::header::Header;
 use crate::lemma::Appendix;
@@ -176,8 +176,27 @@ impl Library {
     }
 
     /// The rules and lemmas that are no fusions. They come first.
-    pub fn unfused_rules(&self) -> &[Rule] {
+    pub(crate) fn unfused_rules(&self) -> &[Rule] {
         &self.rules[..self.rules.len() - self.appendix.fusions]
+    }
+
+    /// Whether a graph may hold gates of `kind`. A gate that is only defined may stand inside a
+    /// proof, but in a graph only if results are [spelt](Library::spell).
+    pub fn may_hold(&self, kind: Kind) -> bool {
+        self.is_lowered_for_search() || self.header.is_declared(kind)
+    }
+
+    /// Whether a graph [may hold](Library::may_hold) each gate of a side of a rewrite.
+    pub fn may_hold_all(&self, side: &Circuit) -> bool {
+        side.gates.iter().all(|gate| self.may_hold(gate.op.kind))
+    }
+
+    /// The rules and lemmas, fusions aside, that the search may apply to a graph.
+    pub fn usable_rules(&self) -> impl Iterator<Item = (RuleIx, &Rule)> {
+        let rules = self.unfused_rules().iter().enumerate();
+        rules
+            .filter(|(_, rule)| rule.gates().all(|gate| self.may_hold(gate.kind)))
+            .map(|(index, rule)| (RuleIx(index as u32), rule))
     }
 
     /// The lemmas that take two steps as one, to shorten proofs.

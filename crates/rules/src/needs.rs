@@ -155,8 +155,8 @@ impl Library {
     /// Every kind, starting with those that the stages of the search work in.
     pub fn kinds_by_use(&self) -> impl Iterator<Item = Kind> {
         let search = SearchKinds::of(&self.header);
-        let is_usable = |kind| self.is_lowered_for_search() || self.header.is_declared(kind);
-        (self.gate_set().kinds()).sorted_by_key(|&kind| !(search.contains(kind) && is_usable(kind)))
+        let is_searched = |kind| search.contains(kind) && self.may_hold(kind);
+        (self.gate_set().kinds()).sorted_by_key(|&kind| !is_searched(kind))
     }
 
     /// The rule or lemma for each need.
@@ -166,9 +166,8 @@ impl Library {
             let find = |need: &Rule| {
                 let [left, right] = kinds.translate([&need.left, &need.right])?;
                 let rule = *by_sides.get(&[&left[..], &right])?;
-                // A gate that is only defined must be spelt out in the result.
-                let is_native = self.header.is_native(&self.rules()[rule.0 as usize]);
-                (is_native || self.is_lowered_for_search()).then_some(rule)
+                let is_usable = left.iter().chain(&right).all(|it| self.may_hold(it.kind));
+                is_usable.then_some(rule)
             };
             NEEDS.rules.iter().map(find).collect()
         })

@@ -213,3 +213,40 @@ fn spelling_a_result_makes_no_t_gate() {
     let report = &desk.report("out")["circuits"][0];
     assert!(report["before"]["t"] == 0 && report["after"]["t"] == 0);
 }
+
+/// Optimises and verifies circuits in which gates that `library` may only define could arise.
+fn assert_results_verify(library: &str) {
+    let desk = Desk::new();
+    desk.write("own.rules", library);
+    let bodies = [
+        "x q[0];",
+        "sx q[0]; sx q[0]; y q[1]; cz q[0],q[1]; sx q[1]; sx q[1];",
+        "h q[0]; s q[0]; h q[0]; x q[1]; ccx q[0],q[1],q[2]; x q[1]; ccx q[0],q[1],q[3];",
+    ];
+    for (name, body) in bodies.iter().enumerate() {
+        desk.write(&format!("in/{name}.qasm"), &format!("{HEADER}{body}\n"));
+    }
+    desk.succeed("optimize in --out out --tries 20000 --rules own.rules");
+    for name in 0..bodies.len() {
+        desk.succeed(&format!(
+            "verify in/{name}.qasm out/{name}.qasm out/{name}.proof --rules own.rules"
+        ));
+    }
+}
+
+fn library_of_the_manual() -> &'static str {
+    let mut blocks = include_str!("../../../../docs/rules.md").split("```text\n");
+    let block = blocks.find(|block| block.starts_with("regraft-rules 1"));
+    block.unwrap().split_once("```").unwrap().0
+}
+
+#[test]
+fn the_library_of_the_manual_gives_results_that_verify() {
+    assert_results_verify(library_of_the_manual());
+}
+
+#[test]
+fn listed_rules_that_make_a_defined_gate_leave_none_in_a_result() {
+    let rules = "sx 0; sx 0 <-> x 0\nrz(pi/2) 0; sx 0; rz(pi/2) 0 <-> h 0\nx 0; x 0 -> nothing\n";
+    assert_results_verify(&format!("{}{rules}", library_of_the_manual()));
+}

@@ -110,7 +110,7 @@ impl PassRules {
             align: gadgets.and_then(|kinds| AlignRules::find(library, kinds)),
             unswap: SwapRules::find(library),
         };
-        for (ix, rule) in (0..).map(RuleIx).zip(library.unfused_rules()) {
+        for (ix, rule) in library.usable_rules() {
             match &rule.left[..] {
                 [gate] if rule.right.is_empty() && gate.angle.as_constant().is_some() => {
                     rules.drops.push((gate.gate(&[]).op, ix));

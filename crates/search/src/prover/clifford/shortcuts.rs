@@ -41,7 +41,7 @@ impl Shortcuts {
             words: Vec::from_iter((0..7usize.pow(LONGEST as u32)).map(|_| None)),
             reversals: std::array::from_fn(reversal),
         };
-        for (ix, rule) in (0..).map(RuleIx).zip(library.unfused_rules()) {
+        for (ix, rule) in library.usable_rules() {
             if rule.wires == 1 && (rule.right.len() + 1..=LONGEST).contains(&rule.left.len()) {
                 (0..1 << (2 * rule.variables()))
                     .for_each(|counts| _ = shortcuts.list(cast, ix, rule, counts));
