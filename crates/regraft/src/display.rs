@@ -106,7 +106,7 @@ impl Line {
     }
 }
 
-/// A closed standard error must not cost a job its results.
+/// Prints a line on standard error. Unlike `eprintln!`, it does not panic if that is closed or full.
 pub fn note(text: std::fmt::Arguments<'_>) {
     let _closed = writeln!(std::io::stderr(), "{text}");
 }

@@ -11,6 +11,8 @@ use std::process::ExitCode;
 use clap::{CommandFactory, Parser, Subcommand};
 use tracing_subscriber::EnvFilter;
 
+use display::note;
+
 #[global_allocator]
 static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 
@@ -63,6 +65,8 @@ fn main() -> ExitCode {
     tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_writer(io::stderr)
+        // It would report a failed write with `eprintln!`, which panics.
+        .log_internal_errors(false)
         .with_ansi(io::stderr().is_terminal())
         .init();
     let outcome = match cli.command {
@@ -82,7 +86,7 @@ fn main() -> ExitCode {
         if is_closed_output(&error) {
             return ExitCode::from(EXIT_BROKEN_PIPE);
         }
-        eprintln!("error: {error:#}");
+        note(format_args!("error: {error:#}"));
         ExitCode::from(EXIT_ERROR)
     })
 }

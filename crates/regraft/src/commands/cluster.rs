@@ -11,6 +11,8 @@ use anyhow::{Context, ensure};
 use regraft_node::{Client, Cluster, parse_hosts, storing_machines};
 use regraft_store::{MAX_REPLICAS, SAVED_COPIES};
 
+use crate::display::note;
+
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -137,14 +139,14 @@ fn init(hosts: &Path, dir: &Path, allow_few_hosts: bool) -> anyhow::Result<()> {
 fn warn_if_few_replicas(cluster: &Cluster) {
     let machines = cluster.machines_of(cluster.catalogue_replicas()).count();
     match machines.checked_sub(SAVED_COPIES) {
-        None => eprintln!(
+        None => note(format_args!(
             "note: this cluster began with {machines} storing machine(s): it stops saving when one \
              is down, and losing {machines} disk(s) loses saved work"
-        ),
-        Some(spare) if machines < MAX_REPLICAS => eprintln!(
+        )),
+        Some(spare) if machines < MAX_REPLICAS => note(format_args!(
             "note: this cluster began with {machines} storing machines, and goes on saving with \
              {spare} down; with {MAX_REPLICAS} it would with 2 down"
-        ),
+        )),
         Some(_) => {}
     }
 }

@@ -13,6 +13,7 @@ use regraft_rules::Library;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::allocator::{collect, give_back};
+use crate::display::note;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -89,10 +90,10 @@ async fn serve(args: &Args, cluster: &Cluster, cores: usize) -> anyhow::Result<E
         let stock = move || libraries.stock(&Arc::new(Checker::new(Library::builtin())));
         let _left_to_the_first_job = tokio::task::spawn_blocking(stock);
     }
-    eprintln!(
+    note(format_args!(
         "node {} is running with {threads} search threads",
         args.name
-    );
+    ));
 
     tokio::spawn(give_back_memory(serving));
 

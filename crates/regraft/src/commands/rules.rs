@@ -9,6 +9,8 @@ use anyhow::Context;
 use regraft_rules::{Library, LibraryError, StageOff};
 
 /// Make, import, complete and check rule libraries.
+use crate::display::note;
+
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -60,7 +62,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
                 regraft_rules::from_file(&file, regraft_rules::import_quartz)?;
             let (library, added) = library.completed()?;
             report.supplied += added;
-            eprintln!("{report}");
+            note(format_args!("{report}"));
             anyhow::ensure!(
                 report.imported > 0,
                 "{} has no rule to import",
@@ -71,10 +73,12 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         Action::Complete { library, out } => {
             let (library, added) = Library::resolve(Some(&library))?.completed()?;
             for rule in &library.rules()[library.rules().len() - added..] {
-                eprintln!("added {}", rule.display(library.gate_set()));
+                note(format_args!("added {}", rule.display(library.gate_set())));
             }
             write(&library, out.as_deref())?;
-            eprint!("{}", support(&library.with_lemmas()));
+            for line in support(&library.with_lemmas()).lines() {
+                note(format_args!("{line}"));
+            }
         }
         Action::Check { library } => return check(library.as_deref()),
     }
@@ -97,7 +101,7 @@ fn check(argument: Option<&Path>) -> anyhow::Result<ExitCode> {
         }
         Err(error @ LibraryError::Unreadable { .. }) => Err(error.into()),
         Err(error) => {
-            eprintln!("refused: {error}");
+            note(format_args!("refused: {error}"));
             Ok(ExitCode::FAILURE)
         }
     }
@@ -168,6 +172,6 @@ fn write(library: &Library, out: Option<&Path>) -> anyhow::Result<()> {
             .with_context(|| format!("cannot write {}", path.display()))?,
         None => std::io::stdout().write_all(text)?,
     }
-    eprintln!("{}", describe(library));
+    note(format_args!("{}", describe(library)));
     Ok(())
 }

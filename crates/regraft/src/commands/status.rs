@@ -19,6 +19,7 @@ use serde::Serialize;
 
 use super::advice::machines_to_start;
 use super::cluster::Target;
+use crate::display::note;
 
 /// The time between the two samples from which rates are worked out.
 const SAMPLE_GAP: Duration = Duration::from_secs(1);
@@ -187,7 +188,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let mut code = ExitCode::SUCCESS;
     for node in &overview.nodes {
         if args.wait.is_some() && node.state != "ready" {
-            eprintln!("error: {} is {} after the wait", node.name, node.state);
+            note(format_args!(
+                "error: {} is {} after the wait",
+                node.name, node.state
+            ));
             code = ExitCode::from(EXIT_NOT_READY);
         }
     }
