@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 /// One node at one moment.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct NodeStatus {
+    /// Its process ID.
+    pub process: u32,
     /// Seconds since it started.
     pub uptime_seconds: f64,
     /// Seconds of processor time that it has used.
@@ -26,6 +28,8 @@ pub struct NodeStatus {
     pub received_bytes: u64,
     /// Whether it has read the catalogue since it started.
     pub joined: bool,
+    /// How many replicas its own replica of the catalogue takes that to have; 0 if it has none.
+    pub catalogue_seats: usize,
     /// Its replicas, the catalogue's included, in order of ID.
     pub groups: Vec<GroupStatus>,
     /// Its replicas that have stopped, and why. They are not among `groups`.
@@ -56,7 +60,10 @@ impl NodeStatus {
         use nix::sys::resource::{UsageWho, getrusage};
         use nix::sys::time::TimeValLike;
 
-        let mut status = Self::default();
+        let mut status = Self {
+            process: std::process::id(),
+            ..Self::default()
+        };
         if let Ok(usage) = getrusage(UsageWho::RUSAGE_SELF) {
             let unit = if cfg!(target_os = "macos") { 1 } else { 1024 };
             status.peak_memory_bytes = usage.max_rss() as u64 * unit;

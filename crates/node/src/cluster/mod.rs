@@ -3,6 +3,8 @@
 mod hosts;
 mod keys;
 mod placement;
+#[cfg(test)]
+mod tests;
 
 use std::collections::HashSet;
 use std::fmt;
@@ -12,7 +14,7 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::sync::Arc;
 
-use regraft_store::{MAX_REPLICAS, Machines};
+use regraft_store::{MAX_REPLICAS, Machines, SAVED_COPIES};
 use serde::{Deserialize, Serialize};
 
 pub use hosts::parse_hosts;
@@ -24,9 +26,10 @@ pub const DEFAULT_PORT: u16 = 7411;
 /// The most nodes that a cluster may have.
 pub const MAX_NODES: usize = 10_000;
 
+const CATALOGUE_KEY: &[u8] = b"catalogue";
 const FILE_NAME: &str = "cluster.toml";
-/// Version 1 is the same without `machine`.
-const FORMAT_VERSION: u32 = 2;
+/// Version 2 is the same without `allow_few_hosts`, and version 1 without `machine` too.
+const FORMAT_VERSION: u32 = 3;
 
 /// Why a cluster's files could not be read or made.
 #[derive(Debug, thiserror::Error)]
@@ -156,6 +159,8 @@ impl Member {
 struct Contents {
     version: u32,
     id: String,
+    #[serde(default)]
+    allow_few_hosts: bool,
     catalogue: Vec<NodeName>,
     #[serde(rename = "node")]
     members: Vec<Member>,
@@ -177,44 +182,78 @@ impl Cluster {
     /// Reads and validates a cluster file.
     pub fn load(path: &Path) -> Result<Self, ClusterError> {
         let text = std::fs::read_to_string(path).map_err(|e| ClusterError::at(path, e))?;
-        let contents: Contents = toml::from_str(&text).map_err(|e| ClusterError::at(path, e))?;
+        let mut contents: Contents =
+            toml::from_str(&text).map_err(|e| ClusterError::at(path, e))?;
         contents.validate().map_err(|e| ClusterError::at(path, e))?;
+        contents.allow_few_hosts |= contents.implies_few_hosts();
         Ok(Self {
             path: path.to_owned(),
             contents,
         })
     }
 
-    /// Writes a cluster file and keys into `dir`. A cluster that is already there keeps its keys
-    /// and its catalogue's replicas, so this is also how nodes are added or readdressed.
+    /// [Plans](Self::plan) and [writes](Self::write) a cluster, which allows few hosts if `members`
+    /// store on few.
     pub fn init(dir: &Path, members: Vec<Member>) -> Result<Self, ClusterError> {
+        let has_few_hosts = storing_machines(&members) < SAVED_COPIES;
+        let cluster = Self::plan(dir, members, has_few_hosts)?;
+        cluster.write()?;
+        Ok(cluster)
+    }
+
+    /// The cluster of `members` in `dir`, not yet written. One that is already there keeps its ID,
+    /// its leave to save on few hosts and its catalogue's replicas, to which new machines are added
+    /// up to five. So this is also how nodes are added or readdressed.
+    pub fn plan(
+        dir: &Path,
+        members: Vec<Member>,
+        allow_few_hosts: bool,
+    ) -> Result<Self, ClusterError> {
         let path = Self::file_in(dir);
-        let is_new = !path.exists();
-        let contents = if is_new {
-            let id = format!("{:016x}", rand::random::<u64>());
-            let catalogue = choose_replicas(&members, b"catalogue", |_| true);
-            Contents {
+        let contents = match Self::in_folder(dir)? {
+            Some(Self { contents: old, .. }) => Contents {
                 version: FORMAT_VERSION,
-                id,
-                catalogue,
+                id: old.id,
+                allow_few_hosts: allow_few_hosts || old.allow_few_hosts,
+                catalogue: old.catalogue,
                 members,
-            }
-        } else {
-            Contents {
+            },
+            None => Contents {
                 version: FORMAT_VERSION,
+                id: format!("{:016x}", rand::random::<u64>()),
+                allow_few_hosts,
+                catalogue: choose_replicas(&members, CATALOGUE_KEY, &[], |_| true),
                 members,
-                ..Self::load(&path)?.contents
-            }
+            },
         };
         contents.validate().map_err(ClusterError::Nodes)?;
-        let text = toml::to_string(&contents).map_err(|e| ClusterError::at(&path, e))?;
-        let cluster = Self { path, contents };
-        if is_new {
-            keys::generate(&cluster.keys_dir())?;
+        Ok(Self { path, contents })
+    }
+
+    /// The cluster whose file is in `dir`, if there is one.
+    pub fn in_folder(dir: &Path) -> Result<Option<Self>, ClusterError> {
+        let path = Self::file_in(dir);
+        let exists = path.try_exists().map_err(|e| ClusterError::at(&path, e))?;
+        exists.then(|| Self::load(&path)).transpose()
+    }
+
+    /// Writes the cluster file, and keys if it is the first.
+    pub fn write(&self) -> Result<(), ClusterError> {
+        let text = toml::to_string(&self.contents).map_err(|e| ClusterError::at(&self.path, e))?;
+        if !(self.path.try_exists()).map_err(|e| ClusterError::at(&self.path, e))? {
+            self.renew_keys()?;
         }
-        write_private(&cluster.path, text.as_bytes())
-            .map_err(|e| ClusterError::at(&cluster.path, e))?;
-        Ok(cluster)
+        write_private(&self.path, text.as_bytes()).map_err(|e| ClusterError::at(&self.path, e))
+    }
+
+    /// Replaces the keys, so that whoever holds the old ones and this cluster cannot talk.
+    pub fn renew_keys(&self) -> Result<(), ClusterError> {
+        keys::generate(&self.keys_dir())
+    }
+
+    /// Whether a group on fewer than three machines may save, on all that it has.
+    pub fn allows_few_hosts(&self) -> bool {
+        self.contents.allow_few_hosts
     }
 
     /// The file that this was read from.
@@ -245,7 +284,7 @@ impl Cluster {
     /// The nodes for a new group with the ID `key`, by rendezvous hashing over the storing nodes.
     /// Nodes that are not `preferred` are taken only to make up the number.
     pub fn replicas(&self, key: &[u8], preferred: impl Fn(&NodeName) -> bool) -> Vec<NodeName> {
-        choose_replicas(self.members(), key, preferred)
+        choose_replicas(self.members(), key, self.catalogue_replicas(), preferred)
     }
 
     /// The machines of a group's `nodes`. A node that has left the file counts as one of its own.
@@ -270,6 +309,13 @@ pub fn storing_machines(members: &[Member]) -> usize {
 }
 
 impl Contents {
+    /// Whether a file of version 2, which does not say so, can only have been made with
+    /// `--allow-few-hosts`. Three or more nodes on two machines may also come of an edited address.
+    fn implies_few_hosts(&self) -> bool {
+        let is_small = self.catalogue.len() < SAVED_COPIES || storing_machines(&self.members) == 1;
+        self.version == 2 && is_small
+    }
+
     fn validate(&self) -> Result<(), String> {
         if !(1..=FORMAT_VERSION).contains(&self.version) {
             return Err(format!("version {} is not supported", self.version));
@@ -323,77 +369,4 @@ pub(crate) fn write_private(path: &Path, bytes: &[u8]) -> std::io::Result<()> {
     file.as_file().sync_all()?;
     file.persist(&path)?;
     std::fs::File::open(dir)?.sync_all()
-}
-
-#[cfg(test)]
-mod tests {
-    use std::os::unix::fs::PermissionsExt;
-
-    use super::*;
-
-    fn members(count: usize) -> Vec<Member> {
-        parse_hosts(&(0..count).map(|i| format!("m{i}\n")).collect::<String>()).unwrap()
-    }
-
-    #[test]
-    fn adding_nodes_keeps_the_keys_and_the_catalogue() {
-        let dir = tempfile::tempdir().unwrap();
-        let key_file = dir.path().join("keys/node.pem");
-        let small = Cluster::init(dir.path(), members(6)).unwrap();
-        let key = std::fs::read(&key_file).unwrap();
-        Cluster::init(dir.path(), members(60)).unwrap();
-
-        let large = Cluster::load(small.path()).unwrap();
-        assert_eq!(large.members().len(), 60);
-        assert_eq!(large.catalogue_replicas(), small.catalogue_replicas());
-        assert_eq!(std::fs::read(&key_file).unwrap(), key);
-        assert_eq!(
-            key_file.metadata().unwrap().permissions().mode() & 0o777,
-            0o600
-        );
-    }
-
-    #[test]
-    fn a_holder_of_the_catalogue_cannot_be_dropped() {
-        let dir = tempfile::tempdir().unwrap();
-        let cluster = Cluster::init(dir.path(), members(5)).unwrap();
-        let error = Cluster::init(dir.path(), members(4)).unwrap_err();
-        assert!(
-            error.to_string().contains("m4 holds the catalogue"),
-            "{error}"
-        );
-        assert_eq!(Cluster::load(cluster.path()).unwrap().members().len(), 5);
-    }
-
-    #[test]
-    fn spellings_of_one_address_are_one_machine() {
-        let text = "localhost:1\n127.0.0.1:2\n[::1]:3 name=c\nBox\nbox.:4\nother machine=box\nlast";
-        let dir = tempfile::tempdir().unwrap();
-        let cluster = Cluster::init(dir.path(), parse_hosts(text).unwrap()).unwrap();
-        assert_eq!(storing_machines(cluster.members()), 3);
-        assert_eq!(cluster.catalogue_replicas().len(), 3);
-    }
-
-    #[test]
-    fn a_file_of_version_1_opens_and_its_shared_hosts_count_once() {
-        let dir = tempfile::tempdir().unwrap();
-        let node =
-            |name, host, port| format!("[[node]]\nname='{name}'\nhost='{host}'\nport={port}\n");
-        let head = "version=1\nid='0'\ncatalogue=['a','b','c']\n".to_owned();
-        let text = head + &node("a", "x", 1) + &node("b", "x", 2) + &node("c", "y", 1);
-        std::fs::write(Cluster::file_in(dir.path()), text).unwrap();
-        let cluster = Cluster::load(&Cluster::file_in(dir.path())).unwrap();
-        let machines = cluster.machines_of(cluster.catalogue_replicas());
-        assert_eq!(machines, Machines::named(b"xxy"));
-    }
-
-    #[test]
-    fn only_nodes_reached_from_outside_listen_beyond_loopback() {
-        let members = parse_hosts("127.0.0.1:7000\nlocalhost\nbox").unwrap();
-        let ips: Vec<_> = members
-            .iter()
-            .map(|m| m.listen_address().ip().is_loopback())
-            .collect();
-        assert_eq!(ips, [true, true, false]);
-    }
 }

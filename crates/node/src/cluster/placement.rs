@@ -1,26 +1,40 @@
 //! Chooses the nodes of a new group.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use regraft_store::{MAX_REPLICAS, SAVED_COPIES};
 
 use super::{Member, NodeName};
 
+/// How many machines a group can share with the catalogue, so that the loss of its majority leaves
+/// the catalogue's. It can then go on in a new group.
+const SHARED_MACHINES: usize = MAX_REPLICAS - SAVED_COPIES;
+
 /// The nodes for the group `key`, by rendezvous hashing over the storing nodes, one on each machine.
-/// Nodes that are not `preferred` are taken only to make up the number. With fewer than three
-/// machines, further nodes on them are taken too, which guards against the loss of a process.
+/// Nodes that are not `preferred` are taken only to make up the number, and before them those on
+/// a third machine of the `catalogue`. With fewer than three machines, further nodes on them are
+/// taken too, which guards against the loss of a process.
 pub(super) fn choose_replicas(
     members: &[Member],
     key: &[u8],
+    catalogue: &[NodeName],
     preferred: impl Fn(&NodeName) -> bool,
 ) -> Vec<NodeName> {
-    let mut ranked: Vec<_> = members.iter().filter(|member| member.store).collect();
+    let mut ranked = ranked(members, key);
+    let shared = machines(members, catalogue);
+    let on_shared = ranked.iter().filter(|member| preferred(&member.name));
+    let on_shared = on_shared.map(|member| member.machine());
+    let mut allowed = HashSet::new();
+    for machine in on_shared.filter(|machine| shared.contains(machine)) {
+        if allowed.len() == SHARED_MACHINES {
+            break;
+        }
+        allowed.insert(machine);
+    }
     ranked.sort_by_cached_key(|member| {
-        let weight = blake3::Hasher::new()
-            .update(key)
-            .update(member.name.as_str().as_bytes())
-            .finalize();
-        (!preferred(&member.name), *weight.as_bytes())
+        let machine = member.machine();
+        let is_crowded = shared.contains(&machine) && !allowed.contains(&machine);
+        (!preferred(&member.name), is_crowded)
     });
     let mut seen: HashMap<String, usize> = HashMap::new();
     let mut turns: Vec<(usize, &NodeName)> = Vec::new();
@@ -38,13 +52,32 @@ pub(super) fn choose_replicas(
         _ => MAX_REPLICAS,
     };
     let chosen = turns.into_iter().take(size);
-    chosen.map(|(_, name)| name.clone()).collect()
+    let mut chosen: Vec<_> = chosen.map(|(_, name)| name.clone()).collect();
+    // The first extracts, and the catalogue's nodes take their share of that.
+    chosen.sort_by_cached_key(|name| (!preferred(name), weight(key, name)));
+    chosen
+}
+
+fn machines(members: &[Member], nodes: &[NodeName]) -> HashSet<String> {
+    let named = members.iter().filter(|member| nodes.contains(&member.name));
+    named.map(Member::machine).collect()
+}
+
+/// The storing nodes, in the order in which the group `key` takes them.
+fn ranked<'a>(members: &'a [Member], key: &[u8]) -> Vec<&'a Member> {
+    let mut ranked: Vec<_> = members.iter().filter(|member| member.store).collect();
+    ranked.sort_by_cached_key(|member| weight(key, &member.name));
+    ranked
+}
+
+fn weight(key: &[u8], node: &NodeName) -> [u8; 32] {
+    let mut hasher = blake3::Hasher::new();
+    let hasher = hasher.update(key).update(node.as_str().as_bytes());
+    hasher.finalize().into()
 }
 
 #[cfg(test)]
 mod tests {
-    use std::collections::HashSet;
-
     use super::*;
     use crate::parse_hosts;
 
@@ -59,7 +92,7 @@ mod tests {
         let mut members = members(8, 1);
         members[0].store = false;
         for key in 0..100u8 {
-            let chosen = choose_replicas(&members, &[key], |name| name.as_str() != "h1-7000");
+            let chosen = choose_replicas(&members, &[key], &[], |name| name.as_str() != "h1-7000");
             assert_eq!(chosen.iter().collect::<HashSet<_>>().len(), MAX_REPLICAS);
             assert!(
                 chosen
@@ -68,7 +101,7 @@ mod tests {
             );
         }
         assert_eq!(
-            choose_replicas(&members, b"k", |_| false).len(),
+            choose_replicas(&members, b"k", &[], |_| false).len(),
             MAX_REPLICAS
         );
     }
@@ -79,12 +112,37 @@ mod tests {
             let members = members(hosts, 3);
             let mut used = HashSet::new();
             for key in 0..100u8 {
-                let chosen = choose_replicas(&members, &[key], |_| true);
+                let chosen = choose_replicas(&members, &[key], &[], |_| true);
                 let on: HashSet<_> = chosen.iter().map(|name| &name.as_str()[..2]).collect();
                 assert_eq!((chosen.len(), on.len()), (size, hosts.min(size)));
                 used.extend(chosen);
             }
             assert_eq!(used.len(), members.len());
         }
+    }
+
+    #[test]
+    fn a_group_shares_as_few_machines_with_the_catalogue_as_it_must() {
+        for (hosts, most) in [(5, 5), (6, 4), (7, 3), (8, 2), (12, 2)] {
+            let members = members(hosts, 2);
+            let catalogue = choose_replicas(&members, b"catalogue", &[], |_| true);
+            let (shared, mut used) = (machines(&members, &catalogue), HashSet::new());
+            for key in 0..=u8::MAX {
+                let chosen = choose_replicas(&members, &[key], &catalogue, |_| true);
+                let on = machines(&members, &chosen);
+                assert_eq!(on.len(), MAX_REPLICAS);
+                assert!(on.intersection(&shared).count() <= most, "{hosts} hosts");
+                used.insert(chosen[0].clone());
+            }
+            assert_eq!(used.len(), members.len());
+        }
+    }
+
+    #[test]
+    fn a_live_node_of_the_catalogue_comes_before_a_dead_one() {
+        let members = members(9, 1);
+        let catalogue = choose_replicas(&members, b"catalogue", &[], |_| true);
+        let chosen = choose_replicas(&members, b"k", &catalogue, |name| catalogue.contains(name));
+        assert!(chosen.iter().all(|name| catalogue.contains(name)));
     }
 }

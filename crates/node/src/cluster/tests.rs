@@ -1,0 +1,99 @@
+use std::os::unix::fs::PermissionsExt;
+
+use super::*;
+
+fn members(count: usize) -> Vec<Member> {
+    parse_hosts(&(0..count).map(|i| format!("m{i}\n")).collect::<String>()).unwrap()
+}
+
+#[test]
+fn adding_nodes_keeps_the_keys_and_the_catalogue() {
+    let dir = tempfile::tempdir().unwrap();
+    let key_file = dir.path().join("keys/node.pem");
+    let small = Cluster::init(dir.path(), members(6)).unwrap();
+    let key = std::fs::read(&key_file).unwrap();
+    Cluster::init(dir.path(), members(60)).unwrap();
+
+    let large = Cluster::load(small.path()).unwrap();
+    assert_eq!(large.members().len(), 60);
+    assert_eq!(large.catalogue_replicas(), small.catalogue_replicas());
+    assert_eq!(std::fs::read(&key_file).unwrap(), key);
+    assert_eq!(
+        key_file.metadata().unwrap().permissions().mode() & 0o777,
+        0o600
+    );
+}
+
+#[test]
+fn a_holder_of_the_catalogue_cannot_be_dropped() {
+    let dir = tempfile::tempdir().unwrap();
+    let cluster = Cluster::init(dir.path(), members(5)).unwrap();
+    let error = Cluster::init(dir.path(), members(4)).unwrap_err();
+    assert!(
+        error.to_string().contains("m4 holds the catalogue"),
+        "{error}"
+    );
+    assert_eq!(Cluster::load(cluster.path()).unwrap().members().len(), 5);
+}
+
+#[test]
+fn spellings_of_one_address_are_one_machine() {
+    let text = "localhost:1\n127.0.0.1:2\n[::1]:3 name=c\nBox\nbox.:4\nother machine=box\nlast";
+    let dir = tempfile::tempdir().unwrap();
+    let cluster = Cluster::init(dir.path(), parse_hosts(text).unwrap()).unwrap();
+    assert_eq!(storing_machines(cluster.members()), 3);
+    assert_eq!(cluster.catalogue_replicas().len(), 3);
+}
+
+#[test]
+fn a_file_of_version_1_opens_and_its_shared_hosts_count_once() {
+    let dir = tempfile::tempdir().unwrap();
+    let node = |name, host, port| format!("[[node]]\nname='{name}'\nhost='{host}'\nport={port}\n");
+    let head = "version=1\nid='0'\ncatalogue=['a','b','c']\n".to_owned();
+    let text = head + &node("a", "x", 1) + &node("b", "x", 2) + &node("c", "y", 1);
+    std::fs::write(Cluster::file_in(dir.path()), text).unwrap();
+    let cluster = Cluster::load(&Cluster::file_in(dir.path())).unwrap();
+    let machines = cluster.machines_of(cluster.catalogue_replicas());
+    assert_eq!(machines, Machines::named(b"xxy"));
+}
+
+#[test]
+fn only_nodes_reached_from_outside_listen_beyond_loopback() {
+    let members = parse_hosts("127.0.0.1:7000\nlocalhost\nbox").unwrap();
+    let ips: Vec<_> = members
+        .iter()
+        .map(|m| m.listen_address().ip().is_loopback())
+        .collect();
+    assert_eq!(ips, [true, true, false]);
+}
+
+#[test]
+fn the_leave_to_save_on_few_hosts_is_recorded_and_kept() {
+    let allows = |dir: &Path, machines, flag| {
+        let planned = Cluster::plan(dir, members(machines), flag).unwrap();
+        planned.write().unwrap();
+        Cluster::load(planned.path()).unwrap().allows_few_hosts()
+    };
+    let dir = tempfile::tempdir().unwrap();
+    assert!(!allows(dir.path(), 3, false));
+    assert!(allows(dir.path(), 3, true));
+    assert!(allows(dir.path(), 6, false));
+}
+
+#[test]
+fn an_old_file_allows_few_hosts_only_if_it_must_have_been_made_so() {
+    let allows = |version, seats: usize, hosts: &str| {
+        let names = Vec::from_iter((0..seats).map(|seat| format!("n{seat}")));
+        let mut text = format!("version={version}\nid='0'\ncatalogue={names:?}\n");
+        for (place, host) in hosts.chars().enumerate() {
+            text += &format!("[[node]]\nname='n{place}'\nhost='{host}'\nport=1{place}\n");
+        }
+        let dir = tempfile::tempdir().unwrap();
+        std::fs::write(Cluster::file_in(dir.path()), text).unwrap();
+        let cluster = Cluster::in_folder(dir.path()).unwrap().unwrap();
+        cluster.allows_few_hosts()
+    };
+    assert!(allows(2, 2, "xy") && allows(2, 1, "xyz") && allows(2, 5, "xxxxx"));
+    assert!(!allows(2, 3, "xyx") && !allows(2, 5, "xxxyyz") && !allows(2, 3, "xyz"));
+    assert!(!allows(1, 5, "xxxxx") && !allows(3, 1, "x"));
+}
