@@ -23,6 +23,7 @@ from tempfile import TemporaryDirectory
 from typing import Any, Generic, TypeVar
 
 from regraft._api import Options, check_names, optimize, verify
+from regraft._program import RegraftError
 from regraft._results import CircuitReport
 
 Angle = Any
@@ -34,6 +35,8 @@ Result = TypeVar("Result")
 
 PASS_SECONDS = 10.0
 
+# Without the include, a file whose gates all have Braket's names is answered in Braket's dialect.
+_HEADER = 'OPENQASM 3.0;\ninclude "stdgates.inc";\n'
 _DECIMAL = re.compile(r"-?[\d.]+(?:e-?\d+)?")
 _TERM = re.compile(r"[+-]?(?:e-|[^+-])+")
 _FACTOR = re.compile(r"([*/]?)([^*/]+)")
@@ -65,8 +68,10 @@ def _collector_paused() -> Iterator[None]:
 
 @dataclass(frozen=True)
 class Builder(Generic[Gate, Operation, Result]):
-    """How a compiler makes a gate from its name and angles, places it, and makes a circuit."""
+    """How a compiler adds angles, makes a gate from its name and angles, places it, and makes a
+    circuit."""
 
+    total: Callable[[list[Angle]], Angle]
     gate: Callable[[str, list[Angle]], Gate]
     place: Callable[[Gate, tuple[Any, ...]], Operation]
     circuit: Callable[[Iterator[Operation]], Result]
@@ -88,12 +93,12 @@ class Exchange(Generic[Operation]):
 
     def linear(self, constant: float, terms: Iterable[tuple[float, Angle]]) -> str:
         """The text for a constant plus multiples of expressions, which are treated as unrelated."""
-        parts = [f"{constant!r}*pi" if self._in_half_turns else repr(constant)]
+        parts = [f"{_factor(constant)}*pi" if self._in_half_turns else _number(constant)]
         for factor, expression in terms:
             if expression not in self._symbols:
                 self._symbols[expression] = f"s{len(self._expressions)}"
                 self._expressions.append(expression)
-            parts.append(f"{factor!r}*{self._symbols[expression]}")
+            parts.append(f"{_factor(factor)}*{self._symbols[expression]}")
         return "+".join(parts)
 
     def gate(self, name: str, angles: Sequence[str]) -> str:
@@ -119,10 +124,10 @@ class Exchange(Generic[Operation]):
 
     def run(
         self, lines: Iterable[str], options: Options, builder: Builder[Gate, Operation, Result]
-    ) -> tuple[Result, Angle, CircuitReport]:
+    ) -> tuple[Result, list[Angle], CircuitReport]:
         """Optimises the circuit of `lines`, and builds the result while its proof is checked.
 
-        Returns the result, the global phase to add to it, and the report.
+        Returns the result, the terms to add to its global phase, and the report.
         """
         with TemporaryDirectory(prefix="regraft-") as folder, ThreadPoolExecutor(1) as checker:
             source = Path(folder, "circuit.qasm")
@@ -140,13 +145,13 @@ class Exchange(Generic[Operation]):
             )
             with _collector_paused():
                 result = builder.circuit(self._read(report.output, builder))
-            return result, self._evaluate(verdict.result().global_phase), report
+            return result, self._terms(verdict.result().global_phase), report
 
     def _text(self, lines: Iterable[str]) -> str:
         # The lines come first, since making them names the symbols and the spare wires.
         body = "".join(lines)
         inputs = "".join(f"input float[64] {name};\n" for name in self._symbols.values())
-        return f"OPENQASM 3.0;\n{self._definitions}{inputs}qubit[{len(self._wires)}] q;\n{body}"
+        return f"{_HEADER}{self._definitions}{inputs}qubit[{len(self._wires)}] q;\n{body}"
 
     def _read(self, path: Path, builder: Builder[Gate, Operation, Result]) -> Iterator[Operation]:
         wires = {name: wire for wire, name in self._wires.items()}
@@ -154,7 +159,7 @@ class Exchange(Generic[Operation]):
         @cache
         def gate(text: str) -> Gate:
             name, _, angle = text.partition("(")
-            return builder.gate(name, [self._evaluate(angle[:-1])] if angle else [])
+            return builder.gate(name, [builder.total(self._terms(angle[:-1]))] if angle else [])
 
         @cache
         def qubits(text: str) -> tuple[Hashable, ...]:
@@ -170,10 +175,10 @@ class Exchange(Generic[Operation]):
         _, _, statements = path.read_text(encoding="utf-8").partition("] q;\n")
         return map(operation, statements.splitlines())
 
-    def _evaluate(self, text: str) -> Angle:
-        """The value of a sum that the program wrote, such as `3*pi/4-s0/2+0.1`."""
+    def _terms(self, text: str) -> list[Angle]:
+        """The one or more terms of a sum that the program wrote, such as `3*pi/4-s0/2+0.1`."""
         if _DECIMAL.fullmatch(text):
-            return float(text) / math.pi if self._in_half_turns else float(text)
+            return [float(text) / math.pi if self._in_half_turns else float(text)]
         constant, parts = 0.0, []
         for term in _TERM.findall(text):
             factor, name = _split_term(term)
@@ -183,7 +188,21 @@ class Exchange(Generic[Operation]):
                 parts.append(self._expressions[int(name[1:])] * factor)
             else:
                 constant += factor / math.pi if self._in_half_turns else factor
-        return balanced_sum([*parts, constant] if constant or not parts else parts)
+        return [*parts, constant] if constant or not parts else parts
+
+
+def _number(value: float) -> str:
+    if not math.isfinite(value):
+        raise RegraftError(f"the angle {value} is not a finite number")
+    return repr(value)
+
+
+@lru_cache(maxsize=1024)
+def _factor(value: float) -> str:
+    """A number that multiplies pi or a symbol, as a fraction. The program would read the decimal
+    3.141592653589793 as pi, and the product as a formula, which merges with nothing."""
+    numerator, denominator = Fraction(_number(value)).as_integer_ratio()
+    return f"{numerator}.0/{denominator}.0"
 
 
 @lru_cache(maxsize=1024)
@@ -198,9 +217,3 @@ def _split_term(term: str) -> tuple[float, str]:
         else:
             factor = factor / Fraction(text) if sign == "/" else factor * Fraction(text)
     return float(factor), name
-
-
-def balanced_sum(parts: Sequence[Angle]) -> Angle:
-    """The sum of one or more parts. Adding them one by one would take quadratic time."""
-    half = len(parts) // 2
-    return balanced_sum(parts[:half]) + balanced_sum(parts[half:]) if half else parts[0]

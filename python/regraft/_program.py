@@ -37,13 +37,17 @@ def run(command: str, paths: Sequence[StrPath], flags: Mapping[str, object]) -> 
         for name, value in flags.items()
         if value is not None
     ]
-    with subprocess.Popen(
-        [program(), command, "--json", *options, "--", *paths],
-        stdin=subprocess.DEVNULL,
-        stdout=subprocess.PIPE,
-        stderr=subprocess.PIPE,
-        encoding="utf-8",
-    ) as process:
+    try:
+        process = subprocess.Popen(
+            [program(), command, "--json", *options, "--", *paths],
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+            encoding="utf-8",
+        )
+    except OSError as error:
+        raise RegraftError(f"cannot start the regraft program: {error}") from error
+    with process:
         try:
             printed, complaint = process.communicate()
         except BaseException:

@@ -7,7 +7,7 @@ from typing import Unpack
 
 from pytket.circuit import BarrierOp, Circuit, Op, OpType, UnitID  # type: ignore[attr-defined]
 from pytket.passes import BasePass, CustomPass
-from sympy import Expr
+from sympy import Add, Expr
 
 from regraft import _pytket_graph
 from regraft._api import Options
@@ -67,9 +67,9 @@ def _optimize(circuit: Circuit, options: Options) -> Circuit:
     is_wide = circuit.n_qubits + circuit.n_bits >= _WIDE
     from_graph = is_wide and _pytket_graph.is_listable(circuit, set(_NAMES))
     lines = (_lines_of_graph if from_graph else _lines_of_commands)(circuit, exchange)
-    builder = Builder(_make_gate, _place, partial(_rebuild, circuit))
+    builder = Builder(_total, _make_gate, _place, partial(_rebuild, circuit))
     result, phase, _ = exchange.run(lines, options, builder)
-    return result.add_phase(circuit.phase + phase)
+    return result.add_phase(_total([circuit.phase, *phase]))
 
 
 def _lines_of_commands(circuit: Circuit, exchange: Exchange[_Command]) -> Iterator[str]:
@@ -110,6 +110,10 @@ def _as_linear(angle: Angle) -> tuple[float, list[tuple[float, Angle]]]:
     constant, terms = angle.as_coeff_add(*angle.free_symbols)
     factored = (term.as_coeff_Mul() for term in terms)
     return float(constant), [(float(factor), rest) for factor, rest in factored]
+
+
+def _total(terms: list[Angle]) -> Angle:
+    return terms[0] if len(terms) == 1 else Add(*terms)
 
 
 def _make_gate(name: str, angles: list[Angle]) -> Op:

@@ -1,7 +1,8 @@
 """A transpiler pass for Qiskit."""
 
 from collections.abc import Iterable, Iterator
-from functools import cache, partial
+from functools import cache, partial, reduce
+from operator import add
 from typing import Unpack
 
 from qiskit.circuit import CircuitInstruction, Gate, ParameterExpression, QuantumCircuit
@@ -11,7 +12,7 @@ from qiskit.dagcircuit import DAGCircuit
 from qiskit.transpiler import PropertySet, TransformationPass
 
 from regraft._api import Options
-from regraft._exchange import Angle, Builder, Exchange, balanced_sum, pass_options
+from regraft._exchange import Angle, Builder, Exchange, pass_options
 from regraft._program import RegraftError
 
 __all__ = ["RegraftPass"]
@@ -59,10 +60,11 @@ class RegraftPass(TransformationPass):  # type: ignore[misc]
             options["coupling"] = "input"
         exchange: Exchange[CircuitInstruction] = Exchange(dag.qubits)
         parameters: set[ParameterExpression] = set()
-        builder = Builder(_make_gate, CircuitInstruction, partial(_rebuild, dag, parameters))
+        rebuild = partial(_rebuild, dag, parameters)
+        builder = Builder(_total, _make_gate, CircuitInstruction, rebuild)
         lines = _lines(dag, exchange, parameters)
         result, phase, self.property_set["regraft"] = exchange.run(lines, options, builder)
-        result.global_phase += phase
+        result.global_phase = _total([result.global_phase, *phase])
         return result
 
 
@@ -77,7 +79,7 @@ def _lines(
 
     def text(angle: Angle) -> str:
         if not isinstance(angle, ParameterExpression):
-            return repr(float(angle))
+            return exchange.linear(float(angle), [])
         parameters.update(angle.parameters)
         return exchange.linear(*_as_linear(angle))
 
@@ -110,6 +112,11 @@ def _as_linear(angle: ParameterExpression) -> tuple[float, list[tuple[float, Ang
         return 0.0, [(1.0, angle)]
 
 
+def _total(terms: list[Angle]) -> Angle:
+    """Adds one term at a time. Qiskit takes minutes to add two sums of a hundred terms."""
+    return reduce(add, terms)
+
+
 def _make_gate(name: str, angles: list[Angle]) -> Gate:
     gate = _STANDARD[name]
     return gate.base_class(*angles) if angles else gate
@@ -127,5 +134,5 @@ def _rebuild(
     for instruction in instructions:
         append(instruction)
     if cancelled := parameters.difference(circuit.parameters):
-        circuit.global_phase += balanced_sum([0 * parameter for parameter in cancelled])
+        circuit.global_phase = _total([circuit.global_phase, *(0 * each for each in cancelled)])
     return circuit_to_dag(circuit, copy_operations=False)

@@ -5,9 +5,14 @@ import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
+import numpy as np
 import pytest
+from pytket.circuit import Circuit
+from qiskit import QuantumCircuit
+from qiskit.quantum_info import Operator
 
 import regraft
+from regraft import pytket, qiskit
 from regraft._program import program
 
 HEADER = 'OPENQASM 2.0;\ninclude "qelib1.inc";\nqreg q[3];\n'
@@ -85,3 +90,23 @@ def test_bad_usage_is_explained(chain: Path) -> None:
         regraft.optimize(chain, chain.parent / "out", rules="missing.rules")
     with pytest.raises(TypeError, match="seconds"):
         regraft.optimize(chain, chain.parent / "out", seconds=1)  # type: ignore[call-arg]
+
+
+def test_a_missing_program_is_a_regraft_error(chain: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("REGRAFT_PROGRAM", str(chain.parent / "absent"))
+    with pytest.raises(regraft.RegraftError, match="absent"):
+        regraft.optimize(chain, chain.parent / "out")
+
+
+def test_both_passes_run_on_a_cluster(cluster: Path) -> None:
+    circuit = QuantumCircuit(2)
+    circuit.rzz(0.25, 0, 1)
+    circuit.rzz(0.5, 0, 1)
+    result = qiskit.RegraftPass(time=5, cluster=cluster)(circuit)
+    assert result.count_ops()["cx"] == 2
+    assert Operator(result) == Operator(circuit)
+    other = Circuit(2).ZZPhase(0.25, 0, 1).ZZPhase(0.5, 0, 1)
+    unitary = other.get_unitary()
+    pytket.RegraftPass(time=5, cluster=cluster).apply(other)
+    assert other.n_2qb_gates() == 2
+    np.testing.assert_allclose(other.get_unitary(), unitary, atol=1e-10)
