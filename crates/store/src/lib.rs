@@ -6,6 +6,7 @@
 
 mod batch;
 mod chores;
+mod closure;
 mod config;
 mod depot;
 mod disk;
@@ -30,6 +31,7 @@ mod vector;
 mod wire;
 
 pub use batch::{BATCH_WEIGHT, Batch, MAX_BATCH_WEIGHT};
+pub use closure::Closure;
 pub use config::{Config, Limits};
 pub use disk::{Disk, File, Folder, MemoryDisk};
 pub use history::Origin;

@@ -38,7 +38,12 @@ impl Message {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum Body {
     /// The acknowledgement of everything on the sender's disk.
-    Status { status: Status, answer_wanted: bool },
+    Status {
+        status: Status,
+        answer_wanted: bool,
+        /// Whether the sender holds a closure.
+        is_closed: bool,
+    },
     /// A new entry, from the replica that made it.
     Entry(Arc<Entry>),
     /// Asks for the entries that the sender lacks, and for these blobs of the root's library.

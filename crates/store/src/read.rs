@@ -1,9 +1,11 @@
 //! The client's side of reading the best selection, without I/O.
 
+use std::cmp::Reverse;
+
 use regraft_diff::Rank;
 use serde::{Deserialize, Serialize};
 
-use crate::{BestAnswer, Seat, quorum};
+use crate::{BestAnswer, Response, Seat, quorum};
 
 /// What a client reports as a circuit's best.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,11 +26,20 @@ pub fn better(a: Option<Rank>, b: Option<Rank>) -> Option<Rank> {
 ///
 /// Each replica gets the best selection that it holds saved before it answers. Any saved selection
 /// is held by one of any majority, so the best of a majority's answers is the best of all.
+/// In a group that is [closed](crate::Closure), it is the best that a majority's ceilings reach.
 #[derive(Debug, Clone)]
 pub struct BestRead {
     needed: usize,
-    settled: Vec<Seat>,
+    settled: Vec<Vote>,
     rank: Option<Rank>,
+}
+
+/// A settled answer.
+#[derive(Debug, Clone, Copy)]
+struct Vote {
+    seat: Seat,
+    ceiling: Option<Rank>,
+    is_closed: bool,
 }
 
 impl BestRead {
@@ -44,17 +55,65 @@ impl BestRead {
 
     /// Takes an answer to a request that was sent after the read began.
     pub fn answer(&mut self, seat: Seat, answer: BestAnswer) {
-        self.rank = better(self.rank, answer.best);
-        if answer.settled && !self.settled.contains(&seat) {
-            self.settled.push(seat);
+        self.vote(seat, answer, answer.best, false);
+    }
+
+    /// Likewise for a response of either kind. Any other is ignored.
+    pub fn take(&mut self, seat: Seat, response: &Response) {
+        match *response {
+            Response::Best(answer) => self.answer(seat, answer),
+            Response::ClosingBest {
+                answer,
+                ceiling,
+                is_closed,
+            } => self.vote(seat, answer, ceiling, is_closed),
+            _ => {}
         }
+    }
+
+    fn vote(&mut self, seat: Seat, answer: BestAnswer, ceiling: Option<Rank>, is_closed: bool) {
+        self.rank = better(self.rank, answer.best);
+        if answer.settled && self.settled.iter().all(|vote| vote.seat != seat) {
+            self.settled.push(Vote {
+                seat,
+                ceiling,
+                is_closed,
+            });
+        }
+        let mut ceilings = Vec::from_iter(self.settled.iter().filter_map(|vote| vote.ceiling));
+        ceilings.sort_unstable();
+        self.rank = better(self.rank, ceilings.get(self.needed - 1).copied());
+    }
+
+    /// The answers that know of nothing better than the result.
+    fn level(&self) -> impl Iterator<Item = &Vote> {
+        let is_level = |vote: &&Vote| better(self.rank, vote.ceiling) == self.rank;
+        self.settled.iter().filter(is_level)
     }
 
     /// The result so far. Once it is not stale, there is no need to wait for more answers.
     pub fn best(&self) -> Best {
         Best {
             rank: self.rank,
-            stale: self.settled.len() < self.needed,
+            stale: self.level().count() < self.needed,
         }
+    }
+
+    /// How many replicas are closed at the result.
+    pub fn closed(&self) -> usize {
+        self.level().filter(|vote| vote.is_closed).count()
+    }
+
+    /// Whether no replica can ever show a better result.
+    pub fn is_final(&self) -> bool {
+        self.closed() >= self.needed
+    }
+
+    /// What a closure must name to make the group final, once a majority has answered. Only the
+    /// group's one closer may use it, since a second could raise what the first has found final.
+    pub fn ceiling(&self) -> Option<Option<Rank>> {
+        let mut ceilings = Vec::from_iter(self.settled.iter().map(|vote| vote.ceiling));
+        ceilings.sort_unstable_by_key(|ceiling| ceiling.map(Reverse));
+        Some(better(self.rank, *ceilings.get(self.needed - 1)?))
     }
 }

@@ -23,7 +23,7 @@ pub enum Request {
     Found(Vec<StartId>),
     /// Answered by [`Response::Saved`] once every record is saved.
     Save(Batch),
-    /// Answered by [`Response::Best`]. See [`BestRead`](crate::BestRead).
+    /// Answered by [`Response::Best`] or [`Response::ClosingBest`]. See [`BestRead`](crate::BestRead).
     Best,
     /// Answered by [`Response::Root`].
     Root,
@@ -82,6 +82,15 @@ pub enum Response {
     Refused(Refusal),
     /// The digest of a replica that [may lack saved records](crate::Replica::is_stale).
     StaleDigest(Digest),
+    /// Takes the place of [`Response::Best`] once the replica knows of a [`Closure`](crate::Closure).
+    ClosingBest {
+        /// If it is settled, `ceiling` is as good as any selection that the replica held in time.
+        answer: BestAnswer,
+        /// A saved selection, which counts if a majority's ceilings are as good.
+        ceiling: Option<Rank>,
+        /// Whether the closure is saved, so that only another can raise the ceiling.
+        is_closed: bool,
+    },
 }
 
 /// Why a request was not carried out. Some records of a refused batch may be saved all the same.

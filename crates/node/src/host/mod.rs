@@ -255,7 +255,8 @@ impl Host {
             // Reading a long log takes a while, and other replicas can answer meanwhile.
             return Err(Refusal::Unknown.into());
         }
-        if let (Request::Best, Some(answer)) = (&request, group.status().settled_best()) {
+        let status = Some(group.status()).filter(|status| !status.stats.is_closing);
+        if let (Request::Best, Some(answer)) = (&request, status.and_then(|it| it.settled_best())) {
             return Ok(Answer::Store(Response::Best(answer)));
         }
         match group.request(request).await {

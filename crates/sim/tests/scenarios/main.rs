@@ -1,6 +1,7 @@
 //! One story for each rule of the store.
 
 mod bad_bytes;
+mod closing;
 mod damage;
 mod group;
 mod recovery;

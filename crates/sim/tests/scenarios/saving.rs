@@ -21,12 +21,12 @@ fn snapshot(replica: &mut Replica, diffs: usize) -> Snapshot {
     sketch.finish()
 }
 
-fn batch(diffs: &[Placed]) -> Batch {
+pub fn batch(diffs: &[Placed]) -> Batch {
     Batch::of_diffs(diffs, |_| false).remove(0)
 }
 
 /// A selection that adds `diffs` to `parent`.
-fn select(workload: &Workload, parent: Option<&Selection>, diffs: &[Placed]) -> Selection {
+pub fn select(workload: &Workload, parent: Option<&Selection>, diffs: &[Placed]) -> Selection {
     let gates = workload.library.gate_set();
     let before = parent.map_or(gates.cost_of(&workload.root.circuit), |parent| parent.cost);
     Selection::adding(
@@ -36,7 +36,7 @@ fn select(workload: &Workload, parent: Option<&Selection>, diffs: &[Placed]) -> 
     )
 }
 
-fn searched(limits: Limits) -> (Workload, Group, Vec<Placed>) {
+pub fn searched(limits: Limits) -> (Workload, Group, Vec<Placed>) {
     let mut random = Rng::with_seed(1);
     let workload = Workload::new(200, &mut random);
     let group = Group::running((workload.group, workload.input.clone()), 5, limits);

@@ -21,7 +21,8 @@ pub(crate) use selections::Selections;
 
 use crate::shelf::{DiskShelf, Scratch, Stack};
 use crate::{
-    Batch, BlobId, Config, Digest, Disk, MAX_BLOB_BYTES, Prover, Record, RecordId, Root, better,
+    Batch, BlobId, Closure, Config, Digest, Disk, MAX_BLOB_BYTES, Prover, Record, RecordId, Root,
+    better,
 };
 
 /// The most blobs that one root names.
@@ -56,7 +57,10 @@ pub(crate) struct Mark {
     pub rewrites: u32,
     pub digest: Digest,
     pub merged: u64,
+    /// The best selection, or with a closure the [ceiling](crate::Closure).
     pub best: Option<Rank>,
+    /// What the closures say together.
+    pub closure: Option<Closure>,
 }
 
 impl Mark {
@@ -118,6 +122,8 @@ pub(crate) struct History {
     scratch: Scratch,
     pub blobs: Stack,
     pub notes: Stack,
+    /// They are kept apart from the notes, which mean nothing to the store.
+    closures: Vec<Closure>,
     /// The diffs' table, until the root comes and the ledger takes it.
     diffs: Option<Stack>,
     /// Where the log ended at the last checkpoint.
@@ -140,6 +146,7 @@ impl History {
         Self {
             blobs: stack(),
             notes: stack(),
+            closures: Vec::new(),
             diffs: Some(Stack::lasting(&scratch, config.limits.cache_bytes)),
             checkpoint_offset: 0,
             rooted: None,
@@ -186,9 +193,10 @@ impl History {
                 Some(id) => Outcome::New(Some(RecordId::Blob(id))),
                 None => Outcome::Duplicate,
             },
-            Record::Note(bytes) => match add_bytes(&mut self.notes, bytes)? {
-                Some(_) => Outcome::New(None),
-                None => Outcome::Duplicate,
+            Record::Note(bytes) => match Closure::from_note(bytes) {
+                Some(closure) => self.add_closure(closure)?,
+                None => add_bytes(&mut self.notes, bytes)?
+                    .map_or(Outcome::Duplicate, |_| Outcome::New(None)),
             },
             Record::Library(bytes) => {
                 check_size(bytes)?;
@@ -383,14 +391,44 @@ impl History {
         Ok(Outcome::New(Some(RecordId::Diff(id))))
     }
 
+    fn add_closure(&mut self, closure: Closure) -> Result<Outcome, Fault> {
+        if self.closures.contains(&closure) {
+            return Ok(Outcome::Duplicate);
+        }
+        let selections = &self.rooted()?.selections;
+        if let Some(best) = closure.best {
+            let held = selections.rank_of(best.id)?;
+            let held = held.ok_or(Fault::Missing(RecordId::Selection(best.id)))?;
+            if held != best || best.cost > selections.root_cost {
+                return Err(Fault::invalid("a closure names what cannot be the best"));
+            }
+        }
+        self.closures.push(closure);
+        let all = (self.mark.closure).map_or(closure, |earlier| earlier.join(closure));
+        self.mark.closure = Some(all);
+        self.mark.best = better(self.mark.best.filter(|_| !all.is_confirmed), all.best);
+        Ok(Outcome::New(None))
+    }
+
+    /// Whether `record` is a new selection, though the group is closed.
+    pub fn is_too_late(&self, record: &Record) -> Result<bool, CheckError> {
+        match (record, self.rooted.as_deref(), self.mark.closure) {
+            (Record::Selection(selection), Some(rooted), Some(_)) => {
+                Ok(rooted.selections.rank_of(selection.id())?.is_none())
+            }
+            _ => Ok(false),
+        }
+    }
+
     fn add_selection(&mut self, selection: &Selection, passed: bool) -> Result<Outcome, Fault> {
+        let is_open = self.mark.closure.is_none();
         let Rooted {
             ledger, selections, ..
         } = self.rooted()?;
         let Some(rank) = selections.add(ledger, selection, passed)? else {
             return Ok(Outcome::Duplicate);
         };
-        if rank.cost <= selections.root_cost {
+        if is_open && rank.cost <= selections.root_cost {
             self.mark.best = better(self.mark.best, Some(rank));
         }
         let digest = &mut self.mark.digest;

@@ -97,6 +97,12 @@ impl Selections {
         }
     }
 
+    /// The rank of a selection, if it is held.
+    pub fn rank_of(&self, id: SelectionId) -> Result<Option<Rank>, CheckError> {
+        let place = self.changes.find(&id.0)?;
+        Ok(place.map(|place| self.tree[place as usize].1))
+    }
+
     /// Checks a selection, unless it has `passed` before, and adds it. Returns its rank if it is new.
     pub fn add(
         &mut self,

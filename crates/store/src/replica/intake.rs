@@ -124,7 +124,13 @@ impl Replica {
         let Some(admission) = self.intake.admissions.get_mut(&party) else {
             return Ok(());
         };
-        match self.history.add(&record, false) {
+        let outcome = match self.history.is_too_late(&record)? {
+            true => Err(Fault::Invalid(
+                "the group is closed: its best is final".into(),
+            )),
+            false => self.history.add(&record, false),
+        };
+        match outcome {
             Ok(outcome) => {
                 admission.left -= 1;
                 if let Record::Diff(_) = record {
@@ -213,6 +219,10 @@ impl Replica {
         self.intake.has_rewrites |= matches!(record, Record::Rewrite(_));
         if self.log.is_some() {
             self.intake.writer.push(record);
+        }
+        // The log must have a closure before the selections that come after it.
+        if matches!(record, Record::Note(_)) && self.history.mark.closure.is_some() {
+            self.seal();
         }
     }
 

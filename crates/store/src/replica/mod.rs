@@ -6,6 +6,7 @@
 //! also how a peer learns what to fetch. A replica shows the longest prefix of its own log that a
 //! majority has acknowledged.
 
+mod closing;
 mod intake;
 mod peers;
 mod reads;
@@ -106,6 +107,8 @@ pub struct Stats {
     pub selections: u64,
     /// Saved notes.
     pub notes: u64,
+    /// Whether the replica knows of a [`Closure`](crate::Closure).
+    pub is_closing: bool,
     /// Batches found invalid since this start.
     pub invalid: u64,
     /// Batches pushed back since this start.
@@ -137,6 +140,7 @@ pub struct Replica {
     intake: intake::Intake,
     saving: saving::Saving,
     peers: peers::Peers,
+    closing: closing::Closing,
     merging: Option<reads::Merging>,
     /// The part of the history that is known to be saved.
     saved: Mark,
@@ -223,6 +227,7 @@ impl Replica {
             limits: config.limits,
             history,
             log,
+            closing: closing::Closing::default(),
             merging: None,
             saved: Mark::default(),
             ready: false,
@@ -357,6 +362,7 @@ impl Replica {
             rewrites: self.saved.rewrites.into(),
             selections: self.saved.digest.selections,
             notes: self.saved.notes.into(),
+            is_closing: self.is_closing(),
             waiting_bytes: (self.intake.room.weight() + self.peers.room.weight()) as u64,
             unsaved_bytes: self.unsaved_bytes(),
             disk_bytes: self.log_size() + self.history.disk_bytes(),

@@ -113,6 +113,7 @@ impl Replica {
                     Body::Status {
                         status,
                         answer_wanted,
+                        is_closed: self.history.mark.closure.is_some(),
                     },
                 );
             }
@@ -128,7 +129,11 @@ impl Replica {
             Body::Status {
                 status,
                 answer_wanted,
+                is_closed,
             } => {
+                if is_closed {
+                    self.hear_of_closure(from);
+                }
                 if answer_wanted {
                     self.peers.list[from.seat.index()].owed.get_or_insert(false);
                 }

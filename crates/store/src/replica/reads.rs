@@ -120,12 +120,13 @@ impl Replica {
 
     pub(super) fn read(&mut self, token: Token, request: Request) -> Result<(), Stop> {
         let (held, saved) = (self.history.mark, self.saved);
+        let is_best_saved = (held.best, held.closure) == (self.closing.ceiling, saved.closure);
         let response = match request {
             _ if !self.ready => None,
             Request::Best if !self.fresh => Some(self.best_answer(false)),
             Request::Notes(cursor) if !self.fresh => Some(self.notes_page(cursor)?),
             Request::Digest if !self.fresh => Some(Response::StaleDigest(saved.digest)),
-            Request::Best if held.best == saved.best => Some(self.best_answer(true)),
+            Request::Best if is_best_saved => Some(self.best_answer(true)),
             Request::Notes(cursor) if held.notes == saved.notes => Some(self.notes_page(cursor)?),
             Request::SavedNotes(cursor) => Some(self.notes_page(cursor)?),
             Request::Best => return self.read_when_saved(token, Promise::Best),

@@ -6,7 +6,7 @@ use super::{Replica, Stop};
 use crate::history::Mark;
 use crate::planted::Bug;
 use crate::vector::Vector;
-use crate::{BestAnswer, Cursor, Receipt, Refusal, Response, Seat, Token};
+use crate::{Cursor, Receipt, Refusal, Response, Seat, Token};
 
 /// The most commits that are told apart while none can be saved. Later ones join the last.
 const MAX_COMMITS: usize = 4096;
@@ -63,6 +63,7 @@ impl Replica {
 
     pub(super) fn commit(&mut self) -> Result<(), Stop> {
         self.release_stranded()?;
+        self.keep_shown()?;
         self.sync_log()?;
         if self.roster.status().caught_up && self.has_stranded() {
             self.salvage()?;
@@ -111,12 +112,13 @@ impl Replica {
         while let Some(commit) = self.saving.commits.front()
             && let Some(holders) = self.roster.saved_by(&commit.entries)
         {
-            self.saved = commit.mark;
+            let mark = commit.mark;
             self.saving.saved_log_size = commit.log_size;
             self.saving.holders = holders;
             self.fresh = commit.caught_up;
             self.saving.commits.pop_front();
             self.ready = true;
+            self.show(mark);
         }
         // Nothing at all is saved until there have been holders.
         let saved = (!self.saving.holders.is_empty()).then_some(self.saved.records);
@@ -161,12 +163,5 @@ impl Replica {
             };
             self.reply(waiter.token, response);
         }
-    }
-
-    pub(super) fn best_answer(&self, settled: bool) -> Response {
-        Response::Best(BestAnswer {
-            best: self.saved.best,
-            settled,
-        })
     }
 }

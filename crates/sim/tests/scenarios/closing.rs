@@ -1,0 +1,102 @@
+//! Closing a group: its best becomes final, and nothing that was shown is taken back.
+
+use regraft_diff::{Rank, Selection};
+use regraft_store::{BestRead, Closure, Limits, Record, Refusal, Request, Seat};
+
+use crate::Group;
+use crate::saving::{batch, searched, select};
+
+/// A group that has saved one selection, and a better one that it does not hold.
+fn selected() -> (Group, Option<Rank>, Selection) {
+    let (workload, mut group, diffs) = searched(Limits::default());
+    group.save(0, batch(&diffs)).unwrap();
+    let first = select(&workload, None, &diffs[..10]);
+    let later = select(&workload, Some(&first), &diffs[10..]);
+    assert!(later.cost < first.cost);
+    group.save(0, Record::from(first.clone()).into()).unwrap();
+    (group, Some(first.rank()), later)
+}
+
+fn close(group: &mut Group, seat: usize, best: Option<Rank>, is_confirmed: bool) -> bool {
+    let closure = Record::from(Closure { best, is_confirmed });
+    group.save(seat, closure.into()).is_ok()
+}
+
+/// The best, whether it is fresh, and whether it is final.
+fn read(group: &mut Group, seats: &[usize]) -> (Option<Rank>, bool, bool) {
+    let mut read = BestRead::new(5, None);
+    for &seat in seats {
+        read.take(Seat(seat as u8), &group.ask(seat, Request::Best).unwrap());
+    }
+    (read.best().rank, !read.best().stale, read.is_final())
+}
+
+fn restart(group: &mut Group) {
+    (0..5).for_each(|seat| group.cut_power(seat));
+    (0..5).for_each(|seat| group.start(seat));
+    group.wait(1_000);
+}
+
+#[test]
+fn a_selection_that_a_cut_off_extractor_holds_never_beats_a_final_best() {
+    let (mut group, first, later) = selected();
+    group.cut_off = vec![0, 1];
+    assert!(group.save(0, Record::from(later).into()).is_err());
+    assert_eq!(read(&mut group, &[2, 3, 4]), (first, true, false));
+    assert!(close(&mut group, 2, first, false));
+    assert_eq!(read(&mut group, &[2, 3, 4]), (first, true, true));
+
+    group.cut_off.clear();
+    for _ in 0..1_000 {
+        group.wait(10);
+        assert_eq!(group.replica(0).best(), first);
+    }
+    assert_eq!(group.agreed().selections, 2);
+    restart(&mut group);
+    assert_eq!(read(&mut group, &[0, 1, 2, 3, 4]), (first, true, true));
+
+    assert!(close(&mut group, 2, first, true));
+    for seat in 1..5 {
+        group.destroy(seat);
+        group.start(seat);
+        group.wait(5_000);
+    }
+    assert_eq!(read(&mut group, &[0, 1, 2]), (first, true, true));
+}
+
+#[test]
+fn a_closure_from_the_smaller_side_takes_back_nothing_that_the_larger_has_shown() {
+    let (mut group, first, later) = selected();
+    let best = Some(later.rank());
+    group.cut_off = vec![0];
+    assert!(!close(&mut group, 0, first, false));
+    group.save(2, Record::from(later).into()).unwrap();
+    group.cut_off.clear();
+    group.wait(10_000);
+    restart(&mut group);
+    assert!((0..5).all(|seat| group.replica(seat).best() == best));
+    assert_eq!(read(&mut group, &[0, 1, 2]), (best, true, true));
+}
+
+#[test]
+fn what_a_majority_held_before_a_closure_counts_though_no_replica_remembers_showing_it() {
+    let (mut group, first, later) = selected();
+    let best = Some(later.rank());
+    group.cut_off = vec![0];
+    assert!(!close(&mut group, 0, first, false));
+    group.save(2, Record::from(later).into()).unwrap();
+    group.cut_off.clear();
+    restart(&mut group);
+    assert_eq!(read(&mut group, &[0, 1, 2, 3, 4]), (best, true, true));
+    let (rank, is_fresh, _) = read(&mut group, &[0, 1, 2]);
+    assert!(rank == best || !is_fresh);
+}
+
+#[test]
+fn a_closed_group_refuses_selections_and_a_closure_needs_its_own() {
+    let (mut group, first, later) = selected();
+    assert!(!close(&mut group, 0, Some(later.rank()), false));
+    assert!(close(&mut group, 0, first, false));
+    let refusal = group.save(1, Record::from(later).into());
+    assert!(matches!(refusal, Err(Refusal::Invalid(_))), "{refusal:?}");
+}

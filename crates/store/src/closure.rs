@@ -1,0 +1,71 @@
+//! The note that closes a group, so that its best can be final.
+//!
+//! A selection counts only if a majority held it before they held such a note. So each replica has
+//! a *ceiling*: the best that it held when the first came, or a better one that a note names. Once a
+//! majority is closed with no ceiling above the best, no replica can ever show a better one,
+//! whatever a late extractor still has on its disk.
+
+use regraft_diff::Rank;
+use serde::{Deserialize, Serialize};
+
+use crate::{Record, Wire, better};
+
+/// How the note begins. The last byte is the version of its format.
+const NOTE_TAG: [u8; 3] = [0xff, b'C', 1];
+
+/// Says that no further selection is wanted. It needs the selection that it names.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Closure {
+    /// A saved selection that counts, or `None` for the bare root.
+    pub best: Option<Rank>,
+    /// Whether a [read](crate::BestRead::is_final) has found `best` to be final. That lowers every
+    /// ceiling to it, which matters to a replica that copies the records in another order.
+    pub is_confirmed: bool,
+}
+
+impl Wire for Closure {}
+
+impl Closure {
+    pub(crate) fn from_note(note: &[u8]) -> Option<Self> {
+        Self::from_bytes(note.strip_prefix(&NOTE_TAG)?).ok()
+    }
+
+    /// What two say together.
+    pub(crate) fn join(self, other: Self) -> Self {
+        Self {
+            best: better(self.best, other.best),
+            is_confirmed: self.is_confirmed || other.is_confirmed,
+        }
+    }
+}
+
+impl From<Closure> for Record {
+    fn from(closure: Closure) -> Self {
+        Self::Note([&NOTE_TAG[..], &closure.to_bytes()].concat())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cmp::Reverse;
+
+    use regraft_circuit::Cost;
+    use regraft_diff::SelectionId;
+
+    use super::*;
+
+    #[test]
+    fn a_stored_closure_is_read() {
+        let stored = [&[0xff, b'C', 1, 1, 2, 4, 3][..], &[7; 16], &[1]].concat();
+        let best = Some(Rank {
+            cost: Cost::new(1, 2),
+            number: Reverse(3),
+            id: SelectionId([7; 16]),
+        });
+        let is_confirmed = true;
+        assert_eq!(
+            Closure::from_note(&stored),
+            Some(Closure { best, is_confirmed })
+        );
+    }
+}
