@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Context;
 use futures_util::future::join_all;
@@ -75,6 +75,16 @@ struct Job {
     saved: mpsc::UnboundedSender<(Entry, Instant)>,
 }
 
+/// The second, so that jobs sort by age, and so many random bits that no two jobs share an ID.
+fn job_id(now: SystemTime) -> String {
+    let (second, random) = (
+        humantime::format_rfc3339_seconds(now),
+        rand::random::<[u8; 12]>(),
+    );
+    let random = String::from_iter(random.map(|byte| format!("{byte:02x}")));
+    format!("{second}-{random}").replace([':', 'Z'], "")
+}
+
 /// Returns the report's job, time and timeline, and what became of each input.
 pub(super) async fn run(
     session: &Arc<Session>,
@@ -84,12 +94,7 @@ pub(super) async fn run(
     time: Duration,
 ) -> anyhow::Result<(Report, Vec<Outcome>)> {
     let (standing, clustered) = (&session.standing, client.cluster().is_some());
-    let id = format!(
-        "{}-{:04x}",
-        humantime::format_rfc3339_seconds(std::time::SystemTime::now()),
-        rand::random::<u16>()
-    )
-    .replace([':', 'Z'], "");
+    let id = job_id(SystemTime::now());
     let names = Vec::from_iter(inputs.iter().map(|input| input.name.clone()));
     let (saved, to_announce) = mpsc::unbounded_channel();
     // A coordinator would not hear of an early end.
@@ -540,5 +545,21 @@ impl Job {
                 timeline.push((standing.elapsed().as_secs_f64(), removed));
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use super::*;
+
+    #[test]
+    fn jobs_of_one_second_have_different_ids() {
+        let ids: HashSet<_> = (0..100_000)
+            .map(|_| job_id(SystemTime::UNIX_EPOCH))
+            .collect();
+        assert_eq!(ids.len(), 100_000);
+        assert!(ids.iter().all(|id| id.starts_with("1970-01-01T000000-")));
     }
 }

@@ -212,7 +212,7 @@ fn create(path: &Path, library: &Library, target: &Target) -> anyhow::Result<()>
         coupling: None,
     };
     let (id, batches) = input.pack(rand::random());
-    let job = format!("store-{}", &id.to_string()[..12]);
+    let job = format!("store-{}", &id.to_string()[..24]);
     let spec = target.run(async |client| {
         let spec = client
             .found(
