@@ -93,6 +93,16 @@ impl Catalogue {
             .flat_map(|job| &job.circuits)
     }
 
+    /// Whether `job` has a tombstone.
+    pub fn is_deleted(&self, job: &str) -> bool {
+        self.jobs.get(job).is_some_and(|job| job.deleted)
+    }
+
+    /// How many notes have been read.
+    pub(crate) fn entries(&self) -> usize {
+        self.seen.len()
+    }
+
     /// Takes a saved note, and tells whether it was new.
     pub(crate) fn learn(&mut self, note: &[u8]) -> bool {
         if !self.seen.insert(BlobId::of(note)) {

@@ -185,7 +185,7 @@ impl Client {
         seats
     }
 
-    fn set_favourite(&self, group: &GroupSpec, seat: usize) {
+    pub(super) fn set_favourite(&self, group: &GroupSpec, seat: usize) {
         let mut favourites = self.shared.favourites.lock();
         if favourites.len() >= MAX_FAVOURITES {
             favourites.clear();

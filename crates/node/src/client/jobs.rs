@@ -1,15 +1,14 @@
 //! The client's work on the catalogue: founding groups, and announcing, reading and deleting jobs.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::StreamExt;
-use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
-use regraft_store::{Cursor, GroupId, Machines, Refusal, Request, Response, StartId, Wire, quorum};
+use regraft_store::{GroupId, Machines, Refusal, StartId, Wire, quorum};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::Client;
 use super::failover::Backoff;
@@ -22,9 +21,6 @@ const PLACEMENT_ROUNDS: usize = 6;
 /// The least time for which a new group waits for a node that is slower than its majority.
 const LEAST_GRACE: Duration = Duration::from_millis(150);
 
-/// The notes of some replicas, and whether saved ones may be missing.
-type Notes = (Vec<Vec<u8>>, bool);
-
 impl Client {
     /// Places the new group `id` on live storing nodes, lists it in the catalogue as the circuit
     /// `name` of `job`, and starts its replicas.
@@ -33,6 +29,9 @@ impl Client {
     /// input again with a fresh salt.
     pub async fn found(&self, job: &str, name: &str, id: GroupId) -> Result<GroupSpec, Error> {
         let (spec, starts) = self.persist(|| self.place(id)).await?;
+        if self.shared.catalogue.borrow().is_deleted(job) {
+            return Err(Error::Deleted);
+        }
         let listing = Listing {
             job: job.into(),
             name: name.into(),
@@ -75,110 +74,14 @@ impl Client {
         self.shared.catalogue.subscribe()
     }
 
-    /// Reads from a majority, so that [`Client::catalogue`] holds every entry saved before now.
-    /// After an error it holds those that the replicas within reach know to be saved.
-    pub async fn read_catalogue(&self) -> Result<(), Error> {
-        let spec = &self.shared.catalogue_spec;
-        let glean = |node| async move {
-            let notes = self.notes_at(node, spec.id, Request::SavedNotes).await;
-            self.learn(notes.unwrap_or_default().0);
-        };
-        let gleaning = async {
-            sleep(self.patience / 2).await;
-            join_all(spec.replicas.iter().map(glean)).await;
-            std::future::pending().await
-        };
-        let (notes, stale) = tokio::select! {
-            notes = self.read_notes(spec) => notes?,
-            never = gleaning => never,
-        };
-        self.learn(notes);
-        let (nodes, cause) = (self.absent(spec), "what was read of it may be stale".into());
-        match stale {
-            true if nodes.is_empty() => Err(Refusal::Unknown.into()),
-            true => Err(Error::Absent { nodes, cause }),
-            false => Ok(()),
-        }
-    }
-
-    /// Reads what is new in the catalogue from any one replica, which waits a while for there to be
-    /// something.
-    pub async fn await_catalogue(&self) -> Result<(), Error> {
-        loop {
-            let call = Call::AwaitCatalogue(*self.shared.catalogue_cursor.lock());
-            let Response::Notes(page) = self.call_any(&self.shared.catalogue_spec, call).await?
-            else {
-                return Err(Error::wrong_answer());
-            };
-            self.learn(page.items);
-            *self.shared.catalogue_cursor.lock() = Some(page.next);
-            if !page.more {
-                return Ok(());
-            }
-        }
-    }
-
-    /// The notes of a majority of `group`, in byte order. They are all that were saved before now,
-    /// unless the group has gone on without one of its replicas.
-    pub async fn notes(&self, group: &GroupSpec) -> Result<Vec<Vec<u8>>, Error> {
-        self.read_notes(group).await.map(|(notes, _)| notes)
-    }
-
-    async fn read_notes(&self, group: &GroupSpec) -> Result<Notes, Error> {
-        let read = || async {
-            let mut lists: FuturesUnordered<_> = group
-                .replicas
-                .iter()
-                .map(|node| self.notes_at(node, group.id, Request::Notes))
-                .collect();
-            let (mut notes, needed) = (BTreeSet::new(), quorum(group.replicas.len()));
-            let (mut answers, mut fresh, mut last) = (0, 0, Refusal::NoQuorum.into());
-            while fresh < needed
-                && let Some(outcome) = lists.next().await
-            {
-                match outcome {
-                    Ok((list, stale)) => {
-                        notes.extend(list);
-                        (answers, fresh) = (answers + 1, fresh + usize::from(!stale));
-                    }
-                    Err(error) => last = error,
-                }
-            }
-            let notes = (notes.into_iter().collect(), fresh < needed);
-            (answers >= needed).then_some(notes).ok_or(last)
-        };
-        let outcome = self.persist(read).await;
-        outcome.map_err(|error| error.blaming(self.absent(group)))
-    }
-
-    async fn notes_at(
-        &self,
-        node: &NodeName,
-        group: GroupId,
-        request: fn(Option<Cursor>) -> Request,
-    ) -> Result<Notes, Error> {
-        let (mut notes, mut cursor) = (Vec::new(), None);
-        loop {
-            let Response::Notes(page) = self.ask(node, group, request(cursor)).await? else {
-                return Err(Error::wrong_answer());
-            };
-            notes.extend(page.items.into_iter().map(|note| note.into_vec()));
-            cursor = Some(page.next);
-            if !page.more {
-                return Ok((notes, page.stale));
-            }
-        }
-    }
-
     async fn save_entry(&self, entry: Entry) -> Result<(), Error> {
         let note = entry.to_bytes();
-        self.save_note(&self.shared.catalogue_spec, note.clone())
-            .await?;
+        self.save_note(&self.catalogue_spec(), note.clone()).await?;
         self.learn([note]);
         Ok(())
     }
 
-    fn learn(&self, notes: impl IntoIterator<Item = impl AsRef<[u8]>>) {
+    pub(super) fn learn(&self, notes: impl IntoIterator<Item = impl AsRef<[u8]>>) {
         let learn_all = |catalogue: &mut Catalogue| {
             notes
                 .into_iter()
@@ -230,7 +133,7 @@ impl Client {
     }
 
     /// Repeats `attempt` until it succeeds, fails for good, or the client's patience ends.
-    async fn persist<T, F>(&self, attempt: impl Fn() -> F) -> Result<T, Error>
+    pub(super) async fn persist<T, F>(&self, attempt: impl Fn() -> F) -> Result<T, Error>
     where
         F: Future<Output = Result<T, Error>>,
     {

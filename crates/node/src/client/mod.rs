@@ -4,6 +4,7 @@ mod failover;
 mod greeting;
 mod input;
 mod jobs;
+mod notes;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -40,6 +41,8 @@ pub(crate) struct Connections {
     pub catalogue_spec: GroupSpec,
     catalogue: watch::Sender<Catalogue>,
     catalogue_cursor: Mutex<Option<Cursor>>,
+    /// How far each replica of the catalogue has been read, apart from that.
+    replica_cursors: Mutex<HashMap<NodeName, Cursor>>,
     /// For each group lately used, the seat that answered last.
     favourites: Mutex<HashMap<GroupId, usize>>,
     nodes: Mutex<HashMap<NodeName, Acquaintance>>,
@@ -59,6 +62,7 @@ impl Connections {
             },
             catalogue: watch::Sender::default(),
             catalogue_cursor: Mutex::default(),
+            replica_cursors: Mutex::default(),
             favourites: Mutex::default(),
             nodes: Mutex::default(),
         })

@@ -1,0 +1,194 @@
+//! Reading notes: a group's all at once, and the catalogue's as they come.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use regraft_store::{Cursor, GroupId, MAX_REPLICAS, Refusal, Request, Response, quorum};
+use tokio::time::sleep;
+
+use super::Client;
+use crate::protocol::Call;
+use crate::{Error, GroupSpec, NodeName};
+
+/// How often one who waits for the catalogue asks whether another replica has more. A large cluster
+/// adds this much for each node.
+const DOUBT_GAP: Duration = Duration::from_secs(2);
+const DOUBT_GAP_PER_NODE: Duration = Duration::from_millis(10);
+
+type Ask = fn(Option<Cursor>) -> Request;
+
+impl Client {
+    /// Reads from a majority, so that [`Client::catalogue`] holds every entry saved before now.
+    /// After an error it holds those that the replicas within reach know to be saved.
+    pub async fn read_catalogue(&self) -> Result<(), Error> {
+        let spec = &self.catalogue_spec();
+        let gleaning = async {
+            sleep(self.patience / 2).await;
+            let glean = |node| self.catalogue_at(node, Request::SavedNotes);
+            join_all(spec.replicas.iter().map(glean)).await;
+            std::future::pending().await
+        };
+        let read = |node| async move {
+            let stale = self.catalogue_at(node, Request::Notes).await?;
+            self.check_seats(node, spec).await.map(|()| stale)
+        };
+        let stale = tokio::select! {
+            stale = self.read_majority(spec, read) => stale?,
+            never = gleaning => never,
+        };
+        let (nodes, cause) = (self.absent(spec), "what was read of it may be stale".into());
+        match stale {
+            true if nodes.is_empty() => Err(Refusal::Unknown.into()),
+            true => Err(Error::Absent { nodes, cause }),
+            false => Ok(()),
+        }
+    }
+
+    /// A majority of too few seats may miss what a majority of all has saved.
+    async fn check_seats(&self, node: &NodeName, catalogue: &GroupSpec) -> Result<(), Error> {
+        let seats = catalogue.replicas.len();
+        let may_have_grown = seats < MAX_REPLICAS && self.cluster().is_some();
+        if may_have_grown && self.status(node).await?.catalogue_seats as usize > seats {
+            return Err(Error::Protocol(
+                "the cluster file is out of date: its catalogue has gained replicas; copy the current one here".into(),
+            ));
+        }
+        Ok(())
+    }
+
+    /// The catalogue's replicas, by the cluster file as it is now.
+    pub(crate) fn catalogue_spec(&self) -> GroupSpec {
+        let replicas = self.cluster().map(|it| it.catalogue_replicas().to_vec());
+        GroupSpec {
+            id: GroupId::CATALOGUE,
+            replicas: replicas.unwrap_or_else(|| vec![NodeName::local()]),
+        }
+    }
+
+    /// Reads what is new in the catalogue from any one replica, which waits a while for there to be
+    /// something. It turns to another if that has more.
+    pub async fn await_catalogue(&self) -> Result<(), Error> {
+        let spec = &self.catalogue_spec();
+        loop {
+            let cursor = *self.shared.catalogue_cursor.lock();
+            let response = tokio::select! {
+                biased;
+                response = self.call_any(spec, Call::AwaitCatalogue(cursor)) => response?,
+                seat = self.replica_ahead() => {
+                    self.set_favourite(spec, seat);
+                    return self.catalogue_at(&spec.replicas[seat], Request::SavedNotes).await.map(drop);
+                }
+            };
+            let Response::Notes(page) = response else {
+                return Err(Error::wrong_answer());
+            };
+            self.learn(page.items);
+            *self.shared.catalogue_cursor.lock() = Some(page.next);
+            if !page.more {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Waits for a replica of the catalogue that has long had more notes than this client knows. The
+    /// one that is being followed may answer, and yet be cut off from its peers.
+    async fn replica_ahead(&self) -> usize {
+        let Some(nodes) = self.cluster().map(|cluster| cluster.members().len()) else {
+            return std::future::pending().await;
+        };
+        let (spec, gap) = (
+            &self.catalogue_spec(),
+            DOUBT_GAP + DOUBT_GAP_PER_NODE * nodes as u32,
+        );
+        let (client, mut seat) = (
+            self.with_patience(gap),
+            rand::random_range(..spec.replicas.len()),
+        );
+        let mut held = 0;
+        loop {
+            sleep(gap).await;
+            if held > self.shared.catalogue.borrow().entries() as u64 {
+                return seat;
+            }
+            seat = (seat + 1) % spec.replicas.len();
+            let status = client.group_status(&spec.replicas[seat], spec.id).await;
+            held = status.map_or(0, |status| status.stats.notes);
+        }
+    }
+
+    /// The notes of a majority of `group`, in byte order. They are all that were saved before now,
+    /// unless the group has gone on without one of its replicas.
+    pub async fn notes(&self, group: &GroupSpec) -> Result<Vec<Vec<u8>>, Error> {
+        let all = Mutex::new(BTreeSet::new());
+        let take = |notes: Vec<Vec<u8>>, _| all.lock().extend(notes);
+        let read = |node| self.notes_at((node, group.id), Request::Notes, None, &take);
+        self.read_majority(group, read).await?;
+        Ok(all.into_inner().into_iter().collect())
+    }
+
+    /// Has a majority of `group` `read`, and tells whether too many of them were stale.
+    async fn read_majority<'a, F>(
+        &self,
+        group: &'a GroupSpec,
+        read: impl Fn(&'a NodeName) -> F,
+    ) -> Result<bool, Error>
+    where
+        F: Future<Output = Result<bool, Error>>,
+    {
+        let attempt = || async {
+            let mut reads: FuturesUnordered<_> = group.replicas.iter().map(&read).collect();
+            let needed = quorum(group.replicas.len());
+            let (mut answers, mut fresh, mut last) = (0, 0, Refusal::NoQuorum.into());
+            while fresh < needed
+                && let Some(outcome) = reads.next().await
+            {
+                match outcome {
+                    Ok(stale) => (answers, fresh) = (answers + 1, fresh + usize::from(!stale)),
+                    Err(error) => last = error,
+                }
+            }
+            (answers >= needed).then_some(fresh < needed).ok_or(last)
+        };
+        let outcome = self.persist(attempt).await;
+        outcome.map_err(|error| error.blaming(self.absent(group)))
+    }
+
+    /// Learns what one replica of the catalogue has added since it was last read.
+    async fn catalogue_at(&self, node: &NodeName, ask: Ask) -> Result<bool, Error> {
+        let cursors = &self.shared.replica_cursors;
+        let cursor = cursors.lock().get(node).copied();
+        let take = |notes, next| {
+            self.learn(notes);
+            cursors.lock().insert(node.clone(), next);
+        };
+        self.notes_at((node, GroupId::CATALOGUE), ask, cursor, &take)
+            .await
+    }
+
+    /// Passes each page after `cursor` to `take`, and tells whether saved notes may be missing.
+    async fn notes_at(
+        &self,
+        (node, group): (&NodeName, GroupId),
+        ask: Ask,
+        mut cursor: Option<Cursor>,
+        take: &impl Fn(Vec<Vec<u8>>, Cursor),
+    ) -> Result<bool, Error> {
+        loop {
+            let Response::Notes(page) = self.ask(node, group, ask(cursor)).await? else {
+                return Err(Error::wrong_answer());
+            };
+            take(
+                page.items.into_iter().map(|note| note.into_vec()).collect(),
+                page.next,
+            );
+            cursor = Some(page.next);
+            if !page.more {
+                return Ok(page.stale);
+            }
+        }
+    }
+}
