@@ -2,11 +2,15 @@
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::Circuit;
 use crate::codec::{DecodeError, Reader, put_varint};
+use crate::{Circuit, Frame, Gate, Program};
 
 /// The most neighbours of a qubit on a line, ring, grid or heavy-hexagon device.
-const MAX_DEVICE_NEIGHBOURS: usize = 4;
+const MAX_GRID_NEIGHBOURS: usize = 4;
+/// The most on any chip that is not a star: a grid with both diagonals has eight.
+const MAX_CHIP_NEIGHBOURS: usize = 8;
+/// Any part of such a chip has a qubit, at a corner, with at most so many neighbours in that part.
+const MAX_CORNER_NEIGHBOURS: usize = 4;
 
 /// The pairs of qubits that a two-qubit gate may act on, in either direction.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -22,6 +26,20 @@ pub struct CouplingError {
     pub line: usize,
 }
 
+/// Why the kept statements of a file cannot be said to lie on a map.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum OffMap {
+    /// They have a gate on this pair.
+    #[error("qubits {0} and {1} share a gate in a kept statement, but are not coupled")]
+    Pair(u32, u32),
+    /// They have a gate whose pairs the file does not say.
+    #[error(
+        "it is not known whether a kept statement lies on the map: one has a gate on qubits that \
+         are chosen when it runs, or a wide gate with no definition"
+    )]
+    Unknown,
+}
+
 impl Coupling {
     /// Whether a gate may act on `a` and `b`.
     #[inline]
@@ -31,25 +49,76 @@ impl Coupling {
 
     /// The pairs that the two-qubit gates of `circuit` act on. Fences do not count.
     pub fn of_circuit(circuit: &Circuit) -> Coupling {
-        (circuit.gates.iter())
+        Coupling::of_gates(&circuit.gates)
+    }
+
+    fn of_gates(gates: &[Gate]) -> Coupling {
+        (gates.iter())
             .filter(|gate| gate.op.kind.is_gate() && gate.arity() == 2)
             .map(|gate| (gate.wires[0], gate.wires[1]))
             .collect()
     }
 
-    /// Whether these could be some of a device's pairs: there are some, no qubit has more than four
-    /// neighbours, and no three qubits form a triangle. See `journal/routed-by-default.md`.
-    pub fn could_be_a_device(&self) -> bool {
+    /// Checks the two-qubit gates in the conditions, loops, boxes, subroutines and other fences of a
+    /// file against this map.
+    pub fn check_fences(&self, frame: &Frame) -> Result<(), OffMap> {
+        let pairs = frame.pairs_in_fences();
+        match pairs.known.iter().find(|&&(a, b)| !self.allows(a, b)) {
+            Some(&(a, b)) => Err(OffMap::Pair(a, b)),
+            None if pairs.has_unknown => Err(OffMap::Unknown),
+            None => Ok(()),
+        }
+    }
+
+    /// The pairs of `input`, unless it cannot have been routed for a device that lacks any pair. See
+    /// `journal/bug-routed-off-device.md`.
+    pub fn if_routed(input: &Program) -> Option<Coupling> {
+        // Most large circuits that are not routed show it at once.
+        const FIRST_GATES: usize = 20_000;
+
+        let Program { circuit, frame } = input;
+        if frame.has_hardware_qubits() {
+            return Some(Coupling::of_circuit(circuit));
+        }
+        // No router leaves a Toffoli gate, whose own pairs make a triangle.
+        let may_be_routed = |pairs: &Coupling| match frame.has_wide_gate() {
+            true => pairs.could_be_a_grid(),
+            false => pairs.could_be_a_device(),
+        };
+        let first = circuit.gates.get(..FIRST_GATES).map(Coupling::of_gates);
+        if first.is_some_and(|pairs| !pairs.pairs.is_empty() && !may_be_routed(&pairs)) {
+            return None;
+        }
+        Some(Coupling::of_circuit(circuit)).filter(may_be_routed)
+    }
+
+    fn neighbours(&self) -> FxHashMap<u32, Vec<u32>> {
         let mut neighbours = FxHashMap::<u32, Vec<u32>>::default();
         for (qubit, other) in self.pairs.iter().flat_map(|&(a, b)| [(a, b), (b, a)]) {
-            let known = neighbours.entry(qubit).or_default();
-            if known.len() == MAX_DEVICE_NEIGHBOURS || known.iter().any(|&n| self.allows(n, other))
-            {
-                return false;
-            }
-            known.push(other);
+            neighbours.entry(qubit).or_default().push(other);
         }
-        !self.pairs.is_empty()
+        neighbours
+    }
+
+    /// Whether there are some pairs, no qubit has more than four neighbours, and no three qubits form
+    /// a triangle.
+    fn could_be_a_grid(&self) -> bool {
+        let is_plain = |all: &Vec<u32>| {
+            all.len() <= MAX_GRID_NEIGHBOURS
+                && !(all.iter()).any(|&a| all.iter().any(|&b| self.allows(a, b)))
+        };
+        !self.pairs.is_empty() && self.neighbours().values().all(is_plain)
+    }
+
+    /// Whether these could be some of the pairs of a device that lacks others: a star, or a chip whose
+    /// couplers join near neighbours.
+    pub fn could_be_a_device(&self) -> bool {
+        let neighbours = self.neighbours();
+        match neighbours.values().map(Vec::len).max() {
+            None => false,
+            Some(most) if most > MAX_CHIP_NEIGHBOURS => most == self.pairs.len(),
+            Some(_) => comes_apart_at_corners(&neighbours),
+        }
     }
 
     /// Reads one pair of qubit numbers from each line, or a list of pairs in brackets, as JSON and
@@ -89,6 +158,22 @@ impl Coupling {
         }
         Ok(pairs.into_iter().collect())
     }
+}
+
+/// Whether taking away one qubit at a corner after another leaves nothing.
+fn comes_apart_at_corners(neighbours: &FxHashMap<u32, Vec<u32>>) -> bool {
+    let mut left = FxHashMap::from_iter(neighbours.iter().map(|(&qubit, all)| (qubit, all.len())));
+    let mut due = Vec::from_iter(left.keys().copied());
+    while let Some(qubit) = due.pop() {
+        if (left.get(&qubit)).is_some_and(|&count| count <= MAX_CORNER_NEIGHBOURS) {
+            left.remove(&qubit);
+            for &other in &neighbours[&qubit] {
+                left.entry(other).and_modify(|count| *count -= 1);
+                due.push(other);
+            }
+        }
+    }
+    left.is_empty()
 }
 
 const OPENING: [char; 2] = ['[', '('];

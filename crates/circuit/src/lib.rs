@@ -15,10 +15,10 @@ pub mod simulate;
 pub use angle::{Angle, AngleSum};
 pub use circuit::{Circuit, Gate, Kind, NO_WIRE, Op};
 pub use cost::{Cost, NonClifford};
-pub use coupling::{Coupling, CouplingError};
+pub use coupling::{Coupling, CouplingError, OffMap};
 pub use gate_set::{GateSet, GateSetError};
 pub use list::list_items;
 pub use qasm::{
-    Frame, Program, QasmError, Version, WrittenCounts, limits, read_qasm, read_qasm_with_phase,
-    write_qasm,
+    Frame, Program, QasmError, Version, WrittenCounts, limits, read_input, read_qasm,
+    read_qasm_with_phase, write_qasm,
 };

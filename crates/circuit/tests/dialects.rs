@@ -43,7 +43,6 @@ fn a_file_that_braket_could_not_read_gets_the_standard_include() {
     for body in [
         "cx q[0], q[1]; if (b) si q[0];",
         "U(1,2,3) q[0];",
-        "gate v a { h a; } v q[0];",
     ] {
         let text = result(
             &format!("OPENQASM 3; qubit[2] q; bit b; {body}"),

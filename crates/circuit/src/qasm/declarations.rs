@@ -1,15 +1,21 @@
 //! Reads what a file declares: includes, gates, registers, aliases, parameters and constants.
 
-use super::definition::{Body, Definition};
+use std::sync::Arc;
+
+use super::definition::{Body, Definition, Wording};
 use super::dialect::Dialect;
 use super::equivalence::phase_over;
-use super::expression::{Value, expression, whole_number};
+use super::expression::{Meaning, Value, expression, is_built_in_constant, whole_number};
 use super::lexer::{Cursor, Token};
+use super::namespace::Role;
 use super::reader::Reader;
 use super::registers::Holds;
 use super::standard::{STANDARD, is_included};
 use super::{Result, Version};
-use crate::real::Atom;
+use crate::real::{Atom, Real};
+
+/// Ends the name of a file's own gate in a result that also has the standard gate of that name.
+const OWN_SUFFIX: &str = "_custom";
 
 impl<'a> Reader<'a> {
     pub fn include(&mut self, cursor: &mut Cursor) -> Result<()> {
@@ -21,6 +27,7 @@ impl<'a> Reader<'a> {
                 "including {quoted} is not supported: put its definitions in this file"
             ))
         })?;
+        self.has_include = true;
         if matches!(self.dialect, Dialect::Standard | Dialect::Braket) {
             self.dialect = dialect;
             self.scope.move_inside(dialect.gates());
@@ -30,26 +37,57 @@ impl<'a> Reader<'a> {
     }
 
     pub fn define(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
-        let constant = |name: &str| (self.symbols.get(name).cloned()).filter(Value::is_constant);
-        let (name, mut definition) = self.scope.definition(cursor, &constant)?;
-        if self.scope.get(name).is_some() {
-            self.redefines_a_gate = true;
-            self.forget_recent_calls();
-        }
-        let Some(standard) = STANDARD.get(name) else {
-            self.scope.insert(name, definition);
-            return Ok(());
+        let (start, version) = (cursor.start(), cursor.version);
+        self.note_hidden_constant(cursor.clone());
+        let constant = |name: &str| match self.namespace.meaning(name) {
+            Meaning::Number(value) if !value.is_constant() => Meaning::Other,
+            meaning => meaning,
         };
-        // The output must be able to name both this gate and the standard one.
-        if is_included(name, cursor.version) || self.gate_set.kind(name).is_some() {
-            definition.name.push_str("_custom");
+        let (name, definition) = self.scope.definition(cursor, &constant)?;
+        if self.namespace.is_subroutine(name) {
+            return Err(cursor.error_at(start, format!("the name `{name}` is declared twice")));
         }
-        let is_gate = !matches!(standard.body, Body::GlobalPhase);
-        let written = self.scope.insert(name, definition);
-        if let Some(phase) = is_gate.then(|| phase_over(&written, standard)).flatten() {
-            (self.scope).insert(name, Definition::alias(standard, phase, &written));
+        self.forget_calls_with(name);
+        self.has_bits_named_as_a_gate |= self.registers.holds(name) == Some(Holds::Bits);
+        let mut written = Arc::new(definition);
+        let renamed = name.strip_suffix(OWN_SUFFIX);
+        let standard = STANDARD.get(
+            renamed
+                .filter(|it| is_included(it, version))
+                .unwrap_or(name),
+        );
+        let phase = standard
+            .and_then(|standard| phase_of_alias(&written, standard, version))
+            .filter(|phase| renamed.is_none() || !phase.is_zero());
+        // The result must be able to name both this gate and the standard one, if they differ.
+        let is_in_the_way = match &phase {
+            Some(phase) => is_included(name, version) && !phase.is_zero(),
+            None => is_included(name, version) || self.gate_set.kind(name).is_some(),
+        };
+        if is_in_the_way {
+            let unshared = Arc::get_mut(&mut written).expect("nothing has called it yet");
+            unshared.name.push_str(OWN_SUFFIX);
         }
+        let gate = match standard.zip(phase) {
+            Some((standard, phase)) => Arc::new(Definition::alias(standard, phase, &written)),
+            None => written,
+        };
+        self.scope.share(name, &gate);
+        self.own_gates.push((start, name, gate));
         Ok(())
+    }
+
+    /// Notes a parameter of the definition at `cursor` that has the name of a built-in constant.
+    fn note_hidden_constant(&mut self, mut cursor: Cursor<'a>) {
+        cursor.take();
+        cursor.take();
+        let _ = cursor.bracketed(|cursor| {
+            if is_built_in_constant(cursor.text(), cursor.version) {
+                self.hidden_constant
+                    .get_or_insert((cursor.start(), cursor.text()));
+            }
+            cursor.expect(Token::Name, "a name")
+        });
     }
 
     /// Reads a register. If it is given a value, that is left to be read as an assignment.
@@ -71,6 +109,10 @@ impl<'a> Reader<'a> {
                 return Err(cursor.unexpected("a size, such as `[4]`"));
             }
         }
+        self.namespace.declare(&at_name, Role::Wires)?;
+        self.has_bits_named_as_a_gate |= holds == Holds::Bits && self.scope.get(name).is_some();
+        self.forget_calls_with(name);
+        self.has_hidden_register |= self.namespace.has_been_local(name);
         if cursor.peek() == Token::Assign && keyword == "bit" {
             *cursor = at_name;
         } else {
@@ -91,7 +133,7 @@ impl<'a> Reader<'a> {
         if !cursor.accept(Token::OpenSquare) {
             return Ok(None);
         }
-        let size = whole_number(cursor, &|name| self.symbols.get(name).cloned())?;
+        let size = whole_number(cursor, &|name| self.namespace.meaning(name))?;
         cursor.expect(Token::CloseSquare, "`]`")?;
         let size = u64::try_from(size).map_err(|_| cursor.error("a size cannot be negative"))?;
         Ok(Some(size))
@@ -106,8 +148,10 @@ impl<'a> Reader<'a> {
             return self.hoist(cursor, annotations);
         }
         let width = self.size(cursor)?.map(|bits| format!("[{bits}]"));
+        let at_name = cursor.clone();
         let name = cursor.expect(Token::Name, "a parameter name")?;
-        self.name_value(cursor, name, Atom::Symbol(name.into()).into())?;
+        (self.namespace).declare(&at_name, Role::Number(Atom::Symbol(name.into()).into()))?;
+        self.forget_calls_with(name);
         let width = width.unwrap_or_default();
         (self.declarations).push(format!("{annotations}input float{width} {name};"));
         cursor.end_statement()
@@ -117,7 +161,10 @@ impl<'a> Reader<'a> {
     pub fn constant(&mut self, cursor: &mut Cursor<'a>, annotations: &str) -> Result<()> {
         let known = self.constant_value(cursor.clone());
         self.hoist(cursor, annotations)?;
-        known.map_or(Ok(()), |(name, value)| self.name_value(cursor, name, value))
+        if let Some((name, value)) = known {
+            self.namespace.refine(name, Role::Number(value));
+        }
+        Ok(())
     }
 
     fn constant_value(&self, mut cursor: Cursor<'a>) -> Option<(&'a str, Value)> {
@@ -125,7 +172,7 @@ impl<'a> Reader<'a> {
         let (kind, bits) = (cursor.take(), self.size(&mut cursor).ok()?.unwrap_or(64));
         let name = cursor.take();
         cursor.accept(Token::Assign).then_some(())?;
-        let real = expression(&mut cursor, &|name| self.symbols.get(name).cloned()).ok()?;
+        let real = expression(&mut cursor, &|name| self.namespace.meaning(name)).ok()?;
         let half_range = 1i128 << bits.clamp(1, 64).saturating_sub(1);
         let is_in = |range: std::ops::Range<i128>| {
             (real.as_whole()).is_some_and(|whole| range.contains(&whole.into()))
@@ -142,17 +189,17 @@ impl<'a> Reader<'a> {
             .then_some((name, value))
     }
 
-    fn name_value(&mut self, cursor: &Cursor, name: &'a str, value: Value) -> Result<()> {
-        if matches!(name, "pi" | "π") || self.symbols.insert(name, value).is_some() {
-            return Err(cursor.error(format!("the name `{name}` is declared twice")));
-        }
-        Ok(())
-    }
-
-    /// Copies a declaration that depends on nothing that runs to the top of the result.
+    /// Copies a declaration to the top of the result, unless it depends on something that is not there.
     fn hoist(&mut self, cursor: &mut Cursor<'a>, annotations: &str) -> Result<()> {
-        let text = self.copy(cursor)?.text;
-        self.declarations.push(format!("{annotations}{text}"));
+        let mut copy = self.copy(cursor)?;
+        if copy.needs_its_place {
+            copy.statement.prepend(annotations);
+            return self.push_fence(cursor, copy.statement);
+        }
+        if let Some(name) = copy.declared {
+            self.namespace.refine(name, Role::Hoisted);
+        }
+        (self.declarations).push(format!("{annotations}{}", copy.statement.text));
         Ok(())
     }
 
@@ -162,16 +209,38 @@ impl<'a> Reader<'a> {
         let mut ahead = cursor.clone();
         ahead.take();
         let name = ahead.take();
-        let symbols = &|name: &str| self.symbols.get(name).cloned();
+        let symbols = &|name: &str| self.namespace.meaning(name);
         let wires = self.registers.aliased(&mut ahead, symbols);
         self.keep_verbatim(cursor)?;
         match wires {
             Ok((holds, operand)) => {
-                self.variables.remove(name);
-                self.registers.declare_alias(cursor, name, holds, operand)
+                self.namespace.refine(name, Role::Wires);
+                self.registers.declare_alias(name, holds, operand);
+                Ok(())
             }
             Err(_) if ahead.was_not_flat() => Ok(()),
             Err(error) => Err(error),
         }
     }
+}
+
+/// The φ for which the file's gate `written` is e^{iφ} times `standard`, if that can be shown.
+fn phase_of_alias(
+    written: &Arc<Definition>,
+    standard: &Arc<Definition>,
+    version: Version,
+) -> Option<Real> {
+    if matches!(standard.body, Body::GlobalPhase) {
+        return None;
+    }
+    // A result's definition of a standard gate may be too large to compare in any other way.
+    let text = |gate: &Definition| gate.text(version, Wording::Own).ok();
+    let is_a_results = || {
+        version == Version::Three
+            && !standard.is_included(version)
+            && !written.hides_a_phase
+            && matches!(&written.body, Body::Calls(calls) if calls.iter().all(|it| it.target.is_included(version)))
+            && text(written) == text(standard)
+    };
+    phase_over(written, standard).or_else(|| is_a_results().then(Real::default))
 }

@@ -1,8 +1,9 @@
 //! Gate definitions, and their text in an output file.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use super::modifier::Modifier;
+use super::pairs::Pairs;
 use super::standard::is_included;
 use super::{Version, comma_list};
 use crate::real::{Atom, Real, RealError};
@@ -26,6 +27,18 @@ pub(super) struct Definition {
     calls_if_modified: u64,
     /// The longest chain of definitions that starts here.
     pub depth: u32,
+    /// Whether it is, or calls, a standard gate on three qubits or more.
+    pub has_wide_gate: bool,
+    pairs: OnceLock<Pairs>,
+}
+
+/// Which of two gates that are equal up to a phase a text names.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Wording {
+    /// The file's own, as a result must to keep the phase.
+    Own,
+    /// The standard one, as the comparison of two files does.
+    Standard,
 }
 
 /// Who defined a gate.
@@ -53,6 +66,9 @@ pub(super) enum Body {
         target: Arc<Definition>,
     },
     Opaque,
+    /// A definition that cannot be lowered, as it was written from its parameters on, and the gates
+    /// that it names.
+    Copied(String, Vec<Arc<Definition>>),
     /// A barrier, on any number of qubits.
     Barrier,
     /// The factor e^{ia}, on no qubits.
@@ -97,6 +113,7 @@ impl Definition {
                 .map(|call| size(&call.target))
                 .fold((0, 0), join),
             Body::Alias { target, .. } => size(target),
+            Body::Copied(_, gates) => (0, gates.iter().map(size).fold((0, 0), join).1),
             Body::Modified { modifier, target } => (
                 target.calls_if_modified.saturating_mul(modifier.repeats()),
                 target.depth,
@@ -106,6 +123,7 @@ impl Definition {
         let (calls, depth) = join((calls, depth + 1), (1, 0));
         let any_part = |has: fn(&Definition) -> bool| match &body {
             Body::Calls(calls) => calls.iter().any(|call| has(&call.target)),
+            Body::Copied(_, gates) => gates.iter().any(|gate| has(gate)),
             Body::Modified { target, .. }
             | Body::Alias {
                 written: target, ..
@@ -119,6 +137,14 @@ impl Definition {
                 !phase.is_zero() || has_disputed_phase != target.has_disputed_phase
             }
             _ => any_part(|part| part.hides_a_phase),
+        };
+        let has_wide_gate = match &body {
+            Body::Alias { target, .. } => target.has_wide_gate,
+            Body::Modified {
+                modifier: Modifier::Control { .. },
+                ..
+            } => qubits > 2,
+            _ => any_part(|part| part.has_wide_gate),
         };
         let calls_if_modified = match &body {
             Body::Calls(calls) => (calls.iter()).fold(1, |sum, call| {
@@ -138,11 +164,23 @@ impl Definition {
             calls_if_modified,
             calls,
             depth,
+            has_wide_gate,
+            pairs: OnceLock::new(),
         }
     }
 
     pub fn with_origin(self, origin: Origin) -> Definition {
-        Definition { origin, ..self }
+        let has_wide_gate = self.qubits > 2 && matches!(self.body, Body::Calls(_));
+        Definition {
+            origin,
+            has_wide_gate,
+            ..self
+        }
+    }
+
+    /// The pairs of its qubits that it runs two-qubit gates on.
+    pub fn pairs(&self) -> &Pairs {
+        self.pairs.get_or_init(|| Pairs::of_gate(self))
     }
 
     /// The position among the standard gates, if it is one.
@@ -183,6 +221,14 @@ impl Definition {
         }
     }
 
+    /// As [`Definition::resolved`], but in its own wording an alias with a name of its own is that.
+    pub fn worded(self: &Arc<Self>, wording: Wording) -> &Arc<Definition> {
+        match (&self.body, wording) {
+            (Body::Alias { written, .. }, Wording::Own) if written.name != self.name => written,
+            _ => self.resolved(),
+        }
+    }
+
     /// Whether an output file may use the gate without defining it.
     pub fn is_included(&self, version: Version) -> bool {
         matches!(self.body, Body::Barrier | Body::GlobalPhase)
@@ -190,12 +236,14 @@ impl Definition {
     }
 
     /// The gates that [`Definition::text`] uses and that may need definitions of their own.
-    pub fn dependencies(&self) -> impl Iterator<Item = &Arc<Definition>> {
-        let calls = match &self.body {
-            Body::Calls(calls) if self.standard().is_none() => &calls[..],
-            _ => &[],
-        };
-        calls.iter().map(|call| call.target.resolved())
+    pub fn dependencies(&self) -> Vec<&Arc<Definition>> {
+        match &self.body {
+            Body::Calls(calls) if self.standard().is_none() => {
+                calls.iter().map(|call| &call.target).collect()
+            }
+            Body::Copied(_, gates) => gates.iter().collect(),
+            _ => Vec::new(),
+        }
     }
 
     /// A call as a statement.
@@ -208,7 +256,10 @@ impl Definition {
     }
 
     /// The statement that defines the gate. That of a standard gate uses included gates only.
-    pub fn text(&self, version: Version) -> Result<String, RealError> {
+    pub fn text(&self, version: Version, wording: Wording) -> Result<String, RealError> {
+        if let Body::Copied(text, _) = &self.body {
+            return Ok(format!("gate {}{text}", self.name));
+        }
         let parameters =
             (0..self.parameters as u32).map(|position| Atom::Parameter(position).into());
         let parameters: Vec<Real> = parameters.collect();
@@ -218,7 +269,7 @@ impl Definition {
             return Ok(format!("opaque {signature}"));
         }
         let mut text = format!("gate {} {{ ", signature.trim_end_matches(';'));
-        self.write_body(&parameters, &qubits, version, &mut text)?;
+        self.write_body(&parameters, &qubits, (version, wording), &mut text)?;
         Ok(text + "}")
     }
 
@@ -226,18 +277,18 @@ impl Definition {
         &self,
         arguments: &[Real],
         qubits: &[u32],
-        version: Version,
+        (version, wording): (Version, Wording),
         text: &mut String,
     ) -> Result<(), RealError> {
         let Body::Calls(calls) = &self.body else {
             return Ok(());
         };
         for call in calls {
-            let target = call.target.resolved();
+            let target = call.target.worded(wording);
             let arguments = call.bound_arguments(arguments)?;
             let qubits: Vec<u32> = call.bound_qubits(qubits);
             if self.standard().is_some() && !target.is_included(version) {
-                target.write_body(&arguments, &qubits, version, text)?;
+                target.write_body(&arguments, &qubits, (version, wording), text)?;
             } else if version == Version::Three || !matches!(target.body, Body::GlobalPhase) {
                 text.push_str(&target.call_text(&arguments, &qubit_names(&qubits), version));
                 text.push(' ');

@@ -4,6 +4,7 @@ use std::sync::LazyLock;
 
 use super::Version;
 use super::definition::{Body, Definition, Origin};
+use super::expression::NO_NAMES;
 use super::lexer::{Cursor, Token};
 use super::scope::Scope;
 use super::standard::STANDARD;
@@ -55,7 +56,7 @@ fn maker_gates(source: &'static str) -> Scope<'static> {
     let mut scope = Scope::inside(&STANDARD);
     let mut cursor = Cursor::new(source);
     while cursor.peek() != Token::End {
-        let (name, definition) = (scope.definition(&mut cursor, &|_| None)).expect("it is valid");
+        let (name, definition) = (scope.definition(&mut cursor, NO_NAMES)).expect("it is valid");
         scope.insert(name, definition.with_origin(Origin::Maker));
     }
     scope

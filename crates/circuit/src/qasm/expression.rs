@@ -11,8 +11,29 @@ use super::{QasmError, Result, Version};
 use crate::Angle;
 use crate::real::{Atom, Function, MAX_BITS, Rational, Real};
 
-/// Finds the parameter, symbol or constant with a name.
-pub(super) type Names<'n> = &'n dyn Fn(&str) -> Option<Value>;
+/// What a file has declared a name as.
+pub(super) enum Meaning {
+    /// Nothing, so it may be built in.
+    Undeclared,
+    /// A parameter, a symbol or a constant.
+    Number(Value),
+    Subroutine,
+    /// Something that has no value until the program runs, if then.
+    Other,
+}
+
+/// Finds what a name means.
+pub(super) type Names<'n> = &'n dyn Fn(&str) -> Meaning;
+
+/// For text that declares nothing.
+pub(super) const NO_NAMES: Names = &|_| Meaning::Undeclared;
+
+pub(super) fn is_built_in_constant(name: &str, version: Version) -> bool {
+    matches!(
+        (name, version),
+        ("pi" | "π", _) | ("tau" | "τ" | "euler" | "ℇ", Version::Three)
+    )
+}
 
 /// Reads an expression.
 pub(super) fn expression(cursor: &mut Cursor, names: Names) -> Result<Real> {
@@ -45,8 +66,9 @@ impl FromStr for Angle {
     fn from_str(text: &str) -> Result<Angle> {
         let is_symbol = |name: &str| !matches!(name, "pi" | "π") && Function::named(name).is_none();
         let mut cursor = Cursor::new(text);
-        let value = sum(&mut cursor, &|name| {
-            is_symbol(name).then(|| Atom::Symbol(name.into()).into())
+        let value = sum(&mut cursor, &|name| match is_symbol(name) {
+            true => Meaning::Number(Atom::Symbol(name.into()).into()),
+            false => Meaning::Undeclared,
         })
         .map_err(|error| cursor.locate(error))?;
         cursor.expect(Token::End, "the end of the angle")?;
@@ -185,11 +207,15 @@ fn primary(cursor: &mut Cursor, names: Names) -> Result<Value> {
         }
         Token::OpenRound => in_brackets(cursor, names),
         Token::Name => match names(cursor.text()) {
-            Some(value) => {
+            Meaning::Number(value) => {
                 cursor.take();
                 Ok(value)
             }
-            None => built_in(cursor, names).map(Value::from),
+            Meaning::Undeclared => built_in(cursor, names).map(Value::from),
+            Meaning::Subroutine | Meaning::Other => {
+                let name = cursor.take();
+                Err(cursor.not_flat(format!("`{name}` is not a parameter or a constant")))
+            }
         },
         _ => Err(cursor.unexpected("a number")),
     }

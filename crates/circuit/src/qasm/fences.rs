@@ -5,16 +5,14 @@
 //! precedes the apex of the ladder, and whatever follows it follows the apex. The apex carries the
 //! number of the statement, and is where the statement is written.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::Version;
-use super::definition::{Body, Definition, Origin};
-use super::dialect::Dialect;
-use super::limits::MAX_GATES;
+use super::definition::Definition;
+use super::limits::{MAX_GATES, MAX_PHASES};
 use super::lower::LowerError;
+use super::pairs::PairFinder;
 use super::registers::{CLASSICAL, Operand, VARIABLES};
 use super::statement::Statement;
 use crate::{Angle, Gate, Kind, NO_WIRE, Op};
@@ -35,16 +33,35 @@ fn apex(number: usize) -> Op {
 /// The distinct statements kept so far, and the gates that they name.
 #[derive(Default)]
 pub(super) struct Fences {
+    /// By their text in the standard wording.
     numbers: FxHashMap<String, usize>,
-    named: Vec<Arc<Definition>>,
+    /// By number, the text of those whose own wording differs.
+    own_texts: FxHashMap<usize, String>,
+    pub named: Vec<Arc<Definition>>,
+    /// The statements on no wire, which only change the global phase, and the gates that they name.
+    pub phases: Vec<String>,
+    pub named_by_phases: Vec<Arc<Definition>>,
+    pub pairs: PairFinder,
     /// Whether any statement is on the wire of the classical variables.
     pub has_variables: bool,
 }
 
 impl Fences {
     /// Appends the ladder for `statement` to `gates`.
-    pub fn push(&mut self, statement: Statement, gates: &mut Vec<Gate>) -> Result<(), LowerError> {
-        let wires = distinct_wires(statement.operands);
+    pub fn push(
+        &mut self,
+        mut statement: Statement,
+        gates: &mut Vec<Gate>,
+    ) -> Result<(), LowerError> {
+        if statement.operands.is_empty() && !statement.gates.is_empty() {
+            if self.phases.len() == MAX_PHASES {
+                return Err(LowerError::TooManyPhases);
+            }
+            self.phases.push(statement.text);
+            self.named_by_phases.extend(statement.gates);
+            return Ok(());
+        }
+        let wires = distinct_wires(std::mem::take(&mut statement.operands));
         let Some(&first) = wires.first() else {
             return Ok(());
         };
@@ -53,10 +70,15 @@ impl Fences {
         }
         self.has_variables |= wires.last() == Some(&VARIABLES);
         let next = self.numbers.len();
-        let number = *self.numbers.entry(statement.text).or_insert_with(|| {
+        let (text, own_text) = match statement.standard_text() {
+            Some(text) => (text, Some(statement.text)),
+            None => (statement.text, None),
+        };
+        let number = *self.numbers.entry(text).or_insert(next);
+        if number == next || own_text.is_some() && !self.own_texts.contains_key(&number) {
             self.named.extend(statement.gates);
-            next
-        });
+            self.own_texts.extend(own_text.map(|text| (number, text)));
+        }
         let [.., last_but_one, last] = wires[..] else {
             gates.push(Gate::one(apex(number), first));
             return Ok(());
@@ -69,29 +91,10 @@ impl Fences {
         Ok(())
     }
 
-    /// The definitions that the statements and the gates in `also` need, each after those it uses.
-    pub fn definitions(
-        &self,
-        also: impl Iterator<Item = Arc<Definition>>,
-        version: Version,
-        dialect: Dialect,
-    ) -> Result<Vec<Arc<Definition>>, String> {
-        let mut roots: Vec<_> = self.named.iter().cloned().chain(also).collect();
-        roots.sort_by(|a, b| a.name.cmp(&b.name));
-        let mut needed = Needed {
-            version,
-            dialect,
-            seen: BTreeMap::new(),
-            gates: Vec::new(),
-        };
-        roots.iter().try_for_each(|root| needed.visit(root))?;
-        Ok(needed.gates)
-    }
-
-    /// Returns the statements in sorted order and renumbers the fences to match, so that numbers do
-    /// not depend on the order of independent statements. Puts the bits after the qubits, and the
-    /// variables last.
-    pub fn finish(self, gates: &mut [Gate], [qubits, bits]: [u32; 2]) -> Vec<String> {
+    /// Returns the statements, in their own wording and in the standard one, sorted by the latter.
+    /// Renumbers the fences to match, so that numbers do not depend on the order of independent
+    /// statements. Puts the bits after the qubits, and the variables last.
+    pub fn finish(mut self, gates: &mut [Gate], [qubits, bits]: [u32; 2]) -> [Vec<String>; 2] {
         let mut statements: Vec<(String, usize)> = self.numbers.into_iter().collect();
         statements.sort_unstable();
         let mut renumbered = vec![0; statements.len()];
@@ -110,7 +113,12 @@ impl Fences {
                 *wire = (*wire - CLASSICAL).min(bits) + qubits;
             }
         }
-        statements.into_iter().map(|(text, _)| text).collect()
+        let both = |(text, old): (String, usize)| {
+            let own = self.own_texts.remove(&old);
+            (own.unwrap_or_else(|| text.clone()), text)
+        };
+        let (own, standard) = statements.into_iter().map(both).unzip();
+        [own, standard]
     }
 }
 
@@ -135,46 +143,4 @@ fn distinct_wires(operands: Vec<Operand>) -> Vec<u32> {
         wires.extend(range.start.max(unseen)..range.end);
     }
     wires
-}
-
-struct Needed<'a> {
-    version: Version,
-    dialect: Dialect,
-    seen: BTreeMap<&'a str, &'a Arc<Definition>>,
-    gates: Vec<Arc<Definition>>,
-}
-
-impl<'a> Needed<'a> {
-    fn visit(&mut self, gate: &'a Arc<Definition>) -> Result<(), String> {
-        if let Body::Modified { target, .. } = &gate.body {
-            let cause = if target.hides_a_phase {
-                "the file redefines a standard gate that it uses: give that gate another name"
-            } else if target.origin == Origin::Maker && self.dialect == Dialect::Standard {
-                "it is Braket's, and the file has gates that Braket lacks"
-            } else {
-                return self.visit(target.resolved());
-            };
-            let name = &target.name;
-            return Err(format!(
-                "`{name}` cannot be kept with a modifier, since {cause}"
-            ));
-        }
-        if gate.is_included(self.version) {
-            return Ok(());
-        }
-        match self.seen.insert(&gate.name, gate) {
-            Some(earlier) if Arc::ptr_eq(earlier, gate) => return Ok(()),
-            Some(_) => {
-                return Err(format!(
-                    "the name `{}` stands for two different gates",
-                    gate.name
-                ));
-            }
-            None => {}
-        }
-        gate.dependencies()
-            .try_for_each(|dependency| self.visit(dependency))?;
-        self.gates.push(gate.clone());
-        Ok(())
-    }
 }

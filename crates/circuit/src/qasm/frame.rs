@@ -1,12 +1,15 @@
 //! Everything in a file that is not a library gate.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use super::Version;
 use super::dialect::Dialect;
+use super::pairs::Pairs;
 use super::registers::{Form, Holds, Register};
-use crate::Circuit;
 use crate::codec::{DecodeError, Reader, put_bytes, put_varint};
+use crate::{Circuit, Coupling};
 
 /// A file, read and lowered.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -33,12 +36,36 @@ pub struct WrittenCounts {
 pub struct Frame {
     pub(super) version: Version,
     pub(super) registers: Vec<Register>,
-    /// Parameters and constants, then gates that the standard include file lacks.
-    pub(super) declarations: Vec<String>,
-    /// Sorted and distinct.
-    pub(super) statements: Vec<String>,
+    pub(super) texts: Texts,
     pub(super) written: WrittenCounts,
     pub(super) manner: Manner,
+    pub(super) findings: Findings,
+}
+
+/// What a result has besides its registers and its library gates.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub(super) struct Texts {
+    /// Parameters and constants, then gates that the standard include file lacks, then statements on
+    /// no wire.
+    pub declarations: Vec<String>,
+    /// Distinct, and in the order of their standard wording.
+    pub statements: Vec<String>,
+}
+
+/// What else reading has found out about a file.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub(super) struct Findings {
+    /// The digit after the point in the version.
+    pub minor_version: u8,
+    /// The texts with each gate that is a standard one up to a phase as that, with every barrier's
+    /// qubits, and with no statement on no wire, if that differs. Results may be worded either way.
+    pub standard_texts: Option<Texts>,
+    /// Whether those would have other phases.
+    pub has_own_phases: bool,
+    /// Whether the file runs a standard gate on three qubits or more, outside of its fences.
+    pub has_wide_gate: bool,
+    /// The pairs of the two-qubit gates in its fences.
+    pub pairs: Pairs,
 }
 
 /// How a result is written, beyond what it means.
@@ -53,9 +80,11 @@ pub(super) struct Manner {
     pub annotations: Vec<(String, String)>,
 }
 
-/// The format of a frame with the default manner. The other format has the manner at its end.
+/// The format of a frame with the default manner and findings. The second format has the manner at
+/// its end, and the third the manner and the findings.
 const PLAIN_FORMAT: u8 = 1;
 const MANNERED_FORMAT: u8 = 2;
+const FULL_FORMAT: u8 = 3;
 
 impl Frame {
     /// The frame of an OpenQASM 2 file with one register, `q`, and no fences. Only suits a gate set
@@ -107,15 +136,47 @@ impl Frame {
         self.written
     }
 
-    /// Whether both files declare the same things and have the same kept statements, so that their
-    /// wires and fence gates mean the same and their circuits can be compared gate by gate.
-    pub fn matches(&self, other: &Frame) -> bool {
-        self.version == other.version
+    /// Whether this file and its `result` declare the same things and have the same kept statements, so
+    /// that their wires and fence gates mean the same and their circuits can be compared gate by gate.
+    ///
+    /// The result must be in this file's dialect, but any file with no include may have a standard one.
+    pub fn matches(&self, result: &Frame) -> bool {
+        fn annotations(frame: &Frame) -> BTreeSet<&(String, String)> {
+            frame.manner.annotations.iter().collect()
+        }
+        let dialects = (self.manner.dialect, result.manner.dialect);
+        self.version == result.version
+            && (dialects.0 == dialects.1 || dialects == (Dialect::Braket, Dialect::Standard))
             && [Holds::Qubits, Holds::Bits]
                 .iter()
-                .all(|&holds| self.holding(holds).eq(other.holding(holds)))
-            && self.declarations == other.declarations
-            && self.statements == other.statements
+                .all(|&holds| self.holding(holds).eq(result.holding(holds)))
+            && annotations(self) == annotations(result)
+            && (self.texts == result.texts || self.standard_texts() == result.standard_texts())
+    }
+
+    /// Whether a `result` that [matches](Frame::matches) is also written as a new one would be, so that
+    /// the tool which reads this file takes it.
+    pub fn is_written_like(&self, result: &Frame) -> bool {
+        self.manner.dialect == result.manner.dialect && self.texts == result.texts
+    }
+
+    /// Whether the kept statements of a `result` that [matches](Frame::matches) have the phases of this
+    /// file's. If not, the two are equal up to a phase that depends on how often those statements run.
+    pub fn has_phases_of(&self, result: &Frame) -> bool {
+        self.texts.declarations == result.texts.declarations
+            || !(self.findings.has_own_phases || result.findings.has_own_phases)
+    }
+
+    fn standard_texts(&self) -> &Texts {
+        (self.findings.standard_texts.as_ref()).unwrap_or(&self.texts)
+    }
+
+    pub(crate) fn has_wide_gate(&self) -> bool {
+        self.findings.has_wide_gate
+    }
+
+    pub(crate) fn pairs_in_fences(&self) -> &Pairs {
+        &self.findings.pairs
     }
 
     pub(super) fn holding(&self, holds: Holds) -> impl Iterator<Item = &Register> {
@@ -124,14 +185,20 @@ impl Frame {
             .filter(move |register| register.holds == holds)
     }
 
+    /// The oldest format that can hold the frame.
+    fn format(&self) -> u8 {
+        if self.findings != Findings::default() {
+            FULL_FORMAT
+        } else if self.manner != Manner::default() {
+            MANNERED_FORMAT
+        } else {
+            PLAIN_FORMAT
+        }
+    }
+
     /// Appends the frame's one encoding.
     pub fn encode(&self, out: &mut Vec<u8>) {
-        let is_plain = self.manner == Manner::default();
-        let format = if is_plain {
-            PLAIN_FORMAT
-        } else {
-            MANNERED_FORMAT
-        };
+        let format = self.format();
         out.extend([format, self.version as u8]);
         put_varint(out, self.registers.len() as u64);
         for register in &self.registers {
@@ -139,12 +206,7 @@ impl Frame {
             out.extend([register.holds as u8, register.form as u8]);
             put_varint(out, register.size.into());
         }
-        for texts in [&self.declarations, &self.statements] {
-            put_varint(out, texts.len() as u64);
-            texts
-                .iter()
-                .for_each(|text| put_bytes(out, text.as_bytes()));
-        }
+        self.texts.encode(out);
         for count in [
             self.written.gates,
             self.written.two_qubit,
@@ -152,15 +214,18 @@ impl Frame {
         ] {
             put_varint(out, count);
         }
-        if !is_plain {
+        if format >= MANNERED_FORMAT {
             self.manner.encode(out);
+        }
+        if format == FULL_FORMAT {
+            self.findings.encode(out);
         }
     }
 
     /// Reads what [`Frame::encode`] wrote.
     pub fn decode(reader: &mut Reader) -> Result<Frame, DecodeError> {
         let format = reader.byte()?;
-        if ![PLAIN_FORMAT, MANNERED_FORMAT].contains(&format) {
+        if !(PLAIN_FORMAT..=FULL_FORMAT).contains(&format) {
             return Err(DecodeError::Invalid("a frame of an unknown version"));
         }
         let version = one_of(reader, [Version::Two, Version::Three])?;
@@ -179,8 +244,7 @@ impl Frame {
         if wires > Circuit::MAX_WIRES.into() {
             return Err(DecodeError::Invalid("too many wires"));
         }
-        let declarations = list(reader, |reader| reader.text().map(str::to_owned))?;
-        let statements = list(reader, |reader| reader.text().map(str::to_owned))?;
+        let texts = Texts::decode(reader)?;
         let (gates, two_qubit, wider) = (reader.varint()?, reader.varint()?, reader.varint()?);
         let written = WrittenCounts {
             gates,
@@ -191,13 +255,67 @@ impl Frame {
             PLAIN_FORMAT => Manner::default(),
             _ => Manner::decode(reader)?,
         };
-        Ok(Frame {
-            manner,
+        let findings = match format {
+            FULL_FORMAT => Findings::decode(reader)?,
+            _ => Findings::default(),
+        };
+        let frame = Frame {
             version,
             registers,
-            declarations,
-            statements,
+            texts,
             written,
+            manner,
+            findings,
+        };
+        match frame.format() == format {
+            true => Ok(frame),
+            false => Err(DecodeError::Invalid("a default written out")),
+        }
+    }
+}
+
+impl Texts {
+    fn encode(&self, out: &mut Vec<u8>) {
+        for texts in [&self.declarations, &self.statements] {
+            put_varint(out, texts.len() as u64);
+            (texts.iter()).for_each(|text| put_bytes(out, text.as_bytes()));
+        }
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Texts, DecodeError> {
+        let mut texts = || list(reader, |reader| reader.text().map(str::to_owned));
+        Ok(Texts {
+            declarations: texts()?,
+            statements: texts()?,
+        })
+    }
+}
+
+impl Findings {
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.extend([
+            self.minor_version,
+            self.has_own_phases.into(),
+            self.has_wide_gate.into(),
+            self.pairs.has_unknown.into(),
+            self.standard_texts.is_some().into(),
+        ]);
+        (self.standard_texts.iter()).for_each(|texts| texts.encode(out));
+        Coupling::from_iter(self.pairs.known.iter().copied()).encode(out);
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Findings, DecodeError> {
+        let minor_version = one_of(reader, [0, 1])?;
+        let mut flag = || one_of(reader, [false, true]);
+        let (has_own_phases, has_wide_gate, has_unknown) = (flag()?, flag()?, flag()?);
+        let standard_texts = flag()?.then(|| Texts::decode(reader)).transpose()?;
+        let known = Coupling::decode(reader)?.pairs().into_iter().collect();
+        Ok(Findings {
+            minor_version,
+            standard_texts,
+            has_own_phases,
+            has_wide_gate,
+            pairs: Pairs { known, has_unknown },
         })
     }
 }
@@ -217,18 +335,14 @@ impl Manner {
     }
 
     fn decode(reader: &mut Reader) -> Result<Manner, DecodeError> {
-        let manner = Manner {
+        Ok(Manner {
             dialect: one_of(reader, Dialect::ALL)?,
             unwritten: list(reader, |reader| reader.u32())?,
             busy: list(reader, |reader| reader.u32())?,
             annotations: list(reader, |reader| {
                 Ok((reader.text()?.to_owned(), reader.text()?.to_owned()))
             })?,
-        };
-        match manner == Manner::default() {
-            true => Err(DecodeError::Invalid("a default written out")),
-            false => Ok(manner),
-        }
+        })
     }
 }
 

@@ -319,13 +319,19 @@ impl<'a> Cursor<'a> {
     /// An error on the line of the last token taken.
     #[cold]
     pub fn error(&self, cause: impl ToString) -> QasmError {
-        QasmError::after(&self.lexer.source().as_bytes()[..self.taken], cause)
+        self.error_at(self.taken, cause)
+    }
+
+    /// An error on the line of the token at `offset`.
+    #[cold]
+    pub fn error_at(&self, offset: usize, cause: impl ToString) -> QasmError {
+        QasmError::after(&self.lexer.source().as_bytes()[..offset], cause)
     }
 
     /// An error on the line of the next token.
     #[cold]
     pub fn refuse(&self, cause: impl ToString) -> QasmError {
-        QasmError::after(&self.lexer.source().as_bytes()[..self.start()], cause)
+        self.error_at(self.start(), cause)
     }
 
     /// Says that the statement cannot be read as gates and fences on known wires. It may still be

@@ -12,6 +12,9 @@ pub const MAX_CALLS_IN_GATE: u64 = 10_000_000;
 /// The most gate calls that are expanded for a whole file.
 pub const MAX_CALLS_IN_FILE: u64 = 250_000_000;
 
+/// The most kept statements on no wire, such as `pow(0.5) @ gphase(1)`.
+pub const MAX_PHASES: usize = 1_000_000;
+
 /// The deepest nesting of brackets, of `if` blocks, and of definitions that call definitions.
 pub const MAX_NESTING: u32 = 100;
 

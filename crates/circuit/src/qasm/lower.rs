@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 
-use super::definition::{Body, Call, Definition};
-use super::limits::{MAX_CALLS_IN_GATE, MAX_GATES};
+use super::definition::{Body, Call, Definition, Origin};
+use super::limits::{MAX_CALLS_IN_GATE, MAX_GATES, MAX_PHASES, MAX_TERMS};
 use super::modifier::Modified;
 use super::routes::{Route, as_eighths};
 use crate::matrix::Shape;
@@ -18,6 +18,10 @@ pub(super) enum LowerError {
     TooManyCalls(String),
     #[error("the circuit is over the limit of {MAX_GATES} gates")]
     TooManyGates,
+    #[error("once lowered, an angle is over the limit of 1e300, or of {MAX_TERMS} terms")]
+    TooLargeAngle,
+    #[error("the file is over the limit of {MAX_PHASES} kept statements on no qubit")]
+    TooManyPhases,
     #[error(transparent)]
     Real(#[from] RealError),
 }
@@ -33,6 +37,17 @@ pub(super) struct Template {
     fence_wires: usize,
     /// The φ for which the call is e^{iφ} times the template, if that is being tracked.
     pub phase: Option<Real>,
+}
+
+/// Checks that the text of an angle which lowering has made can be read.
+fn check_limits(angle: &Real) -> Result<(), LowerError> {
+    if !angle.fits() {
+        return Err(RealError::TooManyBits.into());
+    }
+    match angle.is_finite() && angle.terms().len() <= MAX_TERMS {
+        true => Ok(()),
+        false => Err(LowerError::TooLargeAngle),
+    }
 }
 
 impl Template {
@@ -89,7 +104,7 @@ impl Template {
                 return self.push_native(gate_set, kind, arguments, wires);
             }
             Some(Route::Defined { definition, phase }) => {
-                self.add_phase(|| phase.substitute(arguments))?;
+                self.add_phase(|| phase.substitute_freely(arguments))?;
                 return self.expand(gate_set, definition, arguments, wires);
             }
             Some(Route::Eighths(table)) => {
@@ -107,8 +122,9 @@ impl Template {
         }
         match &gate.body {
             Body::Calls(calls) => calls.iter().try_for_each(|call| {
-                if self.phase.is_none() && matches!(call.target.body, Body::GlobalPhase) {
-                    return Ok(());
+                // A file is within the limits or not, whether or not its phase is tracked.
+                if gate.origin != Origin::File && matches!(call.target.body, Body::GlobalPhase) {
+                    return self.add_phase(|| call.arguments[0].substitute_freely(arguments));
                 }
                 let wires: Wires = call.bound_qubits(wires);
                 self.expand(
@@ -119,7 +135,7 @@ impl Template {
                 )
             }),
             Body::Alias { target, phase, .. } => {
-                self.add_phase(|| phase.substitute(arguments))?;
+                self.add_phase(|| phase.substitute_freely(arguments))?;
                 self.expand(gate_set, target, arguments, wires)
             }
             Body::GlobalPhase => self.add_phase(|| Ok(arguments[0].clone())),
@@ -131,7 +147,7 @@ impl Template {
                 is_inverted: false,
             }
             .expand(self, gate_set),
-            Body::Opaque | Body::Barrier => self.push_fence(Call {
+            Body::Opaque | Body::Copied(..) | Body::Barrier => self.push_fence(Call {
                 target: gate.clone(),
                 arguments: arguments.to_vec(),
                 qubits: wires.to_vec(),
@@ -140,6 +156,7 @@ impl Template {
     }
 
     pub fn push_fence(&mut self, call: Call) -> Result<(), LowerError> {
+        call.arguments.iter().try_for_each(check_limits)?;
         self.fence_wires += call.qubits.len();
         if self.fence_wires > MAX_GATES {
             return Err(LowerError::TooManyGates);
@@ -161,6 +178,9 @@ impl Template {
         let angle = arguments
             .first()
             .map_or(Angle::ZERO, |angle| Angle::new(0, angle.clone()));
+        if !angle.is_within_limits() {
+            check_limits(&angle.to_real())?;
+        }
         let second = wires.get(1).copied().unwrap_or(NO_WIRE);
         self.gates
             .push(Gate::two(Op::new(kind, angle), wires[0], second));

@@ -3,8 +3,10 @@
 //! `reader` walks the statements. Gate calls go through `lower`, which expands `definition`s until
 //! only library gates are left; whatever cannot be expanded is a `statement` that `fences` keeps as
 //! text in the `frame`. Loops and classical code are copied `verbatim`, and kept likewise. `writer` puts
-//! frame and circuit together again, in the input's `dialect`.
+//! frame and circuit together again, in the input's `dialect`. The `namespace` says what a name stands
+//! for, and `clashes` whether a result can keep it.
 
+mod clashes;
 mod declarations;
 mod definition;
 mod dialect;
@@ -14,8 +16,12 @@ mod fences;
 mod frame;
 mod lexer;
 pub mod limits;
+mod loops;
 mod lower;
 mod modifier;
+mod namespace;
+mod needed;
+mod pairs;
 mod reader;
 mod registers;
 mod routes;
@@ -28,7 +34,7 @@ mod writer;
 
 pub use frame::{Frame, Program, WrittenCounts};
 pub(crate) use lexer::is_identifier;
-pub use reader::{read_qasm, read_qasm_with_phase};
+pub use reader::{read_input, read_qasm, read_qasm_with_phase};
 pub(crate) use routes::Routes;
 pub(crate) use standard::standard_signature;
 pub use writer::write_qasm;
@@ -57,7 +63,10 @@ impl QasmError {
     /// An error just after the text `before`.
     #[cold]
     fn after(before: &[u8], cause: impl ToString) -> QasmError {
-        let line = 1 + before.iter().filter(|&&byte| byte == b'\n').count();
+        let ends_a_line = |&(at, &byte): &(usize, &u8)| {
+            byte == b'\n' || byte == b'\r' && before.get(at + 1) != Some(&b'\n')
+        };
+        let line = 1 + before.iter().enumerate().filter(ends_a_line).count();
         QasmError {
             line,
             cause: cause.to_string(),
@@ -66,6 +75,11 @@ impl QasmError {
 }
 
 type Result<T, E = QasmError> = std::result::Result<T, E>;
+
+/// Whether `word` is one of the `words`, which have spaces between them.
+fn is_among(words: &str, word: &str) -> bool {
+    words.split_ascii_whitespace().any(|listed| listed == word)
+}
 
 /// The items, with commas between them.
 fn comma_list<T: std::fmt::Display>(items: impl IntoIterator<Item = T>) -> String {

@@ -1,32 +1,40 @@
 //! Reads a file, statement by statement, into a lowered circuit and its frame.
 
+mod finish;
 mod pieces;
 
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
-use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
+use rustc_hash::{FxBuildHasher, FxHashSet};
 use smallvec::SmallVec;
 
 use super::definition::Definition;
 use super::dialect::Dialect;
-use super::expression::Value;
 use super::fences::Fences;
-use super::frame::{Frame, Manner, Program, WrittenCounts};
+use super::frame::{Program, WrittenCounts};
 use super::lexer::{Cursor, Token, refuse_ambiguous_comments, same_text};
-use super::limits::{MAX_CALLS_IN_FILE, MAX_GATES, MAX_WIRES};
+use super::limits::{MAX_CALLS_IN_FILE, MAX_GATES};
 use super::lower::{LowerError, Template};
-use super::registers::{Holds, Operand, Registers, rounds};
+use super::namespace::Namespace;
+use super::registers::{Operand, Registers, rounds};
 use super::scope::{Scope, check_qubits};
-use super::standard::STANDARD;
-use super::statement::{Statement, StatementReader};
-use super::verbatim::{Copier, Variables};
+use super::statement::{Statement, StatementReader, begins_with_bits};
+use super::verbatim::{Copier, Copy};
 use super::{QasmError, Result, Version};
+use crate::real::Function;
 use crate::{Angle, AngleSum, Circuit, Gate, GateSet};
 
 /// Reads OpenQASM 2, or OpenQASM 3, and lowers it to the gates of `gate_set`.
 pub fn read_qasm(source: &[u8], gate_set: &GateSet) -> Result<Program> {
-    Ok(read(source, gate_set, false)?.0)
+    Ok(read(source, gate_set, false)?.program)
+}
+
+/// As [`read_qasm`], for a file that is to get a result. Also refuses the names that the language
+/// forbids, and those that would clash in the result.
+pub fn read_input(source: &[u8], gate_set: &GateSet) -> Result<Program> {
+    let reading = read(source, gate_set, false)?;
+    reading.clash.map_or(Ok(reading.program), Err)
 }
 
 /// As [`read_qasm`], and also gives the φ for which the file is e^{iφ} times its circuit.
@@ -34,29 +42,40 @@ pub fn read_qasm(source: &[u8], gate_set: &GateSet) -> Result<Program> {
 /// The gates of the file have the matrices that Qiskit gives them, and those of the circuit have
 /// the matrices of [`simulate`](crate::simulate).
 pub fn read_qasm_with_phase(source: &[u8], gate_set: &GateSet) -> Result<(Program, Angle)> {
-    read(source, gate_set, true)
+    read(source, gate_set, true).map(|reading| (reading.program, reading.phase))
 }
 
-fn read(source: &[u8], gate_set: &GateSet, tracks_phase: bool) -> Result<(Program, Angle)> {
+/// All that reading a file finds.
+struct Reading {
+    program: Program,
+    phase: Angle,
+    /// Why the file can have no valid result.
+    clash: Option<QasmError>,
+}
+
+fn read(source: &[u8], gate_set: &GateSet, tracks_phase: bool) -> Result<Reading> {
     let text = str::from_utf8(source).map_err(|error| {
         QasmError::after(&source[..error.valid_up_to()], "the file is not UTF-8 text")
     })?;
     refuse_ambiguous_comments(text)?;
     let text = text.trim_start_matches('\u{feff}');
     let mut cursor = Cursor::new(text);
-    let stated = header(&mut cursor)?;
+    let (stated, minor_version) = header(&mut cursor)?;
     let read_as = |version| {
-        let mut assumed_totals = None;
+        let mut registers = Registers::default();
         loop {
             let mut cursor = cursor.clone();
             cursor.version = version;
             let mut reader = Reader::new(source, version, gate_set, tracks_phase);
-            reader.registers.assumed_totals = assumed_totals;
+            reader.registers = registers;
             reader.read_all(text, &mut cursor)?;
-            assumed_totals = Some(reader.registers.totals());
-            if reader.registers.assumed_totals.or(assumed_totals) == assumed_totals {
-                return reader.finish(&cursor);
+            // A result declares its registers first, and must be read just as its input is.
+            let has_missed_a_register =
+                reader.registers.has_outgrown_everything() || reader.has_hidden_register;
+            if reader.registers.is_complete || !has_missed_a_register {
+                return reader.finish(&cursor, minor_version);
             }
+            registers = reader.registers.for_another_reading();
         }
     };
     match stated {
@@ -80,21 +99,22 @@ fn likely_gates(source: &[u8]) -> usize {
         .min(MAX_RESERVED_GATES)
 }
 
-fn header(cursor: &mut Cursor) -> Result<Option<Version>> {
+/// Reads the version, if the file has one, and the digit after its point.
+fn header(cursor: &mut Cursor) -> Result<(Option<Version>, u8)> {
     if cursor.peek() == Token::End {
         return Err(cursor.unexpected("`OPENQASM 2.0;`"));
     }
     if !cursor.accept_word("OPENQASM") {
-        return Ok(None);
+        return Ok((None, 0));
     }
     let version = match cursor.text() {
         "2" | "2.0" => Version::Two,
         "3" | "3.0" | "3.1" => Version::Three,
         _ => return Err(cursor.unexpected("the version 2.0 or 3.0")),
     };
-    cursor.take();
+    let minor = u8::from(cursor.take() == "3.1");
     cursor.end_statement()?;
-    Ok(Some(version))
+    Ok((Some(version), minor))
 }
 
 const BYTES_FOR_EACH_SLOT: usize = 16;
@@ -119,6 +139,7 @@ struct Lowered {
     fences: Fences,
     phase: AngleSum,
     written: WrittenCounts,
+    has_wide_gate: bool,
 }
 
 pub(super) struct Reader<'a> {
@@ -126,13 +147,18 @@ pub(super) struct Reader<'a> {
     /// What the file has included. OpenQASM 3 that includes nothing may be Braket's.
     pub dialect: Dialect,
     pub scope: Scope<'a>,
-    pub redefines_a_gate: bool,
+    pub has_include: bool,
+    /// The gates that the file defines, each with its offset and its name there.
+    pub own_gates: Vec<(usize, &'a str, Arc<Definition>)>,
+    /// The first parameter of a gate that has the name of a built-in constant, and its offset.
+    pub hidden_constant: Option<(usize, &'a str)>,
+    pub has_bits_named_as_a_gate: bool,
+    /// Whether a block has had a name that a later register has.
+    pub has_hidden_register: bool,
     pub registers: Registers<'a>,
     /// The annotations of registers, by name.
     pub annotations: Vec<(String, String)>,
-    /// Parameters of the circuit, and constants.
-    pub symbols: FxHashMap<&'a str, Value>,
-    pub variables: Variables<'a>,
+    pub namespace: Namespace<'a>,
     pub declarations: Vec<String>,
     /// Indexed by a hash of the head.
     recent: Vec<Recent<'a>>,
@@ -164,11 +190,14 @@ impl<'a> Reader<'a> {
             gate_set,
             dialect,
             scope: Scope::inside(dialect.gates()),
-            redefines_a_gate: false,
+            has_include: false,
+            own_gates: Vec::new(),
+            hidden_constant: None,
+            has_bits_named_as_a_gate: false,
+            has_hidden_register: false,
             registers: Registers::default(),
             annotations: Vec::new(),
-            symbols: FxHashMap::default(),
-            variables: Variables::default(),
+            namespace: Namespace::default(),
             declarations: Vec::new(),
             recent: vec![empty; slots.min(MAX_SLOTS)],
             calls_expanded: 0,
@@ -205,6 +234,7 @@ impl<'a> Reader<'a> {
         let slot = hash as usize & (self.recent.len() - 1);
         let recent = &self.recent[slot];
         if let Some(head) = head.filter(|&head| hash == recent.hash && same_text(head, recent.head))
+            && !(self.has_bits_named_as_a_gate && begins_with_bits(cursor, &self.registers))
         {
             cursor.take_head(head);
             return self.apply(cursor, slot, calls);
@@ -226,9 +256,7 @@ impl<'a> Reader<'a> {
             ("measure" | "reset" | "barrier" | "if", _) | ("delay", Version::Three) => {
                 self.keep(cursor)
             }
-            (name, Version::Three) if self.registers.holds(name) == Some(Holds::Bits) => {
-                self.keep(cursor)
-            }
+            _ if begins_with_bits(cursor, &self.registers) => self.keep(cursor),
             _ => {
                 self.recent[slot].hash = hash;
                 self.lower(cursor, head.unwrap_or(""), slot)?;
@@ -258,12 +286,19 @@ impl<'a> Reader<'a> {
         self.recent.iter_mut().for_each(|recent| recent.head = "");
     }
 
+    /// To be called when `name` is declared, which may change what a recent call means.
+    pub fn forget_calls_with(&mut self, name: &str) {
+        if self.scope.get(name).is_some() || Function::named(name).is_some() {
+            self.forget_recent_calls();
+        }
+    }
+
     /// Reads the head of a call, and puts its lowering in `slot`.
     fn lower(&mut self, cursor: &mut Cursor, head: &'a str, slot: usize) -> Result<()> {
         let start = cursor.start();
         let (gate, arguments) = self
             .scope
-            .head(cursor, &|name| self.symbols.get(name).cloned())?;
+            .head(cursor, &|name| self.namespace.meaning(name))?;
         if gate.calls > self.most_calls_in_gate {
             return Err(cursor.error("a gate is too large for a piece"));
         }
@@ -301,7 +336,7 @@ impl<'a> Reader<'a> {
         else {
             return Err(cursor.unexpected("a statement"));
         };
-        let symbols = &|name: &str| self.symbols.get(name).cloned();
+        let symbols = &|name: &str| self.namespace.meaning(name);
         let operands = self.registers.operands_of(gate, cursor, symbols)?;
         let rounds = rounds(cursor, &operands)?;
         let size = (template.gates.len() + template.fences.len()).max(1) * rounds as usize;
@@ -315,6 +350,7 @@ impl<'a> Reader<'a> {
         {
             return Err(cursor.error(LowerError::TooManyGates));
         }
+        self.lowered.has_wide_gate |= gate.has_wide_gate;
         for round in 0..rounds {
             let wires: SmallVec<[u32; 4]> =
                 operands.iter().map(|operand| operand.wire(round)).collect();
@@ -333,94 +369,42 @@ impl<'a> Reader<'a> {
 
     /// Reads a statement that becomes fences.
     fn keep(&mut self, cursor: &mut Cursor) -> Result<()> {
-        let symbols = &|name: &str| self.symbols.get(name).cloned();
+        let symbols = &|name: &str| self.namespace.meaning(name);
         let mut reader = StatementReader {
             registers: &mut self.registers,
             scope: &self.scope,
             symbols,
+            pairs: &mut self.lowered.fences.pairs,
         };
-        let Lowered { gates, fences, .. } = &mut self.lowered;
-        let pushed = match reader.action(cursor)? {
-            Some(action) => (0..rounds(cursor, &action.operands())?).try_for_each(|round| {
-                fences.push(
-                    Statement::action(action.part(round), &self.registers, cursor.version),
-                    gates,
-                )
-            }),
-            None => fences.push(reader.statement(cursor)?, gates),
+        let Some(action) = reader.action(cursor)? else {
+            let statement = reader.statement(cursor)?;
+            return self.push_fence(cursor, statement);
         };
-        pushed.map_err(|error| cursor.error(error))
+        (0..rounds(cursor, &action.operands())?).try_for_each(|round| {
+            let part = Statement::action(action.part(round), &self.registers, cursor.version);
+            self.push_fence(cursor, part)
+        })
     }
 
-    /// Copies a statement, and makes it a fence.
-    pub fn keep_verbatim(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
-        let statement = self.copy(cursor)?;
+    pub fn push_fence(&mut self, cursor: &Cursor, statement: Statement) -> Result<()> {
         let Lowered { gates, fences, .. } = &mut self.lowered;
         (fences.push(statement, gates)).map_err(|error| cursor.error(error))
     }
 
-    pub fn copy(&mut self, cursor: &mut Cursor<'a>) -> Result<Statement> {
-        let copier = Copier {
-            registers: &mut self.registers,
-            scope: &self.scope,
-            symbols: &|name| self.symbols.get(name).cloned(),
-            variables: &mut self.variables,
-            copy: Statement::default(),
-            is_in_subroutine: false,
-        };
-        copier.read(cursor).map_err(|error| cursor.locate(error))
+    /// Copies a statement, and makes it a fence.
+    pub fn keep_verbatim(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
+        let copy = self.copy(cursor)?;
+        self.push_fence(cursor, copy.statement)
     }
 
-    fn finish(self, cursor: &Cursor) -> Result<(Program, Angle)> {
-        let Lowered {
-            mut gates,
-            fences,
-            phase,
-            written,
-        } = self.lowered;
-        let (version, gate_set) = (cursor.version, self.gate_set);
-        let is_brakets = self.scope.needs_just_the_outer_scope() && !self.redefines_a_gate;
-        let dialect = match self.dialect {
-            Dialect::Braket if !is_brakets => Dialect::Standard,
-            dialect => dialect,
-        };
-        let mut busy = Vec::from_iter(self.busy.into_iter().filter(|_| dialect == Dialect::Braket));
-        busy.sort_unstable();
-        let native = gate_set
-            .kinds()
-            .filter_map(|kind| STANDARD.get(gate_set.name(kind)).cloned());
-        let (mut declarations, mut unwritten) = (self.declarations, Vec::new());
-        for gate in
-            (fences.definitions(native, version, dialect)).map_err(|error| cursor.error(error))?
-        {
-            if dialect.knows(&gate) {
-                unwritten.push(declarations.len() as u32);
-            }
-            declarations.push(gate.text(version).map_err(|error| cursor.error(error))?);
+    pub fn copy(&mut self, cursor: &mut Cursor<'a>) -> Result<Copy<'a>> {
+        let pairs = &mut self.lowered.fences.pairs;
+        let copier = Copier::new(&mut self.registers, &self.scope, &mut self.namespace, pairs);
+        let copy = copier.read(cursor).map_err(|error| cursor.locate(error))?;
+        if let Some(name) = copy.declared {
+            self.forget_calls_with(name);
         }
-        let totals = self.registers.totals();
-        let wires = totals[0] + totals[1] + u32::from(fences.has_variables);
-        if wires > MAX_WIRES {
-            let cause = format!("the file is over the limit of {MAX_WIRES} qubits and bits");
-            return Err(cursor.error(cause));
-        }
-        let statements = fences.finish(&mut gates, totals);
-        gates.shrink_to_fit();
-        let circuit = Circuit { wires, gates };
-        let frame = Frame {
-            version,
-            registers: self.registers.list,
-            declarations,
-            statements,
-            written,
-            manner: Manner {
-                dialect,
-                unwritten,
-                busy,
-                annotations: self.annotations,
-            },
-        };
-        Ok((Program { circuit, frame }, phase.total()))
+        Ok(copy)
     }
 }
 
@@ -443,7 +427,8 @@ impl Lowered {
                 .bound_qubits::<Vec<_>>(wires)
                 .into_iter()
                 .map(Operand::Wire)
-                .collect();
+                .collect::<Vec<_>>();
+            self.fences.pairs.add_call(&call.target, &operands);
             let statement =
                 Statement::call(&call.target, &call.arguments, operands, registers, version);
             self.fences.push(statement, &mut self.gates)?;

@@ -107,7 +107,7 @@ pub(super) fn rounds(cursor: &Cursor, operands: &[Operand]) -> Result<u32> {
 }
 
 /// The registers declared so far.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Registers<'a> {
     pub list: Vec<Register>,
     by_name: FxHashMap<&'a str, u32>,
@@ -122,8 +122,10 @@ pub(super) struct Registers<'a> {
     aliases: FxHashMap<&'a str, (Holds, Operand)>,
     /// The wires of all lists so far.
     listed: usize,
-    /// The numbers of qubits and bits that [`Registers::everything`] has stood for, if it was asked.
-    pub assumed_totals: Option<[u32; 2]>,
+    /// The numbers of qubits and bits when [`Registers::everything`] was first asked for.
+    assumed_totals: Option<[u32; 2]>,
+    /// Whether these are all the file's registers, from an earlier reading of it.
+    pub is_complete: bool,
 }
 
 const HARDWARE: &str = "$";
@@ -147,6 +149,27 @@ impl<'a> Registers<'a> {
         })
     }
 
+    /// Whether [`Registers::everything`] has left out a wire.
+    pub fn has_outgrown_everything(&self) -> bool {
+        self.assumed_totals.is_some_and(|it| it != self.totals)
+    }
+
+    /// The registers to read the file again with: all of them from its first line on, as a result
+    /// has them.
+    pub fn for_another_reading(&self) -> Registers<'a> {
+        Registers {
+            aliases: FxHashMap::default(),
+            listed: 0,
+            assumed_totals: None,
+            is_complete: true,
+            ..self.clone()
+        }
+    }
+
+    pub fn has_hardware_qubits(&self) -> bool {
+        self.by_name.contains_key(HARDWARE)
+    }
+
     pub fn holds(&self, name: &str) -> Option<Holds> {
         self.by_name
             .get(name)
@@ -162,10 +185,11 @@ impl<'a> Registers<'a> {
         holds: Holds,
         size: Option<u64>,
     ) -> Result<()> {
-        let register = self.list.len() as u32;
-        if self.by_name.insert(name, register).is_some() || self.aliases.contains_key(name) {
-            return Err(cursor.error(format!("the name `{name}` is declared twice")));
+        if self.is_complete {
+            return Ok(());
         }
+        let register = self.list.len() as u32;
+        self.by_name.insert(name, register);
         self.holding[holds as usize].push(register);
         if self.by_name.contains_key(HARDWARE) && self.holding[Holds::Qubits as usize].len() > 1 {
             return Err(cursor.error("hardware qubits and declared qubits cannot be mixed"));
@@ -263,12 +287,23 @@ impl<'a> Registers<'a> {
     }
 
     /// The wires that the operand at `cursor` can be, whatever values the variables have.
-    pub fn widest_operand(&mut self, mut cursor: Cursor, holds: Holds) -> Result<Operand> {
+    pub fn widest_operand(
+        &mut self,
+        mut cursor: Cursor,
+        holds: Holds,
+        names: Names,
+    ) -> Result<Operand> {
         let name = cursor.text();
-        match self.operand(&mut cursor, holds, &|_| None) {
+        match self.operand(&mut cursor, holds, names) {
             Err(_) if cursor.was_not_flat() => Ok(self.named(&mut cursor, name)?.1),
             operand => operand,
         }
+    }
+
+    /// All the wires of the register or alias at `cursor`.
+    pub fn whole(&mut self, mut cursor: Cursor) -> Result<Operand> {
+        let name = cursor.text();
+        Ok(self.named(&mut cursor, name)?.1)
     }
 
     /// Reads what a `let` stands for, from its `=` on: operands joined by `++`, or a set of them.
@@ -294,18 +329,8 @@ impl<'a> Registers<'a> {
         }
     }
 
-    pub fn declare_alias(
-        &mut self,
-        cursor: &Cursor,
-        name: &'a str,
-        holds: Holds,
-        operand: Operand,
-    ) -> Result<()> {
-        if self.holds(name).is_some() {
-            return Err(cursor.error(format!("the name `{name}` is declared twice")));
-        }
+    pub fn declare_alias(&mut self, name: &'a str, holds: Holds, operand: Operand) {
         self.aliases.insert(name, (holds, operand));
-        Ok(())
     }
 
     fn hardware_qubit(&mut self, cursor: &mut Cursor) -> Result<Operand> {
@@ -335,6 +360,14 @@ impl<'a> Registers<'a> {
         }
         cursor.end_statement()?;
         Ok(operands)
+    }
+
+    /// As [`Registers::qubit_list`], for operands that do not count against the limit on slices.
+    pub fn peek_qubits(&mut self, cursor: &mut Cursor, names: Names) -> Result<Operands> {
+        let listed = self.listed;
+        let operands = self.qubit_list(cursor, names);
+        self.listed = listed;
+        operands
     }
 
     /// As [`Registers::qubit_list`], for a call of `gate`. A global phase may name any, to no effect.

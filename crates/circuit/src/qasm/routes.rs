@@ -5,6 +5,7 @@ use std::sync::Arc;
 use super::Result;
 use super::definition::{Body, Definition};
 use super::equivalence::phase_over;
+use super::expression::NO_NAMES;
 use super::lexer::{Cursor, Token};
 use super::scope::Scope;
 use super::standard::STANDARD;
@@ -43,7 +44,7 @@ impl Routes {
         }
         let mut cursor = Cursor::new(definitions);
         while cursor.peek() != Token::End {
-            let (name, definition) = (reachable.definition(&mut cursor, &|_| None))
+            let (name, definition) = (reachable.definition(&mut cursor, NO_NAMES))
                 .map_err(|error| cursor.locate(error))?;
             let definition = reachable.insert(name, definition);
             let standard = STANDARD
@@ -73,6 +74,13 @@ impl Routes {
             self.0.resize(self.0.len().max(position + 1), None);
             self.0[position] = Some(route);
         }
+    }
+
+    /// Whether the library has or defines the standard gate `name`.
+    pub(super) fn has(&self, name: &str) -> bool {
+        STANDARD
+            .get(name)
+            .is_some_and(|gate| self.of(gate).is_some())
     }
 
     #[inline]

@@ -5,12 +5,13 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::definition::{Body, Call, Definition};
-use super::expression::{Names, arguments};
+use super::definition::{Body, Call, Definition, Wording};
+use super::expression::{Meaning, Names, arguments};
 use super::lexer::{Cursor, Token};
 use super::limits::MAX_NESTING;
 use super::modifier::Modifier;
-use super::{Result, Version};
+use super::verbatim::is_built_in;
+use super::{Result, Version, is_among};
 use crate::real::{Atom, Real};
 
 /// The gates defined so far, over those of an outer scope.
@@ -54,6 +55,16 @@ impl<'a> Scope<'a> {
         self.has_used[0].load(Relaxed) && !self.has_used[1].load(Relaxed)
     }
 
+    /// Whether the file calls any gate that it does not define, bar those of the language itself.
+    pub fn has_used_any_outer_gate(&self) -> bool {
+        self.has_used.iter().any(|flag| flag.load(Relaxed))
+    }
+
+    /// Whether this scope itself has a gate called `name`.
+    pub fn defines(&self, name: &str) -> bool {
+        self.gates.contains_key(name)
+    }
+
     /// Gives `gate` the name `name` here too.
     pub fn share(&mut self, name: &'a str, gate: &Arc<Definition>) {
         self.gates.insert(name, gate.clone());
@@ -84,6 +95,10 @@ impl<'a> Scope<'a> {
     /// Reads a gate's name and arguments.
     pub fn head(&self, cursor: &mut Cursor, names: Names) -> Result<(Arc<Definition>, Vec<Real>)> {
         let name = cursor.text();
+        if matches!(names(name), Meaning::Subroutine) {
+            cursor.take();
+            return Err(cursor.not_flat(format!("`{name}` is a subroutine, and not a gate")));
+        }
         let Some(gate) = self.used(name) else {
             return self.modified_head(cursor, names);
         };
@@ -139,6 +154,7 @@ impl<'a> Scope<'a> {
         if self.gates.contains_key(name) || name == "barrier" {
             return Err(cursor.error(format!("the gate `{name}` is defined twice")));
         }
+        let signature = cursor.clone();
         let parameters =
             cursor.bracketed(|cursor| cursor.expect(Token::Name, "a parameter name"))?;
         let qubits = match (cursor.peek(), cursor.version) {
@@ -148,7 +164,17 @@ impl<'a> Scope<'a> {
         let (parameters, qubits) = (positions(cursor, parameters)?, positions(cursor, qubits)?);
         let body = match is_opaque {
             true => cursor.end_statement().map(|()| Body::Opaque)?,
-            false => Body::Calls(self.body(cursor, &parameters, &qubits, constants)?),
+            false => match self.body(cursor, &parameters, &qubits, constants) {
+                Ok(calls) => Body::Calls(calls),
+                Err(error) if cursor.version == Version::Three && cursor.was_not_flat() => {
+                    let error = cursor.locate(error);
+                    *cursor = signature;
+                    let is_own =
+                        |name: &str| parameters.contains_key(name) || qubits.contains_key(name);
+                    (self.copied_body(cursor, &is_own, constants)).ok_or(error)?
+                }
+                Err(error) => return Err(error),
+            },
         };
         let definition = Definition::new(name, parameters.len(), qubits.len(), body);
         if definition.depth > MAX_NESTING {
@@ -166,7 +192,7 @@ impl<'a> Scope<'a> {
         constants: Names,
     ) -> Result<Vec<Call>> {
         let parameter = |name: &str| match parameters.get(name) {
-            Some(&position) => Some(Atom::Parameter(position).into()),
+            Some(&position) => Meaning::Number(Atom::Parameter(position).into()),
             None => constants(name),
         };
         let qubit = |cursor: &mut Cursor| {
@@ -196,6 +222,46 @@ impl<'a> Scope<'a> {
             });
         }
         Ok(calls)
+    }
+
+    /// Copies a definition from its parameters on, if it has only calls of gates, with arguments made
+    /// of its own names, of constants and of what is built in.
+    fn copied_body(
+        &self,
+        cursor: &mut Cursor,
+        is_own: &dyn Fn(&str) -> bool,
+        constants: Names,
+    ) -> Option<Body> {
+        let (mut text, mut gates, mut wants_a_gate) = (String::new(), Vec::new(), false);
+        loop {
+            let (token, mut word) = (cursor.peek(), cursor.text());
+            match token {
+                Token::End | Token::Unknown | Token::HardwareQubit | Token::Assign => return None,
+                Token::CloseCurly if !wants_a_gate => return None,
+                Token::Name if wants_a_gate && is_among("ctrl negctrl inv pow", word) => {}
+                Token::Name if wants_a_gate => {
+                    let is_hidden = matches!(constants(word), Meaning::Subroutine);
+                    let gate = self.used(word).filter(|_| !is_hidden)?;
+                    word = &gate.worded(Wording::Own).name;
+                    gates.push(gate.clone());
+                }
+                Token::Name if !is_own(word) => match constants(word) {
+                    Meaning::Number(_) => {}
+                    Meaning::Undeclared if is_built_in(word) => {}
+                    _ => return None,
+                },
+                _ => {}
+            }
+            wants_a_gate = matches!(token, Token::OpenCurly | Token::Semicolon | Token::At);
+            if cursor.start() > cursor.taken() {
+                text.push(' ');
+            }
+            text.push_str(word);
+            cursor.take();
+            if token == Token::CloseCurly {
+                return Some(Body::Copied(text, gates));
+            }
+        }
     }
 }
 

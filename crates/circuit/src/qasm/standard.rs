@@ -3,6 +3,7 @@
 use std::sync::LazyLock;
 
 use super::definition::{Body, Definition, Origin};
+use super::expression::NO_NAMES;
 use super::lexer::{Cursor, Token};
 use super::scope::Scope;
 use super::{Result, Version};
@@ -25,7 +26,7 @@ fn read(source: &'static str) -> Result<Scope<'static>> {
     }
     let mut cursor = Cursor::new(source);
     while cursor.peek() != Token::End {
-        let (name, definition) = scope.definition(&mut cursor, &|_| None)?;
+        let (name, definition) = scope.definition(&mut cursor, NO_NAMES)?;
         scope.insert(name, definition.with_origin(Origin::Standard(scope.len())));
     }
     scope.retain(|name| !name.starts_with('_'));

@@ -1,10 +1,12 @@
 //! Statements that are kept as text: measurements, resets, barriers, delays and conditions.
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use super::definition::Definition;
+use super::definition::{Definition, Wording};
 use super::expression::Names;
 use super::lexer::{Cursor, Token};
+use super::pairs::PairFinder;
 use super::registers::{Holds, Operand, Operands, Registers, rounds};
 use super::scope::{Scope, check_qubits};
 use super::{Result, Version, comma_list};
@@ -18,6 +20,8 @@ pub(super) struct Statement {
     pub operands: Vec<Operand>,
     /// The gates that it names.
     pub gates: Vec<Arc<Definition>>,
+    /// The parts of the text that differ in the standard [`Wording`], in order, and what it has there.
+    pub reworded: Vec<(Range<usize>, String)>,
 }
 
 /// An action that, on whole registers, is the same action on each wire in turn.
@@ -56,14 +60,36 @@ impl Statement {
         registers: &Registers,
         version: Version,
     ) -> Statement {
-        let gate = gate.resolved();
         let names = comma_list(operands.iter().map(|operand| registers.text(operand)));
-        let text = gate.call_text(arguments, &names, version);
-        Statement {
-            text,
+        let own = gate.worded(Wording::Own);
+        let mut statement = Statement {
             operands,
-            gates: vec![gate.clone()],
+            ..Statement::default()
+        };
+        statement.push_name(gate);
+        statement.text = own.call_text(arguments, &names, version);
+        statement.gates.push(gate.clone());
+        statement
+    }
+
+    /// Appends the name of `gate`.
+    pub fn push_name(&mut self, gate: &Arc<Definition>) {
+        let [own, standard] = [Wording::Own, Wording::Standard].map(|it| &gate.worded(it).name);
+        let start = self.text.len();
+        self.text.push_str(own);
+        if own != standard {
+            (self.reworded).push((start..self.text.len(), standard.clone()));
         }
+    }
+
+    /// The text in the standard [`Wording`], if that differs.
+    pub fn standard_text(&self) -> Option<String> {
+        let (mut text, mut done) = (String::new(), 0);
+        for (part, instead) in &self.reworded {
+            text.extend([&self.text[done..part.start], instead]);
+            done = part.end;
+        }
+        (!self.reworded.is_empty()).then(|| text + &self.text[done..])
     }
 
     pub fn action(action: Action, registers: &Registers, version: Version) -> Statement {
@@ -80,11 +106,22 @@ impl Statement {
         Statement {
             text,
             operands: action.operands(),
-            gates: Vec::new(),
+            ..Statement::default()
         }
     }
 
+    pub fn prepend(&mut self, text: &str) {
+        let rest = std::mem::take(self);
+        self.text.push_str(text);
+        self.append(rest);
+    }
+
     fn append(&mut self, other: Statement) {
+        let shift = self.text.len();
+        let shifted =
+            |(part, text): (Range<usize>, _)| (part.start + shift..part.end + shift, text);
+        self.reworded
+            .extend(other.reworded.into_iter().map(shifted));
         self.text.push_str(&other.text);
         self.operands.extend(other.operands);
         self.gates.extend(other.gates);
@@ -96,6 +133,7 @@ pub(super) struct StatementReader<'r, 'a> {
     pub registers: &'r mut Registers<'a>,
     pub scope: &'r Scope<'a>,
     pub symbols: Names<'r>,
+    pub pairs: &'r mut PairFinder,
 }
 
 impl StatementReader<'_, '_> {
@@ -113,9 +151,7 @@ impl StatementReader<'_, '_> {
                 qubit,
                 bit: registers.operand(cursor, Holds::Bits, self.symbols)?,
             }
-        } else if cursor.version == Version::Three
-            && registers.holds(cursor.text()) == Some(Holds::Bits)
-        {
+        } else if begins_with_bits(cursor, registers) {
             let bit = registers.operand(cursor, Holds::Bits, self.symbols)?;
             if !(cursor.accept(Token::Assign) && cursor.accept_word("measure")) {
                 return Err(cursor.not_flat("expected a measurement"));
@@ -154,10 +190,8 @@ impl StatementReader<'_, '_> {
         let (gate, arguments) = self.scope.head(cursor, self.symbols)?;
         let operands = self.registers.operands_of(&gate, cursor, self.symbols)?;
         refuse_lists(cursor, &operands)?;
-        for round in 0..rounds(cursor, &operands)? {
-            let qubits: Vec<u32> = operands.iter().map(|operand| operand.wire(round)).collect();
-            check_qubits(cursor, &gate, &qubits)?;
-        }
+        check_operands(cursor, &gate, &operands)?;
+        self.pairs.add_call(&gate, &operands);
         Ok(Statement::call(
             &gate,
             &arguments,
@@ -174,17 +208,24 @@ impl StatementReader<'_, '_> {
             head += &duration(cursor)?;
         }
         let mut operands = self.registers.qubit_list(cursor, self.symbols)?;
-        if operands.is_empty() {
-            operands = (0..self.registers.count(Holds::Qubits))
-                .map(Operand::Wire)
-                .collect::<Operands>();
+        let is_bare = operands.is_empty();
+        if is_bare {
+            let [qubits, _] = self.registers.everything();
+            operands = qubits.wires().map(Operand::Wire).collect::<Operands>();
         }
         let names = comma_list(operands.iter().map(|operand| self.registers.text(operand)));
-        Ok(Statement {
-            text: format!("{head} {names};"),
+        let mut statement = Statement {
             operands: operands.to_vec(),
-            gates: Vec::new(),
-        })
+            ..Statement::default()
+        };
+        // A list of hardware qubits would leave some out, and bring idle ones into the circuit.
+        if is_bare && self.registers.has_hardware_qubits() {
+            statement.reworded = vec![(head.len()..head.len(), format!(" {names}"))];
+            statement.text = head + ";";
+        } else {
+            statement.text = format!("{head} {names};");
+        }
+        Ok(statement)
     }
 
     /// Reads `if(register==value) statement`.
@@ -204,7 +245,7 @@ impl StatementReader<'_, '_> {
         let mut statement = Statement {
             text,
             operands: vec![bits],
-            gates: Vec::new(),
+            ..Statement::default()
         };
         statement.append(self.statement(cursor)?);
         Ok(statement)
@@ -277,6 +318,28 @@ impl StatementReader<'_, '_> {
         statement.text.push_str(" }");
         Ok(())
     }
+}
+
+/// Whether the next statement begins with bits, and not with a gate that has their name.
+pub(super) fn begins_with_bits(cursor: &Cursor, registers: &Registers) -> bool {
+    cursor.version == Version::Three
+        && registers.holds(cursor.text()) == Some(Holds::Bits)
+        && !matches!(
+            cursor.peek_second(),
+            Token::Name | Token::HardwareQubit | Token::OpenRound
+        )
+}
+
+/// Checks that each repetition of a call of `gate` has the qubits that it takes.
+pub(super) fn check_operands(
+    cursor: &Cursor,
+    gate: &Definition,
+    operands: &[Operand],
+) -> Result<()> {
+    (0..rounds(cursor, operands)?).try_for_each(|round| {
+        let qubits: Vec<u32> = operands.iter().map(|operand| operand.wire(round)).collect();
+        check_qubits(cursor, gate, &qubits)
+    })
 }
 
 /// A list of wires has no spelling of its own, so a statement that needs one is copied instead.

@@ -4,16 +4,20 @@
 //! it names, and every wire that it could touch. All classical variables count as one more wire, so
 //! these statements keep their order.
 
-use rustc_hash::FxHashMap;
+use std::sync::Arc;
 
-use super::expression::Names;
+use super::definition::Definition;
+use super::expression::{Meaning, Value, whole_number};
 use super::lexer::{Cursor, Token};
+use super::loops::{self, Loops};
 use super::modifier::Modifier;
+use super::namespace::{Namespace, Reach, Role};
+use super::pairs::PairFinder;
 use super::registers::{Holds, Operand, Registers, VARIABLES};
 use super::scope::Scope;
-use super::statement::{Statement, StatementReader};
-use super::{Result, Version};
-use crate::real::Function;
+use super::statement::{Statement, StatementReader, check_operands};
+use super::{Result, Version, is_among};
+use crate::real::{Function, Rational, Real};
 
 const TYPES: &str = "bit creg qubit qreg bool int uint float angle complex array duration stretch";
 const QUALIFIERS: &str = "const input output readonly mutable extern";
@@ -22,38 +26,106 @@ const VERBS: &str = "measure reset barrier delay nop break continue return end";
 const VALUES: &str = "true false pi π tau τ euler ℇ im dt ns us µs μs ms s dim JOB_shotnum \
     durationof sizeof ceiling floor mod pow popcount rotl rotr real imag sign conj";
 
-fn is_among(words: &str, word: &str) -> bool {
-    words.split_ascii_whitespace().any(|listed| listed == word)
+/// Whether `name` is a constant, a function, a unit or a type of the language.
+pub(super) fn is_built_in(name: &str) -> bool {
+    Function::named(name).is_some() || is_among(TYPES, name) || is_among(VALUES, name)
 }
 
-/// What the use of a classical name can touch, besides the variables.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Reach {
-    Nothing,
-    /// It is a subroutine, or an alias that is only known when the program runs.
-    Everything,
+/// What `name` means if no constant's value is relied on.
+fn without_values(namespace: &Namespace, name: &str) -> Meaning {
+    match namespace.meaning(name) {
+        Meaning::Number(_) => Meaning::Other,
+        meaning => meaning,
+    }
 }
 
-/// The classical names declared so far, in any scope.
-pub(super) type Variables<'a> = FxHashMap<&'a str, Reach>;
+/// Takes a pair of round brackets and all between them, if one is next.
+fn skip_brackets(cursor: &mut Cursor) -> Option<()> {
+    let mut depth = u32::from(cursor.accept(Token::OpenRound));
+    while depth > 0 {
+        match cursor.peek() {
+            Token::OpenRound => depth += 1,
+            Token::CloseRound => depth -= 1,
+            Token::Semicolon | Token::End => return None,
+            _ => {}
+        }
+        cursor.take();
+    }
+    Some(())
+}
+
+/// Whether qubits follow the name at `cursor` and its arguments.
+fn has_operands(mut cursor: Cursor) -> bool {
+    cursor.take();
+    skip_brackets(&mut cursor);
+    matches!(cursor.peek(), Token::Name | Token::HardwareQubit)
+}
+
+/// A statement as it was written.
+pub(super) struct Copy<'a> {
+    pub statement: Statement,
+    /// The first name that it declares.
+    pub declared: Option<&'a str>,
+    /// Whether it names something that a result does not have at its top.
+    pub needs_its_place: bool,
+}
 
 /// Copies one statement.
 pub(super) struct Copier<'r, 'a> {
-    pub registers: &'r mut Registers<'a>,
-    pub scope: &'r Scope<'a>,
-    pub symbols: Names<'r>,
-    pub variables: &'r mut Variables<'a>,
-    pub copy: Statement,
+    registers: &'r mut Registers<'a>,
+    scope: &'r Scope<'a>,
+    namespace: &'r mut Namespace<'a>,
+    pairs: &'r mut PairFinder,
+    copy: Statement,
+    declared: Option<&'a str>,
+    needs_its_place: bool,
+    loops: Loops<'a>,
     /// Inside a subroutine, whose parameters may have the names of registers.
-    pub is_in_subroutine: bool,
+    is_in_subroutine: bool,
 }
 
-impl<'a> Copier<'_, 'a> {
-    pub fn read(mut self, cursor: &mut Cursor<'a>) -> Result<Statement> {
+impl<'r, 'a> Copier<'r, 'a> {
+    pub fn new(
+        registers: &'r mut Registers<'a>,
+        scope: &'r Scope<'a>,
+        namespace: &'r mut Namespace<'a>,
+        pairs: &'r mut PairFinder,
+    ) -> Self {
+        Copier {
+            registers,
+            scope,
+            namespace,
+            pairs,
+            copy: Statement::default(),
+            declared: None,
+            needs_its_place: false,
+            loops: Loops::default(),
+            is_in_subroutine: false,
+        }
+    }
+
+    pub fn read(mut self, cursor: &mut Cursor<'a>) -> Result<Copy<'a>> {
         self.copy.operands.push(Operand::Wire(VARIABLES));
         self.statement(cursor)?;
         self.copy.text.truncate(self.copy.text.trim_end().len());
-        Ok(self.copy)
+        Ok(Copy {
+            statement: self.copy,
+            declared: self.declared,
+            needs_its_place: self.needs_its_place,
+        })
+    }
+
+    /// Runs `inner` in a scope of its own.
+    fn scoped(&mut self, inner: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+        self.namespace.open_block();
+        let outcome = inner(self);
+        self.namespace.close_block();
+        outcome
+    }
+
+    /// The gate called `name`, unless a subroutine hides it.
+    fn gate_named(&self, name: &str) -> Option<&'r Arc<Definition>> {
+        (self.scope.get(name)).filter(|_| !self.namespace.is_subroutine(name))
     }
 
     fn statement(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
@@ -71,20 +143,28 @@ impl<'a> Copier<'_, 'a> {
         );
         match word {
             "barrier" | "delay" => self.pause(cursor),
-            _ if is_call && self.scope.get(word).is_some() => self.call(cursor),
+            _ if is_call && self.gate_named(word).is_some() => self.call(cursor),
             "if" => self.branches(cursor),
             _ if cursor.version == Version::Two => self.simple(cursor),
             "ctrl" | "negctrl" | "inv" | "pow" => self.call(cursor),
             "{" => self.block(cursor),
             "#" | "pragma" => self.pragma(cursor),
             "while" | "switch" | "box" | "case" | "default" => self.headed(cursor),
-            "for" => self.for_loop(cursor),
-            "def" => self.subroutine(cursor),
+            "for" => self.scoped(|copier| copier.for_loop(cursor)),
+            "def" => self.scoped(|copier| copier.subroutine(cursor)),
             "cal" | "defcalgrammar" => self.pulses(cursor),
             "defcal" => Err(cursor.refuse("`defcal` is not supported: it redefines a gate")),
             "let" | "extern" => {
                 self.take(cursor)?;
-                self.declare(cursor, Reach::Everything)?;
+                let is_alias = word == "let";
+                self.declare(
+                    cursor,
+                    if is_alias {
+                        Role::Alias
+                    } else {
+                        Role::Subroutine
+                    },
+                )?;
                 self.rest(cursor)
             }
             _ if is_among(TYPES, word) || is_among(QUALIFIERS, word) => {
@@ -100,7 +180,7 @@ impl<'a> Copier<'_, 'a> {
         let word = cursor.text();
         if cursor.peek() != Token::Name {
             return Err(cursor.unexpected("a statement"));
-        } else if (self.symbols)(word).is_some() {
+        } else if matches!(self.namespace.role(word), Some(Role::Number(_))) {
             let cause =
                 format!("assigning to `{word}`, a constant or a parameter, is not supported");
             return Err(cursor.refuse(cause));
@@ -110,23 +190,17 @@ impl<'a> Copier<'_, 'a> {
         {
             return Err(cursor.refuse(format!("unknown gate `{word}`")));
         }
+        // A loop's variable may be assigned to, and a subroutine may be called as a gate is.
+        let has_qubits = self.namespace.is_subroutine(word) && has_operands(cursor.clone());
+        self.pairs.pairs.has_unknown |= self.loops.has(word) || has_qubits;
         self.rest(cursor)
     }
 
     /// Quantinuum's files call classical functions that they do not declare.
     fn is_foreign_call(&self, cursor: &Cursor<'a>) -> bool {
-        if cursor.version != Version::Two || cursor.peek_second() != Token::OpenRound {
-            return false;
-        }
-        let mut ahead = cursor.clone();
-        while !matches!(
-            ahead.peek(),
-            Token::CloseRound | Token::Semicolon | Token::End
-        ) {
-            ahead.take();
-        }
-        ahead.take();
-        ahead.peek() != Token::Name
+        cursor.version == Version::Two
+            && cursor.peek_second() == Token::OpenRound
+            && !has_operands(cursor.clone())
     }
 
     fn pause(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
@@ -144,8 +218,11 @@ impl<'a> Copier<'_, 'a> {
         if !self.is_in_subroutine {
             self.check_call(cursor.clone())?;
         }
+        if self.find_pairs(cursor.clone()).is_none() {
+            self.pairs.pairs.has_unknown = true;
+        }
         let mut is_modified = false;
-        while cursor.peek() == Token::Name && self.scope.get(cursor.text()).is_none() {
+        while cursor.peek() == Token::Name && self.gate_named(cursor.text()).is_none() {
             if !is_among("ctrl negctrl inv pow", cursor.text()) {
                 return Err(cursor.refuse(format!("unknown gate `{}`", cursor.text())));
             }
@@ -163,7 +240,8 @@ impl<'a> Copier<'_, 'a> {
         let mut reader = StatementReader {
             registers: self.registers,
             scope: self.scope,
-            symbols: &|_| None,
+            symbols: &|name| without_values(self.namespace, name),
+            pairs: &mut PairFinder::default(),
         };
         match reader.call(&mut cursor) {
             Err(error) if !cursor.was_not_flat() => Err(error),
@@ -171,15 +249,77 @@ impl<'a> Copier<'_, 'a> {
         }
     }
 
+    /// Notes the pairs of a call, for each turn of the loops around it. `None` if they are not known.
+    fn find_pairs(&mut self, mut cursor: Cursor<'a>) -> Option<()> {
+        let mut modifiers = Vec::new();
+        while self.gate_named(cursor.text()).is_none() {
+            let word = cursor.take();
+            modifiers.push(match word {
+                "ctrl" | "negctrl" => {
+                    let names = &|name: &str| self.namespace.meaning(name);
+                    let count = cursor.bracketed(|it| whole_number(it, names)).ok()?;
+                    let count = u16::try_from(*count.first().unwrap_or(&1)).ok()?.into();
+                    let on_zero = false;
+                    Modifier::Control { count, on_zero }
+                }
+                // Whatever the power is, it acts on no more than its qubits.
+                "pow" => skip_brackets(&mut cursor).map(|()| Modifier::Root(Real::default()))?,
+                _ => Modifier::Inverse,
+            });
+            let may_go_on = modifiers.len() <= super::limits::MAX_NESTING as usize;
+            (cursor.accept(Token::At) && may_go_on).then_some(())?;
+        }
+        let gate = self.gate_named(cursor.take())?.clone();
+        let gate = (modifiers.into_iter().rev()).fold(gate, |gate, it| it.apply(gate));
+        if gate.qubits < 2 {
+            return Some(());
+        }
+        skip_brackets(&mut cursor)?;
+        let mut ahead = cursor.clone();
+        let mut has_loop_variable = false;
+        while !matches!(ahead.peek(), Token::Semicolon | Token::End) {
+            let name = ahead.take();
+            has_loop_variable |= self.loops.has(name);
+            if self.namespace.is_local(name) && self.registers.holds(name).is_some() {
+                return None;
+            }
+        }
+        let turns = if has_loop_variable {
+            self.loops.turns()
+        } else {
+            1
+        };
+        let length = ahead.start() - cursor.start();
+        self.pairs
+            .affords(turns.saturating_mul(length))
+            .then_some(())?;
+        (0..turns).try_for_each(|turn| {
+            let names =
+                &|name: &str| match self.loops.has(name).then(|| self.loops.value(name, turn)) {
+                    Some(Some(value)) => Meaning::Number(Value {
+                        real: Rational::from(value).into(),
+                        is_integer: true,
+                    }),
+                    _ => self.namespace.meaning(name),
+                };
+            let mut cursor = cursor.clone();
+            let operands = self.registers.peek_qubits(&mut cursor, names).ok()?;
+            check_operands(&cursor, &gate, &operands).ok()?;
+            self.pairs.add_call(&gate, &operands);
+            Some(())
+        })
+    }
+
     fn gate(&mut self, cursor: &mut Cursor<'a>, is_modified: bool) -> Result<()> {
         let gate = self.scope.used(cursor.text());
         let gate = gate.ok_or_else(|| cursor.unexpected("a gate"))?;
         self.space(cursor);
         cursor.take();
-        self.copy.text.push_str(&gate.resolved().name);
+        self.needs_its_place |= !gate.is_included(cursor.version);
+        self.copy.push_name(gate);
         self.copy.gates.push(match is_modified {
             true => Modifier::Power(1).apply(gate.clone()),
-            false => gate.resolved().clone(),
+            false => gate.clone(),
         });
         Ok(())
     }
@@ -188,7 +328,7 @@ impl<'a> Copier<'_, 'a> {
         self.headed(cursor)?;
         if cursor.text() == "else" {
             self.take(cursor)?;
-            self.statement(cursor)?;
+            self.scoped(|copier| copier.statement(cursor))?;
         }
         Ok(())
     }
@@ -202,31 +342,48 @@ impl<'a> Copier<'_, 'a> {
             (true, _) => return Err(cursor.unexpected("`(`")),
             (false, _) => self.until(cursor, Token::OpenCurly, "`{`")?,
         }
-        self.statement(cursor)
+        self.scoped(|copier| copier.statement(cursor))
     }
 
     fn for_loop(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
         self.take(cursor)?;
-        self.typed_name(cursor)?;
+        // Any other type could round or wrap the values.
+        let is_plain = cursor.peek_second() != Token::OpenSquare;
+        let (is_signed, is_unsigned) = (cursor.text() == "int", cursor.text() == "uint");
+        let variable = self.typed_name(cursor)?;
         if cursor.text() != "in" {
             return Err(cursor.unexpected("`in`"));
         }
         self.take(cursor)?;
+        let values = loops::values(cursor.clone(), &|name| self.namespace.meaning(name));
+        let fits = |value: &i64| {
+            let is_small = (0..2).contains(value) || is_plain && i32::try_from(*value).is_ok();
+            is_small && (is_signed || is_unsigned && *value >= 0)
+        };
+        let values = values.filter(|values| values.iter().all(fits));
         let is_named = cursor.peek() == Token::Name;
         self.item(cursor)?;
         if is_named && cursor.peek() == Token::OpenSquare {
             self.item(cursor)?;
         }
-        self.statement(cursor)
+        let outer = self.loops.0.len();
+        self.loops.0.extend(values.map(|values| (variable, values)));
+        self.statement(cursor)?;
+        self.loops.0.truncate(outer);
+        Ok(())
     }
 
     fn subroutine(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
         self.is_in_subroutine = true;
         self.take(cursor)?;
-        self.declare(cursor, Reach::Everything)?;
+        self.declare(cursor, Role::Subroutine)?;
+        let mut depth = 0;
         while cursor.peek() != Token::OpenCurly {
-            if cursor.peek() == Token::Name && !self.is_known(cursor.text()) {
-                self.variables.insert(cursor.text(), Reach::Nothing);
+            let (token, word) = (cursor.peek(), cursor.text());
+            depth += i64::from(token == Token::OpenSquare) - i64::from(token == Token::CloseSquare);
+            let is_parameter = depth == 0 && !is_among(TYPES, word) && !is_among(QUALIFIERS, word);
+            if token == Token::Name && (is_parameter || !self.is_known(word)) {
+                self.namespace.declare(cursor, Role::Variable)?;
             }
             self.take(cursor)?;
         }
@@ -234,11 +391,13 @@ impl<'a> Copier<'_, 'a> {
     }
 
     fn block(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
-        self.take(cursor)?;
-        while cursor.peek() != Token::CloseCurly {
-            self.statement(cursor)?;
-        }
-        self.take(cursor)
+        self.scoped(|copier| {
+            copier.take(cursor)?;
+            while cursor.peek() != Token::CloseCurly {
+                copier.statement(cursor)?;
+            }
+            copier.take(cursor)
+        })
     }
 
     /// Code in another language, which may do anything.
@@ -285,24 +444,27 @@ impl<'a> Copier<'_, 'a> {
     }
 
     /// A type, and the name that it declares.
-    fn typed_name(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
+    fn typed_name(&mut self, cursor: &mut Cursor<'a>) -> Result<&'a str> {
         while is_among(TYPES, cursor.text())
             || is_among(QUALIFIERS, cursor.text())
             || cursor.peek() == Token::OpenSquare
         {
             self.item(cursor)?;
         }
-        self.declare(cursor, Reach::Nothing)
+        let name = cursor.text();
+        self.declare(cursor, Role::Variable).map(|()| name)
     }
 
-    fn declare(&mut self, cursor: &mut Cursor<'a>, reach: Reach) -> Result<()> {
+    fn declare(&mut self, cursor: &mut Cursor<'a>, role: Role) -> Result<()> {
+        let name = cursor.text();
         if cursor.peek() != Token::Name {
             return Err(cursor.unexpected("a name"));
+        } else if matches!(role, Role::Subroutine) && self.scope.defines(name) {
+            return Err(cursor.refuse(format!("the name `{name}` is declared twice")));
         }
-        let known = self.variables.entry(cursor.text()).or_insert(reach);
-        if reach == Reach::Everything {
-            *known = reach;
-        }
+        self.pairs.pairs.has_unknown |= self.loops.has(name);
+        self.namespace.declare(cursor, role)?;
+        self.declared.get_or_insert(name);
         self.take(cursor)
     }
 
@@ -340,9 +502,15 @@ impl<'a> Copier<'_, 'a> {
 
     fn name(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
         let name = cursor.text();
-        if self.variables.get(name) == Some(&Reach::Everything) {
+        if self.namespace.reach(name) == Some(Reach::Everything) {
             self.touch_everything();
         }
+        if !is_built_in(name) && !is_among(VERBS, name) {
+            self.namespace.note_use(cursor);
+        }
+        let role = self.namespace.role(name);
+        self.needs_its_place |= !self.namespace.is_local(name)
+            && !matches!(role, None | Some(Role::Number(_) | Role::Hoisted));
         if name == "durationof" {
             self.take(cursor)?;
             self.take(cursor)?;
@@ -354,25 +522,33 @@ impl<'a> Copier<'_, 'a> {
             .holds(name)
             .filter(|_| !self.is_in_subroutine)
         {
-            let operand = self.registers.widest_operand(cursor.clone(), holds)?;
-            self.copy.operands.push(operand);
+            // The register is fenced even where a local name hides it, as not all readers have scopes.
+            let operand = match self.widest_operand(cursor, holds) {
+                Err(_) if self.namespace.is_local(name) => self.registers.whole(cursor.clone()),
+                operand => operand,
+            };
+            self.copy.operands.push(operand?);
         } else if !self.is_known(name) && !self.is_foreign_call(cursor) {
             return Err(cursor.refuse(format!("unknown name `{name}`")));
         }
         self.take(cursor)
     }
 
+    fn widest_operand(&mut self, cursor: &Cursor<'a>, holds: Holds) -> Result<Operand> {
+        let names = &|name: &str| without_values(self.namespace, name);
+        (self.registers).widest_operand(cursor.clone(), holds, names)
+    }
+
     fn is_declared(&self, name: &str) -> bool {
-        self.variables.contains_key(name) || self.registers.holds(name).is_some()
+        self.namespace.reach(name).is_some() || self.registers.holds(name).is_some()
     }
 
     fn is_known(&self, name: &str) -> bool {
         self.is_declared(name)
-            || (self.symbols)(name).is_some()
-            || Function::named(name).is_some()
-            || [TYPES, QUALIFIERS, VERBS, VALUES]
-                .iter()
-                .any(|words| is_among(words, name))
+            || self.namespace.role(name).is_some()
+            || is_built_in(name)
+            || is_among(QUALIFIERS, name)
+            || is_among(VERBS, name)
     }
 
     fn touch_everything(&mut self) {
@@ -385,9 +561,7 @@ impl<'a> Copier<'_, 'a> {
                 return Err(cursor.unexpected("the rest of the statement"));
             }
             Token::HardwareQubit => {
-                let operand = self
-                    .registers
-                    .widest_operand(cursor.clone(), Holds::Qubits)?;
+                let operand = self.widest_operand(cursor, Holds::Qubits)?;
                 self.copy.operands.push(operand);
             }
             _ => {}

@@ -7,8 +7,10 @@ use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
 use super::Version;
+use super::dialect::Dialect;
 use super::fences::statement_number;
 use super::frame::Frame;
+use super::lexer::{Cursor, Token};
 use super::registers::{Form, Holds, Register};
 use crate::{Angle, Circuit, Gate, GateSet, Kind};
 
@@ -56,26 +58,45 @@ pub fn write_qasm(
 /// The qubits that the file must name, and that no statement of `circuit` does: those that the frame
 /// keeps busy, and the highest hardware qubit, since a file without declarations is only that wide.
 fn unnamed_qubits(frame: &Frame, circuit: &Circuit, qubits: usize) -> BTreeSet<u32> {
-    let is_hardware = (frame.registers.iter()).any(|register| register.form == Form::Hardware);
-    let highest = (qubits as u32).checked_sub(1).filter(|_| is_hardware);
-    let busy = &frame.manner.busy;
-    let mut unnamed: BTreeSet<u32> = (busy.iter().copied().chain(highest))
+    let is_named = |wire: &u32| (frame.texts.statements.iter()).any(|text| names(text, *wire));
+    let highest = (qubits as u32).checked_sub(1);
+    let highest = highest.filter(|wire| frame.has_hardware_qubits() && !is_named(wire));
+    let mut unnamed: BTreeSet<u32> = (frame.manner.busy.iter().copied().chain(highest))
         .filter(|&wire| (wire as usize) < qubits)
         .collect();
-    // A copied statement has the wire of the variables, and may fence qubits that it does not name.
-    let has_copies = frame.wire_name(circuit.wires.saturating_sub(1)).is_none();
-    for gate in &circuit.gates {
+    for gate in circuit.gates.iter().filter(|gate| gate.op.kind.is_gate()) {
         if unnamed.is_empty() {
             break;
         }
-        let names_its_qubits = gate.op.kind == Kind::FENCE && !has_copies;
         for wire in gate.wires() {
-            if gate.op.kind.is_gate() || names_its_qubits && busy.binary_search(wire).is_err() {
-                unnamed.remove(wire);
-            }
+            unnamed.remove(wire);
         }
     }
     unnamed
+}
+
+/// Whether `statement` names the hardware qubit `wire`, other than in a pragma or an annotation.
+fn names(statement: &str, wire: u32) -> bool {
+    let is_remark = |line: &&str| line.starts_with(['#', '@']) || line.starts_with("pragma");
+    statement.lines().filter(|it| !is_remark(it)).any(|line| {
+        let mut cursor = Cursor::new(line);
+        std::iter::from_fn(|| (cursor.peek() != Token::End).then(|| cursor.take()))
+            .any(|token| token.strip_prefix('$').and_then(|it| it.parse().ok()) == Some(wire))
+    })
+}
+
+/// Braket has one name for `p` and `u1`, and one for `cp` and `cu1`, which are read as the second.
+/// Where that would not give `gate` back, this is the definition of its own name.
+fn own_definition(frame: &Frame, gate_set: &GateSet, gate: &Gate) -> Option<&'static str> {
+    if frame.manner.dialect != Dialect::Braket {
+        return None;
+    }
+    let (twin, definition) = match gate_set.name(gate.op.kind) {
+        "p" => ("u1", "gate p(a) q0 { phaseshift(a) q0; }"),
+        "cp" => ("cu1", "gate cp(a) q0,q1 { cphaseshift(a) q0,q1; }"),
+        _ => return None,
+    };
+    (gate.op.angle.is_zero() || gate_set.routes().has(twin)).then_some(definition)
 }
 
 struct Writer<'a> {
@@ -90,12 +111,26 @@ impl<'a> Writer<'a> {
     fn header(&mut self, circuit: &Circuit) -> io::Result<()> {
         let version = self.frame.version;
         let number = if version == Version::Two { 2 } else { 3 };
-        writeln!(self.text, "OPENQASM {number}.0;")?;
+        let minor = self.frame.findings.minor_version;
+        writeln!(self.text, "OPENQASM {number}.{minor};")?;
         let manner = &self.frame.manner;
         if let Some(file) = manner.dialect.include_file(version) {
             writeln!(self.text, "include \"{file}\";")?;
         }
-        for (declaration, position) in self.frame.declarations.iter().zip(0..) {
+        let declarations = &self.frame.texts.declarations;
+        if manner.dialect == Dialect::Braket {
+            let own = |gate| own_definition(self.frame, self.gate_set, gate);
+            for definition in BTreeSet::from_iter(circuit.gates.iter().filter_map(own)) {
+                let head = definition.split_inclusive('(').next().unwrap_or_default();
+                let written = |(text, position): (&String, u32)| {
+                    text.starts_with(head) && !manner.unwritten.contains(&position)
+                };
+                if !declarations.iter().zip(0..).any(written) {
+                    writeln!(self.text, "{definition}")?;
+                }
+            }
+        }
+        for (declaration, position) in declarations.iter().zip(0..) {
             if !manner.unwritten.contains(&position) {
                 writeln!(self.text, "{declaration}")?;
             }
@@ -141,13 +176,21 @@ impl<'a> Writer<'a> {
             Kind::PLACEHOLDER => {}
             Kind::FENCE if gate.op.angle.is_zero() => {}
             Kind::FENCE => {
-                let statement = self.frame.statements.get(statement_number(&gate.op)?)?;
+                let statement = self
+                    .frame
+                    .texts
+                    .statements
+                    .get(statement_number(&gate.op)?)?;
                 self.text.extend_from_slice(statement.as_bytes());
                 self.text.push(b'\n');
             }
             _ if !self.gate_set.admits(gate) => return None,
             kind => {
-                let name = self.frame.manner.dialect.spelling(self.gate_set.name(kind));
+                let name = self.gate_set.name(kind);
+                let name = match own_definition(self.frame, self.gate_set, gate) {
+                    Some(_) => name,
+                    None => self.frame.manner.dialect.spelling(name),
+                };
                 self.text.extend_from_slice(name.as_bytes());
                 if self.gate_set.has_angle(kind) {
                     self.angle(&gate.op.angle);

@@ -186,6 +186,11 @@ impl Real {
 
     /// The value with `arguments` in place of the parameters.
     pub fn substitute(&self, arguments: &[Real]) -> Result<Real, RealError> {
+        self.substitute_freely(arguments)?.bounded()
+    }
+
+    /// As [`Real::substitute`], with no limit on bits: for a phase, which no file has to hold.
+    pub fn substitute_freely(&self, arguments: &[Real]) -> Result<Real, RealError> {
         let mut sum = Real::from(self.rational.clone());
         for (atom, coefficient) in &self.terms {
             let term = match atom {
@@ -195,7 +200,7 @@ impl Real {
             };
             sum = if sum.is_zero() { term } else { &sum + &term };
         }
-        sum.bounded()
+        Ok(sum)
     }
 
     /// The value, rounded. Each symbol stands for an arbitrary but fixed number between 0 and 1.

@@ -175,7 +175,11 @@ fn write_term(f: &mut Formatter, atom: &Atom, factor: &Rational, version: Versio
 fn write_formula(f: &mut Formatter, formula: &Formula, version: Version) -> fmt::Result {
     let name = formula.function.spelling(version);
     let operand = |position: usize| formula.operands[position].text(version);
+    let is_euler = formula.function == Function::Exp
+        && formula.operands[0].as_rational() == Some(&Rational::ONE);
     match formula.function.arity() {
+        // Qiskit's reader of OpenQASM 3 has the constant and no functions.
+        1 if is_euler && version == Version::Three => f.write_str("euler"),
         1 => write!(f, "{name}({})", operand(0)),
         _ => write!(f, "(({}){name}({}))", operand(0), operand(1)),
     }

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail, ensure};
-use regraft_circuit::{Coupling, read_qasm};
+use regraft_circuit::{Coupling, read_input};
 
 use super::subject::Subject;
 use super::{CouplingChoice, Session};
@@ -117,7 +117,7 @@ impl InputFile {
         let path = self.path.display();
         let text = files::read(&self.path).with_context(|| format!("cannot read {path}"))?;
         let began = Instant::now();
-        let program = read_qasm(&text, session.options.library.gate_set());
+        let program = read_input(&text, session.options.library.gate_set());
         let program = program.map_err(|error| anyhow!("{path}: {error}"))?;
         drop(text);
         let coupling = session.options.coupling.for_input(&program);
@@ -128,6 +128,7 @@ impl InputFile {
                     "{path}: it is not routed: qubits {a} and {b} share a gate, but are not coupled"
                 );
             }
+            (coupling.check_fences(&program.frame)).map_err(|error| anyhow!("{path}: {error}"))?;
         }
         let subject = Subject::new(
             self.name.clone(),

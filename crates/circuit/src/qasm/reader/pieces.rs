@@ -84,7 +84,9 @@ impl<'a> Reader<'a> {
     ) -> Option<Piece> {
         let (source, mut cursor) = (&text.as_bytes()[start..end], first.clone());
         let mut reader = Reader::new(source, first.version, self.gate_set, false);
-        reader.registers.assumed_totals = self.registers.assumed_totals;
+        if self.registers.is_complete {
+            reader.registers = self.registers.for_another_reading();
+        }
         (reader.most_gates, reader.most_calls_in_gate) = (MOST_GATES, MOST_CALLS_IN_GATE);
         while cursor.start() < beginning_end {
             reader.statement(&mut cursor).ok()?;
@@ -120,6 +122,7 @@ impl<'a> Reader<'a> {
         own.written.gates += more.written.gates;
         own.written.two_qubit += more.written.two_qubit;
         own.written.wider += more.written.wider;
+        own.has_wide_gate |= more.has_wide_gate;
         self.calls_expanded += piece.calls_expanded;
     }
 }

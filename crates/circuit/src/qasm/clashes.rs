@@ -1,0 +1,89 @@
+//! Finds the names for which a file that can be read can have no valid result.
+
+use std::sync::Arc;
+
+use super::definition::{Body, Definition, Origin};
+use super::dialect::Dialect;
+use super::namespace::Role;
+use super::reader::Reader;
+use super::standard::{STANDARD, is_included};
+use super::{Version, is_among};
+use crate::real::Function;
+
+const KEYWORDS_2: &str = "OPENQASM include qreg creg gate opaque measure reset barrier if";
+const KEYWORDS_3: &str = "OPENQASM include defcalgrammar def cal defcal gate extern box let break \
+    continue if else end return for while in switch case default nop pragma input output const \
+    readonly mutable qreg qubit creg bool bit int uint float angle complex array void duration \
+    stretch inv pow ctrl negctrl durationof delay reset measure barrier true false im";
+
+/// The offset of a declaration, and what is wrong with its name.
+pub(super) type Clash = (usize, String);
+
+impl Reader<'_> {
+    /// The first clash of a file in `dialect`, whose result needs the gates `defined`.
+    pub(super) fn first_clash(
+        &self,
+        version: Version,
+        dialect: Dialect,
+        defined: &[Arc<Definition>],
+    ) -> Option<Clash> {
+        let library = || self.gate_set.kinds().map(|kind| self.gate_set.name(kind));
+        let is_spelt = |name: &str| {
+            (library().chain(["id"])).any(|own| own == name || dialect.spelling(own) == name)
+        };
+        let defined = defined.iter().map(|gate| (gate.name.as_str(), gate));
+        let defined = rustc_hash::FxHashMap::from_iter(defined);
+        let is_in_include = |name: &str| match dialect {
+            Dialect::Braket => name == "U",
+            _ => is_included(name, version),
+        };
+        let taken = |name: &str| {
+            format!("`{name}` is also a gate that the result needs: give it another name")
+        };
+        // A file that calls gates which it neither defines nor includes means the standard include.
+        let has_include = self.has_include || self.scope.has_used_any_outer_gate();
+
+        let values = self.namespace.globals().filter_map(|(name, role, offset)| {
+            let is_function = Function::named(name)
+                .is_some_and(|it| it.spelling(version) == name && it != Function::Abs);
+            let is_needed = is_in_include(name) || is_spelt(name) || defined.contains_key(name);
+            // Braket and pytket keep gates apart from values, and so does any reader of a file that
+            // has such a clash itself.
+            let is_tolerated = dialect != Dialect::Standard
+                || has_include && is_in_include(name)
+                || self.scope.defines(name);
+            let cause = if version == Version::Three && is_among(KEYWORDS_3, name) {
+                format!("`{name}` is a keyword, and cannot be declared")
+            } else if version == Version::Three
+                && (is_function || is_among("pi π tau τ euler ℇ", name))
+            {
+                format!("`{name}` is built in, and cannot be declared again")
+            } else if is_needed && (matches!(role, Role::Subroutine) || !is_tolerated) {
+                taken(name)
+            } else {
+                return None;
+            };
+            Some((offset, cause))
+        });
+        let gates = self.own_gates.iter().filter_map(|(offset, name, gate)| {
+            let keywords = match version {
+                Version::Two => KEYWORDS_2,
+                Version::Three => KEYWORDS_3,
+            };
+            let is_kept = (defined.get(gate.name.as_str())).is_some_and(|it| Arc::ptr_eq(it, gate));
+            // An opaque gate cannot be renamed, since its name is all that it has.
+            let is_renamed_opaque = matches!(gate.body, Body::Opaque) && gate.name != *name;
+            let hides_a_library_gate =
+                gate.origin == Origin::File && STANDARD.get(name).is_none() && is_spelt(name);
+            let cause = if is_among(keywords, name) {
+                format!("`{name}` is a keyword, and cannot be a gate")
+            } else if is_kept && (is_renamed_opaque || hides_a_library_gate) {
+                taken(name)
+            } else {
+                return None;
+            };
+            Some((*offset, cause))
+        });
+        values.chain(gates).min()
+    }
+}

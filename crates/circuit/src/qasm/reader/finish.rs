@@ -1,0 +1,140 @@
+//! Makes the circuit and the frame of a file that has been read to its end.
+
+use std::sync::Arc;
+
+use super::{Cursor, Definition, Dialect, Lowered, Program, Reader, Reading, Result, Version};
+use crate::Circuit;
+use crate::qasm::definition::{Body, Wording};
+use crate::qasm::fences::Fences;
+use crate::qasm::frame::{Findings, Frame, Manner, Texts};
+use crate::qasm::limits::MAX_WIRES;
+use crate::qasm::needed::Needed;
+use crate::qasm::standard::STANDARD;
+
+type Gates = Vec<Arc<Definition>>;
+
+impl Reader<'_> {
+    pub(super) fn finish(mut self, cursor: &Cursor, minor_version: u8) -> Result<Reading> {
+        let Lowered {
+            mut gates,
+            mut fences,
+            phase,
+            written,
+            has_wide_gate,
+        } = std::mem::take(&mut self.lowered);
+        let version = cursor.version;
+        let dialect = match self.dialect {
+            Dialect::Braket if !self.scope.needs_just_the_outer_scope() => Dialect::Standard,
+            dialect => dialect,
+        };
+        if let Some((offset, name)) = self.hidden_constant.filter(|_| dialect == Dialect::Braket) {
+            let cause = format!(
+                "Braket takes the parameter `{name}` for the built-in constant, and other readers \
+                 do not: give it another name"
+            );
+            return Err(cursor.error_at(offset, cause));
+        }
+        let totals = self.registers.totals();
+        let wires = totals[0] + totals[1] + u32::from(fences.has_variables);
+        if wires > MAX_WIRES {
+            let cause = format!("the file is over the limit of {MAX_WIRES} qubits and bits");
+            return Err(cursor.error(cause));
+        }
+
+        let [own, standard] =
+            (self.definitions(&fences, version, dialect)).map_err(|error| cursor.error(error))?;
+        let declarations = |gates: &Gates, wording| -> Result<Vec<String>> {
+            let texts = gates.iter().map(|gate| gate.text(version, wording));
+            let all = self.declarations.iter().cloned().map(Ok).chain(texts);
+            (all.collect::<Result<_, _>>()).map_err(|error| cursor.error(error))
+        };
+        let mut own_declarations = declarations(&own, Wording::Own)?;
+        let has_own_phases = !fences.phases.is_empty()
+            || (self.own_gates.iter()).any(|(.., gate)| is_kept_with_a_phase(gate, &own));
+        own_declarations.append(&mut fences.phases);
+        let unwritten = (own.iter().zip(self.declarations.len() as u32..))
+            .filter_map(|(gate, position)| dialect.knows(gate).then_some(position));
+
+        let pairs = std::mem::take(&mut fences.pairs).pairs;
+        let [mut statements, standard_statements] = fences.finish(&mut gates, totals);
+        if dialect == Dialect::Braket && !self.scope.defines("cx") {
+            // Lowering leaves such a fence where the library cannot express `cx`.
+            for statement in statements.iter_mut().filter(|it| it.starts_with("cx ")) {
+                statement.replace_range(.."cx".len(), dialect.spelling("cx"));
+            }
+        }
+        let texts = Texts {
+            declarations: own_declarations,
+            statements,
+        };
+        let standard_texts = Texts {
+            declarations: declarations(&standard, Wording::Standard)?,
+            statements: standard_statements,
+        };
+        let findings = Findings {
+            minor_version,
+            standard_texts: (standard_texts != texts).then_some(standard_texts),
+            has_own_phases,
+            has_wide_gate,
+            pairs,
+        };
+
+        let clash = self.first_clash(version, dialect, &own);
+        let mut busy = Vec::from_iter(self.busy.into_iter().filter(|_| dialect == Dialect::Braket));
+        busy.sort_unstable();
+        gates.shrink_to_fit();
+        let frame = Frame {
+            version,
+            registers: self.registers.list,
+            texts,
+            written,
+            manner: Manner {
+                dialect,
+                unwritten: unwritten.collect(),
+                busy,
+                annotations: self.annotations,
+            },
+            findings,
+        };
+        let circuit = Circuit { wires, gates };
+        Ok(Reading {
+            program: Program { circuit, frame },
+            phase: phase.total(),
+            clash: clash.map(|(offset, cause)| cursor.error_at(offset, cause)),
+        })
+    }
+
+    /// The definitions that the fences and the library's gates need, in the file's own wording and in
+    /// the standard one.
+    fn definitions(
+        &self,
+        fences: &Fences,
+        version: Version,
+        dialect: Dialect,
+    ) -> Result<[Gates; 2], String> {
+        let native =
+            || (self.gate_set.kinds()).filter_map(|it| STANDARD.get(self.gate_set.name(it)));
+        let kept = || fences.named.iter().chain(&fences.named_by_phases);
+        let preferring = |is_wanted: &dyn Fn(&Arc<Definition>) -> bool| {
+            let mut needed = Needed::new(version, dialect, Wording::Own);
+            let own = self.own_gates.iter().map(|(.., gate)| gate);
+            own.filter(|it| is_wanted(it))
+                .for_each(|it| needed.prefer(it));
+            needed
+        };
+        // A library gate keeps its standard definition unless a fence needs the file's own.
+        let of_fences = preferring(&|_| true).of(kept())?;
+        let own = preferring(&|gate| is_kept(gate, &of_fences)).of(kept().chain(native()))?;
+        let standard = Needed::new(version, dialect, Wording::Standard);
+        Ok([own, standard.of(fences.named.iter().chain(native()))?])
+    }
+}
+
+/// Whether `gate` is an alias, and the definition that it was written with is among `needed`.
+fn is_kept(gate: &Definition, needed: &Gates) -> bool {
+    matches!(&gate.body, Body::Alias { written, .. } if needed.iter().any(|it| Arc::ptr_eq(it, written)))
+}
+
+fn is_kept_with_a_phase(gate: &Definition, needed: &Gates) -> bool {
+    matches!(&gate.body, Body::Alias { phase, .. } if !phase.is_zero()) && is_kept(gate, needed)
+}
