@@ -82,8 +82,8 @@ impl Coupling {
         }
         // No router leaves a Toffoli gate, whose own pairs make a triangle.
         let may_be_routed = |pairs: &Coupling| match frame.has_wide_gate() {
-            true => pairs.could_be_a_grid(),
-            false => pairs.could_be_a_device(),
+            true => pairs.could_be_a_device(),
+            false => pairs.could_be_a_chip(),
         };
         let first = circuit.gates.get(..FIRST_GATES).map(Coupling::of_gates);
         if first.is_some_and(|pairs| !pairs.pairs.is_empty() && !may_be_routed(&pairs)) {
@@ -102,7 +102,7 @@ impl Coupling {
 
     /// Whether there are some pairs, no qubit has more than four neighbours, and no three qubits form
     /// a triangle.
-    fn could_be_a_grid(&self) -> bool {
+    pub fn could_be_a_device(&self) -> bool {
         let is_plain = |all: &Vec<u32>| {
             all.len() <= MAX_GRID_NEIGHBOURS
                 && !(all.iter()).any(|&a| all.iter().any(|&b| self.allows(a, b)))
@@ -112,7 +112,7 @@ impl Coupling {
 
     /// Whether these could be some of the pairs of a device that lacks others: a star, or a chip whose
     /// couplers join near neighbours.
-    pub fn could_be_a_device(&self) -> bool {
+    fn could_be_a_chip(&self) -> bool {
         let neighbours = self.neighbours();
         match neighbours.values().map(Vec::len).max() {
             None => false,

@@ -40,10 +40,7 @@ fn a_qubit_that_had_a_gate_keeps_one_for_braket() {
 
 #[test]
 fn a_file_that_braket_could_not_read_gets_the_standard_include() {
-    for body in [
-        "cx q[0], q[1]; if (b) si q[0];",
-        "U(1,2,3) q[0];",
-    ] {
+    for body in ["cx q[0], q[1]; if (b) si q[0];", "U(1,2,3) q[0];"] {
         let text = result(
             &format!("OPENQASM 3; qubit[2] q; bit b; {body}"),
             &GateSet::nam(),
