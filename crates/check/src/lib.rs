@@ -24,13 +24,21 @@ mod shape;
 mod shelf;
 mod slots;
 
+use regraft_circuit::Circuit;
+
 pub use checker::{CheckedRewrite, Checker};
 pub use chosen::{Chosen, Sketch};
 pub use error::{CheckError, Difference, Invalid, Mismatch};
 pub use ledger::{Added, Boundary, DiffIx, EdgeId, Ledger, PREFETCH_DIFFS, RewriteIx};
 pub use proof::{
-    Draft, Numbered, Numbering, ProofError, RuleUse, Spliced, Summary, Verified, bridge_header,
-    edition_for, explain, explain_lemma, is_proof_file, is_proof_for, lowering_for, proofs_in,
-    verify, verify_circuits, verify_file, write_proof,
+    Accepted, Draft, Lowered, MAX_BRIDGED_PROOFS, Numbered, Numbering, ProofError, Refused,
+    RuleUse, Spliced, Summary, Verified, bridge_header, edition_for, explain, explain_lemma,
+    is_proof_file, is_proof_for, judge, lowering_for, proof_count, proofs_in, verify,
+    verify_circuits, write_proof,
 };
 pub use shelf::{Key, MemoryShelf, Shelf, Spill, Table};
+
+/// Checks that two circuits have the same gates, wire by wire. The wires of both must be in range.
+pub fn compare(one: &Circuit, other: &Circuit) -> Result<(), Difference> {
+    replay::Replay::new(one, 0).compare(other)
+}

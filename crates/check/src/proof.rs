@@ -11,13 +11,17 @@ mod rewrites;
 mod spelling;
 mod splice;
 mod summary;
+mod verdict;
 mod verify;
 mod write;
 
-pub use bridge::{bridge_header, is_proof_file, is_proof_for, proofs_in, verify_file};
+pub use bridge::{
+    MAX_BRIDGED_PROOFS, bridge_header, is_proof_file, is_proof_for, proof_count, proofs_in,
+};
 pub use explain::{explain, explain_lemma};
 pub use splice::{Numbered, Numbering, Spliced};
 pub use summary::{RuleUse, Summary};
+pub use verdict::{Accepted, Lowered, Refused, judge};
 pub use verify::{Verified, edition_for, lowering_for, verify, verify_circuits};
 pub use write::{Draft, write_proof};
 
@@ -42,6 +46,9 @@ pub enum ProofError {
         "the proof unpacks past its limit of 512 MiB, plus 1 KiB for each of its bytes and each input gate"
     )]
     TooLarge,
+    /// A bridge holds too many proofs.
+    #[error("the bridge holds more than {MAX_BRIDGED_PROOFS} proofs")]
+    LongBridge,
     /// The proof names another library.
     #[error("the proof was made with another rule library")]
     OtherLibrary,

@@ -3,8 +3,10 @@
 mod checkpoints;
 mod closing;
 mod counters;
+mod deadline;
 mod desk;
 mod destination;
+mod earlier;
 mod faults;
 mod fetch;
 mod inputs;
@@ -13,8 +15,10 @@ mod lockstep;
 mod manuscript;
 mod original;
 mod outcome;
+mod own_reports;
 mod presence;
 mod pursuit;
+mod readback;
 mod seal;
 #[cfg(test)]
 mod simulation;
@@ -27,6 +31,7 @@ mod track;
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use regraft_check::Checker;
@@ -35,12 +40,17 @@ use regraft_diff::Rewrite;
 use regraft_node::{Client, Cluster, Host};
 use regraft_rules::Library;
 
+use self::deadline::{Deadline, Task};
 use self::desk::Desk;
 pub use self::fetch::{fetch, fetch_circuit};
 use self::inputs::InputFile;
 pub use self::standing::Standing;
-use crate::learned;
+use self::subject::Subject;
+use crate::learned::Learned;
 use crate::report::Report;
+
+/// Rewrites to start from are checked until this part of the time has passed. The rest are not used.
+const REWRITE_CHECKS_PER_TIME: u32 = 3;
 
 /// Where a job runs.
 pub enum Place {
@@ -139,31 +149,84 @@ struct Session {
 /// An input that cannot be read is listed among the report's failures, and holds up no other. An
 /// error means that the job could not start, or that its report could not be written.
 pub async fn optimize(options: Options, standing: Arc<Standing>) -> anyhow::Result<Report> {
-    let inputs: Vec<InputFile> = inputs::list(&options.inputs, &options.out)?;
-    let checker = Arc::new(Checker::new(options.library.clone()));
-    let rewrites = options
-        .rewrites
-        .as_ref()
-        .map(|path| learned::load(path, &checker))
-        .transpose()?;
-    let session = Arc::new(Session {
-        desk: Arc::new(Desk::new(
+    let time = match options.limit {
+        Limit::Time(time) => Some(time),
+        Limit::Tries(_) => None,
+    };
+    let deadline = Arc::new(Deadline::new(standing.clone(), time));
+    let opening = deadline.clone();
+    let open = move || Session::open(options, standing, opening, time);
+    let (session, inputs, learned) = (deadline.run(Task::SmallWait, "the job began", open)).await?;
+    let report = see_through(&session, inputs, learned).await;
+    session.desk.out.sweep();
+    report
+}
+
+impl Session {
+    /// Finds the inputs, makes the output folder and loads the rewrites.
+    fn open(
+        options: Options,
+        standing: Arc<Standing>,
+        deadline: Arc<Deadline>,
+        time: Option<Duration>,
+    ) -> anyhow::Result<(Arc<Self>, Vec<InputFile>, Option<Learned>)> {
+        let inputs = inputs::list(&options.inputs, &options.out)?;
+        let checker = Arc::new(Checker::new(options.library.clone()));
+        let learned = options.rewrites.as_deref();
+        let mut learned =
+            (learned.map(|path| Learned::load(path, checker.library()))).transpose()?;
+        let goes_on = || {
+            let has_time =
+                time.is_none_or(|time| standing.elapsed() < time / REWRITE_CHECKS_PER_TIME);
+            has_time && !standing.interrupted.load(Relaxed)
+        };
+        let rewrites = learned.as_mut().map(|it| it.check(&checker, goes_on));
+        let (circuits, keeps_steps) = (inputs.len(), learned.is_some());
+        let source = |input: &InputFile| (input.name.clone(), input.path.clone());
+        let mut desk = Desk::new(
             &options.out,
-            inputs.len(),
+            circuits,
             options.threads,
-            options.rewrites.is_some(),
+            keeps_steps,
             options.force,
-        )?),
-        options,
-        checker,
-        rewrites: rewrites.unwrap_or_default(),
-        standing,
-    });
+        )?;
+        (desk.deadline, desk.sources) = (deadline, inputs.iter().map(source).collect());
+        let session = Self {
+            desk: Arc::new(desk),
+            options,
+            checker,
+            rewrites: rewrites.unwrap_or_default(),
+            standing,
+        };
+        Ok((Arc::new(session), inputs, learned))
+    }
+
+    /// Does [`InputFile::read`], unless the time for that runs out.
+    #[allow(dead_code)]
+    async fn read(self: &Arc<Self>, input: InputFile) -> anyhow::Result<(Subject, Duration)> {
+        let (session, task) = (self.clone(), Task::reading(input.gates));
+        let read = move || input.read(&session);
+        self.desk.deadline.run(task, "it was read", read).await
+    }
+}
+
+async fn see_through(
+    session: &Arc<Session>,
+    inputs: Vec<InputFile>,
+    learned: Option<Learned>,
+) -> anyhow::Result<Report> {
+    let for_rewrites = learned
+        .as_ref()
+        .map_or(Duration::ZERO, Learned::saving_time);
+    let limit = match session.options.limit {
+        Limit::Time(time) => Limit::Time(time - for_rewrites.min(time / 4)),
+        tries => tries,
+    };
     session.standing.expect(inputs.len());
-    let (mut report, outcomes) = match (&session.options.place, session.options.limit) {
+    let (mut report, outcomes) = match (&session.options.place, limit) {
         (Place::Here, Limit::Tries(tries)) => (
             Report::default(),
-            tokio::task::block_in_place(|| lockstep::run(&session, &inputs, tries)),
+            lockstep::run(session, inputs, tries).await,
         ),
         (Place::Here, Limit::Time(time)) => {
             let host = Host::in_process();
@@ -172,7 +235,7 @@ pub async fn optimize(options: Options, standing: Arc<Standing>) -> anyhow::Resu
             let (stopping, standing) = (host.clone(), session.standing.clone());
             let watch = tokio::spawn(async move { standing.halt(stopping.stopped().await) });
             let ended = timed::run(
-                &session,
+                session,
                 host.client(),
                 Some(host.libraries().clone()),
                 inputs,
@@ -184,16 +247,20 @@ pub async fn optimize(options: Options, standing: Arc<Standing>) -> anyhow::Resu
             ended?
         }
         (Place::Cluster(cluster), Limit::Time(time)) => {
-            timed::run(&session, Client::connect(cluster)?, None, inputs, time).await?
+            timed::run(session, Client::connect(cluster)?, None, inputs, time).await?
         }
         (Place::Cluster(_), Limit::Tries(_)) => {
             anyhow::bail!("a budget of tries needs a run on one machine")
         }
     };
     report.name_library(&session.options.library);
+    if !session.options.force {
+        // One may have come while the job ran.
+        own_reports::refuse_others(&session.options.out)?;
+    }
     let earnings = outcome::conclude(&mut report, outcomes, &session.options.out)?;
-    if let Some(path) = &session.options.rewrites {
-        earnings.save(path, &session.checker, &session.rewrites)?;
+    if let Some(learned) = learned {
+        learned.save(earnings, session.checker.library())?;
     }
     Ok(report)
 }

@@ -1,6 +1,9 @@
 //! Reads large files quickly, and writes files so that no reader finds a part of one, even after a
 //! power loss.
 
+mod lock;
+mod part;
+
 use std::fs::{File, Metadata, Permissions};
 use std::io::{self, BufWriter, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
@@ -11,7 +14,9 @@ use anyhow::Context;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use rustix::fs::{Advice, fadvise};
-use tempfile::TempPath;
+
+pub(crate) use self::lock::{LOCK_NAME, Lock};
+use self::part::Part;
 
 /// How much of a file one thread reads at a time.
 const PIECE_BYTES: usize = 4 << 20;
@@ -39,11 +44,12 @@ pub(crate) fn read(path: &Path) -> io::Result<Vec<u8>> {
 /// A folder that several processes may write results into.
 pub(crate) struct Folder {
     path: PathBuf,
-    lock: Mutex<Weak<File>>,
+    lock: Mutex<Weak<Lock>>,
 }
 
 impl Folder {
     pub fn new(path: &Path) -> Arc<Self> {
+        part::open(path);
         let (path, lock) = (path.into(), Mutex::default());
         Arc::new(Self { path, lock })
     }
@@ -52,18 +58,21 @@ impl Folder {
         &self.path
     }
 
-    /// Keeps other processes out while the result lives. This one's threads share the lock.
-    pub fn lock(&self) -> anyhow::Result<Arc<File>> {
+    /// Keeps other processes out while the result lives, or is `None` while one keeps this one out.
+    /// This one's threads share the lock.
+    pub fn try_lock(&self) -> anyhow::Result<Option<Arc<Lock>>> {
         let mut held = self.lock.lock();
-        if let Some(folder) = held.upgrade() {
-            return Ok(folder);
+        if let Some(lock) = held.upgrade() {
+            return Ok(Some(lock));
         }
-        let folder = File::open(&self.path);
-        let folder = Arc::new(folder.with_context(|| cannot_write(&self.path))?);
-        // A network file system may have no locks for folders.
-        let _best_effort = folder.lock();
-        *held = Arc::downgrade(&folder);
-        Ok(folder)
+        let lock = Lock::try_take(&self.path);
+        let lock = lock.with_context(|| cannot_write(&self.path.join(LOCK_NAME)))?;
+        Ok(lock.map(Arc::new).inspect(|it| *held = Arc::downgrade(it)))
+    }
+
+    /// Removes the files that threads of this process have yet to finish. It writes no more here.
+    pub fn sweep(&self) {
+        part::sweep(&self.path);
     }
 }
 
@@ -87,7 +96,7 @@ pub(crate) fn create_folder(path: &Path) -> io::Result<()> {
 /// A file that does not have its name yet. It is removed if it is dropped.
 pub(crate) struct Staged {
     /// Made at the first write, and closed between writes: a job can have thousands.
-    part: Option<TempPath>,
+    part: Option<Part>,
     path: PathBuf,
     /// The file whose mode and group it takes, if there is one.
     model: PathBuf,
@@ -110,7 +119,7 @@ impl Staged {
 
     /// Where the file is, once it has been appended to.
     pub fn part(&self) -> Option<&Path> {
-        self.part.as_deref()
+        self.part.as_ref().map(|part| &*part.path)
     }
 
     fn model(&self) -> Option<Metadata> {
@@ -118,7 +127,7 @@ impl Staged {
     }
 
     fn open(&mut self) -> io::Result<File> {
-        if let Some(part) = &self.part {
+        if let Some(part) = self.part() {
             // Not in append mode, which keeps the kernel from copying between files.
             let mut file = File::options().write(true).open(part)?;
             return file.seek(SeekFrom::End(0)).map(|_| file);
@@ -127,11 +136,7 @@ impl Staged {
         let mode = self.model().map_or(0o666, |_| 0o600);
         let mut options = File::options();
         options.write(true).create_new(true).mode(mode);
-        let (file, part) = tempfile::Builder::new()
-            .prefix(".regraft-")
-            .suffix(".part")
-            .make_in(folder_of(&self.path), |name| options.open(name))?
-            .into_parts();
+        let (file, part) = Part::create(folder_of(&self.path), &options)?;
         self.part = Some(part);
         Ok(file)
     }
@@ -152,9 +157,14 @@ impl Staged {
 
     /// Appends `source` from `offset` on. Returns how many bytes that was.
     pub fn append_file(&mut self, source: &Path, offset: u64) -> anyhow::Result<u64> {
+        self.append_piece(source, offset, u64::MAX)
+    }
+
+    /// The same, for at most `length` bytes.
+    pub fn append_piece(&mut self, source: &Path, offset: u64, length: u64) -> anyhow::Result<u64> {
         let copied = File::open(source).and_then(|mut source| {
             source.seek(SeekFrom::Start(offset))?;
-            io::copy(&mut source, &mut self.open()?)
+            io::copy(&mut source.take(length), &mut self.open()?)
         });
         copied.with_context(|| cannot_write(&self.path))
     }
@@ -223,7 +233,7 @@ impl Synced {
             let mut named = Vec::new();
             for (list, outcome) in lists.iter_mut().zip(&mut outcomes) {
                 if let Some(Staged { part, path, .. }) = list.0.next().filter(|_| outcome.is_ok()) {
-                    match part.expect("it was synced").persist(&path) {
+                    match part.expect("it was synced").path.persist(&path) {
                         Ok(()) => named.push((path, outcome)),
                         Err(failure) => *outcome = Err(failure.error).context(cannot_write(&path)),
                     }
@@ -239,6 +249,22 @@ impl Synced {
             }
         }
     }
+}
+
+/// Copies files of one folder, with their modes, to `NAME.WORD-N` for the first N that is free for all.
+pub(crate) fn set_aside<const N: usize>(
+    paths: [&Path; N],
+    word: &str,
+) -> anyhow::Result<[PathBuf; N]> {
+    let mut names = (1..).map(|n| paths.map(|it| it.with_added_extension(format!("{word}-{n}"))));
+    let free = names.find(|names| names.iter().all(|name| name.symlink_metadata().is_err()));
+    let free = free.expect("there is no end to the names");
+    let copy = |(name, path): (&PathBuf, &Path)| {
+        let mut copy = Staged::like(name, path);
+        copy.append_file(path, 0).map(|_| copy)
+    };
+    let copies: anyhow::Result<Vec<_>> = free.iter().zip(paths).map(copy).collect();
+    Staged::commit_in_order(copies?).map(|()| free)
 }
 
 /// Replaces the file at `path` with `bytes`.

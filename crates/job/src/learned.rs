@@ -6,13 +6,15 @@
 //! they are found again by their gates.
 
 use std::cmp::Reverse;
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::io::ErrorKind;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use anyhow::Context;
+use anyhow::{Context, bail, ensure};
 use indexmap::IndexMap;
+use rayon::iter::Either;
 use rayon::prelude::*;
 use regraft_check::{Checker, RewriteIx};
 use regraft_circuit::codec::{Reader, put_bytes, put_varint};
@@ -24,7 +26,12 @@ use crate::{Follower, files};
 
 const MAGIC: &[u8] = b"regraft rewrites 2\n";
 const MAGIC_WITHOUT_LEMMAS: &[u8] = b"regraft rewrites 1\n";
-const MAX_FILE_BYTES: usize = 16 << 20;
+/// The most bytes of rewrites, which leaves room in 16 MiB for the lemmas.
+const MAX_FILE_BYTES: usize = (16 << 20) - (512 << 10);
+/// No release has written a larger file.
+const MAX_READ_BYTES: u64 = 64 << 20;
+const DAMAGED: &str = "is damaged";
+const UNUSABLE: &str = "has rewrites that do not hold";
 /// One long proof must not crowd out hundreds of short ones.
 const MAX_REWRITE_BYTES: usize = 64 << 10;
 /// How many rewrites one circuit puts forward.
@@ -45,9 +52,9 @@ fn checked(checker: &Checker, rewrites: impl Iterator<Item = Rewrite>) -> Vec<Ar
 }
 
 /// Appends the lemmas that the steps of `rewrites` rest on: their text, and then their numbers.
-fn put_lemmas(out: &mut Vec<u8>, library: &Library, rewrites: &[u8]) {
-    let mut used = HashSet::new();
-    decoded(rewrites).for_each(|rewrite| used.extend(rewrite.steps().iter().map(|step| step.rule)));
+fn put_lemmas(out: &mut Vec<u8>, library: &Library, rewrites: &[Arc<Rewrite>]) {
+    let steps = rewrites.iter().flat_map(|rewrite| rewrite.steps());
+    let used = steps.map(|step| step.rule);
     let (text, numbers) = library.appendix_for(used);
     put_bytes(out, text.as_bytes());
     numbers
@@ -73,6 +80,9 @@ fn read_lemmas(
 }
 
 fn renumbered(rewrite: Rewrite, numbers: &HashMap<RuleIx, RuleIx>) -> Option<Rewrite> {
+    if numbers.is_empty() {
+        return Some(rewrite);
+    }
     let step = |step: &Step| Step {
         rule: *numbers.get(&step.rule).unwrap_or(&step.rule),
         ..*step
@@ -90,37 +100,144 @@ fn encoded(rewrite: &Rewrite) -> Option<Vec<u8>> {
     (bytes.len() <= MAX_REWRITE_BYTES).then_some(bytes)
 }
 
-/// Reads the file and checks every proof. A missing file holds nothing, and so does one that was made
-/// with another library, unless that is an earlier edition; any other kind of file is refused, so
-/// that it is not written over.
-pub(crate) fn load(path: &Path, checker: &Checker) -> anyhow::Result<Vec<Arc<Rewrite>>> {
-    let bytes = match std::fs::read(path) {
-        // Made now, so that a path that cannot be written is found before the search and not after.
-        Err(error) if error.kind() == ErrorKind::NotFound => {
-            return Earnings::default()
-                .save(path, checker, &[])
-                .map(|()| Vec::new());
-        }
-        outcome => outcome.with_context(|| format!("cannot read {}", path.display()))?,
+/// A file of rewrites, from its loading to its saving.
+pub(crate) struct Learned {
+    /// With links followed.
+    path: PathBuf,
+    /// What it held. Only those that [`Learned::check`] returns are known to be true.
+    earlier: Vec<Arc<Rewrite>>,
+    /// The hash of the file as it was read.
+    hash: blake3::Hash,
+    /// Why the file must be copied before it is replaced, if it must.
+    flaw: Option<&'static str>,
+    /// How long it took to read.
+    took: Duration,
+}
+
+/// Where `path` leads, even if nothing is there.
+fn followed(path: &Path) -> PathBuf {
+    const MOST_LINKS: usize = 40;
+
+    let next = |link: &PathBuf| Some(link.parent()?.join(link.read_link().ok()?));
+    let places = std::iter::successors(Some(path.to_owned()), next);
+    places.take(MOST_LINKS).last().expect("there is a first")
+}
+
+/// The bytes of the file. A missing one has none, and one of another kind is refused.
+fn read(path: &Path) -> anyhow::Result<Vec<u8>> {
+    let not_ours = || format!("{} is not a file of rewrites", path.display());
+    let bytes = match path.metadata() {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+        Ok(file) if !file.is_file() || file.len() > MAX_READ_BYTES => bail!(not_ours()),
+        _ => std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?,
     };
-    let body = (bytes.strip_prefix(MAGIC))
-        .or_else(|| bytes.strip_prefix(MAGIC_WITHOUT_LEMMAS))
-        .with_context(|| format!("{} is not a file of rewrites", path.display()))?;
-    let (mut reader, library) = (Reader::new(body), checker.library());
-    let edition = (reader.array().ok()).and_then(|id| library.edition(LibraryId(id)));
-    let numbers = edition.and_then(|edition| match bytes.starts_with(MAGIC) {
+    let is_ours = bytes.starts_with(MAGIC) || bytes.starts_with(MAGIC_WITHOUT_LEMMAS);
+    ensure!(is_ours || bytes.is_empty(), not_ours());
+    Ok(bytes)
+}
+
+/// The rewrites of a file for an edition of `library`, and what is wrong with it.
+fn parse(bytes: &[u8], library: &Arc<Library>) -> (Vec<Arc<Rewrite>>, Option<&'static str>) {
+    let mut reader = Reader::new(&bytes[MAGIC.len()..]);
+    let Ok(id) = reader.array() else {
+        return (Vec::new(), Some(DAMAGED));
+    };
+    let Some(edition) = library.edition(LibraryId(id)) else {
+        return (Vec::new(), Some("was made with another rule library"));
+    };
+    let numbers = match bytes.starts_with(MAGIC) {
         true => read_lemmas(&mut reader, &edition, library),
         false => Some(HashMap::new()),
-    });
-    let Some(numbers) = numbers else {
-        tracing::warn!(
-            "{} was made with another rule library, and will be replaced",
-            path.display()
-        );
-        return Ok(Vec::new());
     };
-    let rewrites = decoded(reader.rest()).filter_map(|rewrite| renumbered(rewrite, &numbers));
-    Ok(checked(checker, rewrites))
+    let Some(mut numbers) = numbers else {
+        return (Vec::new(), Some(DAMAGED));
+    };
+    numbers.retain(|then, now| then != now);
+    let (mut rewrites, mut flaw) = (Vec::new(), None);
+    while !reader.is_empty() {
+        let Ok(rewrite) = Rewrite::decode(&mut reader) else {
+            return (rewrites, Some(DAMAGED));
+        };
+        match renumbered(rewrite, &numbers) {
+            Some(rewrite) if library.may_hold_all(rewrite.after()) => rewrites.push(rewrite.into()),
+            _ => flaw = Some(UNUSABLE),
+        }
+    }
+    (rewrites, flaw)
+}
+
+impl Learned {
+    /// Reads the file. A missing or empty one is made now, so that a path that cannot be written is
+    /// found before the search and not after.
+    pub fn load(path: &Path, library: &Arc<Library>) -> anyhow::Result<Self> {
+        let (path, mut bytes) = (followed(path), read(path)?);
+        if bytes.is_empty() {
+            bytes = file_of(library, &[]);
+            files::replace(&path, &bytes)?;
+        }
+        let began = Instant::now();
+        let (earlier, flaw) = parse(&bytes, library);
+        Ok(Self {
+            hash: blake3::hash(&bytes),
+            took: began.elapsed(),
+            path,
+            earlier,
+            flaw,
+        })
+    }
+
+    /// Checks the rewrites in their order while it `goes_on`. Returns those that hold, and forgets
+    /// those that do not.
+    pub fn check(&mut self, checker: &Checker, goes_on: impl Fn() -> bool) -> Vec<Arc<Rewrite>> {
+        const AT_ONCE: usize = 64;
+
+        let (mut held, mut unchecked) = (Vec::new(), &self.earlier[..]);
+        while !unchecked.is_empty() && goes_on() {
+            let some;
+            (some, unchecked) = unchecked.split_at(unchecked.len().min(AT_ONCE));
+            let holds = |rewrite: &&Arc<Rewrite>| checker.check(Arc::clone(rewrite)).is_ok();
+            held.par_extend(some.par_iter().filter(holds).cloned());
+        }
+        if held.len() + unchecked.len() < self.earlier.len() {
+            self.flaw.get_or_insert(UNUSABLE);
+            self.earlier = [&held, unchecked].concat();
+        }
+        held
+    }
+
+    /// What to keep back for [`Learned::save`], which goes over the same rewrites as reading did.
+    pub fn saving_time(&self) -> Duration {
+        self.took
+    }
+
+    /// Writes those that earned most, and then as many of the earlier ones as still fit. A file that
+    /// holds what could not be used is copied first.
+    pub fn save(self, earnings: Earnings, library: &Arc<Library>) -> anyhow::Result<()> {
+        let bytes = file_of(library, &earnings.best_with(&self.earlier));
+        let there = read(&self.path)?;
+        let flaw = match blake3::hash(&there) == self.hash {
+            true => self.flaw,
+            false if there.is_empty() => None,
+            false => parse(&there, library).1,
+        };
+        if let Some(flaw) = flaw {
+            let [copy] = files::set_aside([&self.path], "replaced")?;
+            let (path, copy) = (self.path.display(), copy.display());
+            tracing::warn!("{path} {flaw}; it is kept as {copy}");
+        }
+        files::replace(&self.path, &bytes)?;
+        // The process is about to end, and thousands take a while to free.
+        rayon::spawn(move || drop(self));
+        Ok(())
+    }
+}
+
+/// The file for these `rewrites`.
+fn file_of(library: &Library, rewrites: &[Arc<Rewrite>]) -> Vec<u8> {
+    let mut bytes = [MAGIC, &library.listed_id().0].concat();
+    put_lemmas(&mut bytes, library, rewrites);
+    rewrites.iter().for_each(|it| it.encode(&mut bytes));
+    bytes
 }
 
 /// The rewrites as notes for the store. Each note starts with its number, since a store lists notes
@@ -185,33 +302,33 @@ impl Earnings {
         }
     }
 
-    /// Writes those that earned most, and then as many of the `earlier` ones as still fit.
-    pub fn save(
-        self,
-        path: &Path,
-        checker: &Checker,
-        earlier: &[Arc<Rewrite>],
-    ) -> anyhow::Result<()> {
-        let mut all: IndexMap<_, _> = earlier
-            .iter()
-            .filter_map(|rewrite| Some((rewrite.id(), (-1, encoded(rewrite)?))))
-            .collect();
-        all.extend(self.0);
-        let mut ranked: Vec<_> = all.values().enumerate().collect();
-        ranked.sort_by_key(|(_, (gain, _))| Reverse(*gain));
+    /// Those that earned most, and then as many of the `earlier` ones as still fit, in their order.
+    fn best_with(self, earlier: &[Arc<Rewrite>]) -> Vec<Arc<Rewrite>> {
+        // An earlier one is at hand, and a new one is decoded only if it is kept.
+        let entry = |rewrite: &Arc<Rewrite>| {
+            let bytes = encoded(rewrite)?.len();
+            Some((rewrite.id(), (-1, bytes, Either::Left(rewrite.clone()))))
+        };
+        let mut all: IndexMap<_, _> = earlier.iter().filter_map(entry).collect();
+        for (id, (gain, bytes)) in self.0 {
+            all.entry(id)
+                .or_insert((0, bytes.len(), Either::Right(bytes)))
+                .0 = gain;
+        }
+        let mut ranked: Vec<_> = all.into_values().enumerate().collect();
+        ranked.sort_by_key(|(_, (gain, ..))| Reverse(*gain));
         let mut room = MAX_FILE_BYTES;
-        let mut kept: Vec<(usize, &[u8])> = (ranked.into_iter())
-            .map_while(|(place, (_, bytes))| {
-                room = room.checked_sub(bytes.len())?;
-                Some((place, &bytes[..]))
+        let mut kept: Vec<_> = (ranked.into_iter())
+            .map_while(|(place, (_, bytes, rewrite))| {
+                room = room.checked_sub(bytes)?;
+                Some((place, rewrite))
             })
             .collect();
-        kept.sort_unstable();
-        let rewrites = Vec::from_iter(kept.into_iter().map(|(_, rewrite)| rewrite)).concat();
-        let mut bytes = [MAGIC, &checker.library().listed_id().0].concat();
-        put_lemmas(&mut bytes, checker.library(), &rewrites);
-        bytes.extend(rewrites);
-        files::replace(path, &bytes)
+        kept.sort_unstable_by_key(|&(place, _)| place);
+        let decode = |bytes: Vec<u8>| decoded(&bytes).next().map(Arc::new);
+        (kept.into_par_iter())
+            .filter_map(|(_, rewrite)| rewrite.either(Some, decode))
+            .collect()
     }
 }
 
@@ -234,14 +351,42 @@ mod tests {
         let rewrite = Arc::new(Rewrite::new(before, after, vec![step]).unwrap());
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("rewrites");
-        (Earnings::default().save(
-            &path,
-            &Checker::new(earlier),
-            std::slice::from_ref(&rewrite),
-        ))
-        .unwrap();
-        let loaded = load(&path, &Checker::new(Arc::new(later.with_lemmas()))).unwrap();
+        std::fs::write(&path, file_of(&earlier, std::slice::from_ref(&rewrite))).unwrap();
+        let later = Checker::new(Arc::new(later.with_lemmas()));
+        let loaded = (Learned::load(&path, later.library()).unwrap()).check(&later, || true);
         assert_eq!(loaded[0].id(), rewrite.id());
         assert_ne!(loaded[0].steps(), rewrite.steps());
+    }
+
+    /// The rewrite that takes one step by `rule`.
+    fn step_by(library: &Library, rule: RuleIx) -> Arc<Rewrite> {
+        let [before, after] = library.rule(rule).unwrap().instance(&[Angle::ZERO; 8]);
+        Arc::new(Rewrite::new(before, after, vec![Step { rule, anchor: 0 }]).unwrap())
+    }
+
+    #[test]
+    fn rewrites_that_there_is_no_time_to_check_are_not_used_and_not_lost() {
+        let (library, folder) = (Library::builtin(), tempfile::tempdir().unwrap());
+        let (path, checker) = (
+            folder.path().join("rewrites"),
+            Checker::new(library.clone()),
+        );
+        let file = file_of(&library, &[step_by(&library, RuleIx(0))]);
+        std::fs::write(&path, &file).unwrap();
+        let mut learned = Learned::load(&path, &library).unwrap();
+        assert!(learned.check(&checker, || false).is_empty());
+        learned.save(Earnings::default(), &library).unwrap();
+        assert_eq!(std::fs::read(&path).unwrap(), file);
+        assert_eq!(folder.path().read_dir().unwrap().count(), 1);
+    }
+
+    #[test]
+    fn a_rewrite_that_makes_a_gate_which_no_result_may_hold_is_left_out() {
+        let text = "regraft-rules 1\ngate rz cost 0\ngate sx cost 0\ngate cz cost 1\n\
+                    define x = sx 0; sx 0\nsx 0; sx 0 -> x 0\n";
+        let library = Arc::new(Library::parse(text).unwrap());
+        let file = file_of(&library, &[step_by(&library, RuleIx(0))]);
+        let (rewrites, flaw) = parse(&file, &library);
+        assert!(rewrites.is_empty() && flaw == Some(UNUSABLE));
     }
 }

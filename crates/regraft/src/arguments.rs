@@ -33,8 +33,12 @@ pub fn read_program(path: &Path, library: &Library) -> anyhow::Result<(Program, 
 
 /// The same for one gate set.
 pub fn read_into(path: &Path, gates: &GateSet) -> anyhow::Result<(Program, Angle)> {
-    read_qasm_with_phase(&read_file(path)?, gates)
-        .map_err(|error| anyhow!("{}: {error}", path.display()))
+    lower(path, &read_file(path)?, gates)
+}
+
+/// The same for the `text` that was read from `path`.
+pub fn lower(path: &Path, text: &[u8], gates: &GateSet) -> anyhow::Result<(Program, Angle)> {
+    read_qasm_with_phase(text, gates).map_err(|error| anyhow!("{}: {error}", path.display()))
 }
 
 /// What a `--coupling` argument stands for.

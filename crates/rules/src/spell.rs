@@ -13,6 +13,9 @@ use crate::{Library, Pattern, Rule, RuleIx, Step};
 
 /// The most gates that wait on a wire. No rule looks so far back.
 const MAX_WAITING: usize = 16;
+/// A gate whose angle has a longer encoding stays where it is. Each merge copies the whole sum, so
+/// merges without a bound take quadratic time.
+const MAX_MOVED_ANGLE_BYTES: usize = 256;
 
 /// A gate, and the number by which steps name it.
 type Numbered = (Gate, u32);
@@ -77,9 +80,12 @@ struct Trail<F> {
 }
 
 struct Speller<F> {
-    /// By the kind of their last gate. A defined gate has only its unfolding.
+    /// By the kind of their last gate.
     rules: Vec<Vec<Known>>,
-    is_defined: Vec<bool>,
+    /// By kind, for the gates that are only defined.
+    unfoldings: Vec<Option<Known>>,
+    /// Room to encode an angle in.
+    scratch: Vec<u8>,
     waiting: Vec<Vec<Numbered>>,
     trail: Trail<F>,
     spelt: Vec<Gate>,
@@ -92,7 +98,8 @@ impl Library {
         let kinds = || self.gate_set().kinds();
         let mut speller = Speller {
             rules: kinds().map(|_| Vec::new()).collect(),
-            is_defined: kinds().map(|kind| !self.header.is_declared(kind)).collect(),
+            unfoldings: kinds().map(|_| None).collect(),
+            scratch: Vec::new(),
             waiting: vec![Vec::new(); circuit.wires as usize],
             trail: Trail {
                 due: Vec::new(),
@@ -101,7 +108,12 @@ impl Library {
             },
             spelt: Vec::with_capacity(2 * circuit.gates.len()),
         };
-        for index in self.spelling_rules() {
+        for rule in self.header.unfoldings() {
+            // A proof's library has only the lemmas that it uses, and its spelling needs no steps.
+            let index = self.place_of(&rule).unwrap_or(RuleIx(u32::MAX));
+            speller.unfoldings[usize::from(rule.left[0].kind.0)] = Some(Known::new(index, &rule));
+        }
+        for index in self.shortenings() {
             let known = Known::new(index, &self.rules()[index.0 as usize]);
             speller.rules[usize::from(known.left[known.left.len() - 1].0.0)].push(known);
         }
@@ -128,31 +140,43 @@ impl Library {
 
     /// The rules and lemmas that [`Library::spell`] may use. With fewer it would leave more gates.
     pub fn spelling_rules(&self) -> impl Iterator<Item = RuleIx> {
-        let helps = (NEEDS.spelling.iter()).filter_map(|&need| self.met_needs()[need]);
-        let is_native = |index: &RuleIx| self.header.is_native(&self.rules()[index.0 as usize]);
-        self.unfoldings().chain(helps.filter(is_native))
+        let unfoldings = self.header.unfoldings();
+        (unfoldings.filter_map(|rule| self.place_of(&rule))).chain(self.shortenings())
     }
 
-    /// The rules and lemmas that replace a defined gate by its body.
-    fn unfoldings(&self) -> impl Iterator<Item = RuleIx> {
+    /// The rules and lemmas that merge or move declared gates.
+    fn shortenings(&self) -> impl Iterator<Item = RuleIx> {
+        let helps = (NEEDS.spelling.iter()).filter_map(|&need| self.met_needs()[need]);
+        helps.filter(|index| self.header.is_native(&self.rules()[index.0 as usize]))
+    }
+
+    /// The lemma that is `rule`, or else the listed rule.
+    fn place_of(&self, rule: &Rule) -> Option<RuleIx> {
         let listed = self.listed_rules().len();
-        self.header.unfoldings().filter_map(move |unfolding| {
-            let place = |rules: &[Rule]| rules.iter().position(|rule| *rule == unfolding);
-            let lemma = place(&self.rules()[listed..]).map(|place| listed + place);
-            Some(RuleIx(lemma.or_else(|| place(self.listed_rules()))? as u32))
-        })
+        let place = |rules: &[Rule]| rules.iter().position(|other| other == rule);
+        let lemma = place(&self.rules()[listed..]).map(|place| listed + place);
+        Some(RuleIx(lemma.or_else(|| place(self.listed_rules()))? as u32))
     }
 }
 
 impl<F: FnMut(Step, u32)> Speller<F> {
+    fn is_movable(&mut self, angle: &Angle) -> bool {
+        angle.as_turns().is_some() || {
+            self.scratch.clear();
+            angle.encode(&mut self.scratch);
+            self.scratch.len() <= MAX_MOVED_ANGLE_BYTES
+        }
+    }
+
     fn take(&mut self, taken: Numbered) {
         let (gate, kind) = (&taken.0, usize::from(taken.0.op.kind.0));
-        let rules = self.rules.get(kind).map_or(&[][..], Vec::as_slice);
-        if self.is_defined.get(kind) == Some(&true) {
-            let is_unfolded = self.trail.apply(&rules[0], &[], &taken);
+        if let Some(Some(unfolding)) = self.unfoldings.get(kind) {
+            let is_unfolded = self.trail.apply(unfolding, &[], &taken);
             return assert!(is_unfolded, "a definition fits its gate");
         }
-        for rule in rules {
+        let is_movable = self.is_movable(&gate.op.angle);
+        let rules = self.rules.get(kind).filter(|_| is_movable);
+        for rule in rules.into_iter().flatten() {
             let word = &mut self.waiting[gate.wires[rule.port] as usize];
             if let Some(first) = (word.len() + 1).checked_sub(rule.left.len())
                 && self.trail.apply(rule, &word[first..], &taken)
@@ -160,7 +184,7 @@ impl<F: FnMut(Step, u32)> Speller<F> {
                 return word.truncate(first);
             }
         }
-        if gate.op.kind.is_gate() && gate.arity() == 1 {
+        if is_movable && gate.op.kind.is_gate() && gate.arity() == 1 {
             let word = &mut self.waiting[gate.wires[0] as usize];
             word.push(taken);
             if word.len() > MAX_WAITING {
@@ -184,7 +208,7 @@ fn is_t(angle: &Angle) -> bool {
 }
 
 impl<F: FnMut(Step, u32)> Trail<F> {
-    /// Applies `rule` to a word and the gate after it. False if a kind or an angle does not fit, if an
+    /// Applies `rule` to a word and the gate after it. False if a kind or an angle does not fit, if a merged
     /// angle would pass its limits, or if it would make a T gate out of other rotations.
     #[inline]
     fn apply(&mut self, rule: &Known, word: &[Numbered], last: &Numbered) -> bool {
@@ -202,9 +226,10 @@ impl<F: FnMut(Step, u32)> Trail<F> {
             for &(place, times) in &made.terms {
                 angle = &angle + &at(place).0.op.angle.times(times);
             }
-            let is_copy = made.turns == 0 && made.terms.len() == 1;
+            // A gate that is only defined cannot stay, whatever its angle.
+            let is_exempt = rule.left.len() == 1 || made.turns == 0 && made.terms.len() == 1;
             let has_t = |&(place, _): &(usize, i64)| is_t(&at(place).0.op.angle);
-            if !is_copy && !angle.is_within_limits()
+            if !is_exempt && !angle.is_within_limits()
                 || made.terms.len() > 1 && is_t(&angle) && !made.terms.iter().any(has_t)
             {
                 self.due.truncate(due);
@@ -222,5 +247,25 @@ impl<F: FnMut(Step, u32)> Trail<F> {
         (self.record)(Step { rule, anchor }, first);
         self.numbered += made as u32;
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use regraft_circuit::read_qasm;
+
+    use super::*;
+
+    #[test]
+    fn a_defined_gate_is_spelt_even_if_no_lemma_repeats_its_definition() {
+        let listed = Library::named("rz-sx-x-cz").unwrap();
+        let library = listed
+            .with_appendix("lemmas 1\ninputs h x rz cx\n")
+            .unwrap();
+        let source = b"OPENQASM 2.0; include \"qelib1.inc\"; qreg q[2]; h q[0]; cx q[0],q[1];";
+        let lowered = read_qasm(source, library.gate_set()).unwrap().circuit;
+        let declared = read_qasm(source, library.result_gates()).unwrap().circuit;
+        let cost = |circuit: &Circuit| library.gate_set().cost_of(circuit);
+        assert_eq!(cost(&library.spelt(&lowered)), cost(&declared));
     }
 }

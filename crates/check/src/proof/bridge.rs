@@ -5,17 +5,18 @@
 
 use std::sync::Arc;
 
+use regraft_circuit::Circuit;
 use regraft_circuit::codec::{Reader, put_varint};
-use regraft_circuit::{Circuit, Coupling, Program};
 use regraft_diff::root_id;
 use regraft_rules::Library;
 
 use super::format::{MAGIC as PROOF_MAGIC, ProofFile};
-use super::{ProofError, Verified, edition_for, verify};
-use crate::checker::Checker;
 
 const MAGIC: &[u8] = b"regraft proofs\n";
 const VERSION: u64 = 1;
+
+/// The most proofs in a bridge, since each may take as long to check as the one that holds.
+pub const MAX_BRIDGED_PROOFS: usize = 32;
 
 /// What a bridge starts with. The earlier file follows, and then the later proof.
 pub fn bridge_header(earlier_bytes: u64) -> Vec<u8> {
@@ -23,6 +24,18 @@ pub fn bridge_header(earlier_bytes: u64) -> Vec<u8> {
     put_varint(&mut out, VERSION);
     put_varint(&mut out, earlier_bytes);
     out
+}
+
+/// How many proofs a file holds, going by its first bytes. Each bridge's header is followed by that
+/// of the file in it.
+pub fn proof_count(mut head: &[u8]) -> usize {
+    let mut count = 1;
+    while let Some(rest) = head.strip_prefix(MAGIC) {
+        let mut reader = Reader::new(rest);
+        let _version_and_length = (reader.varint(), reader.varint());
+        (head, count) = (reader.rest(), count + 1);
+    }
+    count
 }
 
 /// Whether a file that starts with `head` is meant as a proof or a bridge.
@@ -55,23 +68,4 @@ pub fn is_proof_for(library: &Arc<Library>, input: &Circuit, file: &[u8]) -> boo
             library.edition(proof.listed()).is_some() && proof.root == root_id(input, proof.library)
         })
     })
-}
-
-/// Like [`verify`], for any proof in `file`, and with the edition of the library that it names.
-/// If none holds, the error is that of the latest.
-pub fn verify_file(
-    checker: &Checker,
-    input: &Program,
-    output: &Program,
-    file: &[u8],
-    coupling: Option<&Coupling>,
-) -> Result<Verified, ProofError> {
-    let mut verdicts = proofs_in(file).map(|proof| {
-        let edition = edition_for(checker.library().clone(), proof);
-        let other = (edition.id() != checker.library().id()).then(|| Checker::new(edition));
-        let checker = other.as_ref().unwrap_or(checker);
-        verify(checker, input, output, proof, coupling)
-    });
-    let latest = verdicts.next().expect("a file is at least one proof");
-    latest.or_else(|error| verdicts.find_map(Result::ok).ok_or(error))
 }

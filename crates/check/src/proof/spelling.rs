@@ -11,7 +11,7 @@ use super::ProofError;
 use super::format::{ProofFile, SPELLING, pack, total};
 use super::rewrites::Rewrites;
 use crate::checker::Checker;
-use crate::error::Difference;
+use crate::error::{Difference, Invalid};
 use crate::replay::Replay;
 
 const BLOCK_STEPS: usize = 1 << 20;
@@ -25,11 +25,17 @@ pub(super) struct Spelt {
     pub used: Vec<usize>,
 }
 
-pub(super) fn spell(library: &Library, circuit: &Circuit) -> io::Result<Spelt> {
+/// Each step is checked as it is taken, since no ledger has seen it.
+pub(super) fn spell(checker: &Checker, circuit: &Circuit) -> io::Result<Spelt> {
+    let library = checker.library();
     let ordered = Replay::new(circuit, 0).circuit();
     let ordered = ordered.expect("a list of gates has no cycle");
     let (mut columns, mut steps, mut last_old) = (Vec::new(), 0, 0);
+    let (mut graph, mut checked) = (Replay::new(&ordered, 0), Ok(()));
     let circuit = library.spell(&ordered, |Step { rule, anchor }, numbered| {
+        if checked.is_ok() {
+            checked = checker.step(&mut graph, steps, Step { rule, anchor }, &mut |_| {});
+        }
         if steps % BLOCK_STEPS == 0 {
             columns.push([const { Vec::new() }; 2]);
         }
@@ -46,6 +52,8 @@ pub(super) fn spell(library: &Library, circuit: &Circuit) -> io::Result<Spelt> {
         put_varint(anchors, code);
         steps += 1;
     });
+    let checked = checked.and_then(|()| graph.compare(&circuit).map_err(Invalid::Result));
+    checked.map_err(|cause| io::Error::other(ProofError::Spelling(cause)))?;
     let mut blocks = Vec::new();
     for (block, first) in columns.iter().zip((0..steps).step_by(BLOCK_STEPS)) {
         blocks.extend(pack(SPELLING, BLOCK_STEPS.min(steps - first), block)?);

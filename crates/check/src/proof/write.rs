@@ -16,7 +16,7 @@ use super::listing::Listing;
 use super::spelling::spell;
 use super::splice::{Numbered, Numbering, Spliced};
 use super::summary::{Summary, best_rules};
-use crate::checker::CheckedRewrite;
+use crate::checker::{CheckedRewrite, Checker};
 use crate::chosen::Chosen;
 use crate::error::CheckError;
 use crate::ledger::Ledger;
@@ -148,6 +148,7 @@ impl Draft {
     /// lead to in the declared ones, and writes the steps. The result is then the circuit to hand out.
     pub fn spell(
         &mut self,
+        checker: &Checker,
         circuit: impl FnOnce() -> Circuit,
         mut out: impl Write,
     ) -> io::Result<Option<Circuit>> {
@@ -155,7 +156,7 @@ impl Draft {
         if !written.library.is_lowered_for_search() {
             return Ok(None);
         }
-        let spelt = spell(&written.library, &circuit())?;
+        let spelt = spell(checker, &circuit())?;
         written.rewrites(&[], &mut out)?;
         written.emit(&spelt.blocks, &mut out)?;
         written.used.extend(spelt.used);

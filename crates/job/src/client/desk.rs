@@ -1,8 +1,9 @@
 //! What the circuits of one client share: the output folder, the cores and the memory.
 
+use std::collections::HashMap;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
-use std::sync::Arc;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
@@ -13,8 +14,10 @@ use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, SemaphorePermit, onesh
 use tokio::task::spawn_blocking;
 
 use super::checkpoints::Budget;
+use super::deadline::{Deadline, Task};
 use super::destination::{Destination, Figures, Pair, Prepared};
-use super::outcome;
+use super::own_reports;
+use super::subject::Subject;
 use crate::files::{Folder, Synced};
 
 /// How much of all ledgers' entries stays in memory.
@@ -49,6 +52,9 @@ pub(super) struct Desk {
     pub out: Arc<Folder>,
     /// Whether to replace whatever is there.
     pub force: bool,
+    pub deadline: Arc<Deadline>,
+    /// The input file of each result, by name, if the inputs are files.
+    pub sources: HashMap<String, PathBuf>,
     pub checkpoints: Arc<Budget>,
     /// A file in `out` that has no name. The usual folder for such files is often in memory.
     pub spill: Arc<Spill>,
@@ -66,8 +72,30 @@ pub(super) struct Desk {
     naming: Mutex<()>,
     questions: Semaphore,
     pages: Arc<Semaphore>,
-    /// Verifies earlier results, one at a time, on threads that new results do not wait for.
-    examiner: Arc<Mutex<Option<ThreadPool>>>,
+    pub examiner: Arc<Examiner>,
+}
+
+/// Verifies earlier results, on threads that new results do not wait for.
+pub(super) struct Examiner {
+    cores: usize,
+    pool: OnceLock<Option<ThreadPool>>,
+    /// Ahead of time, one is verified at once.
+    turn: Mutex<()>,
+}
+
+impl Examiner {
+    fn pool(&self) -> Option<&ThreadPool> {
+        let builder = || ThreadPoolBuilder::new().num_threads(self.cores);
+        self.pool.get_or_init(|| builder().build().ok()).as_ref()
+    }
+
+    /// Starts `work`, or does it here if no thread can be had.
+    pub fn spawn(&self, work: impl FnOnce() + Send + 'static) {
+        match self.pool() {
+            Some(pool) => pool.spawn(work),
+            None => work(),
+        }
+    }
 }
 
 /// What a sync of `probe` takes. A disk that other programs have stalled must not use up the time for
@@ -98,7 +126,7 @@ impl Desk {
         force: bool,
     ) -> anyhow::Result<Self> {
         if !force {
-            outcome::refuse_foreign_reports(out)?;
+            own_reports::refuse_others(out)?;
         }
         let file = tempfile::tempfile_in(out).and_then(|file| {
             file.write_all_at(&[0; PROBE_BYTES], 0)?;
@@ -115,7 +143,13 @@ impl Desk {
             out: Folder::new(out),
             force,
             checkpoints: Budget::new(cores),
-            examiner: Arc::default(),
+            deadline: Arc::default(),
+            sources: HashMap::new(),
+            examiner: Arc::new(Examiner {
+                cores,
+                pool: OnceLock::new(),
+                turn: Mutex::default(),
+            }),
             syncs: Semaphore::new(syncs_at_once),
             unnamed: Default::default(),
             naming: Mutex::default(),
@@ -137,14 +171,15 @@ impl Desk {
         }
         let (destination, examiner) = (Arc::downgrade(destination), self.examiner.clone());
         tokio::spawn(async move {
-            let mut pool = examiner.lock_owned().await;
-            spawn_blocking(move || {
-                let builder = ThreadPoolBuilder::new().num_threads(rayon::current_num_threads());
-                *pool = pool.take().or_else(|| builder.build().ok());
-                if let (Some(pool), Some(destination)) = (&*pool, destination.upgrade()) {
-                    pool.install(|| destination.examine());
-                }
-            });
+            let _turn = examiner.turn.lock().await;
+            let (done, ended) = oneshot::channel::<()>();
+            if let Some(pool) = examiner.pool() {
+                pool.spawn(move || {
+                    destination.upgrade().inspect(|it| it.examine());
+                    drop(done);
+                });
+                let _dropped = ended.await;
+            }
         });
     }
 
@@ -172,6 +207,26 @@ impl Desk {
         (fetch.await, self.pages.clone().acquire_owned().await.ok())
     }
 
+    /// Stages the result of `subject` in its turn, unless the time for that runs out.
+    #[allow(dead_code)]
+    pub async fn stage(&self, subject: Arc<Subject>) -> anyhow::Result<Pair> {
+        let task = Task::writing(subject.size(), subject.cost() < subject.input_cost);
+        let staging = async {
+            let _core = self.core().await;
+            let must_wait = self.has_queue();
+            let stage = move || {
+                let pair = subject.stage()?;
+                if must_wait {
+                    pair.circuit.start_sync();
+                    pair.proof.start_sync();
+                }
+                Ok(pair)
+            };
+            spawn_blocking(stage).await?
+        };
+        self.deadline.within(task, "it was written", staging).await
+    }
+
     /// Whether results wait for their turn at the disk.
     pub fn has_queue(&self) -> bool {
         self.syncs.available_permits() == 0
@@ -183,7 +238,8 @@ impl Desk {
         destination: Arc<Destination>,
         pair: Pair,
     ) -> anyhow::Result<Option<Figures>> {
-        let turn = self.syncs.acquire().await?;
+        let turn = async { Ok(self.syncs.acquire().await?) };
+        let turn = (self.deadline.within(Task::Result, "it was written", turn)).await?;
         let (files, _lock) = match spawn_blocking(move || destination.prepare(pair)).await?? {
             Prepared::Kept(earlier) => return Ok(Some(earlier)),
             Prepared::New(files, lock) => (files, lock),

@@ -8,18 +8,33 @@
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::unix::fs::MetadataExt;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use parking_lot::Mutex;
-use regraft_check::{ProofError, Summary, bridge_header, is_proof_file, verify_file};
-use regraft_circuit::{Cost, Program, read_qasm};
+use regraft_check::{MAX_BRIDGED_PROOFS, Summary, bridge_header, is_proof_file, proof_count};
+use regraft_circuit::Cost;
 
+use super::deadline::{Deadline, GLANCE, Task};
+use super::desk::{Desk, Examiner};
+use super::earlier::{self, Earlier};
 use super::original::Original;
 use super::seal;
-use crate::files::{self, Folder, Staged, Synced};
+use crate::files::{self, Folder, LOCK_NAME, Lock, Staged, Synced};
 use crate::report::Counts;
+
+/// Room for the headers of the longest bridge.
+const HEAD_BYTES: u64 = 1 << 10;
+/// A wait for the folder's lock that takes longer is told of.
+const QUIET_WAIT: Duration = Duration::from_secs(2);
+/// A process that is running lets go of the lock by then, so it is waited for even when time is up.
+const LEAST_WAIT: Duration = Duration::from_millis(200);
+/// A pair of fewer bytes is verified in a moment.
+const SMALL_PAIR_BYTES: u64 = 64 << 10;
 
 /// What the report says of a pair of files.
 #[derive(Clone)]
@@ -41,44 +56,55 @@ pub(super) enum Prepared {
     /// Nothing: this cheaper one stays.
     Kept(Figures),
     /// To name its files, while the folder's lock is held.
-    New(Synced, Arc<File>),
+    New(Synced, Arc<Lock>),
 }
 
 /// Tells whether a file has been replaced or changed: its inode, length and time of change.
 type Stamp = (u64, u64, i64, i64);
 
-/// What the two names hold.
-#[derive(Default)]
-enum Earlier {
-    /// Nothing that is worth keeping.
-    #[default]
-    Replaceable,
-    /// A result for this input that verifies.
-    Valid(Box<Figures>),
-    /// A circuit that is not known to belong to its proof. Somebody may have edited or replaced it.
-    Unproved,
+/// The circuit's and the proof's.
+type Stamps = [Option<Stamp>; 2];
+
+/// The look into one state of the two files. It runs apart, so that it can be given up.
+struct Examination {
+    stamps: Stamps,
+    /// The circuit's counts, which are known long before the verdict.
+    claimed: OnceLock<Counts>,
+    is_begun: AtomicBool,
+    verdict: OnceLock<Result<Earlier, String>>,
+    /// Whether this run wrote the files.
+    is_own: bool,
 }
 
-#[derive(Default)]
-struct State {
-    /// The circuit's and the proof's, when `earlier` was found out.
-    stamps: Option<[Option<Stamp>; 2]>,
-    earlier: Earlier,
-    /// A bridge from the proof that is there, and how much of the new proof it holds.
-    bridge: Option<(Staged, u64)>,
-    /// Whether a new pair is taking the names, so that a look ahead of time would be in vain.
-    is_replaced: bool,
+/// A bridge in the making.
+struct Bridge {
+    file: Staged,
+    /// The files that it leads from.
+    stamps: Stamps,
+    /// The staged proof that it leads to, and how much of that it holds.
+    copied: Option<(PathBuf, u64)>,
 }
 
 /// See the module.
 pub(super) struct Destination {
     folder: Arc<Folder>,
+    deadline: Arc<Deadline>,
+    examiner: Arc<Examiner>,
     pub circuit: PathBuf,
     pub proof: PathBuf,
     pub original: Original,
     /// Whether to replace whatever is there.
     force: bool,
-    state: Mutex<State>,
+    examination: Mutex<Option<Arc<Examination>>>,
+    bridge: Mutex<Option<Bridge>>,
+    /// The cost of the cheapest result of another run that has been replaced.
+    replaced: Mutex<Option<Cost>>,
+    /// Whether a new pair is taking the names, so that a look ahead of time would be in vain.
+    is_due: AtomicBool,
+}
+
+fn cost(counts: &Counts) -> Cost {
+    Cost::new(counts.two_qubit, counts.gates)
 }
 
 /// The error for a file that is in the way.
@@ -97,7 +123,7 @@ pub(super) fn head(path: &Path) -> anyhow::Result<Vec<u8>> {
         Ok(metadata) if !metadata.is_file() => bail!(in_the_way(path)),
         _ => drop(
             File::open(path)
-                .and_then(|file| file.take(512).read_to_end(&mut head))
+                .and_then(|file| file.take(HEAD_BYTES).read_to_end(&mut head))
                 .with_context(|| format!("cannot read {}", path.display()))?,
         ),
     }
@@ -106,23 +132,27 @@ pub(super) fn head(path: &Path) -> anyhow::Result<Vec<u8>> {
 
 impl Destination {
     /// Fails if a file of either name is plainly no result.
-    pub fn new(
-        folder: Arc<Folder>,
-        name: &str,
-        original: Original,
-        force: bool,
-    ) -> anyhow::Result<Self> {
-        let circuit = folder.path().join(name);
+    pub fn new(desk: &Desk, name: &str, original: Original) -> anyhow::Result<Self> {
+        let stem = name.strip_suffix(".qasm").unwrap_or(name);
         let destination = Self {
-            proof: circuit.with_extension("proof"),
-            circuit,
-            folder,
+            folder: desk.out.clone(),
+            deadline: desk.deadline.clone(),
+            examiner: desk.examiner.clone(),
+            circuit: desk.out.path().join(name),
+            proof: desk.out.path().join(format!("{stem}.proof")),
             original,
-            force,
-            state: Mutex::default(),
+            force: desk.force,
+            examination: Mutex::default(),
+            bridge: Mutex::default(),
+            replaced: Mutex::default(),
+            is_due: AtomicBool::new(false),
         };
         destination.holds_pair()?;
         Ok(destination)
+    }
+
+    fn paths(&self) -> [&Path; 2] {
+        [&self.circuit, &self.proof]
     }
 
     /// Whether there is an earlier pair to look into. An empty file holds nothing to lose.
@@ -140,166 +170,251 @@ impl Destination {
         Ok(!circuit.is_empty())
     }
 
-    fn stamps(&self) -> [Option<Stamp>; 2] {
-        [&self.circuit, &self.proof].map(|path| {
+    fn stamps(&self) -> Stamps {
+        self.paths().map(|path| {
             let file = path.symlink_metadata().ok().filter(fs::Metadata::is_file)?;
             Some((file.ino(), file.len(), file.ctime(), file.ctime_nsec()))
         })
     }
 
+    /// That of the files as they are now.
+    fn examination(&self) -> Arc<Examination> {
+        let (mut latest, stamps) = (self.examination.lock(), self.stamps());
+        latest.take_if(|it| it.stamps != stamps);
+        let new = || Arc::new(Examination::new(stamps));
+        latest.get_or_insert_with(new).clone()
+    }
+
+    fn carry_out(&self, examination: &Examination) {
+        let look = || match self.holds_pair()? {
+            true => earlier::examine(&self.original, self.paths(), &examination.claimed),
+            false => Ok(Earlier::Replaceable),
+        };
+        let verdict = catch_unwind(AssertUnwindSafe(look));
+        let verdict =
+            verdict.unwrap_or_else(|_| Ok(Earlier::Unproved("cannot be verified".into())));
+        let _only_once = (examination.verdict).set(verdict.map_err(|error| format!("{error:#}")));
+    }
+
     /// Verifies the earlier pair and begins the bridge, so that the deadline finds that done.
     pub fn examine(&self) {
-        let mut state = self.state.lock();
-        if state.is_replaced {
+        let examination = self.examination();
+        if self.is_due.load(Relaxed) || examination.is_begun.swap(true, Relaxed) {
             return;
         }
-        // What fails now fails again in `publish`, which reports it.
-        let _later = (self.refresh(&mut state)).and_then(|()| self.extend_bridge(&mut state, None));
+        self.carry_out(&examination);
+        let mut bridge = self.bridge.lock();
+        if let Some(Ok(earlier)) = examination.verdict.get()
+            && bridge.is_none()
+            && !self.is_due.load(Relaxed)
+        {
+            // What fails now fails again in `publish`, which reports it.
+            *bridge = self
+                .begin_bridge(examination.stamps, earlier)
+                .unwrap_or(None);
+        }
     }
 
     /// Copies what `proof` has gained into the bridge, and starts both on their way to the disk.
     pub fn keep_up(&self, proof: &Staged) {
-        if let Some(mut state) = self.state.try_lock()
-            && state.bridge.is_some()
-        {
-            let _later = self.extend_bridge(&mut state, Some(proof));
+        if let Some(mut bridge) = self.bridge.try_lock() {
+            bridge.take_if(|it| !it.may_lead_to(proof) || it.extend(proof).is_err());
         }
         proof.start_sync();
     }
 
-    fn refresh(&self, state: &mut State) -> anyhow::Result<()> {
-        let stamps = Some(self.stamps());
-        if state.stamps != stamps {
-            let (earlier, bridge) = (self.judge()?, None);
-            *state = State {
-                stamps,
-                earlier,
-                bridge,
-                is_replaced: false,
-            };
-        }
-        Ok(())
-    }
-
-    fn judge(&self) -> anyhow::Result<Earlier> {
-        if !self.holds_pair()? {
+    /// What the files hold, as far as there is time to find out, if a result of cost `own` is to
+    /// replace them. Fails rather than let it replace one that may be cheaper.
+    fn judge(
+        self: &Arc<Self>,
+        examination: &Arc<Examination>,
+        own: Cost,
+    ) -> anyhow::Result<Earlier> {
+        if examination.verdict.get().is_none() && !self.holds_pair()? {
             return Ok(Earlier::Replaceable);
         }
-        let read = |path: &Path| {
-            files::read(path).with_context(|| format!("cannot read {}", path.display()))
+        let wait = |task| {
+            let mut pause = GLANCE / 100;
+            while examination.verdict.get().is_none() {
+                self.deadline.cause(task).map_or(Ok(()), Err)?;
+                if !examination.is_begun.swap(true, Relaxed) {
+                    let (this, examination) = (self.clone(), examination.clone());
+                    self.examiner.spawn(move || this.carry_out(&examination));
+                }
+                std::thread::sleep(pause);
+                pause = (2 * pause).min(GLANCE);
+            }
+            Ok::<_, &str>(())
         };
-        let (Original { checker, .. }, proof) = (&self.original, read(&self.proof)?);
-        let circuit = self.original.circuit();
-        if !regraft_check::is_proof_for(checker.library(), &circuit, &proof) {
-            return Ok(match seal::holds(&self.proof, &self.circuit) {
-                true => Earlier::Replaceable,
-                false => Earlier::Unproved,
-            });
+        if let Err(cause) = wait(Task::Wait) {
+            if let Some(figures) = seal::vouched(&self.original, self.paths()) {
+                return Ok(Earlier::Valid(Box::new(figures), None));
+            }
+            let bytes: u64 = examination.stamps.iter().flatten().map(|it| it.1).sum();
+            if bytes > SMALL_PAIR_BYTES || wait(Task::SmallWait).is_err() {
+                ensure!(
+                    (examination.claimed.get()).is_some_and(|claimed| cost(claimed) >= own),
+                    "{cause} before the earlier {} was verified; it may be cheaper, so it stays",
+                    self.circuit.display()
+                );
+                return Ok(Earlier::Unproved(format!("was not verified ({cause})")));
+            }
         }
-        let gates = checker.library().result_gates();
-        let Ok(output) = read_qasm(&read(&self.circuit)?, gates) else {
-            return Ok(Earlier::Unproved);
-        };
-        let input = Program {
-            frame: self.original.frame.clone(),
-            circuit: Arc::unwrap_or_clone(circuit),
-        };
-        let coupling = self.original.coupling.as_deref();
-        Ok(
-            match verify_file(checker, &input, &output, &proof, coupling) {
-                Ok(verified) => Earlier::Valid(Box::new(Figures {
-                    after: Counts::of(&output.circuit, gates),
-                    new_qubit_pairs: verified.new_pairs,
-                    proof: Summary {
-                        bytes: proof.len() as u64,
-                        diffs: verified.diffs,
-                        rewrites: verified.rewrites,
-                        steps: verified.steps,
-                        ..Summary::default()
-                    },
-                })),
-                Err(ProofError::Coupling(..)) => Earlier::Replaceable,
-                Err(_) => Earlier::Unproved,
-            },
-        )
+        let verdict = examination.verdict.get().expect("it was waited for");
+        verdict.clone().map_err(|cause| {
+            // The next attempt looks again.
+            *self.examination.lock() = None;
+            anyhow::Error::msg(cause)
+        })
     }
 
-    /// Leaves `state` with a bridge that holds all of `proof`, if there is a pair to bridge from.
-    fn extend_bridge(&self, state: &mut State, proof: Option<&Staged>) -> anyhow::Result<()> {
-        let (mut bridge, mut copied) = match (state.bridge.take(), state.stamps) {
-            (Some(begun), _) => begun,
-            (None, Some([Some(_), Some((_, length, ..))])) => {
-                let mut bridge = Staged::new(&self.proof);
-                bridge.append(|out| Ok(out.write_all(&bridge_header(length))?))?;
-                bridge.append_file(&self.proof, 0)?;
-                (bridge, 0)
+    fn lock(&self) -> anyhow::Result<Arc<Lock>> {
+        let (began, mut is_told) = (Instant::now(), false);
+        loop {
+            if let Some(lock) = self.folder.try_lock()? {
+                return Ok(lock);
             }
-            _ => return Ok(()),
-        };
-        if let Some(part) = proof.and_then(Staged::part) {
-            copied += bridge.append_file(part, copied)?;
+            let (path, waited) = (self.folder.path().join(LOCK_NAME), began.elapsed());
+            if let Some(cause) = self.deadline.cause(Task::Wait)
+                && (waited > LEAST_WAIT || self.deadline.cause(Task::SmallWait).is_some())
+            {
+                bail!("{cause} while another process held {}", path.display());
+            } else if waited > QUIET_WAIT && !std::mem::replace(&mut is_told, true) {
+                tracing::warn!(
+                    "waiting for another process, which holds {}",
+                    path.display()
+                );
+            }
+            std::thread::sleep(GLANCE);
         }
-        bridge.start_sync();
-        state.bridge = Some((bridge, copied));
-        Ok(())
+    }
+
+    /// A bridge from the proof that is there, if there is a pair.
+    fn begin_bridge(&self, stamps: Stamps, earlier: &Earlier) -> anyhow::Result<Option<Bridge>> {
+        let [Some(_), Some((_, length, ..))] = stamps else {
+            return Ok(None);
+        };
+        let (offset, length) = match earlier {
+            Earlier::Valid(_, Some(part)) => *part,
+            _ if proof_count(&head(&self.proof)?) < MAX_BRIDGED_PROOFS => (0, length),
+            _ => bail!("{} holds too many proofs; move it", self.proof.display()),
+        };
+        let mut file = Staged::new(&self.proof);
+        file.append(|out| Ok(out.write_all(&bridge_header(length))?))?;
+        let copied = file.append_piece(&self.proof, offset, length)?;
+        ensure!(copied == length, "{} has changed", self.proof.display());
+        file.start_sync();
+        Ok(Some(Bridge {
+            file,
+            stamps,
+            copied: None,
+        }))
     }
 
     /// Gives `pair` its names, durably. If a cheaper result stays instead, returns its figures.
-    pub fn publish(&self, pair: Pair) -> anyhow::Result<Option<Figures>> {
-        let figures = pair.figures.clone();
-        match self.prepare(pair)? {
+    pub fn publish(self: &Arc<Self>, pair: Pair) -> anyhow::Result<Option<Figures>> {
+        let figures = Box::new(pair.figures.clone());
+        let published = self.prepare(pair).and_then(|prepared| match prepared {
             Prepared::Kept(earlier) => Ok(Some(earlier)),
             Prepared::New(files, _lock) => {
                 files.name()?;
-                *self.state.lock() = State {
-                    stamps: Some(self.stamps()),
-                    earlier: Earlier::Valid(Box::new(figures)),
-                    ..State::default()
-                };
+                *self.examination.lock() = Some(Arc::new(Examination {
+                    is_begun: true.into(),
+                    verdict: Ok(Earlier::Valid(figures, None)).into(),
+                    is_own: true,
+                    ..Examination::new(self.stamps())
+                }));
                 Ok(None)
             }
-        }
+        });
+        self.is_due.store(false, Relaxed);
+        published
     }
 
     /// All of [`Destination::publish`] but the naming. Only one call may be under way.
-    pub fn prepare(&self, pair: Pair) -> anyhow::Result<Prepared> {
+    pub fn prepare(self: &Arc<Self>, pair: Pair) -> anyhow::Result<Prepared> {
+        self.is_due.store(true, Relaxed);
         if let Some((proof, circuit)) = pair.proof.part().zip(pair.circuit.part()) {
-            let _costs_at_most_a_copy = seal::put(proof, circuit);
+            let _costs_at_most_a_copy = seal::put(proof, circuit)
+                .and_then(|()| seal::vouch(&self.original, [circuit, proof], &pair.figures));
         }
-        let mut state = self.state.lock();
-        // The slow look comes first, so that other clients are seldom kept waiting for it.
-        let _again_below = self.refresh(&mut state);
-        let lock = self.folder.lock()?;
-        self.refresh(&mut state)?;
-        let cost = |figures: &Figures| Cost::new(figures.after.two_qubit, figures.after.gates);
-        match &state.earlier {
-            Earlier::Valid(earlier) if cost(earlier) < cost(&pair.figures) => {
-                return Ok(Prepared::Kept(Figures::clone(earlier)));
+        let own = cost(&pair.figures.after);
+        // The slow look is taken without the lock, so that other clients do not wait for it.
+        let (examination, earlier, lock) = loop {
+            let examination = self.examination();
+            let earlier = self.judge(&examination, own);
+            let lock = self.lock()?;
+            if self.stamps() == examination.stamps {
+                break (examination, earlier?, lock);
             }
-            Earlier::Unproved => self.set_aside()?,
-            _ => {}
-        }
-        self.extend_bridge(&mut state, Some(&pair.proof))?;
+        };
         // If a step fails, the next attempt starts from what it finds.
-        let bridge = std::mem::take(&mut *state).bridge;
-        state.is_replaced = true;
+        let begun = self.bridge.lock().take();
+        match &earlier {
+            Earlier::Valid(figures, _) => {
+                // A checkpoint may be spelt in fewer gates than what follows it. It stays only for
+                // the sake of what it replaced, so that the clock does not decide a run's bytes.
+                let (there, mut replaced) = (cost(&figures.after), self.replaced.lock());
+                if !examination.is_own {
+                    *replaced = Some(replaced.map_or(there, |least| least.min(there)));
+                }
+                if there < own && replaced.is_some_and(|least| least < own) {
+                    return Ok(Prepared::Kept(Figures::clone(figures)));
+                }
+            }
+            Earlier::Unproved(reason) => {
+                let [circuit, proof] = files::set_aside(self.paths(), "unproved")?;
+                let [was, circuit, proof] =
+                    [&self.circuit, &circuit, &proof].map(|it| it.display());
+                tracing::warn!("the earlier {was} {reason}; it is kept as {circuit} and {proof}");
+            }
+            Earlier::Replaceable => {}
+        }
+        let fits = |it: &Bridge| it.stamps == examination.stamps && it.may_lead_to(&pair.proof);
+        let bridge = match begun.filter(fits) {
+            None => self.begin_bridge(examination.stamps, &earlier)?,
+            begun => begun,
+        };
         let files = match bridge {
-            Some((bridge, _)) => vec![bridge, pair.circuit, pair.proof],
+            Some(mut bridge) => {
+                bridge.extend(&pair.proof)?;
+                vec![bridge.file, pair.circuit, pair.proof]
+            }
             None => vec![pair.proof, pair.circuit],
         };
         Ok(Prepared::New(Synced::new(files)?, lock))
     }
+}
 
-    /// Copies the circuit that is there to a name that is free.
-    fn set_aside(&self) -> anyhow::Result<()> {
-        let mut names = (1..).map(|n| self.circuit.with_extension(format!("qasm.unproved-{n}")));
-        let free = names.find(|name| name.symlink_metadata().is_err());
-        let free = free.expect("there is no end to the names");
-        let mut copy = Staged::like(&free, &self.circuit);
-        copy.append_file(&self.circuit, 0)?;
-        Staged::commit_in_order([copy])?;
-        let (circuit, free) = (self.circuit.display(), free.display());
-        tracing::warn!("the earlier {circuit} does not verify; it is now {free}");
+impl Examination {
+    fn new(stamps: Stamps) -> Self {
+        Self {
+            stamps,
+            claimed: OnceLock::new(),
+            is_begun: AtomicBool::new(false),
+            verdict: OnceLock::new(),
+            is_own: false,
+        }
+    }
+}
+
+impl Bridge {
+    /// Whether all that it holds of a later proof is from `proof`. A fork shares only a beginning
+    /// with the proof that it was taken from.
+    fn may_lead_to(&self, proof: &Staged) -> bool {
+        (self.copied.as_ref()).is_none_or(|(source, _)| Some(&**source) == proof.part())
+    }
+
+    /// Copies what `proof` has gained.
+    fn extend(&mut self, proof: &Staged) -> anyhow::Result<()> {
+        if let Some(part) = proof.part() {
+            let (_, copied) = self.copied.get_or_insert_with(|| (part.into(), 0));
+            *copied += self.file.append_file(part, *copied)?;
+        }
+        self.file.start_sync();
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests;

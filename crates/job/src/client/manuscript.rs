@@ -5,7 +5,6 @@ use std::sync::{Arc, LazyLock};
 use anyhow::anyhow;
 use parking_lot::Mutex;
 use regraft_check::{CheckedRewrite, Chosen, Draft, Ledger, Numbered, Numbering, Spliced};
-use regraft_diff::root_id;
 
 use super::destination::Destination;
 use crate::files::Staged;
@@ -25,8 +24,8 @@ impl Manuscript {
     pub fn new(destination: Arc<Destination>, waiting_bytes: usize) -> Self {
         let place = destination.clone();
         let begin = move || {
-            let (input, library) = (&place.original.circuit(), place.original.checker.library());
-            let draft = Draft::new(library.clone(), root_id(input, library.id()));
+            let original = &place.original;
+            let draft = Draft::new(original.checker.library().clone(), original.root_id());
             Mutex::new(Ok((draft, Staged::new(&place.proof))))
         };
         Self {

@@ -1,10 +1,12 @@
 //! A circuit as it was read.
 
-use std::sync::Arc;
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use regraft_check::Checker;
 use regraft_circuit::{Circuit, Coupling, Frame, Program};
+use regraft_diff::{DiffId, root_id};
 use regraft_store::Root;
 
 enum Gates {
@@ -20,7 +22,10 @@ pub(super) struct Original {
     pub coupling: Option<Arc<Coupling>>,
     /// How many gates it has, once lowered.
     pub size: usize,
+    /// The file that it was read from, unless it came from the store.
+    pub source: Option<PathBuf>,
     gates: Mutex<Gates>,
+    root_id: OnceLock<DiffId>,
 }
 
 impl Original {
@@ -30,6 +35,8 @@ impl Original {
             frame: program.frame,
             coupling,
             size: program.circuit.gates.len(),
+            source: None,
+            root_id: OnceLock::new(),
             gates: Mutex::new(Gates::Listed(Arc::new(program.circuit))),
         }
     }
@@ -40,6 +47,12 @@ impl Original {
             Gates::Listed(circuit) => circuit.clone(),
             Gates::Encoded(bytes) => Arc::new(Root::decode_circuit(bytes).expect("it was encoded")),
         }
+    }
+
+    /// What a proof calls the input.
+    pub fn root_id(&self) -> DiffId {
+        let hash = || root_id(&self.circuit(), self.checker.library().id());
+        *self.root_id.get_or_init(hash)
     }
 
     /// Says that the gates will seldom be needed again, since regions have copies of them.

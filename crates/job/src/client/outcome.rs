@@ -4,12 +4,10 @@ use std::collections::{BTreeMap, HashSet};
 use std::io::Write;
 use std::path::Path;
 
-use anyhow::ensure;
 use regraft_diff::Rank;
 use regraft_store::{GroupId, Stats};
 
 use super::desk::Desk;
-use super::destination::{head, in_the_way};
 use super::line::Region;
 use super::subject::Subject;
 use crate::files::{Staged, Synced};
@@ -132,20 +130,6 @@ impl Finished {
             earnings: account.earnings,
         })
     }
-}
-
-/// Fails if a report would replace a file that is none.
-pub(super) fn refuse_foreign_reports(out: &Path) -> anyhow::Result<()> {
-    for (name, mark) in [
-        ("report.json", "\n  \"library\": \""),
-        ("report.html", "<title>regraft report"),
-    ] {
-        let path = out.join(name);
-        let head = head(&path)?;
-        let is_ours = head.is_empty() || String::from_utf8_lossy(&head).contains(mark);
-        ensure!(is_ours, in_the_way(&path));
-    }
-    Ok(())
 }
 
 /// Completes `report` and writes it into `out`. Returns what the rewrites have earned.

@@ -9,7 +9,7 @@ use std::time::Instant;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
-use regraft_check::{Checker, verify_file};
+use regraft_check::{Checker, verify};
 use regraft_circuit::{Circuit, Cost, Program, read_qasm};
 use regraft_diff::{GateId, Placed, Selection, Step, fold_steps, root_id};
 use regraft_node::{GroupSpec, Host};
@@ -283,8 +283,8 @@ async fn run(seed: u64) -> usize {
     let verified_cost = || {
         let [circuit, proof] =
             ["a.qasm", "a.proof"].map(|it| std::fs::read(folder.path().join(it)).unwrap());
-        let output: Program = read_qasm(&circuit, library.gate_set()).unwrap();
-        verify_file(&checker, &input, &output, &proof, None)
+        let output: Program = read_qasm(&circuit, library.result_gates()).unwrap();
+        verify(&checker, &input, &output, &proof, None)
             .unwrap()
             .after
     };

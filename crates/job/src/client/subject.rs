@@ -4,8 +4,8 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use regraft_check::{Checker, Draft};
-use regraft_circuit::{Circuit, Cost, Coupling, Program, write_qasm};
+use regraft_check::{Checker, Draft, ProofError};
+use regraft_circuit::{Circuit, Cost, Coupling, Program};
 use regraft_store::{Batch, Follow, GroupId, Input};
 
 use super::desk::Desk;
@@ -14,6 +14,7 @@ use super::line::{Line, Region};
 use super::manuscript::Manuscript;
 use super::original::Original;
 use super::outcome::Account;
+use super::readback::stage_checked;
 use crate::Follower;
 use crate::files::Staged;
 use crate::follower::CheckedPage;
@@ -78,8 +79,9 @@ impl Subject {
         coupling: Option<Arc<Coupling>>,
         desk: &Desk,
     ) -> anyhow::Result<Self> {
-        let original = Original::new(program, checker, coupling);
-        let destination = Destination::new(desk.out.clone(), &name, original, desk.force)?;
+        let mut original = Original::new(program, checker, coupling);
+        original.source = desk.sources.get(&name).cloned();
+        let destination = Destination::new(desk, &name, original)?;
         Ok(Self::at(name, Arc::new(destination), desk))
     }
 
@@ -199,7 +201,7 @@ impl Subject {
         Circuit { wires, gates }
     }
 
-    /// Stages the result. Also returns the counts and the new pairs of qubits.
+    /// Stages the result, and reads it back. Also returns the counts and the new pairs of qubits.
     fn stage_circuit(&self, circuit: Circuit) -> anyhow::Result<(Staged, Counts, u64)> {
         let Original { checker, frame, .. } = self.original();
         let (gates, mut file) = (
@@ -210,7 +212,7 @@ impl Subject {
         let size = circuit.gates.len();
         let (written, (after, pairs)) = join(
             size,
-            || file.append(|mut out| Ok(write_qasm(frame, &circuit, gates, &mut out)?)),
+            || stage_checked(&mut file, frame, &circuit, checker.library()),
             || {
                 join(
                     size,
@@ -219,6 +221,11 @@ impl Subject {
                 )
             },
         );
+        let coupling = self.original().coupling.as_deref();
+        let is_off = |&&(a, b): &&(u32, u32)| coupling.is_some_and(|it| !it.allows(a, b));
+        if let Some(&(a, b)) = pairs.iter().find(is_off) {
+            anyhow::bail!(ProofError::Coupling(a, b));
+        }
         written.map(|()| (file, after, pairs.into_iter().filter(is_new).count() as u64))
     }
 
@@ -237,7 +244,8 @@ impl Subject {
             .par_iter()
             .for_each(|follower| _ = follower.chosen());
         let joined = || Self::joined(&followers);
-        let spelt = file.append(|out| Ok(draft.spell(joined, out)?))?;
+        let checker = &self.original().checker;
+        let spelt = file.append(|out| Ok(draft.spell(checker, joined, out)?))?;
         let end = |mut out: &mut dyn std::io::Write| {
             let mut spliced = line.spliced(self.original());
             for (region, follower) in line.regions.iter().zip(&followers) {
@@ -253,6 +261,11 @@ impl Subject {
             || file.append(end),
         );
         let ((circuit, after, new_qubit_pairs), proof) = (circuit?, proof?);
+        let length = file.part().map(std::fs::metadata).transpose()?;
+        anyhow::ensure!(
+            length.is_some_and(|it| it.len() == proof.bytes),
+            "its proof was changed while it was written"
+        );
         Ok(Pair {
             circuit,
             proof: file,
@@ -267,7 +280,6 @@ impl Subject {
     /// Writes the best checked graph so far, with a copy of the proof.
     pub fn checkpoint(&self) -> anyhow::Result<()> {
         let pair = self.stage_with(|| self.manuscript.fork())?;
-        // The bridge holds a prefix of the proof, which the copy shares.
         self.destination.publish(pair).map(drop)
     }
 

@@ -6,16 +6,24 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use anyhow::{Context, anyhow};
+use regraft_job::report::Report;
 use regraft_job::{Limit, Options, Place, Standing};
 use regraft_node::Cluster;
 use regraft_rules::Library;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
 use crate::arguments::{parse_count, read_coupling};
 use crate::display;
 
 /// What a shell reports for a program that Ctrl-C ended.
 const EXIT_INTERRUPTED: u8 = 130;
+/// However short the time, loading gets this long. A built-in library takes a fraction of it.
+const LEAST_LOADING_TIME: Duration = Duration::from_secs(2);
+const NO_TIME_TO_LOAD: &str =
+    "--time ran out before the rule library, the cluster file and the coupling map were loaded";
 const MAX_TIME: Duration = Duration::from_secs(30 * 24 * 3_600);
 
 #[derive(clap::Args)]
@@ -79,9 +87,59 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     rayon::ThreadPoolBuilder::new()
         .num_threads(threads)
         .build_global()?;
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(threads.clamp(2, 8))
+        .enable_all()
+        .build()?;
+    let (out, json) = (args.out.clone(), args.json);
+    let ended = runtime.block_on(see_through(args, threads, standing));
+    // Extractors may still be waiting on its timers. The end of the process stops them.
+    std::mem::forget(runtime);
+    let (report, is_interrupted) = ended?;
+    let code = match report {
+        Ok(report) => {
+            let code = display::summary(&report, &out, json)?;
+            // Likewise, and a huge batch's takes a while to free.
+            std::mem::forget(report);
+            code
+        }
+        Err(error) if is_interrupted => {
+            display::note(format_args!("error: {error:#}"));
+            ExitCode::FAILURE
+        }
+        Err(error) => return Err(error),
+    };
+    Ok(match is_interrupted {
+        true => ExitCode::from(EXIT_INTERRUPTED),
+        false => code,
+    })
+}
+
+/// Returns the job's outcome, and whether a signal came.
+async fn see_through(
+    args: Args,
+    threads: usize,
+    standing: Arc<Standing>,
+) -> anyhow::Result<(anyhow::Result<Report>, bool)> {
+    let mut signals = tokio::spawn(interrupt_on_signal(standing.clone())?);
+    let time = args.tries.is_none().then_some(args.time);
+    let left = time.map_or(MAX_TIME, |time| time.max(LEAST_LOADING_TIME));
+    let loading = timeout(left, spawn_blocking(move || load(args, threads)));
+    let options = tokio::select! {
+        loaded = loading => loaded.ok().context(NO_TIME_TO_LOAD)???,
+        _ = &mut signals => return Ok((Err(anyhow!("interrupted before the job began")), true)),
+    };
+    let progress = display::Progress::show(standing.clone(), time);
+    let report = regraft_job::optimize(options, standing).await;
+    progress.finish();
+    Ok((report, signals.is_finished()))
+}
+
+/// Reads the files that the options name.
+fn load(args: Args, threads: usize) -> anyhow::Result<Options> {
     let options = Options {
         inputs: args.inputs,
-        out: args.out.clone(),
+        out: args.out,
         library: Library::resolve(args.rules.as_deref())?
             .with_lemmas()
             .into(),
@@ -107,29 +165,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             stages.trim_end()
         ));
     }
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(threads.clamp(2, 8))
-        .enable_all()
-        .build()?;
-    let time = args.tries.is_none().then_some(args.time);
-    let report = runtime.block_on(async {
-        let signals = tokio::spawn(interrupt_on_signal(standing.clone())?);
-        let progress = display::Progress::show(standing.clone(), time);
-        let report = regraft_job::optimize(options, standing).await;
-        progress.finish();
-        anyhow::Ok((report?, signals.is_finished()))
-    });
-    // Extractors may still be waiting on its timers. The end of the process stops them.
-    std::mem::forget(runtime);
-    let (report, interrupted) = report?;
-    let code = display::summary(&report, &args.out, args.json)?;
-    // Likewise, and a huge batch's takes a while to free.
-    std::mem::forget(report);
-    Ok(if interrupted {
-        ExitCode::from(EXIT_INTERRUPTED)
-    } else {
-        code
-    })
+    Ok(options)
 }
 
 /// Ends once Ctrl-C, or a scheduler's request to terminate, has been passed on to the job.

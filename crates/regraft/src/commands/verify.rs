@@ -2,15 +2,16 @@
 
 use std::io::Write;
 use std::num::NonZeroUsize;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 
-use regraft_check::{Checker, ProofError, Verified, edition_for, lowering_for, proofs_in, verify};
+use regraft_check::{Lowered, ProofError, Verified, judge};
+use regraft_job::CouplingChoice;
 use regraft_rules::Library;
 use serde_json::json;
 
-use crate::arguments::{read_coupling, read_file, read_into, read_program};
+use crate::arguments::{lower, read_coupling, read_file, read_into};
 
 /// The exit code for a proof that does not hold.
 pub const EXIT_INVALID: u8 = 1;
@@ -45,36 +46,29 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         .install(|| check(&args))
 }
 
-/// The verdict on one proof, with the phase between the two files in place of that between their
-/// lowered circuits.
-fn judge(
-    args: &Args,
+/// The verdict on three files.
+pub fn verdict(
     library: &Arc<Library>,
-    proof: &[u8],
+    [input, output, proof]: [&Path; 3],
+    coupling: &CouplingChoice,
 ) -> anyhow::Result<Result<Verified, ProofError>> {
-    let library = edition_for(library.clone(), proof);
-    let (input, output) = rayon::join(
-        || read_program(&args.input, &lowering_for(&library, proof)),
-        || read_into(&args.output, library.result_gates()),
-    );
-    let ((input, input_phase), (output, output_phase)) = (input?, output?);
-    let coupling = read_coupling(&args.coupling)?.for_input(&input);
-    let checker = Checker::new(library);
-    let verdict = verify(&checker, &input, &output, proof, coupling.as_deref());
-    Ok(verdict.map(|verified| Verified {
-        phase: &(&input_phase + &verified.phase) - &output_phase,
-        ..verified
-    }))
+    let (file, text) = (read_file(proof)?, read_file(input)?);
+    let read_input = |lowering: &Library| {
+        let (program, phase) = lower(input, &text, lowering.gate_set())?;
+        Ok(Lowered {
+            coupling: coupling.for_input(&program),
+            program,
+            phase,
+        })
+    };
+    let verdict = judge(library, &file, read_input, |gates| read_into(output, gates))?;
+    Ok(verdict.map(|it| it.verified).map_err(|it| it.error))
 }
 
 fn check(args: &Args) -> anyhow::Result<ExitCode> {
     let library = Library::resolve(args.rules.as_deref())?;
-    let file = read_file(&args.proof)?;
-    // Each proof of a bridge may lower the input in its own way. If none holds, the latest says why.
-    let mut verdicts = proofs_in(&file).map(|proof| judge(args, &library, proof));
-    let latest = verdicts.next().expect("a file is at least one proof")?;
-    let verdict =
-        latest.or_else(|error| verdicts.find_map(|earlier| earlier.ok()?.ok()).ok_or(error));
+    let files = [&args.input, &args.output, &args.proof].map(PathBuf::as_path);
+    let verdict = verdict(&library, files, &read_coupling(&args.coupling)?)?;
 
     let mut out = std::io::stdout().lock();
     match &verdict {
@@ -113,7 +107,7 @@ pub fn complain(error: &ProofError) {
         ProofError::OtherLibrary => "; give the --rules that `optimize` was given",
         _ => "",
     };
-    eprintln!("invalid: {error}{advice}");
+    crate::display::note(format_args!("invalid: {error}{advice}"));
 }
 
 fn as_json(verified: &Verified) -> serde_json::Value {

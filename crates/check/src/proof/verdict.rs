@@ -1,0 +1,96 @@
+//! The verdict on an input, an output and a proof file, as `regraft verify` gives it.
+//!
+//! A proof names the edition of the library that it follows, and says into which gates its input is
+//! lowered. So the circuits are read here, and not before.
+
+use std::sync::Arc;
+
+use regraft_circuit::{Angle, Coupling, GateSet, Program};
+use regraft_diff::root_id;
+use regraft_rules::Library;
+
+use super::bridge::{MAX_BRIDGED_PROOFS, proofs_in};
+use super::format::ProofFile;
+use super::{ProofError, Verified, edition_for, lowering_for, verify};
+use crate::checker::Checker;
+
+/// An input, lowered in one way.
+pub struct Lowered {
+    /// Its gates and its frame.
+    pub program: Program,
+    /// `file = exp(i * phase) * circuit`.
+    pub phase: Angle,
+    /// The pairs of qubits that its result must keep to.
+    pub coupling: Option<Arc<Coupling>>,
+}
+
+/// What a file shows if one of its proofs holds.
+pub struct Accepted<'a> {
+    /// With the phase between the two files, in place of that between their lowered circuits.
+    pub verified: Verified,
+    /// The proof that holds: the file, or a part of a bridge.
+    pub proof: &'a [u8],
+}
+
+/// Why no proof of a file holds.
+pub struct Refused {
+    /// What is wrong with the latest.
+    pub error: ProofError,
+    /// Whether every proof can be read, and names another input or another set of gates.
+    pub is_for_another_input: bool,
+}
+
+/// Judges `file` by the listed rules of `library`. The output is read once, and the input once for
+/// each library whose gates it is lowered into, of which there are at most two.
+///
+/// The outer error is one of reading, and means that there is no verdict.
+pub fn judge<'a, E: Send>(
+    library: &Arc<Library>,
+    file: &'a [u8],
+    read_input: impl Fn(&Library) -> Result<Lowered, E> + Sync,
+    read_output: impl FnOnce(&GateSet) -> Result<(Program, Angle), E> + Send,
+) -> Result<Result<Accepted<'a>, Refused>, E> {
+    let library = library.listed();
+    let libraries = |proof| {
+        let edition = edition_for(library.clone(), proof);
+        (lowering_for(&edition, proof), edition)
+    };
+    let way = |lowering: &Library| usize::from(lowering.is_lowered_for_search());
+    let proofs = Vec::from_iter(proofs_in(file).take(MAX_BRIDGED_PROOFS + 1));
+    let latest = libraries(proofs[0]);
+    let (input, output) = rayon::join(
+        || read_input(&latest.0),
+        || read_output(library.result_gates()),
+    );
+    let mut inputs = [None, None];
+    inputs[way(&latest.0)] = Some(input?);
+    let (output, output_phase) = output?;
+    if proofs.len() > MAX_BRIDGED_PROOFS {
+        return Ok(Err(Refused {
+            error: ProofError::LongBridge,
+            is_for_another_input: false,
+        }));
+    }
+    let (mut latest, mut first_error, mut is_for_another_input) = (Some(latest), None, true);
+    for proof in proofs {
+        let (lowering, edition) = latest.take().unwrap_or_else(|| libraries(proof));
+        let input = match &mut inputs[way(&lowering)] {
+            Some(input) => input,
+            unread => unread.insert(read_input(&lowering)?),
+        };
+        let (checker, coupling) = (Checker::new(edition), input.coupling.as_deref());
+        match verify(&checker, &input.program, &output, proof, coupling) {
+            Ok(mut verified) => {
+                verified.phase = &(&input.phase + &verified.phase) - &output_phase;
+                return Ok(Ok(Accepted { verified, proof }));
+            }
+            Err(error) => _ = first_error.get_or_insert(error),
+        }
+        is_for_another_input &= ProofFile::read(proof)
+            .is_ok_and(|file| file.root != root_id(&input.program.circuit, file.library));
+    }
+    Ok(Err(Refused {
+        error: first_error.expect("a file is at least one proof"),
+        is_for_another_input,
+    }))
+}

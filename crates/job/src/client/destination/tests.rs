@@ -1,0 +1,115 @@
+use regraft_check::{Checker, proofs_in};
+use regraft_circuit::read_qasm;
+use regraft_rules::Library;
+use tempfile::TempDir;
+
+use super::super::subject::Subject;
+use super::*;
+
+const INPUT: &str = "OPENQASM 2.0; include \"qelib1.inc\"; qreg q[2]; cx q[0],q[1];";
+
+/// A run into `folder`, whose result is its bare input.
+fn run(folder: &TempDir, deadline: Deadline) -> Subject {
+    let library = Library::builtin();
+    let mut desk = Desk::new(folder.path(), 1, 1, false, false).unwrap();
+    desk.deadline = Arc::new(deadline);
+    let program = read_qasm(INPUT.as_bytes(), library.gate_set()).unwrap();
+    let checker = Arc::new(Checker::new(library));
+    Subject::new("a.qasm".into(), program, checker, None, &desk).unwrap()
+}
+
+fn folder_with_a_result() -> TempDir {
+    let folder = tempfile::tempdir().unwrap();
+    run(&folder, Deadline::default()).checkpoint().unwrap();
+    folder
+}
+
+fn past() -> Deadline {
+    Deadline::of_ten_seconds(Duration::from_secs(20))
+}
+
+/// The result of `subject`, passed off as dearer than it is.
+fn dearer(subject: &Subject) -> Pair {
+    let mut pair = subject.stage().unwrap();
+    pair.figures.after.two_qubit += 1;
+    pair
+}
+
+/// Publishes `pair` as far as a kill after the first rename lets it, and returns the proof file.
+fn bridge_to(destination: &Arc<Destination>, pair: Pair) -> Vec<u8> {
+    let circuit = pair.circuit.part().unwrap().to_owned();
+    let Prepared::New(files, _lock) = destination.prepare(pair).unwrap() else {
+        panic!("the earlier result is no cheaper");
+    };
+    fs::remove_file(circuit).unwrap();
+    files.name().unwrap_err();
+    fs::read(&destination.proof).unwrap()
+}
+
+#[test]
+fn a_bridge_holds_a_checkpoint_whose_proof_has_grown_on_meanwhile() {
+    let folder = folder_with_a_result();
+    let subject = run(&folder, Deadline::default());
+    let (destination, pair) = (&subject.destination, subject.stage().unwrap());
+    destination.examine();
+    let mut grown = Staged::new(&destination.proof);
+    grown.append(|out| Ok(write!(out, "other bytes")?)).unwrap();
+    destination.keep_up(&grown);
+    let proof = fs::read(pair.proof.part().unwrap()).unwrap();
+    let bridge = bridge_to(destination, pair);
+    assert_eq!(proofs_in(&bridge).next().unwrap(), proof);
+}
+
+#[test]
+fn bridges_do_not_pile_up_under_repeated_kills() {
+    let folder = folder_with_a_result();
+    for _ in 0..3 {
+        let subject = run(&folder, Deadline::default());
+        let bridge = bridge_to(&subject.destination, subject.stage().unwrap());
+        assert_eq!((proofs_in(&bridge).count(), proof_count(&bridge)), (2, 2));
+    }
+}
+
+#[test]
+fn with_no_time_to_verify_a_cheaper_result_is_kept_only_as_it_was_checked() {
+    let folder = folder_with_a_result();
+    let subject = run(&folder, past());
+    let kept = subject.destination.publish(dearer(&subject)).unwrap();
+    assert_eq!(kept.unwrap().after.two_qubit, 1);
+
+    let proof = &subject.destination.proof;
+    let damaged = [fs::read(proof).unwrap(), vec![0]].concat();
+    fs::write(proof, &damaged).unwrap();
+    let subject = run(&folder, past());
+    let error = subject.destination.publish(dearer(&subject)).err().unwrap();
+    assert!(error.to_string().contains("--time ran out"), "{error}");
+    assert_eq!(fs::read(proof).unwrap(), damaged);
+}
+
+#[test]
+fn the_wait_for_the_lock_ends_with_the_time() {
+    let folder = tempfile::tempdir().unwrap();
+    let _held = Lock::try_take(folder.path()).unwrap().unwrap();
+    let error = run(&folder, past()).checkpoint().unwrap_err().to_string();
+    assert!(error.contains("ran out while another process"), "{error}");
+}
+
+#[test]
+fn a_checkpoint_does_not_keep_the_result_that_follows_it_out() {
+    let folder = tempfile::tempdir().unwrap();
+    let subject = run(&folder, Deadline::default());
+    subject.checkpoint().unwrap();
+    let kept = subject.destination.publish(dearer(&subject)).unwrap();
+    assert!(kept.is_none());
+}
+
+#[test]
+fn a_job_leaves_no_part_of_work_that_it_gave_up() {
+    let folder = tempfile::tempdir().unwrap();
+    let subject = run(&folder, Deadline::default());
+    let _unfinished = subject.stage().unwrap();
+    subject.destination.folder.sweep();
+    let mut late = Staged::new(&subject.destination.proof);
+    late.append(|_| Ok(())).unwrap_err();
+    assert_eq!(folder.path().read_dir().unwrap().count(), 0);
+}

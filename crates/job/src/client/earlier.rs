@@ -1,0 +1,107 @@
+//! What to make of the pair of files that a result would replace.
+
+use std::path::Path;
+use std::sync::{Arc, OnceLock};
+
+use anyhow::{Context, anyhow, ensure};
+use regraft_check::{Lowered, ProofError, Summary, judge};
+use regraft_circuit::{Angle, GateSet, Program, read_qasm, read_qasm_with_phase};
+use regraft_rules::Library;
+
+use super::destination::Figures;
+use super::original::Original;
+use super::seal;
+use crate::files;
+use crate::report::Counts;
+
+/// What the two names hold.
+#[derive(Clone, Default)]
+pub(super) enum Earlier {
+    /// Nothing that is worth keeping.
+    #[default]
+    Replaceable,
+    /// A result for this input that verifies. If its file is a bridge, also the offset and the length
+    /// of the proof that holds.
+    Valid(Box<Figures>, Option<(u64, u64)>),
+    /// A pair that does not verify, or cannot be judged, for this reason. Somebody may need it.
+    Unproved(String),
+}
+
+/// Gives the verdict of `verify` on a pair. `claimed` gets the circuit's counts as soon as it is read.
+pub(super) fn examine(
+    original: &Original,
+    [circuit, proof]: [&Path; 2],
+    claimed: &OnceLock<Counts>,
+) -> anyhow::Result<Earlier> {
+    let read =
+        |path: &Path| files::read(path).with_context(|| format!("cannot read {}", path.display()));
+    let (text, file) = (read(circuit)?, read(proof)?);
+    let read_output = |gates: &GateSet| {
+        let output = read_qasm_with_phase(&text, gates)?;
+        claimed.get_or_init(|| Counts::of(&output.0.circuit, gates));
+        Ok(output)
+    };
+    let read_input = |lowering: &Library| {
+        anyhow::Ok(Lowered {
+            program: lowered(original, lowering)?,
+            phase: Angle::ZERO,
+            coupling: original.coupling.clone(),
+        })
+    };
+    let verdict = judge(&library_of(original), &file, read_input, read_output);
+    Ok(match verdict {
+        Ok(Ok(accepted)) => {
+            let (verified, part) = (accepted.verified, accepted.proof);
+            let figures = Figures {
+                after: *claimed.get().expect("the circuit was read"),
+                new_qubit_pairs: verified.new_pairs,
+                proof: Summary {
+                    bytes: file.len() as u64,
+                    diffs: verified.diffs,
+                    rewrites: verified.rewrites,
+                    steps: verified.steps,
+                    ..Summary::default()
+                },
+            };
+            let offset = (part.as_ptr().addr() - file.as_ptr().addr()) as u64;
+            let part = (offset > 0).then_some((offset, part.len() as u64));
+            Earlier::Valid(Box::new(figures), part)
+        }
+        Ok(Err(refused)) => match refused.error {
+            ProofError::Coupling(..) => Earlier::Replaceable,
+            _ if refused.is_for_another_input && seal::holds(proof, circuit) => {
+                Earlier::Replaceable
+            }
+            error => Earlier::Unproved(format!("does not verify ({error})")),
+        },
+        Err(cause) => Earlier::Unproved(format!("cannot be verified ({cause:#})")),
+    })
+}
+
+/// The library that `verify` would be given. A fetched job may have had an earlier edition of a
+/// built-in one.
+fn library_of(original: &Original) -> Arc<Library> {
+    let own = original.checker.library();
+    let names = Library::builtin_names().filter(|_| original.source.is_none());
+    let mut builtins = names.filter_map(Library::named);
+    let later = builtins.find(|builtin| builtin.edition(own.listed_id()).is_some());
+    later.unwrap_or_else(|| own.clone())
+}
+
+/// The input in the gates of `lowering`. Unless those are the job's, its file is read again.
+fn lowered(original: &Original, lowering: &Library) -> anyhow::Result<Program> {
+    let own = original.checker.library();
+    let program = Program {
+        frame: original.frame.clone(),
+        circuit: Arc::unwrap_or_clone(original.circuit()),
+    };
+    if own.is_lowered_for_search() == lowering.is_lowered_for_search() {
+        return Ok(program);
+    }
+    let path = original.source.as_deref().filter(|path| path.is_file());
+    let path = path.context("its proof starts from other gates, and the input is not at hand")?;
+    let text = files::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let is_same = read_qasm(&text, own.gate_set()).is_ok_and(|again| again == program);
+    ensure!(is_same, "{} has changed", path.display());
+    read_qasm(&text, lowering.gate_set()).map_err(|error| anyhow!("{}: {error}", path.display()))
+}

@@ -1,0 +1,83 @@
+use std::fs;
+
+use super::{desk, names};
+use crate::harness::{Desk, stderr};
+
+/// Too few rules for inputs to be lowered for the search, as they are once it is completed.
+const LIBRARY: &str = "regraft-rules 1
+gate rz cost 0
+gate sx cost 0
+gate x cost 0
+gate cz cost 1
+define h = rz(pi/2) 0; sx 0; rz(pi/2) 0
+define cx = rz(pi/2) 1; sx 1; rz(pi) 1; cz 0 1; sx 1; rz(pi/2) 1
+rz(a) 0; rz(b) 0 -> rz(a+b) 0
+rz(0) 0 -> nothing
+cz 0 1; cz 0 1 -> nothing
+";
+const PLAIN: [&str; 4] = ["a.proof", "a.qasm", "report.html", "report.json"];
+
+fn desk_with_a_result_by(rules: &str) -> Desk {
+    let desk = desk();
+    desk.write("first", LIBRARY);
+    desk.succeed("rules complete first --out later");
+    desk.succeed(&format!(
+        "optimize in --out out --rules {rules} --tries 100k"
+    ));
+    assert_eq!(desk.report("out")["totals"]["two_qubit_after"], 0);
+    desk
+}
+
+#[test]
+fn a_cheaper_result_of_an_earlier_edition_is_kept() {
+    let desk = desk_with_a_result_by("first");
+    desk.succeed("optimize in --out out --rules later --tries 1");
+    assert_eq!(desk.report("out")["circuits"][0]["kept"], true);
+    assert_eq!(names(&desk, "out"), PLAIN);
+    desk.succeed("verify in/a.qasm out/a.qasm out/a.proof --rules later");
+}
+
+#[test]
+fn a_result_that_cannot_be_judged_is_copied_with_its_proof_and_the_cause_is_shown() {
+    let desk = desk_with_a_result_by("later");
+    let said = stderr(&desk.run("optimize in --out out --rules first --tries 1"));
+    assert!(said.contains("made with another rule library"), "{said}");
+    desk.succeed("verify in/a.qasm out/a.qasm out/a.proof --rules first");
+    desk.succeed("verify in/a.qasm out/a.qasm.unproved-1 out/a.proof.unproved-1 --rules later");
+}
+
+#[test]
+fn the_untouched_result_of_another_gate_set_is_replaced_without_a_copy() {
+    let desk = desk_with_a_result_by("later");
+    desk.succeed("optimize in --out out --tries 1");
+    assert_eq!(names(&desk, "out"), PLAIN);
+}
+
+#[test]
+fn a_report_of_the_users_own_stays_however_like_ours_it_is() {
+    for (name, text) in [
+        ("out/report.json", "{\n  \"library\": \"qiskit\"\n}"),
+        ("out/report.html", "<title>regraft report, by me</title>"),
+    ] {
+        let desk = desk();
+        desk.write(name, text);
+        let code = desk.run("optimize in --out out --tries 1").status.code();
+        assert_eq!((code, &*desk.read(name)), (Some(2), text));
+    }
+}
+
+#[test]
+fn a_bridge_of_too_many_proofs_is_refused() {
+    let desk = desk();
+    desk.succeed("optimize in --out out --tries 1");
+    let mut file = fs::read(desk.path("out/a.proof")).unwrap();
+    for count in 2..=33 {
+        file = [regraft_check::bridge_header(file.len() as u64), file].concat();
+        fs::write(desk.path("bridge"), &file).unwrap();
+        if count >= 32 {
+            let verdict = desk.run("verify in/a.qasm out/a.qasm bridge");
+            assert_eq!(verdict.status.code(), Some(count - 32));
+            assert_eq!(stderr(&verdict).contains("more than 32"), count > 32);
+        }
+    }
+}

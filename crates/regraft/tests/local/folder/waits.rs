@@ -1,0 +1,90 @@
+use std::fs::File;
+use std::process::{Child, Command, Output, Stdio};
+use std::time::{Duration, Instant};
+
+use super::{desk, names};
+use crate::harness::{Desk, HEADER, stderr};
+
+fn start(desk: &Desk, line: &str) -> Child {
+    let mut command = desk.command(line);
+    let command = command.stdout(Stdio::null()).stderr(Stdio::piped());
+    command.spawn().unwrap()
+}
+
+/// Fails if `run` hangs.
+fn end_of(mut run: Child) -> Output {
+    let patience = Instant::now() + Duration::from_secs(60);
+    while run.try_wait().unwrap().is_none() {
+        if Instant::now() > patience {
+            run.kill().unwrap();
+            panic!("it hangs: {}", stderr(&run.wait_with_output().unwrap()));
+        }
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    run.wait_with_output().unwrap()
+}
+
+/// Makes a file that nobody writes.
+fn stall(desk: &Desk, name: &str) {
+    let made = Command::new("mkfifo").arg(desk.path(name)).status();
+    assert!(made.unwrap().success());
+}
+
+/// Terminates `run` once it is reading the pipe `name`.
+fn terminate_at(desk: &Desk, name: &str, run: Child) -> Output {
+    let _silent = File::options().write(true).open(desk.path(name)).unwrap();
+    let sent = Command::new("kill").arg(run.id().to_string()).status();
+    assert!(sent.unwrap().success());
+    end_of(run)
+}
+
+#[test]
+fn a_lock_on_the_output_folder_holds_nothing_up() {
+    let desk = desk();
+    std::fs::create_dir(desk.path("out")).unwrap();
+    let folder = File::open(desk.path("out")).unwrap();
+    folder.lock().unwrap();
+    let run = start(&desk, "optimize in --out out --tries 1");
+    assert!(end_of(run).status.success());
+}
+
+#[test]
+fn a_stalled_library_or_map_ends_with_the_time_or_a_signal() {
+    for option in ["--rules", "--coupling"] {
+        let (desk, line) = (desk(), format!("optimize in --out out {option} pipe"));
+        stall(&desk, "pipe");
+        let late = end_of(start(&desk, &format!("{line} --time 1s")));
+        assert!(late.status.code() == Some(2) && stderr(&late).contains("--time ran out"));
+        let stopped = terminate_at(&desk, "pipe", start(&desk, &line));
+        assert_eq!(stopped.status.code(), Some(130));
+    }
+}
+
+#[test]
+fn a_signal_ends_the_wait_for_a_stalled_input_and_the_others_are_written() {
+    for limit in ["--tries 1", "--tries 100k"] {
+        let desk = desk();
+        stall(&desk, "in/b.qasm");
+        let run = start(&desk, &format!("optimize in --out out --threads 2 {limit}"));
+        let stopped = terminate_at(&desk, "in/b.qasm", run);
+        assert_eq!(stopped.status.code(), Some(130));
+        assert!(stderr(&stopped).contains("b.qasm: the job was interrupted before it was read"));
+        desk.succeed("verify in/a.qasm out/a.qasm out/a.proof");
+        assert_eq!(names(&desk, "out").len(), 4);
+    }
+}
+
+#[test]
+fn a_sum_of_many_parameters_is_not_built_up_term_by_term_when_it_is_spelt() {
+    let (desk, gates) = (Desk::new(), 500);
+    let each = |line: fn(u32) -> String| String::from_iter((0..gates).map(line));
+    let inputs = each(|n| format!("input float a{n};\n"));
+    let body = each(|n| format!("rz(a{n}) q[0];\ncx q[0],q[1];\n"));
+    let header = HEADER.replace("2.0", "3.0").replace("qelib1", "stdgates");
+    desk.write("a.qasm", &format!("{header}{inputs}{body}"));
+    desk.succeed("optimize a.qasm --out out --tries 1 --rules rz-sx-x-cz");
+    desk.succeed("verify a.qasm out/a.qasm out/a.proof --rules rz-sx-x-cz");
+    let result = desk.read("out/a.qasm");
+    let terms = result.lines().map(|line| line.matches('a').count());
+    assert!((10..100).contains(&terms.max().unwrap()));
+}
