@@ -46,7 +46,12 @@ fn render(status: NodeStatus) -> String {
         .groups
         .iter()
         .filter(|group| group.id != GroupId::CATALOGUE);
-    let groups = circuits.flat_map(group_readings);
+    let stopped = status
+        .stopped
+        .keys()
+        .filter(|&&id| id != GroupId::CATALOGUE);
+    let stopped = stopped.map(|&id| replica_ready(false).of(id));
+    let groups = circuits.flat_map(group_readings).chain(stopped);
     for reading in node_readings(&status)
         .into_iter()
         .chain(groups)
@@ -65,9 +70,10 @@ fn render(status: NodeStatus) -> String {
 }
 
 #[rustfmt::skip]
-fn node_readings(status: &NodeStatus) -> [Reading; 8] {
+fn node_readings(status: &NodeStatus) -> [Reading; 9] {
     [
         Reading::gauge("ready", "1 once all of the node's replicas have caught up.", status.is_ready().into()),
+        Reading::gauge("stopped_replicas", "Replicas that cannot run.", status.stopped.len() as f64),
         Reading::gauge("uptime_seconds", "Time since the node started.", status.uptime_seconds),
         Reading::counter("cpu_seconds", "Processor time used.", status.cpu_seconds),
         Reading::gauge("memory_bytes", "Resident memory.", status.memory_bytes as f64),
@@ -78,6 +84,11 @@ fn node_readings(status: &NodeStatus) -> [Reading; 8] {
     ]
 }
 
+fn replica_ready(is_caught_up: bool) -> Reading {
+    let help = "1 once the replica has caught up.";
+    Reading::gauge("replica_ready", help, is_caught_up.into())
+}
+
 #[rustfmt::skip]
 fn group_readings(group: &GroupStatus) -> impl Iterator<Item = Reading> {
     let stats = group.stats;
@@ -85,7 +96,7 @@ fn group_readings(group: &GroupStatus) -> impl Iterator<Item = Reading> {
         cost.map(|cost| Reading::gauge(name, help, cost.two_qubit as f64))
     };
     [
-        Reading::gauge("replica_ready", "1 once the replica has caught up.", group.ready.into()),
+        replica_ready(group.is_caught_up()),
         Reading::counter("diffs_proposed", "Diffs that clients sent.", stats.proposed as f64),
         Reading::counter("diffs_duplicate", "Diffs sent that were held already.", stats.duplicate as f64),
         Reading::counter("diffs_saved", "Distinct saved diffs.", stats.saved as f64),
@@ -137,5 +148,36 @@ impl Collector for Families {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stale_or_stopped_replica_is_not_ready_and_nor_is_its_node() {
+        let id = GroupId([1; 16]);
+        let readiness = |stale: Option<bool>| {
+            let running = stale.map(|stale| GroupStatus {
+                ready: true,
+                stale,
+                ..GroupStatus::opening(id)
+            });
+            let stopped = running.is_none().then(|| (id, "no room".to_owned()));
+            let page = render(NodeStatus {
+                joined: true,
+                groups: running.into_iter().collect(),
+                stopped: stopped.into_iter().collect(),
+                ..NodeStatus::default()
+            });
+            ["regraft_ready", "regraft_replica_ready"].map(|name| {
+                let line = page.lines().find(|line| line.starts_with(name)).unwrap();
+                line.rsplit(' ').next().unwrap().parse::<f64>().unwrap()
+            })
+        };
+        assert_eq!(readiness(Some(false)), [1.0, 1.0]);
+        assert_eq!(readiness(Some(true)), [0.0, 0.0]);
+        assert_eq!(readiness(None), [0.0, 0.0]);
     }
 }

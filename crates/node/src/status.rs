@@ -39,14 +39,9 @@ pub struct NodeStatus {
 }
 
 impl NodeStatus {
-    /// Whether the node has read the catalogue and all of its running replicas answer.
+    /// Whether the node has read the catalogue, and all of its replicas run and have caught up.
     pub fn is_ready(&self) -> bool {
-        self.joined && self.groups.iter().all(|group| group.ready)
-    }
-
-    /// Whether it is ready, and none of its replicas is [stale](GroupStatus::stale).
-    pub fn is_caught_up(&self) -> bool {
-        self.is_ready() && self.groups.iter().all(|group| !group.stale)
+        self.joined && self.stopped.is_empty() && self.groups.iter().all(GroupStatus::is_caught_up)
     }
 
     /// Its replica of `id`.
@@ -106,6 +101,11 @@ impl GroupStatus {
             best: None,
             stats: Stats::default(),
         }
+    }
+
+    /// Whether it holds all that was saved before it started.
+    pub fn is_caught_up(&self) -> bool {
+        self.ready && !self.stale
     }
 
     /// Whether the replica has caught up and holds the saved input.

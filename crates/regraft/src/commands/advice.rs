@@ -1,11 +1,23 @@
-//! Which machines `regraft status` tells its user to start or replace.
+//! What `regraft status` tells its user to do about groups that cannot save or read fresh.
 
 use std::collections::{BTreeMap, HashMap};
 
-use regraft_node::{GroupSpec, NodeName, NodeStatus};
-use regraft_store::GroupId;
+use regraft_node::{Cluster, GroupSpec, NodeName, NodeStatus};
+use regraft_store::{GroupId, SAVED_COPIES};
 
-/// The groups that suffer for want of one machine.
+/// Something to do, the most pressing kind first.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Step<'a> {
+    /// Of a node that is not in the cluster file.
+    PutBack(&'a NodeName),
+    /// Of a node that shares its machine in a group on too few.
+    Move(&'a NodeName),
+    /// For a group with too few replicas to be on enough machines.
+    AllowFewHosts,
+    Start(&'a NodeName),
+}
+
+/// The groups that suffer until one step is taken.
 #[derive(Default)]
 struct Harm {
     catalogue: bool,
@@ -14,41 +26,72 @@ struct Harm {
     stuck: bool,
 }
 
-/// One line for each machine that is down, if without it some of `groups` cannot save, or cannot
-/// tell that what they show is the latest. `nodes` are those that answer.
-pub fn machines_to_start<'a>(
-    groups: impl Iterator<Item = &'a GroupSpec>,
+/// One line for each step without which some of `groups` lack a replica for good, cannot save, or
+/// cannot tell that what they show is the latest. `nodes` are those that answer.
+pub fn advice(
+    cluster: &Cluster,
+    groups: &[&GroupSpec],
     nodes: &HashMap<&NodeName, &NodeStatus>,
 ) -> Vec<String> {
-    let mut harms: BTreeMap<&NodeName, Harm> = BTreeMap::new();
+    let mut harms: BTreeMap<Step, Harm> = BTreeMap::new();
     for GroupSpec { id, replicas } in groups {
-        let running = replicas
-            .iter()
-            .filter_map(|name| nodes.get(name)?.group(*id));
-        let ready: Vec<_> = running.filter(|replica| replica.ready).collect();
-        let stuck = ready.len() < regraft_store::SAVED_COPIES.min(replicas.len());
-        if stuck || ready.iter().any(|replica| replica.stale) {
-            for name in replicas.iter().filter(|name| !nodes.contains_key(name)) {
-                let harm = harms.entry(name).or_default();
-                harm.catalogue |= *id == GroupId::CATALOGUE;
-                harm.others += usize::from(*id != GroupId::CATALOGUE);
-                harm.stuck |= stuck;
-            }
+        let machines = |nodes: &[NodeName]| cluster.machines_of(nodes).count();
+        let serving = |name: &NodeName| nodes.get(name)?.group(*id).filter(|replica| replica.ready);
+        let ready = replicas.iter().filter(|name| serving(name).is_some());
+        let ready = Vec::from_iter(ready.cloned());
+        let stuck = ready.len() < SAVED_COPIES.min(replicas.len())
+            || machines(&ready) < SAVED_COPIES.min(machines(replicas));
+        let is_stale = replicas.iter().filter_map(serving).any(|it| it.stale);
+        let absent = replicas.iter().filter(|name| !nodes.contains_key(name));
+        let returns = absent.filter_map(|name| match cluster.member(name) {
+            None => Some(Step::PutBack(name)),
+            Some(_) => (stuck || is_stale).then_some(Step::Start(name)),
+        });
+        for step in returns.chain(spreading(cluster, replicas)) {
+            let harm = harms.entry(step).or_default();
+            harm.catalogue |= *id == GroupId::CATALOGUE;
+            harm.others += usize::from(*id != GroupId::CATALOGUE);
+            harm.stuck |= stuck;
         }
     }
-    let line = |(name, harm): (&NodeName, Harm)| {
-        let circuits = match harm.others {
-            0 => None,
-            1 => Some("1 circuit".into()),
-            count => Some(format!("{count} circuits")),
-        };
-        let catalogue = harm.catalogue.then(|| "the catalogue".to_owned());
-        let victims = Vec::from_iter(catalogue.into_iter().chain(circuits)).join(" and ");
-        let effect = match harm.stuck {
-            true => "saves wait",
-            false => "reads are stale",
-        };
-        format!("start or replace {name}: without it {effect} in {victims}")
-    };
     harms.into_iter().map(line).collect()
+}
+
+/// The steps that let a group save, if its `replicas` are on too few machines for that.
+fn spreading<'a>(cluster: &Cluster, replicas: &'a [NodeName]) -> Vec<Step<'a>> {
+    let machines = |seats| cluster.machines_of(&replicas[..seats]).count();
+    let lacking = SAVED_COPIES.saturating_sub(machines(replicas.len()));
+    if lacking == 0 || cluster.allows_few_hosts() {
+        return Vec::new();
+    }
+    if replicas.len() < SAVED_COPIES {
+        return vec![Step::AllowFewHosts];
+    }
+    let sharing = (0..replicas.len()).filter(|&seat| machines(seat + 1) == machines(seat));
+    let moves = sharing.take(lacking);
+    moves.map(|seat| Step::Move(&replicas[seat])).collect()
+}
+
+fn line((step, harm): (Step, Harm)) -> String {
+    let circuits = match harm.others {
+        0 => None,
+        1 => Some("1 circuit".into()),
+        count => Some(format!("{count} circuits")),
+    };
+    let catalogue = harm.catalogue.then(|| "the catalogue".to_owned());
+    let victims = Vec::from_iter(catalogue.into_iter().chain(circuits)).join(" and ");
+    let too_few = format!("saves wait in {victims}, on fewer than {SAVED_COPIES} machines");
+    match step {
+        Step::PutBack(name) => {
+            format!("put {name} back in the cluster file and start it: it holds {victims}")
+        }
+        Step::Move(name) => format!("move {name} to a machine of its own: {too_few}"),
+        Step::AllowFewHosts => format!("run `cluster init` with --allow-few-hosts: {too_few}"),
+        Step::Start(name) if harm.stuck => {
+            format!("start or replace {name}: without it saves wait in {victims}")
+        }
+        Step::Start(name) => {
+            format!("start or replace {name}: without it reads are stale in {victims}")
+        }
+    }
 }

@@ -1,5 +1,6 @@
 //! `regraft cluster`.
 
+mod init;
 mod local;
 
 use std::io::Write;
@@ -8,10 +9,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use regraft_node::{Client, Cluster, parse_hosts, storing_machines};
-use regraft_store::{MAX_REPLICAS, SAVED_COPIES};
-
-use crate::display::note;
+use regraft_node::{Client, Cluster};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -39,7 +37,7 @@ enum Action {
         #[arg(long)]
         dir: PathBuf,
     },
-    /// Write the cluster file and keys for real machines, or add machines to them
+    /// Write the cluster file and keys for real machines, or add and remove machines
     Init {
         /// One machine a line: HOST[:PORT] [name=NAME] [machine=NAME] [store=no] [search=no] [threads=N]
         #[arg(long, value_name = "FILE")]
@@ -72,6 +70,14 @@ pub struct Target {
 }
 
 impl Target {
+    /// For a command that asks the cluster in a folder, and has no options for that.
+    fn of(cluster: &Path) -> Self {
+        Self {
+            cluster: cluster.to_owned(),
+            timeout: Duration::from_secs(5),
+        }
+    }
+
     /// Runs `work` with a client of the cluster.
     pub fn run<T>(&self, work: impl AsyncFnOnce(Client) -> anyhow::Result<T>) -> anyhow::Result<T> {
         let cluster = Cluster::load(&self.cluster)?;
@@ -98,57 +104,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             hosts,
             dir,
             allow_few_hosts,
-        } => init(&hosts, &dir, allow_few_hosts)?,
+        } => init::init(&hosts, &dir, allow_few_hosts)?,
         Action::Delete { job, target } => target.run(async |client| delete(&client, &job).await)?,
     }
     Ok(ExitCode::SUCCESS)
-}
-
-fn init(hosts: &Path, dir: &Path, allow_few_hosts: bool) -> anyhow::Result<()> {
-    let name = || hosts.display().to_string();
-    let members =
-        parse_hosts(&std::fs::read_to_string(hosts).with_context(name)?).with_context(name)?;
-    let machines = storing_machines(&members);
-    ensure!(
-        allow_few_hosts || machines >= SAVED_COPIES,
-        "{}: the storing nodes are on {machines} machine(s), and a save needs {SAVED_COPIES} so that \
-         it survives the loss of any two. Add machines, or give --allow-few-hosts to accept that \
-         losing {machines} disk(s) loses saved work",
-        name()
-    );
-    let cluster = Cluster::init(dir, members)?;
-    let storing = cluster
-        .members()
-        .iter()
-        .filter(|member| member.store)
-        .count();
-    writeln!(
-        std::io::stdout(),
-        "wrote {}: {} nodes, of which {storing} store",
-        cluster.path().display(),
-        cluster.members().len()
-    )?;
-    writeln!(
-        std::io::stdout(),
-        "copy it and the folder `keys` to each machine, and start `regraft node` there"
-    )?;
-    warn_if_few_replicas(&cluster);
-    Ok(())
-}
-
-fn warn_if_few_replicas(cluster: &Cluster) {
-    let machines = cluster.machines_of(cluster.catalogue_replicas()).count();
-    match machines.checked_sub(SAVED_COPIES) {
-        None => note(format_args!(
-            "note: this cluster began with {machines} storing machine(s): it stops saving when one \
-             is down, and losing {machines} disk(s) loses saved work"
-        )),
-        Some(spare) if machines < MAX_REPLICAS => note(format_args!(
-            "note: this cluster began with {machines} storing machines, and goes on saving with \
-             {spare} down; with {MAX_REPLICAS} it would with 2 down"
-        )),
-        Some(_) => {}
-    }
 }
 
 async fn delete(client: &Client, job: &str) -> anyhow::Result<()> {

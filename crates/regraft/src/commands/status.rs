@@ -1,23 +1,26 @@
 //! `regraft status`.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+mod readiness;
+mod table;
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io::Write;
 use std::process::ExitCode;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
-use comfy_table::{Table, presets};
 use futures_util::future::join_all;
-use indicatif::{HumanBytes, HumanCount};
 use regraft_circuit::Cost;
 use regraft_job::regions::{Rounds, is_region};
 use regraft_node::{
-    Catalogue, Client, Error, GroupSpec, GroupStatus, Listing, Member, NodeName, NodeStatus,
+    Catalogue, Client, Cluster, Error, GroupSpec, GroupStatus, Listing, Member, NodeName,
+    NodeStatus,
 };
 use regraft_store::GroupId;
 use serde::Serialize;
 
-use super::advice::machines_to_start;
+use self::readiness::State;
+use super::advice::advice;
 use super::cluster::Target;
 use crate::display::note;
 
@@ -47,15 +50,35 @@ struct Overview {
     advice: Vec<String>,
     nodes: Vec<NodeRow>,
     circuits: Vec<CircuitRow>,
+    /// Nodes that hold kept data, but are not in the cluster file.
+    missing_nodes: BTreeSet<NodeName>,
+}
+
+impl Overview {
+    /// What keeps the cluster from having every copy of what it has saved.
+    fn shortcomings(&self) -> Vec<String> {
+        let unready = self.nodes.iter().filter(|node| node.state != State::Ready);
+        let nodes = unready.map(|node| {
+            let cause = node.error.as_deref().unwrap_or_default();
+            format!("{} is {} after the wait: {cause}", node.name, node.state)
+        });
+        let missing = (self.missing_nodes.iter())
+            .map(|name| format!("{name} holds kept jobs, but is not in the cluster file"));
+        let catalogue = (self.catalogue_error.iter())
+            .map(|error| format!("cannot read the catalogue in full: {error}"));
+        nodes.chain(missing).chain(catalogue).collect()
+    }
 }
 
 #[derive(Serialize)]
 struct NodeRow {
     name: NodeName,
     address: String,
-    /// `ready`, `recovering` or `down`.
-    state: &'static str,
+    state: State,
+    /// Why it is not ready.
     error: Option<String>,
+    /// The kept jobs of which it holds a part.
+    jobs: BTreeSet<String>,
     #[serde(flatten)]
     load: Option<Load>,
 }
@@ -81,9 +104,8 @@ struct Load {
 struct CircuitRow {
     job: String,
     name: String,
-    group: String,
-    replicas: Vec<NodeName>,
-    ready_replicas: usize,
+    #[serde(flatten)]
+    own: GroupRow,
     input_cost: Option<Cost>,
     best_cost: Option<Cost>,
     two_qubit_removed_per_second: f64,
@@ -92,6 +114,15 @@ struct CircuitRow {
     /// How many times it has been cut or moved, and the regions that are being searched if so.
     round: u32,
     regions: Vec<CircuitRow>,
+    /// Every group that holds a part of it: its own, and those of all of its rounds.
+    groups: Vec<GroupRow>,
+}
+
+#[derive(Clone, Serialize)]
+struct GroupRow {
+    group: String,
+    replicas: Vec<NodeName>,
+    ready_replicas: usize,
 }
 
 /// Two samples of one node.
@@ -168,11 +199,11 @@ impl Samples {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let overview = args
         .target
-        .run(async |client| survey(&client, args.wait).await)?;
+        .run(async |client| survey_when_ready(&client, args.wait).await)?;
     let text = if args.json {
         serde_json::to_string_pretty(&overview)?
     } else {
-        render(&overview)
+        table::render(&overview)
     };
     writeln!(std::io::stdout(), "{text}")?;
     if let Some(first) = overview
@@ -185,40 +216,31 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             first.error.as_deref().unwrap_or_default()
         );
     }
-    let mut code = ExitCode::SUCCESS;
-    for node in &overview.nodes {
-        if args.wait.is_some() && node.state != "ready" {
-            note(format_args!(
-                "error: {} is {} after the wait",
-                node.name, node.state
-            ));
-            code = ExitCode::from(EXIT_NOT_READY);
-        }
+    let shortcomings = overview.shortcomings();
+    if args.wait.is_none() || shortcomings.is_empty() {
+        return Ok(ExitCode::SUCCESS);
     }
-    Ok(code)
+    for shortcoming in shortcomings {
+        note(format_args!("error: {shortcoming}"));
+    }
+    Ok(ExitCode::from(EXIT_NOT_READY))
 }
 
-async fn until_ready(client: &Client, node: &NodeName) {
-    while !client
-        .status(node)
-        .await
-        .is_ok_and(|status| status.is_caught_up())
-    {
+/// The first survey that finds all nodes ready at once, or else the last of the `wait`.
+async fn survey_when_ready(client: &Client, wait: Option<Duration>) -> anyhow::Result<Overview> {
+    let began = Instant::now();
+    loop {
+        let overview = survey(client).await?;
+        if wait.is_none_or(|wait| began.elapsed() >= wait) || overview.shortcomings().is_empty() {
+            return Ok(overview);
+        }
         tokio::time::sleep(SAMPLE_GAP / 4).await;
     }
 }
 
-async fn survey(client: &Client, wait: Option<Duration>) -> anyhow::Result<Overview> {
+async fn survey(client: &Client) -> anyhow::Result<Overview> {
     let cluster = client.cluster().context("there is no cluster")?;
     let members = cluster.members();
-    if let Some(wait) = wait {
-        let all_ready = join_all(
-            members
-                .iter()
-                .map(|member| until_ready(client, &member.name)),
-        );
-        let _ = tokio::time::timeout(wait, all_ready).await;
-    }
     let sampling = join_all(
         members
             .iter()
@@ -233,42 +255,60 @@ async fn survey(client: &Client, wait: Option<Duration>) -> anyhow::Result<Overv
     let by_name: HashMap<_, _> = answered.collect();
     let mut circuits = circuit_rows(&client.catalogue().borrow(), &by_name);
     circuits.sort_by(|a, b| (&a.job, &a.name).cmp(&(&b.job, &b.name)));
-    let specs = Vec::from_iter(
-        client
-            .catalogue()
-            .borrow()
-            .circuits()
-            .map(|at| at.spec.clone()),
-    );
+    let listings = Vec::from_iter(client.catalogue().borrow().circuits().cloned());
+    let mut held = holdings(&listings);
+    let row = |(member, samples): (&Member, _)| {
+        let held = held.remove(&member.name).unwrap_or_default();
+        node_row(&cluster, member, &held, samples)
+    };
+    let nodes = members.iter().zip(&samples).map(row).collect();
     let own = GroupSpec {
         id: GroupId::CATALOGUE,
         replicas: cluster.catalogue_replicas().to_vec(),
     };
+    let groups = Vec::from_iter(listings.iter().map(|listing| &listing.spec).chain([&own]));
     let latest = by_name
         .iter()
         .map(|(&name, samples)| (name, &samples.after));
     Ok(Overview {
-        advice: machines_to_start(specs.iter().chain([&own]), &latest.collect()),
+        advice: advice(&cluster, &groups, &latest.collect()),
         catalogue_error: catalogue.err().map(|error| error.to_string()),
-        nodes: members
-            .iter()
-            .zip(&samples)
-            .map(|(member, samples)| node_row(member, samples))
-            .collect(),
+        nodes,
         circuits,
+        missing_nodes: held.into_keys().cloned().collect(),
     })
 }
 
-fn node_row(member: &Member, samples: &Result<Samples, Error>) -> NodeRow {
+/// The groups of each node that has any.
+pub fn holdings(listings: &[Listing]) -> HashMap<&NodeName, Vec<&Listing>> {
+    let mut held: HashMap<_, Vec<_>> = HashMap::new();
+    for listing in listings {
+        for node in &listing.spec.replicas {
+            held.entry(node).or_default().push(listing);
+        }
+    }
+    held
+}
+
+fn node_row(
+    cluster: &Cluster,
+    member: &Member,
+    held: &[&Listing],
+    samples: &Result<Samples, Error>,
+) -> NodeRow {
+    let seats = cluster.catalogue_replicas();
+    let catalogue = seats.contains(&member.name).then_some(GroupId::CATALOGUE);
+    let groups = held.iter().map(|listing| listing.spec.id).chain(catalogue);
+    let (state, error) = match samples {
+        Ok(samples) => readiness::judge(&samples.after, groups, seats.len()),
+        Err(error) => (State::Down, Some(error.to_string())),
+    };
     NodeRow {
         name: member.name.clone(),
         address: format!("{}:{}", member.host, member.port),
-        state: match samples {
-            Ok(samples) if samples.after.is_ready() => "ready",
-            Ok(_) => "recovering",
-            Err(_) => "down",
-        },
-        error: samples.as_ref().err().map(Error::to_string),
+        state,
+        error,
+        jobs: held.iter().map(|listing| listing.job.clone()).collect(),
         load: samples.as_ref().ok().map(Samples::load),
     }
 }
@@ -288,10 +328,11 @@ fn circuit_rows(catalogue: &Catalogue, nodes: &HashMap<&NodeName, &Samples>) -> 
             row.best_cost = best.map(|(_, cost)| cost).into_iter().chain(at_home).min();
             (row.input_cost, row.round) = (Some(current.input_cost()), current.number());
             let all = rounds.iter().flat_map(|round| round.regions());
-            for id in all.map(|(spec, _)| spec.id).collect::<HashSet<_>>() {
+            for id in all.map(|(spec, _)| spec.id).collect::<BTreeSet<_>>() {
                 let Some(region) = regions.get(&id) else {
                     continue;
                 };
+                row.groups.extend(region.groups.iter().cloned());
                 row.diffs_saved += region.diffs_saved;
                 row.diffs_saved_per_second += region.diffs_saved_per_second;
                 row.two_qubit_removed_per_second += region.two_qubit_removed_per_second;
@@ -330,12 +371,16 @@ fn circuit_row(listing: &Listing, nodes: &HashMap<&NodeName, &Samples>) -> Circu
             samples.rate(|status| figure(replica(status)?))
         })
     };
+    let own = GroupRow {
+        group: listing.spec.id.to_string(),
+        replicas: listing.spec.replicas.clone(),
+        ready_replicas: ready.iter().filter(|(it, _)| it.is_caught_up()).count(),
+    };
     CircuitRow {
         job: listing.job.clone(),
         name: listing.name.clone(),
-        group: listing.spec.id.to_string(),
-        replicas: listing.spec.replicas.clone(),
-        ready_replicas: ready.len(),
+        groups: vec![own.clone()],
+        own,
         input_cost: foremost.and_then(|(group, _)| group.input_cost),
         best_cost: foremost.and_then(|(group, _)| group.cost()),
         two_qubit_removed_per_second: rate(|group| Some(-group.cost()?.two_qubit as f64)),
@@ -344,102 +389,4 @@ fn circuit_row(listing: &Listing, nodes: &HashMap<&NodeName, &Samples>) -> Circu
         round: 0,
         regions: Vec::new(),
     }
-}
-
-fn render(overview: &Overview) -> String {
-    let header = [
-        "NODE",
-        "ADDRESS",
-        "STATE",
-        "REPLICAS",
-        "CORES BUSY",
-        "MEMORY",
-        "DISK",
-        "IN/S",
-        "OUT/S",
-    ];
-    let mut parts = vec![table(&header, overview.nodes.iter().map(node_cells))];
-    if let Some(error) = &overview.catalogue_error {
-        parts.push(format!("cannot read the catalogue in full: {error}"));
-    } else if overview.circuits.is_empty() {
-        parts.push("no jobs".into());
-    }
-    if !overview.circuits.is_empty() {
-        let header = [
-            "JOB",
-            "CIRCUIT",
-            "READY",
-            "2Q IN",
-            "2Q BEST",
-            "CUT",
-            "REMOVED/S",
-            "DIFFS",
-            "DIFFS/S",
-        ];
-        parts.push(table(&header, overview.circuits.iter().map(circuit_cells)));
-    }
-    parts.extend(overview.advice.iter().cloned());
-    parts.extend(overview.nodes.iter().filter_map(stopped_replicas));
-    parts.join("\n\n")
-}
-
-fn stopped_replicas(node: &NodeRow) -> Option<String> {
-    let stopped = &node.load.as_ref()?.stopped_replicas;
-    let (group, cause) = stopped.first_key_value()?;
-    let (name, count) = (&node.name, stopped.len());
-    Some(format!(
-        "{count} of the replicas on {name} stopped, such as that of {group}: {cause}"
-    ))
-}
-
-fn node_cells(node: &NodeRow) -> Vec<String> {
-    let mut cells = vec![
-        node.name.to_string(),
-        node.address.clone(),
-        node.state.to_owned(),
-    ];
-    if let Some(load) = &node.load {
-        cells.extend([load.replicas.to_string(), format!("{:.1}", load.cores_busy)]);
-        let rates =
-            [load.received_bytes_per_second, load.sent_bytes_per_second].map(|rate| rate as u64);
-        cells.extend(
-            [load.memory_bytes, load.disk_bytes]
-                .iter()
-                .chain(&rates)
-                .map(|&bytes| HumanBytes(bytes).to_string()),
-        );
-    }
-    cells
-}
-
-fn circuit_cells(circuit: &CircuitRow) -> Vec<String> {
-    let mut cells = vec![
-        circuit.job.escape_debug().to_string(),
-        circuit.name.escape_debug().to_string(),
-        format!("{}/{}", circuit.ready_replicas, circuit.replicas.len()),
-    ];
-    if let (Some(input), Some(best)) = (circuit.input_cost, circuit.best_cost) {
-        let cut = (input.two_qubit - best.two_qubit) as f64 / input.two_qubit.max(1) as f64;
-        cells.extend([
-            HumanCount(input.two_qubit as u64).to_string(),
-            HumanCount(best.two_qubit as u64).to_string(),
-            format!("{:.1}%", 100.0 * cut),
-            format!("{:.0}", circuit.two_qubit_removed_per_second),
-            HumanCount(circuit.diffs_saved).to_string(),
-            format!("{:.0}", circuit.diffs_saved_per_second),
-        ]);
-    }
-    cells
-}
-
-fn table(header: &[&str], rows: impl Iterator<Item = Vec<String>>) -> String {
-    let mut table = Table::new();
-    table
-        .load_style(presets::NOTHING)
-        .set_header(header)
-        .add_rows(rows);
-    table
-        .column_iter_mut()
-        .for_each(|column| _ = column.set_padding((0, 2)));
-    table.trim_fmt()
 }

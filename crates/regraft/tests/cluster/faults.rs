@@ -162,10 +162,10 @@ fn four_go_on_after_a_power_cut_that_the_fifth_does_not_survive() {
     let mut saved = group.save(&group.cancellations(0..10));
     assert!(cluster.down().status.success());
     let _nodes = ["node0", "node1", "node2", "node3"].map(|node| cluster.run(node));
-    eventually("the four are ready", || {
+    eventually("the four go on", || {
         let status = cluster.command(&["status", "--json"]).output().unwrap();
         let status = String::from_utf8(status.stdout).unwrap();
-        status.matches(r#""state": "ready""#).count() == 4
+        status.matches(r#""state": "stale""#).count() == 4
     });
     saved.extend(group.save(&group.cancellations(10..20)));
     assert_eq!(group.best()["stale"], true);

@@ -51,7 +51,13 @@ pub fn exchange(command: &mut Command, input: &[Value]) -> Vec<Value> {
 }
 
 /// A node that is killed when this is dropped.
-pub struct Node(std::process::Child);
+pub struct Node(pub std::process::Child);
+
+impl Node {
+    pub fn spawn(command: &mut Command) -> Self {
+        Self(command.spawn().unwrap())
+    }
+}
 
 impl Drop for Node {
     fn drop(&mut self) {
@@ -76,36 +82,43 @@ impl Cluster {
         Self::start(nodes, "1")
     }
 
-    fn start(nodes: usize, threads: &'static str) -> Self {
-        let cluster = Self {
+    /// An empty folder, for nodes that only store.
+    pub fn unstarted() -> Self {
+        Self {
             dir: tempfile::tempdir().unwrap(),
-            threads,
-        };
+            threads: "0",
+        }
+    }
+
+    fn start(nodes: usize, threads: &'static str) -> Self {
+        let mut cluster = Self::unstarted();
+        cluster.threads = threads;
         cluster.up(nodes);
         cluster
     }
 
     pub fn up(&self, nodes: usize) {
-        succeed(
-            regraft()
-                .args([
-                    "cluster",
-                    "up",
-                    "--threads",
-                    self.threads,
-                    "--nodes",
-                    &nodes.to_string(),
-                    "--dir",
-                ])
-                .arg(self.dir.path()),
-        );
+        let output = self.try_up(nodes);
+        assert!(output.status.success(), "{output:?}");
+    }
+
+    pub fn try_up(&self, nodes: usize) -> Output {
+        let mut command = regraft();
+        command.args(["cluster", "up", "--threads", self.threads]);
+        command.args(["--nodes", &nodes.to_string(), "--dir"]);
+        command.arg(self.dir.path()).output().unwrap()
     }
 
     /// Starts one node that is down, and no other.
     pub fn run(&self, node: &str) -> Node {
+        Node::spawn(&mut self.node_command(node))
+    }
+
+    /// The command for a node that only stores.
+    pub fn node_command(&self, node: &str) -> Command {
         let mut command = self.command(&["node", "--threads", "0", "--name", node]);
-        let data = self.path(node).join("data");
-        Node(command.arg("--data").arg(data).spawn().unwrap())
+        command.arg("--data").arg(self.path(node).join("data"));
+        command
     }
 
     pub fn down(&self) -> Output {

@@ -1,157 +1,92 @@
 //! A cluster of processes on this machine, each standing in for a machine of its own.
-//!
-//! A node's standard input is its `pid` file, locked. The lock lasts exactly as long as the process,
-//! so a process ID that has been reused is never taken for a node's.
 
-use std::fs::{self, File, TryLockError};
+mod copy;
+mod folder;
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
 use std::io::Write;
 use std::net::{Ipv4Addr, TcpListener};
 use std::ops::Range;
-use std::os::unix::process::CommandExt;
-use std::path::{Path, PathBuf};
-use std::process::{Child, Command};
+use std::path::Path;
+use std::process::Child;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use futures_util::future::join_all;
-use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
-use regraft_node::{Client, Cluster, Member, NodeName};
+use regraft_node::{Client, Cluster, Member, NodeName, NodeStatus};
 
-use super::{Target, warn_if_few_replicas};
+use self::folder::NodeFolder;
+use super::Target;
+use super::init::warn_if_few_replicas;
 
 /// Below the ports that the system gives to outgoing connections, which could otherwise take a
 /// node's port while it is down.
 const PORTS: Range<u16> = 10_000..32_000;
 const READY_TIMEOUT: Duration = Duration::from_secs(300);
+/// For how long a node may go on saying that a replica has stopped.
+const STOPPED_TIMEOUT: Duration = Duration::from_secs(10);
 const STOP_TIMEOUT: Duration = Duration::from_secs(30);
 const START_ATTEMPTS: usize = 4;
 const POLL: Duration = Duration::from_millis(25);
 
-/// One node's folder, which holds `pid`, `log` and `data`.
-struct NodeFolder {
-    name: NodeName,
-    path: PathBuf,
-}
-
-impl NodeFolder {
-    fn new(dir: &Path, member: &Member) -> Self {
-        Self {
-            name: member.name.clone(),
-            path: dir.join(member.name.as_str()),
-        }
-    }
-
-    /// The locked `pid` file, unless the node is running.
-    fn claim(&self) -> anyhow::Result<Option<File>> {
-        fs::create_dir_all(&self.path)?;
-        let file = File::options()
-            .read(true)
-            .append(true)
-            .create(true)
-            .open(self.path.join("pid"))?;
-        match file.try_lock() {
-            Ok(()) => Ok(Some(file)),
-            Err(TryLockError::WouldBlock) => Ok(None),
-            Err(TryLockError::Error(cause)) => Err(cause.into()),
-        }
-    }
-
-    /// Starts the node, unless it is running.
-    fn start(&self, cluster: &Cluster) -> anyhow::Result<Option<Child>> {
-        let Some(mut pid_file) = self.claim()? else {
-            return Ok(None);
-        };
-        let log = File::options()
-            .append(true)
-            .create(true)
-            .open(self.path.join("log"))?;
-        let child = Command::new(std::env::current_exe()?)
-            .args(["node", "--name", self.name.as_str(), "--cluster"])
-            .arg(cluster.path())
-            .arg("--data")
-            .arg(self.path.join("data"))
-            .stdin(pid_file.try_clone()?)
-            .stdout(log.try_clone()?)
-            .stderr(log)
-            .process_group(0)
-            .spawn()?;
-        pid_file.set_len(0)?;
-        pid_file.write_all(format!("{}\n", child.id()).as_bytes())?;
-        Ok(Some(child))
-    }
-
-    /// Kills the node, and tells whether it was running. A node has nothing to flush, and this
-    /// ends a paused one too.
-    fn kill(&self) -> anyhow::Result<bool> {
-        if self.claim()?.is_some() {
-            return Ok(false);
-        }
-        let pid: i32 = fs::read_to_string(self.path.join("pid"))?.trim().parse()?;
-        ensure!(pid > 1, "its pid file is damaged");
-        match kill(Pid::from_raw(pid), Signal::SIGKILL) {
-            Ok(()) | Err(nix::Error::ESRCH) => Ok(true),
-            Err(cause) => Err(cause.into()),
-        }
-    }
-
-    fn last_words(&self) -> String {
-        let log = fs::read_to_string(self.path.join("log")).unwrap_or_default();
-        let line = log.lines().last().unwrap_or("its log is empty");
-        line.trim_start_matches("error: ").to_owned()
-    }
-}
-
 /// Starts those of the `nodes` nodes in `dir` that are down, and waits until all are ready.
 pub fn up(dir: &Path, nodes: usize, threads: Option<usize>) -> anyhow::Result<()> {
-    let dir = std::path::absolute(dir)?;
-    let mut cluster = Cluster::init(&dir, plan_members(&dir, nodes, threads)?)?;
-    let target = Target {
-        cluster: cluster.path().to_owned(),
-        timeout: Duration::from_secs(5),
+    let enter = || {
+        fs::create_dir_all(dir)?;
+        let turn = File::open(dir)?;
+        turn.lock()?;
+        fs::canonicalize(dir).map(|dir| (dir, turn))
     };
-    let started = target.run(async |client| start_all(&client, &mut cluster, &dir).await)?;
+    let (dir, _turn) = enter().with_context(|| dir.display().to_string())?;
+    copy::separate_from_original(&dir)?;
+    let mut cluster = Cluster::init(&dir, plan_members(&dir, nodes, threads)?)?;
+    let started = Target::of(cluster.path())
+        .run(async |client| start_all(&client, &mut cluster, &dir).await)?;
+    warn_if_few_replicas(&cluster);
     writeln!(
         std::io::stdout(),
         "{nodes} nodes are ready ({started} started now): --cluster {}",
         cluster.path().display()
     )?;
-    warn_if_few_replicas(&cluster);
     Ok(())
 }
 
-/// Stops every node in `dir`.
+/// Stops every node in `dir`, also one that has left the cluster file.
 pub fn down(dir: &Path) -> anyhow::Result<()> {
-    let folders: Vec<_> = load_local(dir)?
-        .iter()
-        .map(|member| NodeFolder::new(dir, member))
-        .collect();
-    let mut stopped = 0;
-    for folder in &folders {
-        stopped += usize::from(
-            folder
-                .kill()
-                .with_context(|| format!("cannot stop {}", folder.name))?,
-        );
+    let file = Cluster::file_in(dir);
+    let cluster = load_local(dir)?.with_context(|| format!("there is no {}", file.display()))?;
+    let mut names = BTreeSet::from_iter(cluster.members().iter().map(|it| it.name.clone()));
+    let others = fs::read_dir(dir).with_context(|| dir.display().to_string())?;
+    let others = others.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
+    names.extend(others.filter(|name| NodeFolder::new(dir, name).has_data()));
+    let mut folders = Vec::from_iter(names.iter().map(|name| NodeFolder::new(dir, name)));
+
+    let (deadline, mut stopped, mut failure) = (Instant::now() + STOP_TIMEOUT, None, None);
+    while !folders.is_empty() {
+        folders.retain(|folder| {
+            let cause = match folder.stop() {
+                Ok(false) if Instant::now() < deadline => return true,
+                Ok(false) => anyhow::anyhow!("its pid file is still locked"),
+                Ok(true) => return false,
+                Err(cause) => cause,
+            };
+            failure.get_or_insert(cause.context(format!("cannot stop {}", folder.name)));
+            false
+        });
+        stopped.get_or_insert(folders.len());
+        std::thread::sleep(POLL);
     }
-    let deadline = Instant::now() + STOP_TIMEOUT;
-    for folder in &folders {
-        while folder.claim()?.is_none() {
-            ensure!(
-                Instant::now() < deadline,
-                "{} is still running",
-                folder.name
-            );
-            std::thread::sleep(POLL);
-        }
-        fs::remove_file(folder.path.join("pid"))?;
-    }
-    writeln!(std::io::stdout(), "stopped {stopped} nodes")?;
+    failure.map_or(Ok(()), Err)?;
+    writeln!(std::io::stdout(), "stopped {} nodes", stopped.unwrap_or(0))?;
     Ok(())
 }
 
-fn load_local(dir: &Path) -> anyhow::Result<Vec<Member>> {
-    let cluster = Cluster::load(&Cluster::file_in(dir))?;
+/// The cluster in `dir`, if there is one. It must be on this machine.
+fn load_local(dir: &Path) -> anyhow::Result<Option<Cluster>> {
+    let Some(cluster) = Cluster::in_folder(dir)? else {
+        return Ok(None);
+    };
     let is_local = cluster
         .members()
         .iter()
@@ -161,16 +96,12 @@ fn load_local(dir: &Path) -> anyhow::Result<Vec<Member>> {
         "{} names other machines, whose nodes are started and stopped there",
         cluster.path().display()
     );
-    Ok(cluster.members().to_vec())
+    Ok(Some(cluster))
 }
 
 /// The nodes that `dir` has already, and new ones up to `nodes`.
 fn plan_members(dir: &Path, nodes: usize, threads: Option<usize>) -> anyhow::Result<Vec<Member>> {
-    let mut members = if Cluster::file_in(dir).exists() {
-        load_local(dir)?
-    } else {
-        Vec::new()
-    };
+    let mut members = load_local(dir)?.map_or(Vec::new(), |it| it.members().to_vec());
     ensure!(
         members.len() <= nodes,
         "{} has {} nodes, and a cluster cannot shrink",
@@ -178,8 +109,14 @@ fn plan_members(dir: &Path, nodes: usize, threads: Option<usize>) -> anyhow::Res
         members.len()
     );
     let share = (std::thread::available_parallelism()?.get() / nodes).max(1);
-    for index in members.len()..nodes {
+    for index in members.len().. {
+        if members.len() == nodes {
+            break;
+        }
         let name = format!("node{index}").parse().map_err(anyhow::Error::msg)?;
+        if members.iter().any(|member| member.name == name) {
+            continue;
+        }
         let (host, port) = (Ipv4Addr::LOCALHOST.to_string(), free_port(&members)?);
         members.push(Member {
             name,
@@ -233,9 +170,32 @@ struct Starting {
     folder: NodeFolder,
     child: Option<Child>,
     attempts: usize,
+    /// Since when it has had a stopped replica.
+    harmed: Option<Instant>,
+    /// The process that last answered for it from another folder.
+    stranger: Option<u32>,
 }
 
 impl Starting {
+    /// Whether the `status` from this node's address is its own, and says that it is ready.
+    fn is_ready(&mut self, status: &NodeStatus) -> anyhow::Result<bool> {
+        if !self.folder.is_served_by(status.process) {
+            // The first answer may be the last words of the node's own process.
+            let is_alive = self.stranger.replace(status.process) == Some(status.process);
+            ensure!(!is_alive, copy::stranger(&self.folder, status.process));
+            return Ok(false);
+        }
+        match status.stopped.first_key_value() {
+            Some((id, cause))
+                if self.harmed.get_or_insert_with(Instant::now).elapsed() > STOPPED_TIMEOUT =>
+            {
+                let name = &self.folder.name;
+                bail!("{name} is running, but its replica of {id} has stopped: {cause}")
+            }
+            _ => Ok(status.is_ready()),
+        }
+    }
+
     /// Starts the node if it is not running. It may need more than one attempt: another cluster may
     /// have picked the same port, or the node's last process may still have been dying.
     fn keep_running(&mut self, cluster: &mut Cluster, dir: &Path) -> anyhow::Result<()> {
@@ -258,10 +218,12 @@ impl Starting {
 
 /// Returns how many nodes it started.
 async fn start_all(client: &Client, cluster: &mut Cluster, dir: &Path) -> anyhow::Result<usize> {
-    let starting = |member| Starting {
-        folder: NodeFolder::new(dir, member),
+    let starting = |member: &Member| Starting {
+        folder: NodeFolder::new(dir, &member.name),
         child: None,
         attempts: 0,
+        harmed: None,
+        stranger: None,
     };
     let mut waiting: Vec<_> = cluster.members().iter().map(starting).collect();
     let (deadline, mut started) = (Instant::now() + READY_TIMEOUT, 0);
@@ -270,21 +232,22 @@ async fn start_all(client: &Client, cluster: &mut Cluster, dir: &Path) -> anyhow
             Instant::now() < deadline,
             "{} is not ready; see {}",
             folder.name,
-            folder.path.join("log").display()
+            folder.log().display()
         );
-        for node in &mut waiting {
-            node.keep_running(cluster, dir)
-                .with_context(|| format!("cannot start {}", node.folder.name))?;
+        let statuses = join_all(waiting.iter().map(|node| client.status(&node.folder.name))).await;
+        for (mut node, status) in std::mem::take(&mut waiting).into_iter().zip(statuses) {
+            match status {
+                Ok(status) if node.is_ready(&status)? => {
+                    started += usize::from(node.attempts > 0);
+                    continue;
+                }
+                Ok(_) => {}
+                Err(_) => (node.keep_running(cluster, dir))
+                    .with_context(|| format!("cannot start {}", node.folder.name))?,
+            }
+            waiting.push(node);
         }
         tokio::time::sleep(POLL).await;
-        let statuses = join_all(waiting.iter().map(|node| client.status(&node.folder.name))).await;
-        let mut ready = statuses
-            .into_iter()
-            .map(|status| status.is_ok_and(|status| status.is_caught_up()));
-        started += waiting
-            .extract_if(.., |_| ready.next() == Some(true))
-            .filter(|node| node.attempts > 0)
-            .count();
     }
     Ok(started)
 }

@@ -1,0 +1,81 @@
+//! Backing up data folders, and starting from the copies.
+
+use super::{copy, expect_success, items, wait};
+use crate::harness::{Cluster, succeed};
+
+const NODES: [&str; 5] = ["node0", "node1", "node2", "node3", "node4"];
+
+fn back_up(cluster: &Cluster, node: &str) {
+    let backup = cluster.path(&format!("{node}.backup"));
+    copy(&cluster.path(node).join("data"), &backup);
+}
+
+fn restore(cluster: &Cluster, node: &str) {
+    let data = cluster.path(node).join("data");
+    std::fs::remove_dir_all(&data).unwrap();
+    copy(&cluster.path(&format!("{node}.backup")), &data);
+}
+
+#[test]
+fn nodes_that_start_from_old_copies_two_at_a_time_lose_nothing() {
+    let cluster = Cluster::new(5);
+    let (group, doomed) = (cluster.create_pairs(10), cluster.create_pairs(1));
+    let mut saved = group.save(&group.cancellations(0..5));
+    for node in NODES {
+        cluster.kill(node);
+        back_up(&cluster, node);
+        cluster.up(5);
+    }
+    saved.extend(group.save(&group.cancellations(5..10)));
+    succeed(&mut cluster.command(&["cluster", "delete", doomed.field("job")]));
+
+    for pair in NODES.chunks(2) {
+        for node in pair {
+            cluster.kill(node);
+            restore(&cluster, node);
+        }
+        cluster.up(5);
+        expect_success(wait(&cluster, "1m"));
+    }
+    group.expect_contents(&NODES, &saved);
+    assert_eq!(items(&cluster.status()["circuits"]).len(), 1);
+}
+
+#[test]
+fn a_whole_cluster_goes_back_to_its_backup_even_without_two_of_the_copies() {
+    let cluster = Cluster::new(5);
+    let group = cluster.create_pairs(10);
+    let mut saved = group.save(&group.cancellations(0..5));
+    expect_success(cluster.down());
+    NODES.iter().for_each(|node| back_up(&cluster, node));
+    cluster.up(5);
+    group.save(&group.cancellations(5..7));
+
+    expect_success(cluster.down());
+    NODES[2..].iter().for_each(|node| restore(&cluster, node));
+    for node in &NODES[..2] {
+        std::fs::remove_dir_all(cluster.path(node)).unwrap();
+    }
+    cluster.up(5);
+    saved.extend(group.save(&group.cancellations(7..10)));
+    group.expect_contents(&NODES, &saved);
+}
+
+#[test]
+fn new_keys_keep_every_job_and_shut_out_the_old_ones() {
+    let (cluster, fresh) = (Cluster::new(3), Cluster::new(1));
+    let group = cluster.create_pairs(2);
+    let saved = group.save(&group.cancellations(0..2));
+    expect_success(cluster.down());
+    std::fs::rename(cluster.path("keys"), cluster.path("old")).unwrap();
+    copy(&fresh.path("keys"), &cluster.path("keys"));
+    cluster.up(3);
+    group.expect_contents(&NODES[..3], &saved);
+
+    std::fs::rename(
+        cluster.path("old/client.pem"),
+        cluster.path("keys/client.pem"),
+    )
+    .unwrap();
+    assert_eq!(wait(&cluster, "0s").status.code(), Some(2));
+}

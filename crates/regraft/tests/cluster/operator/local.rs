@@ -1,0 +1,85 @@
+//! `cluster up` and `cluster down` touch only the processes of their own folder.
+
+use std::process::Command;
+
+use super::{expect_failure, expect_success, file_of, init, items};
+use crate::harness::{Cluster, Node, succeed};
+
+/// A copy of the folder of `original`, with no node started.
+fn copy_of(original: &Cluster) -> Cluster {
+    let copy = Cluster::unstarted();
+    super::copy(&original.path("."), &copy.path(""));
+    copy
+}
+
+#[test]
+fn a_copy_of_a_running_cluster_becomes_one_of_its_own() {
+    let original = Cluster::new(3);
+    let group = original.create_pairs(3);
+    let saved = group.save(&group.cancellations(0..3));
+    let copy = copy_of(&original);
+    // An earlier release left no such file.
+    std::fs::remove_file(copy.path("home")).unwrap();
+    copy.up(3);
+    succeed(&mut copy.command(&["cluster", "delete", group.field("job")]));
+    assert!(items(&copy.status()["circuits"]).is_empty());
+    assert_eq!(copy.down().stdout, b"stopped 3 nodes\n");
+
+    assert_eq!(items(&original.status()["circuits"]).len(), 1);
+    group.expect_contents(&group.replicas(), &saved);
+}
+
+#[test]
+fn a_copy_that_has_been_started_cannot_reach_the_original() {
+    let original = Cluster::new(3);
+    let group = original.create_pairs(1);
+    expect_success(original.down());
+    let copy = copy_of(&original);
+    copy.up(3);
+    expect_success(copy.down());
+    original.up(3);
+
+    let delete = || {
+        let words = ["cluster", "delete", group.field("job"), "--timeout", "1s"];
+        copy.command(&words).output().unwrap().status.code()
+    };
+    assert_eq!(delete(), Some(2));
+    // Not even at the original's ports.
+    std::fs::copy(original.path("cluster.toml"), copy.path("cluster.toml")).unwrap();
+    assert_eq!(delete(), Some(2));
+    assert_eq!(items(&original.status()["circuits"]).len(), 1);
+}
+
+#[test]
+fn up_does_not_take_a_node_of_another_folder_for_its_own() {
+    let cluster = Cluster::new(3);
+    cluster.destroy("node1");
+    let elsewhere = tempfile::tempdir().unwrap();
+    let mut command = cluster.command(&["node", "--threads", "0", "--name", "node1"]);
+    let _stranger = Node::spawn(command.arg("--data").arg(elsewhere.path()));
+    expect_success(super::wait(&cluster, "1m"));
+    expect_failure(cluster.try_up(3), 2, "answers as node1");
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn down_stops_the_nodes_whatever_their_pid_files_say() {
+    let cluster = Cluster::new(3);
+    let mut bystander = Node::spawn(Command::new("sleep").arg("300"));
+    std::fs::write(cluster.path("node0/pid"), "").unwrap();
+    std::fs::write(cluster.path("node1/pid"), bystander.0.id().to_string()).unwrap();
+    assert_eq!(cluster.down().stdout, b"stopped 3 nodes\n");
+    assert!(bystander.0.try_wait().unwrap().is_none());
+    let status = cluster.command(&["status"]).output().unwrap();
+    expect_failure(status, 2, "no node answered");
+}
+
+#[test]
+fn up_and_down_go_on_after_a_node_in_the_middle_is_retired() {
+    let cluster = Cluster::new(5);
+    cluster.up(7);
+    expect_success(init(&cluster, |nodes| _ = nodes.remove(5)));
+    cluster.up(7);
+    assert_eq!(file_of(&cluster).members()[6].name.as_str(), "node7");
+    assert_eq!(cluster.down().stdout, b"stopped 8 nodes\n");
+}
