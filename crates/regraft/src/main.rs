@@ -1,5 +1,8 @@
 //! The `regraft` program.
 
+// `println!` and `eprintln!` panic on a closed pipe or a full disk. Use `writeln!` or `display::note`.
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
 mod allocator;
 mod arguments;
 mod commands;
