@@ -25,6 +25,7 @@ pub use verdict::{Accepted, Lowered, Refused, judge};
 pub use verify::{Verified, edition_for, lowering_for, verify, verify_circuits};
 pub use write::{Draft, write_proof};
 
+use regraft_circuit::OffMap;
 use regraft_circuit::codec::DecodeError;
 
 use crate::error::{Difference, Invalid, Mismatch};
@@ -94,6 +95,9 @@ pub enum ProofError {
     /// The output has a gate on two qubits that the coupling does not join.
     #[error("the output has a gate on qubits {0} and {1}, which are not coupled")]
     Coupling(u32, u32),
+    /// A kept statement is not known to keep to the map.
+    #[error("{0}")]
+    OffMap(#[from] OffMap),
     /// An explanation was asked of a diff past the last.
     #[error("the proof has {0} diffs, numbered from 0")]
     NoSuchDiff(usize),

@@ -22,6 +22,8 @@ pub struct Lowered {
     pub phase: Angle,
     /// The pairs of qubits that its result must keep to.
     pub coupling: Option<Arc<Coupling>>,
+    /// Whether those are a device's, so that the gates in kept statements must keep to them too.
+    pub is_on_a_map: bool,
 }
 
 /// What a file shows if one of its proofs holds.
@@ -30,6 +32,10 @@ pub struct Accepted<'a> {
     pub verified: Verified,
     /// The proof that holds: the file, or a part of a bridge.
     pub proof: &'a [u8],
+    /// Whether kept statements have the same phases in both files. If not, no one phase is between them.
+    pub has_phase: bool,
+    /// Whether the output is written as a new result would be, for the tool that reads the input.
+    pub is_written_alike: bool,
 }
 
 /// Why no proof of a file holds.
@@ -79,10 +85,18 @@ pub fn judge<'a, E: Send>(
             unread => unread.insert(read_input(&lowering)?),
         };
         let (checker, coupling) = (Checker::new(edition), input.coupling.as_deref());
-        match verify(&checker, &input.program, &output, proof, coupling) {
+        let (frame, map) = (&input.program.frame, coupling.filter(|_| input.is_on_a_map));
+        let verdict = verify(&checker, &input.program, &output, proof, coupling);
+        let fences = || map.map_or(Ok(()), |map| map.check_fences(&output.frame));
+        match verdict.and_then(|verified| Ok(fences().map(|()| verified)?)) {
             Ok(mut verified) => {
                 verified.phase = &(&input.phase + &verified.phase) - &output_phase;
-                return Ok(Ok(Accepted { verified, proof }));
+                return Ok(Ok(Accepted {
+                    verified,
+                    proof,
+                    has_phase: frame.has_phases_of(&output.frame),
+                    is_written_alike: frame.is_written_like(&output.frame),
+                }));
             }
             Err(error) => _ = first_error.get_or_insert(error),
         }

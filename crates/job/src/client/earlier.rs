@@ -23,7 +23,7 @@ pub(super) enum Earlier {
     /// A result for this input that verifies. If its file is a bridge, also the offset and the length
     /// of the proof that holds.
     Valid(Box<Figures>, Option<(u64, u64)>),
-    /// A pair that does not verify, or cannot be judged, for this reason. Somebody may need it.
+    /// A pair that does not verify, cannot be judged or will not do, for this reason. Somebody may need it.
     Unproved(String),
 }
 
@@ -46,10 +46,15 @@ pub(super) fn examine(
             program: lowered(original, lowering)?,
             phase: Angle::ZERO,
             coupling: original.coupling.clone(),
+            // Its kept statements are the input's, which has been held to the map.
+            is_on_a_map: false,
         })
     };
     let verdict = judge(&library_of(original), &file, read_input, read_output);
     Ok(match verdict {
+        Ok(Ok(accepted)) if !accepted.is_written_alike => {
+            Earlier::Unproved("is written in another dialect, or with other definitions".into())
+        }
         Ok(Ok(accepted)) => {
             let (verified, part) = (accepted.verified, accepted.proof);
             let figures = Figures {

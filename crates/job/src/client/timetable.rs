@@ -12,10 +12,13 @@ use tokio::time::sleep_until;
 use super::closing::Ticket;
 use super::inputs::InputFile;
 
-/// Writing one gate of a result, with its share of the proof, on a fast core that is free.
-const WRITE_S_PER_GATE: f64 = 0.35e-6;
+/// Writing one gate of a result and reading it back, with its share of the proof, on a fast core that
+/// is free.
+const WRITE_S_PER_GATE: f64 = 0.55e-6;
 /// What is kept back for writing a circuit, as a multiple of the time that reading it took.
-const WRITE_PER_READ: f64 = 2.0;
+const WRITE_PER_READ: f64 = 3.0;
+/// How many times as long writing takes if a result must be spelt in other gates.
+const SPELLING: f64 = 4.0;
 /// How many cores share the writing of a circuit that is cut into regions, and its last diffs.
 const CUT_WRITE_PIECES: f64 = 2.0;
 const CUT_DRAIN_PIECES: f64 = 16.0;
@@ -24,6 +27,8 @@ const MOST_MEASURED_SHARE: f64 = 0.25;
 /// Saving, selecting and checking the last leases' diffs is given the time of writing on so many
 /// times the cores. A circuit that has settled is written meanwhile.
 const DRAIN_SPREAD: usize = 4;
+/// That is without the reading back.
+const DRAIN_PER_WRITE: f64 = 0.65;
 /// The list of diffs and the leases grow with the time spent, so each stage also gets a share of it.
 const WRITE_SHARE: f64 = 0.007;
 const DRAIN_SHARE: f64 = 0.006;
@@ -115,6 +120,8 @@ pub(super) struct Timetable {
     staying: f64,
     is_cut_off: OnceCell<()>,
     write_share: f64,
+    /// [`SPELLING`], or one.
+    spelling: f64,
     guessed: Load,
     /// As it bears on writing, and on the last diffs.
     read: Mutex<[Read; 2]>,
@@ -143,6 +150,7 @@ impl Timetable {
             staying: inputs.len() as f64,
             is_cut_off: OnceCell::new(),
             write_share: WRITE_SHARE + if learns { LEARN_SHARE } else { 0.0 },
+            spelling: 1.0,
             guessed,
             read: Mutex::default(),
         }
@@ -165,10 +173,11 @@ impl Timetable {
         }
     }
 
-    /// How long writing all results on `cores` may take, apart from what grows with the job's time.
-    fn writing_s(&self, read: Read, cores: usize) -> f64 {
+    /// How long writing all results on `cores` may take, apart from what grows with the job's time, if
+    /// each takes so many `times` as long as a plain one.
+    fn writing_s(&self, read: Read, cores: usize, times: f64) -> f64 {
         if read.guessed == 0.0 {
-            return WRITE_S_PER_GATE * self.guessed.on(cores);
+            return times * WRITE_S_PER_GATE * self.guessed.on(cores);
         }
         // The largest come first, and the rest are taken to be like them.
         let scale = self.guessed.total / read.guessed;
@@ -176,9 +185,9 @@ impl Timetable {
             let total = load.total * scale;
             Load { total, ..load }.on(cores)
         };
-        let measured = WRITE_PER_READ * whole(read.seconds);
+        let measured = times * WRITE_PER_READ * whole(read.seconds);
         let measured = measured.min(MOST_MEASURED_SHARE * self.time.as_secs_f64());
-        measured.max(WRITE_S_PER_GATE * whole(read.gates))
+        measured.max(times * WRITE_S_PER_GATE * whole(read.gates))
     }
 
     /// The moments, by all that is known now.
@@ -186,7 +195,7 @@ impl Timetable {
         let [for_writing, for_drain] = *self.read.lock();
         let (seconds, writing_s) = (
             self.time.as_secs_f64(),
-            self.writing_s(for_writing, self.cores),
+            self.writing_s(for_writing, self.cores, self.spelling),
         );
         let write_s = LEAST_S + self.cluster_s / 2.0 + self.write_share * seconds + writing_s;
         let files_s = self.sync_s
@@ -198,7 +207,7 @@ impl Timetable {
             + DRAIN_SHARE * seconds
             + (LAST_REWRITE_SHARE * seconds).min(LAST_REWRITE_S)
             + (DRAIN_S_PER_CIRCUIT * self.staying).min(MOST_MEASURED_SHARE * seconds)
-            + self.writing_s(for_drain, DRAIN_SPREAD * self.cores);
+            + self.writing_s(for_drain, DRAIN_SPREAD * self.cores, DRAIN_PER_WRITE);
         let seconds = seconds - MOST_SLACK_S.min(SLACK_SHARE * seconds);
         let at = |seconds: f64| self.started + Duration::from_secs_f64(seconds.max(0.0));
         Moments {
@@ -235,6 +244,13 @@ impl Timetable {
         let turns = (self.staying / at_once as f64).ceil();
         self.sync_s = one.as_secs_f64() * (SYNCS_PER_RESULT * turns + SYNCS_FOR_REPORTS);
         self
+    }
+
+    /// Keeps time back for spelling the results, if they `are_spelt`.
+    #[allow(dead_code)]
+    pub fn with_spelling(self, are_spelt: bool) -> Self {
+        let spelling = if are_spelt { SPELLING } else { 1.0 };
+        Self { spelling, ..self }
     }
 
     /// How often to look for a better selection.

@@ -7,6 +7,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use regraft_check::{Lowered, ProofError, Verified, judge};
+use regraft_circuit::Angle;
 use regraft_job::CouplingChoice;
 use regraft_rules::Library;
 use serde_json::json;
@@ -46,23 +47,26 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         .install(|| check(&args))
 }
 
-/// The verdict on three files.
+/// The verdict on three files, and whether its phase is the one between them.
 pub fn verdict(
     library: &Arc<Library>,
     [input, output, proof]: [&Path; 3],
     coupling: &CouplingChoice,
-) -> anyhow::Result<Result<Verified, ProofError>> {
+) -> anyhow::Result<Result<(Verified, bool), ProofError>> {
     let (file, text) = (read_file(proof)?, read_file(input)?);
     let read_input = |lowering: &Library| {
         let (program, phase) = lower(input, &text, lowering.gate_set())?;
         Ok(Lowered {
             coupling: coupling.for_input(&program),
+            is_on_a_map: matches!(coupling, CouplingChoice::Fixed(_)),
             program,
             phase,
         })
     };
     let verdict = judge(library, &file, read_input, |gates| read_into(output, gates))?;
-    Ok(verdict.map(|it| it.verified).map_err(|it| it.error))
+    Ok(verdict
+        .map(|it| (it.verified, it.has_phase))
+        .map_err(|it| it.error))
 }
 
 fn check(args: &Args) -> anyhow::Result<ExitCode> {
@@ -72,16 +76,21 @@ fn check(args: &Args) -> anyhow::Result<ExitCode> {
 
     let mut out = std::io::stdout().lock();
     match &verdict {
-        Ok(verified) if args.json => writeln!(out, "{:#}", as_json(verified))?,
-        Ok(Verified {
-            before,
-            after,
-            diffs,
-            rewrites,
-            steps,
-            new_pairs,
-            ..
-        }) => writeln!(
+        Ok((verified, has_phase)) if args.json => {
+            writeln!(out, "{:#}", as_json(verified, *has_phase))?
+        }
+        Ok((
+            Verified {
+                before,
+                after,
+                diffs,
+                rewrites,
+                steps,
+                new_pairs,
+                ..
+            },
+            _,
+        )) => writeln!(
             out,
             "valid: two-qubit gates {} -> {}, all gates {} -> {}, new qubit pairs {new_pairs} \
              ({diffs} diffs, {rewrites} rewrites, {steps} steps)",
@@ -110,8 +119,8 @@ pub fn complain(error: &ProofError) {
     crate::display::note(format_args!("invalid: {error}{advice}"));
 }
 
-fn as_json(verified: &Verified) -> serde_json::Value {
-    let phase = &verified.phase;
+fn as_json(verified: &Verified, has_phase: bool) -> serde_json::Value {
+    let phase = has_phase.then_some(&verified.phase);
     json!({
         "valid": true,
         "before": verified.before,
@@ -120,7 +129,7 @@ fn as_json(verified: &Verified) -> serde_json::Value {
         "rewrites": verified.rewrites,
         "steps": verified.steps,
         "new_qubit_pairs": verified.new_pairs,
-        "global_phase": phase.to_string(),
-        "global_phase_radians": phase.is_constant().then(|| phase.radians()),
+        "global_phase": phase.map(Angle::to_string),
+        "global_phase_radians": phase.filter(|it| it.is_constant()).map(Angle::radians),
     })
 }

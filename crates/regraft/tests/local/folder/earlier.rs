@@ -1,7 +1,7 @@
 use std::fs;
 
 use super::{desk, names};
-use crate::harness::{Desk, stderr};
+use crate::harness::{Desk, HEADER, stderr};
 
 /// Too few rules for inputs to be lowered for the search, as they are once it is completed.
 const LIBRARY: &str = "regraft-rules 1
@@ -79,5 +79,35 @@ fn a_bridge_of_too_many_proofs_is_refused() {
             assert_eq!(verdict.status.code(), Some(count - 32));
             assert_eq!(stderr(&verdict).contains("more than 32"), count > 32);
         }
+    }
+}
+
+#[test]
+fn a_cheaper_result_in_another_dialect_is_not_kept() {
+    let (desk, body) = (
+        desk(),
+        "qubit[2] q;\nswap q[0],q[1];\nswap q[0],q[1];\ncz q[0],q[1];\n",
+    );
+    let standard = format!("OPENQASM 3.0;\ninclude \"stdgates.inc\";\n{body}");
+    let braket = format!("OPENQASM 3.0;\n{body}cnot q[0],q[1];\n");
+    let standard = standard + "cx q[0],q[1];\n";
+    for (first, second, gate) in [(&braket, &standard, "cx "), (&standard, &braket, "cnot ")] {
+        desk.write("in/a.qasm", first);
+        desk.succeed("optimize in --out out --tries 100k --force");
+        desk.write("in/a.qasm", second);
+        desk.succeed("optimize in --out out --time 0s");
+        assert!(desk.read("out/a.qasm").contains(gate));
+    }
+}
+
+#[test]
+fn verify_holds_a_conditioned_gate_to_the_map() {
+    let desk = desk();
+    desk.write("in/a.qasm", &format!("{HEADER}if(c==1) cx q[0],q[2];\n"));
+    desk.succeed("optimize in --out out --tries 1");
+    for (map, code) in [("0 2\n", 0), ("0 1\n1 2\n", 1)] {
+        desk.write("map", map);
+        let verdict = desk.run("verify in/a.qasm out/a.qasm out/a.proof --coupling map");
+        assert_eq!(verdict.status.code(), Some(code));
     }
 }
