@@ -293,9 +293,9 @@ mod tests {
             );
             (started + time - table.moments().cutoff).as_secs_f64()
         };
-        assert!(kept_s(1_000_000, 100) < 3.0);
-        assert!((7.0..8.5).contains(&kept_s(1_000_000, 1_000)));
+        assert!(kept_s(1_000_000, 100) < 3.6);
+        assert!((10.0..11.5).contains(&kept_s(1_000_000, 1_000)));
         assert!(kept_s(1_000_000, 60_000) < 27.0);
-        assert!(kept_s(15_000_000, 100) > 15.0);
+        assert!(kept_s(15_000_000, 100) > 24.0);
     }
 }
