@@ -6,18 +6,22 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use regraft_store::{GroupId, Machines, Refusal, StartId, Wire, quorum};
+use regraft_store::{
+    GroupId, MAX_REPLICAS, Machines, Refusal, SAVED_COPIES, StartId, Wire, quorum,
+};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::Client;
 use super::failover::Backoff;
 use crate::catalogue::Entry;
+use crate::cluster::Fitness;
 use crate::protocol::Call;
-use crate::{Catalogue, Error, GroupSpec, Listing, NodeName};
+use crate::{Catalogue, Cluster, Error, GroupSpec, Listing, NodeName};
 
-/// How often a new group's dead nodes are swapped for the next in line.
-const PLACEMENT_ROUNDS: usize = 6;
+/// How many of a new group's nodes may fail and be swapped for the next in line, before it asks all
+/// nodes which of them run.
+const MOST_SWAPS: usize = MAX_REPLICAS - SAVED_COPIES;
 /// The least time for which a new group waits for a node that is slower than its majority.
 const LEAST_GRACE: Duration = Duration::from_millis(150);
 
@@ -100,10 +104,18 @@ impl Client {
     async fn place(&self, id: GroupId) -> Result<(GroupSpec, Vec<StartId>), Error> {
         let mut starts: HashMap<NodeName, Result<StartId, Error>> = HashMap::new();
         let mut replicas = vec![NodeName::local()];
-        for _ in 0..PLACEMENT_ROUNDS {
+        let mut roll = HashMap::new();
+        // Each turn asks a node that has not been asked, so they end.
+        loop {
             if let Some(cluster) = self.cluster() {
+                let failed = starts.values().filter(|start| start.is_err()).count();
+                if roll.is_empty() && failed > MOST_SWAPS {
+                    roll = self.call_roll(&cluster).await;
+                }
                 replicas = cluster.replicas(&id.0, |node| {
-                    starts.get(node).is_none_or(Result::is_ok) && self.is_narrow(node) != Some(true)
+                    let found = starts.get(node).map(fitness).or(roll.get(node).copied());
+                    let narrow = (self.is_narrow(node) == Some(true)).then_some(Fitness::Slow);
+                    found.max(narrow).unwrap_or(Fitness::Prompt)
                 });
             }
             let (asked, unasked): (Vec<_>, Vec<_>) =
@@ -127,8 +139,17 @@ impl Client {
         Ok((spec, live))
     }
 
+    /// How each storing node answers.
+    async fn call_roll(&self, cluster: &Cluster) -> HashMap<NodeName, Fitness> {
+        let stores = cluster.members().iter().filter(|member| member.store);
+        let names = stores.map(|member| &member.name);
+        let calls = names.clone().map(|node| self.call(node, Call::Start));
+        let answers = without_stragglers(calls, SAVED_COPIES).await;
+        names.cloned().zip(answers.iter().map(fitness)).collect()
+    }
+
     /// The machines that these nodes are on.
-    pub(crate) fn machines_of(&self, nodes: &[NodeName]) -> Machines {
+    pub fn machines_of(&self, nodes: &[NodeName]) -> Machines {
         (self.cluster()).map_or(Machines::apart(nodes.len()), |all| all.machines_of(nodes))
     }
 
@@ -149,6 +170,14 @@ impl Client {
         };
         let outcome = timeout(self.patience, attempts).await;
         outcome.unwrap_or(Err(last))
+    }
+}
+
+fn fitness<T>(answer: &Result<T, Error>) -> Fitness {
+    match answer {
+        Ok(_) => Fitness::Prompt,
+        Err(Error::TimedOut) => Fitness::Slow,
+        Err(_) => Fitness::Down,
     }
 }
 

@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 pub use hosts::parse_hosts;
 pub(crate) use keys::{Keys, PROTOCOL, Role};
+pub(crate) use placement::Fitness;
 use placement::choose_replicas;
 
 /// The port of a node whose line in the hosts file names none.
@@ -222,7 +223,7 @@ impl Cluster {
                 version: FORMAT_VERSION,
                 id: format!("{:016x}", rand::random::<u64>()),
                 allow_few_hosts,
-                catalogue: choose_replicas(&members, CATALOGUE_KEY, &[], |_| true),
+                catalogue: choose_replicas(&members, CATALOGUE_KEY, &[], |_| Fitness::Prompt),
                 members,
             },
         };
@@ -282,9 +283,13 @@ impl Cluster {
     }
 
     /// The nodes for a new group with the ID `key`, by rendezvous hashing over the storing nodes.
-    /// Nodes that are not `preferred` are taken only to make up the number.
-    pub fn replicas(&self, key: &[u8], preferred: impl Fn(&NodeName) -> bool) -> Vec<NodeName> {
-        choose_replicas(self.members(), key, self.catalogue_replicas(), preferred)
+    /// Those of a worse `fitness` are taken only to make up the number.
+    pub(crate) fn replicas(
+        &self,
+        key: &[u8],
+        fitness: impl Fn(&NodeName) -> Fitness,
+    ) -> Vec<NodeName> {
+        choose_replicas(self.members(), key, self.catalogue_replicas(), fitness)
     }
 
     /// The machines of a group's `nodes`. A node that has left the file counts as one of its own.

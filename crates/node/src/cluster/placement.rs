@@ -10,19 +10,29 @@ use super::{Member, NodeName};
 /// the catalogue's. It can then go on in a new group.
 const SHARED_MACHINES: usize = MAX_REPLICAS - SAVED_COPIES;
 
+/// How a node has answered lately, from best to worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Fitness {
+    Prompt,
+    Slow,
+    Down,
+}
+
 /// The nodes for the group `key`, by rendezvous hashing over the storing nodes, one on each machine.
-/// Nodes that are not `preferred` are taken only to make up the number, and before them those on
+/// Nodes of a worse `fitness` are taken only to make up the number, and before them those on
 /// a third machine of the `catalogue`. With fewer than three machines, further nodes on them are
 /// taken too, which guards against the loss of a process.
 pub(super) fn choose_replicas(
     members: &[Member],
     key: &[u8],
     catalogue: &[NodeName],
-    preferred: impl Fn(&NodeName) -> bool,
+    fitness: impl Fn(&NodeName) -> Fitness,
 ) -> Vec<NodeName> {
     let mut ranked = ranked(members, key);
     let shared = machines(members, catalogue);
-    let on_shared = ranked.iter().filter(|member| preferred(&member.name));
+    let on_shared = ranked
+        .iter()
+        .filter(|member| fitness(&member.name) == Fitness::Prompt);
     let on_shared = on_shared.map(|member| member.machine());
     let mut allowed = HashSet::new();
     for machine in on_shared.filter(|machine| shared.contains(machine)) {
@@ -34,7 +44,7 @@ pub(super) fn choose_replicas(
     ranked.sort_by_cached_key(|member| {
         let machine = member.machine();
         let is_crowded = shared.contains(&machine) && !allowed.contains(&machine);
-        (!preferred(&member.name), is_crowded)
+        (fitness(&member.name), is_crowded)
     });
     let mut seen: HashMap<String, usize> = HashMap::new();
     let mut turns: Vec<(usize, &NodeName)> = Vec::new();
@@ -54,7 +64,7 @@ pub(super) fn choose_replicas(
     let chosen = turns.into_iter().take(size);
     let mut chosen: Vec<_> = chosen.map(|(_, name)| name.clone()).collect();
     // The first extracts, and the catalogue's nodes take their share of that.
-    chosen.sort_by_cached_key(|name| (!preferred(name), weight(key, name)));
+    chosen.sort_by_cached_key(|name| (fitness(name), weight(key, name)));
     chosen
 }
 
@@ -87,12 +97,22 @@ mod tests {
         parse_hosts(&(0..hosts * nodes).map(line).collect::<String>()).unwrap()
     }
 
+    fn up_if(is_up: bool) -> Fitness {
+        if is_up {
+            Fitness::Prompt
+        } else {
+            Fitness::Down
+        }
+    }
+
     #[test]
     fn replicas_are_storing_nodes_and_live_ones_first() {
         let mut members = members(8, 1);
         members[0].store = false;
         for key in 0..100u8 {
-            let chosen = choose_replicas(&members, &[key], &[], |name| name.as_str() != "h1-7000");
+            let chosen = choose_replicas(&members, &[key], &[], |name| {
+                up_if(name.as_str() != "h1-7000")
+            });
             assert_eq!(chosen.iter().collect::<HashSet<_>>().len(), MAX_REPLICAS);
             assert!(
                 chosen
@@ -101,7 +121,7 @@ mod tests {
             );
         }
         assert_eq!(
-            choose_replicas(&members, b"k", &[], |_| false).len(),
+            choose_replicas(&members, b"k", &[], |_| Fitness::Down).len(),
             MAX_REPLICAS
         );
     }
@@ -112,7 +132,7 @@ mod tests {
             let members = members(hosts, 3);
             let mut used = HashSet::new();
             for key in 0..100u8 {
-                let chosen = choose_replicas(&members, &[key], &[], |_| true);
+                let chosen = choose_replicas(&members, &[key], &[], |_| Fitness::Prompt);
                 let on: HashSet<_> = chosen.iter().map(|name| &name.as_str()[..2]).collect();
                 assert_eq!((chosen.len(), on.len()), (size, hosts.min(size)));
                 used.extend(chosen);
@@ -125,10 +145,10 @@ mod tests {
     fn a_group_shares_as_few_machines_with_the_catalogue_as_it_must() {
         for (hosts, most) in [(5, 5), (6, 4), (7, 3), (8, 2), (12, 2)] {
             let members = members(hosts, 2);
-            let catalogue = choose_replicas(&members, b"catalogue", &[], |_| true);
+            let catalogue = choose_replicas(&members, b"catalogue", &[], |_| Fitness::Prompt);
             let (shared, mut used) = (machines(&members, &catalogue), HashSet::new());
             for key in 0..=u8::MAX {
-                let chosen = choose_replicas(&members, &[key], &catalogue, |_| true);
+                let chosen = choose_replicas(&members, &[key], &catalogue, |_| Fitness::Prompt);
                 let on = machines(&members, &chosen);
                 assert_eq!(on.len(), MAX_REPLICAS);
                 assert!(on.intersection(&shared).count() <= most, "{hosts} hosts");
@@ -141,8 +161,10 @@ mod tests {
     #[test]
     fn a_live_node_of_the_catalogue_comes_before_a_dead_one() {
         let members = members(9, 1);
-        let catalogue = choose_replicas(&members, b"catalogue", &[], |_| true);
-        let chosen = choose_replicas(&members, b"k", &catalogue, |name| catalogue.contains(name));
+        let catalogue = choose_replicas(&members, b"catalogue", &[], |_| Fitness::Prompt);
+        let chosen = choose_replicas(&members, b"k", &catalogue, |name| {
+            up_if(catalogue.contains(name))
+        });
         assert!(chosen.iter().all(|name| catalogue.contains(name)));
     }
 }

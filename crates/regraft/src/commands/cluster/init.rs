@@ -1,5 +1,7 @@
 //! `regraft cluster init`.
 
+mod edits;
+
 use std::collections::BTreeSet;
 use std::io::Write;
 use std::path::Path;
@@ -15,8 +17,12 @@ use crate::display::note;
 /// Writes the cluster of the file `hosts` into `dir`.
 pub fn init(hosts: &Path, dir: &Path, allow_few_hosts: bool) -> anyhow::Result<()> {
     let name = || hosts.display().to_string();
-    let members =
-        parse_hosts(&std::fs::read_to_string(hosts).with_context(name)?).with_context(name)?;
+    let text = std::fs::read_to_string(hosts).with_context(name)?;
+    let mut members = parse_hosts(&text).with_context(name)?;
+    let old = Cluster::in_folder(dir)?;
+    if let Some(old) = &old {
+        edits::keep(dir, old, &mut members)?;
+    }
     let machines = storing_machines(&members);
     ensure!(
         allow_few_hosts || machines >= SAVED_COPIES,
@@ -25,12 +31,12 @@ pub fn init(hosts: &Path, dir: &Path, allow_few_hosts: bool) -> anyhow::Result<(
          losing {machines} disk(s) loses saved work",
         name()
     );
-    let old = Cluster::in_folder(dir)?;
     let cluster = Cluster::plan(dir, members, allow_few_hosts)?;
     if let Some(old) = &old {
         check_departures(old, &cluster)?;
     }
     cluster.write()?;
+    edits::record(dir, &text)?;
     let seats = cluster.catalogue_replicas();
     if let Some(old) = old.filter(|old| old.catalogue_replicas() != seats) {
         let added = &seats[old.catalogue_replicas().len()..];
