@@ -145,7 +145,9 @@ class Exchange(Generic[Operation]):
             )
             with _collector_paused():
                 result = builder.circuit(self._read(report.output, builder))
-            return result, self._terms(verdict.result().global_phase), report
+            if (phase := verdict.result().global_phase) is None:
+                raise RegraftError("the global phase of the result is not known")
+            return result, self._terms(phase), report
 
     def _text(self, lines: Iterable[str]) -> str:
         # The lines come first, since making them names the symbols and the spare wires.

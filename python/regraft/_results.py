@@ -92,8 +92,9 @@ class Verification:
     after: Counts
     steps: int
     new_qubit_pairs: int
-    global_phase: str
-    """The exact expression for p, where the input is exp(i * p) times the output."""
+    global_phase: str | None
+    """The exact expression for p, where the input is exp(i * p) times the output. It is unknown
+    for an earlier release's result that dropped a phase inside a loop or a condition."""
 
     @classmethod
     def from_json(cls, verdict: Json) -> Self:

@@ -1,6 +1,6 @@
 //! Checks a rewrite by replaying its steps.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use regraft_circuit::{Angle, Circuit, Kind, NO_WIRE, Op};
 use regraft_diff::{Rewrite, Step};
@@ -10,6 +10,12 @@ use smallvec::SmallVec;
 use crate::error::{Difference, Invalid, Mismatch};
 use crate::replay::Replay;
 use crate::shape::{Shape, is_connected};
+
+/// The most memory that the steps of one rewrite may add to its first side.
+const MAX_GROWTH_BYTES: usize = 256 << 20;
+/// Only one replay of a process at a time may add more than this, so memory does not follow the threads.
+const LARGE_GROWTH_BYTES: usize = 16 << 20;
+static LARGE_REPLAY: Mutex<()> = Mutex::new(());
 
 /// A library, made ready for checking. Build one for each library and share it.
 pub struct Checker {
@@ -66,7 +72,7 @@ pub(crate) struct Matched<'a> {
 
 impl Matched<'_> {
     /// The value of an expression in the rule's variables.
-    pub fn eval(&self, expr: &AngleExpr) -> Angle {
+    pub fn eval(&self, expr: &AngleExpr<impl Copy + Into<i64>>) -> Angle {
         self.matcher.sum(expr, self.replay)
     }
 }
@@ -107,7 +113,7 @@ impl Matcher {
         }
     }
 
-    fn sum(&self, expr: &AngleExpr, replay: &Replay) -> Angle {
+    fn sum(&self, expr: &AngleExpr<impl Copy + Into<i64>>, replay: &Replay) -> Angle {
         let terms = self.binders.iter().zip(expr.coefficients);
         terms.fold(Angle::from_turns(expr.constant), |sum, (&binder, times)| {
             &sum + &replay.op(binder.into()).angle.times(times.into())
@@ -234,8 +240,17 @@ impl Checker {
         mut watch: impl FnMut(Matched),
     ) -> Result<Replay, Invalid> {
         let mut replay = Replay::new(circuit, 4 * steps.len());
+        let (start, mut turn) = (replay.memory_bytes(), None);
         for (position, &step) in steps.iter().enumerate() {
             self.step(&mut replay, position, step, &mut watch)?;
+            let growth = replay.memory_bytes() - start;
+            if growth > LARGE_GROWTH_BYTES {
+                if growth > MAX_GROWTH_BYTES {
+                    return Err(Invalid::TooLarge);
+                }
+                let wait = || LARGE_REPLAY.lock().unwrap_or_else(PoisonError::into_inner);
+                turn.get_or_insert_with(wait);
+            }
         }
         Ok(replay)
     }

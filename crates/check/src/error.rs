@@ -50,6 +50,9 @@ pub enum Invalid {
         /// What differs.
         cause: Mismatch,
     },
+    /// The graph on the way outgrows its limit.
+    #[error("the steps take more memory than one rewrite may")]
+    TooLarge,
     /// The steps lead somewhere else than the rewrite says.
     #[error("the steps do not lead to the rewrite's result: {0}")]
     Result(Difference),

@@ -26,6 +26,9 @@ pub(crate) struct Replay {
     matched: Vec<Slot>,
     /// The number of gates of that left side.
     found: usize,
+    /// The memory of the angles in all slots, less that of the starting gates'. An angle counts for
+    /// each gate that shares it.
+    angle_bytes: isize,
 }
 
 /// The network's port for a port of a shape whose gates are in `slots`.
@@ -47,6 +50,7 @@ impl Replay {
             slots: Vec::with_capacity(circuit.gates.len() + room),
             matched: vec![0; 32],
             found: 0,
+            angle_bytes: 0,
         };
         let mut cursors: Vec<Port> = replay.network.ends().collect();
         for gate in &circuit.gates {
@@ -59,6 +63,7 @@ impl Replay {
         for (last, end) in cursors.into_iter().zip(replay.network.ends()) {
             replay.network.join(last, end);
         }
+        replay.angle_bytes = 0;
         replay
     }
 
@@ -68,16 +73,19 @@ impl Replay {
         self.slots.len()
     }
 
-    /// Roughly the memory in use.
+    /// Roughly the memory in use, but for the angles that it started with.
+    #[inline]
     pub fn memory_bytes(&self) -> usize {
         size_of_val(self.slots.as_slice())
             + self.network.slots() * (size_of::<Numbered>() + 4 * size_of::<Port>())
+            + self.angle_bytes.max(0) as usize
     }
 
     #[inline(always)]
     fn add(&mut self, op: Op) -> Slot {
         let (slot, gate) = self.network.allocate();
         (gate.number, gate.consumed) = (self.slots.len() as u32, false);
+        self.angle_bytes += op.angle.heap_bytes() as isize - gate.op.angle.heap_bytes() as isize;
         (gate.op.kind, gate.op.angle) = (op.kind, op.angle);
         self.slots.push(slot);
         slot

@@ -31,6 +31,21 @@ struct Rest {
     shadow: u64,
     /// Its multiple of π is one that [`split_turns`] leaves alone.
     radians: Real,
+    heap_bytes: usize,
+}
+
+impl Rest {
+    fn new(radians: Real) -> Rest {
+        let factors = radians.terms().iter().map(|(_, factor)| factor);
+        let numbers = factors.chain([radians.rational_part()]);
+        Rest {
+            shadow: shadow_of(&radians),
+            heap_bytes: size_of::<Rest>()
+                + size_of_val(radians.terms())
+                + numbers.map(Rational::heap_bytes).sum::<usize>(),
+            radians,
+        }
+    }
 }
 
 /// Common angles differ only in their highest bits, which a hasher that multiplies never spreads:
@@ -84,6 +99,12 @@ impl Angle {
             rest.radians.is_within_limits()
                 && (rest.radians.pi_part().is_none() || self.to_real().fits())
         })
+    }
+
+    /// Roughly the memory that the angle takes beside its own. Clones share it.
+    #[inline]
+    pub fn heap_bytes(&self) -> usize {
+        self.rest.as_ref().map_or(0, |rest| rest.heap_bytes)
     }
 
     /// The angle added to itself `factor` times.
@@ -169,10 +190,9 @@ impl Angle {
             turns = turns.wrapping_add(more_turns);
             radians = radians.with_pi_part(pi);
         }
-        let shadow = shadow_of(&radians);
         Angle {
             turns,
-            rest: (!radians.is_zero()).then(|| Arc::new(Rest { shadow, radians })),
+            rest: (!radians.is_zero()).then(|| Arc::new(Rest::new(radians))),
         }
     }
 

@@ -1,9 +1,8 @@
-//! Targets that read circuits, rewrites and proofs as bytes.
+//! Targets that read circuits and rewrites as bytes.
 
 use std::sync::Arc;
 
-use regraft_check::{explain, verify_circuits, write_proof};
-use regraft_circuit::codec::{DecodeError, Reader, put_bytes, put_varint};
+use regraft_circuit::codec::{DecodeError, Reader};
 use regraft_circuit::simulate::equal_up_to_phase;
 use regraft_circuit::{Circuit, Frame, Gate, read_qasm, write_qasm};
 use regraft_diff::Rewrite;
@@ -92,55 +91,4 @@ pub fn rewrite(bytes: &[u8]) -> bool {
         ));
     }
     true
-}
-
-/// The magic line, the version and two IDs.
-const PROOF_HEADER_BYTES: usize = 47;
-
-/// The same proof with `convert` applied to each column.
-fn map_columns(
-    proof: &[u8],
-    convert: impl Fn(&[u8]) -> std::io::Result<Vec<u8>>,
-) -> Option<Vec<u8>> {
-    let (header, blocks) = proof.split_at_checked(PROOF_HEADER_BYTES)?;
-    let (mut out, mut reader) = (header.to_vec(), Reader::new(blocks));
-    while let Ok(tag) = reader.byte() {
-        out.push(tag);
-        let columns = match tag {
-            1 => 4,
-            2 => 2,
-            _ => continue,
-        };
-        put_varint(&mut out, reader.varint().ok()?);
-        for _ in 0..columns {
-            put_bytes(&mut out, &convert(reader.bytes().ok()?).ok()?);
-        }
-    }
-    Some(out)
-}
-
-pub fn proof_seeds() -> Vec<Vec<u8>> {
-    let proof = encoded(|out| drop(write_proof(&SAMPLE.ledger, &SAMPLE.chosen, out)));
-    vec![
-        map_columns(&proof, |column| zstd::decode_all(column)).expect("a valid proof"),
-        proof,
-    ]
-}
-
-/// Tries the bytes as they are, and with their columns compressed, so that changes reach the
-/// numbers inside. No proof may lead to an output that lacks a gate.
-pub fn proof(bytes: &[u8]) -> bool {
-    let (checker, input) = (&SAMPLE.checker, SAMPLE.ledger.root());
-    let mut wrong = SAMPLE.output.clone();
-    wrong.gates.pop();
-    let packed = map_columns(bytes, |column| zstd::bulk::compress(column, 1));
-    [Some(bytes), packed.as_deref()]
-        .into_iter()
-        .flatten()
-        .any(|proof| {
-            assert!(verify_circuits(checker, input, &wrong, proof, None).is_err());
-            let explained = explain(checker, input, proof, 1, |wire| wire.to_string());
-            verify_circuits(checker, input, &SAMPLE.output, proof, None).is_ok()
-                && explained.is_ok()
-        })
 }

@@ -8,6 +8,7 @@ mod bytes;
 mod jobs;
 mod lease;
 mod log;
+mod proofs;
 mod replica;
 mod sample;
 mod script;
@@ -38,7 +39,8 @@ pub const TARGETS: &[Target] = targets![
     text::lists: lists_seeds,
     bytes::program: program_seeds,
     bytes::rewrite: rewrite_seeds,
-    bytes::proof: proof_seeds,
+    proofs::proof: proof_seeds,
+    proofs::verdict: verdict_seeds,
     replica::request: request_seeds,
     replica::response: response_seeds,
     lease::lease: lease_seeds,

@@ -15,11 +15,27 @@ pub(crate) const PI: u64 = 1 << 63;
 
 /// `constant + coefficients[0]*a + coefficients[1]*b + ...`, modulo 2*pi.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct AngleExpr {
+pub struct AngleExpr<Multiple = i8> {
     /// In turns: 2^64 is 2*pi.
     pub constant: u64,
     /// How many times each variable is added.
-    pub coefficients: [i8; MAX_VARIABLES],
+    pub coefficients: [Multiple; MAX_VARIABLES],
+}
+
+/// A rule's phase. It sums the multiples of all the rule's gates, so it needs more room for them.
+pub type Phase = AngleExpr<i16>;
+
+impl<Multiple: Copy + Into<i64>> AngleExpr<Multiple> {
+    /// The exact value. `variables` must reach the last variable in use.
+    pub fn eval<'a>(&self, variables: impl IntoIterator<Item = &'a Angle>) -> Angle {
+        let mut sum = Angle::from_turns(self.constant);
+        for (&coefficient, value) in self.coefficients.iter().zip(variables) {
+            if coefficient.into() != 0 {
+                sum = &sum + &value.times(coefficient.into());
+            }
+        }
+        sum
+    }
 }
 
 impl AngleExpr {
@@ -53,17 +69,6 @@ impl AngleExpr {
     /// The value in turns, if no variable takes part.
     pub fn as_constant(&self) -> Option<u64> {
         (self.coefficients == [0; MAX_VARIABLES]).then_some(self.constant)
-    }
-
-    /// The exact value. `variables` must reach the last variable in use.
-    pub fn eval<'a>(&self, variables: impl IntoIterator<Item = &'a Angle>) -> Angle {
-        let mut sum = Angle::from_turns(self.constant);
-        for (&coefficient, value) in self.coefficients.iter().zip(variables) {
-            if coefficient != 0 {
-                sum = &sum + &value.times(coefficient.into());
-            }
-        }
-        sum
     }
 
     /// The value for variables given in turns.

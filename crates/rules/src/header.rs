@@ -6,8 +6,8 @@ use regraft_circuit::{GateSet, Kind};
 
 use crate::meaning::Meaning;
 use crate::rule::display_side;
-use crate::sound::phase_between;
-use crate::{AngleExpr, MAX_GATES, MAX_WIRES, Pattern, Rule};
+use crate::sound::{phase_between, phase_counting};
+use crate::{MAX_GATES, MAX_WIRES, Pattern, Phase, Rule};
 
 /// The gates that the search works in. Rules may name those of them that are only defined.
 pub(crate) const SEARCH_GATES: [&str; 4] = ["h", "x", "rz", "cx"];
@@ -19,7 +19,7 @@ pub struct Definition {
     /// Its gates, on wires 0 and 1, with variable `a` for the defined gate's angle.
     pub body: Vec<Pattern>,
     /// `matrix(gate) = exp(i * phase) * matrix(body)`.
-    pub phase: AngleExpr,
+    pub phase: Phase,
 }
 
 impl Definition {
@@ -144,9 +144,22 @@ impl Header {
 
     /// Makes a rule of two sides, or says what is wrong, in words that follow the rule's name.
     pub fn admit(&self, left: Vec<Pattern>, right: Vec<Pattern>) -> Result<Rule, String> {
+        self.admit_counting([left, right], &mut 0)
+    }
+
+    /// The same, and adds the terms that the check worked on to `work`.
+    pub fn admit_counting(
+        &self,
+        [left, right]: [Vec<Pattern>; 2],
+        work: &mut u64,
+    ) -> Result<Rule, String> {
         let wires = check_shape(&left, &right)?;
-        let phase = phase_between(wires, (&left, &self.meanings), (&right, &self.meanings))
-            .map_err(|error| error.to_string())?;
+        let phase = phase_counting(
+            wires,
+            [(&left, &self.meanings), (&right, &self.meanings)],
+            work,
+        )
+        .map_err(|error| error.to_string())?;
         Ok(Rule {
             wires,
             left,

@@ -15,13 +15,15 @@ const LOWERED_FOR_SEARCH: &str = "inputs h x rz cx";
 
 /// The most steps on one side of a lemma.
 const MAX_STEPS: usize = 1 << 12;
+/// The most terms that proving one appendix true may work on. The stored lemmas take under 2²¹.
+const MAX_WORK: u64 = 1 << 28;
 
 /// How a rule that is not listed follows from earlier ones.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Lemma {
     /// Steps from its left side and from its right side, which end in the same circuit.
     pub steps: [Vec<Step>; 2],
-    /// Whether it only repeats a `define` line of the library, and so needs no steps.
+    /// Whether it only repeats a `define` line of the library. It then has no steps.
     pub is_definition: bool,
 }
 
@@ -65,7 +67,10 @@ impl Appendix {
             return Err(format!("only `{FIRST_LINE}` can be read"));
         }
         let (mut appendix, mut all_sides) = (Self::default(), Vec::new());
-        for line in lines.take(MAX_RULES) {
+        for line in lines {
+            if all_sides.len() == MAX_RULES {
+                return Err(format!("there are more than {MAX_RULES}"));
+            }
             let malformed = || format!("{} is malformed", quoted(line));
             if line == LOWERED_FOR_SEARCH {
                 appendix.is_lowered_for_search = true;
@@ -192,11 +197,16 @@ impl Library {
         header.name_defined_gates(true);
         let (mut appendix, sides) = Appendix::parse(&header, text).map_err(refuse)?;
         let (unfoldings, mut rules) = (header.unfoldings().collect_vec(), Vec::new());
-        for ([left, right], lemma) in sides.into_iter().zip(&mut appendix.lemmas) {
+        let mut work = 0;
+        for (sides, lemma) in sides.into_iter().zip(&mut appendix.lemmas) {
             let number = self.listed_rules().len() + rules.len();
-            let rule = header.admit(left, right);
+            let rule = header.admit_counting(sides, &mut work);
             let rule = rule.map_err(|cause| refuse(format!("number {number} {cause}")))?;
-            lemma.is_definition = unfoldings.contains(&rule);
+            if work > MAX_WORK {
+                let cause = format!("those up to number {number} are too intricate to check");
+                return Err(refuse(cause));
+            }
+            lemma.is_definition = lemma.premises().next().is_none() && unfoldings.contains(&rule);
             rules.push(rule);
         }
         let count = self.listed_rules().len() + rules.len();
@@ -204,6 +214,11 @@ impl Library {
             return Err(refuse("a move is past the last".into()));
         }
         self.extend(rules, appendix)
+    }
+
+    /// Whether the appendix names moves or fusions, which have no place in a proof.
+    pub fn has_search_settings(&self) -> bool {
+        self.appendix.moves.is_some() || self.appendix.fusions > 0
     }
 
     /// An appendix with only the lemmas that `used` rest on, and the numbers that those have here.

@@ -22,7 +22,7 @@ mod support;
 mod text;
 
 pub use derive::{Derivation, Deriver};
-pub use expr::{AngleExpr, MAX_VARIABLES};
+pub use expr::{AngleExpr, MAX_VARIABLES, Phase};
 pub use fusion::{Fusion, MAX_FUSED_GATES};
 pub use generate::generate;
 pub use header::Definition;

@@ -5,7 +5,7 @@ use std::fmt;
 use itertools::Itertools;
 use regraft_circuit::{Angle, Circuit, Cost, Gate, GateSet, Kind, NO_WIRE, Op};
 
-use crate::AngleExpr;
+use crate::{AngleExpr, Phase};
 
 /// The most wires that one rule may have.
 pub const MAX_WIRES: usize = 6;
@@ -101,7 +101,7 @@ pub struct Rule {
     /// What replaces it; may be empty.
     pub right: Vec<Pattern>,
     /// `matrix(left) = exp(i * phase) * matrix(right)`, with `rz(a) = diag(1, exp(i * a))`.
-    pub phase: AngleExpr,
+    pub phase: Phase,
 }
 
 impl Rule {

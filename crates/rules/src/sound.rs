@@ -8,7 +8,7 @@
 
 use crate::expr::PI;
 use crate::meaning::{Action, Meaning, mask};
-use crate::{AngleExpr, MAX_VARIABLES, Pattern};
+use crate::{AngleExpr, MAX_VARIABLES, Pattern, Phase};
 
 /// The most terms that one state may have.
 const MAX_TERMS: usize = 1 << 14;
@@ -67,6 +67,8 @@ fn rotation(angle: &AngleExpr, sign: i8) -> impl Fn(&mut Term) + use<> {
 struct State {
     terms: Vec<Term>,
     scalings: usize,
+    /// The terms that all actions so far have met.
+    work: u64,
 }
 
 impl State {
@@ -86,6 +88,7 @@ impl State {
 
     /// Applies `action` of `gate` if `sign` is 1, and its inverse if it is -1.
     fn apply(&mut self, action: Action, gate: &Pattern, sign: i8) -> Result<(), Unsound> {
+        self.work += self.terms.len() as u64;
         let bit = |port: usize| mask(&[port], gate.wires);
         match action {
             Action::Hadamard(port) => return self.hadamard(bit(port)),
@@ -160,7 +163,7 @@ impl State {
     }
 
     /// The phase `p`, if the state is `exp(i * p)` times this basis state.
-    fn phase_on(&mut self, basis: usize) -> Result<AngleExpr, Unsound> {
+    fn phase_on(&mut self, basis: usize) -> Result<Phase, Unsound> {
         if self.scalings % 2 == 1 {
             // sqrt(2) = exp(i * pi/4) + exp(-i * pi/4) makes the scale a whole number.
             self.branch(|one, other| {
@@ -174,12 +177,13 @@ impl State {
         if monomial.basis != basis {
             return Err(Unsound::Differ);
         }
-        let mut phase = AngleExpr::from_turns(monomial.turns + if weight < 0 { PI } else { 0 });
+        let mut phase = Phase {
+            constant: monomial.turns + if weight < 0 { PI } else { 0 },
+            ..Phase::default()
+        };
         let mut rest = monomial.multiples;
         for coefficient in &mut phase.coefficients {
-            *coefficient = (rest as i16)
-                .try_into()
-                .map_err(|_| Unsound::TooIntricate)?;
+            *coefficient = rest as i16;
             rest = (rest - i128::from(*coefficient)) >> DIGIT_BITS;
         }
         Ok(phase)
@@ -192,8 +196,32 @@ pub(crate) type Side<'a> = (&'a [Pattern], &'a [&'static Meaning]);
 /// The phase `p` with `matrix(left) = exp(i * p) * matrix(right)`.
 ///
 /// Each side may have [`MAX_GATES`](crate::MAX_GATES) gates on [`MAX_WIRES`](crate::MAX_WIRES).
-pub(crate) fn phase_between(wires: u8, left: Side, right: Side) -> Result<AngleExpr, Unsound> {
+pub(crate) fn phase_between(wires: u8, left: Side, right: Side) -> Result<Phase, Unsound> {
+    phase_counting(wires, [left, right], &mut 0)
+}
+
+/// The same, and adds the terms that were worked on to `work`.
+pub(crate) fn phase_counting(
+    wires: u8,
+    [left, right]: [Side; 2],
+    work: &mut u64,
+) -> Result<Phase, Unsound> {
     let mut state = State::default();
+    // A rule that can be checked must stay so when it is read backwards.
+    let phase = match phase_one_way(&mut state, wires, left, right) {
+        Err(Unsound::TooIntricate) => {
+            phase_one_way(&mut state, wires, right, left).map(|phase| Phase {
+                constant: phase.constant.wrapping_neg(),
+                coefficients: phase.coefficients.map(|times| -times),
+            })
+        }
+        phase => phase,
+    };
+    *work += state.work;
+    phase
+}
+
+fn phase_one_way(state: &mut State, wires: u8, left: Side, right: Side) -> Result<Phase, Unsound> {
     let mut column_phase = |basis: usize| {
         state.reset(basis);
         for gate in left.0 {

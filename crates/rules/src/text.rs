@@ -184,7 +184,7 @@ fn parse_angle(text: &str) -> Result<AngleExpr, String> {
             let sign = if rest.starts_with('-') { -1 } else { 1 };
             rest = rest.strip_prefix(['+', '-']).unwrap_or(rest);
             let (term, later) = rest.split_at(rest.find(['+', '-']).unwrap_or(rest.len()));
-            sum = sum.plus(sign, &parse_term(term.trim())?)?;
+            sum = sum.plus(1, &parse_term(sign, term.trim())?)?;
             if later.is_empty() {
                 return Some(sum);
             }
@@ -200,7 +200,7 @@ fn parse_angle(text: &str) -> Result<AngleExpr, String> {
     })
 }
 
-fn parse_term(text: &str) -> Option<AngleExpr> {
+fn parse_term(sign: i8, text: &str) -> Option<AngleExpr> {
     if text == "0" {
         return Some(AngleExpr::ZERO);
     }
@@ -210,6 +210,7 @@ fn parse_term(text: &str) -> Option<AngleExpr> {
         .iter()
         .position(|&name| rest.chars().eq([name]))
     {
+        let times = i128::from(sign) * i128::from(times);
         return AngleExpr::ZERO.plus(times.try_into().ok()?, &AngleExpr::variable(variable));
     }
     let divisor: u64 = match rest.strip_prefix("pi")?.trim() {
@@ -222,7 +223,7 @@ fn parse_term(text: &str) -> Option<AngleExpr> {
             }
         }
     };
-    divisor
-        .is_power_of_two()
-        .then(|| AngleExpr::from_turns((PI / divisor).wrapping_mul(times)))
+    divisor.is_power_of_two().then(|| {
+        AngleExpr::from_turns((PI / divisor).wrapping_mul(times).wrapping_mul(sign as u64))
+    })
 }

@@ -133,3 +133,18 @@ fn damaged_text_is_refused_or_reads_back_the_same() {
     }
     assert!(accepted > 100);
 }
+
+#[test]
+fn rules_and_definitions_at_the_limits_load_and_read_back() {
+    for line in [
+        "define t = rz(pi/2^63) 0; rz(pi/4-pi/2^63) 0",
+        "define z = rz(pi/2^40) 0; x 0; rz(pi/2^40+pi) 0; x 0",
+        "rz(a) 0 -> rz(-127*a-a) 0; rz(127*a) 0; rz(2*a) 0",
+        "rz(a) 0; x 0; rz(127*a) 0; x 0; rz(127*a) 0; x 0; rz(a) 0; x 0 -> nothing",
+    ] {
+        let library = Library::parse(&format!("{}{line}\n", regraft_rules::sample::HEADER));
+        let library = library.unwrap_or_else(|error| panic!("{line}: {error}"));
+        let completed = Library::parse(library.with_lemmas().text());
+        assert_eq!(completed.unwrap().listed_id(), library.id(), "{line}");
+    }
+}

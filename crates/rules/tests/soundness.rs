@@ -99,7 +99,13 @@ fn a_rule_that_is_all_but_true_is_refused_by_name() {
 fn tiny_true_angles_are_accepted() {
     let rule = "x 0; rz(pi/2^63) 0; x 0 -> rz(-pi/2^63) 0";
     let library = Library::parse(&format!("{HEADER}{rule}")).unwrap();
-    assert_eq!(library.rules()[0].phase.as_constant(), Some(1));
+    assert_eq!(
+        library.rules()[0].phase,
+        regraft_rules::Phase {
+            constant: 1,
+            ..Default::default()
+        }
+    );
 }
 
 #[test]

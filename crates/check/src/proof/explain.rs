@@ -1,14 +1,12 @@
 //! One diff or one lemma of a proof, in words.
 
 use std::fmt::Write;
-use std::sync::Arc;
 
 use regraft_circuit::{Circuit, Gate, GateSet, Op};
-use regraft_rules::{Library, RuleIx, Step};
+use regraft_rules::{RuleIx, Step};
 
 use super::ProofError;
 use super::format::{Placement, ProofFile, Stated, total};
-use super::lemmas::checker_for;
 use super::rewrites::Rewrites;
 use super::verify::{Placer, open};
 use crate::checker::{Checker, Matched, symbols, wires_of};
@@ -45,13 +43,15 @@ pub fn explain(
 
 /// Describes lemma `number` of a proof: the steps that lead from its two sides to one circuit.
 pub fn explain_lemma(
-    library: &Arc<Library>,
+    checker: &Checker,
+    input: &Circuit,
     proof: &[u8],
     number: u32,
 ) -> Result<String, ProofError> {
-    let checker = checker_for(library, &ProofFile::read(proof)?)?;
-    let checker = checker.unwrap_or_else(|| Checker::new(library.clone()));
-    let (library, first) = (checker.library(), library.listed_rules().len());
+    let (_, own) = open(checker, input, proof)?;
+    let checker = own.as_ref().unwrap_or(checker);
+    let library = checker.library();
+    let first = library.listed_rules().len();
     let (count, gate_set) = (library.rules().len() - first, library.gate_set());
     let lemma = library.lemma(RuleIx(number));
     let lemma = lemma.ok_or(ProofError::NoSuchLemma { first, count })?;
@@ -67,7 +67,7 @@ pub fn explain_lemma(
         .filter(|(_, steps)| !steps.is_empty())
     {
         lines.push(format!("\nsteps from its {name} side"));
-        lines.extend(list_steps(&checker, &side, steps, &show));
+        lines.extend(list_steps(checker, &side, steps, &show));
     }
     Ok(lines.join("\n"))
 }

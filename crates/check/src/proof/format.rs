@@ -169,8 +169,8 @@ impl<'a> ProofFile<'a> {
 
     /// The place in `library`, which has just the proof's lemmas, of the rule that steps name so.
     #[inline]
-    pub fn renumber(&self, library: &Library, rule: RuleIx) -> RuleIx {
-        (self.lemmas.as_ref()).map_or(rule, |lemmas| lemmas.renumber(library, rule))
+    pub fn renumber(&self, library: &Library, rule: RuleIx) -> Result<RuleIx, DecodeError> {
+        (self.lemmas.as_ref()).map_or(Ok(rule), |lemmas| lemmas.renumber(library, rule))
     }
 
     /// The library whose listed rules the proof rests on.
@@ -251,7 +251,7 @@ fn read_table(
 ) -> Result<Vec<(RuleIx, u32)>, DecodeError> {
     let (mut reader, mut table) = (Reader::new(column), Vec::new());
     while !reader.is_empty() && table.len() < 2 * MAX_RULES {
-        let rule = file.renumber(library, RuleIx(reader.u32()?));
+        let rule = file.renumber(library, RuleIx(reader.u32()?))?;
         table.push((rule, gates_made(library, rule)));
     }
     reader.finish().map(|()| table)

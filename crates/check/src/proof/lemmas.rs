@@ -10,6 +10,9 @@ use super::ProofError;
 use super::format::{Block, LEMMAS, ProofFile, pack};
 use crate::checker::Checker;
 
+const MISNUMBERED: DecodeError =
+    DecodeError::Invalid("lemmas without one rising number each, after the listed rules");
+
 pub(super) struct Lemmas {
     /// The library whose rules they follow from.
     pub listed: LibraryId,
@@ -45,12 +48,18 @@ impl Lemmas {
         let [head, text] = block.unpack()?;
         let (mut head, mut last) = (Reader::new(&head), 0_u32);
         let listed = LibraryId(head.array()?);
-        let numbers = (0..block.count.min(MAX_RULES)).map(|_| {
-            last = last.saturating_add(head.u32()?);
+        if block.count > MAX_RULES {
+            return Err(MISNUMBERED);
+        }
+        let numbers = (0..block.count).map(|_| {
+            last = last.checked_add(head.u32()?).ok_or(MISNUMBERED)?;
             Ok(RuleIx(last))
         });
-        let numbers = numbers.collect::<Result<_, _>>()?;
+        let numbers: Vec<_> = numbers.collect::<Result<_, _>>()?;
         head.finish()?;
+        if !numbers.is_sorted_by(|one, next| one < next) {
+            return Err(MISNUMBERED);
+        }
         let text = String::from_utf8(text);
         Ok(Self {
             listed,
@@ -60,11 +69,29 @@ impl Lemmas {
     }
 
     /// The place in `library`, which has just these lemmas, of the rule that rewrites name so.
-    pub fn renumber(&self, library: &Library, rule: RuleIx) -> RuleIx {
-        let place = self.numbers.binary_search(&rule);
-        place.map_or(rule, |place| {
-            RuleIx((library.listed_rules().len() + place) as u32)
-        })
+    pub fn renumber(&self, library: &Library, rule: RuleIx) -> Result<RuleIx, DecodeError> {
+        match self.numbers.binary_search(&rule) {
+            Ok(place) => Ok(RuleIx((library.listed_rules().len() + place) as u32)),
+            Err(_) if library.lemma(rule).is_none() => Ok(rule),
+            Err(_) => Err(DecodeError::Invalid(
+                "a step by a lemma that the proof lacks",
+            )),
+        }
+    }
+
+    /// The listed rules of `library` with these lemmas, each proved true. No step is looked at.
+    fn append_to(&self, library: &Library) -> Result<Library, ProofError> {
+        let own = library.with_appendix(&self.text);
+        let own = own.map_err(|error| ProofError::Lemmas(error.to_string()))?;
+        let listed = own.listed_rules().len();
+        let shadows_a_rule = self.numbers.iter().any(|rule| (rule.0 as usize) < listed);
+        if shadows_a_rule || listed + self.numbers.len() != own.rules().len() {
+            return Err(MISNUMBERED.into());
+        }
+        if own.has_search_settings() {
+            return Err(DecodeError::Invalid("settings of the search among the lemmas").into());
+        }
+        Ok(own)
     }
 }
 
@@ -86,9 +113,7 @@ pub(super) fn checker_for(
     let Some(lemmas) = &file.lemmas else {
         return Ok((library.id() != file.library).then(|| Checker::new(library.listed())));
     };
-    let library = library.with_appendix(&lemmas.text);
-    let library = library.map_err(|error| ProofError::Lemmas(error.to_string()))?;
-    let checker = Checker::new(Arc::new(library));
+    let checker = Checker::new(Arc::new(lemmas.append_to(library)?));
     match checker.refused_lemma() {
         None => Ok(Some(checker)),
         Some((number, cause)) => Err(ProofError::Lemma {

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use regraft_circuit::codec::DecodeError;
 use regraft_circuit::{Angle, AngleSum, Circuit};
-use regraft_rules::{AngleExpr, RuleIx};
+use regraft_rules::{Phase, RuleIx};
 
 use super::ProofError;
 use super::format::{MAX_NUMBERED_GATES, ProofFile, RewriteBlock, total};
@@ -92,13 +92,14 @@ impl<'a> Rewrites<'a> {
         block.for_each(self.checker.library(), self.file, |number, stated| {
             let ([before, after], mut phase) = (&stated.sides, Angle::ZERO);
             let replayed = self.checker.replay(before, after, stated.steps, |step| {
-                if step.rule.phase != AngleExpr::ZERO {
+                if step.rule.phase != Phase::default() {
                     phase = &phase + &step.eval(&step.rule.phase);
                 }
             });
             replayed.map_err(|cause| ProofError::Rewrite { number, cause })?;
             // The placer also counts each rewrite's placements.
-            let bytes = size_of::<(usize, Angle, u64)>() + stated.side_bytes.len();
+            let bytes =
+                size_of::<(usize, Angle, u64)>() + stated.side_bytes.len() + phase.heap_bytes();
             self.kept_bytes.fetch_add(bytes, Relaxed);
             self.allow()?;
             proved.rewrites.push((proved.sides.len(), phase));

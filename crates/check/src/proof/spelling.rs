@@ -5,7 +5,7 @@ use std::io;
 
 use regraft_circuit::codec::{DecodeError, Reader, put_varint};
 use regraft_circuit::{Angle, AngleSum, Circuit, Cost};
-use regraft_rules::{AngleExpr, Library, RuleIx, Step};
+use regraft_rules::{Library, Phase, RuleIx, Step};
 
 use super::ProofError;
 use super::format::{ProofFile, SPELLING, pack, total};
@@ -90,7 +90,7 @@ pub(super) fn replay(
         let [mut rules, mut anchors] = columns.each_ref().map(|column| Reader::new(column));
         for number in block.first..block.first + block.count {
             rewrites.allow_graph(graph)?;
-            let rule = file.renumber(checker.library(), RuleIx(rules.u32()?));
+            let rule = file.renumber(checker.library(), RuleIx(rules.u32()?))?;
             let code = anchors.varint()?;
             let anchor = match code % 2 {
                 1 => {
@@ -103,7 +103,7 @@ pub(super) fn replay(
             let anchor = u32::try_from(anchor)
                 .map_err(|_| DecodeError::Invalid("an anchor out of range"))?;
             let applied = checker.step(graph, number, Step { rule, anchor }, &mut |step| {
-                if step.rule.phase != AngleExpr::ZERO {
+                if step.rule.phase != Phase::default() {
                     phase.add(&step.eval(&step.rule.phase));
                 }
             });

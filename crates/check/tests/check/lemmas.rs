@@ -55,3 +55,14 @@ fn a_false_lemma_is_refused_when_it_is_read() {
     let error = library.with_appendix("lemmas 1\nh 0 -> nothing by 0@0 |\n");
     assert!(error.unwrap_err().to_string().contains("number 1 is false"));
 }
+
+#[test]
+fn the_steps_of_a_lemma_that_repeats_a_definition_must_hold_too() {
+    let library = Library::named("rz-sx-x-cz").unwrap();
+    let refused = |steps: &str| {
+        let text = format!("lemmas 1\nh 0 -> rz(pi/2) 0; sx 0; rz(pi/2) 0 by {steps} |\n");
+        let checker = Checker::new(Arc::new(library.with_appendix(&text).unwrap()));
+        checker.refused_lemma().is_some()
+    };
+    assert!(!refused("") && refused("999999@77"));
+}

@@ -2,6 +2,8 @@
 
 mod diffs;
 mod lemmas;
+mod limits;
+mod manual;
 mod model;
 mod proofs;
 mod random;

@@ -25,38 +25,56 @@ const MAX_TERMS: usize = 1 << 12;
 const HALF_TURN: Angle = Angle::from_turns(1 << 63);
 const EIGHTH_TURN: Angle = Angle::from_turns(1 << 61);
 
-/// The φ, in terms of the parameters, for which `candidate` is e^{iφ} times `standard`.
+/// The φ, in terms of the parameters, for which a file's `candidate` is e^{iφ} times `standard`.
 pub(super) fn phase_over(candidate: &Arc<Definition>, standard: &Arc<Definition>) -> Option<Real> {
-    let signature = |gate: &Definition| (gate.parameters, gate.qubits);
-    if signature(candidate) != signature(standard)
-        || candidate.qubits > MAX_QUBITS
-        || candidate.calls > MAX_CALLS
-    {
+    if !is_comparable(candidate, standard) {
         return None;
     }
-    let gate_set = GateSet::nam();
-    let lower = |gate: &Arc<Definition>, argument: &dyn Fn(u32) -> Real| {
-        let arguments: Vec<Real> = (0..gate.parameters as u32).map(argument).collect();
-        let mut template = Template::new(true);
-        template.fill(&gate_set, gate, &arguments).ok()?;
-        template.fences.is_empty().then_some(template)
-    };
     let odd_half_turns = |position: u32| Real::pi_times(i64::from(2 * position + 1).into());
     let is_on_grid = |gate: &Gate| gate.op.angle.times(2 * GRID).is_zero();
-    if !(lower(candidate, &odd_half_turns)?.gates.iter()).all(is_on_grid) {
+    if !(lower(candidate, odd_half_turns)?.gates.iter()).all(is_on_grid) {
         return None;
     }
-
-    let symbol = |position| Atom::Parameter(position).into();
-    let (ours, theirs) = (lower(candidate, &symbol)?, lower(standard, &symbol)?);
-    let between = phase_between(&gate_set, candidate.qubits, &ours.gates, &theirs.gates)?;
-    let phase = &(&between.to_real() + &ours.phase?) + &theirs.phase?.negated();
+    let phase = any_phase_over(candidate, standard)?;
     let is_simple = |(atom, factor): &(Atom, Rational)| match atom {
         Atom::Pi => (factor * &Rational::from(2 * GRID)).is_whole(),
         Atom::Parameter(_) => (factor * &Rational::from(SLOPE_GRID)).is_whole(),
         Atom::Symbol(_) | Atom::Formula(_) => false,
     };
     (phase.rational_part().is_zero() && phase.terms().iter().all(is_simple)).then_some(phase)
+}
+
+/// The same for a library's definition, whose angles may be as fine as those of its rules.
+pub(super) fn any_phase_over(
+    candidate: &Arc<Definition>,
+    standard: &Arc<Definition>,
+) -> Option<Real> {
+    if !is_comparable(candidate, standard) {
+        return None;
+    }
+    let symbol = |position| Atom::Parameter(position).into();
+    let (ours, theirs) = (lower(candidate, symbol)?, lower(standard, symbol)?);
+    let between = phase_between(
+        &GateSet::nam(),
+        candidate.qubits,
+        &ours.gates,
+        &theirs.gates,
+    )?;
+    Some(&(&between.to_real() + &ours.phase?) + &theirs.phase?.negated())
+}
+
+fn is_comparable(candidate: &Definition, standard: &Definition) -> bool {
+    (candidate.parameters, candidate.qubits) == (standard.parameters, standard.qubits)
+        && candidate.qubits <= MAX_QUBITS
+        && candidate.calls <= MAX_CALLS
+}
+
+/// `gate` in `h`, `x`, `rz` and `cx`, with `argument` for each parameter.
+fn lower(gate: &Arc<Definition>, argument: impl Fn(u32) -> Real) -> Option<Template> {
+    let arguments: Vec<Real> = (0..gate.parameters as u32).map(argument).collect();
+    let mut template = Template::new(true);
+    template.fill(&GateSet::nam(), gate, &arguments).ok()?;
+    template.fences.is_empty().then_some(template)
 }
 
 /// The φ for which the gates `ours` are e^{iφ} times `theirs`, if there is one.

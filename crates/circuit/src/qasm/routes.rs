@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::Result;
 use super::definition::{Body, Definition};
-use super::equivalence::phase_over;
+use super::equivalence::any_phase_over;
 use super::expression::NO_NAMES;
 use super::lexer::{Cursor, Token};
 use super::scope::Scope;
@@ -52,10 +52,9 @@ impl Routes {
                 .filter(|gate| !matches!(gate.body, Body::GlobalPhase));
             let standard =
                 standard.ok_or_else(|| cursor.error(format!("`{name}` is not a standard gate")))?;
-            let phase = phase_over(&definition, standard).ok_or_else(|| {
+            let phase = any_phase_over(&definition, standard).ok_or_else(|| {
                 cursor.error(format!(
-                    "the definition of `{name}` is not a short circuit, with angles that are \
-                     multiples of pi/64, equal to the standard gate"
+                    "the definition of `{name}` is not a short circuit equal to the standard gate"
                 ))
             })?;
             routes.set(

@@ -216,6 +216,16 @@ impl Rational {
         }
     }
 
+    /// Roughly the memory that the number takes beside its own.
+    pub fn heap_bytes(&self) -> usize {
+        match &self.0 {
+            Form::Short { .. } => 0,
+            Form::Long(big) => {
+                size_of::<RBig>() + (big.numerator().bit_len() + big.denominator().bit_len()) / 8
+            }
+        }
+    }
+
     pub fn approximate(&self) -> f64 {
         self.to_big().to_f64().value()
     }

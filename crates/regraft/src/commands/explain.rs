@@ -36,15 +36,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let library = edition_for(library, proof);
     let (input, _) = read_program(&args.input, &lowering_for(&library, proof))?;
     let wire_name = |wire| input.frame.wire_name(wire).unwrap_or_default();
+    let checker = Checker::new(library);
     let text = match args.lemma {
-        Some(number) => explain_lemma(&library, proof, number),
-        None => explain(
-            &Checker::new(library),
-            &input.circuit,
-            proof,
-            args.diff,
-            wire_name,
-        ),
+        Some(number) => explain_lemma(&checker, &input.circuit, proof, number),
+        None => explain(&checker, &input.circuit, proof, args.diff, wire_name),
     };
     match text {
         Ok(text) => {
