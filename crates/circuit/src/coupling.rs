@@ -35,7 +35,7 @@ pub enum OffMap {
     /// They have a gate whose pairs the file does not say.
     #[error(
         "it is not known whether a kept statement lies on the map: one has a gate on qubits that \
-         are chosen when it runs, or a wide gate with no definition"
+         are chosen when it runs, a wide gate that cannot be opened, or pulses"
     )]
     Unknown,
 }

@@ -5,6 +5,7 @@ mod circuit;
 pub mod codec;
 mod cost;
 mod coupling;
+mod directions;
 mod gate_set;
 mod list;
 mod matrix;
@@ -16,6 +17,7 @@ pub use angle::{Angle, AngleSum};
 pub use circuit::{Circuit, Gate, Kind, NO_WIRE, Op};
 pub use cost::{Cost, NonClifford};
 pub use coupling::{Coupling, CouplingError, OffMap};
+pub use directions::Directions;
 pub use gate_set::{GateSet, GateSetError};
 pub use list::list_items;
 pub use qasm::{

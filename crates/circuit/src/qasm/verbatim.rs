@@ -403,6 +403,7 @@ impl<'r, 'a> Copier<'r, 'a> {
     /// Code in another language, which may do anything.
     fn pulses(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
         self.touch_everything();
+        self.pairs.pairs.has_unknown |= cursor.text() == "cal";
         let mut depth = 0;
         loop {
             let token = cursor.peek();

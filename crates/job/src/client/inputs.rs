@@ -8,7 +8,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail, ensure};
-use regraft_circuit::{Coupling, read_input};
+use regraft_circuit::limits::MAX_GATES;
+use regraft_circuit::{Angle, Circuit, Coupling, Gate, NO_WIRE, Op, read_input};
+use regraft_rules::Library;
 
 use super::subject::Subject;
 use super::{CouplingChoice, Session};
@@ -110,6 +112,20 @@ fn refuse_clashes(inputs: &[InputFile], out: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Whether `circuit` has at most `most` gates as a result would be written.
+fn fits_once_spelt(circuit: &Circuit, library: &Library, most: usize) -> bool {
+    let gates = library.gate_set();
+    let growth = gates.kinds().map(|kind| {
+        let wires = [0, if gates.arity(kind) == 2 { 1 } else { NO_WIRE }];
+        let op = Op::new(kind, Angle::from_turns(gates.has_angle(kind).into()));
+        let alone = Circuit::from_iter([Gate { op, wires }]);
+        library.spelt(&alone).gates.len()
+    });
+    // Spelling takes time, which a circuit far below the limit need not spend.
+    let is_far_below = circuit.gates.len() * 2 * growth.fold(1, usize::max) <= most;
+    is_far_below || library.spelt(circuit).gates.len() <= most
+}
+
 impl InputFile {
     /// Reads the file and lowers it into the library's gates. Also returns how long that took,
     /// without the wait for the disk.
@@ -120,6 +136,10 @@ impl InputFile {
         let program = read_input(&text, session.options.library.gate_set());
         let program = program.map_err(|error| anyhow!("{path}: {error}"))?;
         drop(text);
+        ensure!(
+            fits_once_spelt(&program.circuit, &session.options.library, MAX_GATES),
+            "{path}: in the library's gates, the circuit is over the limit of {MAX_GATES} gates"
+        );
         let coupling = session.options.coupling.for_input(&program);
         if let CouplingChoice::Fixed(coupling) = &session.options.coupling {
             let pairs = Coupling::of_circuit(&program.circuit).pairs();
@@ -142,5 +162,25 @@ impl InputFile {
             .before
             .fetch_add(subject.input_cost.two_qubit, Relaxed);
         Ok((subject, began.elapsed()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_limit_on_gates_applies_to_the_circuit_as_it_is_spelt() {
+        let text = format!(
+            "OPENQASM 2.0; qreg q[2]; {}",
+            "cx q[0],q[1]; cx q[1],q[0];".repeat(50)
+        );
+        let fits = |name: &str, most| {
+            let library = Library::resolve(Some(Path::new(name))).unwrap();
+            let program = read_input(text.as_bytes(), library.gate_set()).unwrap();
+            fits_once_spelt(&program.circuit, &library, most)
+        };
+        assert!(fits("h-x-rz-cx", 100) && fits("rz-sx-x-cz", 700));
+        assert!(!fits("rz-sx-x-cz", 400));
     }
 }

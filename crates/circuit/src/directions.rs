@@ -1,0 +1,44 @@
+//! Which way round a device runs the two-qubit gate of a pair.
+
+use rustc_hash::FxHashSet;
+
+use crate::{Circuit, Gate, GateSet};
+
+/// The directions that a device may lack: of each pair that a routed circuit uses one way only, the
+/// other way.
+#[derive(Debug, Clone, Default)]
+pub struct Directions {
+    lacking: FxHashSet<[u32; 2]>,
+}
+
+impl Directions {
+    /// What the gates of `circuit` show.
+    pub fn of_circuit(circuit: &Circuit) -> Directions {
+        let gates = (circuit.gates.iter()).filter(|it| it.op.kind.is_gate() && it.arity() == 2);
+        let used: FxHashSet<[u32; 2]> = gates.map(|gate| gate.wires).collect();
+        let reversed = used.iter().map(|&[a, b]| [b, a]);
+        Directions {
+            lacking: reversed.filter(|pair| !used.contains(pair)).collect(),
+        }
+    }
+
+    /// Whether no direction is in doubt.
+    pub fn is_empty(&self) -> bool {
+        self.lacking.is_empty()
+    }
+
+    /// Whether `gate` goes in a direction that the device may lack.
+    #[inline]
+    pub fn is_against(&self, gate: &Gate) -> bool {
+        gate.arity() == 2 && gate.op.kind.is_gate() && self.lacking.contains(&gate.wires)
+    }
+
+    /// The qubits of the first such gate that is not the same both ways round.
+    pub fn first_against(&self, circuit: &Circuit, gate_set: &GateSet) -> Option<[u32; 2]> {
+        let is_one_way = |gate: &&Gate| {
+            self.is_against(gate)
+                && matches!(gate_set.name(gate.op.kind), "cx" | "cy" | "ch" | "ecr")
+        };
+        (circuit.gates.iter().find(is_one_way)).map(|gate| gate.wires)
+    }
+}

@@ -1,0 +1,205 @@
+//! What names stand for, and that a result can have them.
+
+mod common;
+
+use common::{HEADER_3, lowered_in, read, read_in, written};
+use regraft_circuit::{GateSet, QasmError, read_input};
+
+const BARE: &str = "OPENQASM 3.0;\n";
+const INCLUDING: &str = "OPENQASM 3.0;\ninclude \"stdgates.inc\";\n";
+
+fn lowered(body: &str) -> String {
+    lowered_in(HEADER_3, body, &GateSet::nam())
+}
+
+fn refusal(source: &str) -> QasmError {
+    read_input(source.as_bytes(), &GateSet::nam()).expect_err(source)
+}
+
+#[test]
+fn a_subroutine_is_read_alike_whatever_it_is_called() {
+    let program = |head: &str, name: &str| {
+        let source = format!(
+            "{head}def {name}(float a) -> float {{ rx(a) $0; return a; }} float th = 1.0;
+             h $0; {name}(th); h $0; {name}(0.5); box {{ {name}(th); }} rz({name}(2.0)) $1;"
+        );
+        let program = read(&source).unwrap();
+        let text = written(&program, &GateSet::nam());
+        let wires = program.circuit.gates.iter().map(|gate| gate.wires);
+        (Vec::from_iter(wires), text.lines().count())
+    };
+    for (head, names) in [(INCLUDING, "r u rzz ecr abs ln"), (BARE, "ms xy r v")] {
+        for name in names.split(' ') {
+            assert_eq!(program(head, name), program(head, "drive"), "{name}");
+        }
+    }
+}
+
+#[test]
+fn a_subroutine_hides_what_was_called_before_it() {
+    let text = lowered("rz(ln(1)) q[0]; def ln(int a) -> float { return 2.0; } rz(ln(1)) q[0];");
+    assert!(text.ends_with("rz(ln(1)) q[0];"), "{text}");
+}
+
+#[test]
+fn a_built_in_constant_cannot_be_declared_again() {
+    for name in ["pi", "π", "tau", "τ", "euler", "ℇ"] {
+        for declaration in [
+            "float # = 0.5;",
+            "const float # = 0.5;",
+            "const float[32] # = 0.5;",
+            "input float #;",
+            "input angle #;",
+            "output float #;",
+            "let # = q[0];",
+            "extern #() -> float;",
+        ] {
+            let source = format!("{HEADER_3}\n{}", declaration.replace('#', name));
+            let error = read(&source).expect_err(&source);
+            assert!(
+                error.line == 6 && error.cause.contains("built-in"),
+                "{error}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_blocks_names_hide_others_until_it_ends() {
+    let body = "for float tau in {0.5} { rx(tau) q[0]; }";
+    assert_eq!(
+        lowered(&format!("{body} rz(tau/4) q[1];")),
+        format!("{body} rz(pi/2) q[1];")
+    );
+    let body = "const int n = 1; def f(int n) { n += 1; } box { int n = 0; n = 2; }";
+    assert_eq!(
+        lowered(&format!("{body} h q[n];")),
+        format!("{body} h q[1];")
+    );
+}
+
+#[test]
+fn a_global_name_is_declared_once() {
+    let declarations = [
+        "float a;",
+        "const int a = 1;",
+        "input float a;",
+        "qubit a;",
+        "bit a;",
+        "let a = q;",
+        "def a() { }",
+    ];
+    let pairs = declarations
+        .iter()
+        .flat_map(|&it| declarations.map(|other| (it, other)));
+    let with_gates = [
+        ("gate a w { }", "def a() { }"),
+        ("def a() { }", "gate a w { }"),
+    ];
+    for (first, second) in pairs.chain(with_gates) {
+        let error = read(&format!("{HEADER_3}{first}\n{second}")).expect_err(second);
+        assert!(
+            error.line == 6 && error.cause.contains("twice"),
+            "{first} {second}: {error}"
+        );
+    }
+}
+
+#[test]
+fn names_that_no_result_can_have_are_refused_with_their_line() {
+    for (head, body) in [
+        (INCLUDING, "def h(qubit a) { }"),
+        (INCLUDING, "qubit[2] output;"),
+        (INCLUDING, "input float sqrt;"),
+        (INCLUDING, "bit tau;"),
+        (INCLUDING, "gate reset a { x a; }"),
+        (
+            INCLUDING,
+            "def h_custom() { } gate h a { x a; } qubit q; box { h q; }",
+        ),
+        (BARE, "qubit s; U(1,2,3) s;"),
+        (BARE, "def cnot() { } qubit q; h q;"),
+        (BARE, "gate g(tau) a { rx(tau) a; } qubit q; g(1) q;"),
+        (
+            BARE,
+            "gate cnot a,b { cz a,b; } qubit[2] q; box { cnot q[0],q[1]; }",
+        ),
+        ("OPENQASM 2.0;\n", "opaque cz a,b; qreg q[2]; cz q[0],q[1];"),
+    ] {
+        let error = refusal(&format!("{head}\n{body}"));
+        assert_eq!(error.line, head.lines().count() + 2, "{body}: {error}");
+    }
+}
+
+#[test]
+fn a_value_may_have_the_name_of_a_gate() {
+    for source in [
+        format!("{BARE}qubit[2] h; bit[2] x; y h[0]; x[0] = measure h[0]; x h[1]; x = measure h;"),
+        format!("{INCLUDING}input float t; qubit s; bit rz; rx(t) s; rz = measure s; t s;"),
+    ] {
+        read(&source).unwrap();
+        read_input(source.as_bytes(), &GateSet::nam()).unwrap();
+    }
+}
+
+#[test]
+fn declarations_stay_below_what_they_need() {
+    for body in [
+        "array[float[64],3] a = {0.1,0.2,0.3}; const uint n = sizeof(a); const uint m = n;",
+        "const duration d = durationof({x q[0];}); delay[d] q[0];",
+    ] {
+        assert_eq!(lowered(body), body);
+    }
+    for body in [
+        "for int k in [0:1] { int n = k; n += 1; } const int n = 3;",
+        "for int r in [0:1] { rx(r) q[0]; } qubit[2] r;",
+        "box { array[int,9] r; r[8] = 1; } qubit[2] r;",
+    ] {
+        read(&format!("{HEADER_3}{body}")).unwrap();
+    }
+}
+
+#[test]
+fn a_braket_file_with_gates_of_its_own_stays_brakets() {
+    for body in [
+        "gate sx a { v a; } sx q[0]; cnot q[0],q[1];",
+        "gate sx a { v a; } if (b) sx q[0];",
+        "gate u(a) c { rx(a) c; } box { u(1) q[0]; }",
+        "gate v a { h a; } v q[0];",
+        "gate rzz(a) c,d { zz(a) c,d; } if (b) rzz(1) q[0],q[1];",
+    ] {
+        let program = read(&format!("{BARE}qubit[2] q; bit b; {body}")).unwrap();
+        let text = written(&program, &GateSet::nam());
+        assert!(!text.contains("include") && !text.contains("cx"), "{text}");
+        assert_eq!(
+            text.contains("gate "),
+            body.contains("if") || body.contains("box"),
+            "{text}"
+        );
+    }
+}
+
+#[test]
+fn brakets_results_read_back_under_any_library() {
+    let gates = |names: &[&str]| {
+        GateSet::new(&Vec::from_iter(names.iter().map(|&name| (name, 1))), "").unwrap()
+    };
+    let head = format!("{BARE}qubit[2] q;");
+    let without_cx = gates(&["h", "x", "rz", "cz"]);
+    let program = read_in(
+        &format!("{head} pow(0.5) @ v q[0]; cnot q[0],q[1];"),
+        &without_cx,
+    );
+    assert!(written(&program.unwrap(), &without_cx).ends_with("cnot q[0],q[1];\n"));
+    read_in(
+        &format!("{head} t q[0];"),
+        &gates(&["h", "x", "cx", "p", "u1"]),
+    )
+    .unwrap();
+
+    let with_cp = gates(&["h", "x", "rz", "cx", "cp"]);
+    let mut program = read_in(&format!("{head} cphaseshift(1) q[0],q[1];"), &with_cp).unwrap();
+    program.circuit.gates[0].op.angle = regraft_circuit::Angle::ZERO;
+    let again = read_in(&written(&program, &with_cp), &with_cp).unwrap();
+    assert!(again.circuit == program.circuit && program.frame.is_written_like(&again.frame));
+}

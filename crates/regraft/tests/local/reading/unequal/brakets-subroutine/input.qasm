@@ -1,0 +1,7 @@
+OPENQASM 3.0;
+def ms(float a) { rx(a) $0; }
+float th = 1.0;
+h $0;
+ms(th);
+h $0;
+cnot $0,$1;
