@@ -20,8 +20,10 @@ pub(crate) enum Announcement {
     Elapsed(u64),
     /// A circuit is cut into these regions, which may be searched.
     Round(Box<Round>),
-    /// The client wants no more search in these groups.
+    /// The client wants no more search in the circuits whose own groups these are, and no more rounds.
     Ended(Vec<GroupId>),
+    /// A round of the circuit whose own group this is may be announced, with these regions.
+    Founded(GroupId, Vec<GroupSpec>),
 }
 
 impl Wire for Announcement {}

@@ -8,6 +8,7 @@
 mod best;
 mod coordinator;
 mod errands;
+mod finale;
 mod home;
 mod plan;
 mod recut;
@@ -15,10 +16,12 @@ mod rescue;
 mod round;
 mod service;
 
-pub use best::{CircuitBest, read_circuit_best};
+pub(crate) use best::{Atlas, Lineage};
+pub use best::{BestReader, CircuitBest, Freshness, UNSEARCHED_JOB};
 #[cfg(test)]
 pub(crate) use coordinator::{Coordinator, Errand, Report};
 pub(crate) use errands::{Site, coordinate};
+pub(crate) use finale::{End, Ender, Finale};
 pub(crate) use home::{pack_home, rejoin};
 pub(crate) use plan::{Demand, Plan};
 pub(crate) use recut::{Base, Outcome, Recut};

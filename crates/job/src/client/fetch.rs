@@ -1,12 +1,12 @@
 //! Writes the results of a job that another client submitted, finished or not.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, anyhow, bail, ensure};
-use futures_util::future::{join_all, try_join_all};
+use anyhow::{Context, bail, ensure};
+use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
 use regraft_circuit::codec::Reader;
 use regraft_circuit::{Frame, Program};
@@ -18,14 +18,13 @@ use tokio::task::block_in_place;
 use super::Standing;
 use super::counters::last_counts;
 use super::desk::Desk;
-use super::line::Region;
 use super::outcome::{Finished, conclude, failure};
 use super::pursuit::{KnownRoots, fetch_root};
 use super::subject::Subject;
-use super::track::{Following, Track};
+use super::track::Following;
 use crate::announcement::Announcement;
-use crate::regions::{CircuitBest, Rounds, is_region, read_circuit_best, rejoin};
-use crate::report::{CircuitReport, Failure, Report, StopReason};
+use crate::regions::{Atlas, BestReader, CircuitBest, Lineage, Rounds, is_region, rejoin};
+use crate::report::{Failure, Report, StopReason};
 
 /// How many circuits are fetched, and held in memory, at once.
 const UNDER_WAY: usize = 16;
@@ -38,10 +37,11 @@ const COUNTER_PATIENCE: Duration = Duration::from_secs(3);
 /// and the reports. Needs a multi-threaded runtime.
 pub async fn fetch(client: &Client, job: &str, out: &Path, force: bool) -> anyhow::Result<Report> {
     let started = Instant::now();
-    // A minority of the catalogue will do if it knows the job: what it lacks is named as a failure.
-    let whole = client.read_catalogue().await;
-    if !client.catalogue().borrow().jobs().contains_key(job) {
-        whole.context("cannot reach the cluster")?;
+    // A minority of the catalogue will do for stale results, if it knows the job.
+    let mut atlas = Atlas::read(client).await;
+    let is_known = client.catalogue().borrow().jobs().contains_key(job);
+    if let Some(gap) = atlas.gap.clone().filter(|_| !is_known) {
+        return Err(gap).context("cannot reach the cluster");
     }
     let (groups, failures) = groups_of(client, job)?;
     crate::files::create_folder(out)
@@ -60,13 +60,12 @@ pub async fn fetch(client: &Client, job: &str, out: &Path, force: bool) -> anyho
         false,
         force,
     )?);
-    let mut cut = Rounds::of_all(&client.catalogue().borrow());
     let tasks = stream::iter(groups).map(|(name, spec)| {
         let (client, libraries, desk) = (client.clone(), libraries.clone(), desk.clone());
         let (job, file) = (job.to_owned(), name.clone());
-        let rounds = cut.remove(&spec.id).unwrap_or_default();
+        let lineage = atlas.lineage(spec);
         let task = tokio::spawn(async move {
-            fetch_one(&client, &libraries, (&job, &file), (&spec, &rounds), &desk).await
+            fetch_one(&client, &libraries, (Some(&job), &file), &lineage, &desk).await
         });
         async move {
             let fetched = task.await.unwrap_or_else(|panic| Err(panic.into()));
@@ -76,24 +75,23 @@ pub async fn fetch(client: &Client, job: &str, out: &Path, force: bool) -> anyho
         }
     });
     let fetched: Vec<_> = tasks.buffer_unordered(UNDER_WAY).collect().await;
-    if let Some((_, library)) = fetched.iter().flatten().next() {
+    if let Some((_, library, _)) = fetched.iter().flatten().next() {
         report.name_library(library);
     }
     report.seconds = Some(started.elapsed().as_secs_f64());
     let outcomes = fetched
         .into_iter()
-        .map(|fetched| fetched.map(|(finished, _)| finished));
+        .map(|fetched| fetched.map(|(finished, ..)| finished));
     conclude(&mut report, outcomes.collect(), out)?;
     Ok(report)
 }
 
-/// Writes the best of the one circuit whose own group is `home` into `out`, under its name.
+/// Writes the best that `reader` finds into `out`, under this `name`, and returns what it has written.
 pub async fn fetch_circuit(
     client: &Client,
-    home: &Listing,
-    rounds: &Rounds,
-    out: &Path,
-) -> anyhow::Result<CircuitReport> {
+    reader: &mut BestReader,
+    (out, name): (&Path, &str),
+) -> anyhow::Result<CircuitBest> {
     let desk = Arc::new(Desk::new(
         out,
         1,
@@ -101,9 +99,9 @@ pub async fn fetch_circuit(
         false,
         false,
     )?);
-    let (libraries, names) = (Libraries::default(), (&*home.job, &*home.name));
-    let fetched = fetch_one(client, &libraries, names, (&home.spec, rounds), &desk).await;
-    fetched.map(|(finished, _)| finished.report)
+    let (libraries, lineage) = (Libraries::default(), reader.survey().await);
+    let fetched = fetch_one(client, &libraries, (None, name), lineage, &desk).await;
+    fetched.map(|(.., best)| best)
 }
 
 /// The group of each circuit by name, and the inputs that have none.
@@ -130,7 +128,10 @@ fn groups_of(
                 groups.insert(round.home.name, round.home.spec);
             }
             Announcement::Inputs(part) => names.extend(part),
-            Announcement::Closed | Announcement::Elapsed(_) | Announcement::Ended(_) => {}
+            Announcement::Closed
+            | Announcement::Elapsed(_)
+            | Announcement::Ended(_)
+            | Announcement::Founded(..) => {}
         }
     }
     // An input is sent once it is announced. Until then its group may be partial, and gets no search.
@@ -194,30 +195,27 @@ async fn subject_of(
     })
 }
 
-/// Brings `region` to its best. Returns whether that is stale.
-async fn look_at(following: Following, region: Arc<Region>) -> anyhow::Result<bool> {
-    let (began, mut track) = (Instant::now(), Track::new(following, region));
-    let mut seen = Err(anyhow!("nothing was read"));
-    for _ in 0..LOOKS {
-        seen = seen.or(track.look().await);
-        if track.is_fresh(began) {
-            break;
+/// The best of `lineage`, after a few reads if replicas may be coming back.
+async fn look_at(client: &Client, lineage: &Lineage) -> CircuitBest {
+    let mut best = lineage.best(client, HashMap::new()).await;
+    for _ in 1..LOOKS {
+        if best.freshness().is_stale() && (lineage.is_complete() || best.silence.is_some()) {
+            tokio::time::sleep(PAUSE).await;
+            best = lineage.best(client, best.regions).await;
         }
-        tokio::time::sleep(PAUSE).await;
     }
-    let stale = !track.is_fresh(began);
-    track.finish();
-    seen.map(|()| stale)
+    best
 }
 
-/// Also returns the circuit's library.
+/// Also returns the circuit's library, and what has been written.
 async fn fetch_one(
     client: &Client,
     libraries: &Libraries,
-    (job, name): (&str, &str),
-    (spec, rounds): (&GroupSpec, &Rounds),
+    (job, name): (Option<&str>, &str),
+    lineage: &Lineage,
     desk: &Arc<Desk>,
-) -> anyhow::Result<(Finished, Arc<Library>)> {
+) -> anyhow::Result<(Finished, Arc<Library>, CircuitBest)> {
+    let (spec, rounds) = (&lineage.home, &lineage.rounds);
     ensure!(
         Path::new(name).file_name().is_some_and(|file| file == name),
         "that is not a file name"
@@ -234,35 +232,38 @@ async fn fetch_one(
         ticket: Arc::default(),
     };
     let subject = &following.subject;
-    let CircuitBest {
-        round, mut stale, ..
-    } = read_circuit_best(client, rounds, CircuitBest::default()).await;
-    let mut trouble = Ok(());
-    if let Some(round) = round {
-        let path = rounds
-            .path(round.id())
-            .context("a round's parent is unknown")?;
-        trouble = following.advance(spec, &path, &known).await;
-    }
+    let best = look_at(client, lineage).await;
+    let trouble = following.attain((spec, rounds), &best, &known).await;
     drop(known);
     let line = subject.line();
-    let look = |region: &Arc<Region>| tokio::spawn(look_at(following.clone(), region.clone()));
-    for looked in join_all(line.regions.iter().map(look)).await {
-        trouble = trouble.and(looked?.map(|is_stale| stale |= is_stale));
-    }
-    stale |= trouble.is_err();
     // Without an answer, the bare input would pass for the best that is saved.
     if subject.cost() == subject.input_cost {
-        trouble.context("cannot read its best result")?;
+        let silence = best
+            .silence
+            .clone()
+            .map_or(Ok(()), |cause| Err(cause.into()));
+        trouble
+            .and(silence)
+            .context("cannot read its best result")?;
     }
-    if stale {
-        let patient = client.with_patience(COUNTER_PATIENCE);
-        let _may_be_out_of_reach = patient.read_catalogue().await;
-        let is_deleted = (client.catalogue().borrow().jobs().get(job)).is_some_and(|it| it.deleted);
-        ensure!(!is_deleted, "job {job} was deleted");
+    let best = best.checked(subject.cost());
+    let stale = best.freshness().is_stale();
+    if let Some(job) = job.filter(|_| stale && lineage.is_complete()) {
+        let _may_be_out_of_reach = client
+            .with_patience(COUNTER_PATIENCE)
+            .read_catalogue()
+            .await;
+        ensure!(
+            !client.catalogue().borrow().is_deleted(job),
+            "job {job} was deleted"
+        );
     }
     let report = block_in_place(|| subject.publish(subject.stage()?, StopReason::Fetched, stale))?;
     let counters = last_counts(client, &line, desk, COUNTER_PATIENCE).await;
     let library = subject.original().checker.library().clone();
-    Ok((Finished::new(report, subject, counters, desk)?, library))
+    Ok((
+        Finished::new(report, subject, counters, desk)?,
+        library,
+        best,
+    ))
 }

@@ -1,5 +1,7 @@
 //! Follows one circuit through its rounds, and moves it on when its groups are out of reach.
 
+mod conclusion;
+
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -8,12 +10,13 @@ use anyhow::Context;
 use futures_util::future::try_join_all;
 use regraft_circuit::Circuit;
 use regraft_diff::Rank;
-use regraft_node::{Client, GroupSpec};
+use regraft_node::{Client, Error, GroupSpec};
 use regraft_store::{GroupId, Root};
 use tokio::sync::watch;
 use tokio::task::{JoinSet, block_in_place, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
+use self::conclusion::close_left_groups;
 use super::closing::Dismissal;
 use super::counters::counters;
 use super::line::{Line, Region};
@@ -21,13 +24,16 @@ use super::timetable::Timetable;
 use super::track::{Following, Track};
 use crate::blocking::in_background;
 use crate::regions::{
-    Base, CircuitBest, Outcome, Recut, Round, RoundFeed, RoundId, Site, coordinate,
-    read_circuit_best,
+    Base, Ender, Freshness, Outcome, Recut, Round, RoundFeed, RoundId, Site, coordinate,
 };
 
 /// What an interrupted job still spends on the latest selection.
 pub(super) const LAST_LOOK: Duration = Duration::from_secs(1);
-const CATALOGUE_POLL: Duration = Duration::from_millis(50);
+/// What it then spends on making that final, and what a circuit does that ends before its time.
+const INTERRUPTED_CLOSING: Duration = Duration::from_millis(1_500);
+const CLOSING: Duration = Duration::from_secs(15);
+/// The share of the time after the search that the last diffs have, before their groups are closed.
+const SETTLING_SHARE: f64 = 0.5;
 /// The pause after a round could not be followed.
 const RETRY: Duration = Duration::from_secs(2);
 /// How long moving to new groups may take.
@@ -59,10 +65,13 @@ impl Following {
         let done = match line.round_id().map(on_path) {
             None => 0,
             Some(Some(place)) => place + 1,
-            // Two coordinators have forked, and this line has lost.
+            // Two coordinators have forked and this line has lost, or an earlier round has won.
             Some(None) => {
                 let whole = || Line::whole(Some(home.clone()), self.subject.original(), &self.desk);
                 line = Arc::new(block_in_place(whole));
+                if path.is_empty() {
+                    self.subject.adopt(line.clone());
+                }
                 0
             }
         };
@@ -148,7 +157,7 @@ impl Following {
 #[derive(Default)]
 pub(super) struct Ending {
     pub exhausted: bool,
-    pub stale: bool,
+    pub freshness: Freshness,
     pub is_searched: bool,
     /// What last went wrong.
     pub symptom: Option<String>,
@@ -172,6 +181,7 @@ pub(super) struct Pursuit<'a> {
     pub following: Following,
     pub site: Site,
     pub timetable: &'a Timetable,
+    pub ender: &'a Ender,
     /// What a first round of this circuit follows.
     pub home: Base,
     pub search_end: Instant,
@@ -187,63 +197,92 @@ impl Pursuit<'_> {
         let ticket = self.following.ticket.clone();
         let home = self.following.subject.whole().spec().clone();
         let (mut feed, mut helpers) = (RoundFeed::new(&self.site.job, home.id), JoinSet::new());
-        let (mut ending, mut has_moved) = (Ending::default(), false);
+        let mut ending = Ending::default();
+        if self.site.local.is_some() {
+            ending.freshness = Freshness::UNSHARED;
+        }
+        let mut turning = Duration::ZERO;
         loop {
             if self.is_cut && helpers.is_empty() {
-                helpers.spawn(read_catalogue(self.site.client.clone()));
-                helpers.spawn(coordinate(
-                    self.site.clone(),
-                    home.clone(),
-                    home.replicas.len(),
-                ));
+                let (site, seniors) = (self.site.clone(), home.replicas.len());
+                if site.local.is_none() {
+                    let feed = RoundFeed::new(&site.job, home.id);
+                    helpers.spawn(close_left_groups(site.client.clone(), feed, home.clone()));
+                }
+                helpers.spawn(coordinate(site, home.clone(), seniors));
             }
+            let began = Instant::now();
             let caught_up = tokio::select! {
                 biased;
                 caught_up = self.catch_up(&mut feed, &home) => caught_up,
-                () = timetable.cutoff_of(&ticket) => return Ending { stale: true, ..ending },
-                () = standing.interruption() => return Ending { stale: true, ..ending },
+                () = timetable.cutoff_of(&ticket) => return ending,
+                () = standing.interruption() => return ending,
             };
+            turning += began.elapsed();
             if let Err(cause) = &caught_up {
                 tracing::warn!("cannot follow {}: {cause:#}", self.following.subject.name);
             }
             let line = self.following.subject.line();
-            let (turn, ended, tracks) = self.follow(&line, &mut feed, caught_up.is_ok()).await;
+            let (turn, tracks) = self.follow(&line, &mut feed, caught_up.is_ok()).await;
             ending.is_searched |= tracks.iter().any(|track| track.is_searched);
             ending.symptom = tracks.iter().find_map(|track| track.symptom.clone());
             match turn {
                 Turn::NewRound => {}
-                Turn::Moved => (self.is_cut, has_moved) = (true, true),
+                Turn::Moved => self.is_cut = true,
                 Turn::Dismissed(dismissal) => self.search_end = dismissal.search_end,
                 Turn::Lost => {
                     let lost = |track: &Track| track.is_lost.then(|| track.region.spec().id);
                     let lost: Vec<_> = tracks.iter().filter_map(lost).collect();
-                    (self.is_cut, has_moved) = (true, true);
+                    self.is_cut = true;
                     tokio::select! {
-                        _late = timeout(MOVING, self.move_on(&line, &lost)) => {}
+                        _tried_again = timeout(MOVING, self.move_on(&line, &lost)) => {}
                         () = timetable.cutoff_of(&ticket) => {}
                         () = standing.interruption() => {}
                     }
                 }
                 Turn::End | Turn::Interrupted => {
-                    let is_fresh = |track: &Track| track.exhausted || track.is_fresh(ended);
-                    ending.exhausted = tracks.iter().all(|track| track.exhausted);
-                    ending.stale = caught_up.is_err() || !tracks.iter().all(is_fresh);
-                    ending.stale |= has_moved && !self.is_best_of_all(&feed).await;
-                    // Workers that have not heard of an early end go on.
-                    let is_heard = |it: &Dismissal| it.is_announced && !self.is_cut;
-                    ending.stale |= !ticket.dismissal.get().is_none_or(is_heard);
+                    drop(helpers);
+                    let is_last = line.round.as_ref().is_none_or(|(_, it)| it.is_last());
+                    ending.exhausted = is_last && tracks.iter().all(|track| track.exhausted);
+                    if self.site.local.is_none() {
+                        ending.freshness = self.conclude(&home, &feed, turning).await;
+                    }
                     return ending;
                 }
             }
         }
     }
 
-    /// Whether no group that was left behind holds something better, as it may after a partition.
-    async fn is_best_of_all(&self, feed: &RoundFeed) -> bool {
-        let read = read_circuit_best(&self.site.client, &feed.rounds, CircuitBest::default());
-        let until = (self.timetable.moments().cutoff).min(Instant::now() + LAST_LOOK);
-        let best = tokio::time::timeout_at(until.into(), read).await;
-        best.is_ok_and(|best| !best.stale && self.following.subject.cost() <= best.cost)
+    /// What has not been checked by then stays out of the result.
+    fn cutoff(&self) -> Instant {
+        let (all, own) = (
+            self.timetable.moments().cutoff,
+            &self.following.ticket.dismissal,
+        );
+        own.get().map_or(all, |own| all.min(own.cutoff))
+    }
+
+    /// Makes the result final, if there is time. Following the rounds has taken so much `turning`.
+    async fn conclude(&self, home: &GroupSpec, feed: &RoundFeed, turning: Duration) -> Freshness {
+        let Following {
+            ticket, standing, ..
+        } = &self.following;
+        let is_announced = ticket.dismissal.get().is_some_and(|it| it.is_announced);
+        let end = self.ender.end(home.id, is_announced);
+        let turn_by = (self.cutoff().checked_sub(2 * turning)).unwrap_or_else(Instant::now);
+        let interrupted = async {
+            standing.interruption().await;
+            sleep(INTERRUPTED_CLOSING).await;
+        };
+        let early = (Instant::now() < self.search_end).then_some(CLOSING);
+        tokio::select! {
+            biased;
+            () = self.timetable.cutoff_of(ticket) => {}
+            freshness = self.following.conclude((home, &feed.rounds), end, turn_by) => return freshness,
+            () = interrupted => {}
+            () = sleep(early.unwrap_or_default()), if early.is_some() => {}
+        }
+        Freshness::default()
     }
 
     /// Brings the subject to the current round.
@@ -262,18 +301,24 @@ impl Pursuit<'_> {
         Ok(())
     }
 
-    /// Runs a track for each region of `line`, until there is reason to stop them all. Also returns
-    /// the moment up to which they should be fresh.
+    /// Runs a track for each region of `line`, until there is reason to stop them all.
     async fn follow(
         &self,
         line: &Line,
         feed: &mut RoundFeed,
         is_current: bool,
-    ) -> (Turn, Instant, Vec<Track>) {
+    ) -> (Turn, Vec<Track>) {
         let (stop, mut running) = (watch::Sender::new(None), JoinSet::new());
+        let share = if self.site.local.is_some() {
+            1.0
+        } else {
+            SETTLING_SHARE
+        };
+        let drain = self.cutoff().saturating_duration_since(self.search_end);
+        let times = (self.search_end, self.search_end + drain.mul_f64(share));
         for region in &line.regions {
             let track = Track::new(self.following.clone(), region.clone());
-            running.spawn(track.run(self.search_end, self.timetable.poll(), stop.subscribe()));
+            running.spawn(track.run(times, self.timetable.poll(), stop.subscribe()));
         }
         let mut catalogue = self.site.client.catalogue();
         let new_round = async {
@@ -303,7 +348,7 @@ impl Pursuit<'_> {
             if line
                 .round
                 .as_ref()
-                .is_some_and(|(_, round)| round.number() == 1 && !round.is_last())
+                .is_some_and(|(_, round)| !round.is_last())
             {
                 tokio::time::sleep_until(self.search_end.into()).await;
             }
@@ -331,11 +376,11 @@ impl Pursuit<'_> {
             _ => now,
         }));
         tracks.extend(running.join_all().await);
-        (turn, now.min(self.search_end), tracks)
+        (turn, tracks)
     }
 
     /// Saves a round in which the `lost` regions of `line` go on from their checked best.
-    async fn move_on(&mut self, line: &Line, lost: &[GroupId]) {
+    async fn move_on(&mut self, line: &Line, lost: &[GroupId]) -> Result<(), Error> {
         let outcome = |region: &Arc<Region>| {
             lost.contains(&region.spec().id).then(|| {
                 let follower = region.follower.read();
@@ -356,13 +401,17 @@ impl Pursuit<'_> {
         });
         let name = &self.following.subject.name;
         tracing::warn!("a group of {name} is out of reach; it goes on from its checked best");
-        let round = found_regions(&self.site, recut, &mut self.known).await;
-        self.site.announce(round).await;
+        let round = found_regions(&self.site, recut, &mut self.known).await?;
+        self.site.propose(round).await
     }
 }
 
 /// Saves the new regions of `recut`, and returns its round.
-pub(super) async fn found_regions(site: &Site, recut: Recut, known: &mut KnownRoots) -> Round {
+pub(super) async fn found_regions(
+    site: &Site,
+    recut: Recut,
+    known: &mut KnownRoots,
+) -> Result<Round, Error> {
     let (mut round, mut founding) = (recut.round, JoinSet::new());
     for (place, root) in recut.roots {
         let name = round.part.circuits[place].name.clone();
@@ -370,15 +419,9 @@ pub(super) async fn found_regions(site: &Site, recut: Recut, known: &mut KnownRo
         founding.spawn(async move { (place, found.await, root) });
     }
     for (place, spec, root) in founding.join_all().await {
+        let spec = spec?;
         known.insert(spec.id, root);
         round.part.circuits[place].spec = spec;
     }
-    round
-}
-
-async fn read_catalogue(client: Client) {
-    loop {
-        let _tried_again = client.await_catalogue().await;
-        sleep(CATALOGUE_POLL).await;
-    }
+    Ok(round)
 }

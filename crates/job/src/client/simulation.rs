@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -25,7 +25,7 @@ use super::track::{Following, Track};
 use super::{Standing, fetch};
 use crate::announcement::{Entry, Part};
 use crate::regions::{
-    Base, Coordinator, Demand, Errand, Outcome, Plan, Report, Rounds, Site, read_circuit_best,
+    Base, BestReader, Coordinator, Demand, Errand, Outcome, Plan, Report, Rounds, Site,
 };
 use crate::report::StopReason;
 
@@ -170,7 +170,7 @@ impl World {
                 self.add(name, spec.clone(), root);
                 coordinator.report(Report::Founded(place, spec));
             }
-            Errand::Announce(round) => self.site.announce(*round).await,
+            Errand::Announce(round) => self.site.announce(*round).await.unwrap(),
         }
     }
 }
@@ -268,9 +268,13 @@ async fn run(seed: u64) -> usize {
                     .await
             }
         }
-        let best = read_circuit_best(&client, &world.rounds(), Default::default()).await;
-        let is_monotone = best.cost <= saved && subject.cost() <= checked;
-        (saved, checked) = (best.cost, subject.cost());
+        let best = BestReader::new(&client, &world.home, Duration::MAX)
+            .read()
+            .await
+            .cost
+            .unwrap();
+        let is_monotone = best <= saved && subject.cost() <= checked;
+        (saved, checked) = (best, subject.cost());
         assert!(is_monotone && saved <= checked, "seed {seed}, step {step}");
     }
     let mut survivor = newcomer();

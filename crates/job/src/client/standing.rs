@@ -1,10 +1,14 @@
 //! How a job stands, for a progress display; and the way to stop it early.
 
 use std::collections::{HashMap, HashSet};
+use std::fs::File;
+use std::io::Write;
+use std::path::PathBuf;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use anyhow::Context;
 use parking_lot::Mutex;
 use regraft_store::GroupId;
 use tokio::sync::Notify;
@@ -13,6 +17,7 @@ use tokio::sync::Notify;
 pub struct Standing {
     started: Instant,
     pub(super) job: OnceLock<String>,
+    job_list: Option<PathBuf>,
     circuits: AtomicUsize,
     pub(super) finished: AtomicUsize,
     pub(super) before: AtomicI64,
@@ -33,6 +38,7 @@ impl Standing {
         Self {
             started,
             job: OnceLock::new(),
+            job_list: None,
             circuits: AtomicUsize::new(0),
             finished: AtomicUsize::new(0),
             before: AtomicI64::new(0),
@@ -43,6 +49,27 @@ impl Standing {
             fault: OnceLock::new(),
             wake: Notify::new(),
         }
+    }
+
+    /// Has the job's ID appended to the file `path` before the cluster hears of it.
+    pub fn listed_in(self, path: Option<PathBuf>) -> Self {
+        Self {
+            job_list: path,
+            ..self
+        }
+    }
+
+    /// Puts the ID `job` on disk, if that was asked for, so that it outlives a client that is killed.
+    pub(super) fn list(&self, job: &str) -> anyhow::Result<()> {
+        let Some(path) = &self.job_list else {
+            return Ok(());
+        };
+        let append = || {
+            let mut file = File::options().append(true).create(true).open(path)?;
+            file.write_all(format!("{job}\n").as_bytes())?;
+            file.sync_all()
+        };
+        append().with_context(|| format!("cannot write {}", path.display()))
     }
 
     /// The time since the job started.

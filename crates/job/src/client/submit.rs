@@ -81,14 +81,14 @@ impl Submission<'_> {
             recut
         });
         let empty = Arc::new(Circuit::new(input.wires));
-        let regions = async { Ok(found_regions(site, recut, known).await) };
+        let regions = async { Ok(found_regions(site, recut, known).await?) };
         let (spec, mut round) = tokio::try_join!(self.save(&empty, &frame, &[]), regions)?;
         round.home.spec = spec.clone();
         let holder = &mut round.part.circuits[0];
         let shared = save_rewrites(&site.client, &holder.spec, self.rewrites).await;
         holder.has_rewrites = !self.rewrites.is_empty() && shared.is_ok();
         *self.symptom = Some("it could not be announced".into());
-        site.announce(round).await;
+        site.announce(round).await?;
         Ok(spec)
     }
 

@@ -7,10 +7,10 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::Context;
 use futures_util::future::join_all;
 use parking_lot::Mutex;
-use regraft_node::Client;
+use regraft_node::{Client, Error};
 use regraft_store::{Libraries, Wire};
 use tokio::sync::{OnceCell, Semaphore, SetOnce, mpsc};
-use tokio::task::{JoinSet, spawn_blocking};
+use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::Session;
@@ -20,7 +20,7 @@ use super::counters::last_counts;
 use super::faults::Inquest;
 use super::inputs::InputFile;
 use super::outcome::{Finished, Outcome, failure};
-use super::presence::Presence;
+use super::presence::{follow_job, tell_time};
 use super::pursuit::{Ending, KnownRoots, LAST_LOOK, Pursuit};
 use super::subject::Subject;
 use super::submit::{Submission, count_workers};
@@ -29,11 +29,13 @@ use super::track::Following;
 use crate::announcement::{Announcement, Entry, Part};
 use crate::blocking::{in_background, work_on};
 use crate::protocol::Tally;
-use crate::regions::{Base, Demand, Plan, Site};
+use crate::regions::{Base, Demand, Ender, Freshness, Plan, Site};
 use crate::report::{Report, Sample, StopReason};
 
 /// How long a cluster has to show that it is there.
 const GREETING: Duration = Duration::from_secs(15);
+/// The share of a short job's time that it may have, which leaves enough to say that it did not.
+const GREETING_SHARE: f64 = 0.9;
 /// How many circuits are sent at once.
 const UPLOADS: usize = 32;
 /// How many groups get a copy of the rewrites to start from, to share the load of serving them.
@@ -45,6 +47,8 @@ const MAX_PART_CIRCUITS: usize = 256;
 const MAX_NOTE_NAMES: usize = 1024;
 /// Each note makes every node go over all open circuits, so a huge batch has few.
 const NOTE_GAP_PER_CIRCUIT: Duration = Duration::from_micros(20);
+/// Results wait for the notes that end their circuits.
+const MAX_END_GAP: Duration = Duration::from_millis(50);
 const RETRY: Duration = Duration::from_millis(250);
 /// How often to look whether circuits must end early, and how long the announcing of that may take.
 const CLOSING_GAP: Duration = Duration::from_millis(50);
@@ -59,7 +63,7 @@ struct Job {
     id: String,
     timetable: Timetable,
     closing: Closing,
-    presence: Presence,
+    ender: Ender,
     /// Every field but `until_ms` and `circuits`.
     part: Part,
     /// Set once the catalogue knows the job.
@@ -102,6 +106,9 @@ pub(super) async fn run(
         Some(2..) => inputs.len(),
         _ => inputs.len().min(STAYING),
     };
+    let counted = standing.clone();
+    let gap = move || MAX_END_GAP.min(NOTE_GAP_PER_CIRCUIT * counted.circuits().1 as u32);
+    let (ender, ending) = Ender::new(client.clone(), id.clone(), gap);
     let job = Arc::new(Job {
         session: session.clone(),
         client,
@@ -116,7 +123,7 @@ pub(super) async fn run(
             session.options.rewrites.is_some(),
         )
         .with_results(staying, session.desk.sync_time, session.desk.syncs_at_once),
-        presence: Presence::new(standing.started(), time),
+        ender,
         closing: Closing::new(inputs.len(), staying),
         part: Part {
             submitted_ms: 0,
@@ -136,7 +143,8 @@ pub(super) async fn run(
     });
     let mut chores = JoinSet::new();
     chores.spawn(job.clone().announce(to_announce));
-    chores.spawn(job.clone().keep_time());
+    chores.spawn(job.clone().keep_in_touch(time));
+    chores.spawn(ending);
     chores.spawn(job.clone().look_around());
     chores.spawn(job.clone().prepare_inquest(time));
     chores.spawn(job.clone().end_some_early());
@@ -172,14 +180,26 @@ impl Job {
     /// Saves the `names` of the inputs, so that `fetch` can tell which never reached the store. They
     /// are being read meanwhile.
     async fn open(&self, names: &[String], time: Duration) -> anyhow::Result<()> {
-        if self.client.cluster().is_some() {
-            let client = self.client.with_patience(GREETING.min(time));
+        let standing = &self.session.standing;
+        let greet = async {
             for part in names.chunks(MAX_NOTE_NAMES) {
+                let left = time
+                    .mul_f64(GREETING_SHARE)
+                    .saturating_sub(standing.elapsed());
                 let note = Announcement::Inputs(part.into()).to_bytes();
+                let client = self.client.with_patience(GREETING.min(left));
                 let saved = client.announce(&self.id, note.into()).await;
                 saved.context("cannot reach the cluster")?;
             }
-            self.session.standing.job.get_or_init(|| self.id.clone());
+            standing.job.get_or_init(|| self.id.clone());
+            anyhow::Ok(())
+        };
+        if self.client.cluster().is_some() {
+            standing.list(&self.id)?;
+            tokio::select! {
+                greeted = greet => greeted?,
+                () = standing.interruption() => {}
+            }
         }
         Ok(self.is_open.set(())?)
     }
@@ -222,12 +242,12 @@ impl Job {
     }
 
     async fn run_one(self: &Arc<Self>, input: InputFile, rank: usize) -> anyhow::Result<Finished> {
-        let (session, guessed) = (self.session.clone(), input.gates);
-        let read = spawn_blocking(move || input.read(&session)).await;
+        let guessed = input.gates;
+        let read = self.session.read(input).await;
         self.readers.add_permits(1);
         self.is_open.wait().await;
         let finished = async {
-            let (subject, took) = read??;
+            let (subject, took) = read?;
             let gates = subject.size();
             tracing::debug!(name = subject.name, gates, ?took, "read");
             let demand = self.demand(gates, guessed).await;
@@ -257,7 +277,7 @@ impl Job {
         };
         let Ending {
             exhausted,
-            stale,
+            freshness,
             mut is_searched,
             symptom,
         } = match submitted {
@@ -273,17 +293,22 @@ impl Job {
                         pursuit.search_end,
                     ));
                 }
-                let mut ending = pursuit.run().await;
+                let ending = pursuit.run().await;
                 checkpoints.shutdown().await;
-                ending.stale |= self.local.is_none() && self.presence.is_in_doubt();
                 ending
             }
-            None => Ending {
-                // Nothing better can be saved of a circuit that is never announced.
-                stale: standing.job().is_some() && !ticket.dismissal.initialized(),
-                symptom,
-                ..Ending::default()
-            },
+            None => {
+                // A first round may be on its way to the catalogue. A whole circuit is not.
+                let is_dropped = ticket.dismissal.initialized() && !input.1.pays();
+                Ending {
+                    freshness: match standing.job().is_none() || is_dropped {
+                        true => Freshness::UNSHARED,
+                        false => Freshness::default(),
+                    },
+                    symptom,
+                    ..Ending::default()
+                }
+            }
         };
         let mut stopped = match exhausted {
             true => StopReason::Exhausted,
@@ -293,7 +318,7 @@ impl Job {
             stopped = StopReason::Interrupted;
         }
         let spec = subject.whole().spec.get().cloned();
-        let (mut finished, tallies) = self.write(subject, ticket, stopped, stale).await?;
+        let (mut finished, tallies) = self.write(subject, ticket, stopped, freshness).await?;
         let report = &mut finished.report;
         is_searched |= tallies.iter().any(|tally| tally.experience.is_some());
         is_searched &= tallies.iter().all(|tally| tally.fault.is_none());
@@ -331,26 +356,15 @@ impl Job {
         subject: Arc<Subject>,
         ticket: &Ticket,
         stopped: StopReason,
-        stale: bool,
+        freshness: Freshness,
     ) -> anyhow::Result<(Finished, Vec<Tally>)> {
         let (desk, line) = (self.session.desk.clone(), subject.line());
         tracing::debug!(name = subject.name, "its writing begins");
         let writing = async {
-            let core = desk.core().await;
-            let (staging, must_wait) = (subject.clone(), desk.has_queue());
-            let stage = move || {
-                let pair = staging.stage()?;
-                if must_wait {
-                    pair.circuit.start_sync();
-                    pair.proof.start_sync();
-                }
-                anyhow::Ok(pair)
-            };
-            let pair = spawn_blocking(stage).await??;
-            drop(core);
+            let pair = desk.stage(subject.clone()).await?;
             let own = pair.figures.clone();
             let earlier = desk.publish(subject.destination.clone(), pair).await?;
-            anyhow::Ok(subject.report(own, earlier, stopped, stale))
+            anyhow::Ok(subject.report(own, earlier, stopped, freshness.is_stale()))
         };
         let writing = self.closing.time(ticket, writing);
         let counting = last_counts(&self.client, &line, &desk, self.spare_time());
@@ -451,6 +465,7 @@ impl Job {
             },
             site,
             timetable: &self.timetable,
+            ender: &self.ender,
             home: Base::Home(entry, self.part.clone(), plan),
             search_end,
             known,
@@ -474,6 +489,9 @@ impl Job {
             while let Err(cause) = self.client.announce(&self.id, note.clone().into()).await {
                 tracing::warn!(%cause, "cannot announce the job yet");
                 *self.unannounced.lock() = Some(format!("it could not be announced: {cause}"));
+                if cause.is_permanent() {
+                    return self.session.standing.halt(cause.to_string());
+                }
                 sleep(RETRY).await;
             }
             *self.unannounced.lock() = None;
@@ -512,15 +530,31 @@ impl Job {
         tokio::join!(survey, self.inquest.watch_threads());
     }
 
-    async fn keep_time(self: Arc<Self>) {
+    /// Ends the job if it is deleted.
+    async fn keep_in_touch(self: Arc<Self>, time: Duration) {
         self.is_open.wait().await;
+        if self.is_unknown() {
+            return;
+        }
+        let (client, standing) = (&self.client, &self.session.standing);
         let moved = |group| _ = self.closing.find(group).map(|it| it.has_moved.set(()));
-        self.presence.keep(&self.client, &self.id, moved).await;
+        tokio::select! {
+            () = tell_time(client, &self.id, standing.started(), time) => {}
+            () = follow_job(client, &self.id, moved) => standing.halt(Error::Deleted.to_string()),
+        }
+    }
+
+    /// Whether the job was interrupted before its cluster had answered.
+    fn is_unknown(&self) -> bool {
+        self.local.is_none() && self.session.standing.job().is_none()
     }
 
     /// Stops the workers, if it can be done quickly. Otherwise they stop at the end of the search.
     async fn close(&self) {
         self.is_open.wait().await;
+        if self.is_unknown() {
+            return;
+        }
         let closing = self
             .client
             .announce(&self.id, Announcement::Closed.to_bytes().into());

@@ -137,10 +137,10 @@ impl Track {
     }
 
     /// Follows until the region has settled or is lost, or `stop` gives a moment. Until then there is
-    /// time for a last look.
+    /// time for a last look. The steward is not waited for after `settled_by`.
     pub async fn run(
         mut self,
-        search_end: Instant,
+        (search_end, settled_by): (Instant, Instant),
         longest_poll: Duration,
         mut stop: watch::Receiver<Option<Instant>>,
     ) -> Self {
@@ -148,7 +148,7 @@ impl Track {
         let is_heard = self.is_heard.clone();
         let stopped = async { stop.wait_for(Option::is_some).await.ok().and_then(|it| *it) };
         tokio::select! {
-            () = self.follow(search_end, longest_poll) => {}
+            () = self.follow((search_end, settled_by), longest_poll) => {}
             () = lost(&following, region.spec(), &is_heard, search_end) => self.is_lost = true,
             until = stopped => if let Some(until) = until.filter(|&until| until > Instant::now()) {
                 let _late = timeout_at(until.into(), self.look()).await;
@@ -206,16 +206,28 @@ impl Track {
         }
     }
 
-    /// Whether the follower holds the best that was saved by `moment`, and knows of none better.
-    pub fn is_fresh(&self, moment: Instant) -> bool {
-        let is_level = self
+    /// Checks the way to `target`, and ends.
+    pub async fn end_at(mut self, target: Option<Rank>) -> anyhow::Result<()> {
+        let reached = self.reach(target).await;
+        self.finish();
+        reached
+    }
+
+    /// Whether the follower holds the best that was saved by `moment`, and knows of none better. That
+    /// only tells when to stop following.
+    fn is_level(&self, moment: Instant) -> bool {
+        let is_as_promised = self
             .promised
             .is_none_or(|cost| self.region.cost().two_qubit <= cost.two_qubit);
-        is_level && self.fresh_from.is_some_and(|from| from >= moment)
+        is_as_promised && self.fresh_from.is_some_and(|from| from >= moment)
     }
 
     /// Follows until the circuit is exhausted, or its search has ended and the result has settled.
-    async fn follow(&mut self, search_end: Instant, longest_poll: Duration) {
+    async fn follow(
+        &mut self,
+        (search_end, settled_by): (Instant, Instant),
+        longest_poll: Duration,
+    ) {
         // No diff can come for a while, so a spare core builds the graph that they will change.
         if let Some(_core) = self.following.desk.spare_core() {
             self.work(|| _ = self.region.follower.read().chosen());
@@ -262,14 +274,15 @@ impl Track {
                 self.symptom = None;
             }
             let level =
-                quote.is_some_and(|quote| self.is_fresh(began) && self.region.cost() <= quote.cost);
+                quote.is_some_and(|quote| self.is_level(began) && self.region.cost() <= quote.cost);
             self.exhausted = level && quote.is_some_and(|quote| quote.exhausted);
             let is_settled = match quote {
                 Some(quote) => level && quote.workers + quote.handovers == 0,
                 // Nobody has come to the steward.
-                None => answer.is_some() && self.is_fresh(began),
+                None => answer.is_some() && self.is_level(began),
             };
-            if self.exhausted || (asked >= search_end && is_settled) {
+            if self.exhausted || (asked >= search_end && is_settled) || Instant::now() >= settled_by
+            {
                 return;
             }
             let now = Instant::now();

@@ -1,53 +1,215 @@
-//! Reads the best of a circuit that has rounds.
+//! Reads a circuit's best, and holds the one rule for when that is fresh.
+//!
+//! A read is fresh on positive evidence alone: a majority of the catalogue, read for this answer,
+//! and a majority of every group that the circuit has had. A job's own result also needs evidence
+//! that [nothing more can count](super::finale). A timeout or an error is no evidence.
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::future::join_all;
 use regraft_circuit::Cost;
 use regraft_diff::Rank;
-use regraft_node::{Client, GroupSpec};
+use regraft_node::{Client, Error, GroupSpec, Listing};
 use regraft_store::GroupId;
 
-use super::{Round, Rounds};
+use super::service::ask_listing;
+use super::{Round, Rounds, is_region};
 
-/// The best saved state of a circuit that has rounds. Reading again never makes it worse.
-#[derive(Default)]
+/// How the job of a group begins that no worker searches, and that therefore has no rounds.
+pub const UNSEARCHED_JOB: &str = "store-";
+
+/// Whether an answer is known to be the best. Only evidence makes a fresh one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Freshness(bool);
+
+impl Freshness {
+    /// For a result that no group holds: one made without a cluster, or never announced.
+    pub(crate) const UNSHARED: Self = Self(true);
+
+    pub(super) fn of(has_evidence: bool) -> Self {
+        Self(has_evidence)
+    }
+
+    /// Whether a better answer may be saved.
+    pub fn is_stale(self) -> bool {
+        !self.0
+    }
+}
+
+/// The best saved state of a circuit.
+#[derive(Clone, Default)]
 pub struct CircuitBest {
-    /// The best selection that has been seen of each region.
+    /// The best selection that has been seen of each group.
     pub regions: HashMap<GroupId, Rank>,
     /// The round whose regions cost least together, or `None` if the circuit's own group is better.
     pub round: Option<Arc<Round>>,
-    /// What that costs.
-    pub cost: Cost,
-    /// Whether a better one may be saved, because too few replicas of some region answered.
-    pub stale: bool,
+    /// What that costs, unless it is the bare input of a circuit that has no rounds.
+    pub cost: Option<Cost>,
+    /// Whether the circuit has rounds.
+    pub has_rounds: bool,
+    /// Why no replica at all answered, if none did.
+    pub silence: Option<Error>,
+    freshness: Freshness,
 }
 
-/// Reads the best of every region of `rounds`. `seen` is the result of the last read, or the default.
-pub async fn read_circuit_best(client: &Client, rounds: &Rounds, seen: CircuitBest) -> CircuitBest {
-    let home = rounds.current().map(|round| &round.home);
-    let regions = rounds.iter().flat_map(|round| round.regions());
-    let specs = (regions.map(|(spec, _)| spec)).chain(home.map(|home| &home.spec));
-    let specs: HashMap<GroupId, &GroupSpec> = specs.map(|spec| (spec.id, spec)).collect();
-    let (mut regions, mut stale) = (seen.regions, false);
-    let reads = specs
-        .iter()
-        .map(|(id, spec)| client.read_best(spec, regions.get(id).copied()));
-    let reads = join_all(reads.collect::<Vec<_>>()).await;
-    for (&id, best) in specs.keys().zip(reads) {
-        stale |= best.as_ref().map_or(true, |best| best.stale);
-        regions.extend(best.ok().and_then(|best| Some((id, best.rank?))));
+impl CircuitBest {
+    /// What the best selections of its `regions` come to, for the circuit whose own group is `home`.
+    pub(super) fn new(
+        (home, rounds): (GroupId, &Rounds),
+        regions: HashMap<GroupId, Rank>,
+        freshness: Freshness,
+    ) -> Self {
+        let reached = |id| regions.get(&id).map(|rank: &Rank| rank.cost);
+        let best = rounds.best(|spec| reached(spec.id));
+        let best = best.filter(|&(_, cost)| reached(home).is_none_or(|home| cost <= home));
+        Self {
+            round: best.map(|(round, _)| round.clone()),
+            cost: best.map(|(_, cost)| cost).or(reached(home)),
+            has_rounds: rounds.current().is_some(),
+            silence: None,
+            regions,
+            freshness,
+        }
     }
-    let reached = |spec: &GroupSpec| regions.get(&spec.id).map(|rank| rank.cost);
-    let at_home = home.and_then(|home| reached(&home.spec));
-    let best = rounds
-        .best(reached)
-        .filter(|&(_, cost)| at_home.is_none_or(|home| cost <= home));
-    CircuitBest {
-        round: best.map(|(round, _)| round.clone()),
-        cost: (best.map(|(_, cost)| cost).or(at_home)).unwrap_or_default(),
-        regions,
-        stale,
+
+    /// That of this answer.
+    pub fn freshness(&self) -> Freshness {
+        self.freshness
+    }
+
+    /// Whether a result that costs so much is as good.
+    pub(crate) fn is_met_by(&self, cost: Cost) -> bool {
+        self.cost.is_none_or(|best| cost <= best)
+    }
+
+    /// This answer, with the `cost` of what has been checked of it. That is stale if it is worse.
+    pub(crate) fn checked(mut self, cost: Cost) -> Self {
+        if !self.is_met_by(cost) {
+            (self.cost, self.freshness) = (Some(cost), Freshness::default());
+        }
+        self
+    }
+}
+
+/// One read of the catalogue: the rounds of every circuit.
+pub(crate) struct Atlas {
+    rounds: HashMap<GroupId, Rounds>,
+    /// Why it may lack some.
+    pub gap: Option<Error>,
+}
+
+impl Atlas {
+    pub async fn read(client: &Client) -> Self {
+        let gap = client.read_catalogue().await.err();
+        let rounds = Rounds::of_all(&client.catalogue().borrow());
+        Self { rounds, gap }
+    }
+
+    /// Takes out what it says of the circuit whose own group is `home`.
+    pub fn lineage(&mut self, home: GroupSpec) -> Lineage {
+        Lineage {
+            rounds: self.rounds.remove(&home.id).unwrap_or_default(),
+            is_complete: self.gap.is_none(),
+            home,
+        }
+    }
+}
+
+/// The groups that can hold gain for one circuit.
+pub(crate) struct Lineage {
+    pub home: GroupSpec,
+    pub rounds: Rounds,
+    /// Whether there is evidence that these are all.
+    is_complete: bool,
+}
+
+impl Lineage {
+    pub fn is_complete(&self) -> bool {
+        self.is_complete
+    }
+
+    /// Reads every group. The result is never worse than the selections that have been `seen`.
+    pub async fn best(&self, client: &Client, mut seen: HashMap<GroupId, Rank>) -> CircuitBest {
+        let groups = self.rounds.groups(&self.home);
+        let read = |spec: &&GroupSpec| {
+            let (spec, seen) = (GroupSpec::clone(spec), seen.get(&spec.id).copied());
+            async move { client.read_best(&spec, seen).await }
+        };
+        let reads = join_all(Vec::from_iter(groups.iter().map(read))).await;
+        let is_vouched = (reads.iter()).all(|read| read.as_ref().is_ok_and(|best| !best.stale));
+        for (spec, read) in groups.iter().zip(&reads) {
+            seen.extend(read.iter().filter_map(|best| Some((spec.id, best.rank?))));
+        }
+        let freshness = Freshness::of(self.is_complete && is_vouched);
+        let errors: Option<Vec<Error>> = reads.into_iter().map(Result::err).collect();
+        CircuitBest {
+            silence: errors.and_then(|mut errors| errors.pop()),
+            ..CircuitBest::new((self.home.id, &self.rounds), seen, freshness)
+        }
+    }
+}
+
+/// Reads the best of one group's circuit again and again, and never gives worse than it has.
+pub struct BestReader {
+    client: Client,
+    catalogue_patience: Duration,
+    listing: Option<Listing>,
+    /// It keeps the rounds that a tombstone takes out of the catalogue.
+    lineage: Lineage,
+    seen: HashMap<GroupId, Rank>,
+}
+
+impl BestReader {
+    /// Each read waits for a majority of the catalogue for at most `catalogue_patience`.
+    pub fn new(client: &Client, group: &GroupSpec, catalogue_patience: Duration) -> Self {
+        Self {
+            client: client.clone(),
+            catalogue_patience,
+            listing: None,
+            lineage: Lineage {
+                home: group.clone(),
+                rounds: Rounds::default(),
+                is_complete: false,
+            },
+            seen: HashMap::new(),
+        }
+    }
+
+    /// The best as of now.
+    pub async fn read(&mut self) -> CircuitBest {
+        self.survey().await;
+        let seen = std::mem::take(&mut self.seen);
+        let best = self.lineage.best(&self.client, seen).await;
+        self.seen.clone_from(&best.regions);
+        best
+    }
+
+    /// Finds out which groups the circuit has had by now.
+    pub(crate) async fn survey(&mut self) -> &Lineage {
+        let client = self.client.with_patience(self.catalogue_patience);
+        if self.listing.is_none() {
+            self.listing = ask_listing(&client, &self.lineage.home).await;
+        }
+        let stands_alone = |it: &Listing| is_region(it) || it.job.starts_with(UNSEARCHED_JOB);
+        let mut is_complete = self.listing.as_ref().is_some_and(stands_alone);
+        if !is_complete {
+            let now = Atlas::read(&client)
+                .await
+                .lineage(self.lineage.home.clone());
+            self.lineage.rounds.merge(now.rounds);
+            let catalogue = client.catalogue();
+            let catalogue = catalogue.borrow();
+            let listed = catalogue.circuits().find(|it| it.spec.id == now.home.id);
+            // The rounds of a deleted job are forgotten.
+            is_complete = now.is_complete && listed.is_some();
+            self.listing = listed.cloned().or(self.listing.take());
+        }
+        if let Some(listing) = &self.listing {
+            self.lineage.home = listing.spec.clone();
+        }
+        self.lineage.is_complete = is_complete;
+        &self.lineage
     }
 }

@@ -7,7 +7,8 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use regraft_circuit::{Circuit, Cost, Coupling};
-use regraft_node::{Client, Error, GroupSpec, NodeName};
+use regraft_diff::Rank;
+use regraft_node::{Bytes, Client, Error, GroupSpec, NodeName};
 use regraft_rules::Library;
 use regraft_store::{Input, Libraries, Wire, better};
 use tokio::sync::Semaphore;
@@ -32,6 +33,8 @@ const STRAGGLER_PART: u32 = 4;
 const SETTLING_POLL: Duration = Duration::from_millis(30);
 /// After this long, a region is carried into the next round as it is.
 const GATHERING: Duration = Duration::from_secs(8);
+/// How long a majority has to tell its best, and a replica that has that to send it.
+const VOUCHING: Duration = Duration::from_secs(3);
 /// How long one replica has to send a region before the next is asked too.
 const HEDGE: Duration = Duration::from_millis(700);
 /// How long a node has to show that it is there, or to tell something that is only a hint.
@@ -76,31 +79,48 @@ impl Site {
         Ok(spec)
     }
 
-    /// Saves a region, however many attempts that takes.
-    pub async fn found_region(self, name: String, root: Arc<Circuit>) -> GroupSpec {
+    /// Saves a region, for as long as trying again may help.
+    pub async fn found_region(self, name: String, root: Arc<Circuit>) -> Result<GroupSpec, Error> {
         let client = self.client.with_patience(FOUNDING);
         let site = Self { client, ..self };
-        loop {
-            let turn = TRANSFERS.acquire().await;
-            match site.found(&name, &root, &[]).await {
-                Ok(spec) => return spec,
-                Err(cause) => tracing::warn!(%cause, "cannot save {name} yet"),
-            }
-            drop(turn);
-            sleep(RETRY).await;
+        let found = || async {
+            let _turn = TRANSFERS.acquire().await;
+            site.found(&name, &root, &[]).await
+        };
+        insist(&format!("save {name}"), found).await
+    }
+
+    /// Saves a circuit's first round, likewise. Only its client may, before it follows the circuit.
+    pub async fn announce(&self, round: Round) -> Result<(), Error> {
+        let (name, number) = (round.home.name.clone(), round.number);
+        let (regions, ms) = (round.part.circuits.len(), round.made_ms);
+        self.save_note(&name, Announcement::Round(Box::new(round)))
+            .await?;
+        tracing::debug!(name, number, regions, ms, "a round is announced");
+        Ok(())
+    }
+
+    /// Saves any other round, unless the circuit has ended or has such a round already. Its groups
+    /// are named first, so that a client which [ends the circuit](super::finale) meanwhile closes them.
+    pub async fn propose(&self, round: Round) -> Result<(), Error> {
+        let (name, home) = (&round.home.name, round.home.spec.id);
+        let groups = round.regions().map(|(spec, _)| spec.clone()).collect();
+        self.save_note(name, Announcement::Founded(home, groups))
+            .await?;
+        insist("read the catalogue", || self.client.read_catalogue()).await?;
+        let mut feed = RoundFeed::new(&self.job, home);
+        feed.read(&self.client.catalogue().borrow());
+        let is_late = (feed.rounds.current()).is_some_and(|it| it.number >= round.number);
+        match feed.is_closed || is_late {
+            true => Ok(()),
+            false => self.announce(round).await,
         }
     }
 
-    /// Saves a round, likewise.
-    pub async fn announce(&self, round: Round) {
-        let (name, number) = (round.home.name.clone(), round.number);
-        let (regions, ms) = (round.part.circuits.len(), round.made_ms);
-        let note = Announcement::Round(Box::new(round)).to_bytes();
-        while let Err(cause) = self.client.announce(&self.job, note.clone().into()).await {
-            tracing::warn!(%cause, "cannot announce a round of {name} yet");
-            sleep(RETRY).await;
-        }
-        tracing::debug!(name, number, regions, ms, "a round is announced");
+    async fn save_note(&self, name: &str, note: Announcement) -> Result<(), Error> {
+        let note = Bytes::from(note.to_bytes());
+        let save = || self.client.announce(&self.job, note.clone());
+        insist(&format!("announce a round of {name}"), save).await
     }
 
     pub(super) async fn run(self, errand: Errand) -> Option<Report> {
@@ -111,7 +131,7 @@ impl Site {
                 let _late = timeout(DRAINING.0, self.settle(&spec, cost, &link)).await;
                 tracing::debug!(place, took = ?began.elapsed(), "a region has settled");
                 let (outcome, experience) = tokio::join!(
-                    timeout(GATHERING, self.outcome(&spec)),
+                    timeout(GATHERING, self.vouched_outcome(&spec)),
                     timeout(PROBE, experience(&link))
                 );
                 Some(Report::Gathered(
@@ -121,12 +141,10 @@ impl Site {
                 ))
             }
             Errand::Found(place, name, root) => {
-                Some(Report::Founded(place, self.found_region(name, root).await))
+                let founded = self.found_region(name, root).await;
+                Some(Report::Founded(place, founded.ok()?))
             }
-            Errand::Announce(round) => {
-                self.announce(*round).await;
-                None
-            }
+            Errand::Announce(round) => self.propose(*round).await.ok().and(None),
         }
     }
 
@@ -155,20 +173,39 @@ impl Site {
         }
     }
 
+    /// A region's best. Without its majority there is none, since that may be saving more.
+    async fn vouched_outcome(&self, spec: &GroupSpec) -> Option<Outcome> {
+        let read = self
+            .client
+            .with_patience(VOUCHING)
+            .read_best(spec, None)
+            .await;
+        let best = read.ok().filter(|best| !best.stale)?;
+        let outcome = self.outcome_at(spec, best.rank).await;
+        outcome.filter(|it| better(best.rank, it.pick) == it.pick)
+    }
+
     /// A region's best, or failing that the best of any replica that answers.
     pub(super) async fn outcome(&self, spec: &GroupSpec) -> Option<Outcome> {
         let best = self.client.with_patience(PROBE).read_best(spec, None).await;
-        let wanted = best.ok().and_then(|best| best.rank);
+        self.outcome_at(spec, best.ok().and_then(|best| best.rank))
+            .await
+    }
+
+    /// The first answer that is as good as `wanted`, or else any.
+    async fn outcome_at(&self, spec: &GroupSpec, wanted: Option<Rank>) -> Option<Outcome> {
         let _turn = TRANSFERS.acquire().await;
         let (mut nodes, mut asked) = (spec.replicas.iter(), FuturesUnordered::new());
-        let mut found: Option<Outcome> = None;
+        let (began, mut found) = (Instant::now(), None::<Outcome>);
         loop {
             asked.extend((nodes.next()).map(|node| ask_outcome(&self.client, node, spec.id)));
             match timeout(HEDGE, asked.next()).await {
                 Ok(None) => return found,
                 Ok(Some(Some(one))) if better(wanted, one.pick) == one.pick => return Some(one),
                 Ok(Some(one)) => found = found.or(one),
-                Err(_) if found.is_some() && nodes.len() == 0 => return found,
+                Err(_) if found.is_some() && nodes.len() == 0 && began.elapsed() >= VOUCHING => {
+                    return found;
+                }
                 Err(_) => {}
             }
         }
@@ -180,6 +217,20 @@ impl Site {
         let answers = join_all(nodes.iter().map(|node| client.group_status(node, home.id))).await;
         let is_dead = |answer: &&Result<_, _>| matches!(answer, Err(Error::Unreachable { .. }));
         nodes.len() - answers.iter().filter(is_dead).count()
+    }
+}
+
+/// Repeats `attempt` until it succeeds or fails for good. `what` it does goes into the log.
+async fn insist<T, F>(what: &str, attempt: impl Fn() -> F) -> Result<T, Error>
+where
+    F: Future<Output = Result<T, Error>>,
+{
+    loop {
+        match attempt().await {
+            Err(cause) if !cause.is_permanent() => tracing::warn!(%cause, "cannot {what} yet"),
+            outcome => return outcome.inspect_err(|cause| tracing::warn!(%cause, "cannot {what}")),
+        }
+        sleep(RETRY).await;
     }
 }
 

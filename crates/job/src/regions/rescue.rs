@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use futures_util::future::join_all;
-use regraft_node::{Client, GroupSpec, NodeName};
+use regraft_node::{Client, Error, GroupSpec, NodeName};
 use regraft_store::{GroupId, quorum};
 use tokio::task::block_in_place;
 
@@ -14,12 +14,14 @@ use crate::announcement::{Announcement, Entry, Part};
 /// The time between two roll calls of a group, and for each.
 pub(crate) const ROLL_CALL_GAP: Duration = Duration::from_secs(3);
 
-/// Whether most replicas of `group` are away, though most of the catalogue's are not.
+/// Whether most replicas of `group` are away, though most of the catalogue's are not. A deleted
+/// group is not.
 pub(crate) async fn is_out_of_reach(client: &Client, group: &GroupSpec) -> bool {
     let client = &client.with_patience(ROLL_CALL_GAP);
     let is_present = async |nodes: &[NodeName], group| {
         let statuses = join_all(nodes.iter().map(|node| client.group_status(node, group))).await;
-        statuses.iter().flatten().filter(|it| it.ready).count() >= quorum(nodes.len())
+        let is_deleted = statuses.contains(&Err(Error::Deleted));
+        is_deleted || statuses.iter().flatten().filter(|it| it.ready).count() >= quorum(nodes.len())
     };
     match client.cluster() {
         Some(cluster) if !is_present(&group.replicas, group.id).await => {
@@ -46,12 +48,11 @@ impl Site {
         } = block_in_place(cut);
         for (place, root) in roots {
             let entry = &mut round.part.circuits[place];
-            entry.spec = self.clone().found_region(entry.name.clone(), root).await;
+            entry.spec = self.clone().found_region(entry.name.clone(), root).await?;
         }
         let name = &round.home.name;
         tracing::warn!("a group of {name} is out of reach; it goes on from a replica's best");
-        self.announce(round).await;
-        Ok(())
+        Ok(self.propose(round).await?)
     }
 
     /// What a round that replaces `group` would follow, and the regions of that.

@@ -116,6 +116,18 @@ impl Rounds {
         self.0.insert(round.id(), Arc::new(round));
     }
 
+    pub(crate) fn merge(&mut self, more: Self) {
+        self.0.extend(more.0);
+    }
+
+    /// The circuit's own group `home` and every region, each once.
+    pub(crate) fn groups<'a>(&'a self, home: &'a GroupSpec) -> Vec<&'a GroupSpec> {
+        let regions = self.iter().flat_map(|round| round.regions());
+        let mut seen = HashSet::new();
+        let all = regions.map(|(spec, _)| spec).chain([home]);
+        all.filter(|spec| seen.insert(spec.id)).collect()
+    }
+
     /// All of them, in no order.
     pub fn iter(&self) -> impl Iterator<Item = &Arc<Round>> {
         self.0.values()
@@ -202,6 +214,7 @@ impl RoundFeed {
                 }
                 Ok(Announcement::Elapsed(reading_ms)) => self.clock.hear(reading_ms),
                 Ok(Announcement::Closed) => self.is_closed = true,
+                Ok(Announcement::Ended(homes)) => self.is_closed |= homes.contains(&self.home),
                 _ => {}
             }
         }

@@ -150,7 +150,13 @@ impl StewardHost {
             if stats.notes != self.read_notes {
                 self = self.on_thread(Self::read_term).await?;
             }
-            let due_ms = if self.succession.leads() {
+            let due_ms = if stats.is_closing {
+                if self.steward.is_working() {
+                    self = self.on_thread(Self::retire).await?;
+                }
+                self.calls.clear();
+                None
+            } else if self.succession.leads() {
                 if self.has_work() {
                     self = self.on_thread(Self::turn).await?;
                 }
@@ -204,6 +210,16 @@ impl StewardHost {
 
     fn now_ms(&self) -> u64 {
         self.epoch.elapsed().as_millis() as u64
+    }
+
+    /// Nothing more can be chosen in a group that is closed.
+    fn retire(&mut self) -> Result<(), Error> {
+        self.hear_calls();
+        self.post();
+        self.steward.resign();
+        self.replies.clear();
+        (self.background, self.read) = (JoinSet::new(), None);
+        Ok(())
     }
 
     fn read_term(&mut self) -> Result<(), Error> {
@@ -347,7 +363,9 @@ async fn save(group: GroupHandle, selection: Selection) -> Event {
         };
         sleep(RETRY).await;
         if cause.is_permanent() {
-            tracing::warn!(%cause, group = %group.id(), "a selection was refused");
+            if !group.status().stats.is_closing {
+                tracing::warn!(%cause, group = %group.id(), "a selection was refused");
+            }
             return Event::Selection(id, false);
         }
     }

@@ -60,11 +60,17 @@ impl Posting {
     /// Leaves open just the current round of each circuit that has rounds.
     fn open_rounds(&mut self, client: &Client, circuits: &mut Circuits) {
         let mut current = Vec::new();
-        for rounds in self.rounds.values() {
-            for circuit in rounds.superseded().filter_map(|group| circuits.get(&group)) {
+        for (home, rounds) in &self.rounds {
+            let (going, ended) = match self.ended.contains(home) {
+                true => (None, rounds.current()),
+                false => (rounds.current(), None),
+            };
+            let ended = ended.into_iter().flat_map(|round| round.regions());
+            let over = rounds.superseded().chain(ended.map(|(spec, _)| spec.id));
+            for circuit in over.filter_map(|group| circuits.get(&group)) {
                 circuit.until_ms.fetch_min(self.clock.now_ms(), Relaxed);
             }
-            current.extend(rounds.current().cloned());
+            current.extend(going.cloned());
         }
         for round in current {
             let experience = Experience::from_bytes(&round.experience).ok();
@@ -120,7 +126,10 @@ impl Board {
         });
         let mut has_news = false;
         for note in notes {
-            has_news |= matches!(note, Announcement::Open(_) | Announcement::Round(_));
+            has_news |= matches!(
+                note,
+                Announcement::Open(_) | Announcement::Round(_) | Announcement::Ended(_)
+            );
             match note {
                 Announcement::Open(part) => posting.open(client, part, None, &mut self.circuits),
                 Announcement::Elapsed(reading_ms) => {
@@ -142,7 +151,7 @@ impl Board {
                     }
                     posting.ended.extend(groups);
                 }
-                Announcement::Inputs(_) => {}
+                Announcement::Inputs(_) | Announcement::Founded(..) => {}
             }
         }
         if has_news {

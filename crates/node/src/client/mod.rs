@@ -1,5 +1,6 @@
 //! The store's client: the same code for a cluster and for one process.
 
+mod best;
 mod failover;
 mod greeting;
 mod input;
@@ -11,13 +12,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::stream::{self, FuturesUnordered};
+use futures_util::stream;
 use futures_util::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
-use regraft_diff::Rank;
 use regraft_store::{
-    Batch, Best, BestRead, BlobId, Cursor, Follow, Followed, GroupId, Receipt, Record, Refusal,
-    Request, Response, Root, Wire,
+    Batch, BlobId, Cursor, Follow, Followed, GroupId, Receipt, Record, Refusal, Request, Response,
+    Root, Wire,
 };
 use tokio::sync::watch;
 
@@ -128,26 +128,6 @@ impl Client {
             Response::Saved(receipt) => Ok(receipt),
             _ => Err(Error::wrong_answer()),
         }
-    }
-
-    /// Asks every replica once for the best selection. The result is never worse than `seen`, and
-    /// is stale unless a majority vouched for it. Fails if none answers.
-    pub async fn read_best(&self, group: &GroupSpec, seen: Option<Rank>) -> Result<Best, Error> {
-        let mut read = BestRead::new(group.replicas.len(), seen);
-        let mut heard = Err(Error::wrong_answer());
-        let ask =
-            |(seat, node)| async move { (seat, self.ask(node, group.id, Request::Best).await) };
-        let mut answers: FuturesUnordered<_> = group.seats().map(ask).collect();
-        while read.best().stale
-            && let Some((seat, response)) = answers.next().await
-        {
-            if let Ok(Response::Best(answer)) = response {
-                read.answer(seat, answer);
-            }
-            heard = heard.or(response.map(drop));
-        }
-        let heard = heard.map_err(|error| error.blaming(self.absent(group)));
-        heard.map(|()| read.best())
     }
 
     /// One page of the records that lead from one saved selection to another.

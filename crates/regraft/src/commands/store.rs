@@ -3,7 +3,6 @@
 mod export;
 mod lines;
 mod read;
-mod rounds;
 mod save;
 
 use std::io::Write;
@@ -13,6 +12,7 @@ use std::process::ExitCode;
 use anyhow::{Context, ensure};
 use regraft_circuit::Program;
 use regraft_diff::root_id;
+use regraft_job::regions::UNSEARCHED_JOB;
 use regraft_node::{Client, GroupSpec, NodeName};
 use regraft_rules::Library;
 use regraft_store::{GroupId, Input};
@@ -184,15 +184,15 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             .group
             .run(async |client, spec| read::digest(&client, &one.node, spec.id).await),
         Action::Best { group, every } => {
-            let is_listed = !group.group.contains('@');
-            group.run(async |client, spec| read::best(&client, (&spec, is_listed), every).await)
+            group.run(async |client, spec| read::best(&client, &spec, every).await)
         }
         Action::Export {
             group,
             files,
             rules,
-        } => group
-            .run(async |client, spec| export::export(&client, &spec, &files, rules.load()?).await),
+        } => group.run(async |client, spec| {
+            export::export(&client, &spec, &files, rules.rules.as_deref()).await
+        }),
     };
     match outcome.map_err(anyhow::Error::downcast::<regraft_node::Error>) {
         Ok(()) => Ok(ExitCode::SUCCESS),
@@ -212,7 +212,7 @@ fn create(path: &Path, library: &Library, target: &Target) -> anyhow::Result<()>
         coupling: None,
     };
     let (id, batches) = input.pack(rand::random());
-    let job = format!("store-{}", &id.to_string()[..24]);
+    let job = format!("{UNSEARCHED_JOB}{}", &id.to_string()[..24]);
     let spec = target.run(async |client| {
         let spec = client
             .found(

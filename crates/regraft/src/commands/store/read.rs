@@ -5,15 +5,17 @@ use std::time::Duration;
 use anyhow::bail;
 use regraft_circuit::Cost;
 use regraft_diff::DiffId;
-use regraft_job::regions::{CircuitBest, read_circuit_best};
+use regraft_job::regions::{BestReader, CircuitBest};
 use regraft_node::{Client, Error, GroupSpec, NodeName};
-use regraft_store::{Best, Digest, GroupId, Refusal, Request, Response};
+use regraft_store::{Digest, GroupId, Refusal, Request, Response};
 use serde_json::{Value, json};
 
 use super::lines::gate_name;
-use super::{print, rounds};
+use super::print;
 
-const CATALOGUE_PATIENCE: Duration = Duration::from_secs(1);
+/// How long a read of the best waits for a majority of the catalogue, and a line of a watch.
+pub const CATALOGUE_PATIENCE: Duration = Duration::from_secs(3);
+const WATCH_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Lists the diffs that one start of one replica shows.
 pub async fn contents(client: &Client, node: &NodeName, group: GroupId) -> anyhow::Result<()> {
@@ -87,57 +89,56 @@ fn digest_json(digest: Digest) -> Value {
 }
 
 /// Prints the best once, or at each `interval`, and never worse than it printed before. A watch
-/// goes on while no replica answers. If the group `is_listed` in the catalogue, that also tells of
-/// its circuit's rounds.
+/// goes on while no replica answers.
 pub async fn best(
     client: &Client,
-    (group, is_listed): (&GroupSpec, bool),
+    group: &GroupSpec,
     interval: Option<Duration>,
 ) -> anyhow::Result<()> {
-    let (mut seen, mut whole) = (None, CircuitBest::default());
+    let patience = interval.map_or(CATALOGUE_PATIENCE, |_| WATCH_PATIENCE);
+    let mut reader = BestReader::new(client, group, patience);
     loop {
-        if let Some(rounds) = rounds::of(client, group) {
-            // A round that this client has not heard of could be better.
-            let unheard = client
-                .with_patience(CATALOGUE_PATIENCE)
-                .read_catalogue()
-                .await;
-            let rounds = rounds::of(client, group).unwrap_or(rounds);
-            whole
-                .regions
-                .extend(seen.take().map(|rank| (group.id, rank)));
-            whole = read_circuit_best(client, &rounds, whole).await;
-            whole.stale |= unheard.is_err();
-            rounds::print_best(&whole)?;
-        } else {
-            let best = match client.read_best(group, seen).await {
-                Err(_) if interval.is_some() => Best {
-                    rank: seen,
-                    stale: true,
-                },
-                read => read?,
-            };
-            seen = best.rank;
-            print_best(best)?;
-            if is_listed && best.stale && interval.is_some() {
-                let _may_have_moved = client
-                    .with_patience(CATALOGUE_PATIENCE)
-                    .read_catalogue()
-                    .await;
-            }
-        }
+        let best = reader.read().await;
         let Some(interval) = interval else {
-            return Ok(());
+            return match best.silence {
+                Some(cause) => Err(cause.into()),
+                None => print_best(group.id, &best),
+            };
         };
+        print_best(group.id, &best)?;
         tokio::time::sleep(interval).await;
     }
 }
 
-pub fn print_best(Best { rank, stale }: Best) -> anyhow::Result<()> {
+/// Prints the `best` of the circuit whose own group is `home`.
+pub fn print_best(home: GroupId, best: &CircuitBest) -> anyhow::Result<()> {
+    let stale = best.freshness().is_stale();
+    if !best.has_rounds {
+        let rank = best
+            .regions
+            .get(&home)
+            .filter(|it| Some(it.cost) == best.cost);
+        return print(&json!({
+            "selection": rank.map(|rank| rank.id.to_string()),
+            "number": rank.map_or(0, |rank| rank.number.0),
+            "cost": best.cost,
+            "stale": stale,
+        }));
+    }
+    let regions = best.round.iter().flat_map(|round| round.regions());
+    let regions = regions.map(|(spec, root_cost)| {
+        let rank = best.regions.get(&spec.id);
+        json!({
+            "group": spec.id.to_string(),
+            "selection": rank.map(|rank| rank.id.to_string()),
+            "cost": rank.map_or(root_cost, |rank| rank.cost),
+        })
+    });
     print(&json!({
-        "selection": rank.map(|rank| rank.id.to_string()),
-        "number": rank.map_or(0, |rank| rank.number.0),
-        "cost": rank.map(|rank| rank.cost),
+        "selection": best.round.as_ref().map(|round| format!("{:032x}", u128::from_be_bytes(round.id().0))),
+        "number": best.round.as_ref().map_or(0, |round| round.number()),
+        "cost": best.cost,
         "stale": stale,
+        "regions": regions.collect::<Value>(),
     }))
 }

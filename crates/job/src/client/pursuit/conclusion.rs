@@ -1,0 +1,90 @@
+//! The client's last steps with one circuit: it makes the best [final](Finale), and checks the way there.
+
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use futures_util::future::join_all;
+use regraft_node::{Client, GroupSpec};
+use tokio::time::sleep;
+
+use super::KnownRoots;
+use crate::client::track::{Following, Track};
+use crate::regions::{CircuitBest, End, Finale, Freshness, RoundFeed, Rounds};
+
+/// A group that a round has left is closed after one or two of these. Its workers may save for so long.
+const LEAVING: Duration = Duration::from_secs(30);
+
+impl Following {
+    /// Checks the way to `best`, as far as that can be done.
+    pub async fn attain(
+        &self,
+        (home, rounds): (&GroupSpec, &Rounds),
+        best: &CircuitBest,
+        known: &KnownRoots,
+    ) -> anyhow::Result<()> {
+        let path = (best.round.as_ref()).map_or(Some(Vec::new()), |round| rounds.path(round.id()));
+        let mut trouble = match path.context("a round's parent is unknown") {
+            Ok(path) => self.advance(home, &path, known).await,
+            Err(cause) => Err(cause),
+        };
+        let mut reaching = tokio::task::JoinSet::new();
+        for region in &self.subject.line().regions {
+            let target = best.regions.get(&region.spec().id).copied();
+            reaching.spawn(Track::new(self.clone(), region.clone()).end_at(target));
+        }
+        while let Some(reached) = reaching.join_next().await {
+            trouble = trouble.and(reached?);
+        }
+        trouble
+    }
+
+    /// Closes every group of the circuit, and tells whether the subject has its final best. `rounds`
+    /// are those known so far. Another round than the last is turned to only before `turn_by`.
+    pub async fn conclude(
+        &self,
+        (home, rounds): (&GroupSpec, &Rounds),
+        end: impl Future<Output = End>,
+        turn_by: Instant,
+    ) -> Freshness {
+        let (client, finale, line) = (&self.client, Finale::default(), self.subject.line());
+        // Neither the catalogue nor a group that is away may hold up the gain of the others.
+        let mut followed = Vec::new();
+        for region in &line.regions {
+            followed.push(async {
+                if let Some(best) = self.desk.ask(finale.close(client, region.spec())).await {
+                    let mut task = tokio::task::JoinSet::new();
+                    task.spawn(Track::new(self.clone(), region.clone()).end_at(best));
+                    task.join_all().await;
+                }
+            });
+        }
+        let mut left = rounds.groups(home);
+        left.retain(|group| line.regions.iter().all(|it| it.spec().id != group.id));
+        let (end, ..) = tokio::join!(end, join_all(followed), finale.close_all(client, left));
+        let best = finale.best(client, home, &end).await;
+        if !best.is_met_by(self.subject.cost())
+            && Instant::now() < turn_by
+            && let Err(cause) = (self.attain((home, &end.rounds), &best, &KnownRoots::new())).await
+        {
+            tracing::warn!("cannot follow {}: {cause:#}", self.subject.name);
+        }
+        best.checked(self.subject.cost()).freshness()
+    }
+}
+
+/// Closes the groups that rounds have left, before they sleep: waking one takes too long for a
+/// job's last moments.
+pub(super) async fn close_left_groups(client: Client, mut feed: RoundFeed, home: GroupSpec) {
+    let mut left = Vec::new();
+    loop {
+        sleep(LEAVING).await;
+        feed.read(&client.catalogue().borrow());
+        let before = std::mem::replace(&mut left, feed.rounds.superseded().collect());
+        let mut groups = feed.rounds.groups(&home);
+        groups.retain(|group| before.contains(&group.id) && left.contains(&group.id));
+        join_all(Vec::from_iter(
+            groups.into_iter().map(|it| client.begin_closing(it)),
+        ))
+        .await;
+    }
+}

@@ -1,0 +1,115 @@
+//! Reading a group's best selection, and making it final.
+
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use regraft_diff::Rank;
+use regraft_store::{Best, BestRead, Closure, Record, Refusal, Request, better};
+
+use super::Client;
+use crate::{Error, GroupSpec};
+
+/// How long the last replicas have to agree with a final best, before that is confirmed for them.
+const STRAGGLING: Duration = Duration::from_millis(100);
+
+impl Client {
+    /// Asks every replica once for the best selection. The result is never worse than `seen`, and
+    /// is stale unless a majority vouched for it. Fails if none answers.
+    pub async fn read_best(&self, group: &GroupSpec, seen: Option<Rank>) -> Result<Best, Error> {
+        let read = self.poll_best(group, seen, |read| !read.best().stale).await;
+        read.map(|read| read.best())
+    }
+
+    /// Closes `group`, and returns a best that no replica can ever beat. **Call it only once for a
+    /// group**: a second call could raise what the first has returned.
+    pub async fn close(&self, group: &GroupSpec) -> Result<Option<Rank>, Error> {
+        // A closure that was sent may be saved at any later time, so no later one names less.
+        let named = Mutex::new(None);
+        let attempt = || async {
+            let (mut least, mut has_saved) = (*named.lock(), false);
+            loop {
+                let is_enough = |read: &BestRead| match has_saved {
+                    true => read.is_final() || read.ceiling().is_some_and(|it| it != least),
+                    false => read.ceiling().is_some(),
+                };
+                let read = self.poll_best(group, least, is_enough).await?;
+                if read.is_final() && (has_saved || least.is_none()) {
+                    return Ok(read);
+                }
+                let ceiling = read.ceiling().filter(|&it| !has_saved || it != least);
+                least = better(least, ceiling.ok_or(Refusal::NoQuorum)?);
+                *named.lock() = least;
+                self.save_closure(group, least, false).await?;
+                has_saved = true;
+            }
+        };
+        let read = self.persist(attempt).await;
+        let best = read
+            .map_err(|error| error.blaming(self.absent(group)))?
+            .best()
+            .rank;
+        tokio::spawn(self.clone().confirm(group.clone(), best));
+        Ok(best)
+    }
+
+    /// Closes `group` at what a majority shows, unless it is closed. Anyone may, at any time.
+    pub async fn begin_closing(&self, group: &GroupSpec) -> Result<(), Error> {
+        let read = self
+            .poll_best(group, None, |read| !read.best().stale)
+            .await?;
+        match read.best() {
+            _ if read.is_final() => Ok(()),
+            Best { stale: true, .. } => Err(Refusal::NoQuorum.into()),
+            Best { rank, .. } => self.save_closure(group, rank, false).await,
+        }
+    }
+
+    /// A replica that is away may hold a better selection, which others that lose their disks could
+    /// copy before the closure.
+    async fn confirm(self, group: GroupSpec, best: Option<Rank>) {
+        let is_unanimous = |read: &BestRead| read.closed() == group.replicas.len();
+        let hasty = self.with_patience(STRAGGLING);
+        if !(hasty.poll_best(&group, best, is_unanimous).await)
+            .is_ok_and(|read| is_unanimous(&read))
+            && let Err(cause) = self.save_closure(&group, best, true).await
+        {
+            tracing::debug!(%cause, group = %group.id, "a final best was not confirmed");
+        }
+    }
+
+    async fn save_closure(
+        &self,
+        group: &GroupSpec,
+        best: Option<Rank>,
+        is_confirmed: bool,
+    ) -> Result<(), Error> {
+        let record = Record::from(Closure { best, is_confirmed });
+        self.save(group, record.into()).await.map(drop)
+    }
+
+    /// Asks every replica once, and takes answers until the read `is_enough` or no more will come.
+    async fn poll_best(
+        &self,
+        group: &GroupSpec,
+        seen: Option<Rank>,
+        is_enough: impl Fn(&BestRead) -> bool,
+    ) -> Result<BestRead, Error> {
+        let mut read = BestRead::new(group.replicas.len(), seen);
+        let mut heard = Err(Error::wrong_answer());
+        let ask =
+            |(seat, node)| async move { (seat, self.ask(node, group.id, Request::Best).await) };
+        let mut answers: FuturesUnordered<_> = group.seats().map(ask).collect();
+        while !is_enough(&read)
+            && let Some((seat, response)) = answers.next().await
+        {
+            if let Ok(response) = &response {
+                read.take(seat, response);
+            }
+            heard = heard.or(response.map(drop));
+        }
+        let heard = heard.map_err(|error| error.blaming(self.absent(group)));
+        heard.map(|()| read)
+    }
+}

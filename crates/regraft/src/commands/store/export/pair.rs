@@ -1,0 +1,103 @@
+//! Takes a fetched result to the two new files of `store export`, if it verifies.
+
+use std::fs::File;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use regraft_job::CouplingChoice;
+use regraft_node::{Client, GroupSpec};
+use regraft_rules::Library;
+use tempfile::{NamedTempFile, TempDir};
+
+use super::Files;
+use crate::commands::verify::verdict;
+
+/// A folder beside the output, to fetch into. It is removed when it is dropped.
+pub struct Scratch<'a> {
+    files: &'a Files,
+    folder: TempDir,
+}
+
+fn cannot_write(path: &Path) -> String {
+    format!("cannot write {}", path.display())
+}
+
+fn folder_of(path: &Path) -> std::io::Result<PathBuf> {
+    Ok(std::path::absolute(path)?.with_file_name(""))
+}
+
+/// A synced copy of `from` that has yet to be named `to`.
+fn stage(from: &Path, to: &Path) -> std::io::Result<NamedTempFile> {
+    let mut builder = tempfile::Builder::new();
+    builder.prefix(".regraft-").suffix(".part");
+    let builder = builder.permissions(PermissionsExt::from_mode(0o666));
+    let mut file = builder.tempfile_in(folder_of(to)?)?;
+    std::io::copy(&mut File::open(from)?, file.as_file_mut())?;
+    file.as_file().sync_all().map(|()| file)
+}
+
+fn name(file: NamedTempFile, path: &Path) -> std::io::Result<()> {
+    file.persist_noclobber(path)?;
+    File::open(folder_of(path)?)?.sync_all()
+}
+
+/// The library that `rules` names, or else the one that the group was made with.
+async fn library_of(
+    client: &Client,
+    group: &GroupSpec,
+    rules: Option<&Path>,
+) -> anyhow::Result<Arc<Library>> {
+    if rules.is_some() {
+        return Ok(Library::resolve(rules)?);
+    }
+    let root = client.root(group).await?;
+    let text = String::from_utf8(client.blobs(group, &root.library_text).await?)?;
+    Ok(Arc::new(Library::parse(&text)?))
+}
+
+impl<'a> Scratch<'a> {
+    /// Fails if either new file exists.
+    pub fn new(files: &'a Files) -> anyhow::Result<Self> {
+        for path in [&files.output, &files.proof] {
+            let is_free = path.symlink_metadata().is_err();
+            ensure!(is_free, "{} exists already", path.display());
+        }
+        let mut builder = tempfile::Builder::new();
+        let folder = folder_of(&files.output)
+            .and_then(|beside| builder.prefix(".regraft-").tempdir_in(beside))
+            .with_context(|| cannot_write(&files.output))?;
+        Ok(Self { files, folder })
+    }
+
+    pub fn path(&self) -> &Path {
+        self.folder.path()
+    }
+
+    /// Verifies the result that was `fetched` under this name, and writes both files or neither.
+    pub async fn deliver(
+        self,
+        client: &Client,
+        group: &GroupSpec,
+        fetched: &str,
+        rules: Option<&Path>,
+    ) -> anyhow::Result<()> {
+        let (files, circuit) = (self.files, self.path().join(fetched));
+        let stem = fetched.strip_suffix(".qasm").unwrap_or(fetched);
+        let proof = self.path().join(format!("{stem}.proof"));
+        let library = library_of(client, group, rules).await?;
+        verdict(
+            &library,
+            [&files.input, &circuit, &proof],
+            &CouplingChoice::All,
+        )?
+        .context("the best selection does not follow from this input and library")?;
+        let circuit = stage(&circuit, &files.output).context(cannot_write(&files.output))?;
+        let proof = stage(&proof, &files.proof).context(cannot_write(&files.proof))?;
+        // The proof comes first, so that no circuit is ever there without one.
+        name(proof, &files.proof).context(cannot_write(&files.proof))?;
+        let named = name(circuit, &files.output).context(cannot_write(&files.output));
+        named.inspect_err(|_| _ = std::fs::remove_file(&files.proof))
+    }
+}
