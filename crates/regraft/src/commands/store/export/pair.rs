@@ -9,6 +9,7 @@ use anyhow::{Context, ensure};
 use regraft_job::CouplingChoice;
 use regraft_node::{Client, GroupSpec};
 use regraft_rules::Library;
+use regraft_store::Libraries;
 use tempfile::{NamedTempFile, TempDir};
 
 use super::Files;
@@ -53,8 +54,9 @@ async fn library_of(
         return Ok(Library::resolve(rules)?);
     }
     let root = client.root(group).await?;
-    let text = String::from_utf8(client.blobs(group, &root.library_text).await?)?;
-    Ok(Arc::new(Library::parse(&text)?))
+    let blobs = client.blobs(group, &root.library_text).await?;
+    let checker = Libraries::default().checker(&blobs);
+    Ok(checker.map_err(anyhow::Error::msg)?.library().clone())
 }
 
 impl<'a> Scratch<'a> {
