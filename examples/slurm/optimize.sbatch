@@ -4,7 +4,7 @@
 #   sbatch --nodes 40 optimize.sbatch INPUT OUT [TIME]
 #
 # `regraft` must be on PATH, and the current folder on a file system that all machines share.
-# Replicas go to each machine's own disk, under $TMPDIR.
+# Replicas go to each machine's own disk, under $TMPDIR. The nodes have $REGRAFT_START_TIME to start, or 2m.
 
 #SBATCH --job-name regraft
 #SBATCH --exclusive
@@ -21,9 +21,8 @@ dir=$(mktemp -d "$PWD/regraft-cluster.XXXXXX")
 stop() {
     scancel --quiet --signal TERM "$SLURM_JOB_ID" || true
     wait
-    rm -rf "$dir"
 }
-trap stop EXIT
+trap 'stop; rm -rf "$dir"' EXIT
 
 # A node's name is Slurm's name for its machine. The first machine also runs the client, which
 # checks every proof, so it does not search unless it is alone.
@@ -32,8 +31,6 @@ scontrol show nodes --oneliner "$SLURM_JOB_NODELIST" |
 if [ "$SLURM_JOB_NUM_NODES" -gt 1 ]; then
     sed -i "/ name=$SLURMD_NODENAME\$/s/\$/ search=no/" "$dir/hosts"
 fi
-# The store ends with the allocation, so one of one or two machines gives up nothing.
-regraft cluster init --hosts "$dir/hosts" --dir "$dir" --allow-few-hosts
 
 # Slurm runs `clean` on each machine when its node ends, even after `scancel` or at the time limit.
 export REGRAFT_DATA=${TMPDIR:-/tmp}/regraft-$SLURM_JOB_ID
@@ -43,12 +40,30 @@ rm -rf "${REGRAFT_DATA:?}-$SLURMD_NODENAME"
 END
 chmod +x "$dir/clean"
 
-# The loss of one machine or node must not end the others, nor the job.
-# shellcheck disable=SC2016 # Each machine expands these for itself.
-srun --overlap --ntasks-per-node 1 --cpu-bind none --no-kill --kill-on-bad-exit=0 --wait 0 --task-epilog "$dir/clean" \
-    bash -c 'exec regraft node --cluster "$0" --name "$SLURMD_NODENAME" --data "$REGRAFT_DATA-$SLURMD_NODENAME"' \
-    "$dir/cluster.toml" &
-regraft status --cluster "$dir/cluster.toml" --wait 2m || echo "going on with the nodes that are ready" >&2
+# Starts a new cluster of the machines in `hosts`, and waits until it is ready.
+start() {
+    rm -rf "$dir/cluster.toml" "$dir/keys"
+    # The store ends with the allocation, so one of one or two machines gives up nothing.
+    regraft cluster init --hosts "$dir/hosts" --dir "$dir" --allow-few-hosts || exit
+    # The loss of one machine or node must not end the others, nor the job.
+    # shellcheck disable=SC2016 # Each machine expands these for itself.
+    srun --overlap --ntasks-per-node 1 --cpu-bind none --no-kill --kill-on-bad-exit=0 --wait 0 --task-epilog "$dir/clean" "$@" \
+        bash -c 'exec regraft node --cluster "$0" --name "$SLURMD_NODENAME" --data "$REGRAFT_DATA-$SLURMD_NODENAME"' \
+        "$dir/cluster.toml" &
+    regraft status --cluster "$dir/cluster.toml" --wait "${REGRAFT_START_TIME:-2m}" | tee "$dir/status"
+}
+
+# A new catalogue needs all of its machines, so the cluster begins again if it lacks one.
+if ! start && grep -q '^cannot read the catalogue' "$dir/status"; then
+    echo "starting again without the machines that are down" >&2
+    stop
+    awk 'NR == FNR { if ($3 == "down") down["name=" $1]; next } !($2 in down)' "$dir/status" "$dir/hosts" >"$dir/live"
+    mv "$dir/live" "$dir/hosts"
+    count=$(grep -c . "$dir/hosts")
+    names=$(sed -E 's/.* name=([^ ]+).*/\1/' "$dir/hosts" | paste -sd,)
+    export REGRAFT_DATA=$REGRAFT_DATA-again
+    start --nodes "$count" --ntasks "$count" --nodelist "$names" || true
+fi
 
 # In the background, so that after `scancel` the trap waits while it writes its checked best so far.
 regraft optimize "$input" --cluster "$dir/cluster.toml" --time "$time" --out "$out" &

@@ -9,7 +9,7 @@ mod tests;
 use std::collections::HashSet;
 use std::fmt;
 use std::io::Write;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::sync::Arc;
@@ -143,15 +143,32 @@ impl Member {
         }
     }
 
+    /// Whether only its own machine can reach it.
+    pub fn is_on_loopback(&self) -> bool {
+        self.host == "localhost" || self.host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
+    }
+
     /// Where the node listens: on loopback if that is how it is reached, else on all interfaces.
+    /// It may look up the host's name.
     pub fn listen_address(&self) -> SocketAddr {
-        let ip = match self.host.parse::<IpAddr>() {
-            Ok(ip) if ip.is_loopback() => ip,
-            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
-            _ if self.host == "localhost" => Ipv4Addr::LOCALHOST.into(),
-            _ => Ipv4Addr::UNSPECIFIED.into(),
+        let ip = if self.is_on_loopback() {
+            self.host.parse().unwrap_or(Ipv4Addr::LOCALHOST.into())
+        } else {
+            let found = (self.host.as_str(), self.port).to_socket_addrs();
+            all_interfaces(&Vec::from_iter(
+                found.into_iter().flatten().map(|it| it.ip()),
+            ))
         };
         SocketAddr::new(ip, self.port)
+    }
+}
+
+/// Those of IPv4, unless the `addresses` of a host show that others can reach it only by IPv6.
+fn all_interfaces(addresses: &[IpAddr]) -> IpAddr {
+    let mut outer = addresses.iter().filter(|ip| !ip.is_loopback()).peekable();
+    match outer.peek().is_some() && outer.all(IpAddr::is_ipv6) {
+        true => Ipv6Addr::UNSPECIFIED.into(),
+        false => Ipv4Addr::UNSPECIFIED.into(),
     }
 }
 

@@ -59,7 +59,7 @@ fn a_file_of_version_1_opens_and_its_shared_hosts_count_once() {
 
 #[test]
 fn only_nodes_reached_from_outside_listen_beyond_loopback() {
-    let members = parse_hosts("127.0.0.1:7000\nlocalhost\nbox").unwrap();
+    let members = parse_hosts("127.0.0.1:7000\nlocalhost\n192.0.2.1").unwrap();
     let ips: Vec<_> = members
         .iter()
         .map(|m| m.listen_address().ip().is_loopback())
@@ -96,4 +96,16 @@ fn an_old_file_allows_few_hosts_only_if_it_must_have_been_made_so() {
     assert!(allows(2, 2, "xy") && allows(2, 1, "xyz") && allows(2, 5, "xxxxx"));
     assert!(!allows(2, 3, "xyx") && !allows(2, 5, "xxxyyz") && !allows(2, 3, "xyz"));
     assert!(!allows(1, 5, "xxxxx") && !allows(3, 1, "x"));
+}
+
+#[test]
+fn a_host_with_only_an_ipv6_address_listens_on_ipv6() {
+    let listens = |addresses: &[&str]| {
+        let addresses = Vec::from_iter(addresses.iter().map(|ip| ip.parse().unwrap()));
+        all_interfaces(&addresses).to_string()
+    };
+    assert_eq!(listens(&["2001:db8::1"]), "::");
+    assert_eq!(listens(&["127.0.1.1", "2001:db8::1"]), "::");
+    assert_eq!(listens(&["2001:db8::1", "192.0.2.1"]), "0.0.0.0");
+    assert_eq!(listens(&[]), "0.0.0.0");
 }

@@ -87,10 +87,7 @@ fn load_local(dir: &Path) -> anyhow::Result<Option<Cluster>> {
     let Some(cluster) = Cluster::in_folder(dir)? else {
         return Ok(None);
     };
-    let is_local = cluster
-        .members()
-        .iter()
-        .all(|member| member.listen_address().ip().is_loopback());
+    let is_local = cluster.members().iter().all(Member::is_on_loopback);
     ensure!(
         is_local,
         "{} names other machines, whose nodes are started and stopped there",

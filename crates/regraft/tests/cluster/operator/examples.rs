@@ -1,0 +1,86 @@
+//! The example units and scripts, run with stand-ins for systemd and Slurm.
+
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use crate::harness::{regraft, succeed};
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_regraft");
+
+fn example(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join("../../examples")
+        .join(name)
+}
+
+/// Starts a task for each machine of `--nodelist` or the allocation, but for `m0`, which is dead.
+const SRUN: &str = r#"
+names=m0,m1,m2,m3
+while [ "$1" != bash ]; do
+    case $1 in --nodelist) names=$2 ;; --task-epilog) epilog=$2 ;; esac
+    shift
+done
+for name in ${names//,/ }; do
+    export SLURMD_NODENAME=$name
+    [ "$name" = m0 ] || { "$@" & echo $! >>tasks; wait; "$epilog"; } &
+done
+wait
+"#;
+
+#[test]
+fn the_slurm_script_goes_on_without_a_machine_that_never_starts_and_cleans_up() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = |name| dir.path().join(name);
+    // Bound but not listening, so that a node can take its port and nothing else does.
+    let sockets = [(); 4].map(|()| {
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.set_reuseaddr(true).unwrap();
+        socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        socket
+    });
+    let machines = sockets.iter().enumerate().map(|(number, socket)| {
+        let address = socket.local_addr().unwrap();
+        format!("echo NodeName=m{number} CPUTot=1 NodeAddr={address} State=ALLOCATED\n")
+    });
+    for folder in ["bin", "tmp"] {
+        std::fs::create_dir(path(folder)).unwrap();
+    }
+    for (name, script) in [
+        ("scontrol", &*String::from_iter(machines)),
+        ("srun", SRUN),
+        ("scancel", "xargs kill <tasks; rm tasks"),
+        (
+            "regraft",
+            r#"[ "$1" != node ] || set -- "$@" --threads 1; exec "$PROGRAM" "$@""#,
+        ),
+    ] {
+        let file = path("bin").join(name);
+        std::fs::write(&file, format!("#!/bin/bash\n{script}")).unwrap();
+        std::fs::set_permissions(file, PermissionsExt::from_mode(0o755)).unwrap();
+    }
+    let search = format!(
+        "{}:{}",
+        path("bin").display(),
+        std::env::var("PATH").unwrap()
+    );
+    let mut batch = Command::new("bash");
+    batch.arg(example("slurm/optimize.sbatch"));
+    batch.arg(example("adder.qasm")).args(["out", "10s"]);
+    batch.current_dir(&dir).env("TMPDIR", path("tmp")).envs([
+        ("PATH", &*search),
+        ("PROGRAM", PROGRAM),
+        ("REGRAFT_START_TIME", "10s"),
+        ("SLURM_JOB_ID", "1"),
+        ("SLURM_JOB_NODELIST", "m[0-3]"),
+        ("SLURM_JOB_NUM_NODES", "4"),
+        ("SLURMD_NODENAME", "m1"),
+    ]);
+    succeed(&mut batch);
+
+    let mut verify = regraft();
+    verify.arg("verify").arg(example("adder.qasm"));
+    succeed(verify.args([path("out/adder.qasm"), path("out/adder.proof")]));
+    assert_eq!(path("tmp").read_dir().unwrap().count(), 0);
+    assert_eq!(dir.path().read_dir().unwrap().count(), 3);
+}
