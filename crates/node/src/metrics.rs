@@ -10,7 +10,6 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
-use regraft_store::GroupId;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use crate::{GroupStatus, Host, NodeStatus, Reading};
@@ -42,16 +41,8 @@ pub(crate) async fn serve_http(
 
 fn render(status: NodeStatus) -> String {
     let mut families: BTreeMap<String, Vec<Reading>> = BTreeMap::new();
-    let circuits = status
-        .groups
-        .iter()
-        .filter(|group| group.id != GroupId::CATALOGUE);
-    let stopped = status
-        .stopped
-        .keys()
-        .filter(|&&id| id != GroupId::CATALOGUE);
-    let stopped = stopped.map(|&id| replica_ready(false).of(id));
-    let groups = circuits.flat_map(group_readings).chain(stopped);
+    let stopped = status.stopped.keys().map(|&id| replica_ready(false).of(id));
+    let groups = status.groups.iter().flat_map(group_readings).chain(stopped);
     for reading in node_readings(&status)
         .into_iter()
         .chain(groups)
@@ -153,11 +144,13 @@ impl Collector for Families {
 
 #[cfg(test)]
 mod tests {
+    use regraft_store::GroupId;
+
     use super::*;
 
     #[test]
     fn a_stale_or_stopped_replica_is_not_ready_and_nor_is_its_node() {
-        let id = GroupId([1; 16]);
+        let id = GroupId::CATALOGUE;
         let readiness = |stale: Option<bool>| {
             let running = stale.map(|stale| GroupStatus {
                 ready: true,

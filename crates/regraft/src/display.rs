@@ -136,11 +136,12 @@ pub fn summary(report: &Report, out: &Path, json: bool) -> anyhow::Result<ExitCo
         ));
     }
     let has_faults = report.circuits.iter().any(|it| it.fault.is_some());
-    let better = match &report.job {
-        Some(job) => format!("`regraft fetch {job}` may get a better one"),
-        None => "time ran out before a better one could be checked".to_owned(),
-    };
+    let deleted = Some(regraft_node::Error::Deleted.to_string());
     for circuit in report.circuits.iter().filter(|circuit| circuit.stale) {
+        let better = match report.job.as_ref().filter(|_| circuit.fault != deleted) {
+            Some(job) => format!("`regraft fetch {job}` may get a better one"),
+            None => "may not be the best that was found".to_owned(),
+        };
         note(format_args!(
             "warning: {} is stale: the result is checked, but {better}",
             circuit.name

@@ -255,13 +255,28 @@ impl Cluster {
         exists.then(|| Self::load(&path)).transpose()
     }
 
-    /// Writes the cluster file, and keys if it is the first.
+    /// Writes the cluster file, and keys if there are none.
     pub fn write(&self) -> Result<(), ClusterError> {
         let text = toml::to_string(&self.contents).map_err(|e| ClusterError::at(&self.path, e))?;
         if !(self.path.try_exists()).map_err(|e| ClusterError::at(&self.path, e))? {
-            self.renew_keys()?;
+            self.provide_keys()?;
         }
         write_private(&self.path, text.as_bytes()).map_err(|e| ClusterError::at(&self.path, e))
+    }
+
+    /// Keys that are there may be the only copy of another cluster's, so they are never replaced.
+    fn provide_keys(&self) -> Result<(), ClusterError> {
+        let dir = self.keys_dir();
+        if !dir.read_dir().is_ok_and(|mut files| files.next().is_some()) {
+            return self.renew_keys();
+        }
+        let keys = self.keys(Role::Node).and(self.keys(Role::Client));
+        keys.map(drop).map_err(|cause| {
+            ClusterError::at(
+                &dir,
+                format!("move this folder away, to have new keys made: {cause}"),
+            )
+        })
     }
 
     /// Replaces the keys, so that whoever holds the old ones and this cluster cannot talk.

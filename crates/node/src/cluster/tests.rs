@@ -109,3 +109,18 @@ fn a_host_with_only_an_ipv6_address_listens_on_ipv6() {
     assert_eq!(listens(&["2001:db8::1", "192.0.2.1"]), "0.0.0.0");
     assert_eq!(listens(&[]), "0.0.0.0");
 }
+
+#[test]
+fn keys_without_a_cluster_file_are_not_replaced() {
+    let dir = tempfile::tempdir().unwrap();
+    let key = || std::fs::read(dir.path().join("keys/node.pem")).unwrap();
+    let remove = |name| std::fs::remove_file(dir.path().join(name)).unwrap();
+    Cluster::init(dir.path(), members(3)).unwrap();
+    let first = key();
+    remove("cluster.toml");
+    Cluster::init(dir.path(), members(3)).unwrap();
+    remove("cluster.toml");
+    remove("keys/client.pem");
+    Cluster::init(dir.path(), members(3)).unwrap_err();
+    assert_eq!(key(), first);
+}

@@ -83,3 +83,14 @@ fn up_and_down_go_on_after_a_node_in_the_middle_is_retired() {
     assert_eq!(file_of(&cluster).members()[6].name.as_str(), "node7");
     assert_eq!(cluster.down().stdout, b"stopped 8 nodes\n");
 }
+
+#[test]
+fn several_ups_at_once_make_one_cluster() {
+    let cluster = Cluster::unstarted();
+    std::thread::scope(|scope| {
+        for _ in 0..3 {
+            scope.spawn(|| cluster.up(3));
+        }
+    });
+    assert_eq!(cluster.down().stdout, b"stopped 3 nodes\n");
+}
