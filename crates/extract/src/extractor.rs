@@ -25,7 +25,7 @@ const POOL_BYTES: usize = 16 << 20;
 const POOL_BYTES_FOR_EACH_GATE: usize = 8;
 /// How far a new diff is weighed as it arrives.
 const REACH: Reach = Reach {
-    added: MAX_EXCHANGE / 4,
+    added: MAX_EXCHANGE,
     removed_at_a_loss: 64,
 };
 /// The work on components, counted in gates and choices looked at, that each gate of a new diff pays for,
@@ -210,9 +210,14 @@ impl Extractor {
     /// The change since the last selection, if the best graph has become cheaper. A very large
     /// change comes as several selections, so call this until it returns `None`.
     pub fn select(&mut self) -> Option<Selection> {
+        self.solve();
+        self.changes.next_selection()
+    }
+
+    /// Does the weighing that [`Self::select`] would, and leaves the selections for later.
+    pub fn solve(&mut self) {
         self.allow_work(WORK_FOR_EACH_SELECTION);
         self.settle();
-        self.changes.next_selection()
     }
 
     /// Leases a tile of at most `gates` gates, and on average seven eighths of that: the part

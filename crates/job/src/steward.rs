@@ -12,6 +12,7 @@ mod leases;
 mod news;
 mod payoff;
 mod requests;
+mod review;
 mod succession;
 mod terms;
 
@@ -31,6 +32,7 @@ use self::payoff::Payoff;
 pub(crate) use self::payoff::untouched_rate;
 pub use self::requests::Reply;
 use self::requests::Requests;
+use self::review::{QUIET_MS, Review};
 pub use self::succession::{Finding, Probe, Succession};
 use self::terms::{MIN_TILE_GATES, Terms, Wants, feed_bytes};
 use crate::pace::turn_ms;
@@ -71,6 +73,8 @@ pub struct Steward {
     name: u64,
     grace_ms: u64,
     extraction: Option<Extraction>,
+    review: Option<Review>,
+    review_due_ms: Option<u64>,
     read_diffs: u32,
     /// How many diffs had been read when the last saved selection was made, and the one after it.
     selected_diffs: (u32, u32),
@@ -184,6 +188,37 @@ impl Steward {
         selection
     }
 
+    /// Takes a review one step further, if one is called for and no worker is about.
+    pub fn review<L: Lender>(&mut self, lender: &mut L, now_ms: u64) -> Result<(), L::Error> {
+        let (review, is_leased) = (self.review.take(), !self.leases.is_empty());
+        let extraction = (self.extraction.as_mut()).filter(|it| it.needs_review() && !is_leased);
+        self.review_due_ms = None;
+        let Some(extraction) = extraction else {
+            return Ok(());
+        };
+        let quiet_ms = self.last_needed_ms + QUIET_MS;
+        if now_ms < quiet_ms || extraction.saving || extraction.next_selection_ms().is_some() {
+            self.review_due_ms = Some(quiet_ms.max(now_ms + LOOK_MS));
+            return Ok(());
+        }
+        let review = match review {
+            None => Review::begin(lender, self.name)?,
+            review => review,
+        };
+        let Some(mut review) = review else {
+            return Ok(());
+        };
+        if !review.advance(lender, self.read_diffs)? {
+            // Counts as a use, so that no rest cuts a long review short.
+            self.last_needed_ms = now_ms - QUIET_MS;
+            (self.review, self.review_due_ms) = (Some(review), Some(now_ms));
+        } else if extraction.conclude_review(review.extractor) {
+            // Its counts are of all the diffs.
+            self.earlier_gain = GainCounts::default();
+        }
+        Ok(())
+    }
+
     /// Like [`Steward::propose`], but at once.
     pub fn select(&mut self, now_ms: u64) -> Option<Selection> {
         self.make_room(now_ms);
@@ -204,7 +239,10 @@ impl Steward {
             let selection_ms = extraction.next_selection_ms().unwrap_or(u64::MAX);
             look_ms.min(selection_ms.max(self.settled_ms + 1))
         });
-        extraction.into_iter().chain(answer_ms).min()
+        [extraction, answer_ms, self.review_due_ms]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Says whether a proposed selection was saved. If not, extraction starts again from the best.
@@ -240,7 +278,7 @@ impl Steward {
     pub fn rest(&mut self) {
         self.name = self.name.wrapping_add(u64::from(!self.leases.is_empty()));
         self.earlier_gain = self.gain();
-        self.extraction = None;
+        (self.extraction, self.review, self.review_due_ms) = (None, None, None);
         (self.arrivals, self.leases) = Default::default();
         self.feed.clear();
     }

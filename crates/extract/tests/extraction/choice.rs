@@ -284,3 +284,18 @@ fn a_very_large_change_comes_as_a_chain_of_selections() {
     assert_eq!(added, MAX_SELECTION_DIFFS + 1);
     assert_eq!(extractor.snapshot().ids.len(), MAX_SELECTION_DIFFS + 1);
 }
+
+#[test]
+fn a_gain_at_the_end_of_a_long_chain_without_gain_is_taken() {
+    let mut world = World::new(circuit("cx 0 1; cx 0 2; cx 0 2"));
+    let mut view = View::new(&world.root);
+    let mut pair = [0, 1].map(|place| world.root.ids[place]);
+    for _ in 0..4_000 {
+        let swap = view.apply(SWAP[0], SWAP[1], pair[0]);
+        pair = [0, 1].map(|index| made(&swap, index));
+        world.extractor.offer(swap);
+    }
+    let cancel = view.apply("cx 0 1; cx 0 1", "", pair[1]);
+    world.extractor.offer(cancel);
+    assert_eq!(world.extractor.cost(), Cost::new(1, 1));
+}

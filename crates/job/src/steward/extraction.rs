@@ -33,6 +33,8 @@ pub(super) struct Extraction {
     /// The cost of `head`.
     proposed: Cost,
     next_selection_ms: u64,
+    /// How many diffs the extractor had turned away as out of reach at the last review.
+    reviewed_stale: u64,
 }
 
 impl Extraction {
@@ -66,7 +68,23 @@ impl Extraction {
             record: best,
             saving: false,
             next_selection_ms: 0,
+            reviewed_stale: 0,
         }
+    }
+
+    /// Whether a diff has been turned away unweighed since the last [review](super::review).
+    pub fn needs_review(&self) -> bool {
+        self.extractor.stats().stale > self.reviewed_stale
+    }
+
+    /// Goes on with the extractor of a review if that is cheaper, and tells whether it is.
+    pub fn conclude_review(&mut self, other: Extractor) -> bool {
+        let is_cheaper = other.cost() < self.extractor.cost();
+        if is_cheaper {
+            (self.extractor, self.is_first, self.head) = (other, false, None);
+        }
+        self.reviewed_stale = self.extractor.stats().stale;
+        is_cheaper
     }
 
     /// In a job of `job_ms`.

@@ -83,18 +83,13 @@ struct Restart {
 impl Restart {
     /// Reads the rest.
     fn finish<L: Lender>(mut self, lender: &mut L) -> Result<News, L::Error> {
-        let (mut parts, mut diffs) = (self.unchosen.chunks(MAX_OLD_DIFFS), Vec::new());
-        lender.lend(|replica| {
-            let unnamed = self.best.as_mut().filter(|(_, sketch)| !sketch.is_named());
-            if let Some((_, sketch)) = unnamed {
-                replica.name_gates(sketch, MAX_OLD_DIFFS)?;
-            } else if let Some(numbers) = parts.next() {
-                diffs.extend(replica.diffs(numbers.iter().copied())?);
-            } else {
-                return Ok(Some(()));
-            }
-            Ok(None)
-        })?;
+        if let Some((_, sketch)) = &mut self.best {
+            lender.lend(|replica| match sketch.is_named() {
+                true => Ok(Some(())),
+                false => replica.name_gates(sketch, MAX_OLD_DIFFS).map(|()| None),
+            })?;
+        }
+        let diffs = old_diffs(lender, &self.unchosen)?;
         Ok(News {
             start: Some(Start {
                 origin: self.origin,
@@ -105,6 +100,22 @@ impl Restart {
             more: false,
         })
     }
+}
+
+/// The saved diffs with these `numbers`.
+pub(super) fn old_diffs<L: Lender>(
+    lender: &mut L,
+    numbers: &[u32],
+) -> Result<Vec<Placed>, L::Error> {
+    let (mut parts, mut diffs) = (numbers.chunks(MAX_OLD_DIFFS), Vec::new());
+    lender.lend(|replica| {
+        let Some(numbers) = parts.next() else {
+            return Ok(Some(()));
+        };
+        diffs.extend(replica.diffs(numbers.iter().copied())?);
+        Ok(None)
+    })?;
+    Ok(diffs)
 }
 
 impl Reading {

@@ -314,6 +314,8 @@ impl StewardHost {
             }
         }
         self.hear_calls();
+        let now_ms = self.now_ms();
+        self.steward.review(&mut self.group, now_ms)?;
         self.proposal = self.steward.propose(self.now_ms());
         self.post();
         self.send(Steward::answer);

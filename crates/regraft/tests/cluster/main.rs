@@ -1,6 +1,7 @@
 //! Real node processes on real sockets, seen as a user sees them.
 
 mod durability;
+mod extraction;
 mod faults;
 mod freshness;
 mod harness;
