@@ -201,3 +201,17 @@ fn the_pairs_of_fences_are_found_or_said_to_be_unknown() {
         );
     }
 }
+
+#[test]
+fn a_condition_gains_no_braces_but_matches_one_that_has() {
+    let [bare, braced] = ["if (c == 1) x q[1];", "if (c == 1) { x q[1]; }"];
+    assert_eq!(lowered(bare), bare);
+    let [bare, braced] = [bare, braced].map(|it| read(&format!("{HEADER_3}{it}")).unwrap());
+    assert!(bare.frame.matches(&braced.frame) && bare.circuit == braced.circuit);
+}
+
+#[test]
+fn a_barrier_of_pytkets_may_hold_bits() {
+    let program = read(&format!("{HEADER_2}barrier q[1],c[0];")).unwrap();
+    assert_eq!(program.circuit.gates[0].wires, [1, 4]);
+}

@@ -2,7 +2,7 @@
 
 mod common;
 
-use common::{HEADER_3, lowered_in, read, read_in, written};
+use common::{HEADER_2, HEADER_3, lowered_in, read, read_in, written};
 use regraft_circuit::{GateSet, QasmError, read_input};
 
 const BARE: &str = "OPENQASM 3.0;\n";
@@ -118,6 +118,11 @@ fn names_that_no_result_can_have_are_refused_with_their_line() {
             "def h_custom() { } gate h a { x a; } qubit q; box { h q; }",
         ),
         (BARE, "qubit s; U(1,2,3) s;"),
+        (
+            BARE,
+            "const float a = 0.2; box { float a = 1.5; } ry(a) $0;",
+        ),
+        (BARE, "gate g w { h w; } gate h w { ry(0.2) w; } g $0;"),
         (BARE, "def cnot() { } qubit q; h q;"),
         (BARE, "gate g(tau) a { rx(tau) a; } qubit q; g(1) q;"),
         (
@@ -202,4 +207,30 @@ fn brakets_results_read_back_under_any_library() {
     program.circuit.gates[0].op.angle = regraft_circuit::Angle::ZERO;
     let again = read_in(&written(&program, &with_cp), &with_cp).unwrap();
     assert!(again.circuit == program.circuit && program.frame.is_written_like(&again.frame));
+}
+
+#[test]
+fn two_gates_never_share_a_name_in_a_result() {
+    for own in [
+        "gate h a { y a; } gate h_custom a { z a; }",
+        "gate h_custom a { z a; } gate h a { y a; }",
+    ] {
+        let text = lowered(&format!("{own} if (c[0]) h q[0]; if (c[0]) h_custom q[0];"));
+        assert!(text.contains("{ y ") && text.contains("{ z "), "{text}");
+    }
+    let call = "if(c==0) swap q[0],q[1];";
+    let error = read(&format!("{HEADER_2}{call} gate swap a,b {{ y a; }} {call}")).unwrap_err();
+    assert!(error.cause.contains("two different gates"), "{error}");
+}
+
+#[test]
+fn a_file_that_braket_wrote_needs_none_of_its_gates_to_stay_brakets() {
+    for body in [
+        "bit[1] b; qubit[1] q; U(1,2,3) q[0]; b[0] = measure q[0];",
+        "bit c; c = measure $0;",
+        "qubit q; float p = 0.1; p = 0.2; rx(p) q;",
+    ] {
+        let text = written(&read(&format!("{BARE}{body}")).unwrap(), &GateSet::nam());
+        assert!(!text.contains("include"), "{text}");
+    }
 }

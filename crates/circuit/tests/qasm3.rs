@@ -30,7 +30,7 @@ fn measurements_delays_and_branches_are_kept() {
         lowered(body),
         "gate rzz(angle_0) qubit_0,qubit_1 { cx qubit_0,qubit_1; rz(angle_0) qubit_1; cx qubit_0,qubit_1; } \
          c[0] = measure q[0]; c[1] = measure q[1]; barrier q[0],q[1],q[2],q[3]; delay[160dt] q[2]; \
-         if (c[0]) { x q[1]; if (!c[1] && (c == 2)) { reset q[2]; } } else { rzz(1.0) q[0],q[3]; }"
+         if (c[0]) { x q[1]; if (!c[1] && (c == 2)) reset q[2]; } else { rzz(1.0) q[0],q[3]; }"
     );
 }
 
@@ -100,6 +100,7 @@ fn numbers_indices_and_commas_may_be_spelt_in_any_way() {
             "c[0:1] = measure q[0:2:3];",
             "c[0] = measure q[0]; c[1] = measure q[2];",
         ),
+        ("h q[1:3][1]; x q[1:3][{2,0}];", "h q[2]; x q[3]; x q[1];"),
         ("bit b = measure q[0];", "bit b; b = measure q[0];"),
         ("gate g(a) { } g(0.2) ; gphase(1) q[0];", ""),
     ] {

@@ -47,6 +47,12 @@ impl<'a> Reader<'a> {
         if self.namespace.is_subroutine(name) {
             return Err(cursor.error_at(start, format!("the name `{name}` is declared twice")));
         }
+        // Braket looks its own gates up when they run, so this one would replace them in earlier text.
+        if self.dialect == Dialect::Braket
+            && (self.scope.get(name)).is_some_and(|gate| self.has_kept_a_call_of(gate))
+        {
+            self.disputed_name.get_or_insert((start, name));
+        }
         self.forget_calls_with(name);
         self.has_bits_named_as_a_gate |= self.registers.holds(name) == Some(Holds::Bits);
         let mut written = Arc::new(definition);
@@ -64,9 +70,14 @@ impl<'a> Reader<'a> {
             Some(phase) => is_included(name, version) && !phase.is_zero(),
             None => is_included(name, version) || self.gate_set.kind(name).is_some(),
         };
+        let own_name = &mut Arc::get_mut(&mut written)
+            .expect("nothing has called it yet")
+            .name;
         if is_in_the_way {
-            let unshared = Arc::get_mut(&mut written).expect("nothing has called it yet");
-            unshared.name.push_str(OWN_SUFFIX);
+            own_name.push_str(OWN_SUFFIX);
+        }
+        while !self.written_names.insert(own_name.clone()) {
+            own_name.push_str(OWN_SUFFIX);
         }
         let gate = match standard.zip(phase) {
             Some((standard, phase)) => Arc::new(Definition::alias(standard, phase, &written)),
@@ -83,7 +94,7 @@ impl<'a> Reader<'a> {
         cursor.take();
         let _ = cursor.bracketed(|cursor| {
             if is_built_in_constant(cursor.text(), cursor.version) {
-                self.hidden_constant
+                self.disputed_name
                     .get_or_insert((cursor.start(), cursor.text()));
             }
             cursor.expect(Token::Name, "a name")

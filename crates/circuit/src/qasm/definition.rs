@@ -221,6 +221,14 @@ impl Definition {
         }
     }
 
+    /// The gate under any modifiers.
+    pub fn without_modifiers(self: &Arc<Self>) -> &Arc<Definition> {
+        match &self.body {
+            Body::Modified { target, .. } => target.without_modifiers(),
+            _ => self,
+        }
+    }
+
     /// As [`Definition::resolved`], but in its own wording an alias with a name of its own is that.
     pub fn worded(self: &Arc<Self>, wording: Wording) -> &Arc<Definition> {
         match (&self.body, wording) {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::definition::Definition;
+use super::definition::{Definition, Wording};
 use super::limits::{MAX_GATES, MAX_PHASES};
 use super::lower::LowerError;
 use super::pairs::PairFinder;
@@ -33,11 +33,13 @@ fn apex(number: usize) -> Op {
 /// The distinct statements kept so far, and the gates that they name.
 #[derive(Default)]
 pub(super) struct Fences {
-    /// By their text in the standard wording.
-    numbers: FxHashMap<String, usize>,
+    /// By their text in the standard wording, and by the names that it has replaced.
+    numbers: FxHashMap<(String, Vec<String>), usize>,
     /// By number, the text of those whose own wording differs.
     own_texts: FxHashMap<usize, String>,
+    /// Each gate once, or twice if it is also named with a modifier.
     pub named: Vec<Arc<Definition>>,
+    known: FxHashSet<(usize, bool)>,
     /// The statements on no wire, which only change the global phase, and the gates that they name.
     pub phases: Vec<String>,
     pub named_by_phases: Vec<Arc<Definition>>,
@@ -74,10 +76,20 @@ impl Fences {
             Some(text) => (text, Some(statement.text)),
             None => (statement.text, None),
         };
-        let number = *self.numbers.entry(text).or_insert(next);
-        if number == next || own_text.is_some() && !self.own_texts.contains_key(&number) {
-            self.named.extend(statement.gates);
-            self.own_texts.extend(own_text.map(|text| (number, text)));
+        let own_names = statement.gates.iter().filter_map(|gate| {
+            let name = &gate.worded(Wording::Own).name;
+            (*name != gate.name).then(|| name.clone())
+        });
+        let number = *(self.numbers.entry((text, own_names.collect()))).or_insert(next);
+        if let Some(text) = own_text {
+            self.own_texts.entry(number).or_insert(text);
+        }
+        // One text may call different gates, if the file defines one in between.
+        for gate in statement.gates {
+            let plain = gate.without_modifiers();
+            if (self.known).insert((Arc::as_ptr(plain).addr(), Arc::ptr_eq(plain, &gate))) {
+                self.named.push(gate);
+            }
         }
         let [.., last_but_one, last] = wires[..] else {
             gates.push(Gate::one(apex(number), first));
@@ -95,7 +107,7 @@ impl Fences {
     /// Renumbers the fences to match, so that numbers do not depend on the order of independent
     /// statements. Puts the bits after the qubits, and the variables last.
     pub fn finish(mut self, gates: &mut [Gate], [qubits, bits]: [u32; 2]) -> [Vec<String>; 2] {
-        let mut statements: Vec<(String, usize)> = self.numbers.into_iter().collect();
+        let mut statements = Vec::from_iter(self.numbers);
         statements.sort_unstable();
         let mut renumbered = vec![0; statements.len()];
         for (new, (_, old)) in statements.iter().enumerate() {
@@ -113,7 +125,7 @@ impl Fences {
                 *wire = (*wire - CLASSICAL).min(bits) + qubits;
             }
         }
-        let both = |(text, old): (String, usize)| {
+        let both = |((text, _), old): ((String, _), usize)| {
             let own = self.own_texts.remove(&old);
             (own.unwrap_or_else(|| text.clone()), text)
         };

@@ -41,6 +41,10 @@ pub(super) struct Namespace<'a> {
     global: FxHashMap<&'a str, (Role, usize)>,
     /// The names of each block that is open, the innermost last.
     blocks: Vec<Vec<&'a str>>,
+    /// How many of them belong to a loop or a subroutine. Braket gives no other block a scope.
+    pub firm_blocks: u32,
+    /// The names declared in a block outside of those, with their offsets.
+    loose: Vec<(usize, &'a str)>,
     /// For each name that any block has declared, how many of the open ones do.
     local: FxHashMap<&'a str, u32>,
     /// The widest reach that each name of a copied declaration has had, in any scope.
@@ -74,6 +78,9 @@ impl<'a> Namespace<'a> {
             && !matches!(role, Role::Subroutine)
         {
             block.push(name);
+            if self.firm_blocks == 0 {
+                self.loose.push((cursor.start(), name));
+            }
             *self.local.entry(name).or_default() += 1;
             return Ok(());
         }
@@ -143,6 +150,13 @@ impl<'a> Namespace<'a> {
 
     pub fn reach(&self, name: &str) -> Option<Reach> {
         self.reach.get(name).copied()
+    }
+
+    /// The first name of an `if` or a `box` that is also a global one whose uses may be moved, and its
+    /// offset.
+    pub fn first_loose_hiding(&self) -> Option<(usize, &'a str)> {
+        let hides = |name: &str| !matches!(self.global.get(name), None | Some((Role::Variable, _)));
+        self.loose.iter().copied().find(|(_, name)| hides(name))
     }
 
     /// Each global name with its role and the offset of its declaration, in no order.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use rustc_hash::{FxBuildHasher, FxHashSet};
 use smallvec::SmallVec;
 
-use super::definition::Definition;
+use super::definition::{Body, Definition};
 use super::dialect::Dialect;
 use super::fences::Fences;
 use super::frame::{Program, WrittenCounts};
@@ -150,8 +150,10 @@ pub(super) struct Reader<'a> {
     pub has_include: bool,
     /// The gates that the file defines, each with its offset and its name there.
     pub own_gates: Vec<(usize, &'a str, Arc<Definition>)>,
-    /// The first parameter of a gate that has the name of a built-in constant, and its offset.
-    pub hidden_constant: Option<(usize, &'a str)>,
+    /// The names that those have in a result.
+    pub written_names: FxHashSet<String>,
+    /// The first name in a definition that Braket resolves in its own way, and its offset.
+    pub disputed_name: Option<(usize, &'a str)>,
     pub has_bits_named_as_a_gate: bool,
     /// Whether a block has had a name that a later register has.
     pub has_hidden_register: bool,
@@ -192,7 +194,8 @@ impl<'a> Reader<'a> {
             scope: Scope::inside(dialect.gates()),
             has_include: false,
             own_gates: Vec::new(),
-            hidden_constant: None,
+            written_names: FxHashSet::default(),
+            disputed_name: None,
             has_bits_named_as_a_gate: false,
             has_hidden_register: false,
             registers: Registers::default(),
@@ -284,6 +287,16 @@ impl<'a> Reader<'a> {
 
     pub fn forget_recent_calls(&mut self) {
         self.recent.iter_mut().for_each(|recent| recent.head = "");
+    }
+
+    /// Whether a definition or a kept statement so far calls `gate`.
+    pub fn has_kept_a_call_of(&self, gate: &Arc<Definition>) -> bool {
+        let in_definitions = self.own_gates.iter().flat_map(|(.., own)| match &own.body {
+            Body::Alias { written, .. } => written.dependencies(),
+            _ => own.dependencies(),
+        });
+        (in_definitions.chain(&self.lowered.fences.named))
+            .any(|called| Arc::ptr_eq(called.without_modifiers(), gate))
     }
 
     /// To be called when `name` is declared, which may change what a recent call means.

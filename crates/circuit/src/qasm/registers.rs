@@ -235,17 +235,18 @@ impl<'a> Registers<'a> {
             "a classical bit"
         };
         let name = cursor.expect(Token::Name, wanted)?;
-        let (held, whole) = self.named(cursor, name)?;
+        let (held, mut whole) = self.named(cursor, name)?;
         if held != holds {
             return Err(cursor.error(format!("expected {wanted}, found `{name}`")));
         }
-        match subscript(cursor, names, name, whole.size())? {
-            None => Ok(whole),
-            Some(Subscript::One(position)) => Ok(Operand::Wire(whole.wire(position))),
-            Some(Subscript::Several(positions)) => self.list_of(
-                cursor,
-                positions.iter().map(|&position| whole.wire(position)),
-            ),
+        loop {
+            match subscript(cursor, names, name, whole.size())? {
+                None => return Ok(whole),
+                Some(Subscript::One(position)) => return Ok(Operand::Wire(whole.wire(position))),
+                Some(Subscript::Several(positions)) => {
+                    whole = self.list_of(cursor, positions.iter().map(|&it| whole.wire(it)))?;
+                }
+            }
         }
     }
 

@@ -99,7 +99,7 @@ impl<'a> Scope<'a> {
             cursor.take();
             return Err(cursor.not_flat(format!("`{name}` is a subroutine, and not a gate")));
         }
-        let Some(gate) = self.used(name) else {
+        let Some(gate) = self.get(name) else {
             return self.modified_head(cursor, names);
         };
         cursor.take();
@@ -111,6 +111,9 @@ impl<'a> Scope<'a> {
                 true => cursor.not_flat(cause),
                 false => cursor.error(cause),
             });
+        }
+        if !cursor.continues_an_assignment() {
+            self.used(name);
         }
         Ok((gate.clone(), arguments))
     }

@@ -110,6 +110,15 @@ impl Statement {
         }
     }
 
+    /// Appends a brace, which only the standard wording has unless it `is_written`.
+    fn push_brace(&mut self, brace: &str, is_written: bool) {
+        let end = self.text.len();
+        match is_written {
+            true => self.text.push_str(brace),
+            false => self.reworded.push((end..end, brace.to_owned())),
+        }
+    }
+
     pub fn prepend(&mut self, text: &str) {
         let rest = std::mem::take(self);
         self.text.push_str(text);
@@ -207,7 +216,10 @@ impl StatementReader<'_, '_> {
         if head == "delay" {
             head += &duration(cursor)?;
         }
-        let mut operands = self.registers.qubit_list(cursor, self.symbols)?;
+        let mut operands = match cursor.version {
+            Version::Two => self.wire_list(cursor)?,
+            Version::Three => self.registers.qubit_list(cursor, self.symbols)?,
+        };
         let is_bare = operands.is_empty();
         if is_bare {
             let [qubits, _] = self.registers.everything();
@@ -226,6 +238,18 @@ impl StatementReader<'_, '_> {
             statement.text = format!("{head} {names};");
         }
         Ok(statement)
+    }
+
+    /// Reads the operands of a barrier, among which pytket writes bits.
+    fn wire_list(&mut self, cursor: &mut Cursor) -> Result<Operands> {
+        if cursor.accept(Token::Semicolon) {
+            return Ok(Operands::new());
+        }
+        let operands = cursor.list(|cursor| {
+            let holds = self.registers.holds(cursor.text()).unwrap_or(Holds::Qubits);
+            self.registers.operand(cursor, holds, self.symbols)
+        })?;
+        cursor.end_statement().map(|()| operands.into())
     }
 
     /// Reads `if(register==value) statement`.
@@ -306,8 +330,9 @@ impl StatementReader<'_, '_> {
     }
 
     fn block(&mut self, cursor: &mut Cursor, statement: &mut Statement) -> Result<()> {
-        statement.text.push_str(" {");
+        // Cirq's reader takes no braces, so none are added.
         let is_braced = cursor.accept(Token::OpenCurly);
+        statement.push_brace(" {", is_braced);
         while !(is_braced && cursor.accept(Token::CloseCurly)) {
             statement.text.push(' ');
             statement.append(self.statement(cursor)?);
@@ -315,7 +340,7 @@ impl StatementReader<'_, '_> {
                 break;
             }
         }
-        statement.text.push_str(" }");
+        statement.push_brace(" }", is_braced);
         Ok(())
     }
 }

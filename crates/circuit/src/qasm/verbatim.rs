@@ -123,6 +123,14 @@ impl<'r, 'a> Copier<'r, 'a> {
         outcome
     }
 
+    /// The same, for a scope that every reader has.
+    fn firmly_scoped(&mut self, inner: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+        self.namespace.firm_blocks += 1;
+        let outcome = self.scoped(inner);
+        self.namespace.firm_blocks -= 1;
+        outcome
+    }
+
     /// The gate called `name`, unless a subroutine hides it.
     fn gate_named(&self, name: &str) -> Option<&'r Arc<Definition>> {
         (self.scope.get(name)).filter(|_| !self.namespace.is_subroutine(name))
@@ -149,9 +157,10 @@ impl<'r, 'a> Copier<'r, 'a> {
             "ctrl" | "negctrl" | "inv" | "pow" => self.call(cursor),
             "{" => self.block(cursor),
             "#" | "pragma" => self.pragma(cursor),
-            "while" | "switch" | "box" | "case" | "default" => self.headed(cursor),
-            "for" => self.scoped(|copier| copier.for_loop(cursor)),
-            "def" => self.scoped(|copier| copier.subroutine(cursor)),
+            "switch" | "box" | "case" | "default" => self.headed(cursor),
+            "while" => self.firmly_scoped(|copier| copier.headed(cursor)),
+            "for" => self.firmly_scoped(|copier| copier.for_loop(cursor)),
+            "def" => self.firmly_scoped(|copier| copier.subroutine(cursor)),
             "cal" | "defcalgrammar" => self.pulses(cursor),
             "defcal" => Err(cursor.refuse("`defcal` is not supported: it redefines a gate")),
             "let" | "extern" => {

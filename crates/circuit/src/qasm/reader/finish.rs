@@ -9,6 +9,7 @@ use crate::qasm::fences::Fences;
 use crate::qasm::frame::{Findings, Frame, Manner, Texts};
 use crate::qasm::limits::MAX_WIRES;
 use crate::qasm::needed::Needed;
+use crate::qasm::registers::{Form, Holds};
 use crate::qasm::standard::STANDARD;
 
 type Gates = Vec<Arc<Definition>>;
@@ -24,13 +25,14 @@ impl Reader<'_> {
         } = std::mem::take(&mut self.lowered);
         let version = cursor.version;
         let dialect = match self.dialect {
-            Dialect::Braket if !self.scope.needs_just_the_outer_scope() => Dialect::Standard,
+            Dialect::Braket if !self.is_brakets(&fences) => Dialect::Standard,
             dialect => dialect,
         };
-        if let Some((offset, name)) = self.hidden_constant.filter(|_| dialect == Dialect::Braket) {
+        let disputed = self.disputed_name.or(self.namespace.first_loose_hiding());
+        if let Some((offset, name)) = disputed.filter(|_| dialect == Dialect::Braket) {
             let cause = format!(
-                "Braket takes the parameter `{name}` for the built-in constant, and other readers \
-                 do not: give it another name"
+                "`{name}` hides another `{name}`, and Braket differs from other readers on which is \
+                 meant: give it another name"
             );
             return Err(cursor.error_at(offset, cause));
         }
@@ -102,6 +104,22 @@ impl Reader<'_> {
             phase: phase.total(),
             clash: clash.map(|(offset, cause)| cursor.error_at(offset, cause)),
         })
+    }
+
+    /// Whether a file with no include is Braket's.
+    fn is_brakets(&self, fences: &Fences) -> bool {
+        if self.scope.has_used_any_outer_gate() {
+            return self.scope.needs_just_the_outer_scope();
+        }
+        // Any reader takes what is left. Braket's own files have `bit[n] b`, and `q` or hardware qubits.
+        let registers = &self.registers.list;
+        let has_its_registers = registers
+            .iter()
+            .any(|it| it.name == "b" && it.form == Form::Array)
+            && (registers.iter())
+                .all(|it| it.holds == Holds::Bits || matches!(&*it.name, "q" | "$"));
+        let needs_no_gate = self.busy.is_empty() && fences.named.is_empty();
+        self.own_gates.is_empty() && (has_its_registers || needs_no_gate)
     }
 
     /// The definitions that the fences and the library's gates need, in the file's own wording and in
