@@ -179,8 +179,33 @@ fn the_pairs_of_fences_are_found_or_said_to_be_unknown() {
         ("for int i in [0:0] { int i = 3; cx q[i],q[1]; }", unknown),
         ("input int i; cx q[i],q[1];", unknown),
         ("box { let q = q[{0,2}]; cx q[0],q[1]; }", unknown),
-        ("def f(qubit[2] q) { cx q[0],q[1]; } f(q[{0,2}]);", unknown),
+        ("def f(qubit[2] q) { cx q[0],q[1]; } f(q[{0,2}]);", off),
+        (
+            "def f(float x, qubit a, qubit b) { crz(x) a,b; } for int i in [1:3] f(sin(1), q[i], q[i-1]);",
+            Ok(()),
+        ),
+        (
+            "def f(qubit a, qubit b) { cx a,b; } def g(qubit[3] r) { f(r[2], r[0]); } g(q[0:2]);",
+            off,
+        ),
+        (
+            "def f(qubit a, qubit b) -> bit { cx a,b; return measure a; } c[0] = f(q[0], q[2]);",
+            off,
+        ),
+        (
+            "def f(qubit[4] r, int i) { cx r[i],r[1]; } f(q, 0);",
+            unknown,
+        ),
+        (
+            "def f(qubit a, qubit b) { cx a,b; } input int i; f(q[i], q[1]);",
+            unknown,
+        ),
+        (
+            "def f(qubit a, qubit b, qubit d) { cx a,b; f(d,a,b); } f(q[0],q[1],q[2]);",
+            unknown,
+        ),
         ("def f(qubit a) { h a; } f(q[0]);", Ok(())),
+        ("for int[8] i in [0:2] cx q[i],q[i+1];", Ok(())),
         ("pow(0.5) @ ccx q[0],q[1],q[2];", unknown),
         ("cal { play(frame, [1.0]); }", unknown),
     ] {

@@ -279,6 +279,7 @@ fn mistakes_and_limits_are_named() {
         ),
         ("defcal x $0 { }", "`defcal` is not supported"),
         ("pow(100000000000) @ x q[0];", "limit"),
+        ("def f(qubit a) { cx a,$0; cx a,$1; }", "cannot be mixed"),
         ("h $0;", "cannot be mixed"),
     ] {
         let error = read(&format!("{HEADER_3}{body}")).unwrap_err();

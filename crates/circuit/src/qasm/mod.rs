@@ -16,7 +16,6 @@ mod fences;
 mod frame;
 mod lexer;
 pub mod limits;
-mod loops;
 mod lower;
 mod modifier;
 mod namespace;

@@ -1,6 +1,9 @@
 //! The pairs of qubits on which kept statements run two-qubit gates.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
 
 use super::definition::{Body, Definition};
 use super::modifier::Modifier;
@@ -59,10 +62,19 @@ impl Pairs {
     }
 }
 
+/// What a subroutine does on the qubits that it is given.
+pub(super) struct Subroutine {
+    /// For each parameter, how many qubits it has.
+    pub sizes: Vec<u32>,
+    /// As positions among all those qubits.
+    pub pairs: Pairs,
+}
+
 /// Gathers the pairs of a file's kept statements, with a bounded effort.
 #[derive(Default)]
 pub(super) struct PairFinder {
     pub pairs: Pairs,
+    pub subroutines: FxHashMap<String, Arc<Subroutine>>,
     effort: usize,
 }
 
@@ -74,9 +86,8 @@ impl PairFinder {
         self.effort <= MAX_GATHERED
     }
 
-    /// Adds the pairs of a call of `gate`, which is repeated for each wire of whole registers.
-    pub fn add_call(&mut self, gate: &Definition, operands: &[Operand]) {
-        let own = gate.pairs();
+    /// Adds the pairs `own` of a call, which is repeated for each wire of whole registers.
+    pub fn add(&mut self, own: &Pairs, operands: &[Operand]) {
         self.pairs.has_unknown |= own.has_unknown;
         if own.known.is_empty() {
             return;

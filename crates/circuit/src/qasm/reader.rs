@@ -441,7 +441,7 @@ impl Lowered {
                 .into_iter()
                 .map(Operand::Wire)
                 .collect::<Vec<_>>();
-            self.fences.pairs.add_call(&call.target, &operands);
+            self.fences.pairs.add(call.target.pairs(), &operands);
             let statement =
                 Statement::call(&call.target, &call.arguments, operands, registers, version);
             self.fences.push(statement, &mut self.gates)?;

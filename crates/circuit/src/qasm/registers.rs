@@ -188,12 +188,14 @@ impl<'a> Registers<'a> {
         if self.is_complete {
             return Ok(());
         }
+        let has_qubits = !self.holding[Holds::Qubits as usize].is_empty();
+        if holds == Holds::Qubits && has_qubits && (name == HARDWARE || self.has_hardware_qubits())
+        {
+            return Err(cursor.error("hardware qubits and declared qubits cannot be mixed"));
+        }
         let register = self.list.len() as u32;
         self.by_name.insert(name, register);
         self.holding[holds as usize].push(register);
-        if self.by_name.contains_key(HARDWARE) && self.holding[Holds::Qubits as usize].len() > 1 {
-            return Err(cursor.error("hardware qubits and declared qubits cannot be mixed"));
-        }
         let form = match size {
             _ if name == HARDWARE => Form::Hardware,
             Some(_) => Form::Array,
@@ -339,7 +341,7 @@ impl<'a> Registers<'a> {
             return Err(cursor.unexpected("a qubit"));
         }
         let index = cursor.take()[1..].parse().unwrap_or(u32::MAX);
-        if !self.by_name.contains_key(HARDWARE) {
+        if !self.has_hardware_qubits() {
             self.declare(cursor, HARDWARE, Holds::Qubits, Some(0))?;
         }
         let missing = (u64::from(index) + 1).saturating_sub(self.count(Holds::Qubits).into());
@@ -363,12 +365,12 @@ impl<'a> Registers<'a> {
         Ok(operands)
     }
 
-    /// As [`Registers::qubit_list`], for operands that do not count against the limit on slices.
-    pub fn peek_qubits(&mut self, cursor: &mut Cursor, names: Names) -> Result<Operands> {
+    /// Runs `read`, whose slices are not kept and so do not count against the limit.
+    pub fn without_counting<T>(&mut self, read: impl FnOnce(&mut Self) -> T) -> T {
         let listed = self.listed;
-        let operands = self.qubit_list(cursor, names);
+        let outcome = read(self);
         self.listed = listed;
-        operands
+        outcome
     }
 
     /// As [`Registers::qubit_list`], for a call of `gate`. A global phase may name any, to no effect.

@@ -170,11 +170,12 @@ impl<'a> Scope<'a> {
             false => match self.body(cursor, &parameters, &qubits, constants) {
                 Ok(calls) => Body::Calls(calls),
                 Err(error) if cursor.version == Version::Three && cursor.was_not_flat() => {
-                    let error = cursor.locate(error);
+                    let failed_at = cursor.clone();
                     *cursor = signature;
                     let is_own =
                         |name: &str| parameters.contains_key(name) || qubits.contains_key(name);
-                    (self.copied_body(cursor, &is_own, constants)).ok_or(error)?
+                    (self.copied_body(cursor, &is_own, constants))
+                        .ok_or_else(|| failed_at.locate(error))?
                 }
                 Err(error) => return Err(error),
             },

@@ -200,7 +200,7 @@ impl StatementReader<'_, '_> {
         let operands = self.registers.operands_of(&gate, cursor, self.symbols)?;
         refuse_lists(cursor, &operands)?;
         check_operands(cursor, &gate, &operands)?;
-        self.pairs.add_call(&gate, &operands);
+        self.pairs.add(gate.pairs(), &operands);
         Ok(Statement::call(
             &gate,
             &arguments,

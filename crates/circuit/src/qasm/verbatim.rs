@@ -4,20 +4,26 @@
 //! it names, and every wire that it could touch. All classical variables count as one more wire, so
 //! these statements keep their order.
 
+mod loops;
+mod placing;
+
+use std::ops::Range;
 use std::sync::Arc;
 
+use loops::{Loops, Values};
+use placing::Parameters;
+
 use super::definition::Definition;
-use super::expression::{Meaning, Value, whole_number};
+use super::expression::Meaning;
 use super::lexer::{Cursor, Token};
-use super::loops::{self, Loops};
 use super::modifier::Modifier;
 use super::namespace::{Namespace, Reach, Role};
 use super::pairs::PairFinder;
 use super::registers::{Holds, Operand, Registers, VARIABLES};
 use super::scope::Scope;
-use super::statement::{Statement, StatementReader, check_operands};
+use super::statement::{Statement, StatementReader};
 use super::{Result, Version, is_among};
-use crate::real::{Function, Rational, Real};
+use crate::real::Function;
 
 const TYPES: &str = "bit creg qubit qreg bool int uint float angle complex array duration stretch";
 const QUALIFIERS: &str = "const input output readonly mutable extern";
@@ -80,8 +86,8 @@ pub(super) struct Copier<'r, 'a> {
     declared: Option<&'a str>,
     needs_its_place: bool,
     loops: Loops<'a>,
-    /// Inside a subroutine, whose parameters may have the names of registers.
-    is_in_subroutine: bool,
+    /// Those of the subroutine that this is inside. They may have the names of registers.
+    parameters: Option<Parameters<'a>>,
 }
 
 impl<'r, 'a> Copier<'r, 'a> {
@@ -100,7 +106,7 @@ impl<'r, 'a> Copier<'r, 'a> {
             declared: None,
             needs_its_place: false,
             loops: Loops::default(),
-            is_in_subroutine: false,
+            parameters: None,
         }
     }
 
@@ -224,12 +230,10 @@ impl<'r, 'a> Copier<'r, 'a> {
     }
 
     fn call(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
-        if !self.is_in_subroutine {
+        if self.parameters.is_none() {
             self.check_call(cursor.clone())?;
         }
-        if self.find_pairs(cursor.clone()).is_none() {
-            self.pairs.pairs.has_unknown = true;
-        }
+        self.place_gate(cursor.clone());
         let mut is_modified = false;
         while cursor.peek() == Token::Name && self.gate_named(cursor.text()).is_none() {
             if !is_among("ctrl negctrl inv pow", cursor.text()) {
@@ -256,67 +260,6 @@ impl<'r, 'a> Copier<'r, 'a> {
             Err(error) if !cursor.was_not_flat() => Err(error),
             _ => Ok(()),
         }
-    }
-
-    /// Notes the pairs of a call, for each turn of the loops around it. `None` if they are not known.
-    fn find_pairs(&mut self, mut cursor: Cursor<'a>) -> Option<()> {
-        let mut modifiers = Vec::new();
-        while self.gate_named(cursor.text()).is_none() {
-            let word = cursor.take();
-            modifiers.push(match word {
-                "ctrl" | "negctrl" => {
-                    let names = &|name: &str| self.namespace.meaning(name);
-                    let count = cursor.bracketed(|it| whole_number(it, names)).ok()?;
-                    let count = u16::try_from(*count.first().unwrap_or(&1)).ok()?.into();
-                    let on_zero = false;
-                    Modifier::Control { count, on_zero }
-                }
-                // Whatever the power is, it acts on no more than its qubits.
-                "pow" => skip_brackets(&mut cursor).map(|()| Modifier::Root(Real::default()))?,
-                _ => Modifier::Inverse,
-            });
-            let may_go_on = modifiers.len() <= super::limits::MAX_NESTING as usize;
-            (cursor.accept(Token::At) && may_go_on).then_some(())?;
-        }
-        let gate = self.gate_named(cursor.take())?.clone();
-        let gate = (modifiers.into_iter().rev()).fold(gate, |gate, it| it.apply(gate));
-        if gate.qubits < 2 {
-            return Some(());
-        }
-        skip_brackets(&mut cursor)?;
-        let mut ahead = cursor.clone();
-        let mut has_loop_variable = false;
-        while !matches!(ahead.peek(), Token::Semicolon | Token::End) {
-            let name = ahead.take();
-            has_loop_variable |= self.loops.has(name);
-            if self.namespace.is_local(name) && self.registers.holds(name).is_some() {
-                return None;
-            }
-        }
-        let turns = if has_loop_variable {
-            self.loops.turns()
-        } else {
-            1
-        };
-        let length = ahead.start() - cursor.start();
-        self.pairs
-            .affords(turns.saturating_mul(length))
-            .then_some(())?;
-        (0..turns).try_for_each(|turn| {
-            let names =
-                &|name: &str| match self.loops.has(name).then(|| self.loops.value(name, turn)) {
-                    Some(Some(value)) => Meaning::Number(Value {
-                        real: Rational::from(value).into(),
-                        is_integer: true,
-                    }),
-                    _ => self.namespace.meaning(name),
-                };
-            let mut cursor = cursor.clone();
-            let operands = self.registers.peek_qubits(&mut cursor, names).ok()?;
-            check_operands(&cursor, &gate, &operands).ok()?;
-            self.pairs.add_call(&gate, &operands);
-            Some(())
-        })
     }
 
     fn gate(&mut self, cursor: &mut Cursor<'a>, is_modified: bool) -> Result<()> {
@@ -356,20 +299,16 @@ impl<'r, 'a> Copier<'r, 'a> {
 
     fn for_loop(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
         self.take(cursor)?;
-        // Any other type could round or wrap the values.
-        let is_plain = cursor.peek_second() != Token::OpenSquare;
-        let (is_signed, is_unsigned) = (cursor.text() == "int", cursor.text() == "uint");
+        let range = self.range_of_type(cursor.clone());
         let variable = self.typed_name(cursor)?;
         if cursor.text() != "in" {
             return Err(cursor.unexpected("`in`"));
         }
         self.take(cursor)?;
-        let values = loops::values(cursor.clone(), &|name| self.namespace.meaning(name));
-        let fits = |value: &i64| {
-            let is_small = (0..2).contains(value) || is_plain && i32::try_from(*value).is_ok();
-            is_small && (is_signed || is_unsigned && *value >= 0)
-        };
-        let values = values.filter(|values| values.iter().all(fits));
+        let values = range.and_then(|range| {
+            let values = Values::read(cursor.clone(), &|name| self.namespace.meaning(name))?;
+            values.are_within(range).then_some(values)
+        });
         let is_named = cursor.peek() == Token::Name;
         self.item(cursor)?;
         if is_named && cursor.peek() == Token::OpenSquare {
@@ -382,10 +321,27 @@ impl<'r, 'a> Copier<'r, 'a> {
         Ok(())
     }
 
+    /// Whole numbers that the type at `cursor` holds without rounding or wrapping.
+    fn range_of_type(&self, mut cursor: Cursor<'a>) -> Option<Range<i64>> {
+        let kind = cursor.take();
+        let bits = match cursor.peek() {
+            Token::OpenSquare => cursor.plain_index()?.clamp(1, 32),
+            _ => 32,
+        };
+        match kind {
+            "int" => Some(-(1 << (bits - 1))..1 << (bits - 1)),
+            "uint" => Some(0..1 << bits),
+            _ => None,
+        }
+    }
+
     fn subroutine(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
-        self.is_in_subroutine = true;
         self.take(cursor)?;
+        let name = cursor.text();
         self.declare(cursor, Role::Subroutine)?;
+        let parameters = Parameters::read(cursor.clone(), &|name| self.namespace.meaning(name));
+        self.pairs.pairs.has_unknown |= parameters.is_none();
+        let outer = self.parameters.replace(parameters.unwrap_or_default());
         let mut depth = 0;
         while cursor.peek() != Token::OpenCurly {
             let (token, word) = (cursor.peek(), cursor.text());
@@ -396,7 +352,10 @@ impl<'r, 'a> Copier<'r, 'a> {
             }
             self.take(cursor)?;
         }
-        self.block(cursor)
+        self.block(cursor)?;
+        let own = std::mem::replace(&mut self.parameters, outer).unwrap_or_default();
+        (self.pairs.subroutines).insert(name.to_owned(), Arc::new(own.into_subroutine()));
+        Ok(())
     }
 
     fn block(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
@@ -472,7 +431,9 @@ impl<'r, 'a> Copier<'r, 'a> {
         } else if matches!(role, Role::Subroutine) && self.scope.defines(name) {
             return Err(cursor.refuse(format!("the name `{name}` is declared twice")));
         }
-        self.pairs.pairs.has_unknown |= self.loops.has(name);
+        let hides_qubits =
+            (self.parameters.as_ref()).is_some_and(|it| it.qubits.holds(name).is_some());
+        self.pairs.pairs.has_unknown |= self.loops.has(name) || hides_qubits;
         self.namespace.declare(cursor, role)?;
         self.declared.get_or_insert(name);
         self.take(cursor)
@@ -515,6 +476,9 @@ impl<'r, 'a> Copier<'r, 'a> {
         if self.namespace.reach(name) == Some(Reach::Everything) {
             self.touch_everything();
         }
+        if self.namespace.is_subroutine(name) {
+            self.place_subroutine(cursor.clone());
+        }
         if !is_built_in(name) && !is_among(VERBS, name) {
             self.namespace.note_use(cursor);
         }
@@ -530,7 +494,7 @@ impl<'r, 'a> Copier<'r, 'a> {
         if let Some(holds) = self
             .registers
             .holds(name)
-            .filter(|_| !self.is_in_subroutine)
+            .filter(|_| self.parameters.is_none())
         {
             // The register is fenced even where a local name hides it, as not all readers have scopes.
             let operand = match self.widest_operand(cursor, holds) {
