@@ -80,8 +80,10 @@ fn a_statement_on_no_wire_stays() {
 }
 
 #[test]
-fn a_definition_that_divides_integers_is_a_fence() {
+fn a_definition_that_divides_integers_or_rounds_is_a_fence() {
     let body = "gate root(b) a { pow(1/2) @ x a; rz(1/2*b) a; } root(1.0) q[0];";
+    assert_eq!(lowered(body), body);
+    let body = "const angle[4] b = 0.3; gate turn a { rz(b) a; } turn q[0];";
     assert_eq!(lowered(body), body);
 }
 

@@ -5,7 +5,9 @@ use std::sync::{Arc, LazyLock};
 use regraft_check::Checker;
 use regraft_circuit::codec::Reader;
 use regraft_circuit::simulate::phase_between;
-use regraft_circuit::{Angle, Circuit, Coupling, Frame, GateSet, read_qasm, write_qasm};
+use regraft_circuit::{
+    Angle, Circuit, Coupling, Frame, GateSet, read_input, read_qasm, write_qasm,
+};
 use regraft_node::parse_hosts;
 use regraft_rules::{Library, import_quartz};
 
@@ -33,7 +35,7 @@ pub fn qasm_seeds() -> Vec<Vec<u8>> {
 /// Whatever is read can be stored, and written and read again, without any change.
 pub fn qasm(source: &[u8]) -> bool {
     let gate_set = LIBRARIES[source.len() % 2].gate_set();
-    let Ok(program) = read_qasm(source, gate_set) else {
+    let Ok(program) = read_input(source, gate_set) else {
         return false;
     };
     if program

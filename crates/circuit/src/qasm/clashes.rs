@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
-use super::definition::{Body, Definition, Origin};
+use super::definition::{Body, Definition};
 use super::dialect::Dialect;
+use super::lexer::{Cursor, Token};
 use super::namespace::Role;
 use super::reader::Reader;
 use super::standard::{STANDARD, is_included};
+use super::verbatim::is_built_in;
 use super::{Version, is_among};
 use crate::real::Function;
 
@@ -16,6 +18,9 @@ const KEYWORDS_3: &str = "OPENQASM include defcalgrammar def cal defcal gate ext
     readonly mutable qreg qubit creg bool bit int uint float angle complex array void duration \
     stretch inv pow ctrl negctrl durationof delay reset measure barrier true false im";
 
+/// The gate for an idle qubit, and those that lowering leaves as fences if the library lacks them.
+const ALWAYS_NEEDED: [&str; 5] = ["id", "h", "x", "rz", "cx"];
+
 /// The offset of a declaration, and what is wrong with its name.
 pub(super) type Clash = (usize, String);
 
@@ -23,13 +28,14 @@ impl Reader<'_> {
     /// The first clash of a file in `dialect`, whose result needs the gates `defined`.
     pub(super) fn first_clash(
         &self,
-        version: Version,
+        cursor: &Cursor,
         dialect: Dialect,
         defined: &[Arc<Definition>],
     ) -> Option<Clash> {
+        let version = cursor.version;
         let library = || self.gate_set.kinds().map(|kind| self.gate_set.name(kind));
         let is_spelt = |name: &str| {
-            (library().chain(["id"])).any(|own| own == name || dialect.spelling(own) == name)
+            (library().chain(ALWAYS_NEEDED)).any(|own| own == name || dialect.spelling(own) == name)
         };
         let defined = defined.iter().map(|gate| (gate.name.as_str(), gate));
         let defined = rustc_hash::FxHashMap::from_iter(defined);
@@ -58,6 +64,13 @@ impl Reader<'_> {
                 && (is_function || is_among("pi π tau τ euler ℇ", name))
             {
                 format!("`{name}` is built in, and cannot be declared again")
+            } else if version == Version::Three
+                && !matches!(role, Role::Subroutine)
+                && is_built_in(name)
+                && dialect.gates().get(name).is_none()
+                && is_called_before(cursor.clone(), name, offset)
+            {
+                format!("`{name}` is declared after it is called as a built-in function")
             } else if is_needed && (matches!(role, Role::Subroutine) || !is_tolerated) {
                 taken(name)
             } else {
@@ -74,7 +87,7 @@ impl Reader<'_> {
             // An opaque gate cannot be renamed, since its name is all that it has.
             let is_renamed_opaque = matches!(gate.body, Body::Opaque) && gate.name != *name;
             let hides_a_library_gate =
-                gate.origin == Origin::File && STANDARD.get(name).is_none() && is_spelt(name);
+                *name == "gphase" || STANDARD.get(name).is_none() && is_spelt(name);
             let cause = if is_among(keywords, name) {
                 format!("`{name}` is a keyword, and cannot be a gate")
             } else if is_kept && (is_renamed_opaque || hides_a_library_gate) {
@@ -86,4 +99,15 @@ impl Reader<'_> {
         });
         values.chain(gates).min()
     }
+}
+
+/// Whether the file of `cursor` has `name` and a bracket anywhere before `offset`.
+fn is_called_before(mut cursor: Cursor, name: &str, offset: usize) -> bool {
+    cursor.go_back_to(0);
+    while cursor.start() < offset && cursor.peek() != Token::End {
+        if cursor.take() == name && cursor.peek() == Token::OpenRound {
+            return true;
+        }
+    }
+    false
 }

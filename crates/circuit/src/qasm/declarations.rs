@@ -202,13 +202,14 @@ impl<'a> Reader<'a> {
 
     /// Copies a declaration to the top of the result, unless it depends on something that is not there.
     fn hoist(&mut self, cursor: &mut Cursor<'a>, annotations: &str) -> Result<()> {
+        let is_constant = cursor.text() == "const";
         let mut copy = self.copy(cursor)?;
         if copy.needs_its_place {
             copy.statement.prepend(annotations);
             return self.push_fence(cursor, copy.statement);
         }
         if let Some(name) = copy.declared {
-            self.namespace.refine(name, Role::Hoisted);
+            self.namespace.refine(name, Role::Hoisted { is_constant });
         }
         (self.declarations).push(format!("{annotations}{}", copy.statement.text));
         Ok(())

@@ -17,6 +17,8 @@ pub(super) enum Meaning {
     Undeclared,
     /// A parameter, a symbol or a constant.
     Number(Value),
+    /// A constant whose type may round it.
+    Rounded,
     Subroutine,
     /// Something that has no value until the program runs, if then.
     Other,
@@ -212,9 +214,11 @@ fn primary(cursor: &mut Cursor, names: Names) -> Result<Value> {
                 Ok(value)
             }
             Meaning::Undeclared => built_in(cursor, names).map(Value::from),
-            Meaning::Subroutine | Meaning::Other => {
+            // OpenQASM 2 has no variables, so a register cannot be meant.
+            _ if cursor.version == Version::Two => built_in(cursor, names).map(Value::from),
+            Meaning::Rounded | Meaning::Subroutine | Meaning::Other => {
                 let name = cursor.take();
-                Err(cursor.not_flat(format!("`{name}` is not a parameter or a constant")))
+                Err(cursor.not_flat(format!("`{name}` is not a parameter or an exact constant")))
             }
         },
         _ => Err(cursor.unexpected("a number")),

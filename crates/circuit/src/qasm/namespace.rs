@@ -22,7 +22,9 @@ pub(super) enum Role {
     Number(Value),
     Variable,
     /// A variable whose declaration a result has at its top.
-    Hoisted,
+    Hoisted {
+        is_constant: bool,
+    },
     /// A `def` or an `extern`.
     Subroutine,
 }
@@ -45,7 +47,7 @@ pub(super) struct Namespace<'a> {
     pub firm_blocks: u32,
     /// The names declared in a block outside of those, with their offsets.
     loose: Vec<(usize, &'a str)>,
-    /// For each name that any block has declared, how many of the open ones do.
+    /// For each name that any block has declared, or has used as built in, how many of the open ones do.
     local: FxHashMap<&'a str, u32>,
     /// The widest reach that each name of a copied declaration has had, in any scope.
     reach: FxHashMap<&'a str, Reach>,
@@ -67,7 +69,7 @@ impl<'a> Namespace<'a> {
         let name = cursor.text();
         let reach = match role {
             Role::Wires | Role::Number(_) => None,
-            Role::Variable | Role::Hoisted => Some(Reach::Nothing),
+            Role::Variable | Role::Hoisted { .. } => Some(Reach::Nothing),
             Role::Alias | Role::Subroutine => Some(Reach::Everything),
         };
         if let Some(reach) = reach {
@@ -108,9 +110,11 @@ impl<'a> Namespace<'a> {
 
     /// Notes a use of the name at `cursor`. Some readers let a block's variable outlive the block, so
     /// one that is used after it counts as global from then on.
-    pub fn note_use(&mut self, cursor: &Cursor<'a>) {
+    pub fn note_use(&mut self, cursor: &Cursor<'a>, is_built_in: bool) {
         let name = cursor.text();
-        if self.local.get(name) == Some(&0) {
+        if is_built_in {
+            self.local.entry(name).or_default();
+        } else if self.local.get(name) == Some(&0) {
             (self.global.entry(name)).or_insert((Role::Variable, cursor.start()));
         }
     }
@@ -129,6 +133,7 @@ impl<'a> Namespace<'a> {
         match self.role(name) {
             None => Meaning::Undeclared,
             Some(Role::Number(value)) => Meaning::Number(value.clone()),
+            Some(Role::Hoisted { is_constant: true }) => Meaning::Rounded,
             Some(Role::Subroutine) => Meaning::Subroutine,
             Some(_) => Meaning::Other,
         }
@@ -139,7 +144,7 @@ impl<'a> Namespace<'a> {
         self.local.get(name).is_some_and(|&open| open > 0)
     }
 
-    /// Whether any block has declared `name`.
+    /// Whether any block has declared `name`, or used it as built in.
     pub fn has_been_local(&self, name: &str) -> bool {
         self.local.contains_key(name)
     }

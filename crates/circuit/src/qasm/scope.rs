@@ -250,7 +250,7 @@ impl<'a> Scope<'a> {
                     gates.push(gate.clone());
                 }
                 Token::Name if !is_own(word) => match constants(word) {
-                    Meaning::Number(_) => {}
+                    Meaning::Number(_) | Meaning::Rounded => {}
                     Meaning::Undeclared if is_built_in(word) => {}
                     _ => return None,
                 },

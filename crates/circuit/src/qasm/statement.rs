@@ -257,6 +257,7 @@ impl StatementReader<'_, '_> {
         cursor.take();
         cursor.expect(Token::OpenRound, "`(`")?;
         let bits = self.registers.operand(cursor, Holds::Bits, self.symbols)?;
+        refuse_lists(cursor, std::slice::from_ref(&bits))?;
         if !cursor.accept(Token::Equals) {
             return Err(cursor.not_flat("expected `==`"));
         }

@@ -29,12 +29,23 @@ const TYPES: &str = "bit creg qubit qreg bool int uint float angle complex array
 const QUALIFIERS: &str = "const input output readonly mutable extern";
 /// The words that may begin a statement that ends at a semicolon.
 const VERBS: &str = "measure reset barrier delay nop break continue return end";
-const VALUES: &str = "true false pi π tau τ euler ℇ im dt ns us µs μs ms s dim JOB_shotnum \
-    durationof sizeof ceiling floor mod pow popcount rotl rotr real imag sign conj";
+/// The words that may follow a number.
+const UNITS: &str = "im dt ns us µs μs ms s";
+const VALUES: &str = "true false pi π tau τ euler ℇ dim JOB_shotnum";
+/// The functions that no angle can hold.
+const FUNCTIONS: &str =
+    "durationof sizeof ceiling floor mod pow popcount rotl rotr real imag sign conj";
+
+fn is_function(name: &str) -> bool {
+    Function::named(name).is_some() || is_among(FUNCTIONS, name)
+}
 
 /// Whether `name` is a constant, a function, a unit or a type of the language.
 pub(super) fn is_built_in(name: &str) -> bool {
-    Function::named(name).is_some() || is_among(TYPES, name) || is_among(VALUES, name)
+    is_function(name)
+        || [TYPES, UNITS, VALUES]
+            .iter()
+            .any(|words| is_among(words, name))
 }
 
 /// What `name` means if no constant's value is relied on.
@@ -201,14 +212,21 @@ impl<'r, 'a> Copier<'r, 'a> {
             return Err(cursor.refuse(cause));
         } else if word == "end" {
             self.touch_everything();
-        } else if !is_among(VERBS, word) && !self.is_declared(word) && !self.is_foreign_call(cursor)
-        {
+        } else if !is_among(VERBS, word) && !self.is_classical(cursor) {
             return Err(cursor.refuse(format!("unknown gate `{word}`")));
         }
         // A loop's variable may be assigned to, and a subroutine may be called as a gate is.
         let has_qubits = self.namespace.is_subroutine(word) && has_operands(cursor.clone());
         self.pairs.pairs.has_unknown |= self.loops.has(word) || has_qubits;
         self.rest(cursor)
+    }
+
+    /// Whether the name at `cursor` begins an assignment, or a call of a subroutine.
+    fn is_classical(&self, cursor: &Cursor<'a>) -> bool {
+        let name = cursor.text();
+        self.namespace.is_subroutine(name)
+            || self.is_declared(name) && !has_operands(cursor.clone())
+            || self.is_foreign_call(cursor)
     }
 
     /// Quantinuum's files call classical functions that they do not declare.
@@ -479,12 +497,20 @@ impl<'r, 'a> Copier<'r, 'a> {
         if self.namespace.is_subroutine(name) {
             self.place_subroutine(cursor.clone());
         }
-        if !is_built_in(name) && !is_among(VERBS, name) {
-            self.namespace.note_use(cursor);
+        let is_number = |last: char| last.is_ascii_digit() || last == '.';
+        let is_out_of_place = is_function(name) && cursor.peek_second() != Token::OpenRound
+            || is_among(UNITS, name) && !self.copy.text.trim_end().ends_with(is_number);
+        let is_own = self.is_declared(name) || self.namespace.role(name).is_some();
+        if is_out_of_place && !is_own {
+            return Err(cursor.refuse(format!("unknown name `{name}`")));
         }
+        self.namespace.note_use(
+            cursor,
+            is_built_in(name) && !is_out_of_place || is_among(VERBS, name),
+        );
         let role = self.namespace.role(name);
         self.needs_its_place |= !self.namespace.is_local(name)
-            && !matches!(role, None | Some(Role::Number(_) | Role::Hoisted));
+            && !matches!(role, None | Some(Role::Number(_) | Role::Hoisted { .. }));
         if name == "durationof" {
             self.take(cursor)?;
             self.take(cursor)?;

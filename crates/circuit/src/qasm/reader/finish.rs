@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use super::{Cursor, Definition, Dialect, Lowered, Program, Reader, Reading, Result, Version};
+use super::{
+    Cursor, Definition, Dialect, Lowered, Program, Reader, Reading, Result, Token, Version,
+};
 use crate::Circuit;
 use crate::qasm::definition::{Body, Wording};
 use crate::qasm::fences::Fences;
@@ -61,7 +63,7 @@ impl Reader<'_> {
         let [mut statements, standard_statements] = fences.finish(&mut gates, totals);
         if dialect == Dialect::Braket && !self.scope.defines("cx") {
             // Lowering leaves such a fence where the library cannot express `cx`.
-            for statement in statements.iter_mut().filter(|it| it.starts_with("cx ")) {
+            for statement in statements.iter_mut().filter(|it| is_call_of_cx(it)) {
                 statement.replace_range(.."cx".len(), dialect.spelling("cx"));
             }
         }
@@ -81,7 +83,7 @@ impl Reader<'_> {
             pairs,
         };
 
-        let clash = self.first_clash(version, dialect, &own);
+        let clash = self.first_clash(cursor, dialect, &own);
         let mut busy = Vec::from_iter(self.busy.into_iter().filter(|_| dialect == Dialect::Braket));
         busy.sort_unstable();
         gates.shrink_to_fit();
@@ -146,6 +148,11 @@ impl Reader<'_> {
         let standard = Needed::new(version, dialect, Wording::Standard);
         Ok([own, standard.of(fences.named.iter().chain(native()))?])
     }
+}
+
+fn is_call_of_cx(statement: &str) -> bool {
+    let mut cursor = Cursor::new(statement);
+    cursor.accept_word("cx") && matches!(cursor.peek(), Token::Name | Token::HardwareQubit)
 }
 
 /// Whether `gate` is an alias, and the definition that it was written with is among `needed`.
