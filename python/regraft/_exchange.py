@@ -12,6 +12,7 @@ import gc
 import math
 import os
 import re
+import warnings
 from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -22,9 +23,9 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Any, Generic, TypeVar
 
-from regraft._api import Options, check_names, optimize, verify
-from regraft._program import RegraftError
-from regraft._results import CircuitReport
+from regraft._api import CircuitsFailedError, Options, check_names, optimize, verify
+from regraft._program import RegraftError, delete_job
+from regraft._results import CircuitReport, Report
 
 Angle = Any
 """A float, or one of the compiler's own expressions."""
@@ -52,6 +53,26 @@ def pass_options(options: Options) -> Options:
     if not (coupling is None or isinstance(coupling, str | os.PathLike)):
         options["coupling"] = list(coupling)
     return options
+
+
+def _optimize_once(source: Path, out: Path, options: Options) -> CircuitReport:
+    """Optimises a pass's circuit. Its job on a cluster is of no use afterwards, and is deleted."""
+    try:
+        report = optimize(source, out, **options)
+    except CircuitsFailedError as error:
+        _delete_job_of(error.report, options)
+        raise
+    _delete_job_of(report, options)
+    (circuit,) = report.circuits
+    return circuit
+
+
+def _delete_job_of(report: Report, options: Options) -> None:
+    if report.job is not None and (cluster := options.get("cluster")) is not None:
+        try:
+            delete_job(report.job, cluster)
+        except RegraftError as error:
+            warnings.warn(f"job {report.job} is still on the cluster: {error}", stacklevel=1)
 
 
 @contextmanager
@@ -133,7 +154,7 @@ class Exchange(Generic[Operation]):
             source = Path(folder, "circuit.qasm")
             with _collector_paused():
                 source.write_text(self._text(lines), encoding="utf-8")
-            (report,) = optimize(source, Path(folder, "out"), **options).circuits
+            report = _optimize_once(source, Path(folder, "out"), options)
             verdict = checker.submit(
                 verify,
                 source,

@@ -32,6 +32,19 @@ def program() -> Path:
 
 def run(command: str, paths: Sequence[StrPath], flags: Mapping[str, object]) -> Json:
     """Runs a command with `--json` and returns what it prints. Flags that are None are left out."""
+    answer: Json = json.loads(_call([command, "--json"], paths, flags, _ANSWERED))
+    return answer
+
+
+def delete_job(job: str, cluster: StrPath) -> None:
+    """Deletes a job and its circuits from every node."""
+    _call(["cluster", "delete"], [job], {"cluster": cluster}, (0,))
+
+
+def _call(
+    command: list[str], paths: Sequence[StrPath], flags: Mapping[str, object], codes: Sequence[int]
+) -> str:
+    """What a command prints, if it ends with one of `codes`."""
     options = [
         f"--{name}={os.fspath(value) if isinstance(value, os.PathLike) else value}"
         for name, value in flags.items()
@@ -39,7 +52,7 @@ def run(command: str, paths: Sequence[StrPath], flags: Mapping[str, object]) -> 
     ]
     try:
         process = subprocess.Popen(
-            [program(), command, "--json", *options, "--", *paths],
+            [program(), *command, *options, "--", *paths],
             stdin=subprocess.DEVNULL,
             stdout=subprocess.PIPE,
             stderr=subprocess.PIPE,
@@ -55,8 +68,7 @@ def run(command: str, paths: Sequence[StrPath], flags: Mapping[str, object]) -> 
             process.terminate()
             process.communicate()
             raise
-    if process.returncode not in _ANSWERED or not printed:
+    if process.returncode not in codes or (process.returncode and not printed):
         cause = complaint.strip().removeprefix("error: ")
         raise RegraftError(cause or f"the program ended with status {process.returncode}")
-    answer: Json = json.loads(printed)
-    return answer
+    return printed

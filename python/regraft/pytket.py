@@ -1,6 +1,8 @@
 """A compiler pass for pytket."""
 
+import math
 from collections.abc import Iterable, Iterator, Sequence
+from fractions import Fraction
 from functools import cache, partial
 from itertools import starmap
 from typing import Unpack
@@ -19,6 +21,9 @@ _Command = tuple[Op, Sequence[UnitID], str | None]
 
 # From this many wires on, walking the graph is quicker than pytket's list of commands.
 _WIDE = 200
+
+# A number with a numerator below this is meant as a binary fraction, and any other as a decimal.
+_SHORT_NUMERATOR = 4096
 
 # What pytket's architectures call their qubits.
 _DEVICE_REGISTERS = {"node", "gridNode", "ringNode"}
@@ -106,10 +111,21 @@ def _head(exchange: Exchange[_Command], kind: OpType, *angles: Angle) -> str:
 def _as_linear(angle: Angle) -> tuple[float, list[tuple[float, Angle]]]:
     """The constant of `angle`, and its other terms with their numeric factors."""
     if not isinstance(angle, Expr):
-        return float(angle), []
+        return _signed(float(angle)), []
     constant, terms = angle.as_coeff_add(*angle.free_symbols)
     factored = (term.as_coeff_Mul() for term in terms)
-    return float(constant), [(float(factor), rest) for factor, rest in factored]
+    return _signed(float(constant)), [(float(factor), rest) for factor, rest in factored]
+
+
+def _signed(half_turns: float) -> float:
+    """The same angle from -2 to 2. pytket holds -a as the rounded 4 - a, so `a` is rounded alike,
+    by under 5e-16, and the two cancel exactly."""
+    if not math.isfinite(half_turns):
+        return half_turns
+    signed = math.remainder(half_turns, 4)
+    opposite = 4 - abs(signed)
+    is_dyadic = (4 - opposite).as_integer_ratio()[0] < _SHORT_NUMERATOR
+    return math.copysign(4 - (opposite if is_dyadic else Fraction(repr(opposite))), signed)
 
 
 def _total(terms: list[Angle]) -> Angle:

@@ -98,7 +98,7 @@ def test_a_missing_program_is_a_regraft_error(chain: Path, monkeypatch: pytest.M
         regraft.optimize(chain, chain.parent / "out")
 
 
-def test_both_passes_run_on_a_cluster(cluster: Path) -> None:
+def test_both_passes_run_on_a_cluster_and_leave_no_job(cluster: Path) -> None:
     circuit = QuantumCircuit(2)
     circuit.rzz(0.25, 0, 1)
     circuit.rzz(0.5, 0, 1)
@@ -110,3 +110,5 @@ def test_both_passes_run_on_a_cluster(cluster: Path) -> None:
     pytket.RegraftPass(time=5, cluster=cluster).apply(other)
     assert other.n_2qb_gates() == 2
     np.testing.assert_allclose(other.get_unitary(), unitary, atol=1e-10)
+    status = [str(program()), "status", "--json", f"--cluster={cluster}"]
+    assert b"circuit.qasm" not in subprocess.run(status, check=True, capture_output=True).stdout

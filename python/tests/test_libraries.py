@@ -108,3 +108,13 @@ def test_an_angle_that_is_no_number_is_named(angle: float) -> None:
     circuit.rz(angle, 0)
     with pytest.raises(RegraftError, match=f"the angle {angle}"):
         qiskit.RegraftPass(tries=100)(circuit)
+
+
+def test_a_pytket_circuit_cancels_against_its_inverse() -> None:
+    """pytket holds the angle -a as the rounded 4 - a."""
+    circuit, rng = Circuit(2), np.random.default_rng(1)
+    for first, second in [*rng.uniform(-4, 4, (20, 2)), (0.3, 2**-30)]:
+        circuit.CX(0, 1).Rz(first, 1).Rx(second, 0)
+    circuit.append(circuit.dagger())
+    pytket.RegraftPass(tries=10_000).apply(circuit)
+    assert circuit.n_gates == 0
