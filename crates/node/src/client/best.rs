@@ -6,7 +6,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use regraft_diff::Rank;
-use regraft_store::{Best, BestRead, Closure, Record, Refusal, Request, better};
+use regraft_store::{Best, BestRead, Closure, Record, Refusal, Request, Response, better};
 
 use super::Client;
 use crate::{Error, GroupSpec};
@@ -97,7 +97,7 @@ impl Client {
         is_enough: impl Fn(&BestRead) -> bool,
     ) -> Result<BestRead, Error> {
         let mut read = BestRead::new(group.replicas.len(), seen);
-        let mut heard = Err(Error::wrong_answer());
+        let (mut heard, mut shown) = (Err(Error::wrong_answer()), Vec::new());
         let ask =
             |(seat, node)| async move { (seat, self.ask(node, group.id, Request::Best).await) };
         let mut answers: FuturesUnordered<_> = group.seats().map(ask).collect();
@@ -106,9 +106,18 @@ impl Client {
         {
             if let Ok(response) = &response {
                 read.take(seat, response);
+                if let Response::Best(answer) | Response::ClosingBest { answer, .. } = response {
+                    shown.push((seat.index(), answer.best));
+                }
             }
             heard = heard.or(response.map(drop));
         }
+        // The way to the best is asked for next, and a replica whose disk has stalled would sit on that.
+        let has_best = |(seat, best)| (best == read.best().rank).then_some(seat);
+        self.favour_one_of(
+            group,
+            &Vec::from_iter(shown.into_iter().filter_map(has_best)),
+        );
         let heard = heard.map_err(|error| error.blaming(self.absent(group)));
         heard.map(|()| read)
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use regraft_store::{Refusal, Request, Response, Wire, quorum};
+use regraft_store::{Record, Refusal, Request, Response, Wire, quorum};
 use tokio::time::{sleep, timeout};
 
 use super::{Client, store_response};
@@ -20,6 +20,9 @@ use crate::{Error, GroupSpec, NodeName};
 /// The share of the client's patience for which a node that answers pings may sit on a request
 /// before the next is asked as well. Any sooner, and an overloaded group gets everything twice.
 const HEDGE_SHARE: u32 = 3;
+/// A request that is small both ways costs little twice, and its node may be waiting for a disk.
+const SMALL_HEDGE: Duration = Duration::from_millis(500);
+const SMALL_NOTE_BYTES: usize = 64 << 10;
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LAST_PAUSE: Duration = Duration::from_millis(500);
 const MAX_FAVOURITES: usize = 4096;
@@ -43,6 +46,18 @@ struct Errand<'a> {
     group: &'a GroupSpec,
     call: Call,
     encoded: OnceLock<Bytes>,
+}
+
+impl Errand<'_> {
+    fn is_small(&self) -> bool {
+        match &self.call {
+            Call::Store(_, Request::Root) => true,
+            Call::Store(_, Request::Save(batch)) => {
+                matches!(&batch.records[..], [Record::Note(note)] if note.len() <= SMALL_NOTE_BYTES)
+            }
+            _ => false,
+        }
+    }
 }
 
 impl Client {
@@ -97,7 +112,7 @@ impl Client {
                 .extend(next.map(|seat| async move { (seat, self.attempt(errand, seat).await) }));
             let stalled = async {
                 match next {
-                    Some(seat) => self.stalls(&group.replicas[seat]).await,
+                    Some(seat) => self.stalls(&group.replicas[seat], errand).await,
                     None => std::future::pending().await,
                 }
             };
@@ -144,8 +159,13 @@ impl Client {
     }
 
     /// Waits until it is worth asking another node than `node`.
-    async fn stalls(&self, node: &NodeName) {
-        let hedge = self.patience / HEDGE_SHARE;
+    async fn stalls(&self, node: &NodeName, errand: &Errand<'_>) {
+        let longest = if errand.is_small() {
+            SMALL_HEDGE
+        } else {
+            Duration::MAX
+        };
+        let hedge = longest.min(self.patience / HEDGE_SHARE);
         match self
             .shared
             .network
@@ -183,6 +203,17 @@ impl Client {
             self.set_favourite(group, first % size.max(1));
         }
         seats
+    }
+
+    /// Turns to one of `seats`, unless the favourite is among them.
+    pub(super) fn favour_one_of(&self, group: &GroupSpec, seats: &[usize]) {
+        let favourite = self.shared.favourites.lock().get(&group.id).copied();
+        // The first seat also extracts, so it has the least time to spare.
+        if let Some(&seat) = seats.iter().find(|&&seat| seat > 0).or(seats.first())
+            && favourite.is_none_or(|favourite| !seats.contains(&favourite))
+        {
+            self.set_favourite(group, seat);
+        }
     }
 
     pub(super) fn set_favourite(&self, group: &GroupSpec, seat: usize) {

@@ -16,7 +16,7 @@ use crate::{Error, GroupSpec, NodeName};
 
 /// How often one who waits for the catalogue asks whether another replica has more. A large cluster
 /// adds this much for each node.
-const DOUBT_GAP: Duration = Duration::from_secs(2);
+const DOUBT_GAP: Duration = Duration::from_secs(1);
 const DOUBT_GAP_PER_NODE: Duration = Duration::from_millis(10);
 
 type Ask = fn(Option<Cursor>) -> Request;
@@ -95,7 +95,8 @@ impl Client {
     }
 
     /// Waits for a replica of the catalogue that has long had more notes than this client knows. The
-    /// one that is being followed may answer, and yet be cut off from its peers.
+    /// one that is being followed may answer, and yet be cut off from its peers or
+    /// wait for its disk.
     async fn replica_ahead(&self) -> usize {
         let Some(nodes) = self.cluster().map(|cluster| cluster.members().len()) else {
             return std::future::pending().await;
@@ -104,19 +105,27 @@ impl Client {
             &self.catalogue_spec(),
             DOUBT_GAP + DOUBT_GAP_PER_NODE * nodes as u32,
         );
-        let (client, mut seat) = (
-            self.with_patience(gap),
-            rand::random_range(..spec.replicas.len()),
-        );
-        let mut held = 0;
+        let (client, mut most) = (self.with_patience(gap / 2), (0, 0));
         loop {
-            sleep(gap).await;
-            if held > self.shared.catalogue.borrow().entries() as u64 {
-                return seat;
+            sleep(gap / 2).await;
+            if most.0 > self.shared.catalogue.borrow().entries() as u64 {
+                return most.1;
             }
-            seat = (seat + 1) % spec.replicas.len();
-            let status = client.group_status(&spec.replicas[seat], spec.id).await;
-            held = status.map_or(0, |status| status.stats.notes);
+            sleep(gap / 2).await;
+            let statuses = join_all(
+                spec.replicas
+                    .iter()
+                    .map(|node| client.group_status(node, spec.id)),
+            )
+            .await;
+            let held = statuses
+                .iter()
+                .map(|status| status.as_ref().map_or(0, |it| it.stats.notes));
+            // Those who turn away spread over the others.
+            let best = held
+                .zip(0..)
+                .max_by_key(|&(notes, _)| (notes, rand::random::<u32>()));
+            most = best.unwrap_or_default();
         }
     }
 
