@@ -8,6 +8,7 @@
 mod best;
 mod coordinator;
 mod errands;
+mod feed;
 mod finale;
 mod home;
 mod plan;
@@ -21,11 +22,12 @@ pub use best::{BestReader, CircuitBest, Freshness, UNSEARCHED_JOB};
 #[cfg(test)]
 pub(crate) use coordinator::{Coordinator, Errand, Report};
 pub(crate) use errands::{Site, coordinate};
+pub(crate) use feed::{Course, JobFeed};
 pub(crate) use finale::{End, Ender, Finale};
 pub(crate) use home::{pack_home, rejoin};
 pub(crate) use plan::{Demand, Plan};
 pub(crate) use recut::{Base, Outcome, Recut};
 pub(crate) use rescue::{ROLL_CALL_GAP, is_out_of_reach};
 pub use round::{Round, Rounds, is_region};
-pub(crate) use round::{RoundFeed, RoundId, Span};
+pub(crate) use round::{RoundId, Span};
 pub(crate) use service::RegionService;

@@ -24,7 +24,7 @@ use super::timetable::Timetable;
 use super::track::{Following, Track};
 use crate::blocking::in_background;
 use crate::regions::{
-    Base, Ender, Freshness, Outcome, Recut, Round, RoundFeed, RoundId, Site, coordinate,
+    Base, Course, Ender, Freshness, Outcome, Recut, Round, RoundId, Site, coordinate,
 };
 
 /// What an interrupted job still spends on the latest selection.
@@ -170,8 +170,6 @@ enum Turn {
     Interrupted,
     NewRound,
     Dismissed(Dismissal),
-    /// Nodes have given it a first round.
-    Moved,
     /// Some region is out of reach.
     Lost,
 }
@@ -186,8 +184,6 @@ pub(super) struct Pursuit<'a> {
     pub home: Base,
     pub search_end: Instant,
     pub known: KnownRoots,
-    /// Whether the circuit has rounds.
-    pub is_cut: bool,
 }
 
 impl Pursuit<'_> {
@@ -196,25 +192,24 @@ impl Pursuit<'_> {
         let (standing, timetable) = (self.following.standing.clone(), self.timetable);
         let ticket = self.following.ticket.clone();
         let home = self.following.subject.whole().spec().clone();
-        let (mut feed, mut helpers) = (RoundFeed::new(&self.site.job, home.id), JoinSet::new());
+        let mut helpers = JoinSet::new();
         let mut ending = Ending::default();
         if self.site.local.is_some() {
             ending.freshness = Freshness::UNSHARED;
         }
         let mut turning = Duration::ZERO;
         loop {
-            if self.is_cut && helpers.is_empty() {
+            if helpers.is_empty() && self.site.feed.course(home.id).rounds.current().is_some() {
                 let (site, seniors) = (self.site.clone(), home.replicas.len());
                 if site.local.is_none() {
-                    let feed = RoundFeed::new(&site.job, home.id);
-                    helpers.spawn(close_left_groups(site.client.clone(), feed, home.clone()));
+                    helpers.spawn(close_left_groups(site.clone(), home.clone()));
                 }
                 helpers.spawn(coordinate(site, home.clone(), seniors));
             }
             let began = Instant::now();
             let caught_up = tokio::select! {
                 biased;
-                caught_up = self.catch_up(&mut feed, &home) => caught_up,
+                caught_up = self.catch_up(&home) => caught_up,
                 () = timetable.cutoff_of(&ticket) => return ending,
                 () = standing.interruption() => return ending,
             };
@@ -223,17 +218,15 @@ impl Pursuit<'_> {
                 tracing::warn!("cannot follow {}: {cause:#}", self.following.subject.name);
             }
             let line = self.following.subject.line();
-            let (turn, tracks) = self.follow(&line, &mut feed, caught_up.is_ok()).await;
+            let (turn, tracks) = self.follow((&line, &home), caught_up.is_ok()).await;
             ending.is_searched |= tracks.iter().any(|track| track.is_searched);
             ending.symptom = tracks.iter().find_map(|track| track.symptom.clone());
             match turn {
                 Turn::NewRound => {}
-                Turn::Moved => self.is_cut = true,
                 Turn::Dismissed(dismissal) => self.search_end = dismissal.search_end,
                 Turn::Lost => {
                     let lost = |track: &Track| track.is_lost.then(|| track.region.spec().id);
                     let lost: Vec<_> = tracks.iter().filter_map(lost).collect();
-                    self.is_cut = true;
                     tokio::select! {
                         _tried_again = timeout(MOVING, self.move_on(&line, &lost)) => {}
                         () = timetable.cutoff_of(&ticket) => {}
@@ -245,7 +238,7 @@ impl Pursuit<'_> {
                     let is_last = line.round.as_ref().is_none_or(|(_, it)| it.is_last());
                     ending.exhausted = is_last && tracks.iter().all(|track| track.exhausted);
                     if self.site.local.is_none() {
-                        ending.freshness = self.conclude(&home, &feed, turning).await;
+                        ending.freshness = self.conclude(&home, turning).await;
                     }
                     return ending;
                 }
@@ -263,12 +256,13 @@ impl Pursuit<'_> {
     }
 
     /// Makes the result final, if there is time. Following the rounds has taken so much `turning`.
-    async fn conclude(&self, home: &GroupSpec, feed: &RoundFeed, turning: Duration) -> Freshness {
+    async fn conclude(&self, home: &GroupSpec, turning: Duration) -> Freshness {
         let Following {
             ticket, standing, ..
         } = &self.following;
         let is_announced = ticket.dismissal.get().is_some_and(|it| it.is_announced);
         let end = self.ender.end(home.id, is_announced);
+        let rounds = self.site.feed.course(home.id).rounds;
         let turn_by = (self.cutoff().checked_sub(2 * turning)).unwrap_or_else(Instant::now);
         let interrupted = async {
             standing.interruption().await;
@@ -278,7 +272,7 @@ impl Pursuit<'_> {
         tokio::select! {
             biased;
             () = self.timetable.cutoff_of(ticket) => {}
-            freshness = self.following.conclude((home, &feed.rounds), end, turn_by) => return freshness,
+            freshness = self.following.conclude((home, &rounds), end, turn_by) => return freshness,
             () = interrupted => {}
             () = sleep(early.unwrap_or_default()), if early.is_some() => {}
         }
@@ -286,13 +280,10 @@ impl Pursuit<'_> {
     }
 
     /// Brings the subject to the current round.
-    async fn catch_up(&mut self, feed: &mut RoundFeed, home: &GroupSpec) -> anyhow::Result<()> {
-        if self.is_cut {
-            feed.read(&self.site.client.catalogue().borrow());
-        }
-        if let Some(current) = feed.rounds.current_id() {
-            let path = feed
-                .rounds
+    async fn catch_up(&mut self, home: &GroupSpec) -> anyhow::Result<()> {
+        let rounds = self.site.feed.course(home.id).rounds;
+        if let Some(current) = rounds.current_id() {
+            let path = rounds
                 .path(current)
                 .context("a round's parent is unknown")?;
             self.following.advance(home, &path, &self.known).await?;
@@ -304,8 +295,7 @@ impl Pursuit<'_> {
     /// Runs a track for each region of `line`, until there is reason to stop them all.
     async fn follow(
         &self,
-        line: &Line,
-        feed: &mut RoundFeed,
+        (line, home): (&Line, &GroupSpec),
         is_current: bool,
     ) -> (Turn, Vec<Track>) {
         let (stop, mut running) = (watch::Sender::new(None), JoinSet::new());
@@ -320,21 +310,13 @@ impl Pursuit<'_> {
             let track = Track::new(self.following.clone(), region.clone());
             running.spawn(track.run(times, self.timetable.poll(), stop.subscribe()));
         }
-        let mut catalogue = self.site.client.catalogue();
+        let mut news = self.site.feed.watch(home.id);
         let new_round = async {
             if !is_current {
                 return sleep(RETRY).await;
             }
-            if !self.is_cut {
-                return std::future::pending().await;
-            }
-            loop {
-                feed.read(&catalogue.borrow_and_update());
-                if feed.rounds.current_id() != line.round_id() {
-                    return;
-                }
-                let _never_closed = catalogue.changed().await;
-            }
+            let is_new = |it: &Course| it.rounds.current_id() != line.round_id();
+            let _never_closed = news.wait_for(is_new).await;
         };
         let mut tracks: Vec<Track> = Vec::new();
         let all_ended = async {
@@ -364,7 +346,6 @@ impl Pursuit<'_> {
         let turn = tokio::select! {
             biased;
             () = self.timetable.cutoff_of(ticket) => Turn::End,
-            _ = ticket.has_moved.wait(), if !self.is_cut => Turn::Moved,
             dismissal = dismissed => Turn::Dismissed(dismissal),
             () = self.following.standing.interruption() => Turn::Interrupted,
             turn = all_ended => turn,

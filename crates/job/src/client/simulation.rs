@@ -1,6 +1,6 @@
 //! A seeded simulation of rounds. Coordinators are killed between any two saves, run side by side on
 //! old views of the catalogue, and get old or no answers from regions, while workers go on saving
-//! in any region. The store, the client and `fetch` are the real ones.
+//! in any region, and after the client's end. The store, the client and `fetch` are the real ones.
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
@@ -25,7 +25,8 @@ use super::track::{Following, Track};
 use super::{Standing, fetch};
 use crate::announcement::{Entry, Part};
 use crate::regions::{
-    Base, BestReader, Coordinator, Demand, Errand, Outcome, Plan, Report, Rounds, Site,
+    Base, BestReader, Coordinator, Demand, Ender, Errand, JobFeed, Outcome, Plan, Report, Rounds,
+    Site,
 };
 use crate::report::StopReason;
 
@@ -47,6 +48,8 @@ struct World {
     home: GroupSpec,
     /// By their names and the order of their founding, since IDs are not seeded.
     groups: BTreeMap<(String, usize), Group>,
+    /// Whether the client has its result. Workers then keep to the groups of announced rounds.
+    has_ended: bool,
     rng: StdRng,
 }
 
@@ -89,8 +92,15 @@ impl World {
 
     /// Cancels one more pair in some region, mostly on top of its latest selection.
     async fn search(&mut self) {
-        let (rng, library) = (&mut self.rng, &self.site.library);
-        let group = self.groups.values_mut().choose(rng).unwrap();
+        let rounds = self.rounds();
+        let (rng, library, listed) = (&mut self.rng, &self.site.library, rounds.groups(&self.home));
+        let is_known = |it: &&mut Group| !self.has_ended || listed.contains(&&it.spec);
+        let group = self
+            .groups
+            .values_mut()
+            .filter(is_known)
+            .choose(rng)
+            .unwrap();
         let parent = match rng.random_bool(0.8) {
             true => group.selections.last(),
             false => group.selections.choose(rng),
@@ -121,7 +131,9 @@ impl World {
         let mut batches = Batch::of_diffs(&[placed], |_| false);
         batches.push(Record::from(selection.clone()).into());
         for batch in batches {
-            self.site.client.save(&group.spec, batch).await.unwrap();
+            if let Err(cause) = self.site.client.save(&group.spec, batch).await {
+                return assert!(self.has_ended, "{cause}");
+            }
         }
         group.selections.push((selection, gone));
     }
@@ -170,7 +182,16 @@ impl World {
                 self.add(name, spec.clone(), root);
                 coordinator.report(Report::Founded(place, spec));
             }
-            Errand::Announce(round) => self.site.announce(*round).await.unwrap(),
+            // Two coordinators may both have looked before either announces.
+            Errand::Announce(round) if !self.has_ended && self.rng.random_bool(0.8) => {
+                self.site.announce(*round).await.unwrap();
+            }
+            Errand::Announce(round) => {
+                let (before, number) = (self.rounds().current().unwrap().clone(), round.number());
+                self.site.propose(*round).await.unwrap();
+                let is_late = self.has_ended || number <= before.number();
+                assert_eq!(self.rounds().current_id() == Some(before.id()), is_late);
+            }
         }
     }
 }
@@ -190,6 +211,7 @@ async fn run(seed: u64) -> usize {
     let site = Site {
         client: client.clone(),
         job: "job".into(),
+        feed: JobFeed::new(&client, "job"),
         library: library.clone(),
         coupling: None,
         local: None,
@@ -225,6 +247,7 @@ async fn run(seed: u64) -> usize {
         site,
         home,
         groups: BTreeMap::new(),
+        has_ended: false,
         rng,
     };
     for entry in &world.rounds().current().unwrap().part.circuits {
@@ -244,7 +267,14 @@ async fn run(seed: u64) -> usize {
 
     let newcomer = || Actor(Coordinator::new(library.clone()), Vec::new());
     let (mut actors, mut saved, mut checked) = ([newcomer(), newcomer()], cost, cost);
-    for step in 0..STEPS {
+    let mut watch = BestReader::new(&client, &world.home, Duration::MAX);
+    // Every other client ends in the middle, as at Ctrl-C.
+    let steps = if seed.is_multiple_of(2) {
+        STEPS
+    } else {
+        STEPS / 2
+    };
+    for step in 0..steps {
         match world.rng.random_range(0..100) {
             ..3 => actors[world.rng.random_range(0..2)] = newcomer(),
             3..8 => {
@@ -273,16 +303,19 @@ async fn run(seed: u64) -> usize {
             .await
             .cost
             .unwrap();
+        assert_eq!(watch.read().await.cost, Some(best), "seed {seed}");
         let is_monotone = best <= saved && subject.cost() <= checked;
         (saved, checked) = (best, subject.cost());
         assert!(is_monotone && saved <= checked, "seed {seed}, step {step}");
     }
-    let mut survivor = newcomer();
-    for _ in 0..20 {
-        world.act(&mut survivor, END_MS - 1, false).await;
+    if steps == STEPS {
+        let mut survivor = newcomer();
+        for _ in 0..20 {
+            world.act(&mut survivor, END_MS - 1, false).await;
+        }
+        assert!(world.rounds().current().unwrap().is_last(), "seed {seed}");
     }
     let rounds = world.rounds();
-    assert!(rounds.current().unwrap().is_last(), "seed {seed}");
 
     let verified_cost = || {
         let [circuit, proof] =
@@ -292,14 +325,40 @@ async fn run(seed: u64) -> usize {
             .unwrap()
             .after
     };
-    (subject.publish(subject.stage().unwrap(), StopReason::Deadline, false)).unwrap();
+    subject.checkpoint().unwrap();
     assert_eq!(verified_cost(), checked, "seed {seed}");
+
+    let job = ("job".into(), world.site.feed.clone());
+    let (ender, ending) = Ender::new(client.clone(), job, Duration::default);
+    tokio::spawn(ending);
+    let (end, turn_by) = (
+        ender.end(world.home.id, false),
+        Instant::now() + Duration::from_secs(3_600),
+    );
+    let freshness = following
+        .conclude((&world.home, &rounds), end, turn_by)
+        .await;
+    assert!(!freshness.is_stale(), "seed {seed}");
+    (subject.publish(subject.stage().unwrap(), StopReason::Deadline, false)).unwrap();
+    assert_eq!(verified_cost(), saved, "seed {seed}");
+    world.has_ended = true;
+    for step in steps..steps + STEPS / 2 {
+        world.search().await;
+        let actor = &mut actors[step as usize % 2];
+        world.act(actor, step * END_MS / STEPS, true).await;
+    }
     let fetched = fetch(&client, "job", folder.path(), true).await.unwrap();
     assert!(
         fetched.failures.is_empty() && !fetched.circuits[0].stale,
         "seed {seed}"
     );
     assert!(verified_cost() == saved && saved < cost, "seed {seed}");
+    client.delete_job("job").await.unwrap();
+    let last = watch.read().await;
+    assert!(
+        last.cost == Some(saved) && last.freshness().is_stale(),
+        "seed {seed}"
+    );
     host.shut_down();
     rounds.iter().count() - rounds.current().unwrap().number() as usize
 }

@@ -29,7 +29,7 @@ use super::track::Following;
 use crate::announcement::{Announcement, Entry, Part};
 use crate::blocking::{in_background, work_on};
 use crate::protocol::Tally;
-use crate::regions::{Base, Demand, Ender, Freshness, Plan, Site};
+use crate::regions::{Base, Demand, Ender, Freshness, JobFeed, Plan, Site};
 use crate::report::{Report, Sample, StopReason};
 
 /// How long a cluster has to show that it is there.
@@ -63,6 +63,7 @@ struct Job {
     id: String,
     timetable: Timetable,
     closing: Closing,
+    feed: Arc<JobFeed>,
     ender: Ender,
     /// Every field but `until_ms` and `circuits`.
     part: Part,
@@ -108,7 +109,8 @@ pub(super) async fn run(
     };
     let counted = standing.clone();
     let gap = move || MAX_END_GAP.min(NOTE_GAP_PER_CIRCUIT * counted.circuits().1 as u32);
-    let (ender, ending) = Ender::new(client.clone(), id.clone(), gap);
+    let feed = JobFeed::new(&client, &id);
+    let (ender, ending) = Ender::new(client.clone(), (id.clone(), feed.clone()), gap);
     let job = Arc::new(Job {
         session: session.clone(),
         client,
@@ -124,6 +126,7 @@ pub(super) async fn run(
         )
         .with_results(staying, session.desk.sync_time, session.desk.syncs_at_once)
         .with_spelling(session.options.library.is_lowered_for_search()),
+        feed,
         ender,
         closing: Closing::new(inputs.len(), staying),
         part: Part {
@@ -418,6 +421,7 @@ impl Job {
         let site = Site {
             client: self.client.clone(),
             job: self.id.as_str().into(),
+            feed: self.feed.clone(),
             library: session.options.library.clone(),
             coupling: original.coupling.clone(),
             local: self.local.clone(),
@@ -443,7 +447,6 @@ impl Job {
             Plan::new(demand, now_ms, job_ms(search_end)),
             KnownRoots::new(),
         );
-        let is_cut = plan.is_some();
         if let Some(plan) = plan {
             let home = Base::Home(entry.clone(), self.part.clone(), plan);
             entry.spec = submission.cut(home, now_ms, &mut known).await?;
@@ -470,7 +473,6 @@ impl Job {
             home: Base::Home(entry, self.part.clone(), plan),
             search_end,
             known,
-            is_cut,
         })
     }
 
@@ -538,10 +540,9 @@ impl Job {
             return;
         }
         let (client, standing) = (&self.client, &self.session.standing);
-        let moved = |group| _ = self.closing.find(group).map(|it| it.has_moved.set(()));
         tokio::select! {
             () = tell_time(client, &self.id, standing.started(), time) => {}
-            () = follow_job(client, &self.id, moved) => standing.halt(Error::Deleted.to_string()),
+            () = follow_job(client, &self.id) => standing.halt(Error::Deleted.to_string()),
         }
     }
 

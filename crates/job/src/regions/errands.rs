@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout, timeout_at};
 
 use super::coordinator::{Coordinator, Errand, Report};
 use super::service::ask_outcome;
-use super::{Outcome, Round, RoundFeed};
+use super::{JobFeed, Outcome, Round};
 use crate::announcement::{Announcement, Entry};
 use crate::blocking::work_on;
 use crate::link::StewardLink;
@@ -50,6 +50,7 @@ static TRANSFERS: Semaphore = Semaphore::const_new(32);
 pub(crate) struct Site {
     pub client: Client,
     pub job: Arc<str>,
+    pub feed: Arc<JobFeed>,
     pub library: Arc<Library>,
     pub coupling: Option<Arc<Coupling>>,
     /// The cache of the replicas, if they are in this process.
@@ -108,10 +109,9 @@ impl Site {
         self.save_note(name, Announcement::Founded(home, groups))
             .await?;
         insist("read the catalogue", || self.client.read_catalogue()).await?;
-        let mut feed = RoundFeed::new(&self.job, home);
-        feed.read(&self.client.catalogue().borrow());
-        let is_late = (feed.rounds.current()).is_some_and(|it| it.number >= round.number);
-        match feed.is_closed || is_late {
+        let course = self.feed.course(home);
+        let is_late = (course.rounds.current()).is_some_and(|it| it.number >= round.number);
+        match course.has_ended || is_late {
             true => Ok(()),
             false => self.announce(round).await,
         }
@@ -244,17 +244,17 @@ async fn experience(link: &StewardLink) -> Option<Experience> {
 /// Coordinates the circuit whose own group is `home` until its last round, after the coordinators of
 /// that group's first `seniors` nodes. Something else must keep the client's catalogue up to date.
 pub(crate) async fn coordinate(site: Site, home: GroupSpec, seniors: usize) {
-    let (mut catalogue, mut errands) = (site.client.catalogue(), JoinSet::new());
-    let mut feed = RoundFeed::new(&site.job, home.id);
+    let (feed, mut errands) = (&site.feed, JoinSet::new());
+    let mut news = feed.watch(home.id);
     let mut coordinator = Coordinator::new(site.library.clone());
     loop {
-        feed.read(&catalogue.borrow_and_update());
-        if coordinator.hear(&feed.rounds) {
+        let course = news.borrow_and_update().clone();
+        if coordinator.hear(&course.rounds) {
             errands = JoinSet::new();
         }
         let is_over =
             |round: &Arc<Round>| round.is_last() || feed.clock.now_ms() >= round.plan.end_ms();
-        if feed.is_closed || feed.rounds.current().is_some_and(is_over) {
+        if course.has_ended || course.rounds.current().is_some_and(is_over) {
             return;
         }
         let alive = match coordinator.due_ms(0) {
@@ -269,8 +269,9 @@ pub(crate) async fn coordinate(site: Site, home: GroupSpec, seniors: usize) {
         let due_ms = coordinator.due_ms(0).unwrap_or(0);
         let wait = due_ms.checked_sub(feed.clock.now_ms());
         tokio::select! {
-            _ = catalogue.changed() => {}
-            () = sleep(wait.map_or(PROBE, Duration::from_millis)) => {}
+            _ = news.changed() => {}
+            // A reading may bring the clock forward.
+            () = sleep(wait.map_or(PROBE, Duration::from_millis).min(PROBE)) => {}
             Some(done) = errands.join_next() => match done {
                 Ok(report) => report.into_iter().for_each(|it| coordinator.report(it)),
                 Err(cause) => return tracing::error!(%cause, "a coordinator gives up"),

@@ -5,6 +5,7 @@
 //! round is never announced, or the client knows its groups. It then closes every group.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -15,7 +16,7 @@ use regraft_store::{GroupId, Wire};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
 
-use super::{CircuitBest, Freshness, Rounds};
+use super::{CircuitBest, Course, Freshness, JobFeed, Rounds};
 use crate::announcement::Announcement;
 
 /// The most circuits that one note ends.
@@ -23,11 +24,12 @@ const MAX_ENDS: usize = 8_192;
 const RETRY: Duration = Duration::from_millis(100);
 
 /// Evidence that a circuit will never be searched in other groups than these.
-#[derive(Default)]
-pub(crate) struct End {
-    pub rounds: Rounds,
-    /// The groups of rounds that were about to be announced.
-    founded: Vec<GroupSpec>,
+pub(crate) struct End(Course);
+
+impl End {
+    pub fn rounds(&self) -> &Rounds {
+        &self.0.rounds
+    }
 }
 
 struct Wish {
@@ -43,12 +45,12 @@ impl Ender {
     /// Also returns the work, which must be run. It takes a `pause` after each note.
     pub fn new(
         client: Client,
-        job: String,
+        (job, feed): (String, Arc<JobFeed>),
         pause: impl Fn() -> Duration,
     ) -> (Self, impl Future<Output = ()>) {
         let (sender, mut wishes) = mpsc::unbounded_channel::<Wish>();
         let work = async move {
-            let (mut waiting, mut ends, mut read) = (Vec::new(), HashMap::new(), 0);
+            let mut waiting = Vec::new();
             while wishes.recv_many(&mut waiting, MAX_ENDS).await > 0 {
                 let unannounced = waiting.iter().filter(|wish| !wish.is_announced);
                 let homes = Vec::from_iter(unannounced.map(|wish| wish.home));
@@ -59,12 +61,13 @@ impl Ender {
                     }
                     client.read_catalogue().await
                 };
-                if fence.await.is_ok() && take_news(&client, &job, &mut read, &mut ends) {
-                    for Wish { home, reply, .. } in waiting.drain(..) {
-                        let _too_late = reply.send(ends.remove(&home).unwrap_or_default());
+                let is_fenced = fence.await.is_ok();
+                for Wish { home, reply, .. } in waiting.drain(..) {
+                    let course = feed.course(home);
+                    if is_fenced && !feed.is_deleted() {
+                        let _too_late = reply.send(End(course));
                     }
                 }
-                waiting.clear();
                 sleep(pause()).await;
             }
         };
@@ -72,7 +75,7 @@ impl Ender {
     }
 
     /// Ends the circuit whose own group is `home`, however many attempts that takes. Its end
-    /// `is_announced` if that has been saved already. Call it once for a circuit.
+    /// `is_announced` if that has been saved already.
     pub async fn end(&self, home: GroupId, is_announced: bool) -> End {
         loop {
             let (reply, end) = oneshot::channel();
@@ -87,34 +90,6 @@ impl Ender {
             }
         }
     }
-}
-
-/// Adds the notes of `job` after the first `read` to `ends`. False if the job has been deleted.
-fn take_news(
-    client: &Client,
-    job: &str,
-    read: &mut usize,
-    ends: &mut HashMap<GroupId, End>,
-) -> bool {
-    let catalogue = client.catalogue();
-    let catalogue = catalogue.borrow();
-    let Some(job) = catalogue.jobs().get(job).filter(|job| !job.deleted) else {
-        return false;
-    };
-    for note in &job.announcements[std::mem::replace(read, job.announcements.len())..] {
-        match Announcement::from_bytes(note) {
-            Ok(Announcement::Round(round)) => ends
-                .entry(round.home.spec.id)
-                .or_default()
-                .rounds
-                .learn(*round),
-            Ok(Announcement::Founded(home, groups)) => {
-                ends.entry(home).or_default().founded.extend(groups)
-            }
-            _ => {}
-        }
-    }
-    true
 }
 
 /// The final bests of one circuit's groups. A circuit has one of these, in its job's client.
@@ -143,7 +118,7 @@ impl Finale {
     }
 
     /// Closes all groups that are still open, and returns the circuit's best.
-    pub async fn best(&self, client: &Client, home: &GroupSpec, end: &End) -> CircuitBest {
+    pub async fn best(&self, client: &Client, home: &GroupSpec, End(end): &End) -> CircuitBest {
         let listed = end.rounds.groups(home);
         self.close_all(client, listed.iter().copied().chain(&end.founded).collect())
             .await;

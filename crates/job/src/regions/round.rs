@@ -12,7 +12,6 @@ use serde::{Deserialize, Serialize};
 
 use super::Plan;
 use crate::announcement::{Announcement, Entry, Part};
-use crate::clock::JobClock;
 
 /// The hash of a round.
 pub(crate) type RoundId = BlobId;
@@ -174,50 +173,6 @@ impl Rounds {
         }
         path.reverse();
         Some(path)
-    }
-}
-
-/// Keeps up with what the catalogue says of one circuit.
-pub(crate) struct RoundFeed {
-    job: String,
-    home: GroupId,
-    /// How many of the job's announcements.
-    read: usize,
-    pub rounds: Rounds,
-    pub clock: JobClock,
-    pub is_closed: bool,
-}
-
-impl RoundFeed {
-    pub fn new(job: &str, home: GroupId) -> Self {
-        Self {
-            job: job.into(),
-            home,
-            read: 0,
-            rounds: Rounds::default(),
-            clock: JobClock::start(),
-            is_closed: false,
-        }
-    }
-
-    pub fn read(&mut self, catalogue: &Catalogue) {
-        let Some(job) = catalogue.jobs().get(&self.job) else {
-            return;
-        };
-        self.is_closed |= job.deleted;
-        let unread = std::mem::replace(&mut self.read, job.announcements.len());
-        for bytes in job.announcements.iter().skip(unread) {
-            match Announcement::from_bytes(bytes) {
-                Ok(Announcement::Round(round)) if round.home.spec.id == self.home => {
-                    self.clock.hear(round.made_ms);
-                    self.rounds.learn(*round);
-                }
-                Ok(Announcement::Elapsed(reading_ms)) => self.clock.hear(reading_ms),
-                Ok(Announcement::Closed) => self.is_closed = true,
-                Ok(Announcement::Ended(homes)) => self.is_closed |= homes.contains(&self.home),
-                _ => {}
-            }
-        }
     }
 }
 

@@ -2,7 +2,7 @@
 //! the circuits whose own groups it holds.
 
 use std::collections::{HashMap, HashSet};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -15,7 +15,7 @@ use regraft_store::{GroupId, Root, Wire};
 use serde::{Deserialize, Serialize};
 use tokio::task::{JoinSet, block_in_place, spawn_blocking};
 
-use super::{Outcome, Round, Site, coordinate};
+use super::{JobFeed, Outcome, Round, Site, coordinate};
 use crate::announcement::Announcement;
 
 /// The request for a [`Reply`]. No request to a steward starts so.
@@ -102,6 +102,7 @@ fn reply(group: &GroupHandle) -> Option<Vec<u8>> {
 async fn watch_for_rounds(host: Host) {
     let (mut catalogue, mut coordinators) = (host.client().catalogue(), JoinSet::new());
     let (mut read, mut started) = (HashMap::<String, usize>::new(), HashSet::new());
+    let mut feeds = HashMap::<String, Weak<JobFeed>>::new();
     loop {
         for (id, job) in catalogue.borrow_and_update().jobs() {
             let unread = read.insert(id.clone(), job.announcements.len());
@@ -111,7 +112,10 @@ async fn watch_for_rounds(host: Host) {
                     && !round.is_last()
                     && started.insert(round.home.spec.id)
                 {
-                    let job = id.as_str().into();
+                    let kept = feeds.entry(id.clone()).or_default();
+                    let feed = (kept.upgrade()).unwrap_or_else(|| JobFeed::new(&host.client(), id));
+                    *kept = Arc::downgrade(&feed);
+                    let job = (id.as_str().into(), feed);
                     coordinators.spawn(take_part(host.clone(), job, *round, seat.0.into()));
                 }
             }
@@ -124,13 +128,16 @@ async fn watch_for_rounds(host: Host) {
     }
 }
 
-async fn take_part(host: Host, job: Arc<str>, round: Round, seniors: usize) {
+async fn take_part(
+    host: Host,
+    (job, feed): (Arc<str>, Arc<JobFeed>),
+    round: Round,
+    seniors: usize,
+) {
     let (client, home) = (host.client(), round.home.spec);
-    let mut feed = super::RoundFeed::new(&job, home.id);
     let (checker, coupling) = loop {
-        feed.read(&client.catalogue().borrow());
         // A node that starts hears of every job that is stored.
-        if feed.is_closed || feed.clock.now_ms() >= round.plan.end_ms() {
+        if feed.course(home.id).has_ended || feed.clock.now_ms() >= round.plan.end_ms() {
             return;
         }
         let setting = async {
@@ -150,6 +157,7 @@ async fn take_part(host: Host, job: Arc<str>, round: Round, seniors: usize) {
         local: client.cluster().is_none().then(|| host.libraries().clone()),
         client,
         job,
+        feed,
         library: checker.library().clone(),
         coupling,
     };

@@ -16,7 +16,7 @@ use tokio::time::{sleep, timeout};
 use super::circuit::CircuitHandle;
 use super::pool::WorkerPool;
 use crate::protocol::{Answer, Ask};
-use crate::regions::{ROLL_CALL_GAP, Site, is_out_of_reach};
+use crate::regions::{JobFeed, ROLL_CALL_GAP, Site, is_out_of_reach};
 
 const ROUND: Duration = Duration::from_millis(250);
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -128,6 +128,7 @@ impl WorkerPool {
         let site = Site {
             client: self.client.clone(),
             job: ward.job.id.clone(),
+            feed: JobFeed::new(&self.client, &ward.job.id),
             library: setting.checker.library().clone(),
             coupling: setting.coupling,
             local: None,

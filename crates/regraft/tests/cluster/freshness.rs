@@ -1,1 +1,165 @@
-//! A result that is not marked stale is never beaten, and the best never goes back.
+//! What is called fresh, and what ends a job.
+
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+
+use nix::sys::signal::Signal::SIGINT;
+use nix::sys::signal::kill;
+use nix::unistd::Pid;
+use serde_json::{Value, json};
+
+use crate::harness::{Cluster, Node, eventually, exchange, strings, succeed};
+use crate::jobs::Job;
+
+const PAIRS: &str = "OPENQASM 2.0;\ninclude \"qelib1.inc\";\nqreg q[2];\n\
+    cx q[0],q[1];\ncx q[0],q[1];\nh q[0];\ncx q[0],q[1];\n";
+
+fn catalogue(cluster: &Cluster) -> Vec<String> {
+    let file = regraft_node::Cluster::load(&cluster.path("cluster.toml")).unwrap();
+    Vec::from_iter(file.catalogue_replicas().iter().map(ToString::to_string))
+}
+
+fn report(cluster: &Cluster, args: &[&str], out: &str) -> Value {
+    let mut command = cluster.command(args);
+    command.arg("--json").arg("--out").arg(cluster.path(out));
+    serde_json::from_slice(&succeed(&mut command).stdout).unwrap()
+}
+
+/// Optimises a circuit that is soon exhausted, and returns the report.
+fn exhaust(cluster: &Cluster) -> Value {
+    let input = cluster.path("a.qasm");
+    std::fs::write(&input, PAIRS).unwrap();
+    report(
+        cluster,
+        &["optimize", input.to_str().unwrap(), "--time=10m"],
+        "out",
+    )
+}
+
+fn best(cluster: &Cluster, group: &str) -> Value {
+    exchange(
+        &mut cluster.command(&["store", "best", group, "--timeout=3s"]),
+        &[],
+    )
+    .remove(0)
+}
+
+#[test]
+fn a_job_with_no_fault_ends_fresh_and_its_group_takes_no_further_selection() {
+    let cluster = Cluster::searching(5);
+    let result = &exhaust(&cluster)["circuits"][0];
+    assert_eq!(
+        (&result["after"]["two_qubit"], &result["stale"]),
+        (&json!(1), &json!(false))
+    );
+    let status = cluster.status();
+    let group = status["circuits"][0]["group"].as_str().unwrap();
+    let last = best(&cluster, group);
+    let late = json!({"added": [], "parent": last["selection"], "number": last["number"].as_u64().unwrap() + 1, "cost": last["cost"]});
+    let answer = exchange(&mut cluster.command(&["store", "save", group]), &[late]).remove(0);
+    assert!(
+        answer["error"].as_str().unwrap().contains("closed"),
+        "{answer}"
+    );
+    assert_eq!(best(&cluster, group), last);
+}
+
+#[test]
+fn nothing_is_fresh_without_the_catalogue_and_all_is_once_that_is_back() {
+    let cluster = Cluster::searching(8);
+    let job = exhaust(&cluster)["job"].take();
+    let circuit = cluster.status()["circuits"][0].take();
+    let (id, replicas) = (
+        circuit["group"].as_str().unwrap(),
+        strings(&circuit["replicas"]),
+    );
+    let named = format!("{id}@{}", replicas.join(","));
+    let marks = |turn: usize, timeout: &str| {
+        let fetch = ["fetch", job.as_str().unwrap(), timeout];
+        let fetched = report(&cluster, &fetch, "fetched")["circuits"][0].take();
+        let files = [
+            "a.qasm".into(),
+            format!("{turn}.qasm"),
+            format!("{turn}.proof"),
+        ];
+        let mut export = cluster.command(&["store", "export", id, timeout]);
+        let exported = exchange(export.args(files.map(|it| cluster.path(&it))), &[]).remove(0);
+        [
+            fetched,
+            exported,
+            best(&cluster, id),
+            best(&cluster, &named),
+        ]
+        .map(|it| it["stale"] == true)
+    };
+    let mut doomed = catalogue(&cluster);
+    doomed.retain(|node| !replicas.contains(&node.as_str()));
+    assert!(doomed.len() >= 3);
+    doomed[..3].iter().for_each(|node| cluster.kill(node));
+    assert_eq!(marks(0, "--timeout=4s"), [true; 4]);
+    cluster.up(8);
+    assert_eq!(marks(1, "--timeout=30s"), [false; 4]);
+}
+
+#[test]
+fn a_list_that_leaves_nodes_out_makes_no_majority_of_the_rest() {
+    let cluster = Cluster::new(5);
+    let group = cluster.create_pairs(1);
+    let (replicas, id) = (
+        group.replicas(),
+        group.field("group").split('@').next().unwrap(),
+    );
+    group.expect_contents(&replicas, &group.save(&group.cancellations(0..1)));
+    let named = format!("{id}@{}", replicas[3..].join(","));
+    assert_eq!(best(&cluster, &named)["stale"], false);
+    replicas[..3].iter().for_each(|node| cluster.kill(node));
+    assert_eq!(best(&cluster, &named)["stale"], true);
+}
+
+#[test]
+fn a_job_that_is_deleted_ends_its_client_with_a_checked_result() {
+    let cluster = Cluster::searching(5);
+    let mut job = Job::start(&cluster);
+    let id = job.improves_on(i64::MAX)["job"].take();
+    succeed(&mut cluster.command(&["cluster", "delete", id.as_str().unwrap()]));
+    eventually("the client ends", || {
+        job.client.try_wait().unwrap().is_some()
+    });
+    assert_eq!(job.client.wait().unwrap().code(), Some(1));
+    assert_eq!(job.verified()["fault"], "the job has been deleted");
+}
+
+#[test]
+fn ctrl_c_ends_the_wait_for_a_cluster_that_is_down() {
+    let cluster = Cluster::new(5);
+    assert!(cluster.down().status.success());
+    // The client opens this pipe only once it hears signals.
+    let input = cluster.path("a.qasm");
+    succeed(std::process::Command::new("mkfifo").arg(&input));
+    let mut command = cluster.command(&["optimize", "--time=10m"]);
+    let mut client = Node::spawn(command.arg(&input).arg("--out").arg(cluster.path("out")));
+    std::fs::write(&input, PAIRS).unwrap();
+    kill(Pid::from_raw(client.0.id() as i32), SIGINT).unwrap();
+    assert_eq!(client.0.wait().unwrap().code(), Some(130));
+}
+
+#[test]
+fn a_watch_on_a_cut_circuit_keeps_its_best_when_the_job_is_deleted() {
+    let cluster = Cluster::searching(5);
+    let job = Job::start_with(&cluster, &["--time=10m", "--regions=2"]);
+    let circuit = job.improves_on(i64::MAX);
+    let mut command = cluster.command(&["store", "best", "--every=50ms"]);
+    command.arg(circuit["group"].as_str().unwrap());
+    let mut watch = Node::spawn(command.stdout(Stdio::piped()));
+    let lines = BufReader::new(watch.0.stdout.take().unwrap()).lines();
+    let mut lines = lines.map(|line| serde_json::from_str::<Value>(&line.unwrap()).unwrap());
+    let mut least = lines.next().unwrap()["cost"]["two_qubit"].as_i64().unwrap();
+    succeed(&mut cluster.command(&["cluster", "delete", circuit["job"].as_str().unwrap()]));
+    let mut stale_lines = 0;
+    while stale_lines < 10 {
+        let line = lines.next().unwrap();
+        let cost = line["cost"]["two_qubit"].as_i64().expect("it has a cost");
+        assert!(cost <= std::mem::replace(&mut least, cost), "{line}");
+        stale_lines += usize::from(line["stale"] == true);
+    }
+}

@@ -41,34 +41,14 @@ fn rounds_go_on_without_the_client_and_the_first_two_coordinators() {
 
 /// A job that has begun to gain, its circuit's status, and most of that circuit's replicas.
 fn doomed_job<'a>(cluster: &'a Cluster, time: &str) -> (Job<'a>, Value, Vec<String>) {
-    let spare = |circuit: &Value| {
-        let file = std::fs::read_to_string(cluster.path("cluster.toml")).unwrap();
-        let catalogue = regraft_node::Cluster::load(&cluster.path("cluster.toml")).expect(&file);
-        let mut replicas: Vec<String> =
-            serde_json::from_value(circuit["replicas"].clone()).unwrap();
-        let holds = |node: &String| {
-            catalogue
-                .catalogue_replicas()
-                .iter()
-                .any(|it| it.as_str() == node)
-        };
-        replicas.sort_by_key(holds);
-        replicas.truncate(3);
-        (!replicas.iter().all(holds)).then_some(replicas)
-    };
-    // The catalogue must keep its majority, so a group on its very nodes will not do.
-    loop {
-        let job = Job::start_with(cluster, &["--time", time]);
-        let circuit = job.improves_on(i64::MAX);
-        match spare(&circuit) {
-            Some(doomed) => break (job, circuit, doomed),
-            None => succeed(&mut cluster.command(&[
-                "cluster",
-                "delete",
-                circuit["job"].as_str().unwrap(),
-            ])),
-        };
-    }
+    let job = Job::start_with(cluster, &["--time", time]);
+    let circuit = job.improves_on(i64::MAX);
+    let file = regraft_node::Cluster::load(&cluster.path("cluster.toml")).unwrap();
+    let mut doomed: Vec<String> = serde_json::from_value(circuit["replicas"].clone()).unwrap();
+    // Those that also hold the catalogue go first, which must keep its majority all the same.
+    doomed.sort_by_key(|node| !(file.catalogue_replicas().iter()).any(|it| it.as_str() == node));
+    doomed.truncate(3);
+    (job, circuit, doomed)
 }
 
 #[test]

@@ -4,12 +4,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use futures_util::future::join_all;
-use regraft_node::{Client, GroupSpec};
+use regraft_node::GroupSpec;
 use tokio::time::sleep;
 
 use super::KnownRoots;
 use crate::client::track::{Following, Track};
-use crate::regions::{CircuitBest, End, Finale, Freshness, RoundFeed, Rounds};
+use crate::regions::{CircuitBest, End, Finale, Freshness, Rounds, Site};
 
 /// A group that a round has left is closed after one or two of these. Its workers may save for so long.
 const LEAVING: Duration = Duration::from_secs(30);
@@ -64,7 +64,7 @@ impl Following {
         let best = finale.best(client, home, &end).await;
         if !best.is_met_by(self.subject.cost())
             && Instant::now() < turn_by
-            && let Err(cause) = (self.attain((home, &end.rounds), &best, &KnownRoots::new())).await
+            && let Err(cause) = (self.attain((home, end.rounds()), &best, &KnownRoots::new())).await
         {
             tracing::warn!("cannot follow {}: {cause:#}", self.subject.name);
         }
@@ -74,13 +74,13 @@ impl Following {
 
 /// Closes the groups that rounds have left, before they sleep: waking one takes too long for a
 /// job's last moments.
-pub(super) async fn close_left_groups(client: Client, mut feed: RoundFeed, home: GroupSpec) {
+pub(super) async fn close_left_groups(Site { client, feed, .. }: Site, home: GroupSpec) {
     let mut left = Vec::new();
     loop {
         sleep(LEAVING).await;
-        feed.read(&client.catalogue().borrow());
-        let before = std::mem::replace(&mut left, feed.rounds.superseded().collect());
-        let mut groups = feed.rounds.groups(&home);
+        let rounds = feed.course(home.id).rounds;
+        let before = std::mem::replace(&mut left, rounds.superseded().collect());
+        let mut groups = rounds.groups(&home);
         groups.retain(|group| before.contains(&group.id) && left.contains(&group.id));
         join_all(Vec::from_iter(
             groups.into_iter().map(|it| client.begin_closing(it)),
