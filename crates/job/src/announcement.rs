@@ -1,6 +1,7 @@
 //! What a client says about its job in the catalogue.
 
 use regraft_circuit::Cost;
+use regraft_diff::Rank;
 use regraft_node::{GroupSpec, Job};
 use regraft_store::{GroupId, Wire};
 use serde::{Deserialize, Serialize};
@@ -24,6 +25,16 @@ pub(crate) enum Announcement {
     Ended(Vec<GroupId>),
     /// A round of the circuit whose own group this is may be announced, with these regions.
     Founded(GroupId, Vec<GroupSpec>),
+    /// A group was out of reach, and its client has saved a copy.
+    Spare(Spare),
+}
+
+/// A group with the root of another, and with the records that lead to one of its selections.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Spare {
+    pub of: GroupId,
+    pub best: Option<Rank>,
+    pub spec: GroupSpec,
 }
 
 impl Wire for Announcement {}

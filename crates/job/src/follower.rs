@@ -18,6 +18,8 @@ const CATCH_UP_DIFFS: usize = 10_000;
 pub(crate) struct CheckedPage {
     page: Followed,
     rewrites: Vec<CheckedRewrite>,
+    /// Whether even a follower that needs only their outlines keeps their steps.
+    keeps_steps: bool,
 }
 
 impl CheckedPage {
@@ -39,7 +41,15 @@ impl CheckedPage {
         Ok(Self {
             rewrites: rewrites.collect::<anyhow::Result<_>>()?,
             page,
+            keeps_steps: false,
         })
+    }
+
+    pub fn keeping_steps(self, keeps_steps: bool) -> Self {
+        Self {
+            keeps_steps,
+            ..self
+        }
     }
 
     pub fn rewrites(&self) -> &[CheckedRewrite] {
@@ -109,6 +119,11 @@ impl Follower {
         Ok(chosen)
     }
 
+    /// The selections from the root to the best.
+    pub(crate) fn chain(&self) -> &[Selection] {
+        &self.chain
+    }
+
     /// The checked history.
     pub fn ledger(&self) -> &Ledger<MemoryShelf> {
         &self.ledger
@@ -156,10 +171,14 @@ impl Follower {
     /// Does the rest of [`Follower::take`].
     pub(crate) fn take_checked(
         &mut self,
-        CheckedPage { page, rewrites }: CheckedPage,
+        CheckedPage {
+            page,
+            rewrites,
+            keeps_steps,
+        }: CheckedPage,
     ) -> anyhow::Result<Option<Follow>> {
         for rewrite in &rewrites {
-            match self.keeps_steps {
+            match self.keeps_steps || keeps_steps {
                 true => self.ledger.add_checked(rewrite)?,
                 false => self.ledger.add_outline(rewrite)?,
             };

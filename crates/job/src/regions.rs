@@ -17,11 +17,11 @@ mod rescue;
 mod round;
 mod service;
 
-pub(crate) use best::{Atlas, Lineage};
+pub(crate) use best::{Atlas, Lineage, Sources};
 pub use best::{BestReader, CircuitBest, Freshness, UNSEARCHED_JOB};
 #[cfg(test)]
 pub(crate) use coordinator::{Coordinator, Errand, Report};
-pub(crate) use errands::{Site, coordinate};
+pub(crate) use errands::{Site, coordinate, insist};
 pub(crate) use feed::{Course, JobFeed};
 pub(crate) use finale::{End, Ender, Finale};
 pub(crate) use home::{pack_home, rejoin};

@@ -23,7 +23,7 @@ use super::pursuit::{KnownRoots, fetch_root};
 use super::subject::Subject;
 use super::track::Following;
 use crate::announcement::Announcement;
-use crate::regions::{Atlas, BestReader, CircuitBest, Lineage, Rounds, is_region, rejoin};
+use crate::regions::{Atlas, BestReader, CircuitBest, Lineage, Rounds, Sources, is_region, rejoin};
 use crate::report::{Failure, Report, StopReason};
 
 /// How many circuits are fetched, and held in memory, at once.
@@ -131,7 +131,8 @@ fn groups_of(
             Announcement::Closed
             | Announcement::Elapsed(_)
             | Announcement::Ended(_)
-            | Announcement::Founded(..) => {}
+            | Announcement::Founded(..)
+            | Announcement::Spare(_) => {}
         }
     }
     // An input is sent once it is announced. Until then its group may be partial, and gets no search.
@@ -162,9 +163,10 @@ async fn subject_of(
     client: &Client,
     libraries: &Libraries,
     (name, spec, rounds): (String, &GroupSpec, &Rounds),
-    known: &mut KnownRoots,
+    (sources, known): (&Sources, &mut KnownRoots),
     desk: &Desk,
 ) -> anyhow::Result<Subject> {
+    let spec = sources.of(spec);
     let root = client.root(spec).await?;
     let blobs = |ids| client.blobs(spec, ids);
     let (library, circuit, frame, coupling) = tokio::try_join!(
@@ -183,7 +185,7 @@ async fn subject_of(
         let specs: Vec<_> = first.regions().map(|(spec, _)| spec.clone()).collect();
         let roots = specs
             .iter()
-            .map(|spec| fetch_root(client.clone(), spec.clone()));
+            .map(|spec| fetch_root(client.clone(), sources.of(spec).clone()));
         let roots = try_join_all(roots.collect::<Vec<_>>()).await?;
         known.extend(specs.iter().map(|spec| spec.id).zip(roots.clone()));
         block_in_place(|| rejoin(&mut rest, &roots))?
@@ -221,8 +223,15 @@ async fn fetch_one(
         "that is not a file name"
     );
     let name = format!("{}.qasm", name.strip_suffix(".qasm").unwrap_or(name));
-    let mut known = KnownRoots::new();
-    let subject = subject_of(client, libraries, (name, spec, rounds), &mut known, desk).await?;
+    let (sources, mut known) = (lineage.sources(client).await, KnownRoots::new());
+    let subject = subject_of(
+        client,
+        libraries,
+        (name, spec, rounds),
+        (&sources, &mut known),
+        desk,
+    )
+    .await?;
     subject.whole().spec.get_or_init(|| spec.clone());
     let following = Following {
         client: client.clone(),
@@ -230,6 +239,7 @@ async fn fetch_one(
         standing: Arc::new(Standing::new(Instant::now())),
         desk: desk.clone(),
         ticket: Arc::default(),
+        sources: Arc::new(sources),
     };
     let subject = &following.subject;
     let best = look_at(client, lineage).await;

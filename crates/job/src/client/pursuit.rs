@@ -1,6 +1,7 @@
 //! Follows one circuit through its rounds, and moves it on when its groups are out of reach.
 
 mod conclusion;
+mod spare;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use tokio::task::{JoinSet, block_in_place, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
 use self::conclusion::close_left_groups;
+use self::spare::save_spare;
 use super::closing::Dismissal;
 use super::counters::counters;
 use super::line::{Line, Region};
@@ -111,7 +113,9 @@ impl Following {
             fetching.push(async {
                 match known.get(&entry.spec.id) {
                     Some(root) => Ok(root.clone()),
-                    None => fetch_root(self.client.clone(), entry.spec.clone()).await,
+                    None => {
+                        fetch_root(self.client.clone(), self.sources.of(&entry.spec).clone()).await
+                    }
                 }
             });
         }
@@ -192,7 +196,7 @@ impl Pursuit<'_> {
         let (standing, timetable) = (self.following.standing.clone(), self.timetable);
         let ticket = self.following.ticket.clone();
         let home = self.following.subject.whole().spec().clone();
-        let mut helpers = JoinSet::new();
+        let (mut helpers, mut spares) = (JoinSet::new(), HashMap::new());
         let mut ending = Ending::default();
         if self.site.local.is_some() {
             ending.freshness = Freshness::UNSHARED;
@@ -227,6 +231,15 @@ impl Pursuit<'_> {
                 Turn::Lost => {
                     let lost = |track: &Track| track.is_lost.then(|| track.region.spec().id);
                     let lost: Vec<_> = tracks.iter().filter_map(lost).collect();
+                    for region in line
+                        .regions
+                        .iter()
+                        .filter(|it| lost.contains(&it.spec().id))
+                    {
+                        let saving = || self.save_spare(region, &home);
+                        (spares.entry((region.spec().id, region.best().map(|it| it.id))))
+                            .or_insert_with(saving);
+                    }
                     tokio::select! {
                         _tried_again = timeout(MOVING, self.move_on(&line, &lost)) => {}
                         () = timetable.cutoff_of(&ticket) => {}
@@ -244,6 +257,15 @@ impl Pursuit<'_> {
                 }
             }
         }
+    }
+
+    /// Goes on until the result is dropped.
+    fn save_spare(&self, region: &Arc<Region>, home: &GroupSpec) -> JoinSet<()> {
+        let (subject, mut task) = (&self.following.subject, JoinSet::new());
+        let frame = (region.spec().id == home.id).then(|| subject.encoded_frame());
+        let root = (subject.name.as_str(), frame.unwrap_or_default());
+        task.spawn(save_spare(self.site.clone(), region.clone(), root));
+        task
     }
 
     /// What has not been checked by then stays out of the result.

@@ -48,7 +48,7 @@ struct World {
     home: GroupSpec,
     /// By their names and the order of their founding, since IDs are not seeded.
     groups: BTreeMap<(String, usize), Group>,
-    /// Whether the client has its result. Workers then keep to the groups of announced rounds.
+    /// Whether the client has its result.
     has_ended: bool,
     rng: StdRng,
 }
@@ -90,11 +90,11 @@ impl World {
         );
     }
 
-    /// Cancels one more pair in some region, mostly on top of its latest selection.
+    /// Cancels one more pair in some region of an announced round, mostly on top of its latest selection.
     async fn search(&mut self) {
         let rounds = self.rounds();
         let (rng, library, listed) = (&mut self.rng, &self.site.library, rounds.groups(&self.home));
-        let is_known = |it: &&mut Group| !self.has_ended || listed.contains(&&it.spec);
+        let is_known = |it: &&mut Group| listed.contains(&&it.spec);
         let group = self
             .groups
             .values_mut()
@@ -259,6 +259,7 @@ async fn run(seed: u64) -> usize {
     }
     let following = Following {
         ticket: Arc::default(),
+        sources: Arc::default(),
         client: client.clone(),
         subject: subject.clone(),
         standing: Arc::new(Standing::new(Instant::now())),

@@ -466,6 +466,7 @@ impl Job {
                 standing: session.standing.clone(),
                 desk: session.desk.clone(),
                 ticket,
+                sources: Arc::default(),
             },
             site,
             timetable: &self.timetable,

@@ -23,7 +23,7 @@ use crate::blocking::work_on;
 use crate::follower::CheckedPage;
 use crate::link::StewardLink;
 use crate::protocol::{Answer, Ask, Call, Quote};
-use crate::regions::{ROLL_CALL_GAP, is_out_of_reach};
+use crate::regions::{ROLL_CALL_GAP, Sources, is_out_of_reach};
 
 /// With this for each running circuit, a client asks for 1,000 quotes a second at most.
 const PAUSE_PER_CIRCUIT: Duration = Duration::from_millis(1);
@@ -57,6 +57,8 @@ async fn fetch_ahead(
     pages: mpsc::Sender<Pending>,
 ) {
     let (checker, mut next) = (&following.subject.original().checker, Some(first));
+    // The client of a job on a cluster may have to save them again, if this group is lost.
+    let keeps_steps = following.standing.job().is_some();
     while let Some(follow) = next
         && let Ok(room) = pages.reserve().await
     {
@@ -68,7 +70,7 @@ async fn fetch_ahead(
             // After the cutoff, the results need these threads.
             let checked = (page.map_err(Into::into))
                 .and_then(|page| CheckedPage::new(&checker, page, || !done.is_closed()));
-            let _abandoned = done.send(checked);
+            let _abandoned = done.send(checked.map(|it| it.keeping_steps(keeps_steps)));
         });
         room.send((pending, memory));
     }
@@ -82,6 +84,7 @@ pub(super) struct Following {
     pub standing: Arc<Standing>,
     pub desk: Arc<Desk>,
     pub ticket: Arc<Ticket>,
+    pub sources: Arc<Sources>,
 }
 
 impl Following {
@@ -187,7 +190,8 @@ impl Track {
     /// Takes every page from `first` on. Fetching, replaying steps and placing diffs overlap.
     async fn catch_up(&mut self, first: Follow) -> anyhow::Result<()> {
         let (sender, mut pages) = mpsc::channel(PAGES_AHEAD);
-        let (following, spec) = (self.following.clone(), self.region.spec().clone());
+        let following = self.following.clone();
+        let spec = following.sources.of(self.region.spec()).clone();
         // Dropping the set ends its task.
         let mut fetcher = JoinSet::new();
         fetcher.spawn(fetch_ahead(following, spec, first, sender));

@@ -4,6 +4,7 @@
 //! and a majority of every group that the circuit has had. A job's own result also needs evidence
 //! that [nothing more can count](super::finale). A timeout or an error is no evidence.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,10 +13,11 @@ use futures_util::future::join_all;
 use regraft_circuit::Cost;
 use regraft_diff::Rank;
 use regraft_node::{Client, Error, GroupSpec, Listing};
-use regraft_store::GroupId;
+use regraft_store::{GroupId, better};
 
 use super::service::ask_listing;
 use super::{Round, Rounds, is_region};
+use crate::announcement::{Announcement, Spare};
 
 /// How the job of a group begins that no worker searches, and that therefore has no rounds.
 pub const UNSEARCHED_JOB: &str = "store-";
@@ -96,6 +98,7 @@ impl CircuitBest {
 /// One read of the catalogue: the rounds of every circuit.
 pub(crate) struct Atlas {
     rounds: HashMap<GroupId, Rounds>,
+    spares: Arc<[Spare]>,
     /// Why it may lack some.
     pub gap: Option<Error>,
 }
@@ -103,14 +106,25 @@ pub(crate) struct Atlas {
 impl Atlas {
     pub async fn read(client: &Client) -> Self {
         let gap = client.read_catalogue().await.err();
-        let rounds = Rounds::of_all(&client.catalogue().borrow());
-        Self { rounds, gap }
+        let catalogue = client.catalogue();
+        let catalogue = catalogue.borrow();
+        let notes = catalogue.jobs().values().flat_map(Announcement::of);
+        let spare = |note| match note {
+            Announcement::Spare(spare) => Some(spare),
+            _ => None,
+        };
+        Self {
+            rounds: Rounds::of_all(&catalogue),
+            spares: notes.filter_map(spare).collect(),
+            gap,
+        }
     }
 
     /// Takes out what it says of the circuit whose own group is `home`.
     pub fn lineage(&mut self, home: GroupSpec) -> Lineage {
         Lineage {
             rounds: self.rounds.remove(&home.id).unwrap_or_default(),
+            spares: self.spares.clone(),
             is_complete: self.gap.is_none(),
             home,
         }
@@ -121,11 +135,39 @@ impl Atlas {
 pub(crate) struct Lineage {
     pub home: GroupSpec,
     pub rounds: Rounds,
+    /// Those of any circuit.
+    spares: Arc<[Spare]>,
     /// Whether there is evidence that these are all.
     is_complete: bool,
 }
 
+/// The spare groups to read from, each by the group that it stands in for.
+#[derive(Default)]
+pub(crate) struct Sources(HashMap<GroupId, GroupSpec>);
+
+impl Sources {
+    /// Where the records of `group` are to be had.
+    pub fn of<'a>(&'a self, group: &'a GroupSpec) -> &'a GroupSpec {
+        self.0.get(&group.id).unwrap_or(group)
+    }
+}
+
 impl Lineage {
+    /// The spares of those groups that do not show as much themselves.
+    pub async fn sources(&self, client: &Client) -> Sources {
+        let mut sources = Sources::default();
+        for group in self.rounds.groups(&self.home) {
+            let spares = self.spares.iter().filter(|spare| spare.of == group.id);
+            if let Some(spare) = spares.max_by_key(|spare| spare.best.map(Reverse)) {
+                let shown = client.read_best(group, None).await;
+                if !shown.is_ok_and(|shown| better(shown.rank, spare.best) == shown.rank) {
+                    sources.0.insert(group.id, spare.spec.clone());
+                }
+            }
+        }
+        sources
+    }
+
     pub fn is_complete(&self) -> bool {
         self.is_complete
     }
@@ -171,6 +213,7 @@ impl BestReader {
             lineage: Lineage {
                 home: group.clone(),
                 rounds: Rounds::default(),
+                spares: Arc::default(),
                 is_complete: false,
             },
             seen: HashMap::new(),
@@ -199,6 +242,7 @@ impl BestReader {
                 .await
                 .lineage(self.lineage.home.clone());
             self.lineage.rounds.merge(now.rounds);
+            self.lineage.spares = now.spares;
             let catalogue = client.catalogue();
             let catalogue = catalogue.borrow();
             let listed = catalogue.circuits().find(|it| it.spec.id == now.home.id);

@@ -221,7 +221,7 @@ impl Site {
 }
 
 /// Repeats `attempt` until it succeeds or fails for good. `what` it does goes into the log.
-async fn insist<T, F>(what: &str, attempt: impl Fn() -> F) -> Result<T, Error>
+pub(crate) async fn insist<T, F>(what: &str, attempt: impl Fn() -> F) -> Result<T, Error>
 where
     F: Future<Output = Result<T, Error>>,
 {

@@ -121,7 +121,7 @@ impl JobFeed {
                 }
                 Announcement::Elapsed(reading_ms) => self.clock.hear(reading_ms),
                 Announcement::Closed => heard.close(),
-                Announcement::Open(_) | Announcement::Inputs(_) => {}
+                Announcement::Open(_) | Announcement::Inputs(_) | Announcement::Spare(_) => {}
             }
         }
     }

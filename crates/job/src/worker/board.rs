@@ -151,7 +151,7 @@ impl Board {
                     }
                     posting.ended.extend(groups);
                 }
-                Announcement::Inputs(_) | Announcement::Founded(..) => {}
+                Announcement::Inputs(_) | Announcement::Founded(..) | Announcement::Spare(_) => {}
             }
         }
         if has_news {

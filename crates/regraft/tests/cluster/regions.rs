@@ -92,3 +92,27 @@ fn a_client_that_was_paused_follows_a_circuit_that_nodes_have_moved() {
     let report = job.verified();
     assert!(report["rounds"] == 1, "{report}");
 }
+
+#[test]
+fn what_a_circuit_gains_after_a_move_is_fetched_without_any_of_its_old_replicas() {
+    let cluster = Cluster::searching(12);
+    let (mut job, circuit, _) = doomed_job(&cluster, "10m");
+    job.improves_on(best(&circuit));
+    strings(&circuit["replicas"])
+        .iter()
+        .for_each(|node| cluster.kill(node));
+    let moved = in_round(&cluster, 1);
+    let later = best(&job.improves_on(best(&moved).min(best(&circuit))));
+    let mut fetch = cluster.command(&["fetch", circuit["job"].as_str().unwrap(), "--json"]);
+    fetch
+        .args(["--timeout=2s", "--out"])
+        .arg(cluster.path("fetched"));
+    eventually("the old group has a spare", || {
+        fetch.output().unwrap().status.success()
+    });
+    job.interrupt();
+    let written = job.verified()["after"]["two_qubit"].as_i64();
+    let fetched = job.fetch(&circuit, "10s");
+    assert_eq!(fetched["stale"], true);
+    assert!(fetched["after"]["two_qubit"].as_i64() <= written.min(Some(later)));
+}
