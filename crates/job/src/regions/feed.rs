@@ -126,3 +126,23 @@ impl JobFeed {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use regraft_node::Host;
+
+    use super::*;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn a_note_wakes_only_those_who_follow_its_circuit() {
+        let client = Host::in_process().client();
+        let feed = JobFeed::new(&client, "night");
+        let [mut ended, mut other] = [1, 2].map(|id| feed.watch(GroupId([id; 16])));
+        let note = Announcement::Ended(vec![GroupId([1; 16])]).to_bytes();
+        client.announce("night", note.into()).await.unwrap();
+        ended.wait_for(|it| it.has_ended).await.unwrap();
+        assert!(!other.has_changed().unwrap());
+        client.delete_job("night").await.unwrap();
+        other.wait_for(|it| it.has_ended).await.unwrap();
+    }
+}
