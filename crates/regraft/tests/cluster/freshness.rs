@@ -1,5 +1,7 @@
 //! What is called fresh, and what ends a job.
 
+mod catalogue;
+
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 
@@ -14,7 +16,7 @@ use crate::jobs::Job;
 const PAIRS: &str = "OPENQASM 2.0;\ninclude \"qelib1.inc\";\nqreg q[2];\n\
     cx q[0],q[1];\ncx q[0],q[1];\nh q[0];\ncx q[0],q[1];\n";
 
-fn catalogue(cluster: &Cluster) -> Vec<String> {
+fn catalogue_nodes(cluster: &Cluster) -> Vec<String> {
     let file = regraft_node::Cluster::load(&cluster.path("cluster.toml")).unwrap();
     Vec::from_iter(file.catalogue_replicas().iter().map(ToString::to_string))
 }
@@ -92,7 +94,7 @@ fn nothing_is_fresh_without_the_catalogue_and_all_is_once_that_is_back() {
         ]
         .map(|it| it["stale"] == true)
     };
-    let mut doomed = catalogue(&cluster);
+    let mut doomed = catalogue_nodes(&cluster);
     doomed.retain(|node| !replicas.contains(&node.as_str()));
     assert!(doomed.len() >= 3);
     doomed[..3].iter().for_each(|node| cluster.kill(node));
