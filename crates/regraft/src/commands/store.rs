@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
-use regraft_circuit::Program;
+use regraft_circuit::{Program, read_input};
 use regraft_diff::root_id;
 use regraft_job::regions::UNSEARCHED_JOB;
 use regraft_node::{Client, GroupSpec, NodeName};
@@ -19,7 +19,7 @@ use regraft_store::{GroupId, Input};
 use serde_json::{Value, json};
 
 use super::cluster::Target;
-use crate::arguments::read_program;
+use crate::arguments::{read_file, read_program};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -202,7 +202,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 }
 
 fn create(path: &Path, library: &Library, target: &Target) -> anyhow::Result<()> {
-    let Program { circuit, frame } = read_program(path, library)?.0;
+    let read = read_input(&read_file(path)?, library.gate_set());
+    let Program { circuit, frame } = read.with_context(|| path.display().to_string())?;
     let mut frame_bytes = Vec::new();
     frame.encode(&mut frame_bytes);
     let input = Input {

@@ -74,8 +74,12 @@ async fn a_client_leaves_a_replica_of_the_catalogue_that_is_cut_off_from_its_pee
     let _nodes = Vec::from_iter(file.members().iter().map(start));
     succeed(&mut cluster.command(&["status", "--wait=60s"]));
 
-    // Each follows one of four replicas, at random.
-    let clients = Vec::from_iter((0..32).map(|_| Client::connect(&file).unwrap()));
+    // Each follows one of four replicas, at random, with the patience of a node.
+    let clients = Vec::from_iter((0..32).map(|_| {
+        Client::connect(&file)
+            .unwrap()
+            .with_patience(Duration::from_secs(60))
+    }));
     for client in &clients {
         client.await_catalogue().await.unwrap();
     }
