@@ -45,8 +45,6 @@ pub(super) struct Ticket {
     pub group: OnceLock<GroupId>,
     pub is_searched: AtomicBool,
     pub dismissal: SetOnce<Dismissal>,
-    /// Set if others may have given the circuit a round.
-    pub has_moved: SetOnce<()>,
     is_done: AtomicBool,
 }
 
@@ -118,13 +116,6 @@ impl Closing {
 
     pub fn ticket(&self, rank: usize) -> &Arc<Ticket> {
         &self.tickets[rank]
-    }
-
-    /// The ticket of the circuit whose own `group` this is.
-    pub fn find(&self, group: GroupId) -> Option<&Arc<Ticket>> {
-        self.tickets
-            .iter()
-            .find(|it| it.group.get() == Some(&group))
     }
 
     /// Notes that a circuit has its result, or will get none.

@@ -5,7 +5,7 @@
 use std::time::{Duration, Instant};
 
 use regraft_node::Client;
-use regraft_store::{GroupId, Wire};
+use regraft_store::Wire;
 use tokio::time::sleep;
 
 use crate::announcement::Announcement;
@@ -23,23 +23,10 @@ pub(super) async fn tell_time(client: &Client, job: &str, started: Instant, time
     }
 }
 
-/// Keeps the client's catalogue up to date for all of its circuits, and tells `moved` of the own
-/// group of each that has had a round. Returns once the job has been deleted.
-pub(super) async fn follow_job(client: &Client, job: &str, moved: impl Fn(GroupId)) {
-    let (catalogue, mut read) = (client.catalogue(), 0);
-    loop {
+/// Keeps the client's catalogue up to date for all of its circuits, until the job has been deleted.
+pub(super) async fn follow_job(client: &Client, job: &str) {
+    while !client.catalogue().borrow().is_deleted(job) {
         let _tried_again = client.await_catalogue().await;
-        if let Some(job) = catalogue.borrow().jobs().get(job) {
-            if job.deleted {
-                return;
-            }
-            for note in &job.announcements[std::mem::replace(&mut read, job.announcements.len())..]
-            {
-                if let Ok(Announcement::Round(round)) = Announcement::from_bytes(note) {
-                    moved(round.home.spec.id);
-                }
-            }
-        }
         sleep(CATALOGUE_POLL).await;
     }
 }

@@ -337,9 +337,6 @@ impl Pursuit<'_> {
             if !is_current {
                 return sleep(RETRY).await;
             }
-            if line.round.is_none() {
-                self.following.ticket.has_moved.wait().await;
-            }
             let is_new = |it: &Course| it.rounds.current_id() != line.round_id();
             let _never_closed = news.wait_for(is_new).await;
         };

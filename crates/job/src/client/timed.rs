@@ -541,10 +541,9 @@ impl Job {
             return;
         }
         let (client, standing) = (&self.client, &self.session.standing);
-        let moved = |group| _ = self.closing.find(group).map(|it| it.has_moved.set(()));
         tokio::select! {
             () = tell_time(client, &self.id, standing.started(), time) => {}
-            () = follow_job(client, &self.id, moved) => standing.halt(Error::Deleted.to_string()),
+            () = follow_job(client, &self.id) => standing.halt(Error::Deleted.to_string()),
         }
     }
 
