@@ -35,7 +35,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use regraft_check::Checker;
-use regraft_circuit::{Circuit, Coupling, Gate, Program};
+use regraft_circuit::{Coupling, Program};
 use regraft_diff::Rewrite;
 use regraft_node::{Client, Cluster, Host};
 use regraft_rules::Library;
@@ -87,25 +87,13 @@ pub enum CouplingChoice {
 impl CouplingChoice {
     /// The pairs for one input, unless any will do.
     pub fn for_input(&self, input: &Program) -> Option<Arc<Coupling>> {
-        let own = || Some(Arc::new(Coupling::of_circuit(&input.circuit)));
         match self {
-            Self::Auto if input.frame.has_hardware_qubits() => own(),
-            Self::Auto if !beginning_may_be_routed(&input.circuit) => None,
-            Self::Auto => own().filter(|pairs| pairs.could_be_a_device()),
+            Self::Auto => Coupling::if_routed(input).map(Arc::new),
             Self::All => None,
-            Self::Input => own(),
+            Self::Input => Some(Arc::new(Coupling::of_circuit(&input.circuit))),
             Self::Fixed(coupling) => Some(coupling.clone()),
         }
     }
-}
-
-/// Most large circuits that are not routed show it at once.
-fn beginning_may_be_routed(circuit: &Circuit) -> bool {
-    const GATES: usize = 20_000;
-
-    let pairs = |gates: &[Gate]| Coupling::of_circuit(&gates.iter().cloned().collect());
-    let pairs = circuit.gates.get(..GATES).map(pairs);
-    pairs.is_none_or(|pairs| pairs == Coupling::default() || pairs.could_be_a_device())
 }
 
 /// What to optimise, and how.
@@ -202,7 +190,6 @@ impl Session {
     }
 
     /// Does [`InputFile::read`], unless the time for that runs out.
-    #[allow(dead_code)]
     async fn read(self: &Arc<Self>, input: InputFile) -> anyhow::Result<(Subject, Duration)> {
         let (session, task) = (self.clone(), Task::reading(input.gates));
         let read = move || input.read(&session);

@@ -2,11 +2,12 @@
 //!
 //! One pass unfolds each defined gate. The one-qubit gates since a wire's last other gate wait on a
 //! stack, whose top is shortened while any rule fits. What commutes is carried on past the next
-//! two-qubit gate, where it may merge again.
+//! two-qubit gate, where it may merge again. A gate in a direction that the device may lack is first
+//! turned round.
 
 use std::borrow::Cow;
 
-use regraft_circuit::{Angle, Circuit, Gate, Kind, NO_WIRE, Op};
+use regraft_circuit::{Angle, Circuit, Directions, Gate, Kind, NO_WIRE, Op};
 
 use crate::needs::NEEDS;
 use crate::{Library, Pattern, Rule, RuleIx, Step};
@@ -79,7 +80,10 @@ struct Trail<F> {
     record: F,
 }
 
-struct Speller<F> {
+struct Speller<'a, F> {
+    directions: &'a Directions,
+    /// By kind, the rule that turns a gate round.
+    reversals: Vec<Option<Known>>,
     /// By the kind of their last gate.
     rules: Vec<Vec<Known>>,
     /// By kind, for the gates that are only defined.
@@ -92,11 +96,18 @@ struct Speller<F> {
 }
 
 impl Library {
-    /// The same circuit in declared gates only. `record` gets each step that leads there, with the
-    /// number of gates so far. Only for a library that [is lowered for the search](Self::is_lowered_for_search).
-    pub fn spell(&self, circuit: &Circuit, record: impl FnMut(Step, u32)) -> Circuit {
+    /// The same circuit in declared gates only, with those that go against `directions` turned round
+    /// where a rule does that. `record` gets each step that leads there, with the number of gates so far.
+    pub fn spell(
+        &self,
+        circuit: &Circuit,
+        directions: &Directions,
+        record: impl FnMut(Step, u32),
+    ) -> Circuit {
         let kinds = || self.gate_set().kinds();
         let mut speller = Speller {
+            directions,
+            reversals: kinds().map(|_| None).collect(),
             rules: kinds().map(|_| Vec::new()).collect(),
             unfoldings: kinds().map(|_| None).collect(),
             scratch: Vec::new(),
@@ -112,6 +123,10 @@ impl Library {
             // A proof's library has only the lemmas that it uses, and its spelling needs no steps.
             let index = self.place_of(&rule).unwrap_or(RuleIx(u32::MAX));
             speller.unfoldings[usize::from(rule.left[0].kind.0)] = Some(Known::new(index, &rule));
+        }
+        for index in self.reversals().filter(|_| !directions.is_empty()) {
+            let rule = &self.rules()[index.0 as usize];
+            speller.reversals[usize::from(rule.left[0].kind.0)] = Some(Known::new(index, rule));
         }
         for index in self.shortenings() {
             let known = Known::new(index, &self.rules()[index.0 as usize]);
@@ -130,10 +145,30 @@ impl Library {
         }
     }
 
+    /// For each kind of gate, the shortest rule or lemma that turns it round with one-qubit gates.
+    pub fn reversals(&self) -> impl Iterator<Item = RuleIx> {
+        let turns = |rule: &Rule, kind: Kind| {
+            let mut wide = rule.right.iter().filter(|gate| gate.arity() == 2);
+            matches!((&rule.left[..], wide.next(), wide.next()), ([old], Some(new), None)
+                if old.kind == kind && new.kind == kind && new.wires == [old.wires[1], old.wires[0]])
+                && rule.right.iter().all(|gate| self.may_hold(gate.kind))
+        };
+        let gates = self.gate_set();
+        let kinds = gates
+            .kinds()
+            .filter(|&it| gates.arity(it) == 2 && !gates.has_angle(it));
+        kinds.filter_map(move |kind| {
+            let rules = self.unfused_rules().iter().zip(0..);
+            let fitting = rules.filter(|(rule, _)| turns(rule, kind));
+            let shortest = fitting.min_by_key(|(rule, _)| rule.right.len())?;
+            Some(RuleIx(shortest.1))
+        })
+    }
+
     /// A lowered circuit as a result would be written, with no steps.
     pub fn spelt<'a>(&self, circuit: &'a Circuit) -> Cow<'a, Circuit> {
         match self.is_lowered_for_search() {
-            true => Cow::Owned(self.spell(circuit, |_, _| {})),
+            true => Cow::Owned(self.spell(circuit, &Directions::default(), |_, _| {})),
             false => Cow::Borrowed(circuit),
         }
     }
@@ -159,7 +194,7 @@ impl Library {
     }
 }
 
-impl<F: FnMut(Step, u32)> Speller<F> {
+impl<F: FnMut(Step, u32)> Speller<'_, F> {
     fn is_movable(&mut self, angle: &Angle) -> bool {
         angle.as_turns().is_some() || {
             self.scratch.clear();
@@ -169,6 +204,12 @@ impl<F: FnMut(Step, u32)> Speller<F> {
     }
 
     fn take(&mut self, taken: Numbered) {
+        if let Some(Some(reversal)) = self.reversals.get(usize::from(taken.0.op.kind.0))
+            && self.directions.is_against(&taken.0)
+            && self.trail.apply(reversal, &[], &taken)
+        {
+            return;
+        }
         let (gate, kind) = (&taken.0, usize::from(taken.0.op.kind.0));
         if let Some(Some(unfolding)) = self.unfoldings.get(kind) {
             let is_unfolded = self.trail.apply(unfolding, &[], &taken);

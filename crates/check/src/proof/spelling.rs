@@ -4,7 +4,7 @@
 use std::io;
 
 use regraft_circuit::codec::{DecodeError, Reader, put_varint};
-use regraft_circuit::{Angle, AngleSum, Circuit, Cost};
+use regraft_circuit::{Angle, AngleSum, Circuit, Cost, Directions};
 use regraft_rules::{Library, Phase, RuleIx, Step};
 
 use super::ProofError;
@@ -26,13 +26,17 @@ pub(super) struct Spelt {
 }
 
 /// Each step is checked as it is taken, since no ledger has seen it.
-pub(super) fn spell(checker: &Checker, circuit: &Circuit) -> io::Result<Spelt> {
+pub(super) fn spell(
+    checker: &Checker,
+    circuit: &Circuit,
+    directions: &Directions,
+) -> io::Result<Spelt> {
     let library = checker.library();
     let ordered = Replay::new(circuit, 0).circuit();
     let ordered = ordered.expect("a list of gates has no cycle");
     let (mut columns, mut steps, mut last_old) = (Vec::new(), 0, 0);
     let (mut graph, mut checked) = (Replay::new(&ordered, 0), Ok(()));
-    let circuit = library.spell(&ordered, |Step { rule, anchor }, numbered| {
+    let circuit = library.spell(&ordered, directions, |Step { rule, anchor }, numbered| {
         if checked.is_ok() {
             checked = checker.step(&mut graph, steps, Step { rule, anchor }, &mut |_| {});
         }
@@ -62,7 +66,10 @@ pub(super) fn spell(checker: &Checker, circuit: &Circuit) -> io::Result<Spelt> {
         circuit,
         blocks,
         steps: steps as u64,
-        used: library.spelling_rules().map(|it| it.0 as usize).collect(),
+        used: (library.spelling_rules())
+            .chain(library.reversals().filter(|_| !directions.is_empty()))
+            .map(|it| it.0 as usize)
+            .collect(),
     })
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use hashbrown::{HashMap, HashSet};
 use rayon::prelude::*;
 use regraft_circuit::codec::{DecodeError, Reader, put_varint};
-use regraft_circuit::{Circuit, Cost};
+use regraft_circuit::{Circuit, Cost, Directions};
 use regraft_diff::{DiffId, Rewrite, RewriteId};
 use regraft_rules::Library;
 
@@ -51,6 +51,14 @@ pub struct Draft {
     waiting_bytes: usize,
     listing: Listing,
     written: Written,
+}
+
+/// The circuit to hand out.
+pub struct Spelling {
+    /// In the declared gates.
+    pub circuit: Circuit,
+    /// Whether it is the input's, so that the proof must have no diffs.
+    pub is_input: bool,
 }
 
 #[derive(Clone)]
@@ -145,23 +153,40 @@ impl Draft {
     }
 
     /// If the search worked in gates that the library only defines, spells the `circuit` that the diffs
-    /// lead to in the declared ones, and writes the steps. The result is then the circuit to hand out.
+    /// lead to in the declared ones, and writes the steps. Likewise if it has gates that go against
+    /// `directions`, which are turned round. The result is then the circuit to hand out.
+    ///
+    /// If that would cost more than the `input` does, it is the input, and no diff is to be placed.
     pub fn spell(
         &mut self,
         checker: &Checker,
         circuit: impl FnOnce() -> Circuit,
+        (input, input_cost): (impl FnOnce() -> Arc<Circuit>, Cost),
+        directions: &Directions,
         mut out: impl Write,
-    ) -> io::Result<Option<Circuit>> {
+    ) -> io::Result<Option<Spelling>> {
         let written = &mut self.written;
-        if !written.library.is_lowered_for_search() {
+        let is_lowered = written.library.is_lowered_for_search();
+        if !is_lowered && directions.is_empty() {
             return Ok(None);
         }
-        let spelt = spell(checker, &circuit())?;
+        let as_it_is = |circuit, is_input| Ok(Some(Spelling { circuit, is_input }));
+        let circuit = circuit();
+        if !is_lowered && !circuit.gates.iter().any(|gate| directions.is_against(gate)) {
+            return as_it_is(circuit, false);
+        }
+        let mut spelt = spell(checker, &circuit, directions)?;
+        let is_input = written.library.gate_set().cost_of(&spelt.circuit) > input_cost;
+        if is_input && !is_lowered {
+            return as_it_is(Arc::unwrap_or_clone(input()), true);
+        } else if is_input {
+            spelt = spell(checker, &input(), directions)?;
+        }
         written.rewrites(&[], &mut out)?;
         written.emit(&spelt.blocks, &mut out)?;
         written.used.extend(spelt.used);
         written.steps += spelt.steps;
-        Ok(Some(spelt.circuit))
+        as_it_is(spelt.circuit, is_input)
     }
 
     /// Writes the diffs, which this draft must have placed, and the proof's end.

@@ -36,9 +36,14 @@ pub(super) fn examine(
     let read =
         |path: &Path| files::read(path).with_context(|| format!("cannot read {}", path.display()));
     let (text, file) = (read(circuit)?, read(proof)?);
+    let mut is_against_the_input = false;
     let read_output = |gates: &GateSet| {
         let output = read_qasm_with_phase(&text, gates)?;
         claimed.get_or_init(|| Counts::of(&output.0.circuit, gates));
+        let against = original
+            .directions()
+            .first_against(&output.0.circuit, gates);
+        is_against_the_input = against.is_some();
         Ok(output)
     };
     let read_input = |lowering: &Library| {
@@ -54,6 +59,9 @@ pub(super) fn examine(
     Ok(match verdict {
         Ok(Ok(accepted)) if !accepted.is_written_alike => {
             Earlier::Unproved("is written in another dialect, or with other definitions".into())
+        }
+        Ok(Ok(_)) if is_against_the_input => {
+            Earlier::Unproved("has a gate in a direction that the input never uses".into())
         }
         Ok(Ok(accepted)) => {
             let (verified, part) = (accepted.verified, accepted.proof);

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use regraft_check::Checker;
-use regraft_circuit::{Circuit, Coupling, Frame, Program};
+use regraft_circuit::{Circuit, Coupling, Directions, Frame, Program};
 use regraft_diff::{DiffId, root_id};
 use regraft_store::Root;
 
@@ -26,6 +26,7 @@ pub(super) struct Original {
     pub source: Option<PathBuf>,
     gates: Mutex<Gates>,
     root_id: OnceLock<DiffId>,
+    directions: OnceLock<Directions>,
 }
 
 impl Original {
@@ -37,6 +38,7 @@ impl Original {
             size: program.circuit.gates.len(),
             source: None,
             root_id: OnceLock::new(),
+            directions: OnceLock::new(),
             gates: Mutex::new(Gates::Listed(Arc::new(program.circuit))),
         }
     }
@@ -53,6 +55,14 @@ impl Original {
     pub fn root_id(&self) -> DiffId {
         let hash = || root_id(&self.circuit(), self.checker.library().id());
         *self.root_id.get_or_init(hash)
+    }
+
+    /// The directions that its result must not have. There are none unless it keeps to some pairs.
+    pub fn directions(&self) -> &Directions {
+        self.directions.get_or_init(|| match self.coupling {
+            Some(_) => Directions::of_circuit(&self.circuit()),
+            None => Directions::default(),
+        })
     }
 
     /// Says that the gates will seldom be needed again, since regions have copies of them.

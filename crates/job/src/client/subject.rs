@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use regraft_check::{Checker, Draft, ProofError};
+use regraft_check::{Checker, Draft, ProofError, Spliced};
 use regraft_circuit::{Circuit, Cost, Coupling, Program};
 use regraft_store::{Batch, Follow, GroupId, Input};
 
@@ -226,6 +226,12 @@ impl Subject {
         if let Some(&(a, b)) = pairs.iter().find(is_off) {
             anyhow::bail!(ProofError::Coupling(a, b));
         }
+        if let Some([a, b]) = self.original().directions().first_against(&circuit, gates) {
+            anyhow::bail!(
+                "the result has a gate from qubit {a} to {b}, a direction that the input never uses, \
+                 and the library has no rule that turns it round; add one, or give --coupling all"
+            );
+        }
         written.map(|()| (file, after, pairs.into_iter().filter(is_new).count() as u64))
     }
 
@@ -244,9 +250,19 @@ impl Subject {
             .par_iter()
             .for_each(|follower| _ = follower.chosen());
         let joined = || Self::joined(&followers);
-        let checker = &self.original().checker;
-        let spelt = file.append(|out| Ok(draft.spell(checker, joined, out)?))?;
+        let (checker, directions) = (&self.original().checker, self.original().directions());
+        let before = &self.survey().before;
+        let input = (
+            || self.original().circuit(),
+            Cost::new(before.two_qubit, before.gates),
+        );
+        let spelt = file.append(|out| Ok(draft.spell(checker, joined, input, directions, out)?))?;
+        let is_input = spelt.as_ref().is_some_and(|it| it.is_input);
         let end = |mut out: &mut dyn std::io::Write| {
+            if is_input {
+                let bare = Spliced::new(&self.original().circuit(), checker.library().gate_set());
+                return Ok(draft.end(bare, out)?);
+            }
             let mut spliced = line.spliced(self.original());
             for (region, follower) in line.regions.iter().zip(&followers) {
                 let region = (&region.root, follower.ledger(), follower.chosen());
@@ -257,7 +273,7 @@ impl Subject {
         let size = self.size();
         let (circuit, proof) = join(
             size,
-            || self.stage_circuit(spelt.unwrap_or_else(joined)),
+            || self.stage_circuit(spelt.map_or_else(joined, |it| it.circuit)),
             || file.append(end),
         );
         let ((circuit, after, new_qubit_pairs), proof) = (circuit?, proof?);

@@ -1,9 +1,11 @@
 //! A result means what its input meant, and runs where it ran.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Output;
 
+use regraft_circuit::{GateSet, read_qasm};
 use serde_json::Value;
 
 use crate::harness::{Desk, assert_success, stderr};
@@ -79,5 +81,81 @@ fn gates_in_fences_count_against_the_map() {
             );
             assert!(stderr(&outcome).contains(cause.unwrap_or("")), "{fence}");
         }
+    }
+}
+
+/// The control and the target of each two-qubit gate.
+fn directions(text: &str) -> BTreeSet<[u32; 2]> {
+    let gates = read_qasm(text.as_bytes(), &GateSet::nam())
+        .unwrap()
+        .circuit
+        .gates;
+    let two_qubit = gates.iter().filter(|gate| gate.arity() == 2);
+    two_qubit.map(|gate| gate.wires).collect()
+}
+
+/// Gates on a strip of triangles, each from a lower qubit to a higher one, with swaps among them.
+fn routed_one_way() -> String {
+    let step = |step: u32| {
+        let low = step * step / 3 % 5;
+        let [a, b] = [low, low + 1 + step / 2 % 2].map(|qubit| format!("q[{qubit}]"));
+        let (forth, turn) = (format!("cx {a},{b};"), format!("h {a}; h {b};"));
+        match step * 5 / 4 % 3 {
+            0 => format!("{forth} {turn} {forth} {turn} {forth}\n"),
+            1 => format!("{turn} {forth} {turn} rz(0.3) {a};\n"),
+            _ => format!("{forth} rz(pi/4) {b};\n"),
+        }
+    };
+    format!(
+        "{HEADER_3}qubit[7] q;\n{}",
+        String::from_iter((0..40).map(step))
+    )
+}
+
+#[test]
+fn a_routed_circuit_keeps_to_its_pairs_and_their_directions() {
+    let (desk, input) = (Desk::new(), routed_one_way());
+    desk.write("a.qasm", &input);
+    for rules in ["h-x-rz-cx", "rz-sx-x-ecr", "rz-sx-x-cz"] {
+        desk.succeed(&format!(
+            "optimize a.qasm --out {rules} --tries 100k --rules {rules}"
+        ));
+        desk.succeed(&format!(
+            "verify a.qasm {rules}/a.qasm {rules}/a.proof --rules {rules}"
+        ));
+        let result = directions(&desk.read(&format!("{rules}/a.qasm")));
+        assert!(result.is_subset(&directions(&input)), "{rules}: {result:?}");
+        let circuit = &desk.report(rules)["circuits"][0];
+        let count = |when: &str| circuit[when]["two_qubit"].as_u64().unwrap();
+        assert!(count("after") < count("before"), "{rules}");
+    }
+}
+
+#[test]
+fn an_earlier_result_against_the_inputs_directions_is_not_kept() {
+    let desk = Desk::new();
+    let input = format!("{HEADER_3}qubit[2] q; h q; cx q[0],q[1]; h q;");
+    desk.write("a.qasm", &input);
+    desk.succeed("optimize a.qasm --out out --tries 10k --coupling all");
+    assert_eq!(directions(&desk.read("out/a.qasm")), [[1, 0]].into());
+    desk.succeed("optimize a.qasm --out out --tries 10k");
+    assert_eq!(directions(&desk.read("out/a.qasm")), [[0, 1]].into());
+}
+
+#[test]
+fn turning_gates_round_never_makes_a_result_dearer_than_its_input() {
+    let desk = Desk::new();
+    let body = "qubit[2] q; x q[0]; crz(-0.3) q[0],q[1]; x q[0];";
+    desk.write("a.qasm", &format!("{HEADER_3}{body}"));
+    for rules in ["h-x-rz-cx", "rz-sx-x-ecr"] {
+        desk.succeed(&format!(
+            "optimize a.qasm --out {rules} --tries 300 --rules {rules}"
+        ));
+        desk.succeed(&format!(
+            "verify a.qasm {rules}/a.qasm {rules}/a.proof --rules {rules}"
+        ));
+        let circuit = &desk.report(rules)["circuits"][0];
+        let gates = |when: &str| circuit[when]["gates"].as_u64().unwrap();
+        assert!(gates("after") <= gates("before"), "{rules}: {circuit}");
     }
 }

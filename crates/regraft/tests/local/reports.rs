@@ -22,10 +22,10 @@ fn of_each(report: &Value, field: &str) -> Value {
 fn each_circuit_that_could_be_routed_stays_on_its_pairs() {
     let desk = Desk::new();
     let triangle = "cx q[3],q[4]; h q[4]; cx q[4],q[5]; h q[5]; cx q[5],q[3];";
-    let star: String = (4..9)
+    let star: String = (4..13)
         .map(|leaf| format!("cx q[3],q[{leaf}]; h q[3];"))
         .collect();
-    let header = HEADER.replace("q[4]", "q[9]");
+    let header = HEADER.replace("q[4]", "q[13]");
     let hardware = format!("{CHAIN} {triangle}")
         .replace("q[", "$")
         .replace(']', "");
@@ -35,28 +35,31 @@ fn each_circuit_that_could_be_routed_stays_on_its_pairs() {
     );
     desk.write("in/line.qasm", &format!("{header}{CHAIN}"));
     desk.write("in/star.qasm", &format!("{header}{CHAIN}{star}"));
+    let toffoli = format!("{header}{CHAIN} ccx q[3],q[4],q[5];");
+    desk.write("in/toffoli.qasm", &toffoli);
     desk.write("in/triangle.qasm", &format!("{header}{CHAIN}{triangle}"));
 
     let said = summary(&desk, "optimize in --out auto --tries 200000");
     let report = desk.report("auto");
     assert_eq!(
         of_each(&report, "coupling"),
-        json!(["input", "input", "all", "all"])
+        json!(["input", "input", "all", "all", "input"])
     );
     let new_pairs = of_each(&report, "new_qubit_pairs");
     assert!(new_pairs[0] == 0 && new_pairs[1] == 0 && new_pairs[2] != 0 && new_pairs[3] != 0);
+    assert_eq!(new_pairs[4], 0);
     assert!(
-        said.contains("kept on their own qubit pairs: hardware.qasm, line.qasm"),
+        said.contains("kept on their own qubit pairs: hardware.qasm, line.qasm, triangle.qasm"),
         "{said}"
     );
-    assert_eq!(desk.read("auto/report.html").matches("its own").count(), 2);
+    assert_eq!(desk.read("auto/report.html").matches("its own").count(), 3);
     desk.succeed("verify in/line.qasm auto/line.qasm auto/line.proof --coupling auto");
 
     let said = summary(&desk, "optimize in --out all --tries 200000 --coupling all");
     let report = desk.report("all");
     assert_eq!(
         of_each(&report, "coupling"),
-        json!(["all", "all", "all", "all"])
+        json!(["all", "all", "all", "all", "all"])
     );
     assert!(!said.contains("kept") && report["circuits"][1]["after"]["two_qubit"] == 2);
     let verify = "verify in/line.qasm all/line.qasm all/line.proof";
