@@ -56,6 +56,11 @@ pub struct Rewrite {
     side_bytes: usize,
 }
 
+fn are_within_limits(sides: [&Circuit; 2], side_bytes: usize) -> bool {
+    let mut gates = sides.into_iter().flat_map(|side| &side.gates);
+    side_bytes <= MAX_SIDE_BYTES && gates.all(|gate| gate.op.angle.is_within_limits())
+}
+
 impl Rewrite {
     /// Takes the circuits as they are spelled. [`crate::fold_steps`] makes canonical rewrites, which
     /// get one ID whoever finds them. What this accepts, [`Self::decode`] reads back.
@@ -65,8 +70,7 @@ impl Rewrite {
         before.encode(&mut bytes);
         after.encode(&mut bytes);
         let side_bytes = bytes.len();
-        let mut all = before.gates.iter().chain(&after.gates);
-        if side_bytes > MAX_SIDE_BYTES || !all.all(|gate| gate.op.angle.is_within_limits()) {
+        if !are_within_limits([&before, &after], side_bytes) {
             return Err(RewriteError::Angles);
         }
         put_varint(&mut bytes, steps.len() as u64);
@@ -116,6 +120,11 @@ impl Rewrite {
             bytes: bytes.into(),
             side_bytes,
         })
+    }
+
+    /// Whether [`Self::new`] would take its angles. [`Self::decode`] takes more, for stored ones.
+    pub fn is_within_limits(&self) -> bool {
+        are_within_limits([&self.before, &self.after], self.side_bytes)
     }
 
     /// The hash of the two circuits.

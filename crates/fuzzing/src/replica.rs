@@ -137,6 +137,8 @@ pub fn config(seat: u8, seats: u8, start: StartId) -> Config {
         group: GROUP.0,
         seat: Seat(seat),
         machines: regraft_store::Machines::apart(seats.into()),
+        cluster: regraft_store::ClusterTag::default(),
+        is_disk_new: true,
         start,
         libraries: LIBRARIES.clone(),
         limits: Limits::default(),

@@ -1,8 +1,10 @@
 //! One process's links to the nodes of a cluster.
 
 use std::collections::HashMap;
+use std::fs::Metadata;
+use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -19,32 +21,52 @@ pub(crate) struct Network {
     links: Mutex<HashMap<NodeName, Arc<Link>>>,
 }
 
+/// How soon a changed file that could not be used is read again.
+const REREAD_PAUSE: Duration = Duration::from_millis(if cfg!(test) { 20 } else { 500 });
+
+/// What changes when a file is written, replaced, or made readable.
+type Stamp = (u64, u64, i64, i64);
+
 /// The cluster file, read again when it changes, so that nodes can be added to a running cluster.
 struct ClusterFile {
     cluster: Arc<Cluster>,
-    modified: Option<SystemTime>,
+    /// The file's when it was last read.
+    stamp: Option<Stamp>,
+    /// When that was, if it was of no use.
+    failed: Option<Instant>,
 }
 
 impl ClusterFile {
+    fn new(cluster: &Cluster) -> Self {
+        Self {
+            cluster: Arc::new(cluster.clone()),
+            stamp: None,
+            failed: None,
+        }
+    }
+
     fn current(&mut self) -> Arc<Cluster> {
-        let modified = self
-            .cluster
-            .path()
-            .metadata()
-            .and_then(|file| file.modified())
-            .ok();
-        if modified.is_some() && std::mem::replace(&mut self.modified, modified) != modified {
-            match Cluster::load(self.cluster.path()) {
-                Ok(cluster) if cluster.id() == self.cluster.id() => {
-                    self.cluster = Arc::new(cluster)
-                }
-                Ok(_) => {
-                    tracing::warn!("ignoring the cluster file, which is now another cluster's")
-                }
-                Err(cause) => tracing::warn!(%cause, "ignoring the changed cluster file"),
+        let stamp = |file: Metadata| (file.ino(), file.len(), file.ctime(), file.ctime_nsec());
+        let stamp = self.cluster.path().metadata().ok().map(stamp);
+        let is_changed = std::mem::replace(&mut self.stamp, stamp) != stamp;
+        let is_due = self.failed.is_some_and(|at| at.elapsed() >= REREAD_PAUSE);
+        if stamp.is_some() && (is_changed || is_due) {
+            let outcome = self.read();
+            self.failed = outcome.is_err().then(Instant::now);
+            if let (Err(cause), true) = (outcome, is_changed) {
+                tracing::warn!(%cause, "ignoring the changed cluster file");
             }
         }
         self.cluster.clone()
+    }
+
+    fn read(&mut self) -> Result<(), ClusterError> {
+        let cluster = Cluster::load(self.cluster.path())?;
+        if cluster.id() != self.cluster.id() {
+            return Err(ClusterError::at(cluster.path(), "it is another cluster's"));
+        }
+        self.cluster = Arc::new(cluster);
+        Ok(())
     }
 }
 
@@ -52,15 +74,11 @@ impl Network {
     /// Loads the key of `role`. Must be called within a runtime.
     pub fn new(cluster: &Cluster, role: Role) -> Result<Arc<Self>, ClusterError> {
         raise_open_file_limit();
-        let file = ClusterFile {
-            cluster: Arc::new(cluster.clone()),
-            modified: None,
-        };
         Ok(Arc::new(Self {
             keys: cluster.keys(role)?,
             traffic: Arc::default(),
             runtime: Handle::current(),
-            file: Arc::new(Mutex::new(file)),
+            file: Arc::new(Mutex::new(ClusterFile::new(cluster))),
             links: Mutex::default(),
         }))
     }
@@ -75,13 +93,11 @@ impl Network {
             let (file, name) = (self.file.clone(), node.clone());
             let locate = move || {
                 let cluster = file.lock().current();
-                cluster
-                    .member(&name)
-                    .map(|member| (member.host.clone(), member.port))
+                address(&cluster, &name)
             };
             let (keys, traffic) = (self.keys.clone(), self.traffic.clone());
             Link::new(
-                node.clone(),
+                self.full_name(node),
                 self.cluster().members().len(),
                 Box::new(locate),
                 keys,
@@ -96,6 +112,20 @@ impl Network {
             .clone()
     }
 
+    /// What `node` answers to. Clusters may share their keys, and their nodes' names.
+    pub fn full_name(&self, node: &NodeName) -> String {
+        format!("{node} of cluster {}", self.file.lock().cluster.id())
+    }
+
+    /// Ends the connections to the nodes that `new` has at another address than `old`, or not at all.
+    pub fn redial_moved(&self, old: &Cluster, new: &Cluster) {
+        for (node, link) in self.links.lock().iter() {
+            if address(old, node) != address(new, node) {
+                link.redial();
+            }
+        }
+    }
+
     /// What is known of `node`, without contacting it.
     pub fn health(&self, node: &NodeName) -> Health {
         self.links
@@ -103,6 +133,10 @@ impl Network {
             .get(node)
             .map_or(Health::Up, |link| link.health())
     }
+}
+
+fn address(cluster: &Cluster, node: &NodeName) -> Option<(String, u16)> {
+    (cluster.member(node)).map(|member| (member.host.clone(), member.port))
 }
 
 /// The usual soft limit of 1,024 is less than a large cluster's connections and replicas need.

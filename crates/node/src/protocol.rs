@@ -1,7 +1,9 @@
 //! What nodes and clients say to each other.
 
 use bytes::Bytes;
-use regraft_store::{BlobId, Cursor, GroupId, Message, Refusal, Request, Response, StartId, Wire};
+use regraft_store::{
+    BlobId, Cursor, GroupId, Message, Refusal, Request, Response, Seat, StartId, Wire,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{GroupStatus, Listing, NodeName, NodeStatus};
@@ -100,6 +102,8 @@ pub(crate) enum Call {
     GroupStatus(GroupId),
     /// Answered by [`Answer::Greeting`]. The bytes only try the link.
     Greet(Bytes),
+    /// Answered by [`Answer::Listing`].
+    Listing(GroupId),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -112,6 +116,7 @@ pub(crate) enum Answer {
     GroupStatus(GroupStatus),
     /// With some of the libraries' blobs that the node has on disk.
     Greeting(StartId, Vec<BlobId>),
+    Listing(Listing),
 }
 
 /// The body of a reply.
@@ -120,7 +125,13 @@ pub(crate) struct Outcome(pub Result<Answer, Error>);
 
 /// The body of a one-way message.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct PeerMessage(pub GroupId, pub Message);
+pub(crate) struct PeerMessage {
+    pub group: GroupId,
+    /// The sender's name, and the seat that it takes the receiver to have.
+    pub from: NodeName,
+    pub to: Seat,
+    pub message: Message,
+}
 
 impl Wire for Call {}
 impl Wire for Outcome {}

@@ -36,6 +36,8 @@ fn main() -> Result<(), Box<dyn Error>> {
             group,
             seat: Seat(0),
             machines: regraft_store::Machines::apart(1),
+            cluster: regraft_store::ClusterTag::default(),
+            is_disk_new: true,
             start,
             libraries,
             limits,

@@ -17,6 +17,13 @@ fn four_hundred_seeds_keep_every_promise() {
 }
 
 #[test]
+fn seeds_with_read_errors_and_lost_libraries_keep_every_promise() {
+    let run = |seed| simulate(seed, false).unwrap_or_else(|error| panic!("{error:#}"));
+    let diffs: u64 = (400..600).into_par_iter().map(|seed| run(seed).diffs).sum();
+    assert!(diffs >= 200 * 50);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 0..20 {
         assert_eq!(

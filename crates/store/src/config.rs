@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::{GroupId, Libraries, Machines, Seat, StartId};
+use crate::{ClusterTag, GroupId, Libraries, Machines, Seat, StartId};
 
 /// Who a replica is.
 #[derive(Clone)]
@@ -13,6 +13,11 @@ pub struct Config {
     pub seat: Seat,
     /// The machines of the group's replicas.
     pub machines: Machines,
+    /// What tells this cluster's catalogue from another's, since they have one group ID.
+    pub cluster: ClusterTag,
+    /// Whether its disk is empty, or was so and has yet to be filled from the peers. It then never
+    /// goes on without one of them.
+    pub is_disk_new: bool,
     /// This start.
     pub start: StartId,
     /// The process's libraries.

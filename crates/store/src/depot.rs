@@ -70,6 +70,17 @@ impl Depot {
         Ok(())
     }
 
+    /// Likewise for those that are gone or cut, without reading any.
+    pub fn restore(&mut self) -> io::Result<()> {
+        for (id, blob) in self.blobs.clone() {
+            let mut file = self.file(id)?;
+            if file.size() < (frame::HEADER_BYTES + blob.len()) as u64 {
+                write(&mut *file, &blob)?;
+            }
+        }
+        Ok(())
+    }
+
     fn file(&mut self, id: BlobId) -> io::Result<Box<dyn File>> {
         let name = format!("{:032x}", u128::from_be_bytes(id.0));
         self.disk.open(&name)

@@ -1,11 +1,12 @@
 //! Where a replica keeps its files: a folder, or memory.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
-use std::sync::{Arc, OnceLock};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use crate::chores::{self, Chore};
 use crate::frame::invalid;
@@ -21,6 +22,8 @@ const SHORT_LIVED_BYTES: u64 = 16 << 20;
 
 /// What a disk loses at a time.
 const SECTOR_BYTES: u64 = 4096;
+/// How often a sector is read before it counts as lost.
+const SECTOR_ATTEMPTS: usize = 3;
 
 /// The files of one replica.
 pub trait Disk: Send {
@@ -58,6 +61,21 @@ pub trait File: Send + Sync {
     /// Asks that any copy of `span` in memory be replaced from the disk, in the background.
     fn refresh(&self, _span: Range<u64>) {}
 
+    /// Fails if the file has been removed, replaced or cut since it was opened.
+    fn inspect(&self) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// Whether a read has given zeros in place of a sector that the disk could not read.
+    fn has_lost_sectors(&self) -> bool {
+        false
+    }
+
+    /// Whether such a sector can be read by now.
+    fn has_regained_sectors(&self) -> bool {
+        false
+    }
+
     /// Says that the file will not be used soon, so that it need not stay open.
     fn rest(&mut self) {}
 }
@@ -70,28 +88,44 @@ impl Folder {
     /// Opens the folder at `path`, and makes it if need be.
     pub fn open(path: impl Into<PathBuf>) -> io::Result<Self> {
         let path = std::path::absolute(path.into())?;
-        fs::create_dir_all(&path)?;
+        make_folder(&path)?;
         Ok(Self(path))
     }
 }
 
+/// Makes a folder that only its owner can enter.
+fn make_folder(path: &Path) -> io::Result<()> {
+    let mut builder = fs::DirBuilder::new();
+    builder.recursive(true).mode(0o700).create(path)
+}
+
+/// The error of a write or a sync. Nobody knows what the disk holds after one, so it loses its kind:
+/// none must pass for a [reason to try again](crate::Stop::calls_for_a_restart).
+fn unwritten(cause: io::Error) -> io::Error {
+    io::Error::other(cause)
+}
+
+fn identity(file: &fs::Metadata) -> (u64, u64) {
+    (file.dev(), file.ino())
+}
+
 impl Disk for Folder {
     fn open(&mut self, name: &str) -> io::Result<Box<dyn File>> {
-        fs::create_dir_all(&self.0)?;
+        make_folder(&self.0)?;
         let path = self.0.join(name);
         let file = fs::File::options()
             .read(true)
             .write(true)
             .create(true)
             .truncate(false)
+            .mode(0o600)
             .open(&path)?;
-        let size = file.metadata()?.len();
-        Ok(FolderFile::boxed(file, Some(path), size))
+        FolderFile::boxed(file, Some(path))
     }
 
     fn scratch(&mut self) -> io::Result<Box<dyn File>> {
         let file = tempfile::tempfile_in(&self.0)?;
-        Ok(FolderFile::boxed(file, None, 0))
+        FolderFile::boxed(file, None)
     }
 }
 
@@ -100,6 +134,10 @@ struct FolderFile {
     file: OnceLock<Arc<fs::File>>,
     /// `None` if it has no name, and so must stay open.
     path: Option<PathBuf>,
+    /// Its device and inode.
+    identity: (u64, u64),
+    /// The offsets of the sectors that were read as zeros.
+    lost_sectors: Mutex<BTreeSet<u64>>,
     /// Whether its folder, and the folder's own name, have been synced.
     is_anchored: bool,
     size: u64,
@@ -112,8 +150,12 @@ struct FolderFile {
 }
 
 impl FolderFile {
-    fn boxed(file: fs::File, path: Option<PathBuf>, size: u64) -> Box<dyn File> {
-        Box::new(Self {
+    fn boxed(file: fs::File, path: Option<PathBuf>) -> io::Result<Box<dyn File>> {
+        let found = file.metadata()?;
+        let size = found.len();
+        Ok(Box::new(Self {
+            identity: identity(&found),
+            lost_sectors: Mutex::default(),
             file: Arc::new(file).into(),
             path,
             is_anchored: false,
@@ -121,7 +163,28 @@ impl FolderFile {
             flushed: size,
             padded: 0,
             sync_bytes: 0,
-        })
+        }))
+    }
+
+    fn lost_sectors(&self) -> MutexGuard<'_, BTreeSet<u64>> {
+        self.lost_sectors.lock().expect("no holder panics")
+    }
+
+    /// Fails unless `found` is this very file, at the length that it was left with.
+    fn recognise(&self, found: &fs::Metadata) -> io::Result<()> {
+        let is_same = identity(found) == self.identity && found.len() == self.size.max(self.padded);
+        is_same
+            .then_some(())
+            .ok_or_else(|| invalid("a file has changed behind its replica's back"))
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        let file = self.file()?;
+        // A write past the end of a file that has been cut would hide the cut.
+        if self.path.is_some() && self.flushed == self.size {
+            self.recognise(&file.metadata()?)?;
+        }
+        file.write_all_at(bytes, offset).map_err(unwritten)
     }
 
     fn file(&self) -> io::Result<&Arc<fs::File>> {
@@ -130,9 +193,7 @@ impl FolderFile {
         }
         let path = self.path.as_ref().expect("a nameless file never rests");
         let file = fs::File::options().read(true).write(true).open(path)?;
-        if file.metadata()?.len() != self.size.max(self.padded) {
-            return Err(invalid("a file has changed behind its replica's back"));
-        }
+        self.recognise(&file.metadata()?)?;
         Ok(self.file.get_or_init(|| Arc::new(file)))
     }
 
@@ -143,9 +204,14 @@ impl FolderFile {
                 .len()
                 .min((SECTOR_BYTES - offset % SECTOR_BYTES) as usize);
             let (sector, rest) = buffer.split_at_mut(length);
-            match self.file()?.read_exact_at(sector, offset) {
-                Err(error) if is_unreadable(&error) => sector.fill(0),
-                outcome => outcome?,
+            let file = self.file()?;
+            let mut attempts = (0..SECTOR_ATTEMPTS).map(|_| file.read_exact_at(sector, offset));
+            match attempts.find(|outcome| !outcome.as_ref().is_err_and(is_unreadable)) {
+                Some(outcome) => outcome?,
+                None => {
+                    sector.fill(0);
+                    self.lost_sectors().insert(offset - offset % SECTOR_BYTES);
+                }
             }
             (offset, buffer) = (offset + length as u64, rest);
         }
@@ -157,8 +223,9 @@ impl FolderFile {
     fn pad(&mut self) -> io::Result<()> {
         let end = (self.size + self.size / 8).next_multiple_of(SECTOR_BYTES);
         let zeros = vec![0; MAX_PADDING_BYTES.min(end - self.size) as usize];
+        self.write_at(&zeros, self.size)?;
         self.padded = self.size + zeros.len() as u64;
-        self.file()?.write_all_at(&zeros, self.size)
+        Ok(())
     }
 }
 
@@ -183,17 +250,17 @@ impl File for FolderFile {
     }
 
     fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.file()?.write_all_at(bytes, self.size)?;
+        self.write_at(bytes, self.size)?;
         self.size += bytes.len() as u64;
         Ok(())
     }
 
     fn overwrite(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.file()?.write_all_at(bytes, offset)
+        self.write_at(bytes, offset)
     }
 
     fn truncate(&mut self, size: u64) -> io::Result<()> {
-        self.file()?.set_len(size)?;
+        self.file()?.set_len(size).map_err(unwritten)?;
         (self.size, self.flushed, self.padded) = (size, size, 0);
         Ok(())
     }
@@ -204,11 +271,13 @@ impl File for FolderFile {
         if news > 0 && self.size > self.padded && self.sync_bytes < SMALL_SYNC_BYTES {
             self.pad()?;
         }
-        self.file()?.sync_data()?;
+        self.file()?.sync_data().map_err(unwritten)?;
+        // A file that has been removed or replaced still takes writes, which no start will find.
+        self.inspect()?;
         // After the file, so that one commit of the file system's journal serves all three.
         if let Some(path) = self.path.as_ref().filter(|_| !self.is_anchored) {
             for folder in path.ancestors().skip(1).take(2) {
-                fs::File::open(folder)?.sync_all()?;
+                fs::File::open(folder)?.sync_all().map_err(unwritten)?;
             }
             self.is_anchored = true;
         }
@@ -236,6 +305,20 @@ impl File for FolderFile {
                 let _ = fadvise(file, span.start, length, advice);
             }
         }
+    }
+
+    fn inspect(&self) -> io::Result<()> {
+        (self.path.iter()).try_for_each(|path| self.recognise(&fs::metadata(path)?))
+    }
+
+    fn has_lost_sectors(&self) -> bool {
+        !self.lost_sectors().is_empty()
+    }
+
+    fn has_regained_sectors(&self) -> bool {
+        let is_readable =
+            |&at: &u64| (self.file()).is_ok_and(|file| file.read_at(&mut [0], at).is_ok());
+        self.lost_sectors().iter().any(is_readable)
     }
 
     /// Only the handle that made a write is sure to hear of its failure, so it stays until the sync.
@@ -296,5 +379,37 @@ impl File for Vec<u8> {
 
     fn sync(&mut self) -> io::Result<()> {
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Stop;
+
+    #[test]
+    fn only_a_failed_write_stops_the_node_whatever_the_error() {
+        for errno in [
+            rustix::io::Errno::ACCESS,
+            rustix::io::Errno::PERM,
+            rustix::io::Errno::NOENT,
+            rustix::io::Errno::IO,
+        ] {
+            assert!(Stop::from(io::Error::from(errno)).calls_for_a_restart());
+            assert!(!Stop::from(unwritten(errno.into())).calls_for_a_restart());
+        }
+    }
+
+    #[test]
+    fn a_file_that_is_removed_while_it_is_open_fails_its_next_sync() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut file = Folder::open(dir.path()).unwrap().open("log").unwrap();
+        file.append(b"first").and_then(|()| file.sync()).unwrap();
+        fs::remove_file(dir.path().join("log")).unwrap();
+        let error = file
+            .append(b"second")
+            .and_then(|()| file.sync())
+            .unwrap_err();
+        assert!(Stop::from(error).calls_for_a_restart());
     }
 }

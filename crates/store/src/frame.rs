@@ -39,16 +39,25 @@ pub(crate) fn length(header: &[u8]) -> usize {
     u32::from_le_bytes([header[0], header[1], header[2], header[3]]) as usize
 }
 
-/// One bit of a file, counted from the lowest of its first byte.
+/// One bit of a file.
 #[derive(Debug, Clone, Copy)]
-pub(crate) struct Flip(u64);
+pub(crate) struct Flip {
+    offset: u64,
+    /// Its byte as it was found, and with the bit flipped.
+    found: u8,
+    flipped: u8,
+}
 
 impl Flip {
     /// Flips the bit, and syncs.
     pub fn apply(self, file: &mut dyn File) -> io::Result<()> {
-        let mut byte = [0];
-        file.read(self.0 / 8, &mut byte)?;
-        file.overwrite(self.0 / 8, &[byte[0] ^ 1 << (self.0 % 8)])?;
+        file.overwrite(self.offset, &[self.flipped])?;
+        file.sync()
+    }
+
+    /// Puts back what was found, and syncs.
+    pub fn undo(self, file: &mut dyn File) -> io::Result<()> {
+        file.overwrite(self.offset, &[self.found])?;
         file.sync()
     }
 }
@@ -87,7 +96,12 @@ pub(crate) fn correction(
         let frame = bytes.get(..HEADER_BYTES + length(&bytes));
         let frame = frame.and_then(|frame| Frame::check(offset, frame.to_vec()));
         bytes[bit / 8] ^= 1 << (bit % 8);
-        Some((Flip(8 * offset + bit as u64), frame?))
+        let flip = Flip {
+            offset: offset + bit as u64 / 8,
+            found: bytes[bit / 8],
+            flipped: bytes[bit / 8] ^ 1 << (bit % 8),
+        };
+        Some((flip, frame?))
     }))
 }
 

@@ -41,6 +41,17 @@ impl FromStr for GroupId {
     }
 }
 
+/// The hash of a cluster's ID.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct ClusterTag(pub(crate) [u8; 16]);
+
+impl ClusterTag {
+    /// The tag of the cluster with this ID.
+    pub fn of(id: &str) -> Self {
+        Self(content_hash(b'C', id.as_bytes()))
+    }
+}
+
 /// The content hash of a blob.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct BlobId(pub [u8; 16]);

@@ -73,6 +73,11 @@ impl Libraries {
         self.depot().scrub()
     }
 
+    /// Writes again those of the files that are gone. It does not wait for one that is being written.
+    pub fn restore(&self) -> io::Result<()> {
+        (self.depot.try_lock()).map_or(Ok(()), |mut depot| depot.restore())
+    }
+
     pub(crate) fn depot(&self) -> MutexGuard<'_, Depot> {
         self.depot.lock().expect("no holder panics")
     }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::BlobId;
 use crate::vector::{EntryId, Stream, Vector};
+use crate::{BlobId, Neighbours, Seat};
 
 /// A message between two replicas of one group. Any may be lost, late or repeated.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -16,6 +16,11 @@ pub struct Message {
 }
 
 impl Message {
+    /// The seat of its sender.
+    pub fn sender(&self) -> Seat {
+        self.from.seat
+    }
+
     /// Whether it only tells what its sender holds, which is quickly taken in.
     pub fn is_status(&self) -> bool {
         matches!(self.body, Body::Status { .. })
@@ -26,11 +31,9 @@ impl Message {
         size_of::<Self>()
             + match &self.body {
                 Body::Entry(entry) => entry.weight(),
-                Body::Fetched { entries, library } => {
-                    let entries = entries.iter().map(|entry| entry.weight());
-                    entries.chain(library.iter().map(|blob| blob.len())).sum()
-                }
-                Body::Status { .. } | Body::Fetch { .. } => 0,
+                Body::Fetched { entries, .. } => entries.iter().map(|entry| entry.weight()).sum(),
+                Body::Library(blobs) => blobs.iter().map(|blob| blob.len()).sum(),
+                _ => 0,
             }
     }
 }
@@ -43,16 +46,27 @@ pub(crate) enum Body {
         answer_wanted: bool,
         /// Whether the sender holds a closure.
         is_closed: bool,
+        /// The seats that the sender takes to be on its machine.
+        neighbours: Neighbours,
     },
     /// A new entry, from the replica that made it.
     Entry(Arc<Entry>),
-    /// Asks for the entries that the sender lacks, and for these blobs of the root's library.
-    Fetch { held: Vector, library: Vec<BlobId> },
-    /// The first of those entries, each after all that it needs, and the blobs.
+    /// Asks for the entries that the sender lacks. The answers repeat the `number`.
+    Fetch { number: u64, held: Vector },
+    /// Says that an answer of this many bytes is on its way, right behind.
+    Coming { number: u64, bytes: u64 },
+    /// The first of those entries, each after all that it needs.
     Fetched {
+        number: u64,
         entries: Vec<Arc<Entry>>,
-        library: Vec<ByteBuf>,
     },
+    /// Asks for an empty [`Body::Fetched`]. That queues behind the real one, so if it comes first,
+    /// the real one is lost.
+    Probe { number: u64 },
+    /// Asks for these blobs of the root's library.
+    AskLibrary(Vec<BlobId>),
+    /// Those of them that the sender has.
+    Library(Vec<ByteBuf>),
 }
 
 /// What one start of a replica has synced.
@@ -66,6 +80,8 @@ pub struct Status {
     pub caught_up: bool,
     /// Whether the disk holds more entries, which wait for one that damage has taken.
     pub stranded: bool,
+    /// Whether the disk may hold more, in sectors that gave read errors, and it has not caught up.
+    pub unreadable: bool,
 }
 
 /// The unit of the log and of replication: records that one replica checked and found new.

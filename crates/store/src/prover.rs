@@ -64,7 +64,7 @@ impl Proofs {
         match &message.body {
             Body::Entry(entry) => Some(Self(Source::Encoded(vec![entry.clone()]))),
             Body::Fetched { entries, .. } => Some(Self(Source::Encoded(entries.clone()))),
-            Body::Status { .. } | Body::Fetch { .. } => None,
+            _ => None,
         }
     }
 

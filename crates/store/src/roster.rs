@@ -6,13 +6,17 @@ use crate::machines::SAVED_COPIES;
 use crate::message::Status;
 use crate::planted::Bug;
 use crate::vector::{EntryId, Stream, Vector};
-use crate::{Machines, Seat, quorum};
+use crate::{MAX_REPLICAS, Machines, Neighbours, Seat, quorum};
 
 /// What one start of a replica holds, and what it has heard from its peers.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Roster {
     me: Stream,
+    /// As this replica's node has them.
     machines: Machines,
+    /// By seat, whom each peer says that it shares a machine with, since its node may know of a move
+    /// sooner. `None` if it has not spoken since this node learnt of one.
+    neighbours: [Option<Neighbours>; MAX_REPLICAS],
     held: Vector,
     own: Status,
     /// Whether it has waited long enough for its last peer.
@@ -46,10 +50,12 @@ impl Roster {
             acknowledges: Bug::SkipCatchUp.is_planted(),
             caught_up: Bug::SkipCatchUp.is_planted(),
             stranded: false,
+            unreadable: false,
         };
         Self {
             me,
             machines,
+            neighbours: [Some(Neighbours::default()); MAX_REPLICAS],
             held,
             own,
             is_impatient: false,
@@ -80,6 +86,36 @@ impl Roster {
             .filter(move |&seat| seat != me)
     }
 
+    /// The group's machines. Seats count as one if this node or either of theirs says so.
+    pub fn machines(&self) -> Machines {
+        let mut machines = self.machines;
+        for seat in self.peers() {
+            machines.join(seat, self.neighbours[seat.index()].unwrap_or_default());
+        }
+        machines
+    }
+
+    /// The seats on this replica's machine, as its node has them.
+    pub fn own_neighbours(&self) -> Neighbours {
+        self.machines.neighbours(self.me.seat)
+    }
+
+    /// Notes that some seat has moved. No peer's acknowledgement counts until it has spoken again.
+    pub fn relocate(&mut self, machines: Machines) {
+        assert_eq!(machines.size(), self.machines.size());
+        (self.machines, self.neighbours) = (machines, [None; MAX_REPLICAS]);
+    }
+
+    /// Takes a peer's word on its machine, unless a later start has taken its seat.
+    pub fn place(&mut self, from: Stream, neighbours: Neighbours) {
+        if self
+            .heard(from.seat)
+            .is_some_and(|heard| heard.from == from)
+        {
+            self.neighbours[from.seat.index()] = Some(neighbours);
+        }
+    }
+
     /// Notes that an entry has been checked and added to the log.
     pub fn hold(&mut self, entry: EntryId) {
         self.held.raise(entry);
@@ -93,10 +129,15 @@ impl Roster {
         self.try_to_catch_up();
     }
 
+    /// Notes that part of the disk is [unreadable](Status::unreadable).
+    pub fn doubt_disk(&mut self) {
+        self.own.unreadable = true;
+    }
+
     /// Declares that this start is older than every record of the group.
     pub fn found(&mut self) {
         (self.own.acknowledges, self.own.caught_up) = (true, true);
-        self.own.stranded = false;
+        (self.own.stranded, self.own.unreadable) = (false, false);
         self.peers
             .iter_mut()
             .flatten()
@@ -132,6 +173,7 @@ impl Roster {
         heard.status.acknowledges |= status.acknowledges;
         heard.status.caught_up |= status.caught_up;
         heard.status.stranded &= status.stranded;
+        heard.status.unreadable &= status.unreadable;
         let outranks = |target: &Status| {
             let knows_more = |head: EntryId| !target.synced.lists(head.stream);
             target.stranded
@@ -156,6 +198,7 @@ impl Roster {
     /// Whether this replica and `seat` are both caught up and have synced the same things.
     pub fn is_level_with(&self, seat: Seat) -> bool {
         self.own.caught_up
+            && self.neighbours[seat.index()].is_some()
             && self
                 .heard(seat)
                 .is_some_and(|heard| heard.status == self.own)
@@ -164,13 +207,14 @@ impl Roster {
     /// The replicas that have acknowledged all of `entries`, if they are enough to save it.
     pub fn saved_by(&self, entries: &Vector) -> Option<Vec<Seat>> {
         let peers = self.current().map(|heard| (heard.from.seat, &heard.status));
+        let peers = peers.filter(|(seat, _)| self.neighbours[seat.index()].is_some());
         let holders: Vec<Seat> = [(self.me.seat, &self.own)]
             .into_iter()
             .chain(peers)
             .filter(|(_, status)| status.acknowledges && status.synced.covers(entries))
             .map(|(seat, _)| seat)
             .collect();
-        (self.own.acknowledges && self.machines.are_enough_to_save(&holders)).then_some(holders)
+        (self.own.acknowledges && self.machines().are_enough_to_save(&holders)).then_some(holders)
     }
 
     /// The peers whose word still counts. A status that does not list some start of its own seat
@@ -188,25 +232,29 @@ impl Roster {
     ///
     /// In the second case each copy must be from after all the others' starts. Otherwise a record
     /// could slip past: to a peer that has been copied, from one that is then lost before its turn.
+    /// And a saved record must not fit in the parts of the disks that cannot be read.
     fn try_to_catch_up(&mut self) {
         if self.own.caught_up {
             return;
         }
         let (mut copied, mut trusted, mut recent) = (0, 0, 0);
+        let mut unreadable = usize::from(self.own.unreadable);
         for target in self.current().filter_map(|heard| heard.target.as_ref()) {
             // What this replica holds may free a peer's stranded entries, so that peer must have it.
             let is_all = !target.stranded || target.synced.holds_all(&self.own.synced);
             if is_all && self.own.synced.covers(&target.synced) {
                 let knows_all = self.current().all(|heard| target.synced.lists(heard.from));
                 copied += 1;
+                unreadable += usize::from(target.unreadable);
                 recent += usize::from(knows_all || Bug::MixCopiesOfAnyAge.is_planted());
                 trusted += usize::from(target.caught_up || Bug::CopyFromAnyThree.is_planted());
             }
         }
         let size = self.peers.len();
-        if trusted > size - quorum(size) || recent == size - 1 {
+        let has_seen_all = recent == size - 1 && unreadable < SAVED_COPIES.min(size);
+        if trusted > size - quorum(size) || has_seen_all {
             self.found();
-        } else if self.is_impatient && size > SAVED_COPIES && copied >= size - 2 {
+        } else if self.is_impatient && copied >= size - 1 - usize::from(size > SAVED_COPIES) {
             self.own.acknowledges = true;
             if Bug::TrustFourOfFive.is_planted() {
                 self.found();

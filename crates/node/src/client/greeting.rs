@@ -5,13 +5,16 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::StreamExt;
 use futures_util::future::join_all;
-use regraft_store::{BlobId, StartId};
+use futures_util::stream::FuturesUnordered;
+use regraft_store::{BlobId, MAX_REPLICAS, StartId};
 use tokio::time::Instant;
 
 use super::Client;
+use super::failover::Backoff;
 use crate::protocol::{Answer, Call};
-use crate::{Error, NodeName};
+use crate::{Error, GroupSpec, Listing, NodeName};
 
 /// A link of 100 kB/s takes longer over this than a new group waits for a straggler.
 static BALLAST: [u8; 24 << 10] = [0; _];
@@ -33,6 +36,34 @@ impl Client {
         if let Some(cluster) = self.cluster() {
             let stores = cluster.members().iter().filter(|member| member.store);
             join_all(stores.map(|member| self.call(&member.name, Call::Start))).await;
+        }
+    }
+
+    /// The group's listing, with its true seats, from any of the nodes that `named` has for it. A list
+    /// in another order would misname the holders of a record, and a shorter one would take a minority
+    /// for a majority. It is `None` if no node tells but `named` will do all the same, since it
+    /// cannot be too short or the group is deleted.
+    pub async fn listing(&self, named: &GroupSpec) -> Result<Option<Listing>, Error> {
+        let (began, mut backoff) = (Instant::now(), Backoff::new());
+        loop {
+            let ask = |node| self.call(node, Call::Listing(named.id));
+            let mut answers: FuturesUnordered<_> = named.replicas.iter().map(ask).collect();
+            let mut last = Error::wrong_answer();
+            while let Some(answer) = answers.next().await {
+                match answer {
+                    Ok(Answer::Listing(listing)) => return Ok(Some(listing)),
+                    Ok(_) => return Err(Error::wrong_answer()),
+                    Err(Error::Deleted) => return Ok(None),
+                    Err(error) => last = error,
+                }
+            }
+            if named.replicas.len() == MAX_REPLICAS {
+                return Ok(None);
+            }
+            if began.elapsed() >= self.patience {
+                return Err(last.blaming(self.absent(named)));
+            }
+            backoff.pause().await;
         }
     }
 

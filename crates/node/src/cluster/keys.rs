@@ -1,6 +1,7 @@
 //! The cluster's keys: one for its nodes and one for its clients, signed by an authority whose
 //! own key is thrown away.
 
+use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -17,7 +18,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 use super::{ClusterError, write_private};
 
 /// The ALPN name of this version of the wire protocol.
-pub(crate) const PROTOCOL: &[u8] = b"regraft/5";
+pub(crate) const PROTOCOL: &[u8] = b"regraft/6";
 const AUTHORITY_FILE: &str = "ca.pem";
 
 /// Which of the cluster's two keys a process holds.
@@ -47,6 +48,11 @@ impl Role {
 
 /// Writes a fresh set of keys into `dir`.
 pub(super) fn generate(dir: &Path) -> Result<(), ClusterError> {
+    let mut folder = std::fs::DirBuilder::new();
+    if let Some(parent) = dir.parent() {
+        (folder.recursive(true).create(parent)).map_err(|e| ClusterError::at(parent, e))?;
+    }
+    (folder.mode(0o700).create(dir)).map_err(|e| ClusterError::at(dir, e))?;
     for (name, text) in key_files().map_err(|e| ClusterError::at(dir, e))? {
         let path = dir.join(name);
         write_private(&path, text.as_bytes()).map_err(|e| ClusterError::at(&path, e))?;

@@ -2,18 +2,33 @@
 
 use std::cmp::Reverse;
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use regraft_store::{BlobId, Folder, GroupId, Libraries, Wire};
+use regraft_store::{
+    BlobId, ClusterTag, Disk, Folder, GroupId, Libraries, Wire, adopt_catalogue, first_seat,
+    is_unmarked_catalogue,
+};
 use serde::{Deserialize, Serialize};
 
+use super::owner;
 use crate::cluster::write_private;
 use crate::{Cluster, Listing, NodeName};
 
-const FORMAT: u32 = 2;
+const LOCK_FILE: &str = "lock";
+const OWNER_FILE: &str = "owner";
+/// Stands in a folder that began empty, until all of its replicas have caught up.
+const COPYING_FILE: &str = "copying";
+const GROUPS_FOLDER: &str = "groups";
+const LIBRARIES_FOLDER: &str = "libraries";
+
+const LOG_FILE: &str = "log";
 const LISTING_FILE: &str = "listing";
+/// Stands in the folder of a replica that has caught up while others are still copying.
+const COPIED_FILE: &str = "copied";
 
 /// A copy of a group's entry in the catalogue, so that its replica can start while the catalogue
 /// is out of reach. A damaged copy is ignored and written again.
@@ -27,8 +42,13 @@ impl Wire for Listing {}
 impl Wire for StoredListing {}
 
 pub(super) struct DataFolder {
+    path: PathBuf,
     groups: PathBuf,
+    /// The contents of its `owner` file.
+    owner: String,
+    pub cluster: ClusterTag,
     pub libraries: Arc<Libraries>,
+    is_copying: AtomicBool,
     _lock: File,
 }
 
@@ -36,22 +56,144 @@ impl DataFolder {
     /// Claims the folder at `path`. It refuses one that is in use, or is another node's.
     pub fn open(path: &Path, cluster: &Cluster, name: &NodeName) -> io::Result<Self> {
         fs::create_dir_all(path)?;
-        let lock = File::create(path.join("lock"))?;
+        let lock = private_file(&path.join(LOCK_FILE))?;
         lock.try_lock().map_err(|cause| match cause {
             fs::TryLockError::WouldBlock => io::Error::other("another node is running in it"),
             fs::TryLockError::Error(cause) => cause,
         })?;
-        claim(&path.join("owner"), cluster, name)?;
-        let groups = path.join("groups");
-        Folder::open(&groups)?;
-        let libraries = Box::new(Folder::open(path.join("libraries"))?);
+        let mut data = Self {
+            path: path.to_owned(),
+            groups: path.join(GROUPS_FOLDER),
+            owner: owner::contents(name, cluster),
+            cluster: ClusterTag::of(cluster.id()),
+            libraries: Arc::default(),
+            is_copying: AtomicBool::new(path.join(COPYING_FILE).exists()),
+            _lock: lock,
+        };
+        data.claim(cluster, name)?;
+        let is_empty = |mut groups: fs::ReadDir| groups.next().is_none();
+        let is_emptied = cluster.catalogue_replicas().contains(name)
+            && fs::read_dir(&data.groups).is_ok_and(is_empty);
+        if is_emptied || !data.groups.exists() {
+            data.begin_copying()?;
+        }
+        let libraries = Box::new(Folder::open(path.join(LIBRARIES_FOLDER))?);
+        data.libraries = Arc::new(Libraries::default().on(libraries));
+        data.make_private()?;
         File::open(path)?.sync_all()?;
         File::open(path.join(".."))?.sync_all()?;
-        Ok(Self {
-            groups,
-            libraries: Arc::new(Libraries::default().on(libraries)),
-            _lock: lock,
+        Ok(data)
+    }
+
+    /// Makes the folder and its catalogue's log say that they are this node's, unless they may be
+    /// another's.
+    fn claim(&self, cluster: &Cluster, name: &NodeName) -> io::Result<()> {
+        let path = self.path.join(OWNER_FILE);
+        let found = match fs::read(&path) {
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => None,
+            found => Some(found?),
+        };
+        if found.as_deref() == Some(self.owner.as_bytes()) {
+            return Ok(());
+        }
+        if let Some(found) = &found {
+            owner::check(found, name, cluster, || self.author())?;
+        }
+        if let Some(mut log) = self.log(GroupId::CATALOGUE)?
+            && is_unmarked_catalogue(&*log)?
+        {
+            if found.is_none() {
+                return Err(io::Error::other(format!(
+                    "its file `{OWNER_FILE}` is missing, so its catalogue may be another cluster's. \
+                     Restore that file, or start with an empty folder. If the folder is certainly \
+                     this node's, an empty file `{OWNER_FILE}` will do"
+                )));
+            }
+            adopt_catalogue(&mut *log, self.cluster)?;
+        }
+        write_private(&path, self.owner.as_bytes())
+    }
+
+    /// The node that began the logs.
+    fn author(&self) -> Option<NodeName> {
+        self.listings().ok()?.into_iter().find_map(|listing| {
+            let seat = first_seat(&*self.log(listing.spec.id).ok()??).ok()??;
+            listing.spec.replicas.get(seat.index()).cloned()
         })
+    }
+
+    fn log(&self, group: GroupId) -> io::Result<Option<Box<dyn regraft_store::File>>> {
+        let open = || Folder::open(self.path_of(group))?.open(LOG_FILE);
+        let exists = self.path_of(group).join(LOG_FILE).try_exists()?;
+        exists.then(open).transpose()
+    }
+
+    /// Keeps other users out. A folder that holds their files too stays as it is, but for the parts
+    /// with circuits and libraries.
+    fn make_private(&self) -> io::Result<()> {
+        let own = [
+            LOCK_FILE,
+            OWNER_FILE,
+            COPYING_FILE,
+            GROUPS_FOLDER,
+            LIBRARIES_FOLDER,
+        ];
+        let is_own = |entry: fs::DirEntry| own.iter().any(|name| entry.file_name() == *name);
+        let is_all_own = fs::read_dir(&self.path)?.all(|entry| entry.is_ok_and(is_own));
+        let parts = [GROUPS_FOLDER, LIBRARIES_FOLDER].map(|name| self.path.join(name));
+        for folder in parts.iter().chain(is_all_own.then_some(&self.path)) {
+            let mode = fs::metadata(folder)?.permissions().mode();
+            if mode & 0o077 != 0
+                && let Err(cause) =
+                    fs::set_permissions(folder, PermissionsExt::from_mode(mode & !0o077))
+            {
+                tracing::warn!(folder = %folder.display(), %cause, "cannot make a folder private");
+            }
+        }
+        Ok(())
+    }
+
+    fn begin_copying(&self) -> io::Result<()> {
+        self.is_copying.store(true, Relaxed);
+        private_file(&self.path.join(COPYING_FILE))?;
+        Folder::open(&self.groups).map(drop)
+    }
+
+    /// Whether the folder began empty, and not all of its replicas have caught up since.
+    pub fn is_copying(&self) -> bool {
+        self.is_copying.load(Relaxed)
+    }
+
+    /// Whether that holds of the replica of `group`.
+    pub fn is_new_to(&self, group: GroupId) -> bool {
+        self.is_copying() && !self.path_of(group).join(COPIED_FILE).exists()
+    }
+
+    /// Notes that the replica of `group` has caught up. A note that is lost only costs a wait.
+    pub fn note_copied(&self, group: GroupId) {
+        if self.is_copying()
+            && let Err(cause) = private_file(&self.path_of(group).join(COPIED_FILE))
+        {
+            tracing::warn!(%group, %cause, "cannot note that a replica has caught up");
+        }
+    }
+
+    /// Likewise for all of the node's replicas.
+    pub fn end_copying(&self) {
+        if self.is_copying.swap(false, Relaxed)
+            && let Err(cause) = fs::remove_file(self.path.join(COPYING_FILE))
+        {
+            tracing::warn!(%cause, "cannot note that the node has caught up");
+        }
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Whether the replica of `group` has a log.
+    pub fn has_log(&self, group: GroupId) -> bool {
+        self.path_of(group).join(LOG_FILE).exists()
     }
 
     /// The groups that have a folder here with an intact listing, the newest first.
@@ -68,6 +210,11 @@ impl DataFolder {
 
     /// The folder of a group's replica, made if need be.
     pub fn folder(&self, listing: &Listing) -> io::Result<Folder> {
+        if !self.groups.try_exists()? {
+            Folder::open(&self.path)?;
+            write_private(&self.path.join(OWNER_FILE), self.owner.as_bytes())?;
+            self.begin_copying()?;
+        }
         let path = self.path_of(listing.spec.id);
         let folder = Folder::open(&path)?;
         if read_listing(&path).is_none() {
@@ -75,7 +222,7 @@ impl DataFolder {
                 listing: listing.clone(),
                 checksum: BlobId::of(&listing.to_bytes()),
             };
-            fs::write(path.join(LISTING_FILE), stored.to_bytes())?;
+            private_file(&path.join(LISTING_FILE))?.write_all(&stored.to_bytes())?;
         }
         Ok(folder)
     }
@@ -95,50 +242,15 @@ impl DataFolder {
     }
 }
 
-/// Makes the file at `path` say that its folder is this node's, unless it names another.
-///
-/// The line stands twice, so that damage cannot make it name another node. A folder whose file is
-/// damaged is taken over, which is as safe as any old disk: its replicas catch up before they count.
-fn claim(path: &Path, cluster: &Cluster, name: &NodeName) -> io::Result<()> {
-    let line = line_of(name, cluster, FORMAT);
-    let (wanted, found) = (line.repeat(2), fs::read(path).unwrap_or_default());
-    if found == wanted.as_bytes() {
-        return Ok(());
-    }
-    if let Some(owner) = owner(&found, cluster).filter(|owner| *owner != line_of(name, cluster, 1))
-    {
-        return Err(io::Error::other(format!(
-            "it belongs to {}; this is {}",
-            owner.trim(),
-            line.trim()
-        )));
-    }
-    write_private(path, wanted.as_bytes())
-}
-
-fn line_of(name: &NodeName, cluster: &Cluster, format: u32) -> String {
-    format!("node {name} of cluster {}, format {format}\n", cluster.id())
-}
-
-/// The line in an `owner` file, unless that is damaged.
-fn owner<'a>(file: &'a [u8], cluster: &Cluster) -> Option<&'a str> {
-    let text = str::from_utf8(file).ok()?;
-    if let Some((first, second)) = text.split_at_checked(text.len() / 2)
-        && first == second
-    {
-        return first.starts_with("node ").then_some(first);
-    }
-    // Format 1 has the line once. It is believed if it names a node of this cluster, or a cluster
-    // whose ID is too unlike this one's to be a damaged copy.
-    let (name, id) =
-        (text.strip_prefix("node ")?.strip_suffix(", format 1\n")?).split_once(" of cluster ")?;
-    let own = cluster.id().to_string();
-    let differences = id.bytes().zip(own.bytes()).filter(|(a, b)| a != b).count();
-    let is_member = name
-        .parse()
-        .is_ok_and(|name| cluster.member(&name).is_some());
-    let is_foreign = differences > own.len() / 2 && id.bytes().all(|at| at.is_ascii_hexdigit());
-    (is_foreign || (id == own && is_member)).then_some(text)
+/// Makes or empties a file that only its owner can read.
+fn private_file(path: &Path) -> io::Result<File> {
+    let mut options = File::options();
+    options
+        .write(true)
+        .create(true)
+        .truncate(true)
+        .mode(0o600)
+        .open(path)
 }
 
 fn read_listing(folder: &Path) -> Option<Listing> {

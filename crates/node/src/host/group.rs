@@ -6,14 +6,15 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 use regraft_store::{
-    Batch, GroupId, Message, Output, Proofs, Prover, Receipt, Replica, Request, Response, Seat,
-    StartId, Stop, Token, Wire,
+    Batch, GroupId, Output, Proofs, Prover, Receipt, Replica, Request, Response, Seat, StartId,
+    Stop, Token, Wire,
 };
 use tokio::sync::{oneshot, watch};
 
 use super::inbox::{Inbox, Input};
 use super::pool::{self, Alarm};
 use super::running::Opening;
+use super::siting::Siting;
 use super::{Host, assistants};
 use crate::protocol::PeerMessage;
 use crate::transport::Link;
@@ -40,6 +41,9 @@ struct Shared {
     listing: Listing,
     seat: Seat,
     start: StartId,
+    /// Whether the group may be younger than this start. One that the node knew of before it gave
+    /// its start ID to any founder is not.
+    may_be_founded: bool,
     /// What a reader of the replica has met, for the driver to stop at.
     failure: OnceLock<Stop>,
     inbox: Inbox,
@@ -68,6 +72,7 @@ impl GroupHandle {
         let (inbox, replica) = (Inbox::new(), Mutex::new(None));
         let group = Self(Arc::new(Shared {
             start: host.start_for(opening),
+            may_be_founded: host.has_joined() && !matches!(opening, Opening::Again(_)),
             failure: OnceLock::new(),
             host,
             listing,
@@ -81,6 +86,7 @@ impl GroupHandle {
             group: group.clone(),
             status: sender,
             peers,
+            siting: None,
             callers: HashMap::new(),
             next_token: 0,
             epoch: Instant::now(),
@@ -134,10 +140,32 @@ impl GroupHandle {
         let outcome = replica.wake().and_then(|()| read(replica));
         MutexGuard::unlock_fair(guard);
         outcome.map_err(|stop| {
-            self.0.failure.get_or_init(|| stop);
-            let _ = self.inbox().push(Input::Woken);
+            self.fail(stop);
             Error::Deleted
         })
+    }
+
+    fn fail(&self, stop: Stop) {
+        self.0.failure.get_or_init(|| stop);
+        let _ = self.inbox().push(Input::Woken);
+    }
+
+    /// The replica's status, after a look at its log. It does not wait for a replica that is busy,
+    /// which looks for itself at each sync.
+    pub(super) fn inspect(&self) -> GroupStatus {
+        let mut status = self.status();
+        let replica = self.0.replica.try_lock();
+        if let Some(Err(stop)) = replica.and_then(|mut at| at.as_mut().map(Replica::inspect)) {
+            self.fail(stop);
+        }
+        let data = self.host().0.data.as_ref();
+        status.ready &=
+            self.0.failure.get().is_none() && data.is_none_or(|at| at.has_log(self.id()));
+        status
+    }
+
+    pub(super) fn may_be_founded(&self) -> bool {
+        self.0.may_be_founded
     }
 
     /// Saves `batch` through this replica, in one attempt.
@@ -149,7 +177,17 @@ impl GroupHandle {
     }
 
     /// Queues a peer's message. The peer sends again whatever a full inbox loses.
-    pub(super) fn hear(&self, message: Message) {
+    ///
+    /// Nodes whose cluster files give the catalogue different seats must not count each other.
+    pub(super) fn hear(
+        &self,
+        PeerMessage {
+            from, to, message, ..
+        }: PeerMessage,
+    ) {
+        if to != self.seat() || self.spec().seat_of(&from) != Some(message.sender()) {
+            return tracing::warn!(group = %self.id(), %from, "a peer has other seats for a group");
+        }
         let proofs = Proofs::of_message(&message);
         let _ = self.queue(Input::Message(message), proofs);
     }
@@ -219,6 +257,8 @@ pub(super) struct Driver {
     status: watch::Sender<GroupStatus>,
     /// By seat; `None` for our own.
     peers: Vec<Option<Arc<Link>>>,
+    /// `None` without a cluster, and until the replica is opened.
+    siting: Option<Siting>,
     callers: HashMap<Token, oneshot::Sender<Response>>,
     next_token: u64,
     epoch: Instant,
@@ -254,7 +294,9 @@ impl Driver {
         let shared = self.group.0.clone();
         self.alarm.take().into_iter().for_each(pool::cancel);
         if shared.prover.get().is_none() {
-            let replica = shared.host.open_replica(&self.group, self.opening)?;
+            self.siting = Siting::new(&shared.host, self.group.spec());
+            let machines = self.siting.as_ref().map(|siting| siting.machines);
+            let replica = (shared.host).open_replica(&self.group, self.opening, machines)?;
             shared.prover.get_or_init(|| replica.prover().clone());
             *shared.replica.lock() = Some(replica);
             if self.opening == Opening::Asleep {
@@ -316,6 +358,11 @@ impl Driver {
         }
         let replica = guard.as_mut().expect("only its driver takes it away");
         let now_ms = self.epoch.elapsed().as_millis() as u64;
+        if let Some(siting) = &mut self.siting
+            && siting.update(&shared.host, self.group.spec())
+        {
+            replica.relocate(siting.machines);
+        }
         replica.tick(now_ms);
         for input in inputs {
             self.feed(replica, input);
@@ -357,7 +404,14 @@ impl Driver {
             match output {
                 Output::Send(seat, message) => {
                     if let Some(Some(peer)) = self.peers.get(seat.index()) {
-                        peer.tell(topic, PeerMessage(group, message).to_bytes().into());
+                        let (from, to) = (self.group.host().name().clone(), seat);
+                        let message = PeerMessage {
+                            group,
+                            from,
+                            to,
+                            message,
+                        };
+                        peer.tell(topic, message.to_bytes().into());
                     }
                 }
                 Output::Reply(token, response) => {
@@ -383,9 +437,24 @@ impl Driver {
             stats,
         };
         if new != old {
+            self.note_changes(&old, &new);
             self.status.send_replace(new);
         }
         new
+    }
+
+    fn note_changes(&self, old: &GroupStatus, new: &GroupStatus) {
+        let (group, is_fresh) = (new.id, |at: &GroupStatus| at.ready && !at.stale);
+        if is_fresh(new) && !is_fresh(old) {
+            (self.group.host().0.data.iter()).for_each(|data| data.note_copied(group));
+        }
+        if new.stats.lost_records > old.stats.lost_records {
+            let records = new.stats.lost_records;
+            tracing::error!(%group, records, "records are lost: no replica has what they descend from");
+        }
+        if new.stats.faulty_peers > old.stats.faulty_peers {
+            tracing::error!(%group, "a peer has sent an invalid record");
+        }
     }
 }
 

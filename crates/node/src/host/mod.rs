@@ -3,17 +3,19 @@
 mod assistants;
 mod data;
 mod group;
+mod health;
 mod inbox;
+mod owner;
 mod pool;
 mod running;
 mod scrub;
 mod serve;
+mod siting;
 #[cfg(test)]
 mod tests;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -28,9 +30,10 @@ pub use serve::StartError;
 use crate::client::Connections;
 use crate::network::Network;
 use crate::protocol::{Answer, Call};
-use crate::{Catalogue, Client, Error, Listing, NodeName, NodeStatus, Reading};
+use crate::{Catalogue, Client, Error, Listing, Member, NodeName, Reading};
 use data::DataFolder;
 use running::Opening;
+use siting::Siting;
 
 /// What runs on top of a node's replicas. No method may block.
 pub trait Service: Send + Sync + 'static {
@@ -55,6 +58,8 @@ pub struct Host(Arc<Shared>);
 
 struct Shared {
     name: NodeName,
+    /// Its entry in the cluster file when it started.
+    home: Option<Member>,
     start: StartId,
     started: Instant,
     libraries: Arc<Libraries>,
@@ -63,7 +68,8 @@ struct Shared {
     data: Option<DataFolder>,
     groups: Mutex<Groups>,
     plug: Mutex<Plug>,
-    joined: AtomicBool,
+    /// Whether it has read the catalogue.
+    joined: watch::Sender<bool>,
     /// Why the node has stopped, once it has.
     stopped: watch::Sender<Option<String>>,
 }
@@ -97,6 +103,7 @@ impl Host {
 
     fn new(name: NodeName, network: Option<Arc<Network>>, data: Option<DataFolder>) -> Self {
         let host = Self(Arc::new(Shared {
+            home: (network.as_ref()).and_then(|network| network.cluster().member(&name).cloned()),
             name,
             start: StartId(rand::random()),
             started: Instant::now(),
@@ -107,7 +114,7 @@ impl Host {
             data,
             groups: Mutex::default(),
             plug: Mutex::default(),
-            joined: AtomicBool::new(false),
+            joined: watch::Sender::new(false),
             stopped: watch::Sender::new(None),
         }));
         if let Err(cause) = pool::start() {
@@ -128,6 +135,11 @@ impl Host {
     /// This node's name.
     pub fn name(&self) -> &NodeName {
         &self.0.name
+    }
+
+    /// The node's data folder, in which a service may keep a small file. `None` without a cluster.
+    pub fn data_path(&self) -> Option<&std::path::Path> {
+        self.0.data.as_ref().map(DataFolder::path)
     }
 
     /// The rule libraries that this node's replicas share.
@@ -151,28 +163,6 @@ impl Host {
         ready
             .into_iter()
             .for_each(|group| service.group_ready(group));
-    }
-
-    /// The node's figures now.
-    pub fn status(&self) -> NodeStatus {
-        let mut status = NodeStatus::of_process();
-        status.uptime_seconds = self.0.started.elapsed().as_secs_f64();
-        status.joined = self.0.joined.load(Relaxed);
-        let groups = self.0.groups.lock();
-        status.groups = groups.open.values().map(GroupHandle::status).collect();
-        status.stopped = groups.stopped.clone().into_iter().collect();
-        drop(groups);
-        status.groups.sort_by_key(|group| group.id);
-        status.readings = self
-            .service()
-            .map(|service| service.readings())
-            .unwrap_or_default();
-        if let Some(network) = self.network() {
-            status.connections = network.traffic.open_connections.load(Relaxed);
-            status.sent_bytes = network.traffic.sent_bytes.load(Relaxed);
-            status.received_bytes = network.traffic.received_bytes.load(Relaxed);
-        }
-        status
     }
 
     /// Waits until the node stops, as it does when its disk fails, and tells why.
@@ -205,7 +195,18 @@ impl Host {
     }
 
     fn joined(&self) {
-        self.0.joined.store(true, Relaxed);
+        self.0.joined.send_replace(true);
+    }
+
+    fn has_joined(&self) -> bool {
+        *self.0.joined.borrow()
+    }
+
+    /// This start's ID, for the founder of a group. It is not told until the node knows which groups
+    /// are older than its start, since those must catch up whatever a founder says.
+    async fn start_for_founder(&self) -> StartId {
+        let _ = self.0.joined.subscribe().wait_for(|&joined| joined).await;
+        self.0.start
     }
 
     fn network(&self) -> Option<&Arc<Network>> {
@@ -219,15 +220,19 @@ impl Host {
     /// Carries out a client's call, from this process or another.
     pub(crate) async fn carry_out(&self, call: Call) -> Result<Answer, Error> {
         let outcome = match call {
-            Call::Start => Ok(Answer::Start(self.0.start)),
-            Call::Greet(_) => Ok(Answer::Greeting(self.0.start, self.0.libraries.at_hand())),
+            Call::Start => Ok(Answer::Start(self.start_for_founder().await)),
+            Call::Greet(_) => {
+                let start = self.start_for_founder().await;
+                Ok(Answer::Greeting(start, self.0.libraries.at_hand()))
+            }
+            Call::Found(..) if !self.has_joined() => Err(Refusal::Unknown.into()),
             Call::Found(listing, starts) => {
                 self.open(&listing, Opening::Awake);
                 self.request(listing.spec.id, Request::Found(starts)).await
             }
             Call::Store(group, request) => self.request(group, request).await,
             Call::AwaitCatalogue(cursor) => {
-                self.catalogue_passes(cursor).await;
+                self.catalogue_passes(cursor).await?;
                 self.request(GroupId::CATALOGUE, Request::Notes(cursor))
                     .await
             }
@@ -237,7 +242,8 @@ impl Host {
                 serving.iter().for_each(|group| self.introduce(group));
                 Ok(Answer::Service(service.call(group, request).await))
             }
-            Call::GroupStatus(group) => Ok(Answer::GroupStatus(self.group(group)?.status())),
+            Call::GroupStatus(group) => Ok(Answer::GroupStatus(self.group(group)?.inspect())),
+            Call::Listing(group) => Ok(Answer::Listing(self.group(group)?.listing().clone())),
             Call::Status => Ok(Answer::Status(self.status())),
         };
         outcome.map_err(|error| match self.0.stopped.borrow().clone() {
@@ -249,8 +255,13 @@ impl Host {
         })
     }
 
-    async fn request(&self, id: GroupId, request: Request) -> Result<Answer, Error> {
+    async fn request(&self, id: GroupId, mut request: Request) -> Result<Answer, Error> {
         let group = self.group(id)?;
+        if let Request::Found(starts) = &mut request
+            && !group.may_be_founded()
+        {
+            starts.clear();
+        }
         if self.0.data.is_some() && !group.status().ready && !matches!(request, Request::Found(_)) {
             // Reading a long log takes a while, and other replicas can answer meanwhile.
             return Err(Refusal::Unknown.into());
@@ -262,6 +273,12 @@ impl Host {
         match group.request(request).await {
             // The replica has closed, and only a tombstone makes that final.
             Err(Error::Deleted) => self.group(id).and(Err(Refusal::Unknown.into())),
+            Err(error @ Error::Refused(Refusal::NoQuorum)) => {
+                let siting = Siting::new(self, group.spec());
+                Err(siting
+                    .and_then(|at| at.shortage(group.spec()))
+                    .unwrap_or(error))
+            }
             response => response.map(Answer::Store),
         }
     }

@@ -3,7 +3,7 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::{Duration, Instant};
 
-use regraft_store::{Config, GroupId, Limits, Replica, StartId, Stop};
+use regraft_store::{Config, GroupId, Limits, Machines, Replica, StartId, Stop};
 
 use super::group::{Driver, Pause};
 use super::{GroupHandle, Host, pool};
@@ -43,15 +43,19 @@ impl Host {
         &self,
         group: &GroupHandle,
         opening: Opening,
+        machines: Option<Machines>,
     ) -> Result<Replica, Stop> {
         let libraries = self.0.libraries.clone();
-        let Some(data) = &self.0.data else {
+        let Some((data, machines)) = self.0.data.as_ref().zip(machines) else {
             return Ok(Replica::in_memory(group.id(), libraries));
         };
+        let folder = data.folder(group.listing())?;
         let config = Config {
             group: group.id(),
             seat: group.seat(),
-            machines: self.client().machines_of(&group.spec().replicas),
+            machines,
+            cluster: data.cluster,
+            is_disk_new: data.is_new_to(group.id()),
             start: group.start(),
             libraries,
             limits: Limits {
@@ -59,7 +63,7 @@ impl Host {
                 ..Limits::default()
             },
         };
-        let mut replica = Replica::open(config, Box::new(data.folder(group.listing())?))?;
+        let mut replica = Replica::open(config, Box::new(folder))?;
         let stats = replica.stats();
         // Damage to the last frame looks like a torn end, but a node that has kept running tears none.
         let has_kept_running = matches!(opening, Opening::Again(_));
@@ -83,7 +87,7 @@ impl Host {
     }
 
     /// Deals with a replica that has stopped, or panicked if there is no `stop`. Only a failed write
-    /// stops the node: all else is one group's trouble.
+    /// stops the node: all else is one group's trouble, and is tried again.
     fn fail(&self, driver: Driver, stop: Option<Stop>) {
         let (listing, id) = (driver.group().listing().clone(), driver.group().id());
         let waited = match driver.opening() {
@@ -91,23 +95,23 @@ impl Host {
             _ => Duration::ZERO,
         };
         let cause = stop.as_ref().map_or("it panicked".into(), Stop::to_string);
-        let restarts = stop.as_ref().is_some_and(Stop::calls_for_a_restart);
-        if !restarts && matches!(stop, Some(Stop::Disk(_))) {
+        if stop.is_some_and(|stop| !stop.calls_for_a_restart()) {
             return self.stop(format!("replica of {id}: {cause}"));
         }
-        tracing::error!(group = %id, %cause, "a replica has stopped");
         let mut groups = self.0.groups.lock();
         if groups.open.remove(&id).is_some() {
-            groups.stopped.insert(id, cause);
+            groups.stopped.insert(id, cause.clone());
         }
         drop((groups, driver));
         self.withdraw(id);
-        if restarts && self.0.data.is_some() {
+        if self.0.data.is_some() {
             let (host, wait) = (self.clone(), (2 * waited).clamp(FIRST_RETRY, LAST_RETRY));
             pool::set_alarm(Instant::now() + wait, move || {
                 host.open(&listing, Opening::Again(wait));
             });
         }
+        // Last, so that a log that cannot be written keeps nothing from being done.
+        tracing::error!(group = %id, %cause, "a replica has stopped");
     }
 
     fn sweep_up(&self, id: GroupId) {

@@ -21,9 +21,9 @@ impl Host {
         loop {
             sleep(rest).await;
             let began = Instant::now();
-            let libraries = self.libraries().clone();
+            let host = self.clone();
             pool::run_in_background(move || {
-                if let Err(cause) = libraries.scrub() {
+                if let Err(cause) = host.tend_libraries(|| host.libraries().scrub()) {
                     tracing::warn!(%cause, "cannot scrub the rule libraries");
                 }
             });

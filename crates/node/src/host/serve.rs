@@ -7,7 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use regraft_store::{Cursor, GroupId, Wire};
+use futures_util::future::join_all;
+use regraft_store::{Cursor, GroupId, Refusal, Wire, quorum};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::time::{sleep, timeout};
@@ -27,7 +28,7 @@ use crate::{Cluster, ClusterError, Error, GroupStatus, MAX_MESSAGE_BYTES, NodeNa
 const POLL_PER_NODE: Duration = Duration::from_millis(1);
 const MIN_POLL: Duration = Duration::from_millis(10);
 /// How long a replica of the catalogue holds a read for which it has nothing new.
-const CATALOGUE_WAIT: Duration = Duration::from_secs(15);
+const CATALOGUE_WAIT: Duration = Duration::from_millis(if cfg!(test) { 500 } else { 15_000 });
 /// Long enough that a read which is held is not sent to a second replica.
 const POLL_PATIENCE: Duration = CATALOGUE_WAIT.saturating_mul(4);
 /// How many of its newest groups a node that starts keeps in memory.
@@ -78,12 +79,14 @@ impl Host {
         let (keys, traffic) = (network.keys.clone(), network.traffic.clone());
         host.spawn(transport::serve(
             listener,
-            name.clone(),
+            network.full_name(name),
             keys,
             traffic,
             host.clone(),
         ));
+        host.spawn(host.clone().follow_cluster_file(network.clone()));
         host.spawn(host.clone().poll_catalogue(network));
+        host.spawn(host.clone().join());
         host.spawn(host.clone().scrub());
         Ok(host)
     }
@@ -113,26 +116,55 @@ impl Host {
         }
     }
 
+    /// Reads the catalogue from a majority, since one replica may be behind without knowing it. A
+    /// majority that goes on without its fifth will do, or the cluster could take no job.
+    async fn join(self) {
+        let client = self.client();
+        while client.read_catalogue().await.is_err() {
+            if client
+                .notes(&self.0.connections.catalogue_spec)
+                .await
+                .is_ok()
+            {
+                let _ = client.read_catalogue().await;
+                break;
+            }
+            sleep(MIN_POLL).await;
+        }
+        self.joined();
+    }
+
     async fn poll_catalogue(self, network: Arc<Network>) {
         let client = self.client().with_patience(POLL_PATIENCE);
         loop {
-            match client.await_catalogue().await {
-                Ok(()) => self.joined(),
-                Err(cause) => tracing::debug!(%cause, "cannot read the catalogue"),
+            if let Err(cause) = client.await_catalogue().await {
+                tracing::debug!(%cause, "cannot read the catalogue");
             }
             sleep(MIN_POLL.max(POLL_PER_NODE * network.cluster().members().len() as u32)).await;
         }
     }
 
     /// Returns once this node's replica of the catalogue may have notes after `cursor`, or it has
-    /// waited long enough.
-    pub(super) async fn catalogue_passes(&self, cursor: Option<Cursor>) {
+    /// waited long enough. It fails if the replica may be quiet only because it is cut off, so that
+    /// the reader moves to another.
+    pub(super) async fn catalogue_passes(&self, cursor: Option<Cursor>) -> Result<(), Error> {
         if let (Some(cursor), Ok(group)) = (cursor, self.group(GroupId::CATALOGUE))
             && cursor.start == group.start()
         {
             let passes = |status: &GroupStatus| status.stats.notes > cursor.position.into();
-            let _ = timeout(CATALOGUE_WAIT, group.watch().wait_for(passes)).await;
+            let is_quiet = timeout(CATALOGUE_WAIT, group.watch().wait_for(passes))
+                .await
+                .is_err();
+            if is_quiet {
+                let (client, nodes) = (self.client(), &group.spec().replicas);
+                let ask = |node| client.group_status(node, GroupId::CATALOGUE);
+                let answers = join_all(nodes.iter().map(ask)).await;
+                if answers.iter().flatten().count() < quorum(nodes.len()) {
+                    return Err(Refusal::NoQuorum.into());
+                }
+            }
         }
+        Ok(())
     }
 
     /// The link to `node`, unless it is this one.
@@ -200,7 +232,7 @@ impl Handler for Host {
 
     fn hear(&self, body: Bytes) {
         match PeerMessage::from_bytes(&body) {
-            Ok(PeerMessage(id, message)) => _ = self.group(id).map(|group| group.hear(message)),
+            Ok(message) => _ = self.group(message.group).map(|group| group.hear(message)),
             Err(cause) => tracing::warn!(%cause, "cannot read a peer's message"),
         }
     }

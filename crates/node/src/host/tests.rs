@@ -9,6 +9,9 @@ use tokio::time::{sleep, timeout};
 use super::*;
 use crate::{Cluster, GroupSpec, parse_hosts};
 
+mod identity;
+mod upkeep;
+
 /// Starts the only node of a new cluster, with the data in `dir`.
 fn start(dir: &Path) -> Host {
     let port = std::net::TcpListener::bind("127.0.0.1:0")
@@ -50,6 +53,10 @@ fn stored(name: &str) -> tempfile::TempDir {
             fs::copy(group.path().join(name), folder.join(name)).unwrap();
         }
     }
+    let cluster =
+        Cluster::init(dir.path(), parse_hosts("127.0.0.1:1 name=node0").unwrap()).unwrap();
+    let owner = format!("node node0 of cluster {}, format 1\n", cluster.id());
+    fs::write(dir.path().join("data/owner"), owner).unwrap();
     dir
 }
 
@@ -112,6 +119,9 @@ async fn idle_groups_let_go_of_their_threads_and_serve_again() {
     let copy = tempfile::tempdir().unwrap();
     host.shut_down();
     fs::create_dir(copy.path().join("data")).unwrap();
+    for name in ["cluster.toml", "keys"] {
+        fs::rename(dir.path().join(name), copy.path().join(name)).unwrap();
+    }
     let groups = [&dir, &copy].map(|dir| dir.path().join("data/groups"));
     fs::rename(&groups[0], &groups[1]).unwrap();
     let libraries = [&dir, &copy].map(|dir| dir.path().join("data/libraries"));

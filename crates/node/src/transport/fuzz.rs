@@ -71,7 +71,17 @@ pub fn connection_seeds(request: Request, response: Response, message: Message) 
             5,
             Outcome(Err(crate::Error::wrong_answer())).to_bytes(),
         ),
-        (Kind::Tell, 6, PeerMessage(group, message).to_bytes()),
+        (
+            Kind::Tell,
+            6,
+            PeerMessage {
+                group,
+                from: crate::NodeName::local(),
+                to: regraft_store::Seat(0),
+                message,
+            }
+            .to_bytes(),
+        ),
         (Kind::Call, 1, long.to_bytes()),
     ];
     let connection = |messages: &[(Kind, Lane, Vec<u8>)]| {

@@ -21,7 +21,7 @@ use super::frame::{CONTROL_LANE, Frame, FrameReader, Kind, Lane};
 use super::outbox::Outbox;
 use super::pulse::Pulse;
 use super::{MAX_MESSAGE_BYTES, Traffic, tune};
-use crate::cluster::{Keys, NodeName};
+use crate::cluster::Keys;
 
 const TICK: Duration = Duration::from_millis(25);
 /// Silent ticks after a ping, with a call waiting, after which it is worth asking another node too.
@@ -68,7 +68,8 @@ pub(crate) type Locate = Box<dyn Fn() -> Option<(String, u16)> + Send + Sync>;
 
 /// The way to one peer.
 pub(crate) struct Link {
-    peer: NodeName,
+    /// The name that the peer must [serve](super::serve) under.
+    peer: String,
     locate: Locate,
     keys: Keys,
     traffic: Arc<Traffic>,
@@ -81,6 +82,7 @@ pub(crate) struct Link {
     pulse: Mutex<Pulse>,
     /// Says that a ping is due sooner.
     wanted: Notify,
+    moved: Notify,
 }
 
 /// One attempt to connect, and the connection if it succeeds. Nothing is sent on two sessions.
@@ -95,7 +97,7 @@ struct Session {
 impl Link {
     /// A link to one of a cluster's `nodes`.
     pub fn new(
-        peer: NodeName,
+        peer: String,
         nodes: usize,
         locate: Locate,
         keys: Keys,
@@ -114,6 +116,7 @@ impl Link {
             last_used: Mutex::new(Instant::now()),
             pulse: Mutex::new(Pulse::new(nodes, Instant::now())),
             wanted: Notify::new(),
+            moved: Notify::new(),
         })
     }
 
@@ -157,6 +160,11 @@ impl Link {
                 body,
             });
         }
+    }
+
+    /// Ends the connection, if there is one, since the peer has another address.
+    pub fn redial(&self) {
+        self.moved.notify_waiters();
     }
 
     /// What is known of the peer, without contacting it.
@@ -211,6 +219,7 @@ impl Link {
             let outcome = tokio::select! {
                 outcome = self.converse(&session) => outcome,
                 outcome = self.watch(&session) => outcome,
+                () = self.moved.notified() => Err(io::Error::other("its address has changed")),
             };
             if let Err(cause) = &outcome {
                 self.mark_down(cause.to_string());
@@ -356,9 +365,9 @@ impl Drop for OpenCall<'_> {
 }
 
 impl Session {
-    fn new(peer: &NodeName) -> Arc<Self> {
+    fn new(peer: &str) -> Arc<Self> {
         let outbox = Outbox::new();
-        let body = Bytes::copy_from_slice(peer.as_str().as_bytes());
+        let body = Bytes::copy_from_slice(peer.as_bytes());
         outbox.offer(Frame {
             kind: Kind::Hello,
             lane: CONTROL_LANE,

@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 use super::frame::{CONTROL_LANE, Frame, FrameReader, Kind};
 use super::outbox::Outbox;
 use super::{Traffic, tune};
-use crate::cluster::{Keys, NodeName, PROTOCOL, Role};
+use crate::cluster::{Keys, PROTOCOL, Role};
 
 const MAX_CONNECTIONS: usize = 16_384;
 const MAX_CALLS_PER_CONNECTION: usize = 1024;
@@ -37,7 +37,7 @@ pub(crate) trait Handler: Clone + Send + Sync + 'static {
 }
 
 struct Server<H> {
-    name: NodeName,
+    name: String,
     keys: Keys,
     traffic: Arc<Traffic>,
     handler: H,
@@ -46,7 +46,7 @@ struct Server<H> {
 /// Serves `listener` as the node `name`. Dropping the future closes every connection.
 pub(crate) async fn serve(
     listener: TcpListener,
-    name: NodeName,
+    name: String,
     keys: Keys,
     traffic: Arc<Traffic>,
     handler: impl Handler,
@@ -123,10 +123,14 @@ impl<H: Handler> Server<H> {
     ) -> io::Result<()> {
         let mut reader = FrameReader::new(source, &self.traffic);
         let calls = Arc::new(Semaphore::new(MAX_CALLS_PER_CONNECTION));
-        let own_name = self.name.as_str().as_bytes();
+        let own_name = self.name.as_bytes();
         let mut greeted = false;
         loop {
             let Some(frame) = timeout(SILENCE_TIMEOUT, reader.read_chunk()).await?? else {
+                // On a narrow link the caller's ping is far behind its bulk, which is a sign of life too.
+                if greeted {
+                    outbox.offer(Frame::signal(Kind::Pong, CONTROL_LANE));
+                }
                 continue;
             };
             match frame.kind {

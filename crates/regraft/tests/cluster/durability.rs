@@ -1,1 +1,94 @@
-//! What is saved stays saved, through moves, damage and failed disks.
+//! What is called saved is on three machines, and a disk counts only when it should.
+
+use std::fs;
+
+use crate::harness::{Cluster, Group, eventually};
+
+/// Has the cluster file say that `node` is on `machine`.
+fn place(cluster: &Cluster, node: &str, machine: &str) {
+    let path = cluster.path("cluster.toml");
+    let text = fs::read_to_string(&path).unwrap();
+    let mut entries = Vec::from_iter(text.split("[[node]]").map(str::to_owned));
+    let entry = entries
+        .iter_mut()
+        .find(|at| at.contains(&format!("name = {node:?}")));
+    let entry = entry.unwrap();
+    let old = entry.lines().find(|line| line.starts_with("machine"));
+    *entry = entry.replace(old.unwrap(), &format!("machine = {machine:?}"));
+    fs::write(cluster.path("next.toml"), entries.join("[[node]]")).unwrap();
+    fs::rename(cluster.path("next.toml"), path).unwrap();
+}
+
+/// Tries to save the diff for `pair`, which must fail, and returns the error.
+fn fail_to_save(group: &Group, pair: usize, timeout: &str) -> String {
+    let lines = group.cancellations(pair..pair + 1);
+    let answer = group
+        .store("save", &["--timeout", timeout], &lines)
+        .remove(0);
+    assert_eq!(answer["status"], "unknown", "{answer}");
+    answer["error"].to_string()
+}
+
+#[test]
+fn running_nodes_count_machines_as_the_cluster_file_has_them() {
+    let cluster = Cluster::new(5);
+    let group = cluster.create_pairs(2);
+    let mut saved = group.save(&group.cancellations(0..1));
+    ["node1", "node2"]
+        .iter()
+        .for_each(|node| cluster.kill(node));
+    ["node3", "node4"]
+        .iter()
+        .for_each(|node| place(&cluster, node, "shared"));
+    fail_to_save(&group, 1, "3s");
+    place(&cluster, "node4", "apart");
+    saved.extend(group.save(&group.cancellations(1..2)));
+    group.expect_contents(&["node0", "node3", "node4"], &saved);
+}
+
+#[test]
+fn a_group_on_two_machines_is_read_and_says_why_it_does_not_save() {
+    let cluster = Cluster::new(3);
+    let group = cluster.create_pairs(2);
+    let saved = group.save(&group.cancellations(0..1));
+    let nodes = ["node0", "node1", "node2"];
+    nodes.iter().for_each(|node| cluster.kill(node));
+    nodes[1..]
+        .iter()
+        .for_each(|node| place(&cluster, node, "shared"));
+    let _running = nodes.map(|node| cluster.run(node));
+    group.expect_contents(&nodes, &saved);
+    eventually("the cause is named", || {
+        fail_to_save(&group, 1, "1s").contains("needs 3 machines")
+    });
+    place(&cluster, "node2", "apart");
+    group.save(&group.cancellations(1..2));
+}
+
+#[test]
+fn four_intact_disks_save_though_two_have_never_seen_the_group() {
+    let cluster = Cluster::new(5);
+    ["node3", "node4"]
+        .iter()
+        .for_each(|node| cluster.kill(node));
+    let group = cluster.create_pairs(1);
+    cluster.kill("node0");
+    let _running = ["node3", "node4"].map(|node| cluster.run(node));
+    group.save(&group.cancellations(0..1));
+}
+
+#[test]
+fn a_wiped_disk_waits_for_the_fifth_however_often_it_is_started() {
+    let cluster = Cluster::new(5);
+    let group = cluster.create_pairs(1);
+    ["node3", "node4"]
+        .iter()
+        .for_each(|node| cluster.destroy(node));
+    cluster.kill("node0");
+    for _ in 0..2 {
+        let _running = ["node3", "node4"].map(|node| cluster.run(node));
+        fail_to_save(&group, 0, "6s");
+    }
+    let _running = ["node0", "node3", "node4"].map(|node| cluster.run(node));
+    group.save(&group.cancellations(0..1));
+}

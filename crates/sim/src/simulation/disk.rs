@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use fastrand::Rng;
@@ -34,6 +36,8 @@ struct State {
     /// A failure, and how many writes and syncs succeed before it.
     failure: Option<(Failure, u32)>,
     failed: Option<Failure>,
+    /// The log gives read errors from this offset on, up to where it ended then.
+    unreadable: Range<usize>,
 }
 
 impl State {
@@ -145,6 +149,23 @@ impl SimDisk {
         }
     }
 
+    /// Makes the log unreadable from `offset` on, or with `None` readable again. Its bytes stay.
+    pub fn blind(&self, offset: Option<usize>) {
+        let mut state = self.state();
+        let end = state.files.get("log").map_or(0, |log| log.written.len());
+        state.unreadable = offset.unwrap_or(end)..end;
+    }
+
+    /// Whether some of the log is unreadable.
+    pub fn is_blind(&self) -> bool {
+        !self.state().unreadable.is_empty()
+    }
+
+    /// Removes the files of the rule libraries.
+    pub fn lose_libraries(&self) {
+        (self.state().files).retain(|name, _| is_scratch(name) || name == "log" || name == "index");
+    }
+
     /// Changes the bytes of the file `name` behind its user's back, synced or not.
     pub fn edit(&self, name: &str, edit: impl FnOnce(&mut [u8])) {
         if let Some(file) = self.state().files.get_mut(name) {
@@ -174,6 +195,7 @@ impl Disk for SimDisk {
         Ok(Box::new(SimFile {
             disk: self.clone(),
             name: name.to_owned(),
+            has_lost_sectors: AtomicBool::new(false),
         }))
     }
 
@@ -187,6 +209,7 @@ impl Disk for SimDisk {
 struct SimFile {
     disk: SimDisk,
     name: String,
+    has_lost_sectors: AtomicBool,
 }
 
 impl SimFile {
@@ -206,7 +229,22 @@ impl File for SimFile {
     }
 
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.with(|file| file.written.read(offset, buffer))
+        self.with(|file| file.written.read(offset, buffer))?;
+        let (unreadable, offset) = (self.disk.state().unreadable.clone(), offset as usize);
+        let lost = unreadable.start.max(offset)..unreadable.end.min(offset + buffer.len());
+        if self.name == "log" && !lost.is_empty() {
+            buffer[lost.start - offset..lost.end - offset].fill(0);
+            self.has_lost_sectors.store(true, Relaxed);
+        }
+        Ok(())
+    }
+
+    fn has_lost_sectors(&self) -> bool {
+        self.has_lost_sectors.load(Relaxed)
+    }
+
+    fn has_regained_sectors(&self) -> bool {
+        self.has_lost_sectors() && !self.disk.is_blind()
     }
 
     fn append(&mut self, bytes: &[u8]) -> io::Result<()> {

@@ -32,6 +32,10 @@ pub enum Fault {
     /// One bit of every log, which loses no disk.
     FlipBitEverywhere,
     ChangeExtractors,
+    /// A start without the rule libraries.
+    LoseLibraries,
+    /// A start at which the end of the log gives read errors.
+    ReadErrors,
 }
 
 impl Fault {
@@ -55,6 +59,9 @@ impl Fault {
         Self::FlipBitEverywhere,
         Self::ChangeExtractors,
     ];
+    /// Those that hide data and leave it whole. Every seed from [`Self::FIRST_HIDING_SEED`] on has them.
+    pub const HIDING: [Self; 2] = [Self::LoseLibraries, Self::ReadErrors];
+    pub const FIRST_HIDING_SEED: u64 = 400;
 }
 
 impl World {
@@ -108,7 +115,12 @@ impl World {
         let others_lost = (0..REPLICAS).filter(|&other| other != seat && self.machines[other].lost);
         let loses_disk = matches!(
             fault,
-            Fault::Wipe | Fault::RollBack | Fault::FlipBit | Fault::Scribble
+            Fault::Wipe
+                | Fault::RollBack
+                | Fault::FlipBit
+                | Fault::Scribble
+                | Fault::LoseLibraries
+                | Fault::ReadErrors
         );
         if loses_disk && others_lost.count() >= MAX_LOST_DISKS {
             return;
@@ -184,6 +196,15 @@ impl World {
                     });
                 }
             }
+            Fault::LoseLibraries => {
+                machine.kill();
+                machine.disk.lose_libraries();
+            }
+            Fault::ReadErrors => {
+                machine.kill();
+                let length = machine.disk.image().get("log").map_or(0, Vec::len);
+                machine.disk.blind(Some(random.usize(..=length)));
+            }
             Fault::ChangeExtractors => {
                 let leaders = [seat, random.usize(..REPLICAS)];
                 for (seat, machine) in self.machines.iter_mut().enumerate() {
@@ -209,6 +230,7 @@ impl World {
                 .as_mut()
                 .is_some_and(|at| at.replica.sync().is_err());
             machine.disk.take_failed();
+            machine.disk.blind(None);
             if machine.process.is_none() || machine.rotten || machine.flipped || doomed {
                 machine.kill();
                 self.start(seat)?;

@@ -28,6 +28,8 @@ pub fn config(group: GroupId, seat: usize, size: usize, start: u64, limits: &Lim
         group,
         seat,
         machines: regraft_store::Machines::apart(size),
+        cluster: regraft_store::ClusterTag::default(),
+        is_disk_new: true,
         start,
         libraries: LIBRARIES.clone(),
         limits: limits.clone(),
@@ -40,6 +42,7 @@ pub fn open(config: Config, disk: &SimDisk) -> Result<Replica, Stop> {
     Replica::open(
         Config {
             libraries,
+            is_disk_new: disk.image().get("log").is_none_or(Vec::is_empty),
             ..config
         },
         Box::new(disk.clone()),
@@ -87,8 +90,11 @@ pub struct Machine {
 impl Machine {
     pub fn start(&mut self, config: Config, random: &mut Rng) -> Result<()> {
         let start = config.start;
-        self.rotten = false;
-        match open(config, &self.disk) {
+        let opened = open(config, &self.disk);
+        // Read errors pass, and the scrub then has the replica start again.
+        self.rotten = self.disk.is_blind();
+        self.disk.blind(None);
+        match opened {
             Ok(replica) => {
                 self.flipped = false;
                 let steward = Steward::new(start.0);
@@ -169,6 +175,9 @@ impl Machine {
             self.halt(stop, random)?;
             return Ok(Vec::new());
         }
+        if process.replica.stats().faulty_peers > 0 {
+            bail!("promise 4: a replica has passed on an invalid record");
+        }
         self.lost &= self.rotten || !process.replica.is_ready() || process.replica.is_stale();
         let outputs = process.replica.take_outputs();
         outputs
@@ -182,7 +191,9 @@ impl Machine {
         match (self.disk.take_failed(), &stop) {
             (Some(Failure::Power), Stop::Disk(_)) => self.lose_power(random),
             (Some(_), Stop::Disk(_)) => self.kill(),
-            (None, _) if (self.lost || self.flipped) && stop.calls_for_a_restart() => self.kill(),
+            (None, Stop::Disk(_)) if (self.lost || self.flipped) && stop.calls_for_a_restart() => {
+                self.kill()
+            }
             _ => bail!("a replica stopped for no good reason: {stop}"),
         }
         Ok(())

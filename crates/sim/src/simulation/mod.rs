@@ -135,6 +135,9 @@ pub fn simulate(seed: u64, tracing: bool) -> Result<Tally> {
         workload,
         random,
     };
+    if seed >= Fault::FIRST_HIDING_SEED {
+        world.climate.faults.extend(Fault::HIDING);
+    }
     world
         .run()
         .with_context(|| format!("seed {seed}, at {} ms", world.now_ms))?;

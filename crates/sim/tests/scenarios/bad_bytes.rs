@@ -99,8 +99,8 @@ fn mutated_requests_are_answered_and_leave_a_log_that_every_replica_accepts() {
 }
 
 #[test]
-fn mutated_peer_messages_at_worst_stop_the_replica() {
-    let mut stopped = 0;
+fn mutated_messages_of_one_peer_do_not_stop_the_replica() {
+    let mut noticed = 0;
     for seed in 0..10 * rounds() {
         let mut random = Rng::with_seed(seed);
         let (mut group, requests) = scene(2, &mut random);
@@ -115,10 +115,8 @@ fn mutated_peer_messages_at_worst_stop_the_replica() {
             mutants.for_each(|mutant| group.replica(1).receive(mutant));
         }
         group.replica(1).tick(10_000);
-        if group.replica(1).sync().is_err() {
-            assert!(group.replica(1).take_outputs().is_empty());
-            stopped += 1;
-        }
+        group.replica(1).sync().unwrap();
+        noticed += group.replica(1).stats().faulty_peers;
     }
-    assert!(stopped > 0, "no invalid entry was noticed");
+    assert!(noticed > 0, "no invalid entry was noticed");
 }

@@ -12,7 +12,7 @@ use regraft_store::{Batch, Limits, Record, Refusal};
 use crate::{Group, five, load};
 
 /// Where the frames of an intact log are.
-fn frames(log: &[u8]) -> Vec<Range<usize>> {
+pub fn frames(log: &[u8]) -> Vec<Range<usize>> {
     let mut end = 0;
     let next = || {
         let length = u32::from_le_bytes(*log[end..].first_chunk()?) as usize;
@@ -23,12 +23,12 @@ fn frames(log: &[u8]) -> Vec<Range<usize>> {
     std::iter::from_fn(next).collect()
 }
 
-fn log(group: &Group, seat: usize) -> Vec<u8> {
+pub fn log(group: &Group, seat: usize) -> Vec<u8> {
     group.disks[seat].image().remove("log").unwrap()
 }
 
 /// Spoils some bytes of the frame that has `later` frames after it, beyond correction.
-fn spoil(group: &Group, seat: usize, later: usize, random: &mut Rng) {
+pub fn spoil(group: &Group, seat: usize, later: usize, random: &mut Rng) {
     let frame = frames(&log(group, seat)).into_iter().nth_back(later);
     let frame = frame.unwrap();
     let first = random.usize(frame.start..frame.end - 4);

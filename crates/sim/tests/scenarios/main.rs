@@ -1,9 +1,13 @@
 //! One story for each rule of the store.
 
+mod admission;
 mod bad_bytes;
 mod closing;
 mod damage;
 mod group;
+mod lack;
+mod machines;
+mod narrow;
 mod recovery;
 mod saving;
 mod sleep;

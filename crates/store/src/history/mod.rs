@@ -3,6 +3,7 @@
 //! Each record comes after all that it needs, so any earlier [`Mark`] describes a set that holds its
 //! ancestors. The saved set is such a mark.
 
+mod admission;
 mod checkpoint;
 mod follow;
 mod merges;
@@ -408,16 +409,6 @@ impl History {
         self.mark.closure = Some(all);
         self.mark.best = better(self.mark.best.filter(|_| !all.is_confirmed), all.best);
         Ok(Outcome::New(None))
-    }
-
-    /// Whether `record` is a new selection, though the group is closed.
-    pub fn is_too_late(&self, record: &Record) -> Result<bool, CheckError> {
-        match (record, self.rooted.as_deref(), self.mark.closure) {
-            (Record::Selection(selection), Some(rooted), Some(_)) => {
-                Ok(rooted.selections.rank_of(selection.id())?.is_none())
-            }
-            _ => Ok(false),
-        }
     }
 
     fn add_selection(&mut self, selection: &Selection, passed: bool) -> Result<Outcome, Fault> {

@@ -1,9 +1,11 @@
 //! The tree of checked selections. It forks when two extractors work at once.
 
-use foldhash::HashSet;
+use std::collections::hash_map::Entry;
+
+use foldhash::{HashMap, HashSet};
 use regraft_check::{CheckError, Chosen, DiffIx, Invalid};
-use regraft_circuit::Cost;
 use regraft_circuit::codec::{DecodeError, Reader, put_signed, put_varint};
+use regraft_circuit::{Cost, NonClifford};
 use regraft_diff::{DiffId, Rank, Selection, SelectionId};
 
 use super::{Fault, Ledger};
@@ -69,6 +71,8 @@ pub(crate) struct Selections {
     changes: Stack,
     /// One live graph, moved to wherever it is needed. It is not built until then.
     live: Option<(Place, Chosen)>,
+    /// How many more rotations each selection has than the root. It is not counted until needed.
+    rotations: Vec<NonClifford>,
     /// The rewrites that one selection and its ancestors use, moved likewise.
     used: (Place, HashSet<u32>),
 }
@@ -80,6 +84,7 @@ impl Selections {
             tree: Vec::new(),
             changes,
             live: None,
+            rotations: Vec::new(),
             used: Default::default(),
         }
     }
@@ -114,11 +119,7 @@ impl Selections {
         if self.find(Some(rank.id))?.is_some() {
             return Ok(None);
         }
-        let Some(parent) = self.find(selection.parent)? else {
-            return Err(Fault::Missing(RecordId::Selection(
-                selection.parent.unwrap_or_default(),
-            )));
-        };
+        let parent = self.parent(selection)?;
         let removed = numbers(ledger, &selection.removed)?;
         let added = numbers(ledger, &selection.added)?;
         let place = Some(self.tree.len() as u32);
@@ -141,6 +142,33 @@ impl Selections {
         )?;
         self.tree.push((parent, rank));
         Ok(Some(rank))
+    }
+
+    /// How many more rotations than the root the parent of `selection` has, and it would have itself.
+    pub fn rotations_added(
+        &mut self,
+        ledger: &Ledger,
+        selection: &Selection,
+    ) -> Result<[NonClifford; 2], Fault> {
+        let parent = self.parent(selection)?;
+        let of = |all: &[NonClifford], place: Place| {
+            place.map_or_else(NonClifford::default, |place| all[place as usize])
+        };
+        for place in self.rotations.len() as u32..parent.map_or(0, |parent| parent + 1) {
+            let (change, parent) = (self.change(place)?, self.tree[place as usize].0);
+            let rise =
+                rotations_of(ledger, &change.added)? - rotations_of(ledger, &change.removed)?;
+            self.rotations.push(of(&self.rotations, parent) + rise);
+        }
+        let removed = rotations_of(ledger, &numbers(ledger, &selection.removed)?)?;
+        let added = rotations_of(ledger, &numbers(ledger, &selection.added)?)?;
+        let before = of(&self.rotations, parent);
+        Ok([before, before + added - removed])
+    }
+
+    fn parent(&self, selection: &Selection) -> Result<Place, Fault> {
+        let id = RecordId::Selection(selection.parent.unwrap_or_default());
+        self.find(selection.parent)?.ok_or(Fault::Missing(id))
     }
 
     /// The live graph of a selection that is held.
@@ -246,6 +274,23 @@ impl Selections {
             cost: rank.cost,
         })
     }
+}
+
+/// How many more rotations `diffs` make than they consume.
+fn rotations_of(ledger: &Ledger, diffs: &[u32]) -> Result<NonClifford, CheckError> {
+    let (gate_set, mut known) = (ledger.library().gate_set(), HashMap::default());
+    diffs.iter().try_fold(NonClifford::default(), |sum, &diff| {
+        let ix = ledger.rewrite_of(DiffIx(diff))?;
+        let rise = match known.entry(ix.0) {
+            Entry::Occupied(rise) => *rise.get(),
+            Entry::Vacant(slot) => {
+                let rewrite = ledger.rewrite(ix)?;
+                let count = |side| NonClifford::of(side, gate_set);
+                *slot.insert(count(rewrite.after()) - count(rewrite.before()))
+            }
+        };
+        Ok(sum + rise)
+    })
 }
 
 fn numbers(ledger: &Ledger, diffs: &[DiffId]) -> Result<Vec<u32>, CheckError> {

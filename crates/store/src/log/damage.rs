@@ -1,9 +1,11 @@
 //! Getting past a frame that fails its checksum: correcting one bit, or finding the next frame.
 
 use std::io;
+use std::sync::Arc;
 
 use super::Event;
 use crate::frame::{self, Flip, Frame, HEADER_BYTES};
+use crate::message::Entry;
 use crate::vector::{EntryId, Stream};
 use crate::{Batch, File, Record, Wire};
 
@@ -18,23 +20,37 @@ pub(super) const LIKELY_BYTES: usize = 2 << 20;
 const WINDOW_BYTES: usize = 1 << 20;
 const HEAD_BYTES: usize = 1 << 20;
 
-/// The bit whose flip makes a whole event, or else one of `titles`, of the frame at `offset`.
+/// What one flipped bit would make of a frame.
+pub(super) enum Correction {
+    /// A whole event, which is sure to be right or can be checked.
+    Apply(Flip),
+    /// A large entry with notes, in a frame of so many bytes. A peer's copy is to be preferred.
+    Guess(Arc<Entry>, u64),
+}
+
+/// The correction of the frame at `offset`, which is not the title.
 pub(super) fn correction(
     file: &dyn File,
     offset: u64,
-    titles: &[Vec<u8>],
     most_bytes: usize,
-) -> io::Result<Option<Flip>> {
-    let is_note = |record: &Record| matches!(record, Record::Note(_));
-    let is_whole = |payload: &[u8]| match Event::from_bytes(payload) {
-        _ if offset == 0 => titles.iter().any(|title| title == payload),
-        Ok(Event::Start(_)) => true,
-        Ok(Event::Entry(entry)) => Batch::decode(&entry.batch)
-            .is_ok_and(|batch| payload.len() <= SURE_BYTES || !batch.records.iter().any(is_note)),
-        Err(_) => false,
+) -> io::Result<Option<Correction>> {
+    let Some((flip, frame)) = frame::correction(file, offset, most_bytes)? else {
+        return Ok(None);
     };
-    let found = frame::correction(file, offset, most_bytes)?;
-    Ok(found.and_then(|(flip, frame)| is_whole(frame.payload()).then_some(flip)))
+    let (length, is_note) = (frame.payload().len(), |at: &Record| {
+        matches!(at, Record::Note(_))
+    });
+    Ok(match Event::from_bytes(frame.payload()) {
+        Ok(Event::Start(_)) => Some(Correction::Apply(flip)),
+        Ok(Event::Entry(entry)) => Batch::decode(&entry.batch).ok().map(|batch| {
+            if length > SURE_BYTES && batch.records.iter().any(is_note) {
+                Correction::Guess(entry, (HEADER_BYTES + length) as u64)
+            } else {
+                Correction::Apply(flip)
+            }
+        }),
+        Err(_) => None,
+    })
 }
 
 /// The offset of the first intact frame after the byte at `offset`.

@@ -8,6 +8,7 @@
 
 mod damage;
 mod stranded;
+mod title;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -19,15 +20,11 @@ use crate::disk::MAX_PADDING_BYTES;
 use crate::frame::{self, Flip, Frame, invalid};
 use crate::message::Entry;
 use crate::vector::{EntryId, Stream, Vector};
-use crate::{Batch, File, GroupId, Wire};
+use crate::{Batch, ClusterTag, File, GroupId, Wire};
+use damage::Correction;
 use stranded::Stranded;
-
-/// The formats that are read, the one that is written first. In format 1 a root's library is always
-/// in the log itself.
-const FORMATS: [&[u8]; 2] = [b"regraft log 2\n", b"regraft log 1\n"];
-
-/// The first payload, in each format.
-type Titles = [Vec<u8>; FORMATS.len()];
+use title::Titles;
+pub use title::{adopt_catalogue, first_seat, is_unmarked_catalogue};
 
 /// The most log that a search for one entry reads in vain.
 const SIGNPOST_GAP_BYTES: u64 = 256 << 10;
@@ -104,6 +101,8 @@ pub(crate) struct Log {
     stranded: Stranded,
     /// The corrections of this start, by their frames' offsets.
     corrections: BTreeMap<u64, Flip>,
+    /// [Guessed](Correction::Guess) entries by their offsets. They are stranded, and stay damaged on disk.
+    guesses: BTreeMap<u64, Arc<Entry>>,
     /// The offsets of intact entries that cannot be replayed.
     unusable: Vec<u64>,
     /// Where the scrub goes on.
@@ -113,17 +112,40 @@ pub(crate) struct Log {
 
 impl Log {
     /// Reads the file through. It corrects flipped bits, and cuts what follows the last good frame.
-    pub fn open(file: Box<dyn File>, group: GroupId) -> io::Result<Self> {
-        Self::empty(file, FORMATS.map(|format| [format, &group.0].concat()))
-            .scan(damage::LIKELY_BYTES)
+    pub fn open(file: Box<dyn File>, group: GroupId, cluster: ClusterTag) -> io::Result<Self> {
+        let mut log = Self::empty(file, Titles::new(group, cluster));
+        log.mend_title()?;
+        log.scan(damage::LIKELY_BYTES)
+    }
+
+    /// Refuses another's log, and writes a damaged title again.
+    fn mend_title(&mut self) -> io::Result<()> {
+        let title = title::read(&*self.file)?;
+        if (title.as_ref()).is_some_and(|title| !self.titles.include(title.payload())) {
+            return Err(foreign());
+        }
+        if self.frame(&mut Position::default())?.is_some() || self.file.has_lost_sectors() {
+            return Ok(());
+        }
+        match frame::correction(&*self.file, 0, damage::SURE_BYTES)? {
+            Some((flip, _)) => {
+                flip.apply(&mut *self.file)?;
+                self.harm.corrected_bits += 1;
+            }
+            None if self.titles.rewrite(&mut *self.file)? => {
+                self.harm.damaged_bytes += self.titles.written().len() as u64;
+            }
+            None => {}
+        }
+        Ok(())
     }
 
     /// The log that is left if the entry at `offset` cannot be replayed. A correction may be to
     /// blame, so those are taken back first.
     pub fn without(mut self, offset: u64) -> io::Result<Self> {
-        let doubtful = self.corrections.split_off(&1);
+        let doubtful = std::mem::take(&mut self.corrections);
         for flip in doubtful.values() {
-            flip.apply(&mut *self.file)?;
+            flip.undo(&mut *self.file)?;
         }
         self.unusable.extend(doubtful.is_empty().then_some(offset));
         let harm = Harm {
@@ -149,6 +171,7 @@ impl Log {
             gaps: BTreeMap::new(),
             stranded: Stranded::default(),
             corrections: BTreeMap::new(),
+            guesses: BTreeMap::new(),
             unusable: Vec::new(),
             scrubbed: Position::default(),
             harm: Harm::default(),
@@ -171,11 +194,17 @@ impl Log {
             }
         }
         self.stranded.prune(&self.held);
+        if self.file.has_lost_sectors() && self.end.offset < self.file.size() {
+            // What could not be read may be whole, and readable at the next start.
+            self.harm.damaged_bytes += self.file.size() - self.end.offset;
+            self.step_over(self.file.size());
+        }
         let end = self.end.offset;
         self.harm.dropped_bytes += unpadded_size(&*self.file, end)? - end;
         frame::cut(&mut *self.file, end)?;
         if end == 0 {
-            self.put(&self.titles[0].clone());
+            let title = self.titles.written().to_vec();
+            self.put(&title);
         }
         Ok(self)
     }
@@ -185,9 +214,8 @@ impl Log {
         let offset = self.end.offset;
         if offset == 0 {
             self.end = after;
-            return (self.titles.iter().any(|title| title == frame.payload()))
-                .then_some(())
-                .ok_or_else(|| invalid("the log is of another group, or in an unknown format"));
+            let is_own = self.titles.include(frame.payload());
+            return is_own.then_some(()).ok_or_else(foreign);
         }
         let is_usable = !self.unusable.contains(&offset);
         match Event::from_bytes(frame.payload()).map_err(invalid)? {
@@ -214,10 +242,19 @@ impl Log {
         }
     }
 
-    /// Tells whether a flipped bit was found in the frame at `offset`, and flipped back.
+    /// Tells whether a flipped bit was found in the frame at `offset`, and flipped back. Only
+    /// a scan allows enough bytes for a guess, which is stepped over.
     fn correct(&mut self, offset: u64, most_bytes: usize) -> io::Result<bool> {
-        let Some(flip) = damage::correction(&*self.file, offset, &self.titles, most_bytes)? else {
-            return Ok(false);
+        let flip = match damage::correction(&*self.file, offset, most_bytes)? {
+            Some(Correction::Apply(flip)) => flip,
+            Some(Correction::Guess(entry, bytes)) => {
+                self.harm.damaged_bytes += bytes;
+                self.stranded.add(&entry, offset, false);
+                self.guesses.insert(offset, entry);
+                self.step_over(offset + bytes);
+                return Ok(true);
+            }
+            None => return Ok(false),
         };
         flip.apply(&mut *self.file)?;
         if self.frame(&mut Position::at(offset))?.is_none() {
@@ -240,15 +277,32 @@ impl Log {
         !self.stranded.is_empty()
     }
 
-    /// A stranded entry whose needs the log now holds. The caller appends it again.
-    pub fn release(&mut self) -> io::Result<Option<Arc<Entry>>> {
+    /// Whether some of the file could not be read at this start.
+    pub fn is_partly_unreadable(&self) -> bool {
+        self.file.has_lost_sectors()
+    }
+
+    /// Lets the guessed entries be released, since no peer has supplied them.
+    pub fn trust_guesses(&mut self) {
+        for (&offset, entry) in &self.guesses {
+            self.stranded.add(entry, offset, true);
+        }
+    }
+
+    /// Takes back the entry that was released from `offset`.
+    pub fn strand(&mut self, entry: &Entry, offset: u64, is_usable: bool) {
+        self.stranded.add(entry, offset, is_usable);
+    }
+
+    /// A stranded entry whose needs the log now holds, and its offset. The caller appends it again.
+    pub fn release(&mut self) -> io::Result<Option<(Arc<Entry>, u64)>> {
         if self.pending.len() > MAX_PENDING_BYTES && self.has_stranded() {
             self.write()?;
         }
         while let Some(offset) = self.stranded.release(&self.held) {
             let entry = self.entry_at(offset)?;
             if Batch::decode(&entry.batch).is_ok() {
-                return Ok(Some(entry));
+                return Ok(Some((entry, offset)));
             }
             self.stranded.add(&entry, offset, false);
         }
@@ -261,6 +315,9 @@ impl Log {
     }
 
     pub fn entry_at(&mut self, offset: u64) -> io::Result<Arc<Entry>> {
+        if let Some(entry) = self.guesses.get(&offset) {
+            return Ok(entry.clone());
+        }
         let frame = self.mended_frame(&mut Position::at(offset))?;
         match Event::from_bytes(frame.payload()).map_err(invalid)? {
             Event::Entry(entry) => Ok(entry),
@@ -272,6 +329,9 @@ impl Log {
     pub fn scrub(&mut self, bytes: u64) -> io::Result<bool> {
         let written = self.end.offset - self.pending.len() as u64;
         let mut at = std::mem::take(&mut self.scrubbed);
+        if at.offset == 0 && self.file.has_regained_sectors() {
+            return Err(invalid("a part of the log that was unreadable can be read"));
+        }
         self.skip_gap(&mut at);
         let span = at.offset..written.min(at.offset + bytes);
         if span.start == 0 {
@@ -296,6 +356,10 @@ impl Log {
 
     pub fn held(&self) -> &Vector {
         &self.held
+    }
+
+    pub fn inspect(&self) -> io::Result<()> {
+        self.file.inspect()
     }
 
     pub fn end(&self) -> Position {
@@ -405,7 +469,10 @@ impl Log {
         if let Some(frame) = self.frame(at)? {
             return Ok(frame);
         }
-        self.correct(at.offset, damage::SURE_BYTES)?;
+        match at.offset {
+            0 => self.mend_title()?,
+            offset => _ = self.correct(offset, damage::SURE_BYTES)?,
+        }
         self.frame(at)?.ok_or_else(damaged)
     }
 
@@ -414,6 +481,10 @@ impl Log {
         let end = self.gaps.get(&at.offset);
         end.map(|&end| at.offset = end).is_some()
     }
+}
+
+fn foreign() -> io::Error {
+    invalid("the log is of another group or cluster, or in an unknown format")
 }
 
 fn damaged() -> io::Error {

@@ -105,8 +105,10 @@ impl Replica {
 
     fn turn_away(&self, batch: &Batch) -> Option<Refusal> {
         let lanes = 1 + usize::from(batch.is_urgent());
-        if !self.roster.status().acknowledges {
+        if !self.roster.status().acknowledges || self.library.is_blocking() {
             Some(Refusal::Unknown)
+        } else if !self.roster.machines().can_save() {
+            Some(Refusal::NoQuorum)
         } else if self.unsaved_bytes() >= self.limits.unsaved_bytes * lanes as u64
             || self.saving.waiting() >= self.limits.waiting_requests * lanes
         {
@@ -124,13 +126,7 @@ impl Replica {
         let Some(admission) = self.intake.admissions.get_mut(&party) else {
             return Ok(());
         };
-        let outcome = match self.history.is_too_late(&record)? {
-            true => Err(Fault::Invalid(
-                "the group is closed: its best is final".into(),
-            )),
-            false => self.history.add(&record, false),
-        };
-        match outcome {
+        match self.history.admit(&record) {
             Ok(outcome) => {
                 admission.left -= 1;
                 if let Record::Diff(_) = record {

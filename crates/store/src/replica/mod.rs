@@ -7,7 +7,9 @@
 //! majority has acknowledged.
 
 mod closing;
+mod fetching;
 mod intake;
+mod library;
 mod peers;
 mod reads;
 mod repair;
@@ -28,8 +30,8 @@ use crate::planted::Bug;
 use crate::roster::Roster;
 use crate::vector::{EntryId, Stream, Vector};
 use crate::{
-    Batch, Config, Disk, GroupId, Libraries, Limits, Machines, MemoryDisk, Message, Prover,
-    RecordId, Refusal, Request, Response, Seat, StartId, Token,
+    Batch, ClusterTag, Config, Disk, GroupId, Libraries, Limits, Machines, MemoryDisk, Message,
+    Prover, RecordId, Refusal, Request, Response, Seat, StartId, Token,
 };
 
 /// Something for the caller to send.
@@ -47,30 +49,26 @@ pub enum Stop {
     /// A read, a write, a sync or a checksum failed.
     #[error("the disk failed: {0}")]
     Disk(Arc<io::Error>),
-    /// A record that a replica has accepted fails its check here. One of the two is faulty, or they
-    /// run different builds; either way this one must not acknowledge it.
+    /// Records that two peers have accepted fail their checks here, or one that it has accepted
+    /// itself. This replica is likely to be the faulty one.
     #[error("a record that a replica accepted fails its check here: {0}")]
     Disagreement(Refusal),
 }
 
 impl Stop {
-    /// Whether the replica should be opened again, under a new start ID: its own files are damaged
-    /// or out of reach, or the process is short of something. After any other [`Stop::Disk`] the
-    /// node must exit, since nobody knows what the disk holds once a write or a sync has failed.
+    /// Whether the replica should be opened again, under a new start ID. If not, a write or a sync
+    /// has failed or the disk takes no more, and the node must exit: nobody knows what the disk holds.
     pub fn calls_for_a_restart(&self) -> bool {
         use io::ErrorKind::*;
-        use rustix::io::Errno;
 
-        let Self::Disk(error) = self else {
-            return false;
+        // The system never gives `Other`. A `File` gives it for every failed write.
+        let is_fatal = |kind| {
+            matches!(
+                kind,
+                Other | StorageFull | QuotaExceeded | ReadOnlyFilesystem
+            )
         };
-        let is_damage = matches!(error.kind(), InvalidData | UnexpectedEof | NotFound);
-        let is_misfiled = matches!(
-            error.kind(),
-            PermissionDenied | IsADirectory | NotADirectory | AlreadyExists
-        );
-        let shortages = [Errno::MFILE, Errno::NFILE].map(Some);
-        is_damage || is_misfiled || shortages.contains(&Errno::from_io_error(error))
+        !matches!(self, Self::Disk(error) if is_fatal(error.kind()))
     }
 }
 
@@ -125,6 +123,12 @@ pub struct Stats {
     pub damaged_bytes: u64,
     /// The flipped bits that this start has corrected.
     pub corrected_bits: u64,
+    /// The records that this start has given up, since they descend from one that no replica has.
+    pub lost_records: u64,
+    /// The blobs of its rule library that it lacks. It is silent until a peer has sent them.
+    pub lacking_blobs: u64,
+    /// The peers that have sent an invalid record, from which it copies nothing until they restart.
+    pub faulty_peers: u64,
     /// The diffs that this start took from the last one's index, without checking them again.
     pub resumed: u64,
 }
@@ -141,13 +145,19 @@ pub struct Replica {
     saving: saving::Saving,
     peers: peers::Peers,
     closing: closing::Closing,
+    fetching: fetching::Fetching,
+    library: library::Want,
+    /// Whether the log has been read into the history, which takes the library.
+    is_loaded: bool,
+    /// Whether damage has taken the root from every replica.
+    has_lost_root: bool,
     merging: Option<reads::Merging>,
     /// The part of the history that is known to be saved.
     saved: Mark,
     ready: bool,
     /// Whether `saved` is from after catching up. If not, a ready replica's reads are stale.
     fresh: bool,
-    /// Whether it is yet to [stop waiting](Roster::stop_waiting). With an empty disk it never does.
+    /// Whether it is yet to [stop waiting](Roster::stop_waiting). With a new disk it never does.
     may_stop_waiting: bool,
     /// The replica's own clock, which never goes back, and the caller's at the last tick.
     now_ms: u64,
@@ -166,28 +176,12 @@ pub struct Replica {
 impl Replica {
     /// Reads the log on `disk`. The replica answers "unknown" until it has caught up, which begins
     /// with the first [`Replica::sync`].
-    pub fn open(config: Config, disk: Box<dyn Disk>) -> Result<Self, Stop> {
-        let (mut log, history, (proposed, resumed)) = repair::open(&config, disk)?;
-        let counts = Stats {
-            proposed,
-            resumed,
-            ..Stats::default()
-        };
-        let me = Stream {
-            seat: config.seat,
-            start: config.start,
-        };
-        assert!(
-            !log.held().lists(me),
-            "a group is opened once under each start ID"
-        );
-        let may_stop_waiting = log.held().heads().next().is_some();
-        log.append(&Event::Start(me));
-        Ok(Self {
-            may_stop_waiting,
-            counts,
-            ..Self::new(config, history, Some(log))
-        })
+    pub fn open(config: Config, mut disk: Box<dyn Disk>) -> Result<Self, Stop> {
+        let log = Log::open(disk.open("log")?, config.group, config.cluster)?;
+        let history = History::new(config.clone(), disk);
+        let mut replica = Self::new(config, history, Some(log));
+        replica.load()?;
+        Ok(replica)
     }
 
     /// The only replica of a group that need not outlive the process. It keeps no log.
@@ -200,6 +194,8 @@ impl Replica {
             group,
             seat: Seat(0),
             machines: Machines::apart(1),
+            cluster: ClusterTag::default(),
+            is_disk_new: true,
             start: StartId(0),
             libraries,
             limits,
@@ -216,14 +212,15 @@ impl Replica {
             seat: config.seat,
             start: config.start,
         };
-        let held = log
-            .as_ref()
-            .map_or_else(Vector::default, |log| log.held().clone());
         Self {
             intake: intake::Intake::new(),
             saving: saving::Saving::default(),
             peers: peers::Peers::new(config.machines.size(), &config.limits),
-            roster: Roster::new(me, config.machines, held),
+            roster: Roster::new(me, config.machines, Vector::default()),
+            fetching: fetching::Fetching::default(),
+            library: library::Want::default(),
+            is_loaded: log.is_none(),
+            has_lost_root: false,
             limits: config.limits,
             history,
             log,
@@ -232,7 +229,7 @@ impl Replica {
             saved: Mark::default(),
             ready: false,
             fresh: false,
-            may_stop_waiting: false,
+            may_stop_waiting: !config.is_disk_new,
             now_ms: 0,
             caller_ms: None,
             quiet_since: (0, 0),
@@ -269,10 +266,15 @@ impl Replica {
     pub fn tick(&mut self, now_ms: u64) {
         self.now_ms += now_ms.saturating_sub(self.caller_ms.replace(now_ms).unwrap_or(now_ms));
         self.attempt(|replica| {
+            replica.seek_library()?;
+            if replica.library.is_blocking() {
+                return Ok(());
+            }
             replica.expire_admissions();
             replica.expire_waiters();
             replica.stop_waiting_if_due();
             replica.prompt_peers();
+            replica.fetch_if_due();
             replica.rest_if_idle();
             replica.sleep_if_unused();
             replica.advance_merging()
@@ -286,11 +288,16 @@ impl Replica {
             self.intake.due_ms(),
             self.saving.due_ms(),
             self.peers_due_ms(),
+            self.fetching.due_ms(),
+            self.library.due_ms(),
             self.sleep_due_ms(),
             self.impatience_due_ms(),
             merging,
         ];
-        let due_ms = timers.into_iter().flatten().min();
+        let due_ms = match self.library.is_blocking() {
+            true => self.library.due_ms(),
+            false => timers.into_iter().flatten().min(),
+        };
         let wait_ms = due_ms.map_or(self.limits.heartbeat_ms, |due| {
             due.saturating_sub(self.now_ms)
         });
@@ -316,6 +323,13 @@ impl Replica {
     pub fn sync(&mut self) -> Result<(), Stop> {
         self.attempt(Self::commit);
         self.stopped.clone().map_or(Ok(()), Err)
+    }
+
+    /// Says that a node of the group has moved, and which machines they are on.
+    pub fn relocate(&mut self, machines: Machines) {
+        self.roster.relocate(machines);
+        self.roster.peers().for_each(|seat| self.nudge(seat));
+        self.doubt_holders();
     }
 
     /// Closes the log's file until it is next needed. Call it when no input is expected soon.
@@ -369,6 +383,8 @@ impl Replica {
             dropped_bytes: harm.dropped_bytes,
             damaged_bytes: harm.damaged_bytes,
             corrected_bits: harm.corrected_bits,
+            lacking_blobs: self.library.blobs() as u64,
+            faulty_peers: self.peers.faulty() as u64,
             ..self.counts
         }
     }
@@ -380,7 +396,12 @@ impl Replica {
     }
 
     fn found(&mut self, token: Token, starts: &[StartId]) {
-        if !self.roster.status().caught_up && starts.contains(&self.roster.me().start) {
+        // A group that is new has had no earlier start on this seat.
+        let me = self.roster.me();
+        let is_earlier = |head: EntryId| head.stream.seat == me.seat && head.stream != me;
+        let may_be_new = self.is_loaded && !self.roster.held().heads().any(is_earlier);
+        if may_be_new && !self.roster.status().caught_up && starts.contains(&self.roster.me().start)
+        {
             self.roster.found();
             self.note_founders(starts);
             (self.ready, self.fresh) = (true, true);
@@ -446,19 +467,19 @@ fn decode(entry: &Entry) -> Result<Batch, Stop> {
         .map_err(|error| Stop::Disagreement(Refusal::Invalid(error.to_string())))
 }
 
-/// Adds an entry's records to `history`, and tells `arrived` of the new ones.
+/// Adds an entry's records to `history`, and tells `added` the place and ID of each new one.
 fn apply(
     history: &mut History,
     batch: &Batch,
     passed: bool,
-    mut arrived: impl FnMut(RecordId),
+    mut added: impl FnMut(usize, Option<RecordId>),
 ) -> Result<(), Stop> {
     for (place, record) in batch.records.iter().enumerate() {
         if place % PREFETCH_DIFFS == 0 {
             history.prefetch(&batch.records[place..]);
         }
         match history.add(record, passed) {
-            Ok(Outcome::New(Some(id))) => arrived(id),
+            Ok(Outcome::New(id)) => added(place, id),
             Ok(_) => {}
             Err(Fault::Disk(error)) => return Err(error.into()),
             Err(Fault::Invalid(cause)) => return Err(Stop::Disagreement(Refusal::Invalid(cause))),

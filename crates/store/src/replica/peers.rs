@@ -1,22 +1,16 @@
-//! Talk among replicas: statuses, entries, and fetching whatever went astray.
+//! Talk among replicas: statuses and entries.
 //!
 //! A replica asks a peer for its status only while the two differ, so a group in which all agree is
 //! silent but for a slow heartbeat.
 
-use std::cmp::Reverse;
 use std::sync::Arc;
-
-use serde_bytes::ByteBuf;
 
 use super::{Output, Replica, Stop, apply, decode};
 use crate::log::Event;
 use crate::message::{Body, Entry, Status};
 use crate::room::{Party, Room};
-use crate::vector::{EntryId, Stream, Vector};
-use crate::{Batch, BlobId, Limits, Message, Record, Seat};
-
-/// How many of the shortest waits a fetch is given to be answered.
-const FETCH_PATIENCE: u64 = 4;
+use crate::vector::{EntryId, Stream};
+use crate::{Limits, Message, Neighbours, Refusal, Seat};
 
 #[derive(Clone, Default)]
 struct Peer {
@@ -26,25 +20,15 @@ struct Peer {
     told_ms: u64,
     patience_ms: u64,
     heard_ms: u64,
-    /// When it was last sent a fetch that it has not answered.
-    unanswered_ms: Option<u64>,
-}
-
-/// The wish for entries that peers have synced. They are mostly on their way, so it waits a little.
-struct Lack {
-    wanted: Vector,
-    due_ms: u64,
-    patience_ms: u64,
+    /// Whether its latest start has sent an entry that fails its check.
+    is_faulty: bool,
 }
 
 pub(super) struct Peers {
     /// By seat.
     list: Vec<Peer>,
-    lack: Option<Lack>,
-    /// The blobs for want of which an entry with the root was dropped.
-    library: Vec<BlobId>,
-    /// Entries that came before one that they need.
-    pub room: Room<EntryId, Arc<Entry>>,
+    /// Entries that came before one that they need, with their senders.
+    pub room: Room<EntryId, (Option<Seat>, Arc<Entry>)>,
     parties: Party,
 }
 
@@ -57,11 +41,21 @@ impl Peers {
         };
         Self {
             list: vec![peer; size],
-            lack: None,
-            library: Vec::new(),
             room: Room::new(),
             parties: 0,
         }
+    }
+
+    pub fn is_faulty(&self, seat: Seat) -> bool {
+        self.list[seat.index()].is_faulty
+    }
+
+    pub fn faulty(&self) -> usize {
+        self.list.iter().filter(|peer| peer.is_faulty).count()
+    }
+
+    pub fn heard_ms(&self, seat: Seat) -> u64 {
+        self.list[seat.index()].heard_ms
     }
 }
 
@@ -100,7 +94,7 @@ impl Replica {
     }
 
     pub(super) fn send_statuses(&mut self) {
-        if !self.roster.status().synced.lists(self.roster.me()) {
+        if !self.roster.status().synced.lists(self.roster.me()) || self.library.is_blocking() {
             return;
         }
         for seat in self.roster.peers() {
@@ -112,6 +106,7 @@ impl Replica {
                     seat,
                     Body::Status {
                         status,
+                        neighbours: self.roster.own_neighbours(),
                         answer_wanted,
                         is_closed: self.history.mark.closure.is_some(),
                     },
@@ -126,8 +121,12 @@ impl Replica {
         }
         self.peers.list[from.seat.index()].heard_ms = self.now_ms;
         match body {
+            Body::AskLibrary(ids) => self.send_library(from.seat, &ids)?,
+            Body::Library(blobs) => self.take_library(&blobs)?,
+            _ if self.library.is_blocking() => {}
             Body::Status {
                 status,
+                neighbours,
                 answer_wanted,
                 is_closed,
             } => {
@@ -137,25 +136,15 @@ impl Replica {
                 if answer_wanted {
                     self.peers.list[from.seat.index()].owed.get_or_insert(false);
                 }
-                self.hear_status(from, &status)?;
+                self.hear_status(from, &status, neighbours)?;
             }
-            Body::Entry(entry) => self.accept(entry)?,
-            Body::Fetch { held, library: ids } => {
-                if let Some(log) = &mut self.log {
-                    let entries = log.entries_after(held, self.limits.page_bytes)?;
-                    let mut library = Vec::new();
-                    for id in ids {
-                        let blob = self.history.library_blob(id)?;
-                        library.extend(blob.map(|blob| ByteBuf::from(blob.to_vec())));
-                    }
-                    self.send(from.seat, Body::Fetched { entries, library });
-                }
-            }
-            Body::Fetched { entries, library } => {
-                let blobs = library.iter().map(|blob| Record::Library(blob[..].into()));
-                let records = blobs.collect();
-                apply(&mut self.history, &Batch { records }, false, |_| ())?;
-                self.accept_fetched(from.seat, entries)?;
+            Body::Entry(entry) => self.accept(Some(from.seat), entry)?,
+            Body::Fetch { number, held } => self.answer_fetch(from.seat, number, held)?,
+            Body::Coming { number, bytes } => self.expect_page(number, bytes),
+            Body::Fetched { number, entries } => self.accept_fetched(from.seat, number, entries)?,
+            Body::Probe { number } => {
+                let entries = Vec::new();
+                self.send(from.seat, Body::Fetched { number, entries });
             }
         }
         self.review_lack();
@@ -185,10 +174,25 @@ impl Replica {
         }
     }
 
-    fn hear_status(&mut self, from: Stream, status: &Status) -> Result<(), Stop> {
-        let before = self.standing();
+    fn hear_status(
+        &mut self,
+        from: Stream,
+        status: &Status,
+        neighbours: Neighbours,
+    ) -> Result<(), Stop> {
+        let (before, machines) = (self.standing(), self.roster.machines());
+        let latest = |at: &Self| at.roster.heard(from.seat).map(|heard| heard.from);
+        let earlier = latest(self);
         for start in self.roster.hear(from, status) {
             self.append(&Event::Start(start));
+        }
+        if earlier.is_some() && latest(self) != earlier {
+            self.forget_fetch(from.seat);
+            self.peers.list[from.seat.index()].is_faulty = false;
+        }
+        self.roster.place(from, neighbours);
+        if self.roster.machines() != machines {
+            self.doubt_holders();
         }
         if self.standing() != before {
             self.announce();
@@ -196,50 +200,28 @@ impl Replica {
         self.settle()
     }
 
-    fn accept_fetched(&mut self, from: Seat, entries: Vec<Arc<Entry>>) -> Result<(), Stop> {
-        let before = (self.roster.held().clone(), self.peers.library.clone());
-        if !entries.is_empty() {
-            self.peers.list[from.index()].unanswered_ms = None;
-        }
-        entries
-            .into_iter()
-            .try_for_each(|entry| self.accept(entry))?;
-        self.release_stranded()?;
-        let helped = *self.roster.held() != before.0 || self.peers.library != before.1;
-        if let Some(lack) = self.peers.lack.as_mut().filter(|_| helped) {
-            lack.patience_ms = FETCH_PATIENCE * self.limits.retry_ms;
-            if !self.roster.held().holds_all(&lack.wanted) {
-                self.fetch();
-            }
-        }
-        Ok(())
-    }
-
-    /// Checks and logs a peer's entry, and all that waited for it; or parks it.
-    pub(super) fn accept(&mut self, entry: Arc<Entry>) -> Result<(), Stop> {
-        let mut ready = vec![entry];
-        while let Some(entry) = ready.pop() {
+    /// Checks and logs a peer's entry, and all that waited for it; or parks it. An entry
+    /// with no `sender` is from this replica's own disk.
+    pub(super) fn accept(&mut self, sender: Option<Seat>, entry: Arc<Entry>) -> Result<(), Stop> {
+        let mut ready = vec![(sender, entry)];
+        while let Some((sender, entry)) = ready.pop() {
             if self.roster.held().holds(entry.id) {
                 continue;
             }
             if let Some(need) = entry.lacks(self.roster.held()) {
-                self.park(need, entry);
+                self.park(need, sender, entry);
                 continue;
             }
             self.rouse()?;
-            let batch = decode(&entry)?;
-            let lacking = self.history.lacking_library(&batch)?;
-            if !lacking.is_empty() {
-                self.peers.library = lacking;
-                continue;
+            match self.add_records(&entry) {
+                Ok(true) => {}
+                Ok(false) => continue,
+                Err(Stop::Disagreement(cause)) => {
+                    self.blame(sender, cause)?;
+                    continue;
+                }
+                Err(stop) => return Err(stop),
             }
-            // The index names rewrites by number, so a start must meet them in the same order.
-            if self.intake.has_rewrites {
-                self.seal();
-            }
-            let (awaited, arrived) = (!self.intake.room.is_empty(), &mut self.intake.arrived);
-            let note = |id| arrived.extend(awaited.then_some(id));
-            apply(&mut self.history, &batch, false, note)?;
             self.counts.proposed += u64::from(entry.proposed);
             self.roster.hold(entry.id);
             ready.extend(std::iter::from_fn(|| {
@@ -247,86 +229,59 @@ impl Replica {
             }));
             self.append(&Event::Entry(entry));
         }
-        if self.history.rooted.is_some() {
-            self.peers.library.clear();
-        }
         self.wake_records()
     }
 
-    fn park(&mut self, need: EntryId, entry: Arc<Entry>) {
+    /// Checks the records of `entry` and adds them, unless the library must come first. If one is
+    /// invalid, those before it enter as this replica's own, since the history has them.
+    fn add_records(&mut self, entry: &Entry) -> Result<bool, Stop> {
+        let batch = decode(entry)?;
+        let lacking = self.history.lacking_library(&batch)?;
+        if !lacking.is_empty() {
+            self.want_library(lacking, false);
+            return Ok(false);
+        }
+        // The index names rewrites by number, so a start must meet them in the same order.
+        if self.intake.has_rewrites {
+            self.seal();
+        }
+        let (awaited, arrived) = (!self.intake.room.is_empty(), &mut self.intake.arrived);
+        let mut added = Vec::new();
+        let outcome = apply(&mut self.history, &batch, false, |place, id| {
+            added.push(place);
+            arrived.extend(id.filter(|_| awaited));
+        });
+        if let Err(Stop::Disagreement(_)) = outcome {
+            added
+                .into_iter()
+                .for_each(|at| self.enter(&batch.records[at]));
+        }
+        outcome.map(|()| true)
+    }
+
+    /// Goes on without an invalid entry. If a second peer sends one, the fault may well be here.
+    fn blame(&mut self, sender: Option<Seat>, cause: Refusal) -> Result<(), Stop> {
+        if let Some(seat) = sender {
+            self.peers.list[seat.index()].is_faulty = true;
+            self.fetching.reconsider();
+        }
+        match self.peers.faulty() {
+            0 | 1 => Ok(()),
+            _ => Err(Stop::Disagreement(cause)),
+        }
+    }
+
+    fn park(&mut self, need: EntryId, sender: Option<Seat>, entry: Arc<Entry>) {
         let Peers { room, parties, .. } = &mut self.peers;
         let weight = entry.weight();
         *parties += 1;
-        room.park(*parties, need, entry, weight);
+        room.park(*parties, need, (sender, entry), weight);
         while let Some(oldest) = room
             .oldest()
             .filter(|_| room.weight() > self.limits.room_bytes)
         {
             room.evict(oldest);
         }
-    }
-
-    /// The peers that have synced something that this replica lacks.
-    fn peers_ahead(&self) -> impl Iterator<Item = (Seat, &Vector)> {
-        let synced = self
-            .roster
-            .peers()
-            .filter_map(|at| Some((at, &self.roster.heard(at)?.status.synced)));
-        synced.filter(|(_, synced)| !self.roster.held().holds_all(synced))
-    }
-
-    fn wanted(&self) -> Option<Vector> {
-        let mut ahead = self.peers_ahead();
-        let mut wanted = ahead.next()?.1.clone();
-        ahead.for_each(|(_, synced)| wanted.join(synced));
-        Some(wanted)
-    }
-
-    /// Begins a new wait once all that the last one was for has come.
-    fn review_lack(&mut self) {
-        if self
-            .peers
-            .lack
-            .as_ref()
-            .is_none_or(|lack| self.roster.held().holds_all(&lack.wanted))
-        {
-            let grace_ms = if self.ready { self.limits.retry_ms } else { 0 };
-            let (due_ms, patience_ms) = (
-                self.now_ms + grace_ms,
-                FETCH_PATIENCE * self.limits.retry_ms,
-            );
-            self.peers.lack = self.wanted().map(|wanted| Lack {
-                wanted,
-                due_ms,
-                patience_ms,
-            });
-        }
-    }
-
-    /// Asks the peer that is most likely to answer.
-    fn fetch(&mut self) {
-        let doubt = |seat: &Seat| {
-            let peer = &self.peers.list[seat.index()];
-            (peer.unanswered_ms, Reverse(peer.heard_ms))
-        };
-        let seat = self.peers_ahead().map(|(seat, _)| seat).min_by_key(doubt);
-        let (Some(seat), Some(wanted), Some(lack)) = (seat, self.wanted(), self.peers.lack.take())
-        else {
-            return;
-        };
-        self.peers.lack = Some(Lack {
-            wanted,
-            due_ms: self.now_ms + lack.patience_ms,
-            patience_ms: self.limits.max_retry_ms.min(2 * lack.patience_ms),
-        });
-        self.peers.list[seat.index()].unanswered_ms = Some(self.now_ms);
-        self.send(
-            seat,
-            Body::Fetch {
-                held: self.roster.held().clone(),
-                library: self.peers.library.clone(),
-            },
-        );
     }
 
     fn question_due_ms(&self, seat: Seat) -> u64 {
@@ -344,9 +299,7 @@ impl Replica {
 
     pub(super) fn peers_due_ms(&self) -> Option<u64> {
         let questions = self.roster.peers().map(|seat| self.question_due_ms(seat));
-        questions
-            .chain(self.peers.lack.as_ref().map(|lack| lack.due_ms))
-            .min()
+        questions.min()
     }
 
     pub(super) fn prompt_peers(&mut self) {
@@ -357,14 +310,6 @@ impl Replica {
                 peer.owed = Some(!level);
                 peer.patience_ms = self.limits.max_retry_ms.min(2 * peer.patience_ms);
             }
-        }
-        if self
-            .peers
-            .lack
-            .as_ref()
-            .is_some_and(|lack| lack.due_ms <= self.now_ms)
-        {
-            self.fetch();
         }
     }
 }

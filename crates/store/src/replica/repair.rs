@@ -1,30 +1,46 @@
 //! Living with a damaged log: finding the damage, and keeping all that it has not touched.
 
-use super::{Replica, Stop, sleep};
-use crate::history::{Fault, History, Outcome};
-use crate::log::Log;
-use crate::{Batch, Config, Disk};
-
-/// Reads the log on `disk` into a history. An entry that cannot be replayed counts as damage.
-/// Returns what [`sleep::replay`] counted too.
-pub(super) fn open(
-    config: &Config,
-    mut disk: Box<dyn Disk>,
-) -> Result<(Log, History, (u64, u64)), Stop> {
-    let mut log = Log::open(disk.open("log")?, config.group)?;
-    let mut history = History::new(config.clone(), disk);
-    loop {
-        let mut last = 0;
-        match sleep::replay(&mut history, &log, &mut last) {
-            Ok(counts) => return Ok((log, history, counts)),
-            Err(Stop::Disagreement(_)) => log = log.without(last)?,
-            Err(stop) => return Err(stop),
-        }
-        history.clear();
-    }
-}
+use super::{Replica, Stop, decode, sleep};
+use crate::history::{Fault, Outcome};
+use crate::log::{Event, Log};
+use crate::{Batch, RecordId};
 
 impl Replica {
+    /// Reads the log into the history and begins this start, unless the library must be fetched
+    /// first. An entry that cannot be replayed for another reason counts as damage.
+    pub(super) fn load(&mut self) -> Result<(), Stop> {
+        let mut log = self.log.take().expect("only a log is loaded");
+        (self.counts.proposed, self.counts.resumed) = loop {
+            let mut last = 0;
+            match sleep::replay(&mut self.history, &log, &mut last) {
+                Ok(counts) => break counts,
+                Err(Stop::Disagreement(_)) => {}
+                Err(stop) => return Err(stop),
+            }
+            let batch = Batch::decode_prefix(&log.entry_at(last)?.batch).0;
+            let lacking = self.history.lacking_library(&batch)?;
+            self.history.clear();
+            if !lacking.is_empty() {
+                self.log = Some(log);
+                self.want_library(lacking, true);
+                return Ok(());
+            }
+            log = log.without(last)?;
+        };
+        let me = self.roster.me();
+        assert!(
+            !log.held().lists(me),
+            "a group is opened once under each start ID"
+        );
+        log.append(&Event::Start(me));
+        log.held().heads().for_each(|head| self.roster.hold(head));
+        if log.is_partly_unreadable() {
+            self.roster.doubt_disk();
+        }
+        (self.log, self.is_loaded) = (Some(log), true);
+        Ok(())
+    }
+
     /// Checks about `bytes` more of the log, and tells whether there is more to come before it
     /// begins anew. It corrects a flipped bit where it can, and stops the replica at other damage:
     /// a [restart](Stop::calls_for_a_restart) then copies what is lost from the peers.
@@ -39,12 +55,27 @@ impl Replica {
         more
     }
 
+    /// Stops the replica if its log has been removed, replaced or cut. It reads none of the log.
+    pub fn inspect(&mut self) -> Result<(), Stop> {
+        self.attempt(|replica| Ok(replica.log.iter().try_for_each(Log::inspect)?));
+        self.stopped.clone().map_or(Ok(()), Err)
+    }
+
     /// Takes up the stranded entries that have all that they need by now.
     pub(super) fn release_stranded(&mut self) -> Result<(), Stop> {
-        while let Some(log) = &mut self.log
-            && let Some(entry) = log.release()?
+        while !self.library.is_blocking()
+            && let Some(log) = &mut self.log
+            && let Some((entry, offset)) = log.release()?
         {
-            self.accept(entry)?;
+            self.accept(None, entry.clone())?;
+            if !self.roster.held().holds(entry.id) {
+                let lacking = self.history.lacking_library(&decode(&entry)?)?;
+                let log = self.log.as_mut().expect("the entry is in it");
+                log.strand(&entry, offset, !lacking.is_empty());
+                if !lacking.is_empty() {
+                    self.want_library(lacking, true);
+                }
+            }
         }
         Ok(())
     }
@@ -57,6 +88,11 @@ impl Replica {
     /// except for those that descend from it.
     pub(super) fn salvage(&mut self) -> Result<(), Stop> {
         self.rouse()?;
+        self.log.iter_mut().for_each(Log::trust_guesses);
+        self.release_stranded()?;
+        if self.library.is_blocking() {
+            return Ok(());
+        }
         let offsets = self.log.as_mut().map(Log::abandon_stranded);
         for offset in offsets.unwrap_or_default() {
             let log = self.log.as_mut().expect("the entries are in it");
@@ -64,7 +100,11 @@ impl Replica {
                 match self.history.add(&record, false) {
                     Ok(Outcome::New(_)) => self.enter(&record),
                     Err(Fault::Disk(error)) => return Err(error.into()),
-                    _ => {}
+                    Err(fault) => {
+                        self.counts.lost_records += 1;
+                        self.has_lost_root |= matches!(fault, Fault::Missing(RecordId::Root));
+                    }
+                    Ok(_) => {}
                 }
             }
         }

@@ -16,7 +16,7 @@ struct Commit {
     entries: Vector,
     mark: Mark,
     log_size: u64,
-    /// Whether the replica had caught up.
+    /// Whether the replica had caught up, and knew of nothing that it lacked.
     caught_up: bool,
 }
 
@@ -63,6 +63,9 @@ impl Replica {
 
     pub(super) fn commit(&mut self) -> Result<(), Stop> {
         self.release_stranded()?;
+        if self.library.is_blocking() {
+            return Ok(());
+        }
         self.keep_shown()?;
         self.sync_log()?;
         if self.roster.status().caught_up && self.has_stranded() {
@@ -92,6 +95,8 @@ impl Replica {
             self.announce();
         }
         let (acknowledges, caught_up) = self.standing();
+        let lacks_root = self.has_lost_root && self.history.mark.input_cost.is_none();
+        let caught_up = caught_up && !self.has_stranded() && !lacks_root;
         if acknowledges
             && (self.saving.last_caught_up.replace(caught_up) != Some(caught_up) || news)
         {
@@ -105,6 +110,12 @@ impl Replica {
             });
         }
         self.settle()
+    }
+
+    /// Makes even a duplicate wait for acknowledgements from the machines as they are.
+    pub(super) fn doubt_holders(&mut self) {
+        self.saving.holders.clear();
+        self.saving.last_caught_up = None;
     }
 
     /// Marks as saved the commits that a majority has acknowledged, and replies to their waiters.
@@ -128,6 +139,9 @@ impl Replica {
             .pop_front_if(|at| Some(at.records) <= saved)
         {
             let response = match waiter.promise {
+                Promise::Save(_) if !self.roster.machines().can_save() => {
+                    Response::Refused(Refusal::NoQuorum)
+                }
                 Promise::Save(receipt) => Response::Saved(Receipt {
                     holders: self.saving.holders.clone(),
                     ..receipt

@@ -23,7 +23,7 @@ pub(super) fn replay(history: &mut History, log: &Log, last: &mut u64) -> Result
                 .records
                 .retain(|record| !matches!(record, Record::Diff(_)));
         }
-        apply(history, &batch, !log.is_corrected(offset), |_| ())?;
+        apply(history, &batch, !log.is_corrected(offset), |_, _| ())?;
         history.reached(end);
         proposed += u64::from(entry.proposed);
     }

@@ -1,0 +1,73 @@
+//! What a node says of its replicas, which must be true of their files at the moment of asking.
+
+use std::io;
+use std::sync::atomic::Ordering::Relaxed;
+
+use regraft_store::{GroupId, Stop};
+
+use super::{GroupHandle, Host};
+use crate::NodeStatus;
+
+impl Host {
+    /// The node's figures now. A replica whose log is gone is not ready, and is opened again.
+    pub fn status(&self) -> NodeStatus {
+        let mut status = NodeStatus::of_process();
+        status.uptime_seconds = self.0.started.elapsed().as_secs_f64();
+        status.joined = self.has_joined();
+        let groups = self.0.groups.lock();
+        let open = Vec::from_iter(groups.open.values().cloned());
+        status.stopped = groups.stopped.clone().into_iter().collect();
+        drop(groups);
+        let libraries = self.tend_libraries(|| self.0.libraries.restore());
+        for group in open.iter().map(GroupHandle::inspect) {
+            let cause = match &libraries {
+                _ if group.stats.lacking_blobs > 0 && !group.ready => {
+                    "its rule library is missing, and no peer has sent it yet".into()
+                }
+                Err(cause) if group.id != GroupId::CATALOGUE => {
+                    format!("its rule library cannot be kept on disk: {cause}")
+                }
+                _ => {
+                    status.groups.push(group);
+                    continue;
+                }
+            };
+            status.stopped.insert(group.id, cause);
+        }
+        status.groups.sort_by_key(|group| group.id);
+        self.end_copying_if_done();
+        status.readings = self
+            .service()
+            .map(|service| service.readings())
+            .unwrap_or_default();
+        if let Some(network) = self.network() {
+            status.connections = network.traffic.open_connections.load(Relaxed);
+            status.sent_bytes = network.traffic.sent_bytes.load(Relaxed);
+            status.received_bytes = network.traffic.received_bytes.load(Relaxed);
+        }
+        status
+    }
+
+    /// Does `work` on the libraries' files, and stops the node if a write fails.
+    pub(super) fn tend_libraries(&self, work: impl FnOnce() -> io::Result<()>) -> Result<(), Stop> {
+        let outcome = (self.0.data.as_ref()).map_or(Ok(()), |_| work().map_err(Stop::from));
+        outcome.inspect_err(|stop| {
+            if !stop.calls_for_a_restart() {
+                self.stop(format!("the rule libraries: {stop}"));
+            }
+        })
+    }
+
+    /// Lets a folder that began empty count as the node's own, once it holds all that it should.
+    pub(super) fn end_copying_if_done(&self) {
+        if let Some(data) = self.0.data.as_ref().filter(|data| data.is_copying()) {
+            let has_joined = self.has_joined();
+            let groups = self.0.groups.lock();
+            let is_copied = |&id: &GroupId| !data.is_new_to(id);
+            let mut all = groups.open.keys().chain(groups.stopped.keys());
+            if has_joined && !self.is_stopped() && all.all(is_copied) {
+                data.end_copying();
+            }
+        }
+    }
+}

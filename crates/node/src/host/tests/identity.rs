@@ -1,0 +1,159 @@
+//! Whose a data folder is, and who may read it.
+
+use std::os::unix::fs::PermissionsExt;
+
+use super::*;
+
+/// The cluster of a [`stored`] folder, with more nodes.
+fn grown(dir: &Path) -> Cluster {
+    let hosts = parse_hosts("a name=node0\nb name=node1\nc name=other").unwrap();
+    Cluster::init(dir, hosts).unwrap()
+}
+
+fn open(dir: &Path, name: &str) -> std::io::Result<()> {
+    DataFolder::open(&dir.join("data"), &grown(dir), &name.parse().unwrap()).map(drop)
+}
+
+fn write_old_owner(dir: &Path, name: &str) {
+    let line = format!("node {name} of cluster {}, format 1\n", grown(dir).id());
+    fs::write(dir.join("data/owner"), line).unwrap();
+}
+
+#[test]
+fn the_logs_tell_a_flipped_bit_in_an_old_owner_file_from_another_node() {
+    let dir = stored("groups-0.1.0");
+    assert!(open(dir.path(), "node1").is_err());
+    write_old_owner(dir.path(), "node1");
+    open(dir.path(), "node0").unwrap();
+}
+
+#[test]
+fn an_old_folder_is_not_taken_over_under_another_name() {
+    let dir = stored("groups-0.1.0");
+    let cluster = grown(dir.path());
+    let text = fs::read_to_string(cluster.path()).unwrap();
+    fs::write(cluster.path(), text.replace("node0", "renamed")).unwrap();
+    let (cluster, name) = (
+        Cluster::load(cluster.path()).unwrap(),
+        "renamed".parse().unwrap(),
+    );
+    let refusal = DataFolder::open(&dir.path().join("data"), &cluster, &name)
+        .err()
+        .unwrap();
+    assert!(refusal.to_string().contains("node node0"), "{refusal}");
+}
+
+#[test]
+fn an_old_catalogue_is_not_adopted_without_its_owner_file() {
+    let dir = stored("groups-0.1.0");
+    let log = dir
+        .path()
+        .join(format!("data/groups/{}/log", GroupId::CATALOGUE));
+    let before = fs::read(&log).unwrap();
+    fs::remove_file(dir.path().join("data/owner")).unwrap();
+    let refusal = open(dir.path(), "node0").unwrap_err().to_string();
+    assert!(refusal.contains("another cluster's"), "{refusal}");
+    assert_eq!(fs::read(&log).unwrap(), before);
+    fs::write(dir.path().join("data/owner"), "").unwrap();
+    open(dir.path(), "node0").unwrap();
+}
+
+#[test]
+fn each_released_format_of_the_owner_file_opens_and_a_later_one_does_not() {
+    for (format, opens) in [(2, true), (3, true), (4, false)] {
+        let dir = stored("groups-0.1.0");
+        let line = format!(
+            "node node0 of cluster {}, format {format}\n",
+            grown(dir.path()).id()
+        );
+        let owner = dir.path().join("data/owner");
+        fs::write(&owner, line.repeat(2)).unwrap();
+        assert_eq!(open(dir.path(), "node0").is_ok(), opens);
+        let is_current = fs::read_to_string(&owner).unwrap().ends_with("format 3\n");
+        assert_eq!(is_current, opens);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn other_users_can_read_neither_new_data_and_keys_nor_old_data() {
+    let is_private = |path: &Path| path.metadata().unwrap().permissions().mode() & 0o077 == 0;
+    let dir = stored("groups-0.1.0");
+    for folder in ["data", "data/groups"] {
+        fs::set_permissions(dir.path().join(folder), PermissionsExt::from_mode(0o755)).unwrap();
+    }
+    let host = start(dir.path());
+    let new = format!("data/groups/{}", fill(&host, 0).await.id);
+    let files = ["log", "listing"].map(|name| format!("{new}/{name}"));
+    let folders = ["keys", "data", "data/groups", "data/libraries", &new];
+    for path in folders.into_iter().chain(files.iter().map(String::as_str)) {
+        assert!(is_private(&dir.path().join(path)), "{path}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_of_another_cluster_is_not_reached_even_with_the_same_keys() {
+    let dir = tempfile::tempdir().unwrap();
+    let host = start(dir.path());
+    let own = Cluster::load(&Cluster::file_in(dir.path())).unwrap();
+    let other = dir.path().join("other.toml");
+    let text = fs::read_to_string(own.path()).unwrap();
+    fs::write(&other, text.replace(own.id(), "0123456789abcdef")).unwrap();
+    let status = async |path| {
+        let client = Client::connect(&Cluster::load(path).unwrap()).unwrap();
+        client.status(host.name()).await
+    };
+    status(own.path()).await.unwrap();
+    let refusal = status(&other).await.unwrap_err().to_string();
+    assert!(refusal.contains(own.id()), "{refusal}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_list_of_nodes_is_replaced_by_the_groups_own() {
+    let dir = tempfile::tempdir().unwrap();
+    let host = start(dir.path());
+    let spec = fill(&host, 0).await;
+    let mut named = spec.clone();
+    named.replicas.insert(0, "stranger".parse().unwrap());
+    let listing = host.client().listing(&named).await.unwrap();
+    assert_eq!(listing.unwrap().spec, spec);
+    named.replicas.pop();
+    let client = host.client().with_patience(Duration::from_millis(50));
+    assert!(client.listing(&named).await.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_founder_cannot_make_a_wiped_replica_ready() {
+    let dir = tempfile::tempdir().unwrap();
+    let host = start(dir.path());
+    let listing = Listing {
+        job: "job".into(),
+        name: "circuit".into(),
+        spec: GroupSpec {
+            id: GroupId([1; 16]),
+            replicas: ["node0", "b", "c"].map(|name| name.parse().unwrap()).into(),
+        },
+    };
+    let note = regraft_store::Wire::to_bytes(&crate::catalogue::Entry::Circuit(listing.clone()));
+    let catalogue = &host.0.connections.catalogue_spec;
+    host.client().save_note(catalogue, note).await.unwrap();
+    host.shut_down();
+
+    let copy = tempfile::tempdir().unwrap();
+    let folder = format!("data/groups/{}", GroupId::CATALOGUE);
+    fs::create_dir_all(copy.path().join(&folder)).unwrap();
+    for name in ["cluster.toml", "keys", &format!("{folder}/log")] {
+        fs::rename(dir.path().join(name), copy.path().join(name)).unwrap();
+    }
+    let host = start(copy.path());
+    let Ok(Answer::Start(start)) = host.carry_out(Call::Start).await else {
+        panic!("it has no start");
+    };
+    let id = listing.spec.id;
+    for call in [
+        Call::Found(listing, vec![start]),
+        Call::Store(id, Request::Found(vec![start])),
+    ] {
+        assert!(host.carry_out(call).await.is_err());
+    }
+    assert!(!host.group(id).unwrap().status().ready);
+}

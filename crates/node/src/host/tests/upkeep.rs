@@ -1,0 +1,68 @@
+//! A node knows the state of its files, and follows the cluster file.
+
+use super::*;
+
+fn is_ready(host: &Host, group: GroupId) -> bool {
+    host.status().group(group).is_some_and(|group| group.ready)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_whose_log_is_removed_cut_or_replaced_is_not_ready() {
+    let dir = tempfile::tempdir().unwrap();
+    let host = start(dir.path());
+    let harms: [fn(&Path); 3] = [
+        |log| fs::remove_file(log).unwrap(),
+        |log| fs::write(log, "").unwrap(),
+        |log| {
+            fs::copy(log, log.with_extension("new")).unwrap();
+            fs::rename(log.with_extension("new"), log).unwrap();
+        },
+    ];
+    for (salt, harm) in (0..).zip(harms) {
+        let id = fill(&host, salt).await.id;
+        let group = host.group(id).unwrap();
+        until(|| group.is_dormant()).await;
+        harm(&dir.path().join(format!("data/groups/{id}/log")));
+        // A replica is opened again only after its handle has said so.
+        until(|| !group.inspect().ready).await;
+        until(|| is_ready(&host, id) && host.group(id).unwrap().start() != group.start()).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_status_finds_the_libraries_back_on_disk() {
+    let dir = tempfile::tempdir().unwrap();
+    let host = start(dir.path());
+    let id = fill(&host, 0).await.id;
+    let (folder, away) = (dir.path().join("data/libraries"), dir.path().join("away"));
+    // A file in the folder's place keeps the scrub from being first.
+    while fs::write(&folder, "").is_err() {
+        let _ = fs::remove_dir_all(&away);
+        fs::rename(&folder, &away).unwrap();
+    }
+    until(|| {
+        host.status()
+            .stopped
+            .get(&id)
+            .is_some_and(|why| why.contains("library"))
+    })
+    .await;
+    fs::remove_file(&folder).unwrap();
+    until(|| is_ready(&host, id) && fs::read_dir(&folder).is_ok_and(|files| files.count() == 1))
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_file_that_could_not_be_read_is_read_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let host = start(dir.path());
+    let (path, client) = (Cluster::file_in(dir.path()), host.client());
+    let text = fs::read_to_string(&path).unwrap();
+    let mut file = fs::File::create(&path).unwrap();
+    let written = file.metadata().unwrap().modified().unwrap();
+    assert_eq!(client.cluster().unwrap().members().len(), 1);
+    let added = text + "[[node]]\nname = 'added'\nhost = '127.0.0.1'\nport = 1\n";
+    std::io::Write::write_all(&mut file, added.as_bytes()).unwrap();
+    file.set_modified(written).unwrap();
+    until(|| client.cluster().unwrap().members().len() == 2).await;
+}
