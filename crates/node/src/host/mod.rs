@@ -30,7 +30,7 @@ pub use serve::StartError;
 use crate::client::Connections;
 use crate::network::Network;
 use crate::protocol::{Answer, Call};
-use crate::{Catalogue, Client, Error, Listing, Member, NodeName, Reading};
+use crate::{Catalogue, Client, Error, GroupStatus, Listing, Member, NodeName, Reading};
 use data::DataFolder;
 use running::Opening;
 use siting::Siting;
@@ -267,6 +267,11 @@ impl Host {
             return Err(Refusal::Unknown.into());
         }
         let status = Some(group.status()).filter(|status| !status.stats.is_closing);
+        // Diffs that were saved just before a stop may still wait for a selection.
+        let may_improve = |status: GroupStatus| status.is_serving() && status.stats.saved > 0;
+        if matches!(request, Request::Best) && status.is_some_and(may_improve) {
+            self.introduce(&group);
+        }
         if let (Request::Best, Some(answer)) = (&request, status.and_then(|it| it.settled_best())) {
             return Ok(Answer::Store(Response::Best(answer)));
         }
