@@ -208,7 +208,6 @@ impl Desk {
     }
 
     /// Stages the result of `subject` in its turn, unless the time for that runs out.
-    #[allow(dead_code)]
     pub async fn stage(&self, subject: Arc<Subject>) -> anyhow::Result<Pair> {
         let task = Task::writing(subject.size(), subject.cost() < subject.input_cost);
         let staging = async {

@@ -22,7 +22,9 @@ const SPELLING: f64 = 4.0;
 /// How many cores share the writing of a circuit that is cut into regions, and its last diffs.
 const CUT_WRITE_PIECES: f64 = 2.0;
 const CUT_DRAIN_PIECES: f64 = 16.0;
-/// The most of a job's time that slow reading can claim for writing: one stall proves little.
+/// Files that have been read speak for at most so many times their size of others.
+const MOST_ALIKE: f64 = 16.0;
+/// The most of a job's time that slow reading or a guess can claim for writing: one stall proves little.
 const MOST_MEASURED_SHARE: f64 = 0.25;
 /// Saving, selecting and checking the last leases' diffs is given the time of writing on so many
 /// times the cores. A circuit that has settled is written meanwhile.
@@ -176,18 +178,23 @@ impl Timetable {
     /// How long writing all results on `cores` may take, apart from what grows with the job's time, if
     /// each takes so many `times` as long as a plain one.
     fn writing_s(&self, read: Read, cores: usize, times: f64) -> f64 {
-        if read.guessed == 0.0 {
-            return times * WRITE_S_PER_GATE * self.guessed.on(cores);
+        let most_s = MOST_MEASURED_SHARE * self.time.as_secs_f64();
+        let seconds = |gates: Load| times * WRITE_S_PER_GATE * gates.on(cores);
+        if read.gates.total == 0.0 {
+            return seconds(self.guessed).min(most_s);
         }
-        // The largest come first, and the rest are taken to be like them.
-        let scale = self.guessed.total / read.guessed;
+        // Unread files are taken to be like those that were read, as far as those are a fair sample.
+        let unread = (self.guessed.total - read.guessed).max(0.0);
+        let alike = unread.min(MOST_ALIKE * read.guessed);
+        let unread = unread - alike + alike * read.gates.total / read.guessed.max(1.0);
         let whole = |load: Load| {
-            let total = load.total * scale;
-            Load { total, ..load }.on(cores)
+            let total = load.total * (1.0 + unread / read.gates.total);
+            Load { total, ..load }
         };
-        let measured = times * WRITE_PER_READ * whole(read.seconds);
-        let measured = measured.min(MOST_MEASURED_SHARE * self.time.as_secs_f64());
-        measured.max(times * WRITE_S_PER_GATE * whole(read.gates))
+        let measured = times * WRITE_PER_READ * whole(read.seconds).on(cores);
+        // A cutoff that has passed stays so. Only gates that are known to be there may claim more.
+        let expected = measured.max(seconds(whole(read.gates))).min(most_s);
+        expected.max(seconds(read.gates))
     }
 
     /// The moments, by all that is known now.
@@ -247,7 +254,6 @@ impl Timetable {
     }
 
     /// Keeps time back for spelling the results, if they `are_spelt`.
-    #[allow(dead_code)]
     pub fn with_spelling(self, are_spelt: bool) -> Self {
         let spelling = if are_spelt { SPELLING } else { 1.0 };
         Self { spelling, ..self }
@@ -297,5 +303,25 @@ mod tests {
         assert!((10.0..11.5).contains(&kept_s(1_000_000, 1_000)));
         assert!(kept_s(1_000_000, 60_000) < 27.0);
         assert!(kept_s(15_000_000, 100) > 24.0);
+    }
+
+    /// What is kept back for writing `inputs` on one core, once one of them has been read.
+    fn kept_s(inputs: &[InputFile], guessed: u64, gates: usize) -> f64 {
+        let (started, time) = (Instant::now(), Duration::from_secs(1_200));
+        let table = Timetable::new(started, time, inputs, 1, false, false);
+        table.note_read(guessed, gates, Duration::ZERO, false);
+        (started + time - table.moments().cutoff).as_secs_f64()
+    }
+
+    #[test]
+    fn a_small_file_that_expands_says_little_of_a_large_one() {
+        assert!(kept_s(&[input(2_000_000), input(80)], 80, 1_000_000) < 30.0);
+        assert!(kept_s(&[input(1 << 40), input(80)], 80, 80) < 320.0);
+    }
+
+    #[test]
+    fn time_is_kept_back_for_an_input_from_a_pipe() {
+        let named = kept_s(&[input(4_000_000)], 4_000_000, 4_000_000);
+        assert_eq!(kept_s(&[input(0)], 0, 4_000_000), named);
     }
 }

@@ -46,6 +46,9 @@ pub struct Args {
     /// Run on the cluster that this file describes
     #[arg(long, value_name = "FILE")]
     cluster: Option<PathBuf>,
+    /// Append the job's ID to this file before the job begins, for a later `fetch` or `cluster delete`
+    #[arg(long, value_name = "FILE", requires = "cluster")]
+    job_list: Option<PathBuf>,
     /// The cores to use on this machine [default: all]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
     threads: Option<u16>,
@@ -79,7 +82,7 @@ fn parse_time(text: &str) -> Result<Duration, String> {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let standing = Arc::new(Standing::new(Instant::now()));
+    let standing = Arc::new(Standing::new(Instant::now()).listed_in(args.job_list.clone()));
     let threads = args.threads.map_or_else(
         || std::thread::available_parallelism().map_or(1, NonZero::get),
         usize::from,

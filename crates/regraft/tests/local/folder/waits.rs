@@ -62,7 +62,7 @@ fn a_stalled_library_or_map_ends_with_the_time_or_a_signal() {
 
 #[test]
 fn a_signal_ends_the_wait_for_a_stalled_input_and_the_others_are_written() {
-    for limit in ["--tries 1", "--tries 100k"] {
+    for limit in ["--tries 1", "--time 1h"] {
         let desk = desk();
         stall(&desk, "in/b.qasm");
         let run = start(&desk, &format!("optimize in --out out --threads 2 {limit}"));
@@ -72,6 +72,17 @@ fn a_signal_ends_the_wait_for_a_stalled_input_and_the_others_are_written() {
         desk.succeed("verify in/a.qasm out/a.qasm out/a.proof");
         assert_eq!(names(&desk, "out").len(), 4);
     }
+}
+
+#[test]
+fn a_stalled_input_fails_when_the_time_is_up_and_the_others_are_written() {
+    let desk = desk();
+    stall(&desk, "in/b.qasm");
+    let late = end_of(start(&desk, "optimize in --out out --threads 2 --time 5s"));
+    assert_eq!(late.status.code(), Some(1));
+    let error = &desk.report("out")["failures"][0]["error"];
+    assert_eq!(error, "b.qasm: --time ran out before it was read");
+    desk.succeed("verify in/a.qasm out/a.qasm out/a.proof");
 }
 
 #[test]
