@@ -33,8 +33,8 @@ pub use ledger::{Added, Boundary, DiffIx, EdgeId, Ledger, PREFETCH_DIFFS, Rewrit
 pub use proof::{
     Accepted, Draft, Lowered, MAX_BRIDGED_PROOFS, Numbered, Numbering, ProofError, Refused,
     RuleUse, Spelling, Spliced, Summary, Verified, bridge_header, edition_for, explain,
-    explain_lemma, is_proof_file, is_proof_for, judge, lowering_for, proof_count, proofs_in,
-    verify, verify_circuits, write_proof,
+    explain_lemma, is_proof_file, judge, lowering_for, proof_count, proofs_in, verify,
+    verify_circuits, write_proof,
 };
 pub use shelf::{Key, MemoryShelf, Shelf, Spill, Table};
 

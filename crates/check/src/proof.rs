@@ -15,9 +15,7 @@ mod verdict;
 mod verify;
 mod write;
 
-pub use bridge::{
-    MAX_BRIDGED_PROOFS, bridge_header, is_proof_file, is_proof_for, proof_count, proofs_in,
-};
+pub use bridge::{MAX_BRIDGED_PROOFS, bridge_header, is_proof_file, proof_count, proofs_in};
 pub use explain::{explain, explain_lemma};
 pub use splice::{Numbered, Numbering, Spliced};
 pub use summary::{RuleUse, Summary};

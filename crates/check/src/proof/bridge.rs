@@ -3,14 +3,9 @@
 //! Two files cannot be replaced in one step. So a bridge takes the proof's place while the circuit
 //! is replaced. Each of its proofs is checked as if it stood alone.
 
-use std::sync::Arc;
-
-use regraft_circuit::Circuit;
 use regraft_circuit::codec::{Reader, put_varint};
-use regraft_diff::root_id;
-use regraft_rules::Library;
 
-use super::format::{MAGIC as PROOF_MAGIC, ProofFile};
+use super::format::MAGIC as PROOF_MAGIC;
 
 const MAGIC: &[u8] = b"regraft proofs\n";
 const VERSION: u64 = 1;
@@ -58,14 +53,5 @@ pub fn proofs_in(file: &[u8]) -> impl Iterator<Item = &[u8]> {
         let (earlier, later) = split(file).unzip();
         rest = earlier;
         Some(later.unwrap_or(file))
-    })
-}
-
-/// Whether `file` is damaged, or holds a proof that names `input` and an edition of `library`.
-pub fn is_proof_for(library: &Arc<Library>, input: &Circuit, file: &[u8]) -> bool {
-    proofs_in(file).any(|proof| {
-        ProofFile::read(proof).map_or(true, |proof| {
-            library.edition(proof.listed()).is_some() && proof.root == root_id(input, proof.library)
-        })
     })
 }

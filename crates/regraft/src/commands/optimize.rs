@@ -19,7 +19,7 @@ use crate::arguments::{parse_count, read_coupling};
 use crate::display;
 
 /// What a shell reports for a program that Ctrl-C ended.
-const EXIT_INTERRUPTED: u8 = 130;
+pub const EXIT_INTERRUPTED: u8 = 130;
 /// However short the time, loading gets this long. A built-in library takes a fraction of it.
 const LEAST_LOADING_TIME: Duration = Duration::from_secs(2);
 const NO_TIME_TO_LOAD: &str =
@@ -172,7 +172,7 @@ fn load(args: Args, threads: usize) -> anyhow::Result<Options> {
 }
 
 /// Ends once Ctrl-C, or a scheduler's request to terminate, has been passed on to the job.
-fn interrupt_on_signal(standing: Arc<Standing>) -> std::io::Result<impl Future<Output = ()>> {
+pub fn interrupt_on_signal(standing: Arc<Standing>) -> std::io::Result<impl Future<Output = ()>> {
     let (mut interrupt, mut terminate) = (
         signal(SignalKind::interrupt())?,
         signal(SignalKind::terminate())?,
