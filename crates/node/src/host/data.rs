@@ -1,5 +1,7 @@
 //! A node's data folder: a lock, the name of its owner, the libraries, and a folder for each replica.
 
+mod reserve;
+
 use std::cmp::Reverse;
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -61,6 +63,7 @@ impl DataFolder {
             fs::TryLockError::WouldBlock => io::Error::other("another node is running in it"),
             fs::TryLockError::Error(cause) => cause,
         })?;
+        reserve::release_if_full(path, reserve::free_bytes(path))?;
         let mut data = Self {
             path: path.to_owned(),
             groups: path.join(GROUPS_FOLDER),
@@ -135,6 +138,7 @@ impl DataFolder {
             LOCK_FILE,
             OWNER_FILE,
             COPYING_FILE,
+            reserve::FILE,
             GROUPS_FOLDER,
             LIBRARIES_FOLDER,
         ];
@@ -214,6 +218,9 @@ impl DataFolder {
             Folder::open(&self.path)?;
             write_private(&self.path.join(OWNER_FILE), self.owner.as_bytes())?;
             self.begin_copying()?;
+        }
+        if listing.spec.id != GroupId::CATALOGUE {
+            reserve::keep(&self.path, reserve::free_bytes(&self.path))?;
         }
         let path = self.path_of(listing.spec.id);
         let folder = Folder::open(&path)?;

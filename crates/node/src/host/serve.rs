@@ -1,5 +1,7 @@
 //! A host as a member of a cluster: its listeners and its background tasks.
 
+mod following;
+
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
@@ -7,11 +9,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::join_all;
-use regraft_store::{Cursor, GroupId, Refusal, Wire, quorum};
+use regraft_store::{GroupId, Wire};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::Host;
 use super::data::DataFolder;
@@ -21,16 +22,8 @@ use crate::cluster::Role;
 use crate::network::Network;
 use crate::protocol::{Call, Outcome, PeerMessage};
 use crate::transport::{self, Handler, Link};
-use crate::{Cluster, ClusterError, Error, GroupStatus, MAX_MESSAGE_BYTES, NodeName, metrics};
+use crate::{Cluster, ClusterError, Error, MAX_MESSAGE_BYTES, NodeName, metrics};
 
-/// The least time between one node's reads of the catalogue is this for each node of the cluster, so
-/// that the load of a changing catalogue does not grow with the cluster.
-const POLL_PER_NODE: Duration = Duration::from_millis(1);
-const MIN_POLL: Duration = Duration::from_millis(10);
-/// How long a replica of the catalogue holds a read for which it has nothing new.
-const CATALOGUE_WAIT: Duration = Duration::from_millis(if cfg!(test) { 500 } else { 15_000 });
-/// Long enough that a read which is held is not sent to a second replica.
-const POLL_PATIENCE: Duration = CATALOGUE_WAIT.saturating_mul(4);
 /// How many of its newest groups a node that starts keeps in memory.
 const AWAKE_AT_START: usize = if cfg!(test) { 1 } else { 16 };
 /// Room for every node of a large cluster to connect at once.
@@ -114,57 +107,6 @@ impl Host {
         if let Some(network) = self.network() {
             network.runtime.spawn(task);
         }
-    }
-
-    /// Reads the catalogue from a majority, since one replica may be behind without knowing it. A
-    /// majority that goes on without its fifth will do, or the cluster could take no job.
-    async fn join(self) {
-        let client = self.client();
-        while client.read_catalogue().await.is_err() {
-            if client
-                .notes(&self.0.connections.catalogue_spec)
-                .await
-                .is_ok()
-            {
-                let _ = client.read_catalogue().await;
-                break;
-            }
-            sleep(MIN_POLL).await;
-        }
-        self.joined();
-    }
-
-    async fn poll_catalogue(self, network: Arc<Network>) {
-        let client = self.client().with_patience(POLL_PATIENCE);
-        loop {
-            if let Err(cause) = client.await_catalogue().await {
-                tracing::debug!(%cause, "cannot read the catalogue");
-            }
-            sleep(MIN_POLL.max(POLL_PER_NODE * network.cluster().members().len() as u32)).await;
-        }
-    }
-
-    /// Returns once this node's replica of the catalogue may have notes after `cursor`, or it has
-    /// waited long enough. It fails if the replica may be quiet only because it is cut off, so that
-    /// the reader moves to another.
-    pub(super) async fn catalogue_passes(&self, cursor: Option<Cursor>) -> Result<(), Error> {
-        if let (Some(cursor), Ok(group)) = (cursor, self.group(GroupId::CATALOGUE))
-            && cursor.start == group.start()
-        {
-            let passes = |status: &GroupStatus| status.stats.notes > cursor.position.into();
-            let is_quiet = timeout(CATALOGUE_WAIT, group.watch().wait_for(passes))
-                .await
-                .is_err();
-            if is_quiet {
-                let (client, nodes) = (self.client(), &group.spec().replicas);
-                let ask = |node| client.group_status(node, GroupId::CATALOGUE);
-                let answers = join_all(nodes.iter().map(ask)).await;
-                if answers.iter().flatten().count() < quorum(nodes.len()) {
-                    return Err(Refusal::NoQuorum.into());
-                }
-            }
-        }
-        Ok(())
     }
 
     /// The link to `node`, unless it is this one.

@@ -186,3 +186,22 @@ fn a_start_resumes_its_index_only_as_far_as_the_log_agrees() {
         assert_eq!(format!("{:?}", group.ask(2, Request::Merges)), merges);
     }
 }
+
+#[test]
+#[should_panic(expected = "every start is in every acknowledgement")]
+fn known_issue_many_restarts_make_each_later_save_larger() {
+    let load = load();
+    let (mut group, mut writer) = (five(&load), load.writer(0));
+    let mut bytes_of_a_save = |group: &mut Group| {
+        let before = group.message_bytes;
+        group.save(0, writer.batch(1)).unwrap();
+        group.message_bytes - before
+    };
+    let first = bytes_of_a_save(&mut group);
+    for _ in 0..100 {
+        group.start(4);
+        group.wait(100);
+    }
+    let last = bytes_of_a_save(&mut group);
+    assert!(last < 2 * first, "every start is in every acknowledgement");
+}

@@ -66,3 +66,31 @@ async fn a_cluster_file_that_could_not_be_read_is_read_again() {
     file.set_modified(written).unwrap();
     until(|| client.cluster().unwrap().members().len() == 2).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stalled_replica_of_the_catalogue_sends_its_followers_away() {
+    let dir = tempfile::tempdir().unwrap();
+    let listeners = [(); 4].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let ports = listeners.map(|listener| listener.local_addr().unwrap().port());
+    let lines = ports.map(|port| format!("127.0.0.1:{port} machine=m{port}\n"));
+    let cluster = Cluster::init(dir.path(), parse_hosts(&lines.concat()).unwrap()).unwrap();
+    let start = |name: &NodeName| Host::start(&cluster, name, &dir.path().join(name.as_str()));
+    let hosts = Vec::from_iter(cluster.catalogue_replicas().iter().flat_map(start));
+    until(|| hosts.iter().all(|host| host.status().is_ready())).await;
+
+    let stalled = hosts[0].group(GroupId::CATALOGUE).unwrap();
+    let (start, position) = (stalled.start(), 0);
+    let (has_stalled, stall) = tokio::sync::oneshot::channel();
+    let (_resume, resumed) = std::sync::mpsc::channel::<()>();
+    std::thread::spawn(move || {
+        stalled.with(|_| {
+            let _ = (has_stalled.send(()), resumed.recv());
+            Ok(())
+        })
+    });
+    stall.await.unwrap();
+    hosts[1].client().delete_job("job").await.unwrap();
+    let call = Call::AwaitCatalogue(Some(regraft_store::Cursor { start, position }));
+    let outcome = timeout(Duration::from_secs(60), hosts[0].carry_out(call)).await;
+    assert!(outcome.unwrap().is_err());
+}

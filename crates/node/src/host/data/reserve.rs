@@ -1,0 +1,69 @@
+//! Room that is kept back, so that a node with a full disk can start and have jobs deleted.
+//!
+//! A start that finds the disk full gives the room to the catalogue, and no circuit's replica is
+//! opened until it can be set aside again.
+
+use std::fs;
+use std::io::{self, Write};
+use std::path::Path;
+
+pub(super) const FILE: &str = "reserve";
+const BYTES: u64 = 1 << 20;
+/// What must be free to set it aside: enough that the next start does not give it up at once.
+const LEAST_FREE_BYTES: u64 = 3 * BYTES;
+
+/// The bytes that may still be written in `folder`, if its file system tells.
+pub(super) fn free_bytes(folder: &Path) -> Option<u64> {
+    let found = nix::sys::statvfs::statvfs(folder).ok()?;
+    let bytes = u128::from(found.blocks_available()) * u128::from(found.fragment_size());
+    u64::try_from(bytes).ok().filter(|_| found.blocks() > 0)
+}
+
+/// Gives up the room in `folder` if its disk is full.
+pub(super) fn release_if_full(folder: &Path, free_bytes: Option<u64>) -> io::Result<()> {
+    match free_bytes {
+        Some(..BYTES) if folder.join(FILE).exists() => fs::remove_file(folder.join(FILE)),
+        _ => Ok(()),
+    }
+}
+
+/// Sets the room aside, unless it is. The error for a full disk stops one replica and not its node.
+pub(super) fn keep(folder: &Path, free_bytes: Option<u64>) -> io::Result<()> {
+    match free_bytes {
+        _ if folder.join(FILE).exists() => Ok(()),
+        Some(..LEAST_FREE_BYTES) => Err(io::Error::new(
+            io::ErrorKind::WouldBlock,
+            "no space is left on it; delete a job, or make room",
+        )),
+        _ => {
+            // Zeros would take no room on a disk that compresses.
+            let mut bytes = vec![0; BYTES as usize];
+            rand::fill(&mut bytes[..]);
+            super::private_file(&folder.join(FILE))?.write_all(&bytes)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use regraft_store::Stop;
+
+    use super::*;
+
+    #[test]
+    fn a_full_disk_gives_up_the_room_and_opens_no_circuit_until_there_is_more() {
+        let dir = tempfile::tempdir().unwrap();
+        let (folder, size) = (dir.path(), || {
+            Some(dir.path().join(FILE).metadata().ok()?.len())
+        });
+        keep(folder, Some(100 * BYTES)).unwrap();
+        release_if_full(folder, Some(2 * BYTES)).unwrap();
+        assert_eq!(size(), Some(BYTES));
+        release_if_full(folder, Some(4096)).unwrap();
+        assert_eq!(size(), None);
+        let refusal = keep(folder, Some(BYTES + 4096)).unwrap_err();
+        assert!(Stop::from(refusal).calls_for_a_restart());
+        keep(folder, Some(100 * BYTES)).unwrap();
+        assert_eq!(size(), Some(BYTES));
+    }
+}
