@@ -10,6 +10,7 @@ mod pool;
 mod run;
 mod scheduler;
 mod shortlist;
+mod starts;
 mod thread;
 mod wards;
 

@@ -8,6 +8,7 @@ use regraft_node::{Catalogue, Client};
 use regraft_store::{GroupId, Wire};
 
 use super::circuit::{CircuitHandle, OpenJob};
+use super::starts::Times;
 use crate::announcement::{Announcement, Part};
 use crate::clock::{JobClock, is_clients, overdue_reading};
 use crate::protocol::Experience;
@@ -25,6 +26,8 @@ struct Posting {
     /// The highest reading that its client has saved.
     client_ms: u64,
     is_closed: bool,
+    /// Its time by the [node's own clock](super::starts), from a restart until its client is heard.
+    recalled: Option<JobClock>,
     /// The groups that have ended early. Notes come in any order, so one may be opened after that.
     ended: HashSet<GroupId>,
     open: Option<Arc<OpenJob>>,
@@ -83,9 +86,35 @@ impl Posting {
 pub(super) struct Board {
     jobs: HashMap<String, Posting>,
     pub circuits: Circuits,
+    /// The clocks of the jobs from before a restart that have yet to be read.
+    recalled: HashMap<String, JobClock>,
 }
 
 impl Board {
+    /// For a node that remembers jobs of these `ages`.
+    pub fn recalling(ages: Times) -> Self {
+        let clock = |(job, age_ms)| {
+            let clock = JobClock::start();
+            clock.hear(age_ms);
+            (job, clock)
+        };
+        Self {
+            recalled: ages.into_iter().map(clock).collect(),
+            ..Self::default()
+        }
+    }
+
+    /// What to remember over a restart.
+    pub fn ages(&self) -> Times {
+        let is_running = |job: &Posting| !job.is_closed && job.clock.now_ms() < job.end_ms;
+        let running = self.jobs.iter().filter(|(_, job)| is_running(job));
+        let clocks = running.map(|(id, job)| (id, job.recalled.as_ref().unwrap_or(&job.clock)));
+        let clocks = clocks.chain(&self.recalled);
+        clocks
+            .map(|(id, clock)| (id.clone(), clock.now_ms()))
+            .collect()
+    }
+
     pub fn read(&mut self, client: &Client, catalogue: &Catalogue) {
         for (id, job) in catalogue.jobs() {
             let unread = self.jobs.get(id).map_or(0, |posting| posting.read);
@@ -94,7 +123,9 @@ impl Board {
             let notes = notes.chain(job.deleted.then_some(Announcement::Closed));
             self.take(client, id, notes).read = job.announcements.len();
         }
-        self.circuits.retain(|_, circuit| circuit.is_open());
+        // One that only the node's own clock has closed may open again.
+        let is_closed = |job: &str| self.jobs.get(job).is_none_or(|it| it.is_closed);
+        (self.circuits).retain(|_, it| !it.time_left().is_zero() && !is_closed(&it.job.id));
     }
 
     /// Whether `catalogue` says more of some job. Most of its entries only list a group.
@@ -120,11 +151,12 @@ impl Board {
             saved_ms: 0,
             end_ms: 0,
             is_closed: false,
+            recalled: self.recalled.remove(id),
             ended: HashSet::new(),
             open: None,
             rounds: HashMap::new(),
         });
-        let mut has_news = false;
+        let (mut has_news, client_ms) = (false, posting.client_ms);
         for note in notes {
             has_news |= matches!(
                 note,
@@ -157,8 +189,12 @@ impl Board {
         if has_news {
             posting.open_rounds(client, &mut self.circuits);
         }
+        // A live client knows better than a clock that may have been set.
+        (posting.recalled).take_if(|_| (1..posting.client_ms).contains(&client_ms));
+        let is_overdue =
+            (posting.recalled.as_ref()).is_some_and(|it| it.now_ms() >= posting.end_ms);
         if let Some(job) = &posting.open {
-            job.closed.fetch_or(posting.is_closed, Relaxed);
+            job.closed.store(posting.is_closed || is_overdue, Relaxed);
             job.client_ms.store(posting.client_ms, Relaxed);
         }
         posting
@@ -217,11 +253,6 @@ mod tests {
 
     #[test]
     fn a_circuit_that_has_ended_early_is_closed_whichever_note_comes_first() {
-        let entry = |id| {
-            let mut entry = Entry::unsaved("a".into(), Default::default());
-            entry.spec.id = GroupId([id; 16]);
-            entry
-        };
         let open = Announcement::Open(Part {
             until_ms: HOUR_MS,
             circuits: vec![entry(1), entry(2)],
@@ -234,6 +265,32 @@ mod tests {
             let open = board.circuits.iter().filter(|(_, it)| it.is_open());
             assert!(open.map(|(id, _)| *id).eq([GroupId([2; 16])]));
             notes.reverse();
+        }
+    }
+
+    fn entry(id: u8) -> Entry {
+        let mut entry = Entry::unsaved("a".into(), Default::default());
+        entry.spec.id = GroupId([id; 16]);
+        entry
+    }
+
+    #[test]
+    fn a_job_whose_deadline_passed_in_a_power_cut_stays_closed_unless_its_client_speaks() {
+        let open = Announcement::Open(Part {
+            until_ms: HOUR_MS,
+            circuits: vec![entry(1)],
+            ..Part::default()
+        });
+        let client = Host::in_process().client();
+        let is_open = |board: &Board| board.circuits.values().any(|it| it.is_open());
+        for (age_ms, has_time) in [(HOUR_MS / 2, true), (2 * HOUR_MS, false)] {
+            let mut board = Board::recalling(Times::from([("night".into(), age_ms)]));
+            let notes = [open.clone(), Announcement::Elapsed(1_001)];
+            board.take(&client, "night", notes.into_iter());
+            assert_eq!(is_open(&board), has_time);
+            assert!(board.ages()["night"] >= age_ms);
+            board.take(&client, "night", [Announcement::Elapsed(2_001)].into_iter());
+            assert!(is_open(&board));
         }
     }
 

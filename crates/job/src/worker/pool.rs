@@ -17,6 +17,7 @@ use tokio::sync::watch;
 use super::board::Board;
 use super::circuit::{CircuitHandle, Setting};
 use super::shortlist::put_largest_first;
+use super::starts::JobStarts;
 use crate::announcement::Announcement;
 use crate::cpu::ThreadClock;
 use crate::learned;
@@ -167,10 +168,18 @@ impl WorkerPool {
     }
 
     async fn follow_catalogue(self: Arc<Self>, host: Host) {
-        let (mut catalogue, mut board) = (self.client.catalogue(), Board::default());
+        let folder = host.data_path().filter(|_| self.threads > 0);
+        let (mut starts, ages) = folder.map(JobStarts::open).unzip();
+        let (mut catalogue, mut board) = (
+            self.client.catalogue(),
+            Board::recalling(ages.unwrap_or_default()),
+        );
         loop {
             board.read(&self.client, &catalogue.borrow_and_update());
             self.interrupt_closed();
+            starts
+                .iter_mut()
+                .for_each(|starts| starts.keep(&board.ages()));
             if self.keeps_time() {
                 for (job, reading_ms) in board.overdue_readings() {
                     let (client, note) = (self.client.clone(), Announcement::Elapsed(reading_ms));
