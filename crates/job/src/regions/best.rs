@@ -15,7 +15,6 @@ use regraft_diff::Rank;
 use regraft_node::{Client, Error, GroupSpec, Listing};
 use regraft_store::{GroupId, better};
 
-use super::service::ask_listing;
 use super::{Round, Rounds, is_region};
 use crate::announcement::{Announcement, Spare};
 
@@ -233,7 +232,7 @@ impl BestReader {
     pub(crate) async fn survey(&mut self) -> &Lineage {
         let client = self.client.with_patience(self.catalogue_patience);
         if self.listing.is_none() {
-            self.listing = ask_listing(&client, &self.lineage.home).await;
+            self.listing = client.listing(&self.lineage.home).await.ok().flatten();
         }
         let stands_alone = |it: &Listing| is_region(it) || it.job.starts_with(UNSEARCHED_JOB);
         let mut is_complete = self.listing.as_ref().is_some_and(stands_alone);

@@ -5,12 +5,10 @@ use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use regraft_circuit::Kind;
 use regraft_diff::Rank;
-use regraft_node::{Bytes, Client, GroupHandle, GroupSpec, Host, Listing, NodeName};
+use regraft_node::{Bytes, Client, GroupHandle, Host, NodeName};
 use regraft_store::{GroupId, Root, Wire};
 use serde::{Deserialize, Serialize};
 use tokio::task::{JoinSet, block_in_place, spawn_blocking};
@@ -20,8 +18,6 @@ use crate::announcement::Announcement;
 
 /// The request for a [`Reply`]. No request to a steward starts so.
 const ASK_OUTCOME: &[u8] = b"\xffoutcome";
-/// Likewise for a group's [`Listed`].
-const ASK_LISTING: &[u8] = b"\xfflisting";
 const RETRY: Duration = Duration::from_secs(1);
 
 /// A replica's best saved selection, and its encoded circuit.
@@ -29,22 +25,6 @@ const RETRY: Duration = Duration::from_secs(1);
 struct Reply(Option<Rank>, Bytes);
 
 impl Wire for Reply {}
-
-#[derive(Serialize, Deserialize)]
-struct Listed(Listing);
-
-impl Wire for Listed {}
-
-/// What the catalogue says of `group`, from the first of its replicas to answer.
-pub(super) async fn ask_listing(client: &Client, group: &GroupSpec) -> Option<Listing> {
-    let ask = |node| client.call_service(node, group.id, ASK_LISTING.into());
-    let mut replies: FuturesUnordered<_> = group.replicas.iter().map(ask).collect();
-    loop {
-        if let Ok(Ok(Listed(listing))) = replies.next().await?.map(|it| Listed::from_bytes(&it)) {
-            return Some(listing);
-        }
-    }
-}
 
 /// What the replica of `group` on `node` has become, if it answers.
 pub(super) async fn ask_outcome(
@@ -79,10 +59,6 @@ impl RegionService {
 
     /// The answer to `request`, if it is one of this service's. It is empty if there is none to give.
     pub async fn answer(&self, group: GroupId, request: &[u8]) -> Option<Vec<u8>> {
-        if request == ASK_LISTING {
-            let listed = |group: &GroupHandle| Listed(group.listing().clone()).to_bytes();
-            return Some(self.0.lock().get(&group).map(listed).unwrap_or_default());
-        }
         let group = (request == ASK_OUTCOME).then(|| self.0.lock().get(&group).cloned())?;
         let reply = spawn_blocking(move || reply(&group?)).await;
         Some(reply.ok().flatten().unwrap_or_default())

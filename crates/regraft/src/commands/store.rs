@@ -171,6 +171,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         Action::Save { group, node, rules } => {
             let library = rules.load()?;
             return group.run(async |client, spec| {
+                // The holders are named by their seats.
+                let spec = client.listing(&spec).await?.map_or(spec, |it| it.spec);
                 save::save(&client, &spec, node.as_ref(), library).await
             });
         }

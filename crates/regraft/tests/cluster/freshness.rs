@@ -114,6 +114,9 @@ fn a_list_that_leaves_nodes_out_makes_no_majority_of_the_rest() {
     group.expect_contents(&replicas, &group.save(&group.cancellations(0..1)));
     let named = format!("{id}@{}", replicas[3..].join(","));
     assert_eq!(best(&cluster, &named)["stale"], false);
+    let mut save = cluster.command(&["store", "save", &named]);
+    let saved = exchange(&mut save, &group.cancellations(0..1)).remove(0);
+    assert!(strings(&saved["holders"]).len() >= 3, "{saved}");
     replicas[..3].iter().for_each(|node| cluster.kill(node));
     assert_eq!(best(&cluster, &named)["stale"], true);
 }
