@@ -9,7 +9,7 @@ A Fourier transform was routed for 37 maps: every distinct one of Qiskit's fake 
 
 **Fix.** `auto` keeps the pairs of a star, and of any graph with at most eight neighbours a qubit in which every part has a qubit with at most four: that holds
 for any part of a grid with both diagonals. A Toffoli shows that a circuit is not routed, so with one the test of a grid remains. The spelling turns a gate round, by a rule,
-if the input uses its pair only the other way. All 37 results run.
+if the input uses its pair only the other way. All 37 results run. If the spelt result would be dearer than the input, the input is handed out.
 
 **Cost.** Each figure is one run of `regraft optimize --tries 2M`, against e74ece1.
 
@@ -23,4 +23,5 @@ on their pairs already are unchanged. The 37 routed circuits, at 100,000 tries, 
 
 **What failed.** Directions in the ledger would refuse most swaps and bridges. A pair used both ways does not show that all are two-way, so it frees no other pair.
 
-**Tests.** `crates/circuit/tests/devices.rs`, `a_routed_circuit_keeps_to_its_pairs_and_their_directions`, `an_earlier_result_against_the_inputs_directions_is_not_kept`.
+**Tests.** `crates/circuit/tests/devices.rs`, `a_routed_circuit_keeps_to_its_pairs_and_their_directions`, `an_earlier_result_against_the_inputs_directions_is_not_kept`,
+`turning_gates_round_never_makes_a_result_dearer_than_its_input`.
