@@ -85,10 +85,12 @@ impl CircuitBest {
         self.cost.is_none_or(|best| cost <= best)
     }
 
-    /// This answer, with the `cost` of what has been checked of it. That is stale if it is worse.
+    /// This answer, with the `cost` of what has been checked of it. If that is worse, it is stale
+    /// and names no selection.
     pub(crate) fn checked(mut self, cost: Cost) -> Self {
         if !self.is_met_by(cost) {
             (self.cost, self.freshness) = (Some(cost), Freshness::default());
+            self.regions.clear();
         }
         self
     }

@@ -114,10 +114,7 @@ pub async fn best(
 pub fn print_best(home: GroupId, best: &CircuitBest) -> anyhow::Result<()> {
     let stale = best.freshness().is_stale();
     if !best.has_rounds {
-        let rank = best
-            .regions
-            .get(&home)
-            .filter(|it| Some(it.cost) == best.cost);
+        let rank = best.regions.get(&home);
         return print(&json!({
             "selection": rank.map(|rank| rank.id.to_string()),
             "number": rank.map_or(0, |rank| rank.number.0),
