@@ -13,7 +13,8 @@ compares frame, gates and pairs. If they differ, that input fails, and no file g
 entries.
 
 **Cost.** Writing 2 million gates on one core takes 0.9 s in place of 0.4 s, and 3.3 s in place of 1.4 s under `rz-sx-x-cz`,
-with 0.1 GB more memory. BATCH The timetable keeps that back from the search.
+with 0.1 GB more memory. In a batch of 3,000 circuits of 300 gates it is one more reading of each: 0.14 ms, and under 1 s of
+processor time in all. The timetable keeps that back from the search.
 
 **What was not done.** The rewrites in the proof file are not replayed a second time, which would take as long as `verify`.
 Only the file's length is compared.

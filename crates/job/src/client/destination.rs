@@ -233,6 +233,13 @@ impl Destination {
         if examination.verdict.get().is_none() && !self.holds_pair()? {
             return Ok(Earlier::Replaceable);
         }
+        let is_open = examination.verdict.get().is_none();
+        let vouched = is_open.then(|| seal::vouched(&self.original, self.paths()));
+        let vouched = vouched.flatten().map(Box::new);
+        // An untouched result that is no cheaper is replaced whatever the verdict.
+        if let Some(figures) = vouched.clone().filter(|it| cost(&it.after) >= own) {
+            return Ok(Earlier::Valid(figures, None));
+        }
         let wait = |task| {
             let mut pause = GLANCE / 100;
             while examination.verdict.get().is_none() {
@@ -247,8 +254,8 @@ impl Destination {
             Ok::<_, &str>(())
         };
         if let Err(cause) = wait(Task::Wait) {
-            if let Some(figures) = seal::vouched(&self.original, self.paths()) {
-                return Ok(Earlier::Valid(Box::new(figures), None));
+            if let Some(figures) = vouched {
+                return Ok(Earlier::Valid(figures, None));
             }
             let bytes: u64 = examination.stamps.iter().flatten().map(|it| it.1).sum();
             if bytes > SMALL_PAIR_BYTES || wait(Task::SmallWait).is_err() {

@@ -17,6 +17,7 @@ use tokio::task::block_in_place;
 
 use super::Standing;
 use super::counters::last_counts;
+use super::deadline::{Deadline, Task};
 use super::desk::Desk;
 use super::outcome::{Finished, conclude, failure};
 use super::pursuit::{KnownRoots, fetch_root};
@@ -36,9 +37,31 @@ const COUNTER_PATIENCE: Duration = Duration::from_secs(3);
 /// Checks the best saved result of each circuit of `job`, and writes it into `out` with its proof
 /// and the reports. Needs a multi-threaded runtime.
 pub async fn fetch(client: &Client, job: &str, out: &Path, force: bool) -> anyhow::Result<Report> {
-    let started = Instant::now();
+    fetch_within(Deadline::default(), client, job, (out, force)).await
+}
+
+impl Standing {
+    /// Does [`fetch`]. The circuits that are unwritten a moment after an interruption fail.
+    pub async fn fetch(
+        self: Arc<Self>,
+        client: &Client,
+        job: &str,
+        (out, force): (&Path, bool),
+    ) -> anyhow::Result<Report> {
+        fetch_within(Deadline::new(self, None), client, job, (out, force)).await
+    }
+}
+
+async fn fetch_within(
+    deadline: Deadline,
+    client: &Client,
+    job: &str,
+    (out, force): (&Path, bool),
+) -> anyhow::Result<Report> {
+    let (started, deadline) = (Instant::now(), Arc::new(deadline));
     // A minority of the catalogue will do for stale results, if it knows the job.
-    let mut atlas = Atlas::read(client).await;
+    let atlas = async { Ok(Atlas::read(client).await) };
+    let mut atlas = (deadline.within(Task::Wait, "the catalogue was read", atlas)).await?;
     let is_known = client.catalogue().borrow().jobs().contains_key(job);
     if let Some(gap) = atlas.gap.clone().filter(|_| !is_known) {
         return Err(gap).context("cannot reach the cluster");
@@ -53,22 +76,21 @@ pub async fn fetch(client: &Client, job: &str, out: &Path, force: bool) -> anyho
     };
     let libraries = Arc::new(Libraries::default());
     let cores = rayon::current_num_threads();
-    let desk = Arc::new(Desk::new(
-        out,
-        groups.len().min(UNDER_WAY),
-        cores,
-        false,
-        force,
-    )?);
+    let mut desk = Desk::new(out, groups.len().min(UNDER_WAY), cores, false, force)?;
+    desk.deadline = deadline.clone();
+    let (desk, deadline) = (Arc::new(desk), &*deadline);
     let tasks = stream::iter(groups).map(|(name, spec)| {
         let (client, libraries, desk) = (client.clone(), libraries.clone(), desk.clone());
         let (job, file) = (job.to_owned(), name.clone());
         let lineage = atlas.lineage(spec);
-        let task = tokio::spawn(async move {
+        let work = async move {
             fetch_one(&client, &libraries, (Some(&job), &file), &lineage, &desk).await
-        });
+        };
         async move {
-            let fetched = task.await.unwrap_or_else(|panic| Err(panic.into()));
+            let task = async { tokio::spawn(work).await? };
+            let fetched = deadline
+                .within(Task::SmallWait, "it was fetched", task)
+                .await;
             fetched
                 .with_context(|| name.clone())
                 .map_err(|error| failure(&name, &error))
@@ -82,8 +104,9 @@ pub async fn fetch(client: &Client, job: &str, out: &Path, force: bool) -> anyho
     let outcomes = fetched
         .into_iter()
         .map(|fetched| fetched.map(|(finished, ..)| finished));
-    conclude(&mut report, outcomes.collect(), out)?;
-    Ok(report)
+    let concluded = conclude(&mut report, outcomes.collect(), out);
+    desk.out.sweep();
+    concluded.map(|_| report)
 }
 
 /// Writes the best that `reader` finds into `out`, under this `name`, and returns what it has written.

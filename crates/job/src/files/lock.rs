@@ -10,8 +10,8 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::{Mode, OFlags};
 
-/// The name of the file.
-pub(crate) const LOCK_NAME: &str = ".regraft-lock";
+/// The name of the file. It is that of a part, so that whatever clears up after a kill takes it too.
+pub(crate) const LOCK_NAME: &str = ".regraft-lock.part";
 
 /// Holds the lock until it is dropped.
 pub(crate) struct Lock {

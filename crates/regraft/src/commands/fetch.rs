@@ -2,9 +2,13 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::Instant;
+
+use regraft_job::Standing;
 
 use super::cluster::Target;
-use crate::display;
+use super::optimize::{interrupt_on_signal, sum_up};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -24,8 +28,11 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let report = args
-        .target
-        .run(async |client| regraft_job::fetch(&client, &args.job, &args.out, args.force).await)?;
-    display::summary(&report, &args.out, args.json)
+    let standing = Arc::new(Standing::new(Instant::now()));
+    let (report, is_interrupted) = args.target.run(async |client| {
+        let signals = tokio::spawn(interrupt_on_signal(standing.clone())?);
+        let report = (standing.fetch(&client, &args.job, (&args.out, args.force))).await;
+        Ok((report, signals.is_finished()))
+    })?;
+    sum_up(report, is_interrupted, &args.out, args.json)
 }

@@ -1,7 +1,7 @@
 //! `regraft optimize`.
 
 use std::num::NonZero;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -19,7 +19,7 @@ use crate::arguments::{parse_count, read_coupling};
 use crate::display;
 
 /// What a shell reports for a program that Ctrl-C ended.
-pub const EXIT_INTERRUPTED: u8 = 130;
+const EXIT_INTERRUPTED: u8 = 130;
 /// However short the time, loading gets this long. A built-in library takes a fraction of it.
 const LEAST_LOADING_TIME: Duration = Duration::from_secs(2);
 const NO_TIME_TO_LOAD: &str =
@@ -99,10 +99,20 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     // Extractors may still be waiting on its timers. The end of the process stops them.
     std::mem::forget(runtime);
     let (report, is_interrupted) = ended?;
+    sum_up(report, is_interrupted, &out, json)
+}
+
+/// Prints how a job or a fetch ended, and returns the exit code for that.
+pub fn sum_up(
+    report: anyhow::Result<Report>,
+    is_interrupted: bool,
+    out: &Path,
+    json: bool,
+) -> anyhow::Result<ExitCode> {
     let code = match report {
         Ok(report) => {
-            let code = display::summary(&report, &out, json)?;
-            // Likewise, and a huge batch's takes a while to free.
+            let code = display::summary(&report, out, json)?;
+            // A huge batch's takes a while to free.
             std::mem::forget(report);
             code
         }

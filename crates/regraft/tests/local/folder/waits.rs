@@ -1,4 +1,5 @@
 use std::fs::File;
+use std::net::TcpListener;
 use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
@@ -33,6 +34,10 @@ fn stall(desk: &Desk, name: &str) {
 /// Terminates `run` once it is reading the pipe `name`.
 fn terminate_at(desk: &Desk, name: &str, run: Child) -> Output {
     let _silent = File::options().write(true).open(desk.path(name)).unwrap();
+    terminate(run)
+}
+
+fn terminate(run: Child) -> Output {
     let sent = Command::new("kill").arg(run.id().to_string()).status();
     assert!(sent.unwrap().success());
     end_of(run)
@@ -83,6 +88,19 @@ fn a_stalled_input_fails_when_the_time_is_up_and_the_others_are_written() {
     let error = &desk.report("out")["failures"][0]["error"];
     assert_eq!(error, "b.qasm: --time ran out before it was read");
     desk.succeed("verify in/a.qasm out/a.qasm out/a.proof");
+}
+
+#[test]
+fn a_signal_ends_a_fetch_with_its_code_and_the_cause() {
+    let (desk, node) = (Desk::new(), TcpListener::bind("127.0.0.1:0").unwrap());
+    desk.write("hosts", &format!("{}\n", node.local_addr().unwrap()));
+    desk.succeed("cluster init --hosts hosts --dir c --allow-few-hosts");
+    let line = "fetch job --cluster c/cluster.toml --out out --timeout 1h";
+    let run = start(&desk, line);
+    let _silent = node.accept().unwrap();
+    let stopped = terminate(run);
+    assert_eq!(stopped.status.code(), Some(130));
+    assert!(stderr(&stopped).contains("interrupted before the catalogue was read"));
 }
 
 #[test]
