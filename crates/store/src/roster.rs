@@ -100,9 +100,14 @@ impl Roster {
         self.machines.neighbours(self.me.seat)
     }
 
-    /// Notes that some seat has moved. No peer's acknowledgement counts until it has spoken again.
+    /// Notes that some seat has moved, or that seats have been added. No peer's acknowledgement
+    /// counts until it has spoken again.
+    ///
+    /// Added seats are empty disks that held nothing. What was saved is on three of the old ones, or
+    /// on all, so a seat that catches up by the usual rules finds it.
     pub fn relocate(&mut self, machines: Machines) {
-        assert_eq!(machines.size(), self.machines.size());
+        assert!(machines.size() >= self.machines.size());
+        self.peers.resize(machines.size(), None);
         (self.machines, self.neighbours) = (machines, [None; MAX_REPLICAS]);
     }
 
@@ -234,7 +239,9 @@ impl Roster {
     /// could slip past: to a peer that has been copied, from one that is then lost before its turn.
     /// And a saved record must not fit in the parts of the disks that cannot be read.
     fn try_to_catch_up(&mut self) {
-        if self.own.caught_up {
+        // A start of a seat that it does not know shows that the group has grown without it.
+        let is_unknown = |head: EntryId| head.stream.seat.index() >= self.peers.len();
+        if self.own.caught_up || self.held.heads().any(is_unknown) {
             return;
         }
         let (mut copied, mut trusted, mut recent) = (0, 0, 0);
@@ -260,5 +267,37 @@ impl Roster {
                 self.found();
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::StartId;
+
+    #[test]
+    fn a_replica_does_not_catch_up_while_its_group_has_seats_that_it_does_not_know() {
+        let catches_up = |seats: u8| {
+            let start = |seat| Stream {
+                seat: Seat(seat),
+                start: StartId(1),
+            };
+            let mut roster = Roster::new(start(0), Machines::apart(3), Vector::default());
+            let mut status = roster.status().clone();
+            for stream in (0..seats).map(start) {
+                status.synced.raise(EntryId { stream, number: 0 });
+            }
+            roster.hear(start(1), &status);
+            roster.hear(start(2), &status);
+            roster.synced(false);
+            let as_three = roster.status().caught_up;
+            roster.relocate(Machines::apart(seats.into()));
+            for seat in 3..seats {
+                roster.hear(start(seat), &status);
+            }
+            (as_three, roster.status().caught_up)
+        };
+        assert_eq!(catches_up(3), (true, true));
+        assert_eq!(catches_up(5), (false, true));
     }
 }

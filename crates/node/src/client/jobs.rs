@@ -6,9 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use regraft_store::{
-    GroupId, MAX_REPLICAS, Machines, Refusal, SAVED_COPIES, StartId, Wire, quorum,
-};
+use regraft_store::{GroupId, MAX_REPLICAS, Refusal, SAVED_COPIES, StartId, Wire, quorum};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -146,11 +144,6 @@ impl Client {
         let calls = names.clone().map(|node| self.call(node, Call::Start));
         let answers = without_stragglers(calls, SAVED_COPIES).await;
         names.cloned().zip(answers.iter().map(fitness)).collect()
-    }
-
-    /// The machines that these nodes are on.
-    pub fn machines_of(&self, nodes: &[NodeName]) -> Machines {
-        (self.cluster()).map_or(Machines::apart(nodes.len()), |all| all.machines_of(nodes))
     }
 
     /// Repeats `attempt` until it succeeds, fails for good, or the client's patience ends.

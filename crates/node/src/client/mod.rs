@@ -38,7 +38,6 @@ const BLOBS_UNDER_WAY: usize = 4;
 pub(crate) struct Connections {
     /// `None` without a cluster.
     pub network: Option<Arc<Network>>,
-    pub catalogue_spec: GroupSpec,
     catalogue: watch::Sender<Catalogue>,
     catalogue_cursor: Mutex<Option<Cursor>>,
     /// How far each replica of the catalogue has been read, apart from that.
@@ -50,16 +49,8 @@ pub(crate) struct Connections {
 
 impl Connections {
     pub fn new(network: Option<Arc<Network>>) -> Arc<Self> {
-        let replicas = match &network {
-            Some(network) => network.cluster().catalogue_replicas().to_vec(),
-            None => vec![NodeName::local()],
-        };
         Arc::new(Self {
             network,
-            catalogue_spec: GroupSpec {
-                id: GroupId::CATALOGUE,
-                replicas,
-            },
             catalogue: watch::Sender::default(),
             catalogue_cursor: Mutex::default(),
             replica_cursors: Mutex::default(),

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 pub use hosts::parse_hosts;
 pub(crate) use keys::{Keys, PROTOCOL, Role};
 pub(crate) use placement::Fitness;
-use placement::choose_replicas;
+use placement::{choose_replicas, widen};
 
 /// The port of a node whose line in the hosts file names none.
 pub const DEFAULT_PORT: u16 = 7411;
@@ -233,7 +233,7 @@ impl Cluster {
                 version: FORMAT_VERSION,
                 id: old.id,
                 allow_few_hosts: allow_few_hosts || old.allow_few_hosts,
-                catalogue: old.catalogue,
+                catalogue: widen(&members, CATALOGUE_KEY, old.catalogue),
                 members,
             },
             None => Contents {
@@ -312,6 +312,12 @@ impl Cluster {
     /// The nodes that hold the catalogue.
     pub fn catalogue_replicas(&self) -> &[NodeName] {
         &self.contents.catalogue
+    }
+
+    /// Whether [`Cluster::plan`] would add replicas to the catalogue.
+    pub fn can_widen_catalogue(&self) -> bool {
+        let seats = self.catalogue_replicas();
+        widen(self.members(), CATALOGUE_KEY, seats.to_vec()) != seats
     }
 
     /// The nodes for a new group with the ID `key`, by rendezvous hashing over the storing nodes.

@@ -68,6 +68,21 @@ pub(super) fn choose_replicas(
     chosen
 }
 
+/// The `seats` of the group `key`, and after them storing nodes on other machines, up to five.
+/// None is added unless that brings the group onto three machines.
+pub(super) fn widen(members: &[Member], key: &[u8], mut seats: Vec<NodeName>) -> Vec<NodeName> {
+    let (size, mut taken) = (seats.len(), machines(members, &seats));
+    for member in ranked(members, key) {
+        if seats.len() < MAX_REPLICAS && taken.insert(member.machine()) {
+            seats.push(member.name.clone());
+        }
+    }
+    if taken.len() < SAVED_COPIES {
+        seats.truncate(size);
+    }
+    seats
+}
+
 fn machines(members: &[Member], nodes: &[NodeName]) -> HashSet<String> {
     let named = members.iter().filter(|member| nodes.contains(&member.name));
     named.map(Member::machine).collect()

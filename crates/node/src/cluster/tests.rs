@@ -68,6 +68,18 @@ fn only_nodes_reached_from_outside_listen_beyond_loopback() {
 }
 
 #[test]
+fn added_machines_widen_a_small_catalogue_and_move_no_seat() {
+    for first in 1..=5 {
+        let dir = tempfile::tempdir().unwrap();
+        let small = Cluster::init(dir.path(), members(first)).unwrap();
+        let large = Cluster::init(dir.path(), members(8)).unwrap();
+        let seats = large.catalogue_replicas();
+        assert!(seats.starts_with(small.catalogue_replicas()));
+        assert_eq!((seats.len(), large.machines_of(seats).count()), (5, 5));
+    }
+}
+
+#[test]
 fn the_leave_to_save_on_few_hosts_is_recorded_and_kept() {
     let allows = |dir: &Path, machines, flag| {
         let planned = Cluster::plan(dir, members(machines), flag).unwrap();

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 use regraft_store::{
-    Batch, GroupId, Output, Proofs, Prover, Receipt, Replica, Request, Response, Seat, StartId,
-    Stop, Token, Wire,
+    Batch, GroupId, MAX_REPLICAS, Output, Proofs, Prover, Receipt, Replica, Request, Response,
+    Seat, StartId, Stop, Token, Wire,
 };
 use tokio::sync::{oneshot, watch};
 
@@ -39,6 +39,8 @@ pub struct GroupHandle(Arc<Shared>);
 struct Shared {
     host: Host,
     listing: Listing,
+    /// By their number, the seats that the catalogue has grown to.
+    widened: [OnceLock<GroupSpec>; MAX_REPLICAS + 1],
     seat: Seat,
     start: StartId,
     /// Whether the group may be younger than this start. One that the node knew of before it gave
@@ -76,6 +78,7 @@ impl GroupHandle {
             failure: OnceLock::new(),
             host,
             listing,
+            widened: Default::default(),
             seat,
             inbox,
             replica,
@@ -105,7 +108,8 @@ impl GroupHandle {
 
     /// The group and its replicas.
     pub fn spec(&self) -> &GroupSpec {
-        &self.0.listing.spec
+        let widest = self.0.widened.iter().rev().find_map(OnceLock::get);
+        widest.unwrap_or(&self.0.listing.spec)
     }
 
     /// The group's job and name.
@@ -350,6 +354,20 @@ impl Driver {
         Pause::Idle
     }
 
+    /// Takes on the seats that the cluster file has added to the catalogue.
+    fn widen(&mut self) {
+        if self.group.id() != GroupId::CATALOGUE {
+            return;
+        }
+        let (host, known) = (self.group.host(), &self.group.spec().replicas);
+        let spec = host.client().catalogue_spec();
+        if let Some(added @ [_, ..]) = spec.replicas.strip_prefix(&known[..]) {
+            (self.peers).extend(added.iter().map(|node| host.link_to_peer(node)));
+            host.watch_peers(&mut host.0.groups.lock(), added);
+            self.group.0.widened[spec.replicas.len()].get_or_init(|| spec.clone());
+        }
+    }
+
     fn round(&mut self, inputs: Vec<Input>) -> Result<(), Stop> {
         let shared = self.group.0.clone();
         let mut guard = shared.replica.lock();
@@ -358,6 +376,7 @@ impl Driver {
         }
         let replica = guard.as_mut().expect("only its driver takes it away");
         let now_ms = self.epoch.elapsed().as_millis() as u64;
+        self.widen();
         if let Some(siting) = &mut self.siting
             && siting.update(&shared.host, self.group.spec())
         {

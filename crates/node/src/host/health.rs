@@ -18,6 +18,8 @@ impl Host {
         let open = Vec::from_iter(groups.open.values().cloned());
         status.stopped = groups.stopped.clone().into_iter().collect();
         drop(groups);
+        let catalogue = open.iter().find(|group| group.id() == GroupId::CATALOGUE);
+        status.catalogue_seats = catalogue.map_or(0, |group| group.spec().replicas.len());
         let libraries = self.tend_libraries(|| self.0.libraries.restore());
         for group in open.iter().map(GroupHandle::inspect) {
             let cause = match &libraries {

@@ -120,16 +120,17 @@ impl Host {
         if let Err(cause) = pool::start() {
             host.stop(format!("cannot start a thread: {cause}"));
         }
-        let spec = host.0.connections.catalogue_spec.clone();
-        host.open(
-            &Listing {
-                job: String::new(),
-                name: "catalogue".into(),
-                spec,
-            },
-            Opening::Awake,
-        );
+        host.open_catalogue(Opening::Awake);
         host
+    }
+
+    fn open_catalogue(&self, opening: Opening) {
+        let listing = Listing {
+            job: String::new(),
+            name: "catalogue".into(),
+            spec: self.client().catalogue_spec(),
+        };
+        self.open(&listing, opening);
     }
 
     /// This node's name.
@@ -354,13 +355,17 @@ impl Host {
         }
         let (group, driver) = GroupHandle::new(self.clone(), listing.clone(), seat, opening);
         groups.open.insert(id, group);
-        for peer in &listing.spec.replicas {
+        self.watch_peers(&mut groups, &listing.spec.replicas);
+        drop(groups);
+        self.launch(driver);
+    }
+
+    fn watch_peers(&self, groups: &mut Groups, peers: &[NodeName]) {
+        for peer in peers {
             if groups.watched.insert(peer.clone()) {
                 self.nudge_on_return(peer);
             }
         }
-        drop(groups);
-        self.launch(driver);
     }
 
     /// Hands a group that has begun to serve to the service, unless that has been done.

@@ -8,6 +8,7 @@ use tokio::time::sleep;
 
 use super::Host;
 use super::inbox::Input;
+use super::running::Opening;
 use crate::network::Network;
 use crate::{Cluster, Error, GroupSpec, Member, NodeName};
 
@@ -49,7 +50,7 @@ impl Siting {
     /// Follows the cluster file, and tells whether any replica has another address or machine.
     pub fn update(&mut self, host: &Host, spec: &GroupSpec) -> bool {
         let is_same = |network: &Arc<Network>| Arc::ptr_eq(&network.cluster(), &self.cluster);
-        if host.network().is_none_or(is_same) {
+        if host.network().is_none_or(is_same) && self.machines.size() == spec.replicas.len() {
             return false;
         }
         let Some(old) = Self::new(host, spec).map(|new| std::mem::replace(self, new)) else {
@@ -84,6 +85,8 @@ impl Host {
     /// Acts on changes to the cluster file even while the node is idle.
     pub(super) async fn follow_cluster_file(self, network: Arc<Network>) {
         let mut known = network.cluster();
+        let has_seat = |cluster: &Cluster| cluster.catalogue_replicas().contains(self.name());
+        let mut is_seated = false;
         loop {
             sleep(FILE_POLL).await;
             let cluster = network.cluster();
@@ -93,6 +96,11 @@ impl Host {
                     let _ = group.inbox().push(Input::Woken);
                 }
                 known = cluster;
+            }
+            if !is_seated && has_seat(&known) {
+                // The catalogue may have gained this node, under a start that no founder has seen.
+                self.open_catalogue(Opening::Again(Duration::ZERO));
+                is_seated = true;
             }
             self.end_copying_if_done();
         }

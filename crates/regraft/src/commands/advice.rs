@@ -1,6 +1,6 @@
 //! What `regraft status` tells its user to do about groups that cannot save or read fresh.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use regraft_node::{Cluster, GroupSpec, NodeName, NodeStatus};
 use regraft_store::{GroupId, SAVED_COPIES};
@@ -54,22 +54,30 @@ pub fn advice(
             harm.stuck |= stuck;
         }
     }
-    harms.into_iter().map(line).collect()
+    let widening = cluster.can_widen_catalogue().then(|| {
+        "run `cluster init` again: the catalogue is on fewer machines than it could be".to_owned()
+    });
+    harms.into_iter().map(line).chain(widening).collect()
 }
 
 /// The steps that let a group save, if its `replicas` are on too few machines for that.
 fn spreading<'a>(cluster: &Cluster, replicas: &'a [NodeName]) -> Vec<Step<'a>> {
-    let machines = |seats| cluster.machines_of(&replicas[..seats]).count();
-    let lacking = SAVED_COPIES.saturating_sub(machines(replicas.len()));
+    let lacking = SAVED_COPIES.saturating_sub(cluster.machines_of(replicas).count());
     if lacking == 0 || cluster.allows_few_hosts() {
         return Vec::new();
     }
     if replicas.len() < SAVED_COPIES {
         return vec![Step::AllowFewHosts];
     }
-    let sharing = (0..replicas.len()).filter(|&seat| machines(seat + 1) == machines(seat));
-    let moves = sharing.take(lacking);
-    moves.map(|seat| Step::Move(&replicas[seat])).collect()
+    // By name, so that groups on the same nodes ask for the same moves.
+    let (mut nodes, mut machines) = (Vec::from_iter(replicas), HashSet::new());
+    nodes.sort();
+    nodes.retain(|node| {
+        cluster
+            .member(node)
+            .is_some_and(|it| !machines.insert(it.machine()))
+    });
+    nodes.into_iter().take(lacking).map(Step::Move).collect()
 }
 
 fn line((step, harm): (Step, Harm)) -> String {

@@ -325,9 +325,10 @@ impl Replica {
         self.stopped.clone().map_or(Ok(()), Err)
     }
 
-    /// Says that a node of the group has moved, and which machines they are on.
+    /// Says that a node of the group has moved or been added, and which machines they are on.
     pub fn relocate(&mut self, machines: Machines) {
         self.roster.relocate(machines);
+        self.peers.widen(machines.size());
         self.roster.peers().for_each(|seat| self.nudge(seat));
         self.doubt_holders();
     }

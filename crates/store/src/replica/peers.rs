@@ -46,6 +46,10 @@ impl Peers {
         }
     }
 
+    pub fn widen(&mut self, size: usize) {
+        self.list.resize(size, Peer::default());
+    }
+
     pub fn is_faulty(&self, seat: Seat) -> bool {
         self.list[seat.index()].is_faulty
     }

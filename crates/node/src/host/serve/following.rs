@@ -36,11 +36,7 @@ impl Host {
     pub(super) async fn join(self) {
         let client = self.client();
         while client.read_catalogue().await.is_err() {
-            if client
-                .notes(&self.0.connections.catalogue_spec)
-                .await
-                .is_ok()
-            {
+            if client.notes(&client.catalogue_spec()).await.is_ok() {
                 let _ = client.read_catalogue().await;
                 break;
             }

@@ -134,7 +134,7 @@ async fn a_founder_cannot_make_a_wiped_replica_ready() {
         },
     };
     let note = regraft_store::Wire::to_bytes(&crate::catalogue::Entry::Circuit(listing.clone()));
-    let catalogue = &host.0.connections.catalogue_spec;
+    let catalogue = &host.client().catalogue_spec();
     host.client().save_note(catalogue, note).await.unwrap();
     host.shut_down();
 

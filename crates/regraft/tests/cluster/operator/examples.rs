@@ -32,13 +32,7 @@ wait
 fn the_slurm_script_goes_on_without_a_machine_that_never_starts_and_cleans_up() {
     let dir = tempfile::tempdir().unwrap();
     let path = |name| dir.path().join(name);
-    // Bound but not listening, so that a node can take its port and nothing else does.
-    let sockets = [(); 4].map(|()| {
-        let socket = tokio::net::TcpSocket::new_v4().unwrap();
-        socket.set_reuseaddr(true).unwrap();
-        socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
-        socket
-    });
+    let sockets = [(); 4].map(|()| super::reserve_port());
     let machines = sockets.iter().enumerate().map(|(number, socket)| {
         let address = socket.local_addr().unwrap();
         format!("echo NodeName=m{number} CPUTot=1 NodeAddr={address} State=ALLOCATED\n")

@@ -1,24 +1,29 @@
 //! Adding and moving machines.
 
-use super::{expect_success, file_of, init};
+use serde_json::json;
+use tokio::net::TcpSocket;
+
+use super::{expect_failure, expect_success, file_of, init, items, wait};
 use crate::harness::{Cluster, regraft, succeed};
 
-#[test]
-fn nodes_that_have_not_started_are_passed_over() {
-    let cluster = Cluster::new(5);
-    // Their ports are this test's own, and lead nowhere.
-    let sockets = Vec::from_iter((0..100).map(|_| {
-        let socket = tokio::net::TcpSocket::new_v4().unwrap();
-        socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
-        socket
-    }));
-    expect_success(init(&cluster, |nodes| {
+/// Adds the nodes `new0` and so on, each on a machine of its own. The sockets keep their ports for
+/// them, and do not listen.
+fn add_unstarted(cluster: &Cluster, count: usize) -> Vec<TcpSocket> {
+    let sockets = Vec::from_iter((0..count).map(|_| super::reserve_port()));
+    expect_success(init(cluster, |nodes| {
         for (number, socket) in sockets.iter().enumerate() {
             let address = socket.local_addr().unwrap();
             let line = format!("{address} name=new{number} machine=new{number}");
             nodes.extend(regraft_node::parse_hosts(&line).unwrap());
         }
     }));
+    sockets
+}
+
+#[test]
+fn nodes_that_have_not_started_are_passed_over() {
+    let cluster = Cluster::new(5);
+    let _ports = add_unstarted(&cluster, 100);
     for _ in 0..4 {
         let group = cluster.create_pairs(1);
         let is_old = |node: &&str| node.starts_with("node");
@@ -44,4 +49,100 @@ fn init_keeps_an_address_that_was_edited_in_the_cluster_file() {
     assert_eq!(kept, ("new.invalid".into(), false));
     let moved = init("a.invalid\nb.invalid\nthird.invalid name=c\nd.invalid");
     assert_eq!(moved, ("third.invalid".into(), true));
+}
+
+#[test]
+fn a_cluster_of_three_that_gains_machines_outlives_two_of_the_three() {
+    let cluster = Cluster::new(3);
+    let group = cluster.create_pairs(5);
+    let saved = group.save(&group.cancellations(0..5));
+    std::fs::copy(cluster.path("cluster.toml"), cluster.path("old.toml")).unwrap();
+    let _ports = add_unstarted(&cluster, 2);
+    cluster.create_pairs(1);
+
+    let _new = ["new0", "new1"].map(|node| cluster.run(node));
+    expect_success(wait(&cluster, "1m"));
+    let mut outdated = regraft();
+    outdated.args(["cluster", "delete", "some-job", "--cluster"]);
+    let refused = outdated.arg(cluster.path("old.toml")).output().unwrap();
+    expect_failure(refused, 2, "the cluster file is out of date");
+
+    cluster.destroy("node0");
+    cluster.destroy("node1");
+    cluster.create_pairs(1);
+    let _replacements = ["node0", "node1"].map(|node| cluster.run(node));
+    expect_success(wait(&cluster, "1m"));
+    assert_eq!(items(&cluster.status()["circuits"]).len(), 3);
+    group.expect_contents(&group.replicas(), &saved);
+}
+
+#[test]
+fn a_cluster_of_one_that_gains_machines_keeps_its_list_of_jobs_on_them() {
+    let cluster = Cluster::new(1);
+    let group = cluster.create_pairs(2);
+    cluster.up(5);
+    assert_eq!(
+        group.store("save", &[], &group.cancellations(0..1))[0]["status"],
+        "saved"
+    );
+    cluster.kill("node0");
+    cluster.create_pairs(1);
+    assert_eq!(items(&cluster.status()["circuits"]).len(), 2);
+}
+
+#[test]
+fn a_catalogue_that_an_earlier_release_left_small_is_widened_onto_running_nodes() {
+    let cluster = Cluster::new(5);
+    expect_success(cluster.down());
+    let text = std::fs::read_to_string(cluster.path("cluster.toml")).unwrap();
+    let seats = text.lines().find(|line| line.starts_with("catalogue"));
+    let text = text.replace(seats.unwrap(), r#"catalogue = ["node0", "node1", "node2"]"#);
+    std::fs::write(cluster.path("cluster.toml"), text).unwrap();
+    let names = ["node0", "node1", "node2", "node3", "node4"];
+    for name in names {
+        std::fs::remove_dir_all(cluster.path(name)).unwrap();
+    }
+    let mut nodes = Vec::from(names.map(|name| cluster.run(name)));
+    expect_success(wait(&cluster, "1m"));
+    cluster.create_pairs(1);
+    let advice = cluster.status()["advice"].to_string();
+    assert!(advice.contains("run `cluster init` again"), "{advice}");
+
+    expect_success(init(&cluster, |_| ()));
+    expect_success(wait(&cluster, "1m"));
+    nodes.drain(..2);
+    cluster.create_pairs(1);
+    assert_eq!(items(&cluster.status()["circuits"]).len(), 2);
+}
+
+#[test]
+fn groups_on_two_machines_save_again_once_the_node_that_status_names_has_moved() {
+    let cluster = Cluster::new(3);
+    let group = cluster.create_pairs(4);
+    let mut saved = group.save(&group.cancellations(0..2));
+    expect_success(cluster.down());
+    let text = std::fs::read_to_string(cluster.path("cluster.toml")).unwrap();
+    let text = text.replace(r#"machine = "node2""#, r#"machine = "node0""#);
+    std::fs::write(cluster.path("cluster.toml"), text).unwrap();
+    let mut nodes = ["node0", "node1", "node2"].map(|node| Some(cluster.run(node)));
+    expect_success(wait(&cluster, "1m"));
+    group.expect_contents(&group.replicas(), &saved);
+    let refused = group.store("save", &["--timeout", "1s"], &group.cancellations(2..3));
+    assert_eq!(refused[0]["status"], "unknown");
+    let advice = "move node2 to a machine of its own: saves wait in the catalogue and 1 circuit, \
+                  on fewer than 3 machines";
+    assert_eq!(cluster.status()["advice"], json!([advice]));
+
+    nodes[2] = None;
+    std::fs::remove_dir_all(cluster.path("node2")).unwrap();
+    let port = super::reserve_port();
+    expect_success(init(&cluster, |nodes| {
+        nodes[2].machine = Some("third".into());
+        nodes[2].port = port.local_addr().unwrap().port();
+    }));
+    nodes[2] = Some(cluster.run("node2"));
+    expect_success(wait(&cluster, "1m"));
+    saved.extend(group.save(&group.cancellations(2..4)));
+    group.expect_contents(&group.replicas(), &saved);
+    cluster.create_pairs(1);
 }
