@@ -20,38 +20,62 @@ fn nodes_where(cluster: &Cluster, test: impl Fn(&Value) -> bool) -> BTreeSet<Str
 fn a_job_of_several_rounds_outlives_the_replacement_or_retirement_of_every_node() {
     let cluster = Cluster::searching(12);
     let mut job = Job::start_with(&cluster, &["--time", "40s", "--regions", "2"]);
-    eventually("a second round begins", || {
-        cluster.status()["circuits"][0]["round"].as_u64() >= Some(2)
-    });
+    reach_round(&cluster, 2);
     job.interrupt();
-    cluster.up(14);
-    expect_success(wait(&cluster, "1m"));
+    renew_every_node(&cluster, &job, 4);
+}
+
+#[test]
+fn so_does_a_job_whose_circuit_has_moved() {
+    let cluster = Cluster::searching(9);
+    let mut job = Job::start_with(&cluster, &["--time", "10m", "--regions", "1"]);
+    let circuit = job.improves_on(i64::MAX);
+    let seats = file_of(&cluster).catalogue_replicas().to_vec();
+    let mut doomed = strings(&circuit["replicas"]);
+    doomed.sort_by_key(|node| seats.iter().any(|seat| seat.as_str() == *node));
+    doomed[..3].iter().for_each(|node| cluster.kill(node));
+    reach_round(&cluster, 1);
+    job.interrupt();
+    renew_every_node(&cluster, &job, 2);
+}
+
+fn reach_round(cluster: &Cluster, round: u64) {
+    eventually("the round begins", || {
+        cluster.status()["circuits"][0]["round"].as_u64() >= Some(round)
+    });
+}
+
+/// Adds nodes, retires each one that may go and replaces each other, and fetches the `job`, which has
+/// `least_groups` groups or more.
+fn renew_every_node(cluster: &Cluster, job: &Job, least_groups: usize) {
+    cluster.up(file_of(cluster).members().len() + 2);
+    expect_success(wait(cluster, "1m"));
     let circuit = cluster.status()["circuits"][0].take();
     let before = job.fetch(&circuit, "10s");
 
     let groups = items(&circuit["groups"]);
-    assert!(groups.len() > 1 + items(&circuit["regions"]).len());
-    let holders = nodes_where(&cluster, |row| !items(&row["jobs"]).is_empty());
+    assert!(groups.len() >= least_groups);
+    let holders = nodes_where(cluster, |row| !items(&row["jobs"]).is_empty());
     let mut listed = groups.iter().flat_map(|group| strings(&group["replicas"]));
     assert!(listed.all(|node| holders.contains(node)));
-    assert_eq!(holders, nodes_where(&cluster, |row| row["replicas"] != 0));
+    assert_eq!(holders, nodes_where(cluster, |row| row["replicas"] != 0));
 
-    let seats = file_of(&cluster).catalogue_replicas().to_vec();
+    let seats = file_of(cluster).catalogue_replicas().to_vec();
     let mut replacements = Vec::new();
-    for member in file_of(&cluster).members() {
+    for member in file_of(cluster).members() {
         let name = member.name.as_str();
         let must_stay = holders.contains(name) || seats.contains(&member.name);
         if !must_stay {
-            expect_success(init(&cluster, |nodes| {
+            expect_success(init(cluster, |nodes| {
                 let mut own = nodes.iter_mut().filter(|it| it.name == member.name);
                 own.next().unwrap().store = false;
             }));
         }
-        let removal = init(&cluster, |nodes| nodes.retain(|it| it.name != member.name));
+        let removal = init(cluster, |nodes| nodes.retain(|it| it.name != member.name));
         assert_eq!(removal.status.success(), !must_stay, "{removal:?}");
         cluster.destroy(name);
         replacements.extend(must_stay.then(|| cluster.run(name)));
-        expect_success(wait(&cluster, "1m"));
+        expect_success(wait(cluster, "1m"));
     }
     let after = job.fetch(&circuit, "10s");
     assert_eq!(after["stale"], false);
