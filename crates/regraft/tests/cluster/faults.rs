@@ -190,7 +190,7 @@ fn an_error_names_the_machines_to_start() {
     dead.iter().for_each(|node| cluster.kill(node));
     let refused = group.store("save", &["--timeout", "3s"], &group.cancellations(0..1));
     let error = refused[0]["error"].as_str().unwrap();
-    let (_, named) = error.split_once("start or replace").unwrap();
+    let (_, named) = error.split_once("start or replace").expect(error);
     assert!(dead.iter().all(|node| named.contains(node)));
     assert!(!named.contains("node0"));
 }
