@@ -9,7 +9,7 @@ use anyhow::{Context, bail, ensure};
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
 use regraft_circuit::codec::Reader;
-use regraft_circuit::{Frame, Program};
+use regraft_circuit::{Cost, Frame, Program};
 use regraft_node::{Client, GroupSpec, Listing};
 use regraft_rules::Library;
 use regraft_store::{Libraries, Root};
@@ -124,7 +124,11 @@ pub async fn fetch_circuit(
     )?);
     let (libraries, lineage) = (Libraries::default(), reader.survey().await);
     let fetched = fetch_one(client, &libraries, (None, name), lineage, &desk).await;
-    fetched.map(|(.., best)| best)
+    let (finished, _, mut best) = fetched?;
+    // A result may be spelt in other gates than those that were searched.
+    let after = finished.report.after;
+    best.cost = best.cost.map(|_| Cost::new(after.two_qubit, after.gates));
+    Ok(best)
 }
 
 /// The group of each circuit by name, and the inputs that have none.

@@ -1,6 +1,7 @@
 //! What `optimize` and `verify` make of files that are there already, and of waits that do not end.
 
 mod earlier;
+mod export;
 mod rewrites;
 mod waits;
 
