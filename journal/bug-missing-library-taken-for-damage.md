@@ -7,6 +7,7 @@
 **Cause.** The root's entry counted as unusable, and a library was asked for only when a peer sent that entry.
 
 **Fix.** The replica stays silent and asks its peers for the library, also for a stranded root. One that has diffs whose root is lost everywhere stays stale.
+The simulation then showed a wait with no end for a root that was not saved yet, so a client's batch may supply the library too.
 
 **Cost.** A group whose library no peer has is unavailable until it is put back.
 

@@ -208,3 +208,14 @@ fn peers_go_on_without_a_replica_that_sends_an_invalid_record_but_not_without_tw
     group.replica(1).receive(second);
     assert!(group.replica(1).sync().is_err());
 }
+
+#[test]
+fn a_client_that_sends_the_input_again_supplies_the_library() {
+    let mut group = with_eight_diffs();
+    group.disks.iter().for_each(|disk| disk.lose_libraries());
+    restart(&mut group);
+    let input = load().pack([0; 16]).1.remove(0);
+    assert_eq!(group.save(0, input), Err(Refusal::Unknown));
+    group.wait(70_000);
+    assert_eq!(group.agreed().diffs, 8);
+}

@@ -68,6 +68,7 @@ impl Intake {
 
 impl Replica {
     pub(super) fn admit(&mut self, token: Token, batch: Batch) -> Result<(), Stop> {
+        self.glean_library(&batch)?;
         if let Some(refusal) = self.turn_away(&batch) {
             self.counts.pushed_back += u64::from(refusal == Refusal::Busy);
             self.refuse(token, refusal);

@@ -86,6 +86,19 @@ impl Replica {
         self.review_library()
     }
 
+    /// Takes what is wanted from a client's batch, even if that is then refused. A root that is not
+    /// saved yet may have its library nowhere else.
+    pub(super) fn glean_library(&mut self, batch: &Batch) -> Result<(), Stop> {
+        if !self.library.is_wanting() {
+            return Ok(());
+        }
+        let blobs = batch.records.iter().filter_map(|record| match record {
+            Record::Library(blob) => Some(ByteBuf::from(blob.to_vec())),
+            _ => None,
+        });
+        self.take_library(&Vec::from_iter(blobs))
+    }
+
     /// Goes on if all of the library has come.
     fn review_library(&mut self) -> Result<(), Stop> {
         for &id in &self.library.blobs {
