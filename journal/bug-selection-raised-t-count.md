@@ -11,4 +11,4 @@ Peers' and logs' records are not held to this, so old data opens whole.
 
 **Cost.** The first replica decodes the rewrites that a selection uses.
 
-**Tests.** `a_selection_may_not_have_more_t_gates_than_the_input`.
+**Tests.** `a_selection_may_not_have_more_t_gates_than_the_input`, `a_rewrite_may_not_make_a_gate_that_is_only_defined`.

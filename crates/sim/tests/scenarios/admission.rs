@@ -72,3 +72,25 @@ fn a_selection_may_not_have_more_t_gates_than_the_input() {
     assert!(matches!(refusal, Refusal::Invalid(cause) if cause.contains("T gates")));
     select(vec![split, joined], &one_s).unwrap();
 }
+
+#[test]
+fn a_rewrite_may_not_make_a_gate_that_is_only_defined() {
+    let rules = "regraft-rules 1\ngate sx cost 0\ndefine x = sx 0; sx 0\nsx 0; sx 0 -> x 0\n";
+    let library = Library::parse(rules).unwrap();
+    let row = |name, count| {
+        let op = Op::new(library.gate_set().kind(name).unwrap(), Default::default());
+        let gates = vec![Gate::one(op, 0); count];
+        Circuit { wires: 1, gates }
+    };
+    let input = Input {
+        library: &library,
+        circuit: &row("sx", 2),
+        frame: &[],
+        coupling: None,
+    };
+    let mut group = Group::running(input.pack([0; 16]), 3, Limits::default());
+    let (rule, anchor) = (RuleIx(0), 0);
+    let rewrite = Rewrite::new(row("sx", 2), row("x", 1), vec![Step { rule, anchor }]).unwrap();
+    let refusal = group.save(0, Record::Rewrite(Arc::new(rewrite)).into());
+    assert!(matches!(refusal, Err(Refusal::Invalid(cause)) if cause.contains("only defines")));
+}
