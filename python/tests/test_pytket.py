@@ -1,5 +1,7 @@
 """The pytket pass. Unitaries are compared entry by entry, which counts the global phase."""
 
+from itertools import combinations
+
 import numpy as np
 import pytest
 from pytket.circuit import Bit, CircBox, Circuit, OpType, Qubit
@@ -120,7 +122,7 @@ def test_a_failure_leaves_the_circuit_as_it_was() -> None:
 
 
 @pytest.mark.parametrize(
-    ("register", "triangle", "left"), [("q", False, 3), ("q", True, 5), ("node", True, 6)]
+    ("register", "triangle", "left"), [("q", False, 3), ("q", True, 6), ("node", True, 6)]
 )
 def test_a_circuit_that_may_be_routed_stays_on_its_pairs(
     register: str, triangle: bool, left: int
@@ -134,3 +136,14 @@ def test_a_circuit_that_may_be_routed_stays_on_its_pairs(
     RegraftPass(tries=100_000).apply(circuit)
     RegraftPass(tries=100_000, coupling="all").apply(free)
     assert (circuit.n_2qb_gates(), free.n_2qb_gates()) == (left, 5 if triangle else 2)
+
+
+@pytest.mark.parametrize(("register", "is_kept"), [("q", False), ("node", True)])
+def test_a_placed_circuit_stays_on_pairs_that_no_chip_has(register: str, is_kept: bool) -> None:
+    circuit = Circuit()
+    q = circuit.add_q_register(register, 15)
+    circuit.CX(q[0], q[1]).CX(q[1], q[2]).CX(q[0], q[1])
+    for a, b in combinations(range(3, 15), 2):
+        circuit.CX(q[a], q[b]).add_barrier([q[a], q[b]])
+    RegraftPass(tries=100_000).apply(circuit)
+    assert circuit.n_2qb_gates() == 66 + (3 if is_kept else 2)

@@ -8,6 +8,7 @@ from qiskit.circuit.classical import expr
 from qiskit.circuit.library import C3XGate, CXGate, UnitaryGate, get_standard_gate_name_mapping
 from qiskit.circuit.random import random_circuit
 from qiskit.quantum_info import Operator, random_unitary
+from qiskit.synthesis import synth_qft_full
 from qiskit.transpiler import CouplingMap, PassManager, generate_preset_pass_manager
 
 from regraft.qiskit import RegraftPass
@@ -118,3 +119,18 @@ def test_a_circuit_that_may_be_routed_stays_on_its_pairs_without_a_layout() -> N
     chain.cx([0, 1, 0], [1, 2, 1])
     assert optimized(chain).count_ops()["cx"] == 3
     assert RegraftPass(tries=TRIES, coupling="all")(chain).count_ops()["cx"] == 2
+
+
+def test_a_manager_keeps_an_earlier_routing_on_one_way_triangles() -> None:
+    edges = [(a, b) for a in range(6) for b in (a + 1, a + 2) if b < 6]
+    manager = generate_preset_pass_manager(
+        optimization_level=1,
+        coupling_map=CouplingMap(edges),
+        basis_gates=["rz", "sx", "x", "ecr"],
+        seed_transpiler=1,
+    )
+    routed = manager.run(synth_qft_full(6))
+    result = optimized(routed, "rz-sx-x-ecr")
+    assert Operator(result) == Operator(routed)
+    for gate in result.get_instructions("ecr"):
+        assert tuple(result.find_bit(qubit).index for qubit in gate.qubits) in edges
