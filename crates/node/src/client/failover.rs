@@ -86,7 +86,15 @@ impl Client {
             }
         };
         let outcome = timeout(self.patience, rounds).await;
-        outcome.unwrap_or_else(|_| Err(last.blaming(self.absent(group))))
+        outcome.unwrap_or_else(|_| {
+            let (absent, size) = (self.absent(group), group.replicas.len());
+            // What only a minority lacks may be saved on the nodes that are down.
+            let is_minority = size - absent.len() < quorum(size);
+            if is_minority && matches!(last, Error::Refused(Refusal::Missing(_))) {
+                last = Refusal::NoQuorum.into();
+            }
+            Err(last.blaming(absent))
+        })
     }
 
     /// The nodes of `group` that were down when this client last tried them.

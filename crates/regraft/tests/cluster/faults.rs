@@ -194,3 +194,19 @@ fn an_error_names_the_machines_to_start() {
     assert!(dead.iter().all(|node| named.contains(node)));
     assert!(!named.contains("node0"));
 }
+
+#[test]
+fn a_parent_that_dead_machines_may_hold_is_not_called_missing() {
+    let cluster = Cluster::new(5);
+    let group = cluster.create_pairs(1);
+    let dead = ["node1", "node2", "node4"];
+    dead.iter().for_each(|node| cluster.kill(node));
+    let consumes = [0, 1].map(|index| format!("{}:{index}", "7".repeat(32)));
+    let child = json!({"rule": "cx 0 1; cx 0 1 -> nothing", "consumes": consumes});
+    let refused = group
+        .store("save", &["--timeout", "6s"], &[child])
+        .remove(0);
+    assert_eq!(refused["status"], "unknown", "{refused}");
+    let error = refused["error"].as_str().unwrap();
+    assert!(dead.iter().all(|node| error.contains(node)), "{error}");
+}
