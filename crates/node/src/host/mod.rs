@@ -263,7 +263,12 @@ impl Host {
         {
             starts.clear();
         }
-        if self.0.data.is_some() && !group.status().ready && !matches!(request, Request::Found(_)) {
+        let may_help = match request {
+            Request::Found(_) => true,
+            Request::Save(_) => group.status().stats.lacking_blobs > 0,
+            _ => false,
+        };
+        if self.0.data.is_some() && !group.status().ready && !may_help {
             // Reading a long log takes a while, and other replicas can answer meanwhile.
             return Err(Refusal::Unknown.into());
         }

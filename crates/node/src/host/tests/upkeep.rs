@@ -94,3 +94,21 @@ async fn a_stalled_replica_of_the_catalogue_sends_its_followers_away() {
     let outcome = timeout(Duration::from_secs(60), hosts[0].carry_out(call)).await;
     assert!(outcome.unwrap().is_err());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_missing_library_is_reported_until_a_client_sends_it() {
+    let (dir, copy) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let host = start(dir.path());
+    let spec = fill(&host, 0).await;
+    host.shut_down();
+    fs::create_dir(copy.path().join("data")).unwrap();
+    for name in ["cluster.toml", "keys", "data/groups"] {
+        fs::rename(dir.path().join(name), copy.path().join(name)).unwrap();
+    }
+    let host = start(copy.path());
+    let is_named = |cause: &String| cause.contains("library is missing");
+    until(|| host.status().stopped.get(&spec.id).is_some_and(is_named)).await;
+    let input = load().pack([0; 16]).1.remove(0);
+    host.client().save(&spec, input).await.unwrap();
+    assert_eq!(digest(&host, spec.id).await.diffs, 100);
+}
