@@ -3,7 +3,7 @@
 //! The starting gates are numbered from zero and each replacement numbers its gates next. This
 //! serves both levels of a proof: the steps of a rewrite, and the diffs on the whole input.
 
-use regraft_circuit::{Circuit, Gate, Kind, Op};
+use regraft_circuit::{Circuit, DenseWires, Gate, Kind, NO_WIRE, Op};
 
 use crate::error::{Difference, Mismatch};
 use crate::network::{Network, Port, Slot};
@@ -20,6 +20,7 @@ struct Numbered {
 /// After any error a replay is of no further use.
 pub(crate) struct Replay {
     network: Network<Numbered>,
+    wires: DenseWires,
     /// The slot of every gate so far, by number. A later gate may have taken it over.
     slots: Vec<Slot>,
     /// The slots of the left side that was last found, and then of its right side.
@@ -40,6 +41,8 @@ fn port_in(slots: &[Slot], port: u32) -> Port {
 impl Replay {
     /// Starts from `circuit`, whose wires must be in range. `room` is a guess at the gates to come.
     pub fn new(circuit: &Circuit, room: usize) -> Self {
+        let wires = DenseWires::of(circuit);
+        let circuit = wires.narrow(circuit);
         let filler = Numbered {
             op: Op::plain(Kind::FENCE),
             number: 0,
@@ -47,6 +50,7 @@ impl Replay {
         };
         let mut replay = Self {
             network: Network::new(circuit.wires, circuit.gates.len(), filler),
+            wires,
             slots: Vec::with_capacity(circuit.gates.len() + room),
             matched: vec![0; 32],
             found: 0,
@@ -141,9 +145,11 @@ impl Replay {
 
     /// The wires of the gates matched. This walks each wire to its end, so it is slow.
     pub fn wires(&self) -> impl Iterator<Item = [u32; 2]> {
-        self.matched[..self.found]
-            .iter()
-            .map(|&slot| [0, 1].map(|port| self.network.wire(2 * slot + port)))
+        let wire = |port| match self.network.wire(port) {
+            NO_WIRE => NO_WIRE,
+            dense => self.wires.original(dense),
+        };
+        (self.matched[..self.found].iter()).map(move |&slot| [2 * slot, 2 * slot + 1].map(wire))
     }
 
     /// Puts the right side of `shape` in the place of the gates matched. `op` gives the operation
@@ -171,12 +177,12 @@ impl Replay {
 
     /// The gates in an order that depends on the graph alone, unless they form a cycle.
     pub fn circuit(&self) -> Option<Circuit> {
-        let mut circuit = Circuit::new(self.network.ends().count() as u32);
+        let mut circuit = Circuit::new(self.wires.count());
         let is_acyclic = self.network.sweep(|slot, wires| {
             let op = self.network.value(slot).op.clone();
             circuit.gates.push(Gate { op, wires });
         });
-        is_acyclic.then_some(circuit)
+        is_acyclic.then(|| self.wires.widen(circuit))
     }
 
     /// Checks that the gates are now those of `circuit`, wire by wire. A circuit is in time order,
@@ -195,18 +201,18 @@ impl Replay {
             .ends()
             .map(|end| network.neighbour(end, true))
             .collect();
-        if cursors.len() != circuit.wires as usize {
+        if self.wires.declared() != circuit.wires {
             return Err(Difference::Wires);
         }
         for (position, gate) in circuit.gates.iter().enumerate() {
-            let slot = cursors[gate.wires[0] as usize] / 2;
-
+            let dense = |wire| self.wires.dense(wire).ok_or(Difference::Gate(position));
+            let slot = cursors[dense(gate.wires[0])? as usize] / 2;
             let mut equal = network.is_gate(2 * slot)
                 && network.arity(slot) == gate.arity()
                 && network.value(slot).op == gate.op;
             for (port, &wire) in (2 * slot..).zip(gate.wires()) {
-                equal &= cursors[wire as usize] == port;
-                cursors[wire as usize] = network.neighbour(port, true);
+                let cursor = &mut cursors[dense(wire)? as usize];
+                equal &= std::mem::replace(cursor, network.neighbour(port, true)) == port;
             }
             if !equal {
                 return Err(Difference::Gate(position));

@@ -1,6 +1,5 @@
 //! Exact angles, modulo a full turn.
 
-use std::collections::BTreeMap;
 use std::f64::consts::TAU;
 use std::fmt;
 use std::hash::{Hash, Hasher};
@@ -13,7 +12,7 @@ use dashu_ratio::RBig;
 
 use crate::Version;
 use crate::codec::{DecodeError, Reader, put_varint};
-use crate::real::{Atom, Rational, Real, low_word, scatter};
+use crate::real::{Rational, Real, RealSum, low_word, scatter};
 
 /// An exact angle, modulo 2π: a rational multiple of π, plus a rational, plus rational multiples
 /// of symbols and of formulas such as `sqrt(2)`.
@@ -36,13 +35,9 @@ struct Rest {
 
 impl Rest {
     fn new(radians: Real) -> Rest {
-        let factors = radians.terms().iter().map(|(_, factor)| factor);
-        let numbers = factors.chain([radians.rational_part()]);
         Rest {
             shadow: shadow_of(&radians),
-            heap_bytes: size_of::<Rest>()
-                + size_of_val(radians.terms())
-                + numbers.map(Rational::heap_bytes).sum::<usize>(),
+            heap_bytes: size_of::<Rest>() + radians.heap_bytes(),
             radians,
         }
     }
@@ -105,6 +100,14 @@ impl Angle {
     #[inline]
     pub fn heap_bytes(&self) -> usize {
         self.rest.as_ref().map_or(0, |rest| rest.heap_bytes)
+    }
+
+    /// The bits of its longest denominator, leaving out those of short decimals and of `turns`.
+    /// Arithmetic and text take time that grows as their square.
+    pub fn long_denominator_bits(&self) -> usize {
+        self.rest
+            .as_ref()
+            .map_or(0, |rest| rest.radians.long_denominator_bits())
     }
 
     /// The angle added to itself `factor` times.
@@ -304,12 +307,15 @@ impl fmt::Debug for Angle {
     }
 }
 
-/// A running sum of angles. Adding one does not slow down as symbols pile up in the sum.
+/// A running sum of angles. Adding one does not slow down as symbols or
+/// denominators pile up in the sum.
 #[derive(Debug, Clone, Default)]
 pub struct AngleSum {
     turns: u64,
-    rational: Rational,
-    terms: BTreeMap<Atom, Rational>,
+    radians: RealSum,
+    /// Sums of the angles with fractions, each with its count, which falls along the list. Denominators
+    /// pile up in a sum, so each is added only to one of as many angles.
+    fractions: Vec<(usize, Real)>,
 }
 
 impl AngleSum {
@@ -322,18 +328,23 @@ impl AngleSum {
     }
 
     pub(crate) fn add_real(&mut self, radians: &Real) {
-        self.rational = &self.rational + radians.rational_part();
-        for (atom, coefficient) in radians.terms() {
-            let total = self.terms.entry(atom.clone()).or_default();
-            *total = &*total + coefficient;
+        if radians.long_denominator_bits() == 0 {
+            self.radians.add(radians);
+            return;
         }
+        let (mut count, mut sum) = (1, radians.clone());
+        while let Some((_, other)) = self.fractions.pop_if(|last| last.0 == count) {
+            (count, sum) = (2 * count, &sum + &other);
+        }
+        self.fractions.push((count, sum));
     }
 
     /// The sum of all that was added.
     pub fn total(&self) -> Angle {
-        Angle::new(
-            self.turns,
-            Real::from_parts(self.rational.clone(), self.terms.clone()),
-        )
+        let mut sum = self.radians.clone();
+        for (_, part) in self.fractions.iter().rev() {
+            sum.add(part);
+        }
+        Angle::new(self.turns, sum.total())
     }
 }

@@ -2,8 +2,8 @@
 
 use rayon::prelude::*;
 
-use crate::Angle;
 use crate::codec::{DecodeError, Reader, put_signed, put_varint};
+use crate::{Angle, DenseWires};
 
 /// Which gate an operation is: an index into the library's gate set, or a reserved value.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -159,8 +159,9 @@ impl Circuit {
 
     /// The most gates on any path. Fences and placeholders order gates but do not count.
     pub fn depth(&self) -> u64 {
-        let mut depths = vec![0; self.wires as usize];
-        for gate in &self.gates {
+        let narrow = DenseWires::of(self).narrow(self);
+        let mut depths = vec![0; narrow.wires as usize];
+        for gate in &narrow.gates {
             let deepest = gate
                 .wires()
                 .iter()

@@ -1,10 +1,14 @@
 //! Applies steps to a circuit with exact angles, and records which of them depend on each other.
 
+use regraft_circuit::limits::LONG_ANGLE_BYTES;
 use regraft_circuit::{Angle, Circuit, Kind, Op};
 use regraft_rules::{AngleExpr, Library, MAX_GATES, MAX_VARIABLES, MAX_WIRES, Pattern, Rule};
 
 use crate::canonical::NONE;
 use crate::rewrite::{RewriteError, Step};
+
+/// The most memory that the angles made in one replay may take. It is well below what the checker allows.
+const MAX_ANGLE_BYTES: usize = 64 << 20;
 
 /// Why steps could not be folded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -90,6 +94,8 @@ pub(crate) struct Replay<'a> {
     /// The steps that would have made an angle past its limits. Their groups are of no use.
     pub oversized: Vec<u32>,
     angles: Vec<Angle>,
+    /// What counts towards [`MAX_ANGLE_BYTES`].
+    angle_bytes: usize,
     /// For each gate of the left side being matched, its node; then the placeholders between them.
     pub matched: Vec<u32>,
     pending: Vec<u8>,
@@ -108,6 +114,7 @@ impl<'a> Replay<'a> {
             applied: Vec::with_capacity(steps),
             oversized: Vec::new(),
             angles: vec![Angle::ZERO],
+            angle_bytes: 0,
             matched: Vec::with_capacity(MAX_GATES),
             pending: Vec::with_capacity(MAX_GATES),
             boundary: Default::default(),
@@ -186,7 +193,11 @@ impl<'a> Replay<'a> {
                 .zip(numbers.get(step.anchor as usize))
                 .ok_or(ReplayError::Mismatch)?;
             self.find(rule, anchor).ok_or(ReplayError::Mismatch)?;
-            let angles = self.bind(rule).ok_or(ReplayError::Mismatch)?;
+            let angles = self.bind(rule).ok_or(match self.oversized.is_empty() {
+                true => ReplayError::Mismatch,
+                // A stand-in does not cancel against the terms that it stands for.
+                false => RewriteError::Angles.into(),
+            })?;
             let first = self.nodes.len() as u32;
             let made = first..first + rule.right.len() as u32;
             numbers.extend(made.clone());
@@ -201,6 +212,9 @@ impl<'a> Replay<'a> {
             });
             self.consume(group);
             self.splice(rule, &angles, group);
+            if self.angle_bytes > MAX_ANGLE_BYTES {
+                return Err(RewriteError::Angles.into());
+            }
         }
         Ok(())
     }
@@ -348,6 +362,11 @@ impl<'a> Replay<'a> {
                 // A stand-in lets the other groups finish, and keeps later sums from growing.
                 *sum = Angle::from_turns(sum.shadow());
                 self.oversized.push(step);
+            }
+            // A long angle counts even if it is only moved, since the checker counts it for each gate.
+            let bytes = self.angle(angle).heap_bytes();
+            if self.angles.len() > listed || bytes > LONG_ANGLE_BYTES {
+                self.angle_bytes += bytes;
             }
             self.make((pattern.kind, angle), inputs, outputs, step);
         }

@@ -54,6 +54,8 @@ pub struct Rewrite {
     bytes: Box<[u8]>,
     /// How many of `bytes` spell the two circuits.
     side_bytes: usize,
+    /// The memory of the two circuits' angles.
+    angle_bytes: usize,
 }
 
 fn are_within_limits(sides: [&Circuit; 2], side_bytes: usize) -> bool {
@@ -111,6 +113,8 @@ impl Rewrite {
             }));
             padded
         });
+        let gates = before.gates.iter().chain(&after.gates);
+        let angle_bytes = gates.map(|gate| gate.op.angle.heap_bytes()).sum();
         Ok(Self {
             id: RewriteId(content_hash(b'R', &bytes[..side_bytes])),
             before,
@@ -119,6 +123,7 @@ impl Rewrite {
             steps,
             bytes: bytes.into(),
             side_bytes,
+            angle_bytes,
         })
     }
 
@@ -166,6 +171,7 @@ impl Rewrite {
             + gates * size_of::<Gate>()
             + size_of_val(self.steps.as_slice())
             + self.bytes.len()
+            + self.angle_bytes
     }
 
     /// Appends both circuits and the steps. Each anchor is written as its distance from the last.

@@ -203,6 +203,26 @@ fn a_merge_past_the_limits_on_angles_is_left_out() {
 }
 
 #[test]
+fn steps_that_would_keep_every_partial_sum_of_many_symbols_are_refused() {
+    let library = Library::builtin();
+    let merged = |count: u32| {
+        let rotation = |at| {
+            let mut gate = circuit(&library, "rz(0.5) q[0];").gates.remove(0);
+            gate.op.angle = format!("a{at}").parse().unwrap();
+            gate
+        };
+        let merge = step(&library, "rz(a) 0; rz(b) 0 -> rz(a+b) 0", 0);
+        let anchors = [0].into_iter().chain(count..2 * count - 2);
+        let steps = Vec::from_iter(anchors.map(|anchor| Step { anchor, ..merge }));
+        fold_steps(&library, &(0..count).map(rotation).collect(), &steps)
+    };
+    let rewrite = merged(200).unwrap().remove(0).rewrite;
+    let angles = rewrite.before().gates.iter().chain(&rewrite.after().gates);
+    assert!(rewrite.memory_bytes() > angles.map(|gate| gate.op.angle.heap_bytes()).sum());
+    assert_eq!(merged(2500).unwrap_err(), RewriteError::Angles.into());
+}
+
+#[test]
 fn a_rotation_carried_along_a_wire_takes_few_steps_once_they_are_fused() {
     let library = Library::builtin();
     let cnots = String::from_iter((0..12).map(|at| format!("cx q[0],q[{}];", 1 + at % 4)));

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use prefetch_index::prefetch_index;
-use regraft_circuit::{Circuit, Gate, Kind, NO_WIRE, Op};
+use regraft_circuit::{Circuit, DenseWires, Gate, Kind, NO_WIRE, Op};
 use regraft_diff::graph::{Graph, Node, Port, node_table};
 use regraft_diff::{GateId, Snapshot};
 
@@ -83,18 +83,18 @@ impl Best {
     }
 
     /// The given nodes, which must be in time order, with their IDs.
-    pub fn snapshot(&self, pool: &Pool, nodes: &[Node]) -> Snapshot {
+    pub fn snapshot(&self, pool: &Pool, nodes: &[Node], dense: &DenseWires) -> Snapshot {
         let ids = nodes.iter().map(|&node| pool.gate_id(self.gate(node)));
         Snapshot {
-            circuit: self.graph.circuit_of(nodes),
+            circuit: dense.widen(self.graph.circuit_of(nodes)),
             ids: ids.collect(),
         }
     }
 
     /// A tile's gates with their IDs. The fences of its outline have no ID, and their clock is a
     /// wire after the circuit's own, if the limit on wires leaves room for it.
-    pub fn tile(&self, pool: &Pool, items: &[Item]) -> Snapshot {
-        let wires = self.graph.wire_count();
+    pub fn tile(&self, pool: &Pool, items: &[Item], dense: &DenseWires) -> Snapshot {
+        let wires = dense.declared();
         let clock = if wires < Circuit::MAX_WIRES {
             wires
         } else {
@@ -105,8 +105,10 @@ impl Best {
         }
         // Two short loops each have more cache misses under way than one long one would.
         let gates = items.iter().map(|&item| match item {
-            Item::Gate(node) => self.graph.gate(node),
-            Item::Exit(wire) | Item::Entry(wire) => Gate::two(Op::plain(Kind::FENCE), wire, clock),
+            Item::Gate(node) => self.graph.gate(node).map_wires(|wire| dense.original(wire)),
+            Item::Exit(wire) | Item::Entry(wire) => {
+                Gate::two(Op::plain(Kind::FENCE), dense.original(wire), clock)
+            }
         });
         let id = |node| pool.gate_id(self.gate(node));
         let ids = (items.iter()).map(|item| item.node().map_or_else(GateId::default, id));

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use regraft_circuit::{Circuit, Cost, NonClifford};
+use regraft_circuit::{Circuit, Cost, DenseWires, NonClifford};
 use regraft_diff::graph::{Node, prefetch_range};
 use regraft_diff::{DiffId, GateId, Placed, Selection, SelectionId, Snapshot, Tile};
 use regraft_rules::Library;
@@ -58,6 +58,8 @@ pub struct Extractor {
     pool: Pool,
     max_pool_bytes: usize,
     best: Best,
+    /// How the best graph and the sweep number the wires.
+    wires: DenseWires,
     allowance: Allowance,
     changes: Changes,
     sweep: Sweep,
@@ -98,6 +100,8 @@ impl Extractor {
         base: Option<(SelectionId, u64)>,
         seed: u64,
     ) -> Extractor {
+        let wires = DenseWires::of(circuit);
+        let circuit = &*wires.narrow(circuit);
         let nodes = by_wire(circuit);
         let best = Best::new(&mut pool, circuit, gates, &nodes);
         let changes = Changes::new(base, library.gate_set().cost_of(circuit));
@@ -108,6 +112,7 @@ impl Extractor {
             sweep: Sweep::new(circuit, &nodes, seed),
             wear: Wear::default(),
             best,
+            wires,
             allowance: Allowance::default(),
             changes,
             unsettled: VecDeque::new(),
@@ -145,7 +150,8 @@ impl Extractor {
 
     /// The whole best graph.
     pub fn snapshot(&self) -> Snapshot {
-        self.best.snapshot(&self.pool, &self.best.graph.order())
+        self.best
+            .snapshot(&self.pool, &self.best.graph.order(), &self.wires)
     }
 
     /// Weighs a saved diff. Parents must be offered first; a diff whose parents are unknown, or that
@@ -236,7 +242,7 @@ impl Extractor {
         let cut = self.sweep.lease(&self.best.graph, gates, self.gate_count());
         self.wear.leased += cut.gates;
         let tile = Tile {
-            gates: self.best.tile(&self.pool, &cut.items),
+            gates: self.best.tile(&self.pool, &cut.items, &self.wires),
         };
         self.stats.tiles += 1;
         self.stats.shared_tiles += u64::from(cut.shared);
@@ -264,7 +270,7 @@ impl Extractor {
     pub fn sample(&mut self, gates: usize) -> Tile {
         let items = self.sweep.sample(&self.best.graph, gates);
         Tile {
-            gates: self.best.tile(&self.pool, &items),
+            gates: self.best.tile(&self.pool, &items, &self.wires),
         }
     }
 
@@ -316,6 +322,7 @@ impl Extractor {
             return self.pool.claim(diff);
         }
         let exchange = Exchange::to_take(&self.pool, diff, REACH);
+        self.stats.unreached += u64::from(exchange.is_none());
         if let Some(exchange) = exchange.filter(|exchange| exchange.gain > Cost::ZERO) {
             match self.make(&exchange) {
                 // With these gone, diffs that had lost to them may fit.

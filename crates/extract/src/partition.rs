@@ -6,7 +6,7 @@
 
 use std::collections::BinaryHeap;
 
-use regraft_circuit::{Circuit, Gate};
+use regraft_circuit::{Circuit, DenseWires, Gate};
 
 const NONE: u32 = u32::MAX;
 
@@ -33,7 +33,8 @@ struct Front<'a> {
 /// The region of each gate, such that regions `0..=i` hold `ends[i]` gates and no edge leads to an
 /// earlier region. `ends` must rise to the number of gates. `seed` breaks ties.
 pub fn partition(circuit: &Circuit, ends: &[usize], seed: u64) -> Vec<u32> {
-    let mut front = Front::new(circuit);
+    let circuit = DenseWires::of(circuit).narrow(circuit);
+    let mut front = Front::new(&circuit);
     for (region, &end) in (0..).zip(ends) {
         front.grow(region, end, seed);
     }
@@ -57,6 +58,7 @@ pub fn split(circuit: &Circuit, regions: &[u32], count: usize) -> Vec<Circuit> {
 
 /// How many edges join two regions.
 pub fn cut_edges(circuit: &Circuit, regions: &[u32]) -> usize {
+    let circuit = DenseWires::of(circuit).narrow(circuit);
     let (mut last, mut cut) = (vec![NONE; circuit.wires as usize], 0);
     for (gate, &region) in circuit.gates.iter().zip(regions) {
         for &wire in gate.wires() {

@@ -17,6 +17,8 @@ pub struct Stats {
     pub duplicates: u64,
     /// Diffs that needed a gate that is spent for good, or an ancestor that is forgotten.
     pub stale: u64,
+    /// Diffs that were taken in, but whose ancestors or rivals went too far back to be weighed.
+    pub unreached: u64,
     /// Offered diffs that are now chosen.
     pub chosen: u64,
     /// Times that a chosen diff gave way to better ones.

@@ -7,7 +7,7 @@
 
 use std::borrow::Cow;
 
-use regraft_circuit::{Angle, Circuit, Directions, Gate, Kind, NO_WIRE, Op};
+use regraft_circuit::{Angle, Circuit, DenseWires, Directions, Gate, Kind, NO_WIRE, Op};
 
 use crate::needs::NEEDS;
 use crate::{Library, Pattern, Rule, RuleIx, Step};
@@ -104,6 +104,8 @@ impl Library {
         directions: &Directions,
         record: impl FnMut(Step, u32),
     ) -> Circuit {
+        let wires = DenseWires::of(circuit);
+        let circuit = wires.narrow(circuit);
         let kinds = || self.gate_set().kinds();
         let mut speller = Speller {
             directions,
@@ -139,10 +141,10 @@ impl Library {
             }
         }
         (0..circuit.wires).for_each(|wire| speller.release(wire));
-        Circuit {
+        wires.widen(Circuit {
             wires: circuit.wires,
             gates: speller.spelt,
-        }
+        })
     }
 
     /// For each kind of gate, the shortest rule or lemma that turns it round with one-qubit gates.

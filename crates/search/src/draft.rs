@@ -13,6 +13,7 @@ use crate::rotations::SpareRotations;
 use crate::routing::Standing;
 use crate::shape::{Shape, Tokened};
 use crate::sites::Sites;
+use crate::sums;
 
 /// What placing a walk's win costs, here and downstream, in tries: this much, and one for each gate.
 const PLACING_TRIES: u64 = 30;
@@ -74,8 +75,8 @@ impl Draft {
     }
 
     /// Places `rewrite` on the distinct gates `consumed`, and returns the gates that it makes.
-    /// Changes nothing if it does not fit there, breaks the coupling, closes a cycle or adds
-    /// [rotations](crate::rotations).
+    /// Changes nothing if it does not fit there, breaks the coupling, closes a cycle, adds
+    /// [rotations](crate::rotations) or makes too long a [sum](crate::sums).
     pub fn place(
         &mut self,
         rewrite: &Arc<Rewrite>,
@@ -88,6 +89,7 @@ impl Draft {
             Finder::Pass => 4 + consumed.len() as u64 / 2,
             Finder::Walk => PLACING_TRIES + consumed.len() as u64,
         };
+        sums::are_affordable(rewrite, self.cost.gates).then_some(())?;
         let spare = (self.rotations).inherit(rewrite, consumed, self.library.gate_set())?;
         let (placeholders, made) = self.tile.replace(rewrite, consumed)?;
         self.rotations.settle(spare, &made);

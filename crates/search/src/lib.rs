@@ -30,6 +30,7 @@ mod search;
 mod shape;
 mod sites;
 mod stages;
+mod sums;
 mod unswap;
 mod window;
 

@@ -86,7 +86,10 @@ impl Unproved {
             self,
             Self::TooLong
                 | Self::Disjoint
-                | Self::Replay(ReplayError::Cycle | ReplayError::Rewrite(RewriteError::TooLarge))
+                | Self::Replay(ReplayError::Cycle)
+                | Self::Replay(ReplayError::Rewrite(
+                    RewriteError::TooLarge | RewriteError::Angles
+                ))
         )
     }
 }

@@ -2,7 +2,7 @@
 
 use std::hash::BuildHasher;
 
-use regraft_circuit::Circuit;
+use regraft_circuit::{Circuit, DenseWires};
 use rustc_hash::FxBuildHasher;
 
 use crate::shape::Token;
@@ -27,6 +27,7 @@ struct Wire {
 
 /// Whether most two-qubit gates have a past of the same shape as many others.
 pub fn repeats(circuit: &Circuit) -> bool {
+    let circuit = DenseWires::of(circuit).narrow(circuit);
     let mut wires = vec![Wire::default(); circuit.wires as usize];
     // Pasts share a count by chance, but seldom so many that it looks common.
     let mut counts = vec![0_u8; circuit.gates.len().next_power_of_two()];

@@ -9,13 +9,14 @@ mod tidying;
 mod trial;
 mod walk;
 
+use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Instant;
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use regraft_anneal::Annealer;
-use regraft_circuit::{Cost, Coupling};
+use regraft_circuit::{Cost, Coupling, DenseWires};
 use regraft_diff::graph::Node;
 use regraft_diff::{Placed, Tile};
 use regraft_rules::Library;
@@ -131,10 +132,16 @@ impl Searcher {
     /// Starts on a tile. With a coupling, no diff joins two qubits that it does not allow.
     pub fn open(
         &mut self,
-        tile: Tile,
+        mut tile: Tile,
         coupling: Option<Arc<Coupling>>,
         mut effort: Effort,
     ) -> TileSearch {
+        // A diff names gates and no wires, so nobody else sees these numbers.
+        let wires = DenseWires::of(&tile.gates.circuit);
+        if let Cow::Owned(narrow) = wires.narrow(&tile.gates.circuit) {
+            tile.gates.circuit = narrow;
+        }
+        let coupling = coupling.map(|all| wires.narrow_coupling(&all).map_or(all, Arc::new));
         let nodes = layout(&tile.gates.circuit);
         let draft = Draft::new(self.memory.library.clone(), tile.gates, &nodes, coupling);
         effort.yields.begin(draft.cost.gates, &mut self.rng);

@@ -43,8 +43,15 @@ impl Token {
 pub(crate) struct Tokened {
     pub graph: Graph,
     tokens: Vec<Token>,
+    /// For a placeholder, another of its run on either side, or itself. A run only grows or goes as a
+    /// whole, so these stay true, and spare each look along the wire a walk over all of it.
+    shortcuts: Vec<[Cell<Node>; 2]>,
     /// A number for each qubit, for any one function to use. It must not trust what it finds there.
     pub scratch: Vec<Cell<u32>>,
+}
+
+fn no_shortcuts(node: u32) -> [Cell<Node>; 2] {
+    [Node(node); 2].map(Cell::new)
 }
 
 impl Tokened {
@@ -64,6 +71,7 @@ impl Tokened {
         }
         Self {
             scratch: vec![Cell::new(0); graph.wire_count() as usize],
+            shortcuts: (0..graph.capacity() as u32).map(no_shortcuts).collect(),
             graph,
             tokens,
         }
@@ -95,22 +103,43 @@ impl Tokened {
     pub fn note(&mut self, made: &[Node]) {
         self.tokens
             .resize(self.graph.capacity(), Token::PLACEHOLDER);
+        self.shortcuts
+            .resize(self.graph.capacity(), no_shortcuts(0));
         for &node in made {
+            self.shortcuts[node.index()] = no_shortcuts(node.0);
             self.tokens[node.index()] = Token::of(self.graph.op(node));
         }
     }
 
     /// The neighbouring gate along the wire, past any placeholders.
     #[inline]
-    pub fn beside(&self, mut port: Port, forwards: bool) -> Option<Port> {
+    pub fn beside(&self, port: Port, forwards: bool) -> Option<Port> {
+        let next = self.step(port, forwards)?;
+        match self.token(next.node()) {
+            Token::PLACEHOLDER => self.past_run(next.node(), forwards),
+            _ => Some(next),
+        }
+    }
+
+    #[inline]
+    fn step(&self, port: Port, forwards: bool) -> Option<Port> {
+        match forwards {
+            true => self.graph.next(port),
+            false => self.graph.prev(port),
+        }
+    }
+
+    /// The gate beyond the run of placeholders that `node` is in. The way there is halved for next time.
+    fn past_run(&self, mut node: Node, forwards: bool) -> Option<Port> {
+        let shortcut = |node: Node| &self.shortcuts[node.index()][usize::from(forwards)];
         loop {
-            port = if forwards {
-                self.graph.next(port)
-            } else {
-                self.graph.prev(port)
-            }?;
-            if self.token(port.node()) != Token::PLACEHOLDER {
-                return Some(port);
+            let next = self.step(Port::new(shortcut(node).get(), 0), forwards);
+            match next.map(Port::node) {
+                Some(next) if self.token(next) == Token::PLACEHOLDER => {
+                    shortcut(node).set(shortcut(next).get());
+                    node = shortcut(next).get();
+                }
+                _ => return next,
             }
         }
     }

@@ -1,6 +1,6 @@
 //! The live gates of a set of diffs, and the exchange of one side of a diff for the other.
 
-use regraft_circuit::{Circuit, Cost, Gate, Kind, NO_WIRE};
+use regraft_circuit::{Circuit, Cost, DenseWires, Gate, Kind, NO_WIRE};
 
 use super::Sketch;
 use crate::error::CheckError;
@@ -86,6 +86,7 @@ impl Exchange {
 #[derive(Clone)]
 pub(super) struct LiveGraph {
     network: Graph<Source>,
+    wires: DenseWires,
     order: Order,
     slots: Slots,
     /// The slots of the gates at hand.
@@ -95,6 +96,8 @@ pub(super) struct LiveGraph {
 
 impl LiveGraph {
     pub fn new(root: &Circuit) -> Self {
+        let wires = DenseWires::of(root);
+        let root = wires.narrow(root);
         let filler = Labelled::new(Source::Table(OpTable::PLACEHOLDER));
         let mut network = Graph::new(root.wires, root.gates.len(), filler);
         let mut cursors: Vec<_> = network.ends().collect();
@@ -105,6 +108,7 @@ impl LiveGraph {
         Self {
             slots: Slots::new(root.gates.iter().enumerate().map(insert).collect()),
             network,
+            wires,
             order: Order::default(),
             found: Vec::new(),
             cursors,
@@ -181,8 +185,8 @@ impl LiveGraph {
             }
         });
         assert!(acyclic, "a chosen set has no cycle");
-        let wires = root.wires;
-        Circuit { wires, gates }
+        let wires = self.wires.count();
+        self.wires.widen(Circuit { wires, gates })
     }
 
     pub fn circuit<S: Shelf>(&self, ledger: &Ledger<S>) -> Circuit {

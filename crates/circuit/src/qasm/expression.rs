@@ -9,7 +9,7 @@ use super::lexer::{Cursor, Token};
 use super::limits::MAX_TERMS;
 use super::{QasmError, Result, Version};
 use crate::Angle;
-use crate::real::{Atom, Function, MAX_BITS, Rational, Real};
+use crate::real::{Atom, Function, MAX_BITS, Rational, Real, RealError, RealSum};
 
 /// What a file has declared a name as.
 pub(super) enum Meaning {
@@ -108,18 +108,24 @@ impl From<Real> for Value {
 
 fn sum(cursor: &mut Cursor, names: Names) -> Result<Value> {
     let mut total = product(cursor, names)?;
-    while matches!(cursor.peek(), Token::Plus | Token::Minus) {
-        // The sign is left for the term to take.
-        let term = product(cursor, names)?;
-        total.real = (&total.real + &term.real)
-            .bounded()
-            .map_err(|error| cursor.error(error))?;
-        total.is_integer &= term.is_integer;
-        if total.real.terms().len() > MAX_TERMS {
-            return Err(cursor.error(format!(
-                "an expression is over the limit of {MAX_TERMS} terms"
-            )));
+    let has_more = |cursor: &Cursor| matches!(cursor.peek(), Token::Plus | Token::Minus);
+    if has_more(cursor) {
+        let mut sum = RealSum::default();
+        let mut fits = sum.add(&total.real);
+        while has_more(cursor) {
+            // The sign is left for the term to take.
+            let term = product(cursor, names)?;
+            fits &= sum.add(&term.real);
+            total.is_integer &= term.is_integer;
+            if !fits {
+                return Err(cursor.error(RealError::TooManyBits));
+            } else if sum.terms() > MAX_TERMS {
+                return Err(cursor.error(format!(
+                    "an expression is over the limit of {MAX_TERMS} terms"
+                )));
+            }
         }
+        total.real = sum.total();
     }
     if cursor.version == Version::Three
         && matches!(cursor.peek(), Token::Other | Token::Logic | Token::Caret)

@@ -20,3 +20,12 @@ pub const MAX_NESTING: u32 = 100;
 
 /// The most terms in one expression.
 pub const MAX_TERMS: usize = 10_000;
+
+/// An angle that takes more memory than this, as some twenty terms do, is long.
+pub const LONG_ANGLE_BYTES: usize = 1 << 10;
+
+/// The most memory, past [`LONG_ANGLE_BYTES`] each, for the angles of a file that is to get a result.
+/// An angle counts for each gate, since every replica and worker has a copy for each.
+pub fn max_long_angle_bytes(file_bytes: usize) -> usize {
+    (32 << 20) + 16 * file_bytes
+}

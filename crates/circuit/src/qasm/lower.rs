@@ -5,7 +5,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 
 use super::definition::{Body, Call, Definition, Origin};
-use super::limits::{MAX_CALLS_IN_GATE, MAX_GATES, MAX_PHASES, MAX_TERMS};
+use super::limits::{LONG_ANGLE_BYTES, MAX_CALLS_IN_GATE, MAX_GATES, MAX_PHASES, MAX_TERMS};
 use super::modifier::Modified;
 use super::routes::{Route, as_eighths};
 use crate::matrix::Shape;
@@ -22,6 +22,10 @@ pub(super) enum LowerError {
     TooLargeAngle,
     #[error("the file is over the limit of {MAX_PHASES} kept statements on no qubit")]
     TooManyPhases,
+    #[error(
+        "once lowered, the long angles are over the limit of 32 MiB plus 16 times the file's size"
+    )]
+    TooManyLongAngles,
     #[error(transparent)]
     Real(#[from] RealError),
 }
@@ -35,6 +39,9 @@ pub(super) struct Template {
     /// What cannot be lowered, each with the number of gates before it.
     pub fences: Vec<(usize, Call)>,
     fence_wires: usize,
+    /// What the angles count towards [their limit](super::limits::max_long_angle_bytes), and that limit.
+    pub long_angle_bytes: usize,
+    pub most_long_angle_bytes: usize,
     /// The φ for which the call is e^{iφ} times the template, if that is being tracked.
     pub phase: Option<Real>,
 }
@@ -56,6 +63,8 @@ impl Template {
             gates: Vec::new(),
             fences: Vec::new(),
             fence_wires: 0,
+            long_angle_bytes: 0,
+            most_long_angle_bytes: usize::MAX,
             phase: tracks_phase.then(Real::default),
         }
     }
@@ -72,7 +81,7 @@ impl Template {
         }
         self.gates.clear();
         self.fences.clear();
-        self.fence_wires = 0;
+        (self.fence_wires, self.long_angle_bytes) = (0, 0);
         self.phase = self.phase.take().map(|_| Real::default());
         self.expand(
             gate_set,
@@ -157,6 +166,7 @@ impl Template {
 
     pub fn push_fence(&mut self, call: Call) -> Result<(), LowerError> {
         call.arguments.iter().try_for_each(check_limits)?;
+        (call.arguments.iter()).try_for_each(|angle| self.count_angle(angle.heap_bytes()))?;
         self.fence_wires += call.qubits.len();
         if self.fence_wires > MAX_GATES {
             return Err(LowerError::TooManyGates);
@@ -181,12 +191,21 @@ impl Template {
         if !angle.is_within_limits() {
             check_limits(&angle.to_real())?;
         }
+        self.count_angle(angle.heap_bytes())?;
         let second = wires.get(1).copied().unwrap_or(NO_WIRE);
         self.gates
             .push(Gate::two(Op::new(kind, angle), wires[0], second));
         match gate_set.shape(kind) {
             Shape::Rotation(_) => self.add_rotation_phase(&arguments[0]),
             _ => Ok(()),
+        }
+    }
+
+    fn count_angle(&mut self, bytes: usize) -> Result<(), LowerError> {
+        self.long_angle_bytes += bytes.saturating_sub(LONG_ANGLE_BYTES);
+        match self.long_angle_bytes <= self.most_long_angle_bytes {
+            true => Ok(()),
+            false => Err(LowerError::TooManyLongAngles),
         }
     }
 

@@ -14,7 +14,7 @@ use super::dialect::Dialect;
 use super::fences::Fences;
 use super::frame::{Program, WrittenCounts};
 use super::lexer::{Cursor, Token, refuse_ambiguous_comments, same_text};
-use super::limits::{MAX_CALLS_IN_FILE, MAX_GATES};
+use super::limits::{MAX_CALLS_IN_FILE, MAX_GATES, max_long_angle_bytes};
 use super::lower::{LowerError, Template};
 use super::namespace::Namespace;
 use super::registers::{Operand, Registers, rounds};
@@ -27,13 +27,13 @@ use crate::{Angle, AngleSum, Circuit, Gate, GateSet};
 
 /// Reads OpenQASM 2, or OpenQASM 3, and lowers it to the gates of `gate_set`.
 pub fn read_qasm(source: &[u8], gate_set: &GateSet) -> Result<Program> {
-    Ok(read(source, gate_set, false)?.program)
+    Ok(read(source, gate_set, false, usize::MAX)?.program)
 }
 
 /// As [`read_qasm`], for a file that is to get a result. Also refuses the names that the language
-/// forbids, and those that would clash in the result.
+/// forbids, those that would clash in the result, and more long angles than a search can hold.
 pub fn read_input(source: &[u8], gate_set: &GateSet) -> Result<Program> {
-    let reading = read(source, gate_set, false)?;
+    let reading = read(source, gate_set, false, max_long_angle_bytes(source.len()))?;
     reading.clash.map_or(Ok(reading.program), Err)
 }
 
@@ -42,7 +42,7 @@ pub fn read_input(source: &[u8], gate_set: &GateSet) -> Result<Program> {
 /// The gates of the file have the matrices that Qiskit gives them, and those of the circuit have
 /// the matrices of [`simulate`](crate::simulate).
 pub fn read_qasm_with_phase(source: &[u8], gate_set: &GateSet) -> Result<(Program, Angle)> {
-    read(source, gate_set, true).map(|reading| (reading.program, reading.phase))
+    read(source, gate_set, true, usize::MAX).map(|reading| (reading.program, reading.phase))
 }
 
 /// All that reading a file finds.
@@ -53,7 +53,12 @@ struct Reading {
     clash: Option<QasmError>,
 }
 
-fn read(source: &[u8], gate_set: &GateSet, tracks_phase: bool) -> Result<Reading> {
+fn read(
+    source: &[u8],
+    gate_set: &GateSet,
+    tracks_phase: bool,
+    most_long_angle_bytes: usize,
+) -> Result<Reading> {
     let text = str::from_utf8(source).map_err(|error| {
         QasmError::after(&source[..error.valid_up_to()], "the file is not UTF-8 text")
     })?;
@@ -68,6 +73,7 @@ fn read(source: &[u8], gate_set: &GateSet, tracks_phase: bool) -> Result<Reading
             cursor.version = version;
             let mut reader = Reader::new(source, version, gate_set, tracks_phase);
             reader.registers = registers;
+            reader.limit_long_angles(most_long_angle_bytes);
             reader.read_all(text, &mut cursor)?;
             // A result declares its registers first, and must be read just as its input is.
             let has_missed_a_register =
@@ -140,6 +146,7 @@ struct Lowered {
     phase: AngleSum,
     written: WrittenCounts,
     has_wide_gate: bool,
+    long_angle_bytes: usize,
 }
 
 pub(super) struct Reader<'a> {
@@ -170,6 +177,7 @@ pub(super) struct Reader<'a> {
     /// The limits, which are lower for the reader of a [piece](pieces).
     most_gates: usize,
     most_calls_in_gate: u64,
+    most_long_angle_bytes: usize,
     /// The qubits that gates were called on, while the file may be Braket's.
     busy: FxHashSet<u32>,
     lowered: Lowered,
@@ -207,12 +215,18 @@ impl<'a> Reader<'a> {
             calls_in_a_row: 0,
             most_gates: MAX_GATES,
             most_calls_in_gate: u64::MAX,
+            most_long_angle_bytes: usize::MAX,
             busy: FxHashSet::default(),
             lowered: Lowered {
                 gates: Circuit::room_for(likely_gates(source)),
                 ..Lowered::default()
             },
         }
+    }
+
+    fn limit_long_angles(&mut self, bytes: usize) {
+        self.most_long_angle_bytes = bytes;
+        (self.recent.iter_mut()).for_each(|recent| recent.template.most_long_angle_bytes = bytes);
     }
 
     fn statement(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
@@ -362,6 +376,10 @@ impl<'a> Reader<'a> {
             > self.most_gates
         {
             return Err(cursor.error(LowerError::TooManyGates));
+        }
+        self.lowered.long_angle_bytes += template.long_angle_bytes * rounds as usize;
+        if self.lowered.long_angle_bytes > self.most_long_angle_bytes {
+            return Err(cursor.error(LowerError::TooManyLongAngles));
         }
         self.lowered.has_wide_gate |= gate.has_wide_gate;
         for round in 0..rounds {

@@ -12,7 +12,7 @@ use super::fences::statement_number;
 use super::frame::Frame;
 use super::lexer::{Cursor, Token};
 use super::registers::{Form, Holds, Register};
-use crate::{Angle, Circuit, Gate, GateSet, Kind};
+use crate::{Angle, Circuit, DenseWires, Gate, GateSet, Kind};
 
 const PIECE_GATES: usize = 1 << 15;
 const MAX_REMEMBERED_ANGLES: usize = 1 << 12;
@@ -27,10 +27,7 @@ pub fn write_qasm(
     gate_set: &GateSet,
     out: &mut impl Write,
 ) -> io::Result<()> {
-    let qubits = frame
-        .holding(Holds::Qubits)
-        .flat_map(|register| (0..register.size).map(|index| register.wire_name(index).to_string()));
-    let qubits = Vec::from_iter(qubits);
+    let qubits = QubitNames::new(frame, circuit);
     let writer = || Writer {
         frame,
         gate_set,
@@ -53,6 +50,47 @@ pub fn write_qasm(
         }
     }
     Ok(())
+}
+
+/// The names of a frame's qubits, of which those that a circuit uses are at hand.
+struct QubitNames<'a> {
+    /// Each register of qubits, after its first wire.
+    registers: Vec<(u32, &'a Register)>,
+    count: u32,
+    wires: DenseWires,
+    /// By dense number.
+    used: Vec<String>,
+}
+
+impl<'a> QubitNames<'a> {
+    fn new(frame: &'a Frame, circuit: &Circuit) -> Self {
+        let (mut registers, mut count) = (Vec::new(), 0);
+        for register in frame.holding(Holds::Qubits) {
+            registers.push((count, register));
+            count += register.size;
+        }
+        let mut names = Self {
+            registers,
+            count,
+            wires: DenseWires::of(circuit),
+            used: Vec::new(),
+        };
+        let wires = (0..names.wires.count()).map(|dense| names.wires.original(dense));
+        let qubits = wires.take_while(|&wire| wire < count);
+        names.used = qubits.map(|wire| names.spell(wire)).collect();
+        names
+    }
+
+    fn spell(&self, qubit: u32) -> String {
+        let after = self.registers.partition_point(|&(first, _)| first <= qubit);
+        let (first, register) = self.registers[after - 1];
+        register.wire_name(qubit - first).to_string()
+    }
+
+    /// The name of a wire of the circuit, if it is a qubit.
+    fn of_used(&self, wire: u32) -> Option<&String> {
+        self.used.get(self.wires.dense(wire)? as usize)
+    }
 }
 
 /// The qubits that the file must name, and that no statement of `circuit` does: those that the frame
@@ -102,7 +140,7 @@ fn own_definition(frame: &Frame, gate_set: &GateSet, gate: &Gate) -> Option<&'st
 struct Writer<'a> {
     frame: &'a Frame,
     gate_set: &'a GateSet,
-    qubits: &'a [String],
+    qubits: &'a QubitNames<'a>,
     angles: FxHashMap<&'a Angle, String>,
     text: Vec<u8>,
 }
@@ -155,8 +193,8 @@ impl<'a> Writer<'a> {
             }
         }
         let identity = manner.dialect.spelling("id");
-        for wire in unnamed_qubits(self.frame, circuit, self.qubits.len()) {
-            writeln!(self.text, "{identity} {};", self.qubits[wire as usize])?;
+        for wire in unnamed_qubits(self.frame, circuit, self.qubits.count as usize) {
+            writeln!(self.text, "{identity} {};", self.qubits.spell(wire))?;
         }
         Ok(())
     }
@@ -198,7 +236,7 @@ impl<'a> Writer<'a> {
                 for (&wire, separator) in gate.wires().iter().zip(b" ,") {
                     self.text.push(*separator);
                     self.text
-                        .extend_from_slice(self.qubits.get(wire as usize)?.as_bytes());
+                        .extend_from_slice(self.qubits.of_used(wire)?.as_bytes());
                 }
                 self.text.extend_from_slice(b";\n");
             }

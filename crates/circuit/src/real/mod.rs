@@ -6,6 +6,7 @@
 mod bytes;
 mod formula;
 mod rational;
+mod sum;
 mod text;
 
 use std::cmp::Ordering;
@@ -19,6 +20,7 @@ use crate::qasm::limits::MAX_TERMS;
 
 pub(crate) use formula::{Formula, Function};
 pub(crate) use rational::{Rational, low_word};
+pub(crate) use sum::RealSum;
 
 /// The most bits in a numerator or a denominator.
 pub(crate) const MAX_BITS: usize = 1 << 15;
@@ -191,16 +193,46 @@ impl Real {
 
     /// As [`Real::substitute`], with no limit on bits: for a phase, which no file has to hold.
     pub fn substitute_freely(&self, arguments: &[Real]) -> Result<Real, RealError> {
-        let mut sum = Real::from(self.rational.clone());
-        for (atom, coefficient) in &self.terms {
-            let term = match atom {
+        let term = |(atom, coefficient): &(Atom, Rational)| {
+            Ok(match atom {
                 Atom::Parameter(position) => arguments[*position as usize].scaled(coefficient),
                 Atom::Formula(formula) => formula.substitute(arguments)?.scaled(coefficient),
                 _ => Real::from_parts(Rational::ZERO, [(atom.clone(), coefficient.clone())]),
-            };
-            sum = if sum.is_zero() { term } else { &sum + &term };
+            })
+        };
+        if let ([only], true) = (self.terms(), self.rational.is_zero()) {
+            return term(only);
         }
-        Ok(sum)
+        let mut sum = RealSum::default();
+        sum.add(&self.rational.clone().into());
+        for each in &self.terms {
+            sum.add(&term(each)?);
+        }
+        Ok(sum.total())
+    }
+
+    /// The bits of its longest denominator, leaving out those of short decimals.
+    pub fn long_denominator_bits(&self) -> usize {
+        let factors = self.terms.iter().map(|(_, factor)| factor);
+        let numbers = factors.chain([&self.rational]);
+        numbers
+            .map(Rational::long_denominator_bits)
+            .fold(0, usize::max)
+    }
+
+    /// Roughly the memory that the number takes beside its own, if it shares nothing.
+    pub fn heap_bytes(&self) -> usize {
+        let atom_bytes = |atom: &Atom| match atom {
+            Atom::Pi | Atom::Parameter(_) => 0,
+            Atom::Symbol(name) => name.len(),
+            Atom::Formula(formula) => {
+                let operands = formula.operands.iter().map(Real::heap_bytes);
+                size_of::<Formula>() + size_of_val(&*formula.operands) + operands.sum::<usize>()
+            }
+        };
+        let terms =
+            (self.terms.iter()).map(|(atom, factor)| atom_bytes(atom) + factor.heap_bytes());
+        self.rational.heap_bytes() + size_of_val(self.terms()) + terms.sum::<usize>()
     }
 
     /// The value, rounded. Each symbol stands for an arbitrary but fixed number between 0 and 1.

@@ -11,6 +11,8 @@ use crate::codec::{DecodeError, Reader, put_bytes, put_signed, put_varint};
 
 /// The largest size of an exponent in the short form.
 const MAX_EXPONENT: u64 = 1100;
+/// No number with a short form has a longer numerator or denominator: a ten takes under four bits.
+const MAX_SHORT_BITS: usize = 128 + 4 * MAX_EXPONENT as usize;
 
 /// A rational number, with one representation. The order is arbitrary, not that of size.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -115,7 +117,10 @@ impl Rational {
 
     /// The numerator without its sign, and the denominator.
     pub fn magnitude(&self) -> (UBig, UBig) {
-        let (numerator, denominator) = self.factors().expand();
+        let (numerator, denominator) = match &self.0 {
+            Form::Short { .. } => self.factors().expand(),
+            Form::Long(big) => (**big).clone().into_parts(),
+        };
         (numerator.unsigned_abs(), denominator)
     }
 
@@ -131,21 +136,19 @@ impl Rational {
     /// The number as an odd word times a power of two, in arithmetic modulo 2⁶⁴.
     #[inline]
     pub fn two_adic(&self) -> (u64, i64) {
-        let (numerator, denominator, twos, fives) = match self.as_short() {
-            Some((unit, twos, fives)) => (unit as u64, 1, twos, fives),
-            None => {
-                let Factors {
-                    numerator,
-                    denominator,
-                    twos,
-                    fives,
-                } = self.factors();
-                (
-                    low_word(&numerator),
-                    odd_inverse(low_word(&denominator.into())),
-                    twos,
-                    fives,
-                )
+        let (numerator, denominator, twos, fives) = match &self.0 {
+            &Form::Short { unit, twos, fives } => (
+                i128::from_le_bytes(unit) as u64,
+                1,
+                twos.into(),
+                fives.into(),
+            ),
+            Form::Long(big) => {
+                let [above, below] = [big.numerator(), big.denominator().as_ibig()].map(|part| {
+                    let twos = part.trailing_zeros().unwrap_or(0);
+                    (low_word(&(part >> twos)), twos as i64)
+                });
+                (above.0, odd_inverse(below.0), above.1 - below.1, 0_i64)
             }
         };
         let five = if fives < 0 {
@@ -223,6 +226,14 @@ impl Rational {
             Form::Long(big) => {
                 size_of::<RBig>() + (big.numerator().bit_len() + big.denominator().bit_len()) / 8
             }
+        }
+    }
+
+    /// The bits of the denominator, or zero for a short decimal, whose arithmetic is quick.
+    pub fn long_denominator_bits(&self) -> usize {
+        match &self.0 {
+            Form::Short { .. } => 0,
+            Form::Long(big) => big.denominator().bit_len(),
         }
     }
 
@@ -364,6 +375,8 @@ impl From<RBig> for Rational {
     fn from(big: RBig) -> Rational {
         if big.is_zero() {
             return Rational::ZERO;
+        } else if big.numerator().bit_len().max(big.denominator().bit_len()) > MAX_SHORT_BITS {
+            return Rational(Form::Long(Box::new(big)));
         }
         let Factors {
             numerator,

@@ -5,6 +5,7 @@ mod circuits;
 mod folder;
 mod harness;
 mod large_angles;
+mod large_inputs;
 mod limits;
 mod properties;
 mod reading;

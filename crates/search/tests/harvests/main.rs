@@ -5,6 +5,7 @@ mod circuits;
 mod credits;
 mod fans;
 mod judge;
+mod large_inputs;
 mod layers;
 mod linear_regions;
 mod mirrors;

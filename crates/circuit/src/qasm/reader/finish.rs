@@ -24,6 +24,7 @@ impl Reader<'_> {
             phase,
             written,
             has_wide_gate,
+            long_angle_bytes: _,
         } = std::mem::take(&mut self.lowered);
         let version = cursor.version;
         let dialect = match self.dialect {

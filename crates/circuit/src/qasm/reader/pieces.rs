@@ -17,6 +17,7 @@ const MOST_BEGINNING_BYTES: usize = if cfg!(test) { 1 << 13 } else { 1 << 16 };
 /// A piece that expands further is left out, so that many together cannot take all memory.
 const MOST_GATES: usize = 2 * PIECE_BYTES;
 const MOST_CALLS_IN_GATE: u64 = 10_000;
+const MOST_LONG_ANGLE_BYTES: usize = 4 * PIECE_BYTES;
 
 /// What a piece has lowered to.
 struct Piece {
@@ -88,6 +89,7 @@ impl<'a> Reader<'a> {
             reader.registers = self.registers.for_another_reading();
         }
         (reader.most_gates, reader.most_calls_in_gate) = (MOST_GATES, MOST_CALLS_IN_GATE);
+        reader.limit_long_angles(MOST_LONG_ANGLE_BYTES);
         while cursor.start() < beginning_end {
             reader.statement(&mut cursor).ok()?;
         }
@@ -114,6 +116,8 @@ impl<'a> Reader<'a> {
         let size = |it: &Lowered| it.gates.len().max(it.written.gates as usize);
         size(&self.lowered) + size(&piece.lowered) <= MAX_GATES
             && self.calls_expanded + piece.calls_expanded <= MAX_CALLS_IN_FILE
+            && self.lowered.long_angle_bytes + piece.lowered.long_angle_bytes
+                <= self.most_long_angle_bytes
     }
 
     fn append(&mut self, mut piece: Piece) {
@@ -122,6 +126,7 @@ impl<'a> Reader<'a> {
         own.written.gates += more.written.gates;
         own.written.two_qubit += more.written.two_qubit;
         own.written.wider += more.written.wider;
+        own.long_angle_bytes += more.long_angle_bytes;
         own.has_wide_gate |= more.has_wide_gate;
         self.calls_expanded += piece.calls_expanded;
     }
