@@ -102,14 +102,6 @@ impl Angle {
         self.rest.as_ref().map_or(0, |rest| rest.heap_bytes)
     }
 
-    /// The bits of its longest denominator, leaving out those of short decimals and of `turns`.
-    /// Arithmetic and text take time that grows as their square.
-    pub fn long_denominator_bits(&self) -> usize {
-        self.rest
-            .as_ref()
-            .map_or(0, |rest| rest.radians.long_denominator_bits())
-    }
-
     /// The angle added to itself `factor` times.
     #[inline]
     pub fn times(&self, factor: i64) -> Angle {
@@ -328,7 +320,7 @@ impl AngleSum {
     }
 
     pub(crate) fn add_real(&mut self, radians: &Real) {
-        if radians.long_denominator_bits() == 0 {
+        if !radians.has_long_number() {
             self.radians.add(radians);
             return;
         }

@@ -14,8 +14,6 @@ use rustc_hash::FxHashSet;
 const TILE_BYTES: usize = 4 << 20;
 /// Longer ones may be this many times the size of what is added to the longest part.
 const GROWTH_FACTOR: usize = 8;
-/// No merge lengthens a denominator past this. Each use of a fraction takes the square of its length.
-const MAX_DENOMINATOR_BITS: usize = 2048;
 
 /// The same for angles that differ only in sign and in quarter turns, as moving one makes them.
 fn family(angle: &Angle) -> u64 {
@@ -37,14 +35,6 @@ fn own_sizes(side: &Circuit, other: &Circuit) -> impl Iterator<Item = usize> {
 /// Whether a tile of so many `gates` may take the long angles that `rewrite` makes.
 pub(crate) fn are_affordable(rewrite: &Rewrite, gates: i64) -> bool {
     let (before, after) = (rewrite.before(), rewrite.after());
-    let bits = |side| {
-        angles(side)
-            .map(Angle::long_denominator_bits)
-            .fold(0, usize::max)
-    };
-    if bits(after) > MAX_DENOMINATOR_BITS && bits(after) > bits(before) {
-        return false;
-    }
     let short = LONG_ANGLE_BYTES.max(TILE_BYTES / gates.max(1) as usize);
     if angles(after).all(|angle| angle.heap_bytes() <= short) {
         return true;

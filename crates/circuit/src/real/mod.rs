@@ -211,13 +211,10 @@ impl Real {
         Ok(sum.total())
     }
 
-    /// The bits of its longest denominator, leaving out those of short decimals.
-    pub fn long_denominator_bits(&self) -> usize {
-        let factors = self.terms.iter().map(|(_, factor)| factor);
-        let numbers = factors.chain([&self.rational]);
-        numbers
-            .map(Rational::long_denominator_bits)
-            .fold(0, usize::max)
+    /// Whether any of its numbers is more than a short decimal.
+    pub fn has_long_number(&self) -> bool {
+        let mut factors = self.terms.iter().map(|(_, factor)| factor);
+        self.rational.is_long() || factors.any(Rational::is_long)
     }
 
     /// Roughly the memory that the number takes beside its own, if it shares nothing.

@@ -229,12 +229,9 @@ impl Rational {
         }
     }
 
-    /// The bits of the denominator, or zero for a short decimal, whose arithmetic is quick.
-    pub fn long_denominator_bits(&self) -> usize {
-        match &self.0 {
-            Form::Short { .. } => 0,
-            Form::Long(big) => big.denominator().bit_len(),
-        }
+    /// Whether it is more than a short decimal, so that its arithmetic is slow.
+    pub fn is_long(&self) -> bool {
+        self.as_short().is_none()
     }
 
     pub fn approximate(&self) -> f64 {

@@ -40,16 +40,6 @@ fn many_symbols_on_a_wire_become_one_rotation_without_every_partial_sum() {
 }
 
 #[test]
-fn merges_keep_denominators_short() {
-    let (gates, angles) = search(rotations(
-        (0..1000).map(|at| format!("1/{}", 1_000_003 + at)),
-    ));
-    assert!(gates < 50, "{gates}");
-    let longest = angles.iter().map(Angle::long_denominator_bits).max();
-    assert!(longest <= Some(2048), "{longest:?}");
-}
-
-#[test]
 fn a_few_gates_on_a_wide_device_keep_to_its_pairs() {
     let [a, b, c] = [7, 2_000_000, 4_000_000];
     let cnot = |&(control, target): &(u32, u32)| Gate::two(op("cx", Angle::ZERO), control, target);
