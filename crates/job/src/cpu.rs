@@ -15,7 +15,7 @@ pub(crate) fn timed<T>(work: impl FnOnce() -> T) -> (T, f64) {
 }
 
 /// One thread's processor time, for other threads to read. Only Linux has it.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) struct ThreadClock(Option<libc::clockid_t>);
 
 impl ThreadClock {
@@ -38,15 +38,27 @@ impl ThreadClock {
     }
 }
 
-/// The clocks of a process's search threads.
+/// The clocks of a process's search threads, and the time of those that have ended.
 #[derive(Default)]
-pub(crate) struct SearchClocks(pub Mutex<Vec<ThreadClock>>);
+pub(crate) struct SearchClocks(Mutex<(Vec<ThreadClock>, f64)>);
 
 impl SearchClocks {
+    /// Counts the calling thread as one that searches, until it calls [`SearchClocks::leave`].
+    pub fn join(&self) {
+        self.0.lock().0.push(ThreadClock::of_this_thread());
+    }
+
+    pub fn leave(&self) {
+        let (own, (clocks, ended_s)) = (ThreadClock::of_this_thread(), &mut *self.0.lock());
+        clocks.retain(|clock| *clock != own);
+        *ended_s += own.seconds().unwrap_or(0.0);
+    }
+
     /// The processor time that the process has spent on all but search.
     pub fn service_seconds(&self) -> f64 {
-        let search_s: f64 = self.0.lock().iter().filter_map(|it| it.seconds()).sum();
-        seconds_of(ClockId::ProcessCPUTime) - search_s
+        let (clocks, ended_s) = &*self.0.lock();
+        let search_s: f64 = clocks.iter().filter_map(|it| it.seconds()).sum();
+        seconds_of(ClockId::ProcessCPUTime) - search_s - ended_s
     }
 }
 

@@ -5,7 +5,7 @@ mod term;
 
 use regraft_circuit::Cost;
 use regraft_diff::{DiffId, GateId, Tile};
-use regraft_node::Bytes;
+use regraft_node::{Bytes, NodeName};
 use regraft_search::Effort;
 use regraft_store::{Batch, Wire};
 use serde::{Deserialize, Serialize};
@@ -54,6 +54,8 @@ pub enum Ask {
     Echo,
     /// Answered by [`Answer::Vitals`], by any node.
     Vitals,
+    /// Answered by [`Answer::Unreached`], by any node.
+    Unreached,
 }
 
 /// A request that a [`Steward`](crate::Steward) answers. One that names a lease of an earlier
@@ -204,6 +206,8 @@ pub enum Answer {
     Ballast(Bytes),
     /// The share of a core that the node has just spent on all but search.
     Vitals(f32),
+    /// The nodes that this one has tried to reach, and cannot.
+    Unreached(Vec<NodeName>),
     /// The latest term that the replica knows of.
     Elsewhere(Term),
 }

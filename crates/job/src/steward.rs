@@ -39,7 +39,6 @@ use crate::pace::turn_ms;
 use crate::protocol::{
     Experience, FeedCursor, FeedPage, Grant, LeaseAsk, LeaseName, Offer, Progress, Quote, Tally,
 };
-use crate::report::GainCounts;
 
 /// An extractor that nobody has needed for this long gives its memory back.
 const IDLE_MS: u64 = 60_000;
@@ -95,8 +94,10 @@ pub struct Steward {
     is_searched: bool,
     /// The reports that no tally has yet.
     reports: Vec<Progress>,
-    /// What the extractors before the present one have counted.
-    earlier_gain: GainCounts,
+    /// The gain of the diffs that have been read.
+    saved_gain: i64,
+    /// The gain that the extractors before the present one have evicted.
+    earlier_undone: i64,
 }
 
 impl Steward {
@@ -127,6 +128,10 @@ impl Steward {
     pub fn absorb(&mut self, news: News, now_ms: u64) {
         if let Some(start) = news.start {
             self.rest();
+            // Every saved diff is in the start's graph or comes with it, unless none is new.
+            if !start.is_weighed {
+                self.saved_gain = start.gain();
+            }
             self.extraction = Some(Extraction::new(start, self.name.wrapping_add(self.granted)));
             self.handover = Handover::new(now_ms + self.grace_ms);
             self.leases.grace_ms = self.grace_ms;
@@ -139,7 +144,9 @@ impl Steward {
             self.feed.count(&placed.rewrite);
             self.arrivals.note(placed.id, now_ms);
         }
+        let offered = extractor.stats().gain_offered;
         extractor.offer_all(news.diffs);
+        self.saved_gain += (extractor.stats().gain_offered - offered).two_qubit;
         self.is_searched |= news.read > 0;
         self.read_diffs = news.read;
         self.last_needed_ms = now_ms;
@@ -214,7 +221,7 @@ impl Steward {
             (self.review, self.review_due_ms) = (Some(review), Some(now_ms));
         } else if extraction.conclude_review(review.extractor) {
             // Its counts are of all the diffs.
-            self.earlier_gain = GainCounts::default();
+            self.earlier_undone = 0;
         }
         Ok(())
     }
@@ -277,7 +284,7 @@ impl Steward {
     /// Drops the extractor, and with it every lease. Their holders will have to claim them.
     pub fn rest(&mut self) {
         self.name = self.name.wrapping_add(u64::from(!self.leases.is_empty()));
-        self.earlier_gain = self.gain();
+        self.earlier_undone = self.undone_gain();
         (self.extraction, self.review, self.review_due_ms) = (None, None, None);
         (self.arrivals, self.leases) = Default::default();
         self.feed.clear();
@@ -439,7 +446,7 @@ impl Steward {
     /// Logs the figures that explain a slow or wasteful search.
     pub fn log_course(&self, now_ms: u64) {
         if let Some((quote, extraction)) = self.quote(now_ms).zip(self.extraction.as_ref()) {
-            let (stats, gain) = (extraction.extractor.stats(), self.gain());
+            let stats = extraction.extractor.stats();
             tracing::debug!(
                 two_qubit = quote.cost.two_qubit,
                 gates = quote.cost.gates,
@@ -452,9 +459,9 @@ impl Steward {
                 shared = stats.shared_tiles,
                 diffs = stats.offered,
                 spent_s = self.payoff.as_ref().map_or(0.0, Payoff::spent_s) as u64,
-                saved = gain.saved,
-                redone = gain.redone,
-                undone = gain.undone,
+                saved = self.saved_gain,
+                redone = (stats.gain_redone + stats.gain_refused).two_qubit,
+                undone = self.undone_gain(),
                 "course"
             );
         }
@@ -465,7 +472,8 @@ impl Steward {
         for report in self.reports.drain(..) {
             tally.count(&report);
         }
-        tally.gain = self.gain();
+        tally.saved = tally.saved.max((self.read_diffs, self.saved_gain));
+        tally.undone = self.undone_gain();
         let payoff = self.payoff.as_ref().filter(|_| self.is_searched);
         tally.experience = payoff.map(|payoff| Experience {
             effort: self.effort.clone(),
@@ -473,12 +481,9 @@ impl Steward {
         });
     }
 
-    /// Where the gain of the saved diffs has gone.
-    fn gain(&self) -> GainCounts {
-        let mut gain = self.earlier_gain;
-        if let Some(extraction) = &self.extraction {
-            gain += extraction.gain();
-        }
-        gain
+    /// The gain that this steward has chosen and then evicted.
+    fn undone_gain(&self) -> i64 {
+        let stats = self.extraction.as_ref().map(|it| it.extractor.stats());
+        self.earlier_undone + stats.unwrap_or_default().gain_undone.two_qubit
     }
 }

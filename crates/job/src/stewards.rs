@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use parking_lot::Mutex;
-use regraft_node::{Client, GroupHandle, Reading};
+use regraft_node::{Client, GroupHandle, GroupSpec, NodeName, Reading};
 use regraft_store::{GroupId, Wire};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
@@ -111,10 +111,21 @@ impl Stewards {
         let answer = match (ask, mailbox) {
             (Ok(Ask::Echo), _) => Answer::ballast(),
             (Ok(Ask::Vitals), _) => Answer::Vitals(self.service_share().await),
+            (Ok(Ask::Unreached), _) => Answer::Unreached(self.unreached()),
             (Ok(ask), Some(mailbox)) => return mailbox.answer(ask).await,
             _ => Answer::Elsewhere(Term::default()),
         };
         answer.to_bytes()
+    }
+
+    fn unreached(&self) -> Vec<NodeName> {
+        let client = &self.resources.client;
+        let cluster = client.cluster();
+        let members = cluster.iter().flat_map(|cluster| cluster.members());
+        client.absent(&GroupSpec {
+            id: GroupId::CATALOGUE,
+            replicas: members.map(|member| member.name.clone()).collect(),
+        })
     }
 
     async fn service_share(&self) -> f32 {
@@ -148,7 +159,7 @@ impl Mailbox {
                 }
                 elsewhere()
             }
-            Ask::Echo | Ask::Vitals => elsewhere(),
+            Ask::Echo | Ask::Vitals | Ask::Unreached => elsewhere(),
         };
         answer.to_bytes()
     }

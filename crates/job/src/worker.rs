@@ -5,10 +5,13 @@ mod choice;
 mod circuit;
 pub(crate) mod cycle;
 mod holding;
+mod orphans;
 mod outbox;
 mod pool;
+mod relief;
 mod run;
 mod scheduler;
+mod season;
 mod shortlist;
 mod starts;
 mod thread;
@@ -32,10 +35,7 @@ pub(crate) fn start(
 ) -> anyhow::Result<Arc<WorkerPool>> {
     let pool = WorkerPool::new(host, stewards, threads);
     for number in 0..threads {
-        let (pool, name) = (pool.clone(), format!("{}/{number}", host.name()));
-        std::thread::Builder::new()
-            .name("search".into())
-            .spawn(move || thread::work(&pool, &name))
+        thread::spawn(&pool, format!("{}/{number}", host.name()), None)
             .with_context(|| format!("cannot start {threads} search threads"))?;
     }
     Ok(pool)

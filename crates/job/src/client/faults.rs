@@ -4,30 +4,37 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use regraft_node::{Client, Error, GroupSpec, Member, NodeName, NodeStatus};
-use regraft_store::quorum;
+use parking_lot::Mutex;
+use regraft_node::{Client, Error, GroupSpec, Member, NodeName};
+use regraft_store::{GroupId, quorum};
 use tokio::sync::OnceCell;
 
-use crate::protocol::{Tally, WORKERS_READING};
+use crate::link::ask_node;
+use crate::protocol::{Answer, Ask, Tally, WORKERS_READING};
 
 const THREAD_PROBE_GAP: Duration = Duration::from_millis(250);
 
-type Statuses = Vec<(NodeName, Result<NodeStatus, Error>)>;
+/// What the client has found of one node.
+struct Witness {
+    name: NodeName,
+    /// Why the client cannot reach it, if it cannot. One that is only slow has no such error.
+    absence: Option<Error>,
+    may_search: bool,
+    /// The nodes that it cannot reach itself.
+    unreached: Vec<NodeName>,
+}
 
-/// Asks the nodes what is wrong, at most twice for a whole job.
+/// All nodes at one moment.
+struct Survey(Vec<Witness>);
+
+/// Asks the nodes what is wrong, a few times for a whole job.
 #[derive(Default)]
 pub(super) struct Inquest {
     /// From the middle of the job, since its end may leave no time for answers.
-    early: OnceCell<Statuses>,
-    late: OnceCell<Statuses>,
+    early: Mutex<Vec<Survey>>,
+    late: OnceCell<Survey>,
     /// The first refusal of a thread. There may be room again by the end of the job.
     refusal: OnceLock<String>,
-}
-
-async fn survey(client: &Client) -> Statuses {
-    let members = client.cluster().map(|cluster| cluster.members().to_vec());
-    let ask = async |member: Member| (member.name.clone(), client.status(&member.name).await);
-    join_all(members.into_iter().flatten().map(ask)).await
 }
 
 impl Inquest {
@@ -49,18 +56,19 @@ impl Inquest {
         }
     }
 
-    /// Asks while there is time. Call it for a job that has shown no gain.
+    /// Asks while there is time. Call it while some circuit has had no search.
     pub async fn prepare(&self, client: &Client) {
-        self.early.get_or_init(|| survey(client)).await;
+        let survey = Survey::take(client).await;
+        self.early.lock().push(survey);
     }
 
-    /// Why nobody searched a circuit. `group` is `None` if it was never saved, and `symptom` is the
+    /// Why nobody searched a circuit. It has no `groups` if it was never saved, and `symptom` is the
     /// last error that the client met on its behalf.
     pub async fn cause(
         &self,
         client: &Client,
         patience: Duration,
-        (group, tallies): (Option<&GroupSpec>, &[Tally]),
+        (groups, tallies): (&[GroupSpec], &[Tally]),
         symptom: Option<String>,
     ) -> Option<String> {
         if let Some(fault) = tallies.iter().find_map(|tally| tally.fault.clone()) {
@@ -72,43 +80,138 @@ impl Inquest {
         let Some(cluster) = client.cluster() else {
             return symptom;
         };
-        let survey = async || {
-            let mut late = survey(&client.with_patience(patience)).await;
-            for (late, early) in late.iter_mut().zip(self.early.get().into_iter().flatten()) {
-                if late.0 == early.0 && matches!(late.1, Err(Error::TimedOut)) {
-                    late.1 = early.1.clone();
-                }
-            }
-            late
-        };
-        let statuses = self.late.get_or_init(survey).await;
-        let groups = group.map(|group| &group.replicas[..]).into_iter();
-        let mut groups = groups.chain([cluster.catalogue_replicas()]);
-        (groups.find_map(|replicas| lost_majority(replicas, statuses)))
-            .or_else(|| no_workers(statuses))
-            .or(symptom)
+        let hasty = client.with_patience(patience);
+        let late = self.late.get_or_init(|| Survey::take(&hasty)).await;
+        let groups = Vec::from_iter(groups.iter().map(|group| &group.replicas[..]));
+        let early = self.early.lock();
+        let mut surveys = [late].into_iter().chain(early.iter().rev());
+        (surveys.find_map(|survey| survey.fault(&groups, cluster.catalogue_replicas()))).or(symptom)
     }
 }
 
-fn lost_majority(
-    replicas: &[NodeName],
-    statuses: &[(NodeName, Result<NodeStatus, Error>)],
-) -> Option<String> {
-    let ours = statuses.iter().filter(|(node, _)| replicas.contains(node));
-    let causes: Vec<String> = ours
-        .filter_map(|(_, status)| status.as_ref().err())
-        .filter(|error| matches!(error, Error::Unreachable { .. }))
-        .map(Error::to_string)
-        .collect();
-    (replicas.len() - causes.len() < quorum(replicas.len())).then(|| causes.join("; "))
+impl Witness {
+    async fn hear(client: &Client, member: &Member) -> Self {
+        let name = &member.name;
+        let (status, unreached) = tokio::join!(
+            client.status(name),
+            ask_node(client, name, GroupId::CATALOGUE, &Ask::Unreached)
+        );
+        Self {
+            name: name.clone(),
+            may_search: match &status {
+                Ok(status) => (status.readings.iter())
+                    .any(|reading| reading.name == WORKERS_READING && reading.value > 0.0),
+                Err(error) => *error == Error::TimedOut && member.search,
+            },
+            absence: (status.err()).filter(|error| matches!(error, Error::Unreachable { .. })),
+            unreached: match unreached {
+                Ok(Answer::Unreached(nodes)) => nodes,
+                _ => Vec::new(),
+            },
+        }
+    }
 }
 
-fn no_workers(statuses: &[(NodeName, Result<NodeStatus, Error>)]) -> Option<String> {
-    let may_search = |status: &Result<NodeStatus, Error>| match status {
-        Ok(status) => (status.readings.iter())
-            .any(|reading| reading.name == WORKERS_READING && reading.value > 0.0),
-        Err(error) => *error == Error::TimedOut,
-    };
-    let has_none = !statuses.iter().any(|(_, status)| may_search(status));
-    has_none.then(|| "no node that answers has a search thread".into())
+fn is_majority_lost(replicas: &[NodeName], lost: usize) -> bool {
+    replicas.len() - lost < quorum(replicas.len())
+}
+
+impl Survey {
+    async fn take(client: &Client) -> Self {
+        let cluster = client.cluster();
+        let members = cluster.iter().flat_map(|cluster| cluster.members());
+        Self(join_all(members.map(|member| Witness::hear(client, member))).await)
+    }
+
+    /// What keeps workers from a circuit whose groups have these replicas.
+    fn fault(&self, groups: &[&[NodeName]], catalogue: &[NodeName]) -> Option<String> {
+        let mut all = groups.iter().copied().chain([catalogue]);
+        if let Some(causes) = all.find_map(|replicas| self.lost_majority(replicas)) {
+            return Some(causes);
+        }
+        let searchers = || self.0.iter().filter(|node| node.may_search);
+        let Some(first) = searchers().next() else {
+            return Some("no node that answers has a search thread".into());
+        };
+        let barrier = |node| self.barrier(node, groups, catalogue);
+        let unreached = barrier(first).filter(|_| searchers().all(|it| barrier(it).is_some()))?;
+        Some(format!(
+            "every node that searches is cut off from the store: {} cannot reach {}",
+            first.name,
+            unreached.join(", ")
+        ))
+    }
+
+    fn absence(&self, node: &NodeName) -> Option<&Error> {
+        self.0.iter().find(|it| it.name == *node)?.absence.as_ref()
+    }
+
+    fn lost_majority(&self, replicas: &[NodeName]) -> Option<String> {
+        let absences = replicas.iter().filter_map(|node| self.absence(node));
+        let causes = Vec::from_iter(absences.map(Error::to_string));
+        is_majority_lost(replicas, causes.len()).then(|| causes.join("; "))
+    }
+
+    /// The replicas that `node` cannot reach, if it needs them: most of a group's or the catalogue's,
+    /// or a first steward that is running, and so stays in office.
+    fn barrier<'a>(
+        &self,
+        node: &Witness,
+        groups: &[&'a [NodeName]],
+        catalogue: &'a [NodeName],
+    ) -> Option<Vec<&'a str>> {
+        let is_unreached = |replica: &&NodeName| node.unreached.contains(replica);
+        let unreached = |replicas: &'a [NodeName], needed: Option<&NodeName>| {
+            let names = Vec::from_iter(replicas.iter().filter(is_unreached).map(NodeName::as_str));
+            (is_majority_lost(replicas, names.len()) || needed.filter(is_unreached).is_some())
+                .then_some(names)
+        };
+        let mut barriers = groups.iter().map(|&replicas| {
+            let steward = replicas.iter().find(|it| self.absence(it).is_none());
+            unreached(replicas, steward)
+        });
+        (barriers.find_map(|barrier| barrier)).or_else(|| unreached(catalogue, None))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The fault that is found for a group on nodes 0 to 4, with the catalogue on 5 to 7. Nodes 8 and
+    /// 9 search, and have these `unreached`.
+    fn fault(dead: &[usize], unreached: [&[usize]; 2]) -> Option<String> {
+        let hosts = String::from_iter((0..10).map(|node| format!("h{node} name=n{node}\n")));
+        let members = regraft_node::parse_hosts(&hosts).unwrap();
+        let names = Vec::from_iter(members.into_iter().map(|member| member.name));
+        let witness = |node: usize| Witness {
+            name: names[node].clone(),
+            absence: dead.contains(&node).then(|| Error::Unreachable {
+                node: names[node].clone(),
+                cause: "it does not answer".into(),
+            }),
+            may_search: node >= 8 && !dead.contains(&node),
+            unreached: (node
+                .checked_sub(8)
+                .map_or(&[][..], |at| unreached[at])
+                .iter())
+            .map(|&other| names[other].clone())
+            .collect(),
+        };
+        Survey((0..10).map(witness).collect()).fault(&[&names[..5]], &names[5..8])
+    }
+
+    #[test]
+    fn workers_that_are_all_cut_off_are_a_fault_and_a_dead_minority_is_none() {
+        let ends = |fault: Option<String>, end| fault.is_some_and(|it| it.ends_with(end));
+        let (group, catalogue) = (&[2, 3, 4], &[5, 7]);
+        assert!(ends(fault(&[], [group, catalogue]), "reach n2, n3, n4"));
+        assert!(ends(
+            fault(&[8], [&[], catalogue]),
+            "n9 cannot reach n5, n7"
+        ));
+        assert!(ends(fault(&[], [&[0], &[0]]), "n8 cannot reach n0"));
+        assert_eq!(fault(&[], [group, &[4]]), None);
+        assert_eq!(fault(&[0, 5], [&[0, 5], &[0, 5]]), None);
+    }
 }

@@ -75,9 +75,11 @@ impl Account {
         diffs.saved += stats.saved;
         diffs.merged += stats.merged;
         let is_chosen = |id| matches!(follower.ledger().find(id), Ok(Some(diff)) if follower.chosen().contains(diff));
-        let mut gain = GainCounts::default();
+        let best = (follower.root_cost() - follower.cost()).two_qubit;
+        let picked = |pick: Rank| (follower.root_cost() - pick.cost).two_qubit;
+        let chosen = pick.map_or(best, |pick| pick.map_or(0, picked));
+        self.gain += Tally::gain(&tallies, chosen, (best - chosen).max(0));
         for tally in tallies {
-            gain += tally.gain;
             for (name, work) in tally.workers {
                 self.stages.add(&work.stages);
                 diffs.folded += work.folded;
@@ -92,12 +94,6 @@ impl Account {
                 });
             }
         }
-        if let Some(pick) = pick {
-            // What was saved after the pick is lost to the next round.
-            let picked = pick.map_or(0, |pick| (follower.root_cost() - pick.cost).two_qubit);
-            gain.undone += (gain.saved - gain.redone - gain.undone - picked).max(0);
-        }
-        self.gain += gain;
         if desk.keeps_steps {
             self.earnings
                 .add(Earnings::of(&follower, desk.waiting_bytes)?);

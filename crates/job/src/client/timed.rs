@@ -321,7 +321,9 @@ impl Job {
         if stopped == StopReason::Deadline && standing.interrupted.load(Relaxed) {
             stopped = StopReason::Interrupted;
         }
-        let spec = subject.whole().spec.get().cloned();
+        let line = subject.line();
+        let groups = Vec::from_iter(line.regions.iter().filter_map(|it| it.spec.get().cloned()));
+        drop(line);
         let (mut finished, tallies) = self.write(subject, ticket, stopped, freshness).await?;
         let report = &mut finished.report;
         is_searched |= tallies.iter().any(|tally| tally.experience.is_some());
@@ -331,7 +333,7 @@ impl Job {
             StopReason::Interrupted => standing.fault.get().cloned(),
             StopReason::Deadline if !is_searched => {
                 let symptom = symptom.or_else(|| self.unannounced.lock().clone());
-                let (inquest, circuit) = (&self.inquest, (spec.as_ref(), &tallies[..]));
+                let (inquest, circuit) = (&self.inquest, (&groups[..], &tallies[..]));
                 (inquest.cause(&self.client, self.spare_time(), circuit, symptom)).await
             }
             _ => None,
@@ -526,9 +528,12 @@ impl Job {
 
     async fn prepare_inquest(self: Arc<Self>, time: Duration) {
         let survey = async {
-            sleep(time / 3).await;
-            if self.session.standing.removed.load(Relaxed) == 0 {
-                self.inquest.prepare(&self.client).await;
+            let is_waiting = |rank| !self.closing.ticket(rank).is_searched.load(Relaxed);
+            for thirds in [1, 2] {
+                sleep((time * thirds / 3).saturating_sub(self.session.standing.elapsed())).await;
+                if (0..self.part.job_circuits as usize).any(is_waiting) {
+                    self.inquest.prepare(&self.client).await;
+                }
             }
         };
         tokio::join!(survey, self.inquest.watch_threads());

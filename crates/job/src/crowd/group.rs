@@ -120,6 +120,12 @@ impl Group {
         while let Some(news) = steward.reading(true).news(&mut self.replica).unwrap() {
             steward.absorb(news, 0);
         }
+        let mut tally = Tally::default();
+        steward.count(&mut tally);
+        assert_eq!(
+            tally.saved.1, self.saved_gain,
+            "it counts its forerunners' diffs"
+        );
         let kept = self.input_cost - steward.quote(0).unwrap().cost.two_qubit;
         GainCounts {
             saved: self.saved_gain,

@@ -138,8 +138,10 @@ impl Experience {
 pub struct Tally {
     /// The work of each worker.
     pub workers: BTreeMap<String, Work>,
-    /// Where the gain of the saved diffs went.
-    pub gain: GainCounts,
+    /// How many saved diffs it has read, and their two-qubit gain. Earlier stewards' are among them.
+    pub saved: (u32, i64),
+    /// The gain that it has itself chosen and then evicted.
+    pub undone: i64,
     /// What the search has learnt, once there is some: see [`Quote::is_searched`].
     pub experience: Option<Experience>,
     /// The last failure of the steward, or of a worker on its circuit.
@@ -147,6 +149,21 @@ pub struct Tally {
 }
 
 impl Tally {
+    /// Where a group's gain went, by the `tallies` of its stewards, if the result holds so much
+    /// `chosen` gain and a round has left so much `behind`.
+    pub fn gain(tallies: &[Self], chosen: i64, behind: i64) -> GainCounts {
+        let latest = tallies.iter().map(|tally| tally.saved).max();
+        let saved = latest.map_or(0, |(_, gain)| gain).max(chosen + behind);
+        // A diff can raise the cost, and one can be evicted under several stewards.
+        let evicted = tallies.iter().map(|tally| tally.undone).sum::<i64>();
+        let undone = (evicted.max(0) + behind).min(saved - chosen);
+        GainCounts {
+            saved,
+            redone: saved - chosen - undone,
+            undone,
+        }
+    }
+
     /// Adds a worker's report.
     pub fn count(&mut self, progress: &Progress) {
         let first = || Work {
@@ -155,5 +172,30 @@ impl Tally {
         };
         let work = self.workers.entry(progress.worker.clone());
         work.or_insert_with(first).add(&progress.work);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn gain_is_counted_once_and_no_part_of_it_is_negative() {
+        let gain = |tallies: &[((u32, i64), i64)], chosen, behind| {
+            let tallies = Vec::from_iter(tallies.iter().map(|&(saved, undone)| Tally {
+                saved,
+                undone,
+                ..Tally::default()
+            }));
+            let gain = Tally::gain(&tallies, chosen, behind);
+            [gain.saved, gain.redone, gain.undone]
+        };
+        let two_stewards = [((30, 100), 2), ((10, 60), 5)];
+        assert_eq!(gain(&two_stewards, 80, 0), [100, 13, 7]);
+        assert_eq!(gain(&two_stewards, 70, 10), [100, 13, 17]);
+        assert_eq!(gain(&two_stewards, 97, 0), [100, 0, 3]);
+        // The diffs that were left out raise the cost.
+        assert_eq!(gain(&[((30, 78), -1)], 80, 0), [80, 0, 0]);
+        assert_eq!(gain(&[], 80, 0), [80, 0, 0]);
     }
 }

@@ -9,7 +9,6 @@ use regraft_store::{Origin, better};
 use super::news::Start;
 use super::terms::Wants;
 use crate::pace::has_time_for_whole_pass;
-use crate::report::GainCounts;
 
 const MIN_SELECTION_GAP_MS: u64 = 20;
 /// A replica may have to search the whole graph for cycles before it accepts a selection, so large
@@ -102,15 +101,6 @@ impl Extraction {
 
     pub fn next_selection_ms(&self) -> Option<u64> {
         (!self.saving && self.extractor.cost() < self.proposed).then_some(self.next_selection_ms)
-    }
-
-    pub fn gain(&self) -> GainCounts {
-        let stats = self.extractor.stats();
-        GainCounts {
-            saved: stats.gain_offered.two_qubit,
-            redone: stats.gain_redone.two_qubit + stats.gain_refused.two_qubit,
-            undone: stats.gain_undone.two_qubit,
-        }
     }
 
     pub fn propose(&mut self, now_ms: u64) -> Option<Selection> {

@@ -52,6 +52,9 @@ pub(super) struct Lease {
     /// Until when its worker's latest batch may have waited for admission.
     shipped_ms: u64,
     stage: Stage,
+    /// Whether its worker has reported any search, and whether the extractor has had the diffs of that.
+    has_reported: bool,
+    has_delivered: bool,
     /// Whether its worker may look for wins with long proofs.
     is_lavish: bool,
     /// The last diff that was reported, until the extractor has it or the time given has passed.
@@ -185,7 +188,12 @@ impl Leases {
         let Some((lease, cost)) = self.held(ask) else {
             // The others' next tiles will leave it room.
             let is_exclusive = terms.is_opening || terms.is_routing;
-            let must_wait = awaits_parts || (lacks_room(1) && (is_exclusive || keeps_apart()));
+            // Rivals on a small circuit would repeat its first pass, while others have had none.
+            let is_first_pass =
+                |it: &Lease| it.terms.is_whole && it.terms.is_fresh && !it.has_delivered;
+            let must_wait = awaits_parts
+                || self.open.values().any(is_first_pass)
+                || (lacks_room(1) && (is_exclusive || keeps_apart()));
             return if must_wait {
                 self.defer(ask, terms)
             } else {
@@ -325,6 +333,8 @@ impl Leases {
             lapses_ms: 0,
             shipped_ms: now_ms,
             stage: Stage::Held,
+            has_reported: false,
+            has_delivered: false,
             is_lavish: false,
             awaited: None,
         };
@@ -373,6 +383,7 @@ impl Leases {
     pub fn report(&mut self, progress: &Progress, now_ms: u64) -> Option<&Lease> {
         let lease = self.open.get_mut(&progress.lease)?;
         lease.hear(self.crowd, now_ms);
+        lease.has_reported = true;
         lease.owed_ms = (lease.owed_ms).saturating_sub((progress.work.search_s * 1e3) as u64);
         if let Some(last) = progress.last_diff {
             (lease.awaited, lease.shipped_ms) = (Some((last, now_ms + HANDOVER_MS)), now_ms);
@@ -391,6 +402,7 @@ impl Leases {
         let is_over = |_: &LeaseName, lease: &mut Lease| {
             let is_in = |diff| arrivals.contains(diff) || extractor.knows(diff);
             (lease.awaited).take_if(|&mut (diff, until_ms)| until_ms < now_ms || is_in(diff));
+            lease.has_delivered |= lease.has_reported && lease.is_all_in();
             match lease.awaited {
                 Some(_) => {
                     may_revoke && lease.terms.is_fresh && lease.shipped_ms + SHIPPING_MS < late_ms

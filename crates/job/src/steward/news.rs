@@ -64,6 +64,16 @@ pub(super) struct Start {
     pub origin: Origin,
     /// The best selection and its graph, or `None` for the bare root.
     pub best: Option<(Rank, Snapshot)>,
+    /// Whether the steward has weighed every saved diff before, so that none comes with it.
+    pub is_weighed: bool,
+}
+
+impl Start {
+    /// The two-qubit gates that the best selection removes.
+    pub fn gain(&self) -> i64 {
+        let root = || self.origin.library.gate_set().cost_of(&self.origin.circuit);
+        (self.best.as_ref()).map_or(0, |(best, _)| (root() - best.cost).two_qubit)
+    }
 }
 
 /// What one short look at a replica finds.
@@ -77,6 +87,7 @@ struct Restart {
     origin: Origin,
     best: Option<(Rank, Sketch)>,
     unchosen: Vec<u32>,
+    is_weighed: bool,
     saved: u32,
 }
 
@@ -94,6 +105,7 @@ impl Restart {
             start: Some(Start {
                 origin: self.origin,
                 best: self.best.map(|(rank, sketch)| (rank, sketch.finish())),
+                is_weighed: self.is_weighed,
             }),
             diffs,
             read: self.saved,
@@ -145,6 +157,7 @@ impl Reading {
                     true => Vec::new(),
                     false => replica.unchosen(MAX_UNCHOSEN_DIFFS)?,
                 },
+                is_weighed,
                 saved,
             }));
         }

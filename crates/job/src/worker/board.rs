@@ -56,7 +56,7 @@ impl Posting {
             let circuit = circuits.entry(entry.spec.id).or_insert_with(|| {
                 CircuitHandle::new(client, job.clone(), (&part, entry), experience.clone()).into()
             });
-            circuit.until_ms.fetch_max(end_ms, Relaxed);
+            circuit.season.lock().extend(end_ms);
         }
     }
 
@@ -71,13 +71,16 @@ impl Posting {
             let ended = ended.into_iter().flat_map(|round| round.regions());
             let over = rounds.superseded().chain(ended.map(|(spec, _)| spec.id));
             for circuit in over.filter_map(|group| circuits.get(&group)) {
-                circuit.until_ms.fetch_min(self.clock.now_ms(), Relaxed);
+                circuit.end();
             }
             current.extend(going.cloned());
         }
         for round in current {
             let experience = Experience::from_bytes(&round.experience).ok();
             self.open(client, round.part.clone(), experience, circuits);
+            for region in (round.regions()).filter_map(|(spec, _)| circuits.get(&spec.id)) {
+                (region.season.lock()).expect_round(round.plan.pause_ms, round.plan.end_ms());
+            }
         }
     }
 }
@@ -125,7 +128,7 @@ impl Board {
         }
         // One that only the node's own clock has closed may open again.
         let is_closed = |job: &str| self.jobs.get(job).is_none_or(|it| it.is_closed);
-        (self.circuits).retain(|_, it| !it.time_left().is_zero() && !is_closed(&it.job.id));
+        (self.circuits).retain(|_, it| !it.life_left().is_zero() && !is_closed(&it.job.id));
     }
 
     /// Whether `catalogue` says more of some job. Most of its entries only list a group.
@@ -179,7 +182,7 @@ impl Board {
                 Announcement::Closed => posting.is_closed = true,
                 Announcement::Ended(groups) => {
                     for circuit in groups.iter().filter_map(|id| self.circuits.get(id)) {
-                        circuit.until_ms.fetch_min(posting.clock.now_ms(), Relaxed);
+                        circuit.end();
                     }
                     posting.ended.extend(groups);
                 }

@@ -13,8 +13,10 @@ use regraft_node::{Client, GroupSpec};
 use regraft_search::Memory;
 use regraft_store::Record;
 use tokio::sync::OnceCell;
+use tokio::task::AbortHandle;
 
 use super::choice::Prospect;
+use super::season::Season;
 use crate::announcement::{Entry, Part};
 use crate::clock::{JobClock, is_client_gone};
 use crate::link::StewardLink;
@@ -89,12 +91,13 @@ pub(super) struct CircuitHandle {
     weight: f64,
     /// What search has learnt about its gates in another group.
     pub experience: Option<Experience>,
-    /// When its search ends, in the job's time.
-    pub until_ms: AtomicU64,
+    pub season: Mutex<Season>,
     pub setting: OnceCell<Setting>,
     /// When this process heard of it, and when it last asked whether it has had a lease.
     pub opened: Instant,
     pub asked_after: Mutex<Option<Instant>>,
+    /// Whether that question awaits its answer.
+    pub is_asked_after: AtomicBool,
     is_touched: AtomicBool,
     state: Mutex<State>,
 }
@@ -111,6 +114,8 @@ struct State {
     full_until: Option<Instant>,
     /// No steward answered, so nobody asks until then.
     silent_until: Option<Instant>,
+    /// Its setting is slow to come, so nobody asks until this task has ended.
+    fetching: Option<AbortHandle>,
     /// The worker of each harvest that is not saved yet.
     unsaved: Vec<u64>,
     feed: FeedCursor,
@@ -148,10 +153,11 @@ impl CircuitHandle {
                 },
             entry,
             experience,
-            until_ms: AtomicU64::new(part.end_ms()),
+            season: Mutex::default(),
             setting: OnceCell::new(),
             opened: Instant::now(),
             asked_after: Mutex::default(),
+            is_asked_after: AtomicBool::new(false),
             is_touched: AtomicBool::new(false),
             state: Mutex::default(),
         }
@@ -172,12 +178,25 @@ impl CircuitHandle {
             && Arc::ptr_eq(&self.job, &other.job)
     }
 
+    /// How long it stays open for leases.
     pub fn time_left(&self) -> Duration {
-        Duration::from_millis(
-            self.until_ms
-                .load(Relaxed)
-                .saturating_sub(self.job.clock.now_ms()),
-        )
+        Duration::from_millis(self.season.lock().open_ms(self.job.clock.now_ms()))
+    }
+
+    /// How long it may still be searched, if no next round comes.
+    pub fn life_left(&self) -> Duration {
+        let last_ms = self.season.lock().last_ms();
+        Duration::from_millis(last_ms.saturating_sub(self.job.clock.now_ms()))
+    }
+
+    /// Whether it is open, or waits for a next round.
+    pub fn is_live(&self) -> bool {
+        !self.job.closed.load(Relaxed) && !self.life_left().is_zero()
+    }
+
+    /// Ends its search now.
+    pub fn end(&self) {
+        self.season.lock().end(self.job.clock.now_ms());
     }
 
     pub fn is_open(&self) -> bool {
@@ -186,10 +205,7 @@ impl CircuitHandle {
 
     /// Whether it is too late for a diff to reach any result.
     pub fn is_over(&self, grace: Duration) -> bool {
-        let last_ms = self
-            .until_ms
-            .load(Relaxed)
-            .saturating_add(grace.as_millis() as u64);
+        let last_ms = (self.season.lock().last_ms()).saturating_add(grace.as_millis() as u64);
         self.job.clock.now_ms() > last_ms || self.job.closed.load(Relaxed)
     }
 
@@ -234,6 +250,7 @@ impl CircuitHandle {
             .count();
         let is_barred = quote.flatten().is_some_and(|quote| quote.exhausted)
             || state.silent_until > Some(now)
+            || state.fetching.as_ref().is_some_and(|it| !it.is_finished())
             || unsaved >= MAX_UNSAVED;
         let rate =
             quote.map(|quote| quote.map_or_else(|| untouched_rate(self.entry.cost), |it| it.rate));
@@ -254,6 +271,16 @@ impl CircuitHandle {
     /// Notes that a worker is asking for a tile. [`CircuitHandle::note_outcome`] must follow.
     pub fn note_arrival(&self) {
         self.state.lock().arriving += 1;
+    }
+
+    /// Whether one of this process's workers is asking for a tile.
+    pub fn has_arrivals(&self) -> bool {
+        self.state.lock().arriving > 0
+    }
+
+    /// Keeps workers away until `fetching` has ended.
+    pub fn await_setting(&self, fetching: AbortHandle) {
+        self.state.lock().fetching = Some(fetching);
     }
 
     /// Takes what the worker got, if any steward answered.

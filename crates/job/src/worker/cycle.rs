@@ -22,6 +22,8 @@ const PAYING_PART: i64 = 100;
 pub(crate) struct Facts {
     /// Whether its circuit may still be searched.
     pub is_open: bool,
+    /// If not, whether that is only for a round that has yet to come.
+    pub awaits_round: bool,
     pub is_exhausted: bool,
     pub has_had_first_pass: bool,
     /// Whether a tile that nobody has searched would gain faster.
@@ -175,9 +177,16 @@ impl Cycle {
     fn choose(&mut self, facts: Facts, now_ms: u64) -> Step {
         // Wins that wait in the tile are folded together, which leaves a busy store less to do.
         let may_publish = self.has_news && facts.is_clear && self.is_leased();
+        let is_over = !facts.is_open && !facts.awaits_round;
         loop {
             self.phase = match (self.phase, self.terms) {
-                (Phase::Asking { .. }, Some(_)) if !facts.is_open => return Step::Release,
+                (Phase::Asking { .. }, Some(_)) if !facts.is_open => {
+                    self.phase = Phase::Asking {
+                        from_ms: now_ms + STANDBY_PATIENCE_MS,
+                        has_searched: false,
+                    };
+                    return Step::Release;
+                }
                 (Phase::Asking { from_ms, .. }, _) if now_ms < from_ms => {
                     return Step::Wait(from_ms - now_ms);
                 }
@@ -187,7 +196,7 @@ impl Cycle {
                     },
                     _,
                 ) if may_publish => return Step::Publish,
-                (Phase::Asking { .. }, _) if facts.is_exhausted || !facts.is_open => {
+                (Phase::Asking { .. }, _) if facts.is_exhausted || is_over => {
                     return Step::Wait(PATIENCE_MS);
                 }
                 (Phase::Asking { from_ms, .. }, _) => {
@@ -261,5 +270,28 @@ impl Cycle {
         self.opening =
             (self.opening.filter(|then| has_raced || pays(then))).and(Some(facts.two_qubit));
         self.opening.is_some() || facts.is_engaged
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_worker_whose_next_round_does_not_come_searches_on_and_publishes_nothing() {
+        for (awaits_round, last) in [
+            (true, Step::Search(OVERTIME_MS)),
+            (false, Step::Wait(PATIENCE_MS)),
+        ] {
+            let facts = Facts {
+                awaits_round,
+                is_clear: true,
+                ..Facts::default()
+            };
+            let mut cycle = Cycle::new(Some(LeaseTerms::default()), 0);
+            let steps = [0, 0, 0, 2_500, 4_500].map(|now_ms| cycle.next(facts, now_ms));
+            let wait = Step::Wait(STANDBY_PATIENCE_MS);
+            assert_eq!(steps, [Step::Release, Step::Ask, wait, last, last]);
+        }
     }
 }

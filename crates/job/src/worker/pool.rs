@@ -15,11 +15,11 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 use super::board::Board;
-use super::circuit::{CircuitHandle, Setting};
+use super::circuit::{CircuitHandle, OpenJob, Setting};
+use super::relief::Reliefs;
 use super::shortlist::put_largest_first;
 use super::starts::JobStarts;
 use crate::announcement::Announcement;
-use crate::cpu::ThreadClock;
 use crate::learned;
 use crate::protocol::{Ask, Term, WORKERS_READING};
 use crate::stewards::Stewards;
@@ -51,6 +51,8 @@ pub(super) struct Post {
     pub interrupt: Arc<AtomicBool>,
     /// When it is to be done with its tile, because another job needs a worker.
     pub summons: Mutex<Option<Instant>>,
+    /// Whether an interruption would spoil its tile's first pass.
+    pub is_in_first_pass: AtomicBool,
 }
 
 /// See the module.
@@ -69,6 +71,9 @@ pub(crate) struct WorkerPool {
     tries: AtomicU64,
     pub(super) diffs: AtomicU64,
     posts: Mutex<Vec<Arc<Post>>>,
+    pub(super) reliefs: Mutex<Reliefs>,
+    /// How often workers other than reliefs have ended a lease, and so chosen a circuit anew.
+    pub(super) choices: AtomicU64,
     /// When other circuits were last sampled.
     pub(super) sampled: Mutex<Instant>,
     /// How many lots for a first circuit have been drawn.
@@ -94,6 +99,8 @@ impl WorkerPool {
             tries: AtomicU64::new(0),
             diffs: AtomicU64::new(0),
             posts: Mutex::default(),
+            reliefs: Mutex::default(),
+            choices: AtomicU64::new(0),
             sampled: Mutex::new(Instant::now()),
             lots: AtomicUsize::new(0),
             chore: watch::Sender::new(|| ()),
@@ -102,6 +109,8 @@ impl WorkerPool {
         if threads > 0 && pool.client.cluster().is_some() {
             tokio::spawn(pool.clone().prepare_builtin());
             tokio::spawn(pool.clone().watch_wards());
+        }
+        if pool.client.cluster().is_some() {
             tokio::spawn(pool.clone().watch_orphans());
         }
         pool
@@ -110,10 +119,16 @@ impl WorkerPool {
     /// Takes on the calling thread as a worker.
     pub(super) fn enlist(&self) -> Arc<Post> {
         self.give_way();
-        let (post, clock) = (Arc::<Post>::default(), ThreadClock::of_this_thread());
-        self.stewards.search_clocks.0.lock().push(clock);
+        let post = Arc::<Post>::default();
+        self.stewards.search_clocks.join();
         self.posts.lock().push(post.clone());
         post
+    }
+
+    /// Lets the calling thread go, which has held `post`.
+    pub(super) fn discharge(&self, post: &Arc<Post>) {
+        self.stewards.search_clocks.leave();
+        self.posts.lock().retain(|other| !Arc::ptr_eq(other, post));
     }
 
     /// Has the thread of each idle worker do `chore`.
@@ -130,15 +145,24 @@ impl WorkerPool {
         }
     }
 
-    /// Gives one worker `notice` to end its lease or its stay, if all work on other jobs than that
-    /// of `circuit`. Within one job, each circuit's stays leave the others their share.
-    pub(super) fn summon(&self, circuit: &CircuitHandle, notice: Duration) {
-        let is_elsewhere = |post: &Arc<Post>| {
-            (post.circuit.lock().as_ref()).is_some_and(|it| !Arc::ptr_eq(&it.job, &circuit.job))
-        };
+    /// The job of each worker that has a tile.
+    pub(super) fn jobs_in_hand(&self) -> Vec<Arc<OpenJob>> {
+        let job = |post: &Arc<Post>| Some(post.circuit.lock().as_ref()?.job.clone());
+        self.posts.lock().iter().filter_map(job).collect()
+    }
+
+    /// Whether some worker has a tile of `job`, or is asking for one.
+    pub(super) fn serves(&self, job: &Arc<OpenJob>) -> bool {
+        self.jobs_in_hand().iter().any(|it| Arc::ptr_eq(it, job))
+            || (self.circuits().iter()).any(|it| Arc::ptr_eq(&it.job, job) && it.has_arrivals())
+    }
+
+    /// Tells one worker to have ended its lease or its stay by `end`, unless all are in first passes.
+    pub(super) fn summon(&self, end: Instant) {
         let posts = self.posts.lock();
-        if let Some(post) = posts.first().filter(|_| posts.iter().all(is_elsewhere)) {
-            *post.summons.lock() = Some(Instant::now() + notice);
+        let mut free = posts.iter().filter(|it| !it.is_in_first_pass.load(Relaxed));
+        if let Some(post) = free.find(|post| post.circuit.lock().is_some()) {
+            *post.summons.lock() = Some(end);
             post.interrupt.store(true, Relaxed);
         }
     }
@@ -221,6 +245,11 @@ impl WorkerPool {
         self.circuits.borrow().clone().unwrap_or_default()
     }
 
+    /// Returns when the circuits have next been read.
+    pub(super) async fn next_reading(&self) {
+        let _never_closed = self.circuits.subscribe().changed().await;
+    }
+
     /// Waits until some circuit is open. False once the node has stopped.
     pub(super) async fn wait_for_work(&self) -> bool {
         let mut circuits = self.circuits.subscribe();
@@ -260,14 +289,15 @@ impl WorkerPool {
     }
 
     async fn memory(&self, spec: &GroupSpec, root: &Root) -> anyhow::Result<Knowledge> {
-        let mut memories = self.memories.lock().await;
+        if let Some(known) = self.memories.lock().await.get(&root.library) {
+            return Ok(known.clone());
+        }
+        // Without the lock, since the group may be out of reach.
+        let text = self.client.blobs(spec, &root.library_text).await?;
+        let (mut memories, libraries) = (self.memories.lock().await, self.libraries.clone());
         if let Some(known) = memories.get(&root.library) {
             return Ok(known.clone());
         }
-        let (text, libraries) = (
-            self.client.blobs(spec, &root.library_text).await?,
-            self.libraries.clone(),
-        );
         let build = move || {
             let checker = libraries.checker(&text).map_err(anyhow::Error::msg)?;
             anyhow::Ok(knowledge(checker))

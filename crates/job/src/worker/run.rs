@@ -44,6 +44,7 @@ impl TileRun {
     pub fn facts(&mut self, worker: u64) -> Facts {
         Facts {
             is_open: self.circuit.is_open(),
+            awaits_round: self.circuit.is_live(),
             is_exhausted: self.search.is_exhausted(),
             has_had_first_pass: self.search.has_had_first_pass(),
             has_given_way: self.search.has_given_way(),
@@ -61,7 +62,10 @@ impl TileRun {
         time: Duration,
         stop: &AtomicBool,
     ) -> (u64, f64) {
-        let (now, left) = (Instant::now(), self.circuit.time_left());
+        let (now, left) = match self.holding {
+            Some(_) => (Instant::now(), self.circuit.time_left()),
+            None => (Instant::now(), self.circuit.life_left()),
+        };
         let stay = self.stay_end.saturating_duration_since(now);
         let stay_ms = (stay.as_millis() as f64 * self.core_share).ceil();
         self.search

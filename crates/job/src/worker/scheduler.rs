@@ -9,12 +9,12 @@ use regraft_circuit::Cost;
 use tokio::time::{sleep, timeout};
 
 use super::choice::{Prospect, choose};
-use super::circuit::{CircuitHandle, Setting};
+use super::circuit::{CircuitHandle, OpenJob, Setting};
 use super::holding::{Holding, call};
 use super::outbox::Delivery;
 use super::pool::WorkerPool;
 use super::shortlist::shortlist;
-use crate::link::Need;
+use crate::link::{Need, cluster_grace_ms};
 use crate::pace::{TRIES_PER_MS, race_tries, turn_ms};
 use crate::protocol::{Answer, Ask, Call, Grant, LeaseAsk, Offer, Quote};
 
@@ -22,6 +22,8 @@ use crate::protocol::{Answer, Ask, Call, Grant, LeaseAsk, Offer, Quote};
 const SAVING_PATIENCE: Duration = Duration::from_secs(4);
 /// How long to wait for a steward, before trying another circuit.
 const LEASE_TIMEOUT: Duration = Duration::from_secs(20);
+/// Likewise for a circuit's setting, which is fetched on meanwhile.
+const SETTING_PATIENCE: Duration = Duration::from_secs(1);
 const QUOTE_PATIENCE: Duration = Duration::from_secs(10);
 const IDLE: Duration = Duration::from_millis(50);
 /// From so many workers on, a circuit of a cluster has a crowd.
@@ -67,11 +69,22 @@ pub(super) struct Leased {
     pub stay: Duration,
 }
 
+/// Returns soon after `circuit` has closed.
+async fn closing(circuit: &CircuitHandle) {
+    loop {
+        sleep(SETTING_PATIENCE).await;
+        if !circuit.is_open() {
+            return;
+        }
+    }
+}
+
 impl WorkerPool {
-    /// Tries until it has a grant other than [`Grant::Wait`], or no circuit is open.
+    /// Tries until it has a grant other than [`Grant::Wait`], or no circuit is left. It asks `only` in
+    /// one job, if that is given.
     pub(super) async fn next_lease(
         self: &Arc<Self>,
-        worker: u64,
+        (worker, only): (u64, Option<&Arc<OpenJob>>),
         from: Standpoint,
     ) -> Option<Leased> {
         let (is_idle, began) = (matches!(from, Standpoint::Idle), Instant::now());
@@ -83,10 +96,16 @@ impl WorkerPool {
         let mut published = held.as_mut().and_then(|held| held.published.take());
         let mut refusals = 0;
         loop {
-            let circuits = self.circuits();
-            if !circuits.iter().any(|circuit| circuit.is_open()) {
+            let mut circuits = self.circuits();
+            if let Some(job) = only {
+                Arc::make_mut(&mut circuits).retain(|it| Arc::ptr_eq(&it.job, job));
+            }
+            // A worker that has a tile keeps it between two rounds, in case the next does not come.
+            let is_left = |it: &Arc<CircuitHandle>| it.is_open() || (!is_idle && it.is_live());
+            if !circuits.iter().any(is_left) {
                 return None;
             }
+            held.take_if(|held| !held.holding.circuit.is_open());
             let current = held.as_ref().map(|held| &held.holding.circuit);
             let circuits = shortlist(&circuits, current);
             home.take_if(|home| began.elapsed() > LOYALTY || !self.is_worth_a_wait(worker, home));
@@ -111,8 +130,11 @@ impl WorkerPool {
                 would_wait,
                 ..LeaseAsk::default()
             };
-            let leased = timeout(LEASE_TIMEOUT, self.lease(&circuit, ask, held)).await;
-            let leased = leased.ok().flatten();
+            let leased = tokio::select! {
+                biased;
+                leased = timeout(LEASE_TIMEOUT, self.lease(&circuit, ask, held)) => leased.ok().flatten(),
+                () = closing(&circuit) => None,
+            };
             circuit.note_outcome(leased.as_ref().map(|leased| &leased.grant));
             match leased {
                 Some(leased) if !matches!(leased.grant, Grant::Wait) => {
@@ -246,8 +268,31 @@ impl WorkerPool {
             && replicas().any(|node| *node == self.node)
     }
 
+    /// The setting of `circuit`, if it comes soon. A group that is out of reach must not keep a worker
+    /// from the others.
+    async fn prompt_setting(self: &Arc<Self>, circuit: &Arc<CircuitHandle>) -> Option<Setting> {
+        let (pool, wanted) = (self.clone(), circuit.clone());
+        let mut fetching = self.runtime.spawn(async move {
+            let setting = timeout(LEASE_TIMEOUT, pool.setting(&wanted)).await.ok()?;
+            let is_fault = |cause: &&anyhow::Error| !cause.is::<regraft_node::Error>();
+            if let Some(cause) = setting.as_ref().err().filter(is_fault) {
+                pool.report_fault(&wanted, &format!("{cause:#}"));
+            }
+            setting.ok()
+        });
+        let patience = SETTING_PATIENCE + Duration::from_millis(cluster_grace_ms(&self.client));
+        match timeout(patience, &mut fetching).await {
+            Ok(setting) => setting.ok()?,
+            // Only the rewrites to start from are late, if it has a setting.
+            Err(_) => circuit.setting.get().cloned().or_else(|| {
+                circuit.await_setting(fetching.abort_handle());
+                None
+            }),
+        }
+    }
+
     async fn lease(
-        &self,
+        self: &Arc<Self>,
         circuit: &Arc<CircuitHandle>,
         ask: LeaseAsk,
         held: Option<&Held>,
@@ -260,12 +305,8 @@ impl WorkerPool {
                 sleep(GIVING_WAY).await;
             }
         }
-        let setting = self.setting(circuit).await;
-        let is_fault = |cause: &&anyhow::Error| !cause.is::<regraft_node::Error>();
-        if let Some(cause) = setting.as_ref().err().filter(is_fault) {
-            self.report_fault(circuit, &format!("{cause:#}"));
-        }
-        let (setting, left_ms) = (setting.ok()?, circuit.time_left().as_millis() as u64);
+        let setting = self.prompt_setting(circuit).await?;
+        let left_ms = circuit.time_left().as_millis() as u64;
         let crowd = circuit.crowd().max(workers as usize);
         let hold_ms = if ask.would_wait { turn_ms(crowd) } else { 0 };
         let ask = LeaseAsk {
@@ -312,5 +353,36 @@ impl WorkerPool {
             quote,
             is_frugal,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use regraft_node::{Host, NodeName};
+    use regraft_store::GroupId;
+
+    use super::*;
+    use crate::announcement::{Entry, Part};
+    use crate::clock::JobClock;
+    use crate::stewards::Stewards;
+
+    #[tokio::test]
+    async fn a_circuit_whose_setting_does_not_come_is_left_for_others() {
+        let host = Host::in_process();
+        let stewards = Stewards::new(host.client(), 0).unwrap();
+        let pool = WorkerPool::new(&host, stewards.into(), 0);
+        let (part, mut entry) = (Part::default(), Entry::unsaved("a".into(), Cost::ZERO));
+        (entry.spec.id, entry.spec.replicas) = (GroupId([1; 16]), vec![NodeName::local()]);
+        let job = OpenJob::new("night".into(), &part, JobClock::start().into());
+        let circuit = CircuitHandle::new(&pool.client, job.into(), (&part, entry), None);
+        circuit.season.lock().extend(3_600_000);
+        let circuit = Arc::new(circuit);
+        let fetching = circuit.clone();
+        tokio::spawn(async move { _ = fetching.setting.get_or_init(std::future::pending).await });
+        assert!(circuit.prospect(0, false).is_some());
+
+        let lease = pool.lease(&circuit, LeaseAsk::default(), None);
+        assert!(timeout(LEASE_TIMEOUT, lease).await.unwrap().is_none());
+        assert!(circuit.prospect(0, false).is_none());
     }
 }

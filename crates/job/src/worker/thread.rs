@@ -6,10 +6,12 @@ use std::time::{Duration, Instant};
 
 use regraft_search::{Effort, Memory, Searcher, TileSearch, repeats};
 
+use super::circuit::OpenJob;
 use super::cycle::{Cycle, Step};
 use super::holding::Holding;
 use super::outbox::{Delivery, Outbox};
 use super::pool::{Post, WorkerPool};
+use super::relief::Relief;
 use super::run::TileRun;
 use super::scheduler::{Held, Leased, Standpoint};
 use crate::cpu::CoreShare;
@@ -32,10 +34,21 @@ struct Worker {
     searcher: Option<(Arc<Memory>, Searcher)>,
     outbox: Outbox,
     core_share: CoreShare,
+    relief: Option<Relief>,
 }
 
-/// Works until the node stops.
-pub(super) fn work(pool: &Arc<WorkerPool>, name: &str) {
+/// Starts a worker, which works until the node stops, or for as long as it is needed as a `relief`.
+pub(super) fn spawn(
+    pool: &Arc<WorkerPool>,
+    name: String,
+    relief: Option<Relief>,
+) -> std::io::Result<()> {
+    let (pool, thread) = (pool.clone(), std::thread::Builder::new());
+    let work = move || work(&pool, &name, relief);
+    thread.name("search".into()).spawn(work).map(drop)
+}
+
+fn work(pool: &Arc<WorkerPool>, name: &str, relief: Option<Relief>) {
     let id = u128::from_le_bytes(regraft_diff::content_hash(b'W', name.as_bytes())) as u64;
     let mut worker = Worker {
         pool: pool.clone(),
@@ -46,6 +59,7 @@ pub(super) fn work(pool: &Arc<WorkerPool>, name: &str) {
         searcher: None,
         outbox: Outbox::new(pool.clone(), id),
         core_share: CoreShare::default(),
+        relief,
     };
     while let Err(cause) = survive(|| worker.run()) {
         worker.searcher = None;
@@ -54,6 +68,7 @@ pub(super) fn work(pool: &Arc<WorkerPool>, name: &str) {
         }
         std::thread::sleep(AFTER_PANIC);
     }
+    pool.discharge(&worker.post);
 }
 
 /// Tells the search which of its methods a lease allows. A trek on a first pass's tile could keep
@@ -67,16 +82,28 @@ fn set_methods(search: &mut TileSearch, terms: Option<LeaseTerms>, is_frugal: bo
 
 impl Worker {
     fn run(&mut self) {
-        let pool = self.pool.clone();
-        while pool.runtime.block_on(self.idle()) {
-            let mut next = pool
-                .runtime
-                .block_on(pool.next_lease(self.id, Standpoint::Idle));
-            while let Some((run, cycle)) = next.and_then(|leased| self.begin(leased)) {
-                next = self.serve(run, cycle);
-            }
-            *self.post.circuit.lock() = None;
+        if self.relief.is_some() {
+            return self.serve_all();
         }
+        while self.pool.clone().runtime.block_on(self.idle()) {
+            self.serve_all();
+        }
+    }
+
+    /// The only job that it works for, if it is a relief.
+    fn job(&self) -> Option<Arc<OpenJob>> {
+        self.relief.as_ref().map(|relief| relief.job.clone())
+    }
+
+    /// Takes tile after tile, until no circuit is left.
+    fn serve_all(&mut self) {
+        let (pool, job) = (self.pool.clone(), self.job());
+        let first = pool.next_lease((self.id, job.as_ref()), Standpoint::Idle);
+        let mut next = pool.runtime.block_on(first);
+        while let Some((run, cycle)) = next.and_then(|leased| self.begin(leased)) {
+            next = self.serve(run, cycle);
+        }
+        *self.post.circuit.lock() = None;
     }
 
     /// Does chores, and in time rests, until some circuit is open. False once the node has stopped.
@@ -220,7 +247,10 @@ impl Worker {
                 }
                 Err(_) => {}
             }
-            let step = cycle.next(run.facts(self.id), self.now_ms());
+            let facts = run.facts(self.id);
+            let is_in_first_pass = cycle.is_leased() && !facts.has_had_first_pass;
+            self.post.is_in_first_pass.store(is_in_first_pass, Relaxed);
+            let step = cycle.next(facts, self.now_ms());
             tracing::trace!(
                 circuit = run.circuit.entry.name,
                 ?step,
@@ -234,7 +264,14 @@ impl Worker {
                     self.publish(&mut run, true);
                     run.holding = None;
                 }
-                Step::Ask => self.ask(&run, published.take(), sender.clone()),
+                Step::Ask if self.relief.as_ref().is_some_and(Relief::is_needless) => {
+                    self.publish(&mut run, true);
+                    return None;
+                }
+                Step::Ask => {
+                    (self.pool.choices).fetch_add(self.relief.is_none().into(), Relaxed);
+                    self.ask(&run, published.take(), sender.clone());
+                }
             }
         }
     }
@@ -265,8 +302,9 @@ impl Worker {
             Standpoint::Holding,
         );
         let (pool, id, interrupt) = (self.pool.clone(), self.id, self.post.interrupt.clone());
+        let job = self.job();
         self.pool.runtime.spawn(async move {
-            let _gone = answers.send(pool.next_lease(id, from).await);
+            let _gone = answers.send(pool.next_lease((id, job.as_ref()), from).await);
             interrupt.store(true, SeqCst);
         });
     }

@@ -1,10 +1,11 @@
 //! A fault that keeps a circuit from being searched never looks like success.
 
+use std::net::TcpListener;
 use std::process::{Command, Output, Stdio};
 
 use serde_json::Value;
 
-use crate::harness::{Cluster, eventually};
+use crate::harness::{Cluster, Node, eventually, regraft};
 
 fn optimize(cluster: &Cluster, time: &str) -> Command {
     let input = cluster.path("a.qasm");
@@ -37,6 +38,37 @@ fn a_cluster_with_no_search_thread_is_a_fault() {
     let cluster = Cluster::new(5);
     let output = optimize(&cluster, "4s").output().unwrap();
     expect_fault(&output, "no node that answers has a search thread");
+}
+
+#[test]
+fn workers_that_cannot_reach_the_store_are_a_fault() {
+    let cluster = Cluster::new(5);
+    cluster.kill("node4");
+    // The only node that searches seeks the others at ports where nothing ever answers.
+    let file = regraft_node::Cluster::load(&cluster.path("cluster.toml")).unwrap();
+    let mut text = std::fs::read_to_string(cluster.path("cluster.toml")).unwrap();
+    let mut silent = Vec::new();
+    for member in file
+        .members()
+        .iter()
+        .filter(|it| it.name.as_str() != "node4")
+    {
+        let listener = TcpListener::bind((&*member.host, 0)).unwrap();
+        let ports = [member.port, listener.local_addr().unwrap().port()];
+        let [own, other] = ports.map(|port| format!("port = {port}\n"));
+        text = text.replace(&own, &other);
+        silent.push(listener);
+    }
+    std::fs::write(cluster.path("island.toml"), text).unwrap();
+    let mut node = regraft();
+    node.args(["node", "--threads=1", "--name=node4", "--cluster"]);
+    node.arg(cluster.path("island.toml")).arg("--data");
+    let _node = Node::spawn(node.arg(cluster.path("island")));
+    eventually("the worker runs", || {
+        cluster.status()["nodes"][4]["readings"]["workers"] == 1.0
+    });
+    let output = optimize(&cluster, "12s").output().unwrap();
+    expect_fault(&output, "node4 cannot reach node");
 }
 
 #[test]

@@ -198,3 +198,19 @@ fn a_whole_circuit_is_not_cut_while_a_part_of_it_is_out() {
     assert!(desk.ask(0));
     assert!(desk.leased_gates > 50_000);
 }
+
+#[test]
+fn a_small_circuit_has_rivals_only_after_its_first_pass() {
+    let mut desk = Desk::new(400, 5, false);
+    assert_eq!(
+        [0, 1, 2].map(|worker| desk.ask(worker)),
+        [true, false, false]
+    );
+    let progress = Progress {
+        lease: desk.held[&0],
+        ..Progress::default()
+    };
+    desk.leases.report(&progress, 0);
+    desk.wait(1);
+    assert!(desk.ask(1) && desk.ask(2));
+}
