@@ -83,6 +83,11 @@ impl CoreShare {
         self.wanted_s = kept * self.wanted_s + passed_s;
     }
 
+    /// Without the prior, once there has been that much time.
+    pub fn measured(&self) -> Option<f32> {
+        (self.wanted_s >= Self::PRIOR_S).then(|| (1.0 - self.missed_s / self.wanted_s) as f32)
+    }
+
     pub fn get(&self) -> f64 {
         1.0 - self.missed_s / (self.wanted_s + Self::PRIOR_S)
     }

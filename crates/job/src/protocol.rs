@@ -95,6 +95,8 @@ pub struct LeaseAsk {
     pub would_wait: bool,
     /// Whether some of its harvests of this circuit are still on their way.
     pub has_unsaved: bool,
+    /// The share of a core that its search has lately had, if that is known.
+    pub core_share: Option<f32>,
     /// The steward that its process last heard from.
     pub last_steward: Option<u64>,
     /// How many workers are likely to come, for a steward that has not met them yet.

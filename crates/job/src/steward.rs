@@ -322,10 +322,15 @@ impl Steward {
             routing: self.effort.wants_large_tiles(),
             ..wants
         };
+        self.leases.note_share(ask);
+        let exception = Terms::smallest(extraction.extractor.gate_count())
+            .filter(|_| extraction.wants_quick_gain() && self.handover.makes_exception(ask));
         let (extractor, leases) = (&mut extraction.extractor, &mut self.leases);
         let gates = extractor.gate_count();
         let terms = Terms::new(gates, demand.workers, payoff.age_s(), ask.left_ms, wants);
+        let terms = exception.unwrap_or(terms);
         let decision = match self.handover.is_waiting(ask, now_ms) {
+            _ if exception.is_some() => Decision::Cut,
             true => leases.defer(ask, terms),
             false => leases.decide(ask, (terms, demand), extractor),
         };
@@ -487,3 +492,6 @@ impl Steward {
         self.earlier_undone + stats.unwrap_or_default().gain_undone.two_qubit
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -31,6 +31,8 @@ pub(super) struct Extraction {
     pub saving: bool,
     /// The cost of `head`.
     proposed: Cost,
+    /// That of the graph that it began with.
+    first_cost: Cost,
     next_selection_ms: u64,
     /// How many diffs the extractor had turned away as out of reach at the last review.
     reviewed_stale: u64,
@@ -59,6 +61,7 @@ impl Extraction {
         };
         Self {
             proposed: extractor.cost(),
+            first_cost: extractor.cost(),
             extractor,
             is_first: best.is_none(),
             repeats: best.is_none() && repeats(&circuit),
@@ -97,6 +100,12 @@ impl Extraction {
             whole_pass: first_pass && !self.is_coupled && has_time_for_whole_pass(gates, job_ms),
             routing: false,
         }
+    }
+
+    /// Whether a small tile over others' leases is worth its overlap: nothing has been gained yet. It
+    /// could cost a routed circuit a whole lap.
+    pub fn wants_quick_gain(&self) -> bool {
+        !self.is_coupled && self.extractor.cost() == self.first_cost
     }
 
     pub fn next_selection_ms(&self) -> Option<u64> {

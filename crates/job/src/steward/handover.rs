@@ -2,6 +2,9 @@
 //!
 //! Until they have all claimed their tiles, any new tile might repeat their work. They search on
 //! meanwhile, so the wait costs only those who have no tile.
+//!
+//! But they may all have been lost with the predecessor, or be far from the end of a first pass. So a
+//! steward that has nothing to select hands out one small tile at once.
 
 use std::collections::BTreeSet;
 
@@ -14,19 +17,27 @@ pub(super) struct Handover {
     began_ms: u64,
     /// The workers that have nothing more to claim, once it is known that there was an earlier steward.
     met: Option<BTreeSet<u64>>,
+    has_made_exception: bool,
 }
 
 impl Handover {
     pub fn new(now_ms: u64) -> Self {
         Self {
             began_ms: now_ms,
-            met: None,
+            ..Self::default()
         }
     }
 
     /// Notes that a worker has heard from another steward.
     pub fn begin(&mut self) {
         self.met.get_or_insert_default();
+    }
+
+    /// Whether `ask` is to have the one small tile that does not wait.
+    pub fn makes_exception(&mut self, ask: &LeaseAsk) -> bool {
+        self.met.is_some()
+            && ask.held.is_none()
+            && !std::mem::replace(&mut self.has_made_exception, true)
     }
 
     /// Whether some worker may still come with a claim. The lease that `ask` names has been claimed.

@@ -31,6 +31,8 @@ const MAX_REVOKED: usize = 3;
 const SHIPPING_MS: u64 = 2_500;
 /// The share of a core below which a first pass is better begun again elsewhere.
 const STARVED_SHARE: f32 = 0.12;
+/// The share that most of the workers who wait must have for that.
+const BETTER_SHARE: f32 = 2.0 * STARVED_SHARE;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Stage {
@@ -105,6 +107,8 @@ pub(super) struct Leases {
     open: BTreeMap<LeaseName, Lease>,
     /// The workers that found no room, and until when they are counted on to come back.
     turned_away: BTreeMap<u64, u64>,
+    /// The workers that have lately had too little of a core to be given another's first pass.
+    starved: BTreeSet<u64>,
     /// The leases whose gates have been put back for another worker.
     taken_back: BTreeSet<LeaseName>,
     /// The leases of earlier stewards that have been claimed.
@@ -252,6 +256,14 @@ impl Leases {
         })
     }
 
+    /// Notes how much of a core the worker of `ask` has.
+    pub fn note_share(&mut self, ask: &LeaseAsk) {
+        match ask.core_share.is_some_and(|share| share < BETTER_SHARE) {
+            true => self.starved.insert(ask.worker),
+            false => self.starved.remove(&ask.worker),
+        };
+    }
+
     /// Counts on a worker that found no room to come back.
     pub fn turn_away(&mut self, worker: u64, now_ms: u64) {
         (self.turned_away).insert(worker, now_ms + turn_ms(self.crowd) + RETURN_MS);
@@ -362,8 +374,13 @@ impl Leases {
 
     /// Takes a heartbeat, and tells whether its worker may go on.
     pub fn beat(&mut self, beat: Beat, extractor: &mut Extractor, now_ms: u64) -> bool {
-        let is_starved =
-            beat.core_share.is_some_and(|share| share < STARVED_SHARE) && self.may_revoke();
+        let are_others_better = || {
+            let starved = (self.turned_away.keys()).filter(|it| self.starved.contains(it));
+            2 * starved.count() <= self.turned_away.len()
+        };
+        let is_starved = beat.core_share.is_some_and(|share| share < STARVED_SHARE)
+            && self.may_revoke()
+            && are_others_better();
         match self.open.get_mut(&beat.lease) {
             Some(lease) if is_starved && lease.terms.is_fresh && lease.awaited.is_none() => {
                 tracing::debug!(lease.gates, beat.core_share, "a first pass is revoked");

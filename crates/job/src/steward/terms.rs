@@ -123,6 +123,11 @@ impl Terms {
         }
     }
 
+    /// Those of a smallest tile, if the circuit is ever cut.
+    pub fn smallest(gates: usize) -> Option<Self> {
+        (gates >= 2 * MIN_TILE_GATES).then(|| Self::new(gates, gates, 0.0, 0, Wants::default()))
+    }
+
     fn opening(self, gates: usize, left_ms: f64) -> Option<Self> {
         let tile_gates = gates.min(MAX_TILE_GATES);
         let wanted_ms = OPENING_MS_PER_GATE * tile_gates as f64;

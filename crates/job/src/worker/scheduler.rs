@@ -40,6 +40,15 @@ const SAMPLING_A_WORKER: Duration = Duration::from_millis(60);
 /// and no more often than this.
 const LEAST_SAMPLING: Duration = Duration::from_millis(300);
 
+/// A worker that wants a tile.
+pub(super) struct Asker {
+    pub worker: u64,
+    /// The only job that it works for, if there is one.
+    pub only: Option<Arc<OpenJob>>,
+    /// See [`LeaseAsk::core_share`].
+    pub core_share: Option<f32>,
+}
+
 /// What a worker has while it asks for a tile.
 pub(super) enum Standpoint {
     Idle,
@@ -80,11 +89,10 @@ async fn closing(circuit: &CircuitHandle) {
 }
 
 impl WorkerPool {
-    /// Tries until it has a grant other than [`Grant::Wait`], or no circuit is left. It asks `only` in
-    /// one job, if that is given.
+    /// Tries until it has a grant other than [`Grant::Wait`], or no circuit is left.
     pub(super) async fn next_lease(
         self: &Arc<Self>,
-        (worker, only): (u64, Option<&Arc<OpenJob>>),
+        asker: Asker,
         from: Standpoint,
     ) -> Option<Leased> {
         let (is_idle, began) = (matches!(from, Standpoint::Idle), Instant::now());
@@ -94,10 +102,10 @@ impl WorkerPool {
             Standpoint::Holding(held) => (Some(held), None),
         };
         let mut published = held.as_mut().and_then(|held| held.published.take());
-        let mut refusals = 0;
+        let (worker, mut refusals) = (asker.worker, 0);
         loop {
             let mut circuits = self.circuits();
-            if let Some(job) = only {
+            if let Some(job) = &asker.only {
                 Arc::make_mut(&mut circuits).retain(|it| Arc::ptr_eq(&it.job, job));
             }
             // A worker that has a tile keeps it between two rounds, in case the next does not come.
@@ -128,6 +136,7 @@ impl WorkerPool {
                 // One process alone cannot be cut off.
                 wants_standby: is_idle && self.client.cluster().is_some(),
                 would_wait,
+                core_share: asker.core_share,
                 ..LeaseAsk::default()
             };
             let leased = tokio::select! {

@@ -6,14 +6,13 @@ use std::time::{Duration, Instant};
 
 use regraft_search::{Effort, Memory, Searcher, TileSearch, repeats};
 
-use super::circuit::OpenJob;
 use super::cycle::{Cycle, Step};
 use super::holding::Holding;
 use super::outbox::{Delivery, Outbox};
 use super::pool::{Post, WorkerPool};
 use super::relief::Relief;
 use super::run::TileRun;
-use super::scheduler::{Held, Leased, Standpoint};
+use super::scheduler::{Asker, Held, Leased, Standpoint};
 use crate::cpu::CoreShare;
 use crate::panics::{AFTER_PANIC, survive};
 use crate::protocol::{Grant, LeaseTerms, Quote};
@@ -90,15 +89,18 @@ impl Worker {
         }
     }
 
-    /// The only job that it works for, if it is a relief.
-    fn job(&self) -> Option<Arc<OpenJob>> {
-        self.relief.as_ref().map(|relief| relief.job.clone())
+    fn asker(&self) -> Asker {
+        Asker {
+            worker: self.id,
+            only: self.relief.as_ref().map(|relief| relief.job.clone()),
+            core_share: self.core_share.measured(),
+        }
     }
 
     /// Takes tile after tile, until no circuit is left.
     fn serve_all(&mut self) {
-        let (pool, job) = (self.pool.clone(), self.job());
-        let first = pool.next_lease((self.id, job.as_ref()), Standpoint::Idle);
+        let pool = self.pool.clone();
+        let first = pool.next_lease(self.asker(), Standpoint::Idle);
         let mut next = pool.runtime.block_on(first);
         while let Some((run, cycle)) = next.and_then(|leased| self.begin(leased)) {
             next = self.serve(run, cycle);
@@ -301,10 +303,10 @@ impl Worker {
             || Standpoint::Waiting(run.circuit.clone()),
             Standpoint::Holding,
         );
-        let (pool, id, interrupt) = (self.pool.clone(), self.id, self.post.interrupt.clone());
-        let job = self.job();
+        let (pool, asker, interrupt) =
+            (self.pool.clone(), self.asker(), self.post.interrupt.clone());
         self.pool.runtime.spawn(async move {
-            let _gone = answers.send(pool.next_lease((id, job.as_ref()), from).await);
+            let _gone = answers.send(pool.next_lease(asker, from).await);
             interrupt.store(true, SeqCst);
         });
     }

@@ -214,3 +214,18 @@ fn a_small_circuit_has_rivals_only_after_its_first_pass() {
     desk.wait(1);
     assert!(desk.ask(1) && desk.ask(2));
 }
+
+#[test]
+fn a_starved_first_pass_stays_where_it_is_if_those_who_wait_are_starved_too() {
+    let mut desk = Desk::new(50_000, 10, false);
+    desk.left_ms = 60_000;
+    assert!(desk.ask(0) && !desk.ask(1));
+    for (core_share, may_go_on) in [(0.05, true), (0.9, false)] {
+        desk.leases.note_share(&LeaseAsk {
+            worker: 1,
+            core_share: Some(core_share),
+            ..LeaseAsk::default()
+        });
+        assert_eq!(desk.beat(0, 0.05), may_go_on);
+    }
+}
