@@ -122,8 +122,14 @@ impl Group {
         }
         let mut tally = Tally::default();
         steward.count(&mut tally);
+        let saved = self.replica.diffs(0..self.replica.saved_diffs()).unwrap();
+        let library = Library::builtin();
+        let gains = saved
+            .iter()
+            .map(|it| it.rewrite.gain(library.gate_set()).two_qubit);
         assert_eq!(
-            tally.saved.1, self.saved_gain,
+            tally.saved.1,
+            gains.sum::<i64>(),
             "it counts its forerunners' diffs"
         );
         let kept = self.input_cost - steward.quote(0).unwrap().cost.two_qubit;
