@@ -23,6 +23,7 @@ from checks import (
     edition_scenarios,
     first_pass_scenarios,
     folder_scenarios,
+    freshness_scenarios,
     host_scenarios,
     instant_scenarios,
     job_scenarios,
@@ -80,6 +81,17 @@ MOVES: dict[str, Callable[[Trial], None]] = {
     "orphan-region-moved": partial(region_scenarios.orphan_moved, True),
     "moved-unseen": region_scenarios.moved_unseen,
 }
+FRESHNESS: dict[str, Callable[[Trial], None]] = {
+    "no-fault": freshness_scenarios.no_fault,
+    "exhausted-rounds": freshness_scenarios.exhausted_rounds,
+    "at-the-deadline": freshness_scenarios.at_the_deadline,
+    "at-ctrl-c": freshness_scenarios.at_ctrl_c,
+    "catalogue-lost": freshness_scenarios.catalogue_lost,
+    "catalogue-behind": freshness_scenarios.catalogue_behind,
+    "round-left-behind": freshness_scenarios.round_left_behind,
+    "watch-through-move": freshness_scenarios.watch_through_move,
+    "fetch-after-move": freshness_scenarios.fetch_after_move,
+}
 RECENT: dict[str, Callable[[Trial], None]] = {
     "recent-upgrade": rest_scenarios.upgrade,
     "recent-rounds": region_scenarios.upgraded,
@@ -115,6 +127,7 @@ SCENARIOS: dict[str, Callable[[Trial], None]] = {
     "crowd-regions-cut-off": partial(crowd_scenarios.cut_off, cut=True),
     **REGIONS,
     **MOVES,
+    **FRESHNESS,
     "whole-first-round": region_scenarios.whole_first_round,
     "wardens-lost": batch_scenarios.wardens_lost,
     "late-job": batch_scenarios.late_job,
@@ -167,7 +180,7 @@ RELEASES |= dict.fromkeys(RECENT, "recent")
 IDLE_WAVE = ["asleep-two-dead", "asleep-wiped", "asleep-damaged", "asleep-running"]
 WAVES = {
     "quick": [
-        ["crashes", "partitions"],
+        ["crashes", "partitions", "catalogue-lost"],
         ["failover", "three-unreachable", "status-wait", "too-few-hosts", "foreign-files"],
     ],
     "full": [
@@ -187,6 +200,8 @@ WAVES = {
         list(REGIONS)[:5],
         list(REGIONS)[5:],
         [*MOVES, "late-job"],
+        list(FRESHNESS)[:4],
+        list(FRESHNESS)[4:],
         ["whole-first-round"],
         ["wardens-lost", "huge-batch", "slow-links", "slow-extractor"],
         [*RECENT, "rotations", "long-files"],
@@ -248,7 +263,7 @@ def run_scenario(name: str, arguments: argparse.Namespace, folder: Path) -> None
             client = Client(Program([binary], arguments.cluster), record, folder, cleanup)
             store_scenarios.observe(client, seed, arguments.seconds)
         else:
-            release = getattr(arguments, RELEASES.get(name, "old"))
+            release = getattr(arguments, RELEASES.get(name, "recent"))
             chance, old = random.Random(seed), release and release.resolve()
             SCENARIOS[name](Trial(binary, folder, seed, full, record, cleanup, chance, old))
         record.add("done")

@@ -47,10 +47,10 @@ def late_job(trial: Trial) -> None:
     trial.record.add("served", job=long.name, command="fetch")
 
 
-def _small_circuit(chance: random.Random) -> str:
+def small_circuit(chance: random.Random, length: int) -> str:
     """Any search cancels its first pair, and a longer one finds more."""
     gates = ["cx q[0],q[1];"] * 2
-    for _ in range(chance.randrange(20, 200)):
+    for _ in range(length):
         a, b = chance.sample(range(5), 2)
         gates.append(chance.choice([f"cx q[{a}],q[{b}];"] * 4 + [f"t q[{a}];", f"h q[{a}];"]))
     return HEAD + "qreg q[5];\n" + "\n".join(gates) + "\n"
@@ -61,7 +61,7 @@ def huge_batch(trial: Trial) -> None:
     cluster = trial.cluster([BOTH] * 6)
     job = Job(cluster.client, "job", trial.seed, [20_000], 45)
     for number in range(HUGE):
-        job.add(f"s{number:03}.qasm", _small_circuit(trial.chance))
+        job.add(f"s{number:03}.qasm", small_circuit(trial.chance, trial.chance.randrange(20, 200)))
     job.launch()
     time.sleep(job.seconds / 2)
     cluster.kill(victim := trial.chance.choice(cluster.nodes))

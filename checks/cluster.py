@@ -60,6 +60,10 @@ class Cluster:
     def others(self, nodes: Iterable[str]) -> list[str]:
         return sorted(set(self.nodes).difference(nodes))
 
+    def all_but(self, nodes: Iterable[str]) -> list[str]:
+        """With the client, and the nodes that are yet to join."""
+        return sorted(set(self._network.hosts).difference(nodes))
+
     def address(self, node: str) -> str:
         return self._network.address(self._hosts.get(node, node))
 
@@ -81,6 +85,10 @@ class Cluster:
         self._write_cluster_file()
         self.start(node)
         return node
+
+    def reassign(self, role: str, *nodes: str) -> None:
+        self._roles |= dict.fromkeys(nodes, role)
+        self._write_cluster_file()
 
     def kill(self, *nodes: str) -> None:
         self._note_deaths(nodes)

@@ -1,6 +1,8 @@
 """Faults in a job's first seconds, when a few workers hold all of its one circuit."""
 
 from collections.abc import Callable
+from dataclasses import replace
+from pathlib import Path
 
 from checks.cluster import SEARCHES, STORES, Cluster
 from checks.job import Job
@@ -26,6 +28,7 @@ class FirstPass:
     def __init__(self, trial: Trial, gates: int, seconds: int) -> None:
         self._record, self._gates, name = trial.record, gates, f"{gates}-gates"
         self.cluster = trial.cluster([STORES] * 5 + [SEARCHES] * WORKERS, name, namespaces=True)
+        self._yardsticks = [each for each in (trial.binary, trial.old_binary) if each]
         self.workers = self.cluster.nodes[5:]
         client = self.cluster.client
         self.job = Job(client, name, trial.seed, [], seconds, small=False, options=ANY_PAIR)
@@ -55,13 +58,17 @@ class FirstPass:
         self._record.add("figure", what=f"{when}, when the best was {best}")
 
     def conclude(self) -> None:
-        """The yardstick is what one undisturbed core leaves, whatever its speed."""
+        """The yardstick is what one undisturbed core leaves, in this build or a better release."""
         self.job.finish()
-        out, tries = self.job.out.with_name("yardstick"), TRIES_PER_GATE * self._gates
-        words = ("optimize", self.job.inputs, "--out", out, "--tries", tries, "--json", *ANY_PAIR)
-        left = self.cluster.client.program.must(*words).json()["totals"]
-        self._record.add("first pass", job=self.job.name, two_qubit=left["two_qubit_after"])
+        left = min(self._left_by(*each) for each in enumerate(self._yardsticks))
+        self._record.add("first pass", job=self.job.name, two_qubit=left)
         self.cluster.stop()
+
+    def _left_by(self, number: int, binary: Path) -> int:
+        out, tries = self.job.out.with_name(f"yardstick{number}"), TRIES_PER_GATE * self._gates
+        words = ("optimize", self.job.inputs, "--out", out, "--tries", tries, "--json", *ANY_PAIR)
+        program = replace(self.cluster.client.program, words=[binary])
+        return int(program.must(*words).json()["totals"]["two_qubit_after"])
 
 
 def cut_off(cluster: Cluster, node: str) -> None:

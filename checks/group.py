@@ -45,7 +45,24 @@ class Group:
                 self.watched = line
                 self._record.add("best", start, circuit=self.name, watcher=start, **line)
 
-        words = ("store", "best", self.best_address, "--every", "100ms", "--timeout", "2s")
+        return self._watch("100ms", note)
+
+    def watch_slowly(self, seconds: int) -> list[Json]:
+        """Keeps one client reading the best, so far apart. Returns the list that its lines join."""
+        start = self._record.now()
+        lines: list[Json] = []
+
+        def note(line: Json) -> None:
+            if "stale" in line:
+                earliest = start + seconds * len(lines)
+                self._record.add("best", earliest, circuit=self.name, watcher=start, **line)
+            lines.append(line)
+
+        self._watch(f"{seconds}s", note)
+        return lines
+
+    def _watch(self, every: str, note: Callable[[Json], None]) -> Callable[[], None]:
+        words = ("store", "best", self.best_address, "--every", every, "--timeout", "2s")
         stream = Stream(self.client.program.client_command(*words), note)
         self.client.cleanup.callback(stream.close)
         return stream.close

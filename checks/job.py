@@ -119,9 +119,17 @@ class Job:
         self._process.send_signal(number)
         self._record.add("fault", action=f"{number.name} to the client", job=self.name)
 
+    def interrupt(self) -> None:
+        """Presses Ctrl-C, and records what the client wrote."""
+        self.signal_client(signal.SIGINT)
+        self._finish_within(PATIENCE_SECONDS)
+
     def finish(self) -> None:
         """Waits for the client, and records what it wrote."""
-        self._waiter.join(max(0, self.seconds - self.elapsed()) + PATIENCE_SECONDS)
+        self._finish_within(max(0, self.seconds - self.elapsed()) + PATIENCE_SECONDS)
+
+    def _finish_within(self, seconds: float) -> None:
+        self._waiter.join(seconds)
         self._stop()
         self.collect()
 

@@ -6,6 +6,7 @@ from pathlib import Path
 from checks import (
     judge_client,
     judge_contents,
+    judge_freshness,
     judge_jobs,
     judge_outings,
     judge_rounds,
@@ -16,12 +17,20 @@ from checks.evidence import Evidence, Finding, Violation
 from checks.record import Json
 
 SHOWN_OF_EACH_PROMISE = 5
+JUDGES = (
+    judge_store,
+    judge_freshness,
+    judge_jobs,
+    judge_client,
+    judge_outings,
+    judge_rounds,
+    judge_contents,
+)
 
 
 def findings(events: list[Json]) -> list[Finding]:
     evidence = Evidence(events)
-    judges = (judge_store, judge_jobs, judge_client, judge_outings, judge_rounds, judge_contents)
-    rules = (rule for each in judges for rule in each.RULES)
+    rules = (rule for each in JUDGES for rule in each.RULES)
     return [found for rule in rules for found in rule(evidence)]
 
 

@@ -7,6 +7,7 @@ from checks.evidence import Evidence, Finding, Violation, cost, within
 from checks.record import Json
 
 FAILOVER_SECONDS = 5
+INTERRUPTED = 130
 LEAST_SHARE = 0.95
 WRITING_SECONDS = 0.5
 """A fault this close to a client's exit may have come after its last read."""
@@ -29,7 +30,9 @@ def every_circuit_comes_back(record: Evidence) -> Iterator[Finding]:
         names = {circuit["name"] for circuit in result["report"]["circuits"]}
         failures = result["report"].get("failures", [])
         excused = {f["name"] for f in failures if record("cut short", job=result["job"])}
-        if result["code"] != (1 if excused else 0) or names | excused != set(result["inputs"]):
+        stopped = record("fault", action="SIGINT to the client", job=result["job"])
+        code = INTERRUPTED if stopped and result["command"] == "optimize" else int(bool(excused))
+        if result["code"] != code or names | excused != set(result["inputs"]):
             what = f"{result['command']} exited with {result['code']} and {sorted(names)}"
             yield Violation("results", f"{what}: {result['said']}", result)
 

@@ -1,6 +1,5 @@
 """The five promises, as rules over a record."""
 
-import bisect
 import itertools
 import json
 from collections.abc import Iterator
@@ -8,6 +7,8 @@ from collections.abc import Iterator
 from checks import simulator
 from checks.evidence import COPIES, Evidence, Finding, Violation, cost, within
 from checks.record import Json
+
+DISK_FAULTS = ("wipe", "roll back", "damage", "truncate")
 
 
 def saved_means_three(record: Evidence) -> Iterator[Finding]:
@@ -50,17 +51,35 @@ def saved_diffs_survive(record: Evidence) -> Iterator[Finding]:
 
 
 def a_restarted_replica_never_says_absent(record: Evidence) -> Iterator[Finding]:
-    """Unless it marks its listing as stale, which no final one may be."""
+    """A stale one has copied from all peers but one, so may lack what only that one still has."""
     for event, _, ids in record.listings():
-        if event.get("stale"):
-            if event["final"]:
-                yield Violation("1", "its final listing is stale", event)
-            continue
         starts = record("fault", action="start", node=event["node"])
         started = max((s["start"] for s in starts if s["start"] < event["start"]), default=0)
-        if lacking := record.saved_diffs(event["circuit"], started) - ids:
+        lacking = record.saved_diffs(event["circuit"], started) - ids
+        if event.get("stale"):
+            lacking = {id_ for id_ in lacking if len(_intact_holders(record, id_, event)) > 1}
+        if lacking:
             what = f"it answered without {len(lacking)} diffs saved before its start"
             yield Violation("1", f"{what} at {started:.2f} s, such as {min(lacking)}", event)
+
+
+def _intact_holders(record: Evidence, id_: str, listing: Json) -> set[str]:
+    """Those that acknowledged a diff, less any whose disk was harmed between then and a listing."""
+    faults = (each for action in DISK_FAULTS for each in record("fault", action=action))
+    harmed = {f["node"] for f in faults if record.first_sent[id_] < f["end"] < listing["end"]}
+    return set(record.acknowledged[id_]["holders"]) - harmed
+
+
+def a_listing_is_stale_only_after_a_fault(record: Evidence) -> Iterator[Finding]:
+    """Never a final one, nor one since `status` showed every node as ready."""
+    ready = [s for s in record("status") if {n.get("state") for n in s["nodes"]} == {"ready"}]
+    for event in record("contents", stale=True):
+        faults = (fault["end"] for fault in record("fault") if fault["start"] < event["end"])
+        calm = {"start": max(faults, default=0), "end": event["start"]}
+        if event["final"]:
+            yield Violation("1", "its final listing is stale", event)
+        elif record.timed and any(within(status, calm) for status in ready):
+            yield Violation("1", "its listing is stale though all nodes were ready", event)
 
 
 def digests_match_contents(record: Evidence) -> Iterator[Finding]:
@@ -151,16 +170,8 @@ def graphs_equal_their_inputs(record: Evidence) -> Iterator[Finding]:
 
 
 def the_best_never_gets_worse(record: Evidence) -> Iterator[Finding]:
-    """For one client always; between clients, for a fresh read begun after another has ended."""
+    """For one client, whether its reads are fresh or stale."""
     for circuit in record.replicas:
-        fresh = [read for read in record.reads(circuit) if not read["stale"]]
-        ends = [read["end"] for read in fresh]
-        best_by_then = list(itertools.accumulate(map(record.rank, fresh), min))
-        for read in fresh:
-            earlier = bisect.bisect_left(ends, read["start"])
-            if earlier and record.rank(read) > best_by_then[earlier - 1]:
-                what = f"a fresh read gave {record.rank(read)} after {best_by_then[earlier - 1]}"
-                yield Violation("4", what, read)
         last: dict[float, Json] = {}
         for read in record("best", circuit=circuit):
             if "watcher" in read:
@@ -209,6 +220,7 @@ RULES = (
     saved_means_three_hosts,
     saved_diffs_survive,
     a_restarted_replica_never_says_absent,
+    a_listing_is_stale_only_after_a_fault,
     digests_match_contents,
     same_diffs_same_merges,
     ancestors_come_first,

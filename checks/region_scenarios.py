@@ -31,11 +31,6 @@ def _start(
     workers = cluster.nodes[stores:]
     cluster.pause(*workers)  # `status` takes longer to list a job than its flood lasts.
     job.start()
-    while stores == ROOM_TO_MOVE and set(job.groups[0].replicas) == set(cluster.catalogue()):
-        job.kill_client()  # To lose this group is to lose the catalogue, and then nothing moves.
-        job.delete()
-        job = Job(cluster.client, f"{job.name}+", trial.seed, [GATES], seconds, options=options)
-        job.start()
     rounds = Rounds(trial, cluster, job)
     before = rounds.whole.best().get("cost")
     cluster.resume(*workers)

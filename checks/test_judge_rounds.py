@@ -23,6 +23,11 @@ def violations(doctor: Callable[[list[Json]], object]) -> list[str]:
     events = [
         event("run", 0, timed=True),
         *store_events(),
+        event("fault", 17, action="roll back", node="a"),
+        event("fault", 17, action="roll back", node="b"),
+        event("fault", 17, "third disk", action="wipe", node="c"),
+        event("fault", 17, action="wipe", node="d"),
+        event("status", 18, "status", nodes=[{"name": "a", "state": "stale"}]),
         event("contents", 20, "listing", node="a", final=False, kept=0, rest=[], stale=True),
         event("digest", 20, "digest", node="a", final=False, digest=DIGEST | {"stale": True}),
         event("best", 20, "without", cost=AFTER, stale=True),
@@ -46,6 +51,8 @@ def violations(doctor: Callable[[list[Json]], object]) -> list[str]:
 DOCTORINGS = [
     Doctoring("listing", "stale", False, "1: it answered without 2 diffs"),
     Doctoring("listing", "stale", False, "four of five: it is not marked stale (contents"),
+    Doctoring("third disk", "action", "SIGKILL", "1: it answered without 1 diffs"),
+    Doctoring("status", "nodes.state", "ready", "1: its listing is stale though all nodes"),
     Doctoring("contents b", "stale", True, "1: its final listing is stale"),
     Doctoring("digest", "digest", DIGEST, "four of five: it is not marked stale (digest"),
     Doctoring("without", "stale", False, "four of five: it is not marked stale (best"),
