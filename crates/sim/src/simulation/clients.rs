@@ -47,6 +47,7 @@ pub enum Task {
         listed: Vec<Listed>,
         cursor: Option<Cursor>,
         known: usize,
+        down_ms: u64,
     },
     Merges,
 }
@@ -82,6 +83,9 @@ pub struct Clients {
     pub readers: Vec<Reader>,
     /// How many batches are not known to be saved.
     pub unsaved: usize,
+    /// When each replica was last down, and when two disks were last lost at once.
+    pub down_ms: [u64; REPLICAS],
+    pub two_lost_ms: Option<u64>,
 }
 
 impl Clients {
@@ -104,6 +108,8 @@ impl Clients {
             views: Default::default(),
             readers: (0..READERS).map(reader).collect(),
             unsaved: 0,
+            down_ms: [0; REPLICAS],
+            two_lost_ms: None,
         }
     }
 }
@@ -144,6 +150,7 @@ impl World {
                         listed: Vec::new(),
                         cursor: None,
                         known,
+                        down_ms: self.clients.down_ms[seat],
                     },
                 );
             }
@@ -342,6 +349,7 @@ impl World {
                     mut listed,
                     cursor,
                     known,
+                    down_ms,
                 },
                 Response::Contents(page),
             ) => {
@@ -357,11 +365,14 @@ impl World {
                             listed,
                             cursor: Some(page.next),
                             known,
+                            down_ms,
                         },
                     );
                 } else {
                     self.tally.stale_listings += u64::from(page.stale);
-                    let known = if page.stale { 0 } else { known };
+                    // It has copied from all peers but one, so lacks only what two disks have lost.
+                    let may_lack = page.stale && self.clients.two_lost_ms >= Some(down_ms);
+                    let known = if may_lack { 0 } else { known };
                     self.history.note_listing(&listed, known)?;
                 }
             }

@@ -77,8 +77,14 @@ impl World {
             self.trace(format_args!("the network heals"));
             self.network.cuts.clear();
         }
+        if self.machines.iter().filter(|machine| machine.lost).count() >= MAX_LOST_DISKS {
+            self.clients.two_lost_ms = Some(self.now_ms);
+        }
         for seat in 0..REPLICAS {
             let machine = &mut self.machines[seat];
+            if machine.process.is_none() {
+                self.clients.down_ms[seat] = self.now_ms;
+            }
             if self.random.u64(..500) == 0 {
                 machine.backups.push(machine.disk.image());
             }
@@ -97,15 +103,16 @@ impl World {
 
     /// Strikes at the worst moment: at the replicas that have just acknowledged something.
     pub(super) fn ambush(&mut self, mut holders: Vec<usize>) {
-        if self.healed || self.random.u8(..100) >= self.climate.ambushes {
+        if self.healed {
             return;
         }
-        self.random.shuffle(&mut holders);
         // Either two are wiped, or they look intact while the last holder stays away.
-        let (loss, rest) = [
-            (Fault::Wipe, Fault::PowerLoss),
-            (Fault::RollBack, Fault::Absence),
-        ][self.random.usize(..2)];
+        let (loss, rest) = match self.random.u8(..100).checked_div(self.climate.ambushes) {
+            Some(0) => (Fault::Wipe, Fault::PowerLoss),
+            Some(1) => (Fault::RollBack, Fault::Absence),
+            _ => return,
+        };
+        self.random.shuffle(&mut holders);
         for (place, seat) in holders.into_iter().enumerate() {
             self.inflict(if place < MAX_LOST_DISKS { loss } else { rest }, seat);
         }
