@@ -22,20 +22,25 @@ fn parse(library: &Library, wires: u32, body: &str) -> Circuit {
         .circuit
 }
 
-/// Random gates between neighbours on a line, with plain and awkward angles.
+/// A window of the kinds that the library's moves start from. It may have others: those that it
+/// defines, or those that it declares.
 fn random_window(library: &Library, rng: &mut Rng) -> Circuit {
-    let gates = library.gate_set();
-    // A library may have kinds that its walks never meet: those that it defines, or those that it declares.
     let moves = library.moves();
     let is_met =
         |kind: &Kind| (moves.iter()).any(|&rule| library.rule(rule).unwrap().left[0].kind == *kind);
-    let met = Vec::from_iter(gates.kinds().filter(is_met));
+    let met = Vec::from_iter(library.gate_set().kinds().filter(is_met));
+    window_of(&met, library, rng)
+}
+
+/// Random gates of the `pool` between neighbours on a line, with plain and awkward angles.
+fn window_of(pool: &[Kind], library: &Library, rng: &mut Rng) -> Circuit {
+    let gates = library.gate_set();
     let angles = [
         "pi/4", "-pi/4", "pi/2", "-pi/2", "pi", "0", "pi/3", "-pi/3", "0.1", "-0.1",
     ];
     let mut circuit = Circuit::new(rng.u32(2..7));
     for _ in 0..rng.usize(1..120) {
-        let mut kinds = (0..2).map(|_| met[usize::from(rng.u8(..met.len() as u8))]);
+        let mut kinds = (0..2).map(|_| pool[usize::from(rng.u8(..pool.len() as u8))]);
         let kind = kinds
             .by_ref()
             .max_by_key(|&kind| gates.arity(kind))
@@ -133,11 +138,9 @@ fn judge(checker: &Checker, window: &Circuit, wins: &[Win]) -> Cost {
 
 #[test]
 fn wins_are_proved_and_keep_the_operation_with_every_built_in_library() {
-    // As a job has them, and the two that list moves of their own as they are listed.
+    // As a job has them, and as they are listed.
     let all = Library::builtin_names().filter_map(Library::named);
-    let listed = ["h-x-rz-cx", "rz-sx-x-cz"]
-        .into_iter()
-        .filter_map(Library::named);
+    let listed = Library::builtin_names().filter_map(Library::named);
     for library in all
         .map(|library| Arc::new(library.with_lemmas()))
         .chain(listed)
@@ -155,6 +158,24 @@ fn wins_are_proved_and_keep_the_operation_with_every_built_in_library() {
             gain.two_qubit * 4 > total.two_qubit,
             "only {gain:?} of {total:?}"
         );
+    }
+}
+
+#[test]
+fn wins_are_sound_among_all_kinds_of_gate_in_every_form_of_a_built_in_library() {
+    let listed = Library::builtin_names().filter_map(Library::named);
+    for library in listed.flat_map(|listed| [Arc::new(listed.with_lemmas()), listed]) {
+        let (checker, mut annealer) = (Checker::new(Arc::clone(&library)), annealer(&library, 1));
+        let kinds = Vec::from_iter(library.gate_set().kinds());
+        let (mut rng, mut total, mut gain) = (Rng::with_seed(2), Cost::ZERO, Cost::ZERO);
+        for _ in 0..300 {
+            let window = window_of(&kinds, &library, &mut rng);
+            let wins = annealer.walk(&window, None, 1 << rng.u32(8..16), &|| false);
+            let gained = judge(&checker, &window, &wins);
+            assert_eq!(gained > Cost::ZERO, !wins.is_empty());
+            (total, gain) = (total + library.gate_set().cost_of(&window), gain + gained);
+        }
+        assert!(gain > Cost::ZERO, "no gain on {total:?}");
     }
 }
 

@@ -26,18 +26,13 @@ fn threads_that_cannot_start_never_look_like_success() {
             let text = format!("{HEADER}cx q[0],q[1];\ncx q[0],q[1];\n");
             desk.write(&format!("in/{number}.qasm"), &text);
         }
-        let command = || {
-            let mut command = Command::new("sh");
-            command
-                .args(["-c", "ulimit -v 8388608 && exec \"$@\"", "sh"])
-                .arg(env!("CARGO_BIN_EXE_regraft"))
-                .args("optimize in --threads 2".split(' '))
-                .env("RUST_MIN_STACK", (stack_mib << 20).to_string())
-                .current_dir(desk.path(""));
-            command
-        };
-        let is_short = |_: &_| desk.report("out")["totals"]["two_qubit_after"] != 0;
-        let output = desk.run_fed(command, 5, is_short);
+        let mut command = Command::new("sh");
+        command
+            .args(["-c", "ulimit -v 8388608 && exec \"$@\"", "sh"])
+            .arg(env!("CARGO_BIN_EXE_regraft"))
+            .args("optimize in --threads 2".split(' '))
+            .env("RUST_MIN_STACK", (stack_mib << 20).to_string());
+        let output = desk.run_fed(&command, 5);
         let said = stderr(&output);
         match output.status.code() {
             Some(0) => assert_eq!(desk.report("out")["totals"]["two_qubit_after"], 0, "{said}"),

@@ -9,7 +9,6 @@ use regraft_circuit::simulate::equal_up_to_phase;
 use regraft_circuit::{GateSet, read_qasm};
 
 use crate::harness::Desk;
-use crate::starvation::has_gained;
 
 const ANGLES: [&str; 8] = [
     "pi/4", "-pi/4", "pi/2", "pi", "pi/3", "0.3", "-0.3", "sqrt(2)",
@@ -100,13 +99,7 @@ fn many_workers_on_many_tiles_keep_a_circuit_s_meaning() {
             "generate {options} --qubits 10 --out in/{name}.qasm"
         ));
     }
-    desk.succeed_fed("optimize in --threads 8", 8, |report| {
-        report["circuits"]
-            .as_array()
-            .unwrap()
-            .iter()
-            .any(has_gained)
-    });
+    desk.succeed_fed("optimize in --threads 8", 8);
     assert_equal_and_cheaper(&desk, "");
 }
 

@@ -115,15 +115,8 @@ fn what_a_library_lacks_is_named_and_completing_it_turns_every_stage_on() {
 
     desk.succeed("rules complete few --out whole");
     assert!(desk.read("whole").starts_with(&desk.read("few")));
-    // No more rules than the basis has.
-    let rules = |text: &str| {
-        text.lines()
-            .take_while(|&line| line != "lemmas 1")
-            .filter(|line| line.contains("->"))
-            .count()
-    };
-    let basis = include_str!("../../../rules/libraries/lemmas.rules");
-    assert!(rules(&desk.read("whole")) <= rules(basis));
+    // The header, the library's one rule, and the 38 others that the stages need.
+    assert_eq!(desk.read("whole").lines().count(), 44);
     desk.succeed("optimize a.qasm --out out --tries 1000 --rules whole --coupling all");
     assert_eq!(desk.report("out")["stages_off"], serde_json::json!([]));
     assert_eq!(desk.report("out")["totals"]["two_qubit_after"], 2);

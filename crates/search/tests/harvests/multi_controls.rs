@@ -92,7 +92,7 @@ fn multiplexer(states: u32, axis: &[Gate], rng: &mut SmallRng) -> Vec<Gate> {
 fn a_table_of_rotations_takes_a_short_step_for_each() {
     let rng = &mut SmallRng::seed_from_u64(1);
     // About Y, no region can start before the first rotation, which is within a mirror.
-    for (axis, most) in [(vec![], 150), (vec![rz(6 * EIGHTH, 6), h(6)], 400)] {
+    for (axis, most) in [(vec![], 150), (vec![rz(6 * EIGHTH, 6), h(6)], 200)] {
         let left = passed(&multiplexer(12, &axis, rng));
         assert!(left <= most, "{left} of {}", 12 * 96);
     }
