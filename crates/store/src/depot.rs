@@ -3,27 +3,40 @@
 //! Each is a file of one frame, named by the blob's ID. A replica takes a root only when its log or
 //! this depot has the library on disk.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::sync::Arc;
 
 use crate::frame::{self, Frame};
-use crate::{BlobId, Disk, File, MAX_BLOB_BYTES};
+use crate::{BlobId, Disk, File, GroupId, MAX_BLOB_BYTES};
 
 pub(crate) struct Depot {
     disk: Box<dyn Disk>,
     /// Those that have been used since the start. Each is synced.
     blobs: HashMap<BlobId, Arc<[u8]>>,
+    /// Each blob with each group that has asked for it or brought it, or with `None` for the node itself.
+    users: HashSet<(BlobId, Option<GroupId>)>,
 }
 
 impl Depot {
     pub fn new(disk: Box<dyn Disk>) -> Self {
-        let blobs = HashMap::new();
-        Self { disk, blobs }
+        let (blobs, users) = Default::default();
+        Self { disk, blobs, users }
     }
 
-    /// The blob `id`, if it is on disk and no more than one bit of it is damaged.
-    pub fn get(&mut self, id: BlobId) -> io::Result<Option<Arc<[u8]>>> {
+    /// Forgets the blobs that only deleted groups have used. Returns the names of the others' files.
+    pub fn forget_unused(&mut self, is_deleted: impl Fn(GroupId) -> bool) -> HashSet<String> {
+        self.users
+            .retain(|(_, user)| !user.is_some_and(&is_deleted));
+        let used: HashSet<BlobId> = self.users.iter().map(|&(id, _)| id).collect();
+        self.blobs.retain(|id, _| used.contains(id));
+        used.into_iter().map(file_name).collect()
+    }
+
+    /// The blob `id`, if it is on disk and no more than one bit of it is damaged. It is kept
+    /// for as long as `user` lives.
+    pub fn get(&mut self, id: BlobId, user: Option<GroupId>) -> io::Result<Option<Arc<[u8]>>> {
+        self.users.insert((id, user));
         if !self.blobs.contains_key(&id) {
             let mut file = self.file(id)?;
             let mut found = Frame::read(&*file, &mut 0)?.map(|frame| (None, frame));
@@ -44,9 +57,9 @@ impl Depot {
     }
 
     /// Returns once `blob` is on disk.
-    pub fn put(&mut self, blob: &Arc<[u8]>) -> io::Result<BlobId> {
+    pub fn put(&mut self, blob: &Arc<[u8]>, user: Option<GroupId>) -> io::Result<BlobId> {
         let id = BlobId::of(blob);
-        if self.get(id)?.is_none() {
+        if self.get(id, user)?.is_none() {
             write(&mut *self.file(id)?, blob)?;
             self.blobs.insert(id, blob.clone());
         }
@@ -82,9 +95,12 @@ impl Depot {
     }
 
     fn file(&mut self, id: BlobId) -> io::Result<Box<dyn File>> {
-        let name = format!("{:032x}", u128::from_be_bytes(id.0));
-        self.disk.open(&name)
+        self.disk.open(&file_name(id))
     }
+}
+
+fn file_name(id: BlobId) -> String {
+    format!("{:032x}", u128::from_be_bytes(id.0))
 }
 
 fn write(file: &mut dyn File, blob: &[u8]) -> io::Result<()> {

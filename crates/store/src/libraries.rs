@@ -1,6 +1,6 @@
 //! The rule libraries of one process, stored, parsed and compiled once for all of its replicas.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::error::Error;
 use std::io::{self, Read};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
@@ -11,7 +11,7 @@ use regraft_rules::Library;
 
 use crate::depot::Depot;
 use crate::root::packed;
-use crate::{Batch, BlobId, Disk, MAX_BLOB_BYTES, MemoryDisk, Record};
+use crate::{Batch, BlobId, Disk, GroupId, MAX_BLOB_BYTES, MemoryDisk, Record};
 
 /// How many libraries are kept for groups that have yet to come.
 const KEPT: usize = 8;
@@ -54,7 +54,7 @@ impl Libraries {
     /// parse it.
     pub fn stock(&self, checker: &Arc<Checker>) -> io::Result<()> {
         let blobs = packed(checker.library());
-        let ids = blobs.iter().map(|(_, blob)| self.depot().put(blob));
+        let ids = blobs.iter().map(|(_, blob)| self.depot().put(blob, None));
         let ids = ids.collect::<io::Result<_>>()?;
         let mut kept = self.checkers.lock().expect("no holder panics");
         kept.truncate(KEPT - 1);
@@ -76,6 +76,17 @@ impl Libraries {
     /// Writes again those of the files that are gone. It does not wait for one that is being written.
     pub fn restore(&self) -> io::Result<()> {
         (self.depot.try_lock()).map_or(Ok(()), |mut depot| depot.restore())
+    }
+
+    /// Forgets the libraries of deleted groups, and lets `keep_only` remove all files but those named,
+    /// while no replica can take one up. Every group that lives must have read its root since the start.
+    pub fn prune(
+        &self,
+        is_deleted: impl Fn(GroupId) -> bool,
+        keep_only: impl FnOnce(&HashSet<String>) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let mut depot = self.depot();
+        keep_only(&depot.forget_unused(is_deleted))
     }
 
     pub(crate) fn depot(&self) -> MutexGuard<'_, Depot> {

@@ -3,6 +3,7 @@
 mod reserve;
 
 use std::cmp::Reverse;
+use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
@@ -242,6 +243,35 @@ impl DataFolder {
             }
             _ => {}
         }
+    }
+
+    /// Removes the libraries that only `deleted` groups have used, if all other folders are those of
+    /// replicas that are `caught_up`. Any other might need a library that it has not asked for yet.
+    pub fn prune_libraries(
+        &self,
+        deleted: &HashSet<GroupId>,
+        caught_up: &[GroupId],
+    ) -> io::Result<()> {
+        let known: HashSet<_> = caught_up.iter().map(|&group| self.path_of(group)).collect();
+        for entry in fs::read_dir(&self.groups)? {
+            let entry = entry?;
+            if entry.path().is_dir() && !known.contains(&entry.path()) {
+                return Ok(());
+            }
+        }
+        let keep_only = |used: &HashSet<String>| {
+            for entry in fs::read_dir(self.path.join(LIBRARIES_FOLDER))? {
+                let entry = entry?;
+                let name = entry.file_name().to_string_lossy().into_owned();
+                let is_blob = name.len() == 32 && name.bytes().all(|byte| byte.is_ascii_hexdigit());
+                if is_blob && !used.contains(&name) {
+                    fs::remove_file(entry.path())?;
+                }
+            }
+            Ok(())
+        };
+        self.libraries
+            .prune(|group| deleted.contains(&group), keep_only)
     }
 
     fn path_of(&self, group: GroupId) -> PathBuf {

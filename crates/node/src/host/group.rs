@@ -94,6 +94,7 @@ impl GroupHandle {
             next_token: 0,
             epoch: Instant::now(),
             introduced: false,
+            is_to_sleep: opening == Opening::Copying,
             opening,
             due: Some(Instant::now() + FOUNDER_WAIT * u32::from(opening == Opening::Listed)),
             alarm: None,
@@ -267,6 +268,8 @@ pub(super) struct Driver {
     next_token: u64,
     epoch: Instant,
     introduced: bool,
+    /// Whether the replica is to sleep as soon as it has caught up.
+    is_to_sleep: bool,
     opening: Opening,
     /// When the replica's timers must next run, if ever.
     due: Option<Instant>,
@@ -388,6 +391,10 @@ impl Driver {
         }
         self.send_outputs(replica);
         replica.sync()?;
+        if self.is_to_sleep && replica.is_ready() {
+            replica.sleep();
+            self.is_to_sleep = !replica.is_asleep();
+        }
         let is_wanted = self.publish_status(replica).is_serving() && !replica.is_asleep();
         self.send_outputs(replica);
         let due = self.epoch + Duration::from_millis(replica.next_tick_ms());
@@ -396,7 +403,7 @@ impl Driver {
             replica.prover().forget();
         }
         MutexGuard::unlock_fair(guard);
-        if is_wanted && !std::mem::replace(&mut self.introduced, true) {
+        if is_wanted && !self.is_to_sleep && !std::mem::replace(&mut self.introduced, true) {
             shared.host.introduce(&self.group);
         }
         Ok(())

@@ -1,6 +1,7 @@
 //! A node's replicas: opening them, routing requests to them, and dropping them.
 
 mod assistants;
+mod copying;
 mod data;
 mod group;
 mod health;
@@ -22,7 +23,7 @@ use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use regraft_store::{GroupId, Libraries, Refusal, Request, Response, StartId};
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 
 pub use group::GroupHandle;
 pub use serve::StartError;
@@ -32,7 +33,7 @@ use crate::network::Network;
 use crate::protocol::{Answer, Call};
 use crate::{Catalogue, Client, Error, GroupStatus, Listing, Member, NodeName, Reading};
 use data::DataFolder;
-use running::Opening;
+use running::{AWAKE_AT_START, Opening};
 use siting::Siting;
 
 /// What runs on top of a node's replicas. No method may block.
@@ -68,6 +69,7 @@ struct Shared {
     data: Option<DataFolder>,
     groups: Mutex<Groups>,
     plug: Mutex<Plug>,
+    copying_turns: Arc<Semaphore>,
     /// Whether it has read the catalogue.
     joined: watch::Sender<bool>,
     /// Why the node has stopped, once it has.
@@ -114,6 +116,7 @@ impl Host {
             data,
             groups: Mutex::default(),
             plug: Mutex::default(),
+            copying_turns: Arc::new(Semaphore::new(copying::AT_ONCE)),
             joined: watch::Sender::new(false),
             stopped: watch::Sender::new(None),
         }));
@@ -330,9 +333,14 @@ impl Host {
             let news = news.filter(|listing| listing.spec.replicas.contains(self.name()));
             changes.extend(news.map(|listing| (listing.clone(), job.deleted)));
         }
-        for (listing, deleted) in changes {
+        let data = self.0.data.as_ref().filter(|_| !self.has_joined());
+        // The newest first, since those may be of a running job.
+        for (place, (listing, deleted)) in changes.into_iter().rev().enumerate() {
             if deleted {
                 self.delete(listing.spec.id)
+            } else if place >= AWAKE_AT_START && data.is_some_and(|at| !at.has_log(listing.spec.id))
+            {
+                self.open(&listing, Opening::Copying)
             } else {
                 self.open(&listing, Opening::Listed)
             }

@@ -8,6 +8,8 @@ use regraft_store::{Config, GroupId, Limits, Machines, Replica, StartId, Stop};
 use super::group::{Driver, Pause};
 use super::{GroupHandle, Host, pool};
 
+/// How many of its newest groups a node that starts keeps in memory.
+pub(super) const AWAKE_AT_START: usize = if cfg!(test) { 1 } else { 16 };
 /// How long a replica is unused before it sleeps.
 const SLEEP_AFTER: Duration = Duration::from_millis(if cfg!(test) { 200 } else { 300_000 });
 
@@ -23,6 +25,8 @@ pub(super) enum Opening {
     Listed,
     /// For old groups, which may be more than memory holds.
     Asleep,
+    /// For those that the node has no log of. Each waits its turn, and sleeps once it has caught up.
+    Copying,
     /// After it has stopped, and then waited for so long.
     Again(Duration),
 }
@@ -30,12 +34,12 @@ pub(super) enum Opening {
 impl Host {
     /// Opens the replica of `driver`, and runs it.
     pub(super) fn launch(&self, driver: Driver) {
-        let is_old = driver.opening() == Opening::Asleep;
+        let (opening, status) = (driver.opening(), driver.group().watch());
         let work = move || drive(driver);
-        if is_old {
-            pool::run_in_background(work);
-        } else {
-            pool::run(work);
+        match opening {
+            Opening::Asleep => pool::run_in_background(work),
+            Opening::Copying => self.start_in_turn(status, || pool::run(work)),
+            _ => pool::run(work),
         }
     }
 
@@ -81,7 +85,7 @@ impl Host {
     /// The start ID for a replica. One that has stopped needs a new one, which no founder has seen.
     pub(super) fn start_for(&self, opening: Opening) -> StartId {
         match opening {
-            Opening::Awake | Opening::Listed | Opening::Asleep => self.0.start,
+            Opening::Awake | Opening::Listed | Opening::Asleep | Opening::Copying => self.0.start,
             Opening::Again(_) => StartId(rand::random()),
         }
     }

@@ -1,5 +1,6 @@
 //! Reads every log again and again, slowly, so that damage is repaired before more can join it.
 
+use std::io;
 use std::time::Duration;
 
 use tokio::sync::oneshot;
@@ -16,6 +17,24 @@ const REST_FACTOR: u32 = 10;
 const LEAST_REST: Duration = Duration::from_millis(if cfg!(test) { 100 } else { 10_000 });
 
 impl Host {
+    /// Removes the libraries that no job has, once every replica has shown which it needs.
+    fn prune_libraries(&self) -> io::Result<()> {
+        let Some(data) = self.0.data.as_ref().filter(|_| self.has_joined()) else {
+            return Ok(());
+        };
+        let groups = self.0.groups.lock();
+        let is_caught_up = |group: &GroupHandle| group.status().is_caught_up();
+        if !groups.stopped.is_empty() || !groups.open.values().all(is_caught_up) {
+            return Ok(());
+        }
+        let (deleted, open) = (
+            groups.deleted.clone(),
+            Vec::from_iter(groups.open.keys().copied()),
+        );
+        drop(groups);
+        data.prune_libraries(&deleted, &open)
+    }
+
     pub(super) async fn scrub(self) {
         let mut rest = LEAST_REST;
         loop {
@@ -25,6 +44,9 @@ impl Host {
             pool::run_in_background(move || {
                 if let Err(cause) = host.tend_libraries(|| host.libraries().scrub()) {
                     tracing::warn!(%cause, "cannot scrub the rule libraries");
+                }
+                if let Err(cause) = host.prune_libraries() {
+                    tracing::warn!(%cause, "cannot remove unused rule libraries");
                 }
             });
             let groups: Vec<GroupHandle> = self.0.groups.lock().open.values().cloned().collect();

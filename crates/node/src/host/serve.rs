@@ -17,15 +17,13 @@ use tokio::time::timeout;
 use super::Host;
 use super::data::DataFolder;
 use super::inbox::Input;
-use super::running::Opening;
+use super::running::{AWAKE_AT_START, Opening};
 use crate::cluster::Role;
 use crate::network::Network;
 use crate::protocol::{Call, Outcome, PeerMessage};
 use crate::transport::{self, Handler, Link};
 use crate::{Cluster, ClusterError, Error, MAX_MESSAGE_BYTES, NodeName, metrics};
 
-/// How many of its newest groups a node that starts keeps in memory.
-const AWAKE_AT_START: usize = if cfg!(test) { 1 } else { 16 };
 /// Room for every node of a large cluster to connect at once.
 const LISTEN_BACKLOG: u32 = 4096;
 /// The longest that a call holds its place on a connection.

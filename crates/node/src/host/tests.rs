@@ -9,6 +9,7 @@ use tokio::time::{sleep, timeout};
 use super::*;
 use crate::{Cluster, GroupSpec, parse_hosts};
 
+mod growth;
 mod identity;
 mod upkeep;
 

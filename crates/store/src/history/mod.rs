@@ -201,7 +201,12 @@ impl History {
             },
             Record::Library(bytes) => {
                 check_size(bytes)?;
-                Outcome::Aside(self.config.libraries.depot().put(bytes)?)
+                Outcome::Aside(
+                    self.config
+                        .libraries
+                        .depot()
+                        .put(bytes, Some(self.config.group))?,
+                )
             }
             Record::Root(root) => self.add_root(root)?,
             Record::Rewrite(rewrite) => self.add_rewrite(rewrite, passed)?,
@@ -320,7 +325,11 @@ impl History {
     pub fn library_blob(&self, id: BlobId) -> io::Result<Option<Arc<[u8]>>> {
         match self.blobs.find(&id.0)? {
             Some(number) => Ok(Some(self.blobs.entry(number)?.1[..].into())),
-            None => self.config.libraries.depot().get(id),
+            None => self
+                .config
+                .libraries
+                .depot()
+                .get(id, Some(self.config.group)),
         }
     }
 

@@ -1,0 +1,129 @@
+//! What a node holds does not grow with the jobs that it has seen.
+
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+use regraft_store::{Batch, Record};
+
+use super::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_library_goes_with_the_last_job_that_has_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let (host, folder) = (start(dir.path()), dir.path().join("data/libraries"));
+    let kept = fill(&host, 0).await;
+    let files = || fs::read_dir(&folder).unwrap().count();
+
+    let (id, batches) = load().pack([1; 16]);
+    let other = host.client().found("other", "load", id).await.unwrap();
+    let records = vec![Record::Library([7; 100].into())];
+    for batch in batches.into_iter().chain([Batch { records }]) {
+        host.client().save(&other, batch).await.unwrap();
+    }
+    assert_eq!(files(), 2);
+    until(|| host.group(kept.id).unwrap().is_dormant()).await;
+    host.client().delete_job("other").await.unwrap();
+    until(|| files() == 1).await;
+    assert_eq!(digest(&host, kept.id).await.diffs, 100);
+
+    host.client().delete_job("job").await.unwrap();
+    until(|| files() == 0).await;
+    // The client believes that the node has the library.
+    let (id, batches) = load().pack([2; 16]);
+    let spec = host.client().found("later", "load", id).await.unwrap();
+    let (inputs, _) = batches.split_at(1);
+    host.client()
+        .save_input(&spec, inputs.into())
+        .await
+        .unwrap();
+    assert_eq!(files(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_library_is_removed_while_a_folder_has_not_been_read() {
+    let dir = tempfile::tempdir().unwrap();
+    let host = start(dir.path());
+    fill(&host, 0).await;
+    let (data, groups) = (
+        host.0.data.as_ref().unwrap(),
+        dir.path().join("data/groups"),
+    );
+    let library = dir.path().join("data/libraries").join("a".repeat(32));
+    fs::create_dir(groups.join("unread")).unwrap();
+    let open = Vec::from_iter(host.0.groups.lock().open.keys().copied());
+    // The scrub may have looked at the folders just before.
+    until(|| {
+        fs::write(&library, "").unwrap();
+        data.prune_libraries(&HashSet::new(), &open).unwrap();
+        library.exists()
+    })
+    .await;
+    fs::remove_dir(groups.join("unread")).unwrap();
+    until(|| !library.exists()).await;
+}
+
+/// Counts the groups that a node hands to its service, which it does for each that it keeps awake.
+#[derive(Default)]
+struct Census(AtomicUsize);
+
+impl Service for Census {
+    fn group_ready(&self, _: GroupHandle) {
+        self.0.fetch_add(1, SeqCst);
+    }
+
+    fn group_deleted(&self, _: GroupId) {}
+
+    fn call(self: Arc<Self>, _: GroupId, _: Bytes) -> BoxFuture<'static, Bytes> {
+        Box::pin(async { Bytes::new() })
+    }
+
+    fn readings(&self) -> Vec<Reading> {
+        Vec::new()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_with_an_empty_disk_keeps_only_its_newest_circuits_awake() {
+    let dir = tempfile::tempdir().unwrap();
+    let listeners = [(); 3].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let ports = listeners.map(|listener| listener.local_addr().unwrap().port());
+    let lines = ports.map(|port| format!("127.0.0.1:{port} machine=m{port}\n"));
+    let cluster = Cluster::init(dir.path(), parse_hosts(&lines.concat()).unwrap()).unwrap();
+    let start =
+        |name: &NodeName, folder: &str| Host::start(&cluster, name, &dir.path().join(folder));
+    let names = cluster.catalogue_replicas();
+    let hosts = Vec::from_iter(names.iter().map(|name| start(name, name.as_str()).unwrap()));
+    until(|| hosts.iter().all(|host| host.status().is_ready())).await;
+    let mut specs = Vec::new();
+    for salt in 0..12 {
+        specs.push(fill(&hosts[0], salt).await);
+    }
+    let is_dormant = |spec: &GroupSpec| hosts[0].group(spec.id).unwrap().is_dormant();
+    until(|| specs.iter().all(is_dormant)).await;
+
+    hosts[2].shut_down();
+    let wiped = std::sync::OnceLock::new();
+    until(|| start(&names[2], "empty").is_ok_and(|host| wiped.set(host).is_ok())).await;
+    let (wiped, census) = (wiped.get().unwrap(), Arc::new(Census::default()));
+    wiped.set_service(census.clone());
+    until(|| wiped.status().is_ready() && wiped.status().groups.len() == 1 + specs.len()).await;
+    assert!(census.0.load(SeqCst) <= AWAKE_AT_START);
+    for spec in &specs {
+        assert_eq!(digest(wiped, spec.id).await.diffs, 100);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replicas_copy_in_turns_and_one_that_is_stuck_gives_up_its_own() {
+    let dir = tempfile::tempdir().unwrap();
+    let (host, started) = (start(dir.path()), Arc::new(Mutex::new(Vec::new())));
+    let began = Instant::now();
+    let stuck = watch::Sender::new(GroupStatus::opening(GroupId([1; 16])));
+    for _ in 0..=copying::AT_ONCE {
+        let started = started.clone();
+        host.start_in_turn(stuck.subscribe(), move || {
+            started.lock().push(began.elapsed())
+        });
+    }
+    until(|| started.lock().len() > copying::AT_ONCE).await;
+    assert!(started.lock()[copying::AT_ONCE] >= Duration::from_secs(1));
+}
