@@ -82,6 +82,8 @@ struct Trail<F> {
 
 struct Speller<'a, F> {
     directions: &'a Directions,
+    /// The gates are on its dense numbers, and `directions` on the original ones.
+    wires: &'a DenseWires,
     /// By kind, the rule that turns a gate round.
     reversals: Vec<Option<Known>>,
     /// By the kind of their last gate.
@@ -109,6 +111,7 @@ impl Library {
         let kinds = || self.gate_set().kinds();
         let mut speller = Speller {
             directions,
+            wires: &wires,
             reversals: kinds().map(|_| None).collect(),
             rules: kinds().map(|_| Vec::new()).collect(),
             unfoldings: kinds().map(|_| None).collect(),
@@ -207,7 +210,7 @@ impl<F: FnMut(Step, u32)> Speller<'_, F> {
 
     fn take(&mut self, taken: Numbered) {
         if let Some(Some(reversal)) = self.reversals.get(usize::from(taken.0.op.kind.0))
-            && self.directions.is_against(&taken.0)
+            && (self.directions).is_against(&taken.0.map_wires(|wire| self.wires.original(wire)))
             && self.trail.apply(reversal, &[], &taken)
         {
             return;

@@ -52,6 +52,12 @@ fn a_batch_of_few_gates_on_the_widest_registers_fits_in_little_memory() {
 }
 
 #[test]
+fn one_way_pairs_among_many_idle_qubits_keep_their_directions() {
+    let body = "cx $3999999,$3; t $3; cx $3999999,$3; h $3999999;\n".repeat(9);
+    assert_eq!(two_qubit_left(&body, "--tries 300k"), 2);
+}
+
+#[test]
 fn regions_of_a_circuit_on_a_wide_register_fit_in_little_memory() {
     let gate = |at: usize| format!("cx q[{}],q[3999999];\n", at / 2 % 9 * 400_000);
     let body = format!(
