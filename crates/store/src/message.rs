@@ -82,6 +82,8 @@ pub struct Status {
     pub stranded: bool,
     /// Whether the disk may hold more, in sectors that gave read errors, and it has not caught up.
     pub unreadable: bool,
+    /// Whether the disk was empty at this start, and it has not caught up.
+    pub is_new: bool,
 }
 
 /// The unit of the log and of replication: records that one replica checked and found new.

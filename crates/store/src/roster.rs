@@ -51,6 +51,7 @@ impl Roster {
             caught_up: Bug::SkipCatchUp.is_planted(),
             stranded: false,
             unreadable: false,
+            is_new: false,
         };
         Self {
             me,
@@ -139,10 +140,15 @@ impl Roster {
         self.own.unreadable = true;
     }
 
+    /// Notes that the disk [is new](Status::is_new).
+    pub fn begin_empty(&mut self) {
+        self.own.is_new = true;
+    }
+
     /// Declares that this start is older than every record of the group.
     pub fn found(&mut self) {
         (self.own.acknowledges, self.own.caught_up) = (true, true);
-        (self.own.stranded, self.own.unreadable) = (false, false);
+        (self.own.stranded, self.own.unreadable, self.own.is_new) = (false, false, false);
         self.peers
             .iter_mut()
             .flatten()
@@ -179,6 +185,7 @@ impl Roster {
         heard.status.caught_up |= status.caught_up;
         heard.status.stranded &= status.stranded;
         heard.status.unreadable &= status.unreadable;
+        heard.status.is_new &= status.is_new;
         let outranks = |target: &Status| {
             let knows_more = |head: EntryId| !target.synced.lists(head.stream);
             target.stranded
@@ -237,7 +244,8 @@ impl Roster {
     ///
     /// In the second case each copy must be from after all the others' starts. Otherwise a record
     /// could slip past: to a peer that has been copied, from one that is then lost before its turn.
-    /// And a saved record must not fit in the parts of the disks that cannot be read.
+    /// And a saved record must not fit in the parts of the disks that cannot be read, and on those
+    /// that have been replaced.
     fn try_to_catch_up(&mut self) {
         // A start of a seat that it does not know shows that the group has grown without it.
         let is_unknown = |head: EntryId| head.stream.seat.index() >= self.peers.len();
@@ -245,20 +253,22 @@ impl Roster {
             return;
         }
         let (mut copied, mut trusted, mut recent) = (0, 0, 0);
-        let mut unreadable = usize::from(self.own.unreadable);
+        let may_lack = |status: &Status| usize::from(status.unreadable || status.is_new);
+        let (mut unreadable, mut lacking) = (self.own.unreadable, may_lack(&self.own));
         for target in self.current().filter_map(|heard| heard.target.as_ref()) {
             // What this replica holds may free a peer's stranded entries, so that peer must have it.
             let is_all = !target.stranded || target.synced.holds_all(&self.own.synced);
             if is_all && self.own.synced.covers(&target.synced) {
                 let knows_all = self.current().all(|heard| target.synced.lists(heard.from));
                 copied += 1;
-                unreadable += usize::from(target.unreadable);
+                unreadable |= target.unreadable;
+                lacking += may_lack(target);
                 recent += usize::from(knows_all || Bug::MixCopiesOfAnyAge.is_planted());
                 trusted += usize::from(target.caught_up || Bug::CopyFromAnyThree.is_planted());
             }
         }
         let size = self.peers.len();
-        let has_seen_all = recent == size - 1 && unreadable < SAVED_COPIES.min(size);
+        let has_seen_all = recent == size - 1 && (!unreadable || lacking < SAVED_COPIES.min(size));
         if trusted > size - quorum(size) || has_seen_all {
             self.found();
         } else if self.is_impatient && copied >= size - 1 - usize::from(size > SAVED_COPIES) {

@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use nix::unistd::{AccessFlags, access};
 use regraft_store::{
     BlobId, ClusterTag, Disk, Folder, GroupId, Libraries, Wire, adopt_catalogue, first_seat,
     is_unmarked_catalogue,
@@ -233,6 +234,15 @@ impl DataFolder {
             private_file(&path.join(LISTING_FILE))?.write_all(&stored.to_bytes())?;
         }
         Ok(folder)
+    }
+
+    /// Fails if a new circuit's replica could not be opened.
+    pub fn check_room(&self) -> io::Result<()> {
+        if self.groups.try_exists()? {
+            // Only a folder can be entered, whoever asks.
+            access(&self.groups.join("."), AccessFlags::W_OK)?;
+        }
+        reserve::keep(&self.path, reserve::free_bytes(&self.path))
     }
 
     /// Removes a deleted group's folder, if it is there.

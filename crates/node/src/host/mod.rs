@@ -208,9 +208,16 @@ impl Host {
 
     /// This start's ID, for the founder of a group. It is not told until the node knows which groups
     /// are older than its start, since those must catch up whatever a founder says.
-    async fn start_for_founder(&self) -> StartId {
+    async fn start_for_founder(&self) -> Result<StartId, Error> {
         let _ = self.0.joined.subscribe().wait_for(|&joined| joined).await;
-        self.0.start
+        // The founder then passes over this node, as over one that is down.
+        if let Some(Err(cause)) = self.0.data.as_ref().map(DataFolder::check_room) {
+            return Err(Error::Stopped {
+                node: self.name().clone(),
+                cause: cause.to_string(),
+            });
+        }
+        Ok(self.0.start)
     }
 
     fn network(&self) -> Option<&Arc<Network>> {
@@ -224,9 +231,9 @@ impl Host {
     /// Carries out a client's call, from this process or another.
     pub(crate) async fn carry_out(&self, call: Call) -> Result<Answer, Error> {
         let outcome = match call {
-            Call::Start => Ok(Answer::Start(self.start_for_founder().await)),
+            Call::Start => Ok(Answer::Start(self.start_for_founder().await?)),
             Call::Greet(_) => {
-                let start = self.start_for_founder().await;
+                let start = self.start_for_founder().await?;
                 Ok(Answer::Greeting(start, self.0.libraries.at_hand()))
             }
             Call::Found(..) if !self.has_joined() => Err(Refusal::Unknown.into()),

@@ -92,3 +92,19 @@ fn a_wiped_disk_waits_for_the_fifth_however_often_it_is_started() {
     let _running = ["node0", "node3", "node4"].map(|node| cluster.run(node));
     group.save(&group.cancellations(0..1));
 }
+
+#[test]
+fn a_node_that_cannot_store_a_circuit_is_given_none() {
+    let cluster = Cluster::new(8);
+    let file = fs::read_to_string(cluster.path("cluster.toml")).unwrap();
+    let catalogue = file.split_once("[[node]]").unwrap().0;
+    let mut names = (0..8).map(|number| format!("node{number}"));
+    let broken = names.find(|name| !catalogue.contains(name)).unwrap();
+    let groups = cluster.path(&broken).join("data/groups");
+    fs::remove_dir_all(&groups).unwrap();
+    fs::write(groups, "").unwrap();
+    for pairs in 1..12 {
+        let group = cluster.create_pairs(pairs);
+        assert!(!group.replicas().contains(&broken.as_str()));
+    }
+}

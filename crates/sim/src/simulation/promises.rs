@@ -141,6 +141,7 @@ impl World {
                 config(self.workload.group, 0, 1, 0, &Limits::default()),
                 &disk,
             )?;
+            replica.trust_disk();
             replica.sync()?;
             let shown = shown(&mut replica, &self.history)?;
             copies.resize(shown.len(), 0);

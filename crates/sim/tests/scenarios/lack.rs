@@ -219,3 +219,18 @@ fn a_client_that_sends_the_input_again_supplies_the_library() {
     group.wait(70_000);
     assert_eq!(group.agreed().diffs, 8);
 }
+
+#[test]
+fn read_errors_on_the_last_holder_leave_a_group_with_two_new_disks_stale() {
+    let mut group = with_eight_diffs();
+    (1..3).for_each(|seat| group.destroy(seat));
+    group.disks[0].blind(Some(100));
+    restart(&mut group);
+    // No replica can know that the two others hold all that those three did.
+    for seat in 0..5 {
+        assert!(!group.replica(seat).is_ready() || group.replica(seat).is_stale());
+    }
+    group.disks[0].blind(None);
+    restart(&mut group);
+    assert_eq!(group.agreed().diffs, 8);
+}

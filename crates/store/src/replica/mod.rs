@@ -212,11 +212,15 @@ impl Replica {
             seat: config.seat,
             start: config.start,
         };
+        let mut roster = Roster::new(me, config.machines, Vector::default());
+        if config.is_disk_new {
+            roster.begin_empty();
+        }
         Self {
             intake: intake::Intake::new(),
             saving: saving::Saving::default(),
             peers: peers::Peers::new(config.machines.size(), &config.limits),
-            roster: Roster::new(me, config.machines, Vector::default()),
+            roster,
             fetching: fetching::Fetching::default(),
             library: library::Want::default(),
             is_loaded: log.is_none(),
@@ -239,6 +243,11 @@ impl Replica {
             outputs: Vec::new(),
             stopped: None,
         }
+    }
+
+    /// Takes the disk for whole, with no word from a peer. Only for seeing what one disk holds.
+    pub fn trust_disk(&mut self) {
+        self.roster.found();
     }
 
     /// Takes a client's request.
