@@ -34,8 +34,9 @@ pub(super) struct Extraction {
     /// That of the graph that it began with.
     first_cost: Cost,
     next_selection_ms: u64,
-    /// How many diffs the extractor had turned away as out of reach at the last review.
-    reviewed_stale: u64,
+    /// How many diffs the extractor had turned away as out of reach at the last review. `None` while
+    /// some were never offered to it.
+    reviewed: Option<u64>,
 }
 
 impl Extraction {
@@ -70,13 +71,18 @@ impl Extraction {
             record: best,
             saving: false,
             next_selection_ms: 0,
-            reviewed_stale: 0,
+            reviewed: start.is_complete.then_some(0),
         }
     }
 
     /// Whether a diff has been turned away unweighed since the last [review](super::review).
     pub fn needs_review(&self) -> bool {
-        self.extractor.stats().stale > self.reviewed_stale
+        self.reviewed < Some(self.turned_away())
+    }
+
+    fn turned_away(&self) -> u64 {
+        let stats = self.extractor.stats();
+        stats.stale + stats.unreached
     }
 
     /// Goes on with the extractor of a review if that is cheaper, and tells whether it is.
@@ -85,7 +91,7 @@ impl Extraction {
         if is_cheaper {
             (self.extractor, self.is_first, self.head) = (other, false, None);
         }
-        self.reviewed_stale = self.extractor.stats().stale;
+        self.reviewed = Some(self.turned_away());
         is_cheaper
     }
 

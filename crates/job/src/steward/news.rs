@@ -66,6 +66,8 @@ pub(super) struct Start {
     pub best: Option<(Rank, Snapshot)>,
     /// Whether the steward has weighed every saved diff before, so that none comes with it.
     pub is_weighed: bool,
+    /// False if there may be more unchosen diffs than come with it.
+    pub is_complete: bool,
 }
 
 impl Start {
@@ -106,6 +108,7 @@ impl Restart {
                 origin: self.origin,
                 best: self.best.map(|(rank, sketch)| (rank, sketch.finish())),
                 is_weighed: self.is_weighed,
+                is_complete: self.unchosen.len() < MAX_UNCHOSEN_DIFFS,
             }),
             diffs,
             read: self.saved,
