@@ -8,4 +8,4 @@
 
 **Cost.** Such a read wakes the first replica and builds an extractor. It does not wait for that, so the gain shows in a later read, as it does right after a save.
 
-**Test.** `a_read_of_the_best_gets_diffs_extracted_in_a_group_that_began_asleep`.
+**Test.** `a_read_of_the_best_gets_a_steward_for_a_group_that_began_asleep`.

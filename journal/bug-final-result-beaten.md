@@ -17,7 +17,7 @@ seen just before it. So a selection counts only if a majority held it before the
 
 **Cost.** One more save and two reads for each group, and a save and a read of the catalogue, within `--time`. The last diffs have half of the
 time that they had, and a saved diff that is not chosen by then is never chosen. Ctrl-C may take 1.5 s longer, and a circuit that ends early
-waits up to 15 s for a majority. A result is stale without the catalogue's majority, and no round begins while the catalogue's reads are stale. Closures
+waits up to 15 s for a majority. A result is stale without the catalogue's majority. Closures
 are notes and the announcements are new variants, so no stored format changes; a group that has no closure is open.
 
 **Tests.** `scenarios/closing.rs` (sim); `whatever_coordinators_do_the_best_never_gets_worse_and_has_a_proof` (job), in which workers and

@@ -4,8 +4,8 @@
 
 **Cause.** A small circuit is leased whole to any number of rivals, also before its first diffs are in. Circuits are announced one by one, so all idle workers went to the first.
 
-**Fix.** Others wait or go elsewhere until the first holder has reported and its diffs have reached the extractor.
+**Fix.** Others wait or go elsewhere until the first holder has reported and its diffs have reached the extractor, for three leases at most.
 
-**Cost.** Rivals begin one short lease later.
+**Cost.** Rivals begin one short lease later. A circuit still goes unsearched, with a warning, if its holder gets no core for the rest of a very short job.
 
 **Test.** `a_small_circuit_has_rivals_only_after_its_first_pass`.

@@ -108,13 +108,28 @@ impl Site {
         let groups = round.regions().map(|(spec, _)| spec.clone()).collect();
         self.save_note(name, Announcement::Founded(home, groups))
             .await?;
-        insist("read the catalogue", || self.client.read_catalogue()).await?;
+        let read = || self.client.read_catalogue_even_if_stale();
+        let is_stale = insist("read the catalogue", read).await?;
         let course = self.feed.course(home);
         let is_late = (course.rounds.current()).is_some_and(|it| it.number >= round.number);
-        match course.has_ended || is_late {
+        // A stale catalogue may have lost the circuit's end, which its groups then show.
+        let searched = match course.rounds.current() {
+            Some(current) => current.regions().map(|(spec, _)| spec).collect(),
+            None => vec![&round.home.spec],
+        };
+        match course.has_ended || is_late || (is_stale && self.is_any_closing(searched).await) {
             true => Ok(()),
             false => self.announce(round).await,
         }
+    }
+
+    async fn is_any_closing(&self, groups: Vec<&GroupSpec>) -> bool {
+        let (client, mut statuses) = (self.client.with_patience(PROBE), Vec::new());
+        for group in groups {
+            statuses
+                .extend((group.replicas.iter()).map(|node| client.group_status(node, group.id)));
+        }
+        (join_all(statuses).await.iter().flatten()).any(|status| status.stats.is_closing)
     }
 
     async fn save_note(&self, name: &str, note: Announcement) -> Result<(), Error> {

@@ -49,7 +49,8 @@ impl Ender {
         pause: impl Fn() -> Duration,
     ) -> (Self, impl Future<Output = ()>) {
         let (sender, mut wishes) = mpsc::unbounded_channel::<Wish>();
-        let work = async move {
+        let reader = client.clone();
+        let ending = async move {
             let mut waiting = Vec::new();
             while wishes.recv_many(&mut waiting, MAX_ENDS).await > 0 {
                 let unannounced = waiting.iter().filter(|wish| !wish.is_announced);
@@ -69,6 +70,13 @@ impl Ender {
                     }
                 }
                 sleep(pause()).await;
+            }
+        };
+        // The job's last moments are too short for the catalogue's whole history.
+        let work = async move {
+            tokio::select! {
+                () = ending => {}
+                () = reader.keep_catalogue_read(), if reader.cluster().is_some() => {}
             }
         };
         (Self(sender), work)

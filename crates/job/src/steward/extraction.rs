@@ -7,6 +7,7 @@ use regraft_search::repeats;
 use regraft_store::{Origin, better};
 
 use super::news::Start;
+use super::review::turned_away;
 use super::terms::Wants;
 use crate::pace::has_time_for_whole_pass;
 
@@ -77,12 +78,7 @@ impl Extraction {
 
     /// Whether a diff has been turned away unweighed since the last [review](super::review).
     pub fn needs_review(&self) -> bool {
-        self.reviewed < Some(self.turned_away())
-    }
-
-    fn turned_away(&self) -> u64 {
-        let stats = self.extractor.stats();
-        stats.stale + stats.unreached
+        self.reviewed < Some(turned_away(&self.extractor))
     }
 
     /// Goes on with the extractor of a review if that is cheaper, and tells whether it is.
@@ -91,7 +87,7 @@ impl Extraction {
         if is_cheaper {
             (self.extractor, self.is_first, self.head) = (other, false, None);
         }
-        self.reviewed = Some(self.turned_away());
+        self.reviewed = Some(turned_away(&self.extractor));
         is_cheaper
     }
 

@@ -29,6 +29,8 @@ const MAX_TAKEN_BACK: usize = 16;
 const MAX_REVOKED: usize = 3;
 /// How long the diffs of a first pass have to reach a store that has nothing else to do.
 const SHIPPING_MS: u64 = 2_500;
+/// For how many times its lease the first pass of a small circuit has no rivals. Its holder may be starved.
+const LEASES_ALONE: u64 = 3;
 /// The share of a core below which a first pass is better begun again elsewhere.
 const STARVED_SHARE: f32 = 0.12;
 /// The share that most of the workers who wait must have for that.
@@ -54,9 +56,9 @@ pub(super) struct Lease {
     /// Until when its worker's latest batch may have waited for admission.
     shipped_ms: u64,
     stage: Stage,
-    /// Whether its worker has reported any search, and whether the extractor has had the diffs of that.
     has_reported: bool,
-    has_delivered: bool,
+    /// Until when it may have no rivals, unless the extractor has had its first diffs.
+    alone_until_ms: Option<u64>,
     /// Whether its worker may look for wins with long proofs.
     is_lavish: bool,
     /// The last diff that was reported, until the extractor has it or the time given has passed.
@@ -193,10 +195,8 @@ impl Leases {
             // The others' next tiles will leave it room.
             let is_exclusive = terms.is_opening || terms.is_routing;
             // Rivals on a small circuit would repeat its first pass, while others have had none.
-            let is_first_pass =
-                |it: &Lease| it.terms.is_whole && it.terms.is_fresh && !it.has_delivered;
             let must_wait = awaits_parts
-                || self.open.values().any(is_first_pass)
+                || self.open.values().any(|it| it.alone_until_ms.is_some())
                 || (lacks_room(1) && (is_exclusive || keeps_apart()));
             return if must_wait {
                 self.defer(ask, terms)
@@ -346,7 +346,8 @@ impl Leases {
             shipped_ms: now_ms,
             stage: Stage::Held,
             has_reported: false,
-            has_delivered: false,
+            alone_until_ms: (terms.is_whole && terms.is_fresh)
+                .then_some(now_ms + LEASES_ALONE * terms.search_ms),
             is_lavish: false,
             awaited: None,
         };
@@ -419,7 +420,8 @@ impl Leases {
         let is_over = |_: &LeaseName, lease: &mut Lease| {
             let is_in = |diff| arrivals.contains(diff) || extractor.knows(diff);
             (lease.awaited).take_if(|&mut (diff, until_ms)| until_ms < now_ms || is_in(diff));
-            lease.has_delivered |= lease.has_reported && lease.is_all_in();
+            let has_delivered = lease.has_reported && lease.is_all_in();
+            (lease.alone_until_ms).take_if(|&mut until_ms| has_delivered || until_ms < now_ms);
             match lease.awaited {
                 Some(_) => {
                     may_revoke && lease.terms.is_fresh && lease.shipped_ms + SHIPPING_MS < late_ms

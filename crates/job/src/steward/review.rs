@@ -5,13 +5,14 @@
 //! afresh. The cheaper outcome stands, and the best does not depend on when an extractor began.
 //!
 //! A diff that gains nothing is of use to a child, which may come after any number of others. So it
-//! is read again when that child comes.
+//! is read again when that child comes. A better rival may likewise come once a diff is frozen. So if
+//! any gain is turned away, a second lap weighs each such diff right after its first rival.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use regraft_circuit::Cost;
-use regraft_diff::{DiffId, Placed};
+use regraft_diff::{DiffId, GateId, Placed};
 use regraft_extract::Extractor;
 use regraft_rules::Library;
 
@@ -25,12 +26,26 @@ const DIFFS_A_TURN: u32 = 4_096;
 const MAX_ANCESTORS: usize = 4_096;
 /// The most diffs that are put off, at about 40 bytes each. Later ones are weighed as they come.
 const MAX_PUT_OFF: usize = 3_500_000;
+/// The most gates that are remembered for the diffs that were turned away.
+const MAX_WANTED_GATES: usize = 1_000_000;
+
+/// How many diffs `extractor` has left unweighed, as out of its reach.
+pub(super) fn turned_away(extractor: &Extractor) -> u64 {
+    let stats = extractor.stats();
+    stats.stale + stats.unreached
+}
 
 pub(super) struct Review {
     pub extractor: Extractor,
     library: Arc<Library>,
     /// The numbers of the diffs that gain nothing.
     put_off: HashMap<DiffId, u32>,
+    /// The numbers of the diffs that the first lap has turned away, by the gates that they and their
+    /// ancestors that were put off consume.
+    wanted: HashMap<GateId, Vec<u32>>,
+    wanted_gates: usize,
+    is_second_lap: bool,
+    seed: u64,
     read: u32,
 }
 
@@ -42,6 +57,10 @@ impl Review {
             library: origin.library.clone(),
             put_off: HashMap::new(),
             extractor: Extractor::of_root(origin.library, &origin.circuit, origin.id, seed),
+            wanted: HashMap::new(),
+            wanted_gates: 0,
+            is_second_lap: false,
+            seed,
             read: 0,
         }))
     }
@@ -52,17 +71,63 @@ impl Review {
         let numbers = Vec::from_iter(self.read..end);
         for (placed, &number) in old_diffs(lender, &numbers)?.into_iter().zip(&numbers) {
             let gains = placed.rewrite.gain(self.library.gate_set()) > Cost::ZERO;
-            if gains || self.put_off.len() == MAX_PUT_OFF {
-                let ancestors = self.missing_ancestors(lender, &placed)?;
-                self.extractor.offer_all(ancestors);
-                self.extractor.offer(placed);
+            if gains
+                || (self.put_off.len() == MAX_PUT_OFF && !self.put_off.contains_key(&placed.id))
+            {
+                self.weigh(lender, placed, number)?;
             } else {
                 self.put_off.insert(placed.id, number);
             }
         }
         self.extractor.solve();
         self.read = end;
-        Ok(end == saved)
+        if end == saved
+            && !self.is_second_lap
+            && !self.wanted.is_empty()
+            && let Some(fresh) = Self::begin(lender, self.seed)?
+        {
+            (self.extractor, self.read, self.is_second_lap) = (fresh.extractor, 0, true);
+        }
+        Ok(self.read == saved)
+    }
+
+    fn weigh<L: Lender>(
+        &mut self,
+        lender: &mut L,
+        placed: Placed,
+        number: u32,
+    ) -> Result<(), L::Error> {
+        let before = turned_away(&self.extractor);
+        let gates = self.offer(lender, placed)?;
+        if self.is_second_lap {
+            let rivals = gates.iter().filter_map(|gate| self.wanted.remove(gate));
+            let rivals = BTreeSet::from_iter(rivals.flatten().filter(|&rival| rival > number));
+            for rival in old_diffs(lender, &Vec::from_iter(rivals))? {
+                self.offer(lender, rival)?;
+            }
+        } else if turned_away(&self.extractor) > before && self.wanted_gates < MAX_WANTED_GATES {
+            self.wanted_gates += gates.len();
+            for gate in gates {
+                self.wanted.entry(gate).or_default().push(number);
+            }
+        }
+        Ok(())
+    }
+
+    /// Offers `placed` after its missing ancestors, and returns the gates that they all consume.
+    fn offer<L: Lender>(
+        &mut self,
+        lender: &mut L,
+        placed: Placed,
+    ) -> Result<Vec<GateId>, L::Error> {
+        let mut diffs = self.missing_ancestors(lender, &placed)?;
+        diffs.push(placed);
+        let gates = diffs
+            .iter()
+            .flat_map(|it| it.diff.spent().copied())
+            .collect();
+        self.extractor.offer_all(diffs);
+        Ok(gates)
     }
 
     /// The ancestors of `child` that were put off and that the extractor lacks, parents first.
@@ -90,66 +155,4 @@ impl Review {
 }
 
 #[cfg(test)]
-mod tests {
-    use regraft_circuit::{Angle, Circuit, Gate, Op};
-    use regraft_diff::{GateId, Rewrite, Step};
-    use regraft_rules::{RuleIx, sample};
-    use regraft_store::{Batch, Input, Replica, Request, Token};
-
-    use super::*;
-
-    #[test]
-    fn a_gain_is_chosen_however_many_diffs_come_between_it_and_its_ancestors() {
-        let library =
-            sample::library("cx 0 1; cx 0 2 -> cx 0 2; cx 0 1\ncx 0 1; cx 0 1 -> nothing\n");
-        let kind = library.gate_set().kind("cx").unwrap();
-        let row = |wires, targets: &[u32]| {
-            let gates = Vec::from_iter(targets.iter().map(|&to| Gate {
-                op: Op {
-                    kind,
-                    angle: Angle::ZERO,
-                },
-                wires: [0, to],
-            }));
-            Circuit { wires, gates }
-        };
-        let rewrite = |rule, wires, before: &[u32], after: &[u32]| {
-            let steps = vec![Step {
-                rule: RuleIx(rule),
-                anchor: 0,
-            }];
-            Arc::new(Rewrite::new(row(wires, before), row(wires, after), steps).unwrap())
-        };
-        let (swap, cancel) = (rewrite(0, 3, &[1, 2], &[2, 1]), rewrite(1, 2, &[1, 1], &[]));
-        let input = Input {
-            library: &library,
-            circuit: &row(6, &[1, 2, 3, 1, 4, 5]),
-            frame: &[],
-            coupling: None,
-        };
-        let (id, batches) = input.pack([0; 16]);
-        let mut replica = Replica::in_memory(id, Arc::default());
-        let save = |replica: &mut Replica, batches: Vec<Batch>| {
-            for batch in batches {
-                replica.request(Token(0), Request::Save(batch));
-                replica.sync().unwrap();
-            }
-        };
-        save(&mut replica, batches);
-        let diff = replica.origin().unwrap().id;
-        let mut gates = Vec::from_iter((0..6).map(|index| GateId { diff, index }));
-        // The first gate passes the next two, and the last two change places again and again.
-        let mut diffs = Vec::from_iter([0, 1].into_iter().chain([4; 200]).map(|at| {
-            let placed = Placed::new(swap.clone(), gates[at..at + 2].into(), Vec::new());
-            gates.splice(at..at + 2, placed.made());
-            placed
-        }));
-        diffs.push(Placed::new(cancel, gates[2..4].into(), Vec::new()));
-        save(&mut replica, Batch::of_diffs(diffs.iter(), |_| false));
-
-        let mut review = Review::begin(&mut replica, 0).unwrap().unwrap();
-        review.extractor = review.extractor.with_pool_bytes(4_096);
-        assert!(review.advance(&mut replica, 203).unwrap());
-        assert_eq!(review.extractor.cost().two_qubit, 4);
-    }
-}
+mod tests;

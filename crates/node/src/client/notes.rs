@@ -18,6 +18,7 @@ use crate::{Error, GroupSpec, NodeName};
 /// adds this much for each node.
 const DOUBT_GAP: Duration = Duration::from_secs(1);
 const DOUBT_GAP_PER_NODE: Duration = Duration::from_millis(10);
+const KEEPING_UP_GAP: Duration = Duration::from_secs(1);
 
 type Ask = fn(Option<Cursor>) -> Request;
 
@@ -25,6 +26,19 @@ impl Client {
     /// Reads from a majority, so that [`Client::catalogue`] holds every entry saved before now.
     /// After an error it holds those that the replicas within reach know to be saved.
     pub async fn read_catalogue(&self) -> Result<(), Error> {
+        let stale = self.read_catalogue_even_if_stale().await?;
+        let nodes = self.absent(&self.catalogue_spec());
+        let cause = "what was read of it may be stale".into();
+        match stale {
+            true if nodes.is_empty() => Err(Refusal::Unknown.into()),
+            true => Err(Error::Absent { nodes, cause }),
+            false => Ok(()),
+        }
+    }
+
+    /// The same, but replicas that have gone on without one of their peers will do. Tells whether it
+    /// took such, which lack an entry only if two of its holders' disks have gone back.
+    pub async fn read_catalogue_even_if_stale(&self) -> Result<bool, Error> {
         let spec = &self.catalogue_spec();
         let gleaning = async {
             sleep(self.patience / 2).await;
@@ -36,16 +50,20 @@ impl Client {
             let stale = self.catalogue_at(node, Request::Notes).await?;
             self.check_seats(node, spec).await.map(|()| stale)
         };
-        let stale = tokio::select! {
-            stale = self.read_majority(spec, read) => stale?,
+        tokio::select! {
+            stale = self.read_majority(spec, read) => stale,
             never = gleaning => never,
-        };
-        let (nodes, cause) = (self.absent(spec), "what was read of it may be stale".into());
-        match stale {
-            true if nodes.is_empty() => Err(Refusal::Unknown.into()),
-            true => Err(Error::Absent { nodes, cause }),
-            false => Ok(()),
         }
+    }
+
+    /// Reads from each replica of the catalogue now and then, for ever, so that a read of a majority
+    /// has only the latest entries to fetch.
+    pub async fn keep_catalogue_read(&self) {
+        let keep_up = async |node: NodeName| loop {
+            sleep(KEEPING_UP_GAP).await;
+            let _tried_again = self.catalogue_at(&node, Request::SavedNotes).await;
+        };
+        join_all(self.catalogue_spec().replicas.into_iter().map(keep_up)).await;
     }
 
     /// A majority of too few seats may miss what a majority of all has saved.

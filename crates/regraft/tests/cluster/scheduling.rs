@@ -3,10 +3,10 @@
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 
-use nix::sys::signal::Signal::SIGSTOP;
 use serde_json::Value;
 
 use crate::harness::{Cluster, Node, eventually, regraft, succeed};
+use crate::jobs::Job;
 
 #[test]
 fn a_new_job_is_searched_while_the_only_worker_is_in_a_first_pass() {
@@ -42,19 +42,46 @@ fn a_new_job_is_searched_while_the_only_worker_is_in_a_first_pass() {
 }
 
 #[test]
-fn a_read_of_the_best_gets_diffs_extracted_in_a_group_that_began_asleep() {
+fn a_read_of_the_best_gets_a_steward_for_a_group_that_began_asleep() {
     let cluster = Cluster::new(5);
     let group = cluster.create_pairs(1);
     // A node starts with its 16 newest groups awake.
     std::thread::sleep(std::time::Duration::from_millis(1_100));
     (0..17).for_each(|more| _ = cluster.create_pairs(2 + more));
-    let replicas = group.replicas();
-    cluster.signal(replicas[0], SIGSTOP);
-    let saved = group.store("save", &[], &group.cancellations(0..1));
-    assert_eq!(saved[0]["status"], "saved");
-    replicas.iter().rev().for_each(|node| cluster.kill(node));
-    cluster.up(5);
+    let (replicas, saved) = (group.replicas(), group.save(&group.cancellations(0..1)));
     eventually("the diff is chosen", || {
         group.best()["cost"]["two_qubit"] == 0
+    });
+    group.expect_contents(&replicas, &saved);
+    assert!(cluster.down().status.success());
+    cluster.up(5);
+    // Stewards that are there miss the first, since they cannot tell that it has weighed every diff.
+    cluster.kill(replicas[0]);
+    eventually("another steward takes over", || {
+        group.best();
+        let nodes = cluster.status()["nodes"].take();
+        (0..5).any(|node| nodes[node]["readings"]["takeovers"] == 1.0)
+    });
+}
+
+#[test]
+fn rounds_go_on_after_a_restart_that_one_of_five_nodes_misses() {
+    let cluster = Cluster::searching(5);
+    (0..5).for_each(|node| cluster.kill(&format!("node{node}")));
+    let start = |node| {
+        let name = format!("node{node}");
+        let mut command = cluster.command(&["node", "--threads=1", "--name", &name]);
+        Node::spawn(command.arg("--data").arg(cluster.path(&name).join("data")))
+    };
+    let _nodes = [0, 1, 2, 3].map(start);
+    eventually("the four run", || {
+        let mut ask = cluster.command(&["status", "--json"]);
+        let status: Value =
+            serde_json::from_slice(&ask.output().unwrap().stdout).unwrap_or_default();
+        (0..4).all(|node| status["nodes"][node]["readings"].is_object())
+    });
+    let _job = Job::start_with(&cluster, &["--time", "60s", "--regions", "3"]);
+    eventually("the second round", || {
+        cluster.status()["circuits"][0]["round"] == 2
     });
 }

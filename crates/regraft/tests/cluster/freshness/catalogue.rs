@@ -102,3 +102,21 @@ async fn a_client_leaves_a_replica_of_the_catalogue_that_is_cut_off_from_its_pee
     let all = tokio::time::timeout(Duration::from_secs(60), following.join_all());
     all.await.expect("every client hears of the deletion");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_client_keeps_up_with_the_catalogue_before_it_needs_a_majority() {
+    let cluster = Cluster::new(5);
+    let file = regraft_node::Cluster::load(&cluster.path("cluster.toml")).unwrap();
+    let [writer, reader] = [(); 2].map(|()| Client::connect(&file).unwrap());
+    let mut catalogue = reader.catalogue();
+    let reading = async {
+        for job in ["old", "new"] {
+            writer.delete_job(job).await.unwrap();
+            catalogue.wait_for(|it| it.is_deleted(job)).await.unwrap();
+        }
+    };
+    tokio::select! {
+        () = reader.keep_catalogue_read() => panic!("it goes on for ever"),
+        read = tokio::time::timeout(Duration::from_secs(60), reading) => read.unwrap(),
+    }
+}

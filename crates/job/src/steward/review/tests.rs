@@ -1,0 +1,133 @@
+use regraft_circuit::{Angle, Circuit, Gate, Op};
+use regraft_diff::{Rewrite, Step};
+use regraft_rules::{RuleIx, sample};
+use regraft_store::{Batch, Input, Replica, Request, Token};
+
+use super::*;
+
+const RULES: &str = "\
+cx 0 1; cx 0 2 -> cx 0 2; cx 0 1
+cx 0 1; cx 0 1 -> nothing
+cx 0 1; cx 0 1; cx 0 1; cx 0 1 -> nothing
+";
+
+/// A replica of a circuit of cx, and that circuit's gates.
+struct Row {
+    library: Arc<Library>,
+    replica: Replica,
+    gates: Vec<GateId>,
+}
+
+fn circuit(library: &Library, wires: u32, gates: &[[u32; 2]]) -> Circuit {
+    let kind = library.gate_set().kind("cx").unwrap();
+    let gate = |&wires| Gate {
+        op: Op {
+            kind,
+            angle: Angle::ZERO,
+        },
+        wires,
+    };
+    Circuit {
+        wires,
+        gates: gates.iter().map(gate).collect(),
+    }
+}
+
+impl Row {
+    fn new(wires: u32, gates: &[[u32; 2]]) -> Self {
+        let library = sample::library(RULES);
+        let input = Input {
+            library: &library,
+            circuit: &circuit(&library, wires, gates),
+            frame: &[],
+            coupling: None,
+        };
+        let (id, batches) = input.pack([0; 16]);
+        let mut replica = Replica::in_memory(id, Arc::default());
+        save(&mut replica, batches);
+        let diff = replica.origin().unwrap().id;
+        let gates = Vec::from_iter((0..gates.len() as u32).map(|index| GateId { diff, index }));
+        Self {
+            library,
+            replica,
+            gates,
+        }
+    }
+
+    /// Saves one use of a `rule` on the gates from `at` on, and returns what it makes.
+    fn apply(
+        &mut self,
+        rule: u32,
+        at: usize,
+        before: &[[u32; 2]],
+        after: &[[u32; 2]],
+    ) -> Vec<GateId> {
+        let wires = before.iter().map(|gate| gate[1] + 1).max().unwrap();
+        let [old, new] = [before, after].map(|gates| circuit(&self.library, wires, gates));
+        let step = Step {
+            rule: RuleIx(rule),
+            anchor: 0,
+        };
+        let rewrite = Rewrite::new(old, new, vec![step]).unwrap();
+        let placed = Placed::new(
+            rewrite.into(),
+            self.gates[at..][..before.len()].into(),
+            Vec::new(),
+        );
+        save(&mut self.replica, Batch::of_diffs([&placed], |_| false));
+        placed.made().collect()
+    }
+
+    fn swap(&mut self, at: usize) {
+        let made = self.apply(0, at, &[[0, 1], [0, 2]], &[[0, 2], [0, 1]]);
+        self.gates.splice(at..at + 2, made);
+    }
+
+    /// The two-qubit gates that a review leaves, with room for only a few diffs.
+    fn reviewed(mut self, diffs: u32) -> i64 {
+        assert_eq!(self.replica.saved_diffs(), diffs);
+        let mut review = Review::begin(&mut self.replica, 0).unwrap().unwrap();
+        loop {
+            review.extractor = review.extractor.with_pool_bytes(4_096);
+            if review.advance(&mut self.replica, diffs).unwrap() {
+                return review.extractor.cost().two_qubit;
+            }
+        }
+    }
+}
+
+fn save(replica: &mut Replica, batches: Vec<Batch>) {
+    for batch in batches {
+        replica.request(Token(0), Request::Save(batch));
+        replica.sync().unwrap();
+    }
+}
+
+#[test]
+fn a_gain_is_chosen_however_many_diffs_come_between_it_and_its_ancestors() {
+    let mut row = Row::new(6, &[1, 2, 3, 1, 4, 5].map(|target| [0, target]));
+    // The first gate passes the next two, and the last two change places again and again.
+    [0, 1]
+        .into_iter()
+        .chain([4; 200])
+        .for_each(|at| row.swap(at));
+    row.apply(1, 2, &[[0, 1]; 2], &[]);
+    assert_eq!(row.reviewed(203), 4);
+}
+
+#[test]
+fn the_better_of_two_rivals_is_chosen_however_many_diffs_come_between_them() {
+    // Of two rows of four, one has its better diff first and the other last.
+    let mut row = Row::new(
+        6,
+        &[&[[0, 1]; 4][..], &[[2, 3]; 4], &[[4, 5]; 400]].concat(),
+    );
+    row.apply(1, 0, &[[0, 1]; 2], &[]);
+    row.apply(2, 4, &[[0, 1]; 4], &[]);
+    (8..408)
+        .step_by(2)
+        .for_each(|at| _ = row.apply(1, at, &[[0, 1]; 2], &[]));
+    row.apply(2, 0, &[[0, 1]; 4], &[]);
+    row.apply(1, 4, &[[0, 1]; 2], &[]);
+    assert_eq!(row.reviewed(204), 0);
+}
