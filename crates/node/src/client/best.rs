@@ -46,12 +46,9 @@ impl Client {
             }
         };
         let read = self.persist(attempt).await;
-        let best = read
-            .map_err(|error| error.blaming(self.absent(group)))?
-            .best()
-            .rank;
-        tokio::spawn(self.clone().confirm(group.clone(), best));
-        Ok(best)
+        let read = read.map_err(|error| error.blaming(self.absent(group)))?;
+        let best = read.best().rank;
+        self.confirm(group, best).await.map(|()| best)
     }
 
     /// Closes `group` at what a majority shows, unless it is closed. Anyone may, at any time.
@@ -67,15 +64,14 @@ impl Client {
     }
 
     /// A replica that is away may hold a better selection, which others that lose their disks could
-    /// copy before the closure.
-    async fn confirm(self, group: GroupSpec, best: Option<Rank>) {
-        let is_unanimous = |read: &BestRead| read.closed() == group.replicas.len();
+    /// copy before the closure. So `best` is not final until this has succeeded.
+    async fn confirm(&self, group: &GroupSpec, best: Option<Rank>) -> Result<(), Error> {
+        let is_unanimous =
+            |read: &BestRead| read.closed() == group.replicas.len() && read.best().rank == best;
         let hasty = self.with_patience(STRAGGLING);
-        if !(hasty.poll_best(&group, best, is_unanimous).await)
-            .is_ok_and(|read| is_unanimous(&read))
-            && let Err(cause) = self.save_closure(&group, best, true).await
-        {
-            tracing::debug!(%cause, group = %group.id, "a final best was not confirmed");
+        match hasty.poll_best(group, best, is_unanimous).await {
+            Ok(read) if is_unanimous(&read) => Ok(()),
+            _ => self.save_closure(group, best, true).await,
         }
     }
 

@@ -1,6 +1,7 @@
 //! What is called fresh, and what ends a job.
 
 mod catalogue;
+mod closing;
 
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;

@@ -1,0 +1,34 @@
+//! What has been saved by the time that a group's best is called final.
+
+use regraft_node::{Client, GroupSpec};
+use regraft_store::{Closure, Record};
+
+use crate::harness::Cluster;
+
+#[test]
+fn a_final_best_is_confirmed_though_its_client_ends_at_once() {
+    let cluster = Cluster::new(5);
+    let group = cluster.create_pairs(1);
+    cluster.kill(group.replicas()[0]);
+    let file = regraft_node::Cluster::load(&cluster.path("cluster.toml")).unwrap();
+    let (id, _) = group.field("group").split_once('@').unwrap();
+    let spec = GroupSpec {
+        id: id.parse().unwrap(),
+        replicas: Vec::from_iter(group.replicas().iter().map(|it| it.parse().unwrap())),
+    };
+    // With one thread, nothing runs once the last call has returned.
+    let closer = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build();
+    let close = async { Client::connect(&file).unwrap().close(&spec).await };
+    let best = closer.unwrap().block_on(close).unwrap();
+    let is_confirmed = true;
+    let Record::Note(note) = Record::from(Closure { best, is_confirmed }) else {
+        panic!("a closure is a note");
+    };
+    let holds_it = |node: &&str| {
+        let log = std::fs::read(group.folder(node).join("log")).unwrap();
+        log.windows(note.len()).any(|bytes| bytes == note)
+    };
+    assert!(group.replicas().into_iter().filter(holds_it).count() >= 3);
+}
