@@ -19,6 +19,7 @@ mod own_reports;
 mod presence;
 mod pursuit;
 mod readback;
+mod readers;
 mod seal;
 #[cfg(test)]
 mod simulation;
@@ -44,6 +45,7 @@ use self::deadline::{Deadline, Task};
 use self::desk::Desk;
 pub use self::fetch::{fetch, fetch_circuit};
 use self::inputs::InputFile;
+use self::readers::Readers;
 pub use self::standing::Standing;
 use self::subject::Subject;
 use crate::learned::Learned;
@@ -189,11 +191,18 @@ impl Session {
         Ok((Arc::new(session), inputs, learned))
     }
 
-    /// Does [`InputFile::read`], unless the time for that runs out.
-    async fn read(self: &Arc<Self>, input: InputFile) -> anyhow::Result<(Subject, Duration)> {
-        let (session, task) = (self.clone(), Task::reading(input.gates));
-        let read = move || input.read(&session);
-        self.desk.deadline.run(task, "it was read", read).await
+    /// Does [`InputFile::read`] in a turn of `readers`, unless the time for that runs out.
+    async fn read(
+        self: &Arc<Self>,
+        input: InputFile,
+        readers: &Readers,
+    ) -> anyhow::Result<(Subject, Duration)> {
+        let (deadline, task) = (&self.desk.deadline, Task::reading(input.gates));
+        let (session, file) = (self.clone(), input.clone());
+        let text = deadline.run(task, "it was read", move || file.text());
+        let text = readers.wait_for(text).await?;
+        let lower = move || input.lower(text, &session);
+        deadline.run(task, "it was read", lower).await
     }
 }
 

@@ -268,6 +268,14 @@ impl Destination {
             }
         }
         let verdict = examination.verdict.get().expect("it was waited for");
+        if let Ok(Earlier::Unjudged(reason)) = verdict {
+            ensure!(
+                (examination.claimed.get()).is_none_or(|claimed| cost(claimed) >= own),
+                "the earlier {} {reason}; it is cheaper, so it stays. Give another --out, or \
+                 --force to replace it",
+                self.circuit.display()
+            );
+        }
         verdict.clone().map_err(|cause| {
             // The next attempt looks again.
             *self.examination.lock() = None;
@@ -369,7 +377,7 @@ impl Destination {
                     return Ok(Prepared::Kept(Figures::clone(figures)));
                 }
             }
-            Earlier::Unproved(reason) => {
+            Earlier::Unproved(reason) | Earlier::Unjudged(reason) => {
                 let [circuit, proof] = files::set_aside(self.paths(), "unproved")?;
                 let [was, circuit, proof] =
                     [&self.circuit, &circuit, &proof].map(|it| it.display());

@@ -23,8 +23,10 @@ pub(super) enum Earlier {
     /// A result for this input that verifies. If its file is a bridge, also the offset and the length
     /// of the proof that holds.
     Valid(Box<Figures>, Option<(u64, u64)>),
-    /// A pair that does not verify, cannot be judged or will not do, for this reason. Somebody may need it.
+    /// A pair that does not verify or will not do, for this reason. Somebody may need it.
     Unproved(String),
+    /// A pair on which there is no verdict, for this reason. It may well be valid.
+    Unjudged(String),
 }
 
 /// Gives the verdict of `verify` on a pair. `claimed` gets the circuit's counts as soon as it is read.
@@ -87,7 +89,7 @@ pub(super) fn examine(
             }
             error => Earlier::Unproved(format!("does not verify ({error})")),
         },
-        Err(cause) => Earlier::Unproved(format!("cannot be verified ({cause:#})")),
+        Err(cause) => Earlier::Unjudged(format!("cannot be verified ({cause:#})")),
     })
 }
 

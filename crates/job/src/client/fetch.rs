@@ -284,8 +284,8 @@ async fn fetch_one(
             .context("cannot read its best result")?;
     }
     let best = best.checked(subject.cost());
-    let stale = best.freshness().is_stale();
-    if let Some(job) = job.filter(|_| stale && lineage.is_complete()) {
+    let freshness = best.freshness();
+    if let Some(job) = job.filter(|_| freshness.is_stale() && lineage.is_complete()) {
         let _may_be_out_of_reach = client
             .with_patience(COUNTER_PATIENCE)
             .read_catalogue()
@@ -295,7 +295,8 @@ async fn fetch_one(
             "job {job} was deleted"
         );
     }
-    let report = block_in_place(|| subject.publish(subject.stage()?, StopReason::Fetched, stale))?;
+    let report =
+        block_in_place(|| subject.publish(subject.stage()?, StopReason::Fetched, freshness))?;
     let counters = last_counts(client, &line, desk, COUNTER_PATIENCE).await;
     let library = subject.original().checker.library().clone();
     Ok((

@@ -24,6 +24,7 @@ use super::subject::Subject;
 use crate::follower::CheckedPage;
 use crate::pace::{TRIES_PER_MS, race_tries};
 use crate::protocol::{Grant, LeaseAsk, LeaseName, Offer, Progress, Tally};
+use crate::regions::Freshness;
 use crate::report::StopReason;
 use crate::steward::Steward;
 
@@ -114,7 +115,7 @@ fn see_through(
     let stopped = bench.search(session, &subject, tries);
     session.standing.workers.fetch_sub(1, Relaxed);
     bench.follow(&subject)?;
-    let report = subject.publish(subject.stage()?, stopped?, false)?;
+    let report = subject.publish(subject.stage()?, stopped?, Freshness::UNSHARED)?;
     let mut tally = Tally::default();
     bench.steward.count(&mut tally);
     let (stats, tallies) = (bench.replica.stats(), vec![tally]);

@@ -18,6 +18,7 @@ use super::readback::stage_checked;
 use crate::Follower;
 use crate::files::Staged;
 use crate::follower::CheckedPage;
+use crate::regions::Freshness;
 use crate::report::{CircuitReport, Counts, DiffCounts, GainCounts, Pairs, StopReason};
 
 /// For fewer gates, waking another thread takes longer than the work.
@@ -309,10 +310,10 @@ impl Subject {
         &self,
         pair: Pair,
         stopped: StopReason,
-        stale: bool,
+        freshness: Freshness,
     ) -> anyhow::Result<CircuitReport> {
         let own = pair.figures.clone();
-        Ok(self.report(own, self.destination.publish(pair)?, stopped, stale))
+        Ok(self.report(own, self.destination.publish(pair)?, stopped, freshness))
     }
 
     /// What to say of a result with these figures of its `own`, unless an `earlier` one has stayed.
@@ -321,7 +322,7 @@ impl Subject {
         own: Figures,
         earlier: Option<Figures>,
         stopped: StopReason,
-        stale: bool,
+        freshness: Freshness,
     ) -> CircuitReport {
         tracing::debug!(name = self.name, "written");
         let (kept, chosen) = (earlier.is_some(), own.proof.diffs);
@@ -349,7 +350,7 @@ impl Subject {
             rounds: line.round.as_ref().map_or(0, |(_, round)| round.number()),
             regions: line.regions.len() as u32,
             stopped,
-            stale,
+            stale: freshness.is_stale(),
             kept,
             fault: None,
         }

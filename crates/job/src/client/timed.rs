@@ -22,6 +22,7 @@ use super::inputs::InputFile;
 use super::outcome::{Finished, Outcome, failure};
 use super::presence::{follow_job, tell_time};
 use super::pursuit::{Ending, KnownRoots, LAST_LOOK, Pursuit};
+use super::readers::Readers;
 use super::subject::Subject;
 use super::submit::{Submission, count_workers};
 use super::timetable::Timetable;
@@ -74,7 +75,7 @@ struct Job {
     workers: OnceCell<usize>,
     /// Why the last note could not be announced, until one is.
     unannounced: Mutex<Option<String>>,
-    readers: Semaphore,
+    readers: Readers,
     uploads: Semaphore,
     /// Saved circuits, with the end of their search.
     saved: mpsc::UnboundedSender<(Entry, Instant)>,
@@ -141,7 +142,7 @@ pub(super) async fn run(
         inquest: Inquest::default(),
         workers: OnceCell::new(),
         unannounced: Mutex::default(),
-        readers: Semaphore::new(session.options.threads),
+        readers: Readers::new(session.options.threads),
         uploads: Semaphore::new(UPLOADS),
         saved,
     });
@@ -226,11 +227,7 @@ impl Job {
         for (rank, input) in inputs.into_iter().enumerate() {
             let (job, name) = (self.clone(), input.name.clone());
             // Taken here, so that inputs are read in their order: the largest first.
-            self.readers
-                .acquire()
-                .await
-                .expect("it is never closed")
-                .forget();
+            self.readers.take_turn().await;
             let task = tokio::spawn(async move { job.run_one(input, rank).await });
             tasks.push(async move {
                 let outcome = task.await.unwrap_or_else(|panic| Err(panic.into()));
@@ -247,8 +244,8 @@ impl Job {
 
     async fn run_one(self: &Arc<Self>, input: InputFile, rank: usize) -> anyhow::Result<Finished> {
         let guessed = input.gates;
-        let read = self.session.read(input).await;
-        self.readers.add_permits(1);
+        let read = self.session.read(input, &self.readers).await;
+        self.readers.end_turn();
         self.is_open.wait().await;
         let finished = async {
             let (subject, took) = read?;
@@ -370,7 +367,7 @@ impl Job {
             let pair = desk.stage(subject.clone()).await?;
             let own = pair.figures.clone();
             let earlier = desk.publish(subject.destination.clone(), pair).await?;
-            anyhow::Ok(subject.report(own, earlier, stopped, freshness.is_stale()))
+            anyhow::Ok(subject.report(own, earlier, stopped, freshness))
         };
         let writing = self.closing.time(ticket, writing);
         let counting = last_counts(&self.client, &line, &desk, self.spare_time());

@@ -7,6 +7,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
+use nix::sys::signal::SIGHUP;
+use nix::sys::signal::SigHandler::SigIgn;
 use regraft_job::report::Report;
 use regraft_job::{Limit, Options, Place, Standing};
 use regraft_node::Cluster;
@@ -181,14 +183,20 @@ fn load(args: Args, threads: usize) -> anyhow::Result<Options> {
     Ok(options)
 }
 
-/// Ends once Ctrl-C, or a scheduler's request to terminate, has been passed on to the job.
+/// Ends once Ctrl-C, a hangup or a scheduler's request to terminate has been passed on to the job.
 pub fn interrupt_on_signal(standing: Arc<Standing>) -> std::io::Result<impl Future<Output = ()>> {
     let (mut interrupt, mut terminate) = (
         signal(SignalKind::interrupt())?,
         signal(SignalKind::terminate())?,
     );
+    // SAFETY: no handler is installed, and there is none yet to replace.
+    let inherited = unsafe { nix::sys::signal::signal(SIGHUP, SigIgn) }?;
+    // Whoever ignores it, as `nohup` does, wants the job to go on.
+    let hangup = (!matches!(inherited, SigIgn)).then(|| signal(SignalKind::hangup()));
+    let hangup = hangup.transpose()?;
     Ok(async move {
         tokio::select! {
+            Some(()) = async { hangup?.recv().await } => {}
             _ = interrupt.recv() => {}
             _ = terminate.recv() => {}
         }

@@ -1,5 +1,6 @@
 use std::fs;
 
+use super::waits::{end_of, stall, start};
 use super::{desk, names};
 use crate::harness::{Desk, HEADER, stderr};
 
@@ -110,4 +111,19 @@ fn verify_holds_a_conditioned_gate_to_the_map() {
         let verdict = desk.run("verify in/a.qasm out/a.qasm out/a.proof --coupling map");
         assert_eq!(verdict.status.code(), Some(code));
     }
+}
+
+#[test]
+fn a_cheaper_result_that_only_the_input_file_could_verify_stays() {
+    let desk = desk_with_a_result_by("first");
+    let (input, result) = (desk.read("in/a.qasm"), desk.read("out/a.qasm"));
+    // A pipe can be read only once, which leaves as little as `fetch` has.
+    stall(&desk, "a.qasm");
+    let run = start(&desk, "optimize a.qasm --out out --rules later --tries 1");
+    desk.write("a.qasm", &input);
+    let said = stderr(&end_of(run));
+    assert_eq!(desk.read("out/a.qasm"), result, "{said}");
+    assert_eq!(names(&desk, "out"), PLAIN);
+    desk.succeed("verify in/a.qasm out/a.qasm out/a.proof --rules later");
+    assert!(said.contains("it is cheaper, so it stays"), "{said}");
 }

@@ -1,19 +1,24 @@
 use std::fs::File;
+use std::io::Write;
 use std::net::TcpListener;
+use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, Instant};
+
+use nix::sys::signal::{SIGHUP, SigHandler, kill, signal};
+use nix::unistd::Pid;
 
 use super::{desk, names};
 use crate::harness::{Desk, HEADER, stderr};
 
-fn start(desk: &Desk, line: &str) -> Child {
+pub fn start(desk: &Desk, line: &str) -> Child {
     let mut command = desk.command(line);
     let command = command.stdout(Stdio::null()).stderr(Stdio::piped());
     command.spawn().unwrap()
 }
 
 /// Fails if `run` hangs.
-fn end_of(mut run: Child) -> Output {
+pub fn end_of(mut run: Child) -> Output {
     let patience = Instant::now() + Duration::from_secs(60);
     while run.try_wait().unwrap().is_none() {
         if Instant::now() > patience {
@@ -26,7 +31,7 @@ fn end_of(mut run: Child) -> Output {
 }
 
 /// Makes a file that nobody writes.
-fn stall(desk: &Desk, name: &str) {
+pub fn stall(desk: &Desk, name: &str) {
     let made = Command::new("mkfifo").arg(desk.path(name)).status();
     assert!(made.unwrap().success());
 }
@@ -88,6 +93,44 @@ fn a_stalled_input_fails_when_the_time_is_up_and_the_others_are_written() {
     let error = &desk.report("out")["failures"][0]["error"];
     assert_eq!(error, "b.qasm: --time ran out before it was read");
     desk.succeed("verify in/a.qasm out/a.qasm out/a.proof");
+}
+
+#[test]
+fn stalled_inputs_do_not_keep_a_later_one_unread() {
+    let desk = desk();
+    let pipes = ["in/b.qasm", "in/c.qasm", "in/d.qasm"];
+    pipes.iter().for_each(|name| stall(&desk, name));
+    let run = start(&desk, "optimize in --out out --threads 1 --time 1h");
+    let paths = pipes.map(|name| desk.path(name));
+    let last_first = move || {
+        paths
+            .iter()
+            .rev()
+            .try_for_each(|it| std::fs::write(it, HEADER))
+    };
+    std::thread::spawn(last_first);
+    assert!(end_of(run).status.success());
+    assert_eq!(desk.report("out")["circuits"].as_array().unwrap().len(), 4);
+}
+
+#[test]
+fn a_hangup_ends_the_job_as_a_signal_does_unless_it_is_ignored() {
+    for (handler, code) in [(SigHandler::SigDfl, 130), (SigHandler::SigIgn, 0)] {
+        let desk = desk();
+        stall(&desk, "in/b.qasm");
+        let mut command = desk.command("optimize in --out out --threads 2 --tries 1");
+        // SAFETY: `signal` may be called between `fork` and `exec`.
+        unsafe { command.pre_exec(move || Ok(signal(SIGHUP, handler).map(drop)?)) };
+        let run = command.stdout(Stdio::null()).spawn().unwrap();
+        let pipe = File::options().write(true).open(desk.path("in/b.qasm"));
+        let mut pipe = Some(pipe.unwrap());
+        kill(Pid::from_raw(run.id() as i32), SIGHUP).unwrap();
+        if let Some(mut pipe) = pipe.take_if(|_| code == 0) {
+            pipe.write_all(HEADER.as_bytes()).unwrap();
+        }
+        assert_eq!(end_of(run).status.code(), Some(code));
+        desk.succeed("verify in/a.qasm out/a.qasm out/a.proof");
+    }
 }
 
 #[test]
