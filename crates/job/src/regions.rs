@@ -16,6 +16,7 @@ mod recut;
 mod rescue;
 mod round;
 mod service;
+mod spare;
 
 pub(crate) use best::{Atlas, Lineage, Sources};
 pub use best::{BestReader, CircuitBest, Freshness, UNSEARCHED_JOB};
@@ -31,3 +32,4 @@ pub(crate) use rescue::{ROLL_CALL_GAP, is_out_of_reach};
 pub use round::{Round, Rounds, is_region};
 pub(crate) use round::{RoundId, Span};
 pub(crate) use service::RegionService;
+pub(crate) use spare::NewSpare;

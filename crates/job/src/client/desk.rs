@@ -272,3 +272,38 @@ impl Desk {
         self.cores.acquire().await.expect("it is never closed")
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use regraft_check::Checker;
+    use regraft_circuit::read_qasm;
+    use regraft_rules::Library;
+
+    use super::*;
+    use crate::client::Standing;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    #[should_panic(expected = "a result waits for the disk long after --time")]
+    async fn known_issue_a_slow_sync_overruns_the_time() {
+        let (folder, library) = (tempfile::tempdir().unwrap(), Library::builtin());
+        let mut desk = Desk::new(folder.path(), 1, 1, false, false).unwrap();
+        let input = read_qasm(b"OPENQASM 2.0; qreg q[1];", library.gate_set()).unwrap();
+        let checker = Arc::new(Checker::new(library));
+        let subject = Subject::new("a.qasm".into(), input, checker, None, &desk).unwrap();
+        let pair = subject.stage().unwrap();
+        let standing = Arc::new(Standing::new(Instant::now()));
+        desk.deadline = Arc::new(Deadline::new(standing, Some(Duration::from_secs(1))));
+        let _slow_sync_of_another_result = desk.naming.lock().await;
+        let publishing = desk.publish(subject.destination.clone(), pair);
+        let overdue = async {
+            desk.deadline.passed(Task::Result).await;
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        };
+        let has_ended = tokio::select! {
+            biased;
+            _ = publishing => true,
+            () = overdue => false,
+        };
+        assert!(has_ended, "a result waits for the disk long after --time");
+    }
+}

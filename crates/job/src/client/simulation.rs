@@ -2,7 +2,10 @@
 //! old views of the catalogue, and get old or no answers from regions, while workers go on saving
 //! in any region, and after the client's end. The store, the client and `fetch` are the real ones.
 
+mod stories;
+
 use std::collections::{BTreeMap, HashSet};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -196,17 +199,14 @@ impl World {
     }
 }
 
-/// Returns how many rounds lost to another of their number.
-async fn run(seed: u64) -> usize {
-    let (mut rng, folder) = (StdRng::seed_from_u64(seed), tempfile::tempdir().unwrap());
-    let (host, library) = (
-        Host::in_process(),
-        sample::library("cx 0 1; cx 0 1 -> nothing\n"),
-    );
+/// A circuit in its first round, its client, which writes into `folder`, and its input.
+async fn begin(seed: u64, host: &Host, folder: &Path) -> (World, Following, Program) {
+    let mut rng = StdRng::seed_from_u64(seed);
+    let library = sample::library("cx 0 1; cx 0 1 -> nothing\n");
     let (client, checker) = (host.client(), Arc::new(Checker::new(library.clone())));
     let input = read_qasm(nests(&mut rng).as_bytes(), library.gate_set()).unwrap();
-    let desk = Arc::new(Desk::new(folder.path(), 1, 2, false, false).unwrap());
-    let subject = Subject::new("a.qasm".into(), input.clone(), checker.clone(), None, &desk);
+    let desk = Arc::new(Desk::new(folder, 1, 2, false, false).unwrap());
+    let subject = Subject::new("a.qasm".into(), input.clone(), checker, None, &desk);
     let subject = Arc::new(subject.unwrap());
     let site = Site {
         client: client.clone(),
@@ -260,11 +260,21 @@ async fn run(seed: u64) -> usize {
     let following = Following {
         ticket: Arc::default(),
         sources: Arc::default(),
-        client: client.clone(),
-        subject: subject.clone(),
+        client,
+        subject,
         standing: Arc::new(Standing::new(Instant::now())),
         desk,
     };
+    (world, following, input)
+}
+
+/// Returns how many rounds lost to another of their number.
+async fn run(seed: u64) -> usize {
+    let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
+    let (mut world, following, input) = begin(seed, &host, folder.path()).await;
+    let (client, subject) = (following.client.clone(), following.subject.clone());
+    let (library, cost) = (world.site.library.clone(), subject.cost());
+    let checker = Checker::new(library.clone());
 
     let newcomer = || Actor(Coordinator::new(library.clone()), Vec::new());
     let (mut actors, mut saved, mut checked) = ([newcomer(), newcomer()], cost, cost);
@@ -340,7 +350,7 @@ async fn run(seed: u64) -> usize {
         .conclude((&world.home, &rounds), end, turn_by)
         .await;
     assert!(!freshness.is_stale(), "seed {seed}");
-    (subject.publish(subject.stage().unwrap(), StopReason::Deadline, false)).unwrap();
+    (subject.publish(subject.stage().unwrap(), StopReason::Deadline, freshness)).unwrap();
     assert_eq!(verified_cost(), saved, "seed {seed}");
     world.has_ended = true;
     for step in steps..steps + STEPS / 2 {

@@ -32,8 +32,8 @@ pub(crate) async fn is_out_of_reach(client: &Client, group: &GroupSpec) -> bool 
 }
 
 impl Site {
-    /// Saves a round in which the gates of `lost` go on from the best that any of its replicas has.
-    /// It does nothing if a round has left that group already.
+    /// Saves a round in which the gates of `lost` go on from the best that any of its replicas has,
+    /// and begins to save a spare. It does nothing if a round has left that group already.
     pub async fn rescue(&self, lost: &GroupSpec, now_ms: u64) -> anyhow::Result<()> {
         let outcome = self.outcome(lost).await.context("no replica answers")?;
         self.client.read_catalogue().await?;
@@ -52,6 +52,13 @@ impl Site {
         }
         let name = &round.home.name;
         tracing::warn!("a group of {name} is out of reach; it goes on from a replica's best");
+        let (site, name, lost) = (self.clone(), name.clone(), lost.clone());
+        // It may take longer than the move, and the circuit does not wait for it.
+        tokio::spawn(async move {
+            if let Err(cause) = site.copy_to_spare(&name, &lost, outcome.pick).await {
+                tracing::warn!("cannot save a spare of {name}: {cause:#}");
+            }
+        });
         Ok(self.propose(round).await?)
     }
 

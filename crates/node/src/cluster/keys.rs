@@ -170,3 +170,37 @@ impl Keys {
         Ok((stream, role))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use rustls::pki_types::UnixTime;
+
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "a key is still accepted after a century")]
+    #[allow(deprecated, reason = "the provider that nodes use")]
+    fn known_issue_keys_never_expire() {
+        let files = key_files().unwrap();
+        let certificate = |name| {
+            let (_, text) = files.iter().find(|(file, _)| *file == name).unwrap();
+            CertificateDer::from_pem_slice(text.as_bytes()).unwrap()
+        };
+        let mut roots = RootCertStore::empty();
+        roots.add(certificate(AUTHORITY_FILE)).unwrap();
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), provider);
+        let (verifier, key) = (verifier.build().unwrap(), certificate("client.pem"));
+        let is_accepted_after = |days: u64| {
+            let time = Duration::from_secs(UnixTime::now().as_secs() + days * 86_400);
+            (verifier.verify_client_cert(&key, &[], UnixTime::since_unix_epoch(time))).is_ok()
+        };
+        assert!(is_accepted_after(0));
+        assert!(
+            !is_accepted_after(36_500),
+            "a key is still accepted after a century"
+        );
+    }
+}

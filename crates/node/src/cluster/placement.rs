@@ -174,6 +174,22 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "three lost machines stop a group and the catalogue")]
+    fn known_issue_on_five_to_seven_machines_a_group_is_lost_with_the_catalogue() {
+        let is_safe = |hosts| {
+            let members = members(hosts, 1);
+            let catalogue = choose_replicas(&members, b"catalogue", &[], |_| Fitness::Prompt);
+            let chosen = choose_replicas(&members, b"k", &catalogue, |_| Fitness::Prompt);
+            chosen.iter().filter(|it| catalogue.contains(it)).count() <= SHARED_MACHINES
+        };
+        assert!(is_safe(8));
+        assert!(
+            (5..=7).all(is_safe),
+            "three lost machines stop a group and the catalogue"
+        );
+    }
+
+    #[test]
     fn a_live_node_of_the_catalogue_comes_before_a_dead_one() {
         let members = members(9, 1);
         let catalogue = choose_replicas(&members, b"catalogue", &[], |_| Fitness::Prompt);

@@ -1,5 +1,8 @@
 //! Whole jobs on a cluster, while its nodes or their client die.
 
+#[cfg(target_os = "linux")]
+mod memory;
+
 use std::io::{BufRead, BufReader};
 use std::process::{Child, Command, Stdio};
 

@@ -1,6 +1,7 @@
 //! Mutated encodings of real traffic: nothing panics, and nothing invalid gets in.
 
 use fastrand::Rng;
+use regraft_circuit::Cost;
 use regraft_diff::Selection;
 use regraft_sim::simulation::Workload;
 use regraft_store::{
@@ -8,6 +9,7 @@ use regraft_store::{
 };
 
 use crate::Group;
+use crate::saving::{batch, select};
 
 /// Set `REGRAFT_FUZZ_ROUNDS` for a longer search.
 fn rounds() -> u64 {
@@ -119,4 +121,48 @@ fn mutated_messages_of_one_peer_do_not_stop_the_replica() {
         noticed += group.replica(1).stats().faulty_peers;
     }
     assert!(noticed > 0, "no invalid entry was noticed");
+}
+
+/// Puts `new` in the place of `old` in a log, and makes the checksum of that frame fit.
+fn forge(log: &mut [u8], old: &[u8], new: &[u8]) {
+    let place = log.windows(old.len()).position(|it| it == old).unwrap();
+    log[place..][..old.len()].copy_from_slice(new);
+    let end_of = |frame: usize| {
+        frame + 8 + u32::from_le_bytes(*log[frame..].first_chunk().unwrap()) as usize
+    };
+    let mut frames = std::iter::successors(Some(0), |&frame| Some(end_of(frame)));
+    let frame = frames.find(|&frame| end_of(frame) > place).unwrap();
+    let covered = [
+        &(frame as u64).to_le_bytes(),
+        &log[frame + 8..end_of(frame)],
+    ]
+    .concat();
+    log[frame + 4..frame + 8].copy_from_slice(&crc32fast::hash(&covered).to_le_bytes());
+}
+
+#[test]
+#[should_panic(expected = "a start has accepted a selection whose cost is false")]
+fn known_issue_a_log_with_forged_checksums_passes_a_start() {
+    let mut random = Rng::with_seed(1);
+    let workload = Workload::new(200, &mut random);
+    let input = (workload.group, workload.input.clone());
+    let mut group = Group::running(input, 1, Limits::default());
+    let diffs = workload.search(&mut workload.root.clone(), 10, &mut random);
+    let honest = select(&workload, None, &diffs);
+    let forged = Selection::adding(None, honest.added.clone(), honest.cost - Cost::new(1, 1));
+    let [honest_batch, forged_batch] =
+        [&honest, &forged].map(|it| Batch::from(Record::from(it.clone())));
+    group.save(0, batch(&diffs)).unwrap();
+    assert!(group.save(0, forged_batch.clone()).is_err());
+    group.save(0, honest_batch.clone()).unwrap();
+    group.cut_power(0);
+    group.disks[0].edit("log", |log| {
+        forge(log, &honest_batch.encode(), &forged_batch.encode());
+    });
+    group.start(0);
+    group.wait(1_000);
+    assert!(
+        group.replica(0).best() != Some(forged.rank()),
+        "a start has accepted a selection whose cost is false"
+    );
 }

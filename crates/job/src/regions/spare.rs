@@ -1,0 +1,80 @@
+//! A *spare* group holds the way through a lost one. The proof of whatever a circuit gains after its
+//! move leads through the lost group, which may never come back.
+
+use std::sync::Arc;
+
+use regraft_circuit::Circuit;
+use regraft_diff::Rank;
+use regraft_node::{Error, GroupSpec};
+use regraft_store::{Batch, Follow, GroupId, Root, Wire};
+use tokio::task::spawn_blocking;
+
+use super::{Site, insist};
+use crate::announcement::{Announcement, Spare};
+
+/// A spare that is being filled.
+pub(crate) struct NewSpare<'a> {
+    site: &'a Site,
+    spec: GroupSpec,
+    /// What the log calls the work.
+    what: String,
+}
+
+impl<'a> NewSpare<'a> {
+    /// For a group of the circuit `name`, with this `root` and `frame`.
+    pub async fn found(
+        site: &'a Site,
+        name: &str,
+        (root, frame): (&Arc<Circuit>, &[u8]),
+    ) -> Result<Self, Error> {
+        let name = format!("{name}/spare");
+        let what = format!("save {name}");
+        let spec = insist(&what, || site.found(&name, root, frame)).await?;
+        Ok(Self { site, spec, what })
+    }
+
+    pub async fn save(&self, batches: Vec<Batch>) -> Result<(), Error> {
+        let client = &self.site.client;
+        for batch in batches {
+            insist(&self.what, || client.save(&self.spec, batch.clone())).await?;
+        }
+        Ok(())
+    }
+
+    /// Says that it holds the way to `best` of the group `of`.
+    pub async fn announce(self, of: GroupId, best: Option<Rank>) -> Result<(), Error> {
+        let (Site { client, job, .. }, spec) = (self.site, self.spec.clone());
+        let note = Announcement::Spare(Spare { of, best, spec });
+        insist(&self.what, || client.announce(job, note.to_bytes().into())).await?;
+        // Its extractor has nothing to add.
+        client.begin_closing(&self.spec).await
+    }
+}
+
+impl Site {
+    /// Copies the way to `pick` from whichever replicas of `lost` answer. The spare checks it.
+    pub(super) async fn copy_to_spare(
+        &self,
+        name: &str,
+        lost: &GroupSpec,
+        pick: Option<Rank>,
+    ) -> anyhow::Result<()> {
+        let (client, root) = (&self.client, self.client.root(lost).await?);
+        let blobs = |ids| client.blobs(lost, ids);
+        let (circuit, frame) = tokio::try_join!(blobs(&root.circuit), blobs(&root.frame))?;
+        let circuit = Arc::new(spawn_blocking(move || Root::decode_circuit(&circuit)).await??);
+        let spare = NewSpare::found(self, name, (&circuit, &frame)).await?;
+        drop(circuit);
+        let mut next = pick.map(|pick| Follow {
+            from: None,
+            to: pick.id,
+            skip: 0,
+        });
+        while let Some(follow) = next {
+            let page = client.follow(lost, follow).await?;
+            spare.save(vec![page.batch]).await?;
+            next = page.next;
+        }
+        Ok(spare.announce(lost.id, pick).await?)
+    }
+}
