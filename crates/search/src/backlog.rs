@@ -324,3 +324,61 @@ impl Chain {
         self.sources.iter().map(numbers).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use regraft_circuit::{Circuit, Gate, Op};
+    use regraft_diff::{Fuser, GateId, Step};
+    use regraft_rules::{RuleIx, sample};
+
+    use super::*;
+    use crate::shape::Tokened;
+
+    #[test]
+    fn a_win_on_gates_that_a_fold_leaves_as_they_were_is_published() {
+        let library = sample::library(
+            "x 1; cx 0 1 -> cx 0 1; x 1\ncx 0 1; x 1 -> x 1; cx 0 1\ncx 0 1; cx 0 1 -> nothing",
+        );
+        let op = |name| Op::plain(library.gate_set().kind(name).unwrap());
+        let (x, cx) = (Gate::one(op("x"), 1), |a, b| Gate::two(op("cx"), a, b));
+        let circuit = |wires, gates: &[Gate]| Circuit {
+            wires,
+            gates: gates.to_vec(),
+        };
+        let input = circuit(4, &[x.clone(), cx(0, 1), cx(0, 1), cx(2, 3), cx(2, 3)]);
+        let mut tile = Tokened::new(&input);
+        let ids = vec![GateId::default(); tile.graph.capacity()];
+        let mut backlog = Backlog::new(library.clone(), Public::new(Tokened::new(&input), ids));
+        let mut win = |backlog: &mut Backlog, nodes: &[Node], sides: [Circuit; 2], steps: &[_]| {
+            let step = |&(rule, anchor)| Step {
+                rule: RuleIx(rule),
+                anchor,
+            };
+            let [before, after] = sides;
+            let rewrite = Rewrite::new(before, after, steps.iter().map(step).collect());
+            let rewrite = Arc::new(rewrite.unwrap());
+            let (placeholders, made) = tile.replace(&rewrite, nodes).unwrap();
+            backlog.record(&rewrite, Finder::Pass, [nodes, &placeholders, &made]);
+            made
+        };
+        let mut fused = Fused::new(Arc::new(Fuser::new(library.clone())));
+        let mut publish = |backlog: &mut Backlog| {
+            let published = backlog.publish(9, false, &mut Instances::default(), &mut fused);
+            published.gain.two_qubit
+        };
+
+        // The flip goes past a CNOT, and comes back in a win that cancels two others.
+        let (ahead, behind) = ([x.clone(), cx(0, 1)], [cx(0, 1), x.clone()]);
+        let sides = [circuit(2, &ahead), circuit(2, &behind)];
+        let made = win(&mut backlog, &[Node(0), Node(1)], sides, &[(0, 0)]);
+        let wide = [&behind[..], &[cx(2, 3), cx(2, 3)]].concat();
+        let nodes = [made[0], made[1], Node(3), Node(4)];
+        let sides = [circuit(4, &wide), circuit(4, &ahead)];
+        let made = win(&mut backlog, &nodes, sides, &[(1, 0), (2, 2)]);
+        assert_eq!(publish(&mut backlog), 2);
+
+        let sides = [circuit(2, &[cx(0, 1), cx(0, 1)]), circuit(2, &[])];
+        win(&mut backlog, &[made[1], Node(2)], sides, &[(2, 0)]);
+        assert_eq!(publish(&mut backlog), 2);
+    }
+}
