@@ -10,6 +10,7 @@ use regraft_diff::graph::{Node, Port};
 
 pub(super) use self::proof::CzRules;
 use super::PassRules;
+use super::lanes::LaneRules;
 use super::pieces::{Piece, Reader};
 use super::place::{carry, place_derived};
 use super::stage::{Setting, Stage, start_if};
@@ -43,7 +44,11 @@ struct Way {
 struct Czs;
 
 pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
-    start_if(at.rules.join.is_some() && at.rules.cz.is_some(), || Czs)
+    let has_lanes = at.rules.lanes.is_some_and(LaneRules::is_complete);
+    start_if(
+        has_lanes && at.rules.join.is_some() && at.rules.cz.is_some(),
+        || Czs,
+    )
 }
 
 impl Stage for Czs {

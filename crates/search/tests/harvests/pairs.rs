@@ -1,13 +1,16 @@
 //! Toffolis that undo each other lose their relative phases, and CZs merge.
 
+use std::sync::Arc;
+
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use regraft_circuit::{Coupling, Gate, Kind, Op};
 use regraft_rules::Library;
+use regraft_search::{Memory, Searcher};
 
 use crate::circuits::{EIGHTH, circuit, cx, disturb, gadget, h, rz, spelt_anyhow, toffoli, x};
-use crate::judge::Judge;
+use crate::judge::{Judge, tries};
 
 /// The judge after the first pass, and the CNOTs that this leaves.
 fn passed(gates: impl IntoIterator<Item = Gate>) -> (Judge, i64) {
@@ -265,6 +268,22 @@ fn twins_cancel_across_cnots_and_flips_on_their_target() {
         let outer = toffoli(5, 6, 0);
         let (judge, cnots) = passed([outer.clone(), twin(), between, twin(), outer].concat());
         assert_eq!(cnots, others, "seed {seed}");
+        judge.assert_equal_to_input();
+    }
+}
+
+#[test]
+fn no_cz_is_planned_with_rules_that_a_stored_library_lacks() {
+    // A job keeps the library that it began with, which may have no lemmas.
+    let library = Library::named("h-x-rz-cx").unwrap();
+    let memory = Arc::new(Memory::new(library.clone()));
+    let mut searcher = Searcher::new(memory, 1);
+    for seed in 0..120 {
+        let between = passable(&mut SmallRng::seed_from_u64(seed));
+        let gates = [&[cx(0, 1), h(1)][..], &between, &[cx(0, 1)]].concat();
+        let mut judge = Judge::with(library.clone(), circuit(gates), None);
+        // A plan that has no proof panics in a test.
+        judge.lease(&mut searcher, tries(2_000));
         judge.assert_equal_to_input();
     }
 }
