@@ -179,6 +179,36 @@ fn the_pairs_of_fences_are_found_or_said_to_be_unknown() {
         ("const int n = 1; for int n in [1:2] cx q[0],q[n];", off),
         ("for int i in [0:0] { i = 2; cx q[i],q[1]; }", unknown),
         ("for int i in [0:0] { int i = 3; cx q[i],q[1]; }", unknown),
+        (
+            "for uint[2] i in [1:1] { measure q[0] -> i[1]; cx q[0],q[i]; }",
+            unknown,
+        ),
+        (
+            "for uint[2] i in [1:1] { let w = i; w[1] = 1; cx q[0],q[i]; }",
+            unknown,
+        ),
+        (
+            "for int i in [0:1] { measure q[i] -> c[i]; let w = q[i]; cx q[i],q[i+1]; }",
+            Ok(()),
+        ),
+        ("for i in [0:2] cx q[i],q[i+1];", Ok(())),
+        ("for int i in [0:6] cx q[i%3],q[2 - 1%2 + i%3];", Ok(())),
+        ("for int i in [0:2] cx q[i],q[(i+1)%3];", off),
+        ("for int i in [0:5] cx q[i/2],q[i/2+1];", Ok(())),
+        ("for int i in [1:1] cx q[-i%4],q[2];", unknown),
+        ("for int i in [0:0] cx q[(i-1)%4],q[2];", unknown),
+        (
+            "for int i in [0:3] for int j in [i:2] cx q[j],q[j+1];",
+            Ok(()),
+        ),
+        (
+            "for int i in [0:1] for int j in [i+1:2] for int k in {0,1} cx q[j],q[i];",
+            off,
+        ),
+        (
+            "for int i in [0:2] for int j in {i+1} for int k in [j:j] cx q[k],q[i];",
+            Ok(()),
+        ),
         ("input int i; cx q[i],q[1];", unknown),
         ("box { let q = q[{0,2}]; cx q[0],q[1]; }", unknown),
         ("def f(qubit[2] q) { cx q[0],q[1]; } f(q[{0,2}]);", off),

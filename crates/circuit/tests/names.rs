@@ -110,7 +110,9 @@ fn names_that_no_result_can_have_are_refused_with_their_line() {
     for (head, body) in [
         (INCLUDING, "def h(qubit a) { }"),
         (INCLUDING, "qubit[2] output;"),
-        (INCLUDING, "input float sqrt;"),
+        (INCLUDING, "input float sqrt; qubit q; rz(2**0.5) q;"),
+        (INCLUDING, "qubit q; rz(ln(2)) q; bit log;"),
+        (INCLUDING, "def sin() { }"),
         (INCLUDING, "bit tau;"),
         (INCLUDING, "gate reset a { x a; }"),
         (
@@ -125,10 +127,7 @@ fn names_that_no_result_can_have_are_refused_with_their_line() {
         (BARE, "gate g w { h w; } gate h w { ry(0.2) w; } g $0;"),
         (BARE, "def cnot() { } qubit q; h q;"),
         (BARE, "gate g(tau) a { rx(tau) a; } qubit q; g(1) q;"),
-        (
-            BARE,
-            "gate cnot a,b { cz a,b; } qubit[2] q; box { cnot q[0],q[1]; }",
-        ),
+        (BARE, "gate i a { h a; } qubit q; box { i q; }"),
         ("OPENQASM 2.0;\n", "opaque cz a,b; qreg q[2]; cz q[0],q[1];"),
     ] {
         let error = refusal(&format!("{head}\n{body}"));
@@ -141,6 +140,7 @@ fn a_value_may_have_the_name_of_a_gate() {
     for source in [
         format!("{BARE}qubit[2] h; bit[2] x; y h[0]; x[0] = measure h[0]; x h[1]; x = measure h;"),
         format!("{INCLUDING}input float t; qubit s; bit rz; rx(t) s; rz = measure s; t s;"),
+        format!("{HEADER_2}qreg sx[2]; if(c==1) sx sx[1];"),
     ] {
         read(&source).unwrap();
         read_input(source.as_bytes(), &GateSet::nam()).unwrap();
@@ -232,5 +232,62 @@ fn a_file_that_braket_wrote_needs_none_of_its_gates_to_stay_brakets() {
     ] {
         let text = written(&read(&format!("{BARE}{body}")).unwrap(), &GateSet::nam());
         assert!(!text.contains("include"), "{text}");
+    }
+}
+
+#[test]
+fn a_later_definition_leaves_earlier_calls_alone() {
+    let own = "gate sxdg a { s a; h a; s a; }";
+    let (call, inner) = ("box { sxdg q[0]; }", "gate g a { sxdg a; }");
+    let built_in = lowered(call);
+    let built_in = built_in.split_inclusive('}').next().unwrap();
+    for (body, calls_its_own) in [
+        (format!("{call} {own}"), false),
+        (format!("box {{ ctrl @ sxdg q[0],q[1]; }} {own}"), false),
+        (format!("{inner} {own} box {{ g q[0]; }}"), false),
+        (
+            format!("if (c[0]) sxdg q[0]; {own} if (c[0]) sxdg q[0];"),
+            true,
+        ),
+        (
+            format!("{call} {own} box {{ sxdg q[0]; x q[0]; }} {call}"),
+            true,
+        ),
+        (
+            format!("gate sxdg a {{ sxdg a; gphase(pi/2); }} {call}"),
+            true,
+        ),
+    ] {
+        let text = lowered(&body);
+        assert!(text.contains(built_in), "{body}: {text}");
+        assert_eq!(text.contains("sxdg_redefined q["), calls_its_own, "{text}");
+    }
+}
+
+#[test]
+fn an_own_gate_may_have_brakets_name_for_a_gate_of_the_library() {
+    for (own, spelt) in [
+        (
+            "gate cnot a,b { cz a,b; } box { cnot q[0],q[1]; }",
+            "\nctrl @ x q[0],q[1];",
+        ),
+        (
+            "gate cnot a,b { ctrl @ x a,b; } box { inv @ cnot q[0],q[1]; }",
+            "\nctrl @ x q[0],q[1];",
+        ),
+    ] {
+        let source = format!("{BARE}qubit[2] q; {own} h q[0]; ctrl @ x q[0],q[1];");
+        read_input(source.as_bytes(), &GateSet::nam()).unwrap();
+        let text = written(&read(&source).unwrap(), &GateSet::nam());
+        assert!(text.contains(spelt) && !text.contains("include"), "{text}");
+    }
+}
+
+#[test]
+fn a_value_may_have_the_name_of_a_function_that_is_not_needed() {
+    for name in ["exp", "log", "sin", "sqrt"] {
+        let source = format!("{INCLUDING}input float {name}; qubit q; rz({name}/2) q;");
+        read(&source).unwrap();
+        read_input(source.as_bytes(), &GateSet::nam()).unwrap();
     }
 }

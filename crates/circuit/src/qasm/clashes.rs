@@ -50,14 +50,20 @@ impl Reader<'_> {
         let has_include = self.has_include || self.scope.has_used_any_outer_gate();
 
         let values = self.namespace.globals().filter_map(|(name, role, offset)| {
-            let is_function = Function::named(name)
-                .is_some_and(|it| it.spelling(version) == name && it != Function::Abs);
+            let is_function = Function::named(name).is_some_and(|it| {
+                it.spelling(version) == name
+                    && it != Function::Abs
+                    && (matches!(role, Role::Subroutine) || may_need(cursor.clone(), it))
+            });
             let is_needed = is_in_include(name) || is_spelt(name) || defined.contains_key(name);
             // Braket and pytket keep gates apart from values, and so does any reader of a file that
             // has such a clash itself.
-            let is_tolerated = dialect != Dialect::Standard
-                || has_include && is_in_include(name)
-                || self.scope.defines(name);
+            let is_tolerated = || {
+                dialect != Dialect::Standard
+                    || has_include && is_in_include(name)
+                    || self.scope.defines(name)
+                    || defined.contains_key(name) && is_called_as_a_gate(cursor.clone(), name)
+            };
             let cause = if version == Version::Three && is_among(KEYWORDS_3, name) {
                 format!("`{name}` is a keyword, and cannot be declared")
             } else if version == Version::Three
@@ -71,7 +77,7 @@ impl Reader<'_> {
                 && is_called_before(cursor.clone(), name, offset)
             {
                 format!("`{name}` is declared after it is called as a built-in function")
-            } else if is_needed && (matches!(role, Role::Subroutine) || !is_tolerated) {
+            } else if is_needed && (matches!(role, Role::Subroutine) || !is_tolerated()) {
                 taken(name)
             } else {
                 return None;
@@ -86,8 +92,12 @@ impl Reader<'_> {
             let is_kept = (defined.get(gate.name.as_str())).is_some_and(|it| Arc::ptr_eq(it, gate));
             // An opaque gate cannot be renamed, since its name is all that it has.
             let is_renamed_opaque = matches!(gate.body, Body::Opaque) && gate.name != *name;
-            let hides_a_library_gate =
-                *name == "gphase" || STANDARD.get(name).is_none() && is_spelt(name);
+            let has_second_spelling =
+                |own| dialect.spelling(own) == *name && dialect.second_spelling(own).is_some();
+            let hides_a_library_gate = *name == "gphase"
+                || STANDARD.get(name).is_none()
+                    && is_spelt(name)
+                    && !library().any(has_second_spelling);
             let cause = if is_among(keywords, name) {
                 format!("`{name}` is a keyword, and cannot be a gate")
             } else if is_kept && (is_renamed_opaque || hides_a_library_gate) {
@@ -101,13 +111,40 @@ impl Reader<'_> {
     }
 }
 
-/// Whether the file of `cursor` has `name` and a bracket anywhere before `offset`.
-fn is_called_before(mut cursor: Cursor, name: &str, offset: usize) -> bool {
+/// Whether `is_it` holds for any token before `offset` in the file of `cursor`, and what follows it.
+fn has_token(mut cursor: Cursor, offset: usize, is_it: impl Fn(&str, &Cursor) -> bool) -> bool {
     cursor.go_back_to(0);
     while cursor.start() < offset && cursor.peek() != Token::End {
-        if cursor.take() == name && cursor.peek() == Token::OpenRound {
+        if is_it(cursor.take(), &cursor) {
             return true;
         }
     }
     false
+}
+
+/// Whether the file of `cursor` has `name` and a bracket anywhere before `offset`.
+fn is_called_before(cursor: Cursor, name: &str, offset: usize) -> bool {
+    has_token(cursor, offset, |word, next| {
+        word == name && next.peek() == Token::OpenRound
+    })
+}
+
+fn is_called_as_a_gate(cursor: Cursor, name: &str) -> bool {
+    has_token(cursor, usize::MAX, |word, next| {
+        word == name
+            && matches!(
+                next.peek(),
+                Token::Name | Token::HardwareQubit | Token::OpenRound
+            )
+            && next.text() != "in"
+    })
+}
+
+/// Whether a result may call `function`: the file does, or has a power that is written with it.
+fn may_need(cursor: Cursor, function: Function) -> bool {
+    let spells_powers = matches!(function, Function::Exp | Function::Ln | Function::Sqrt);
+    has_token(cursor, usize::MAX, |word, next| match next.peek() {
+        Token::DoubleStar => spells_powers,
+        token => token == Token::OpenRound && Function::named(word) == Some(function),
+    })
 }

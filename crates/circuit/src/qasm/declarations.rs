@@ -16,6 +16,9 @@ use crate::real::{Atom, Real};
 
 /// Ends the name of a file's own gate in a result that also has the standard gate of that name.
 const OWN_SUFFIX: &str = "_custom";
+/// The same for a gate that no include has, and that the file defines with another phase after it has
+/// called the standard one.
+const LATER_SUFFIX: &str = "_redefined";
 
 impl<'a> Reader<'a> {
     pub fn include(&mut self, cursor: &mut Cursor) -> Result<()> {
@@ -57,11 +60,9 @@ impl<'a> Reader<'a> {
         self.has_bits_named_as_a_gate |= self.registers.holds(name) == Some(Holds::Bits);
         let mut written = Arc::new(definition);
         let renamed = name.strip_suffix(OWN_SUFFIX);
-        let standard = STANDARD.get(
-            renamed
-                .filter(|it| is_included(it, version))
-                .unwrap_or(name),
-        );
+        let later = (name.strip_suffix(LATER_SUFFIX)).filter(|it| !is_included(it, version));
+        let plain = renamed.filter(|it| is_included(it, version)).or(later);
+        let standard = STANDARD.get(plain.unwrap_or(name));
         let phase = standard
             .and_then(|standard| phase_of_alias(&written, standard, version))
             .filter(|phase| renamed.is_none() || !phase.is_zero());
@@ -70,11 +71,22 @@ impl<'a> Reader<'a> {
             Some(phase) => is_included(name, version) && !phase.is_zero(),
             None => is_included(name, version) || self.gate_set.kind(name).is_some(),
         };
+        let would_change_earlier_calls = standard.zip(phase.as_ref()).is_some_and(|(it, phase)| {
+            let is_called_here =
+                |call: &Arc<_>| Arc::ptr_eq(Definition::without_modifiers(call), it);
+            it.name == name
+                && (!phase.is_zero() || written.has_disputed_phase != it.has_disputed_phase)
+                && !is_included(name, version)
+                && (self.has_kept_a_call_of(it)
+                    || written.dependencies().into_iter().any(is_called_here))
+        });
         let own_name = &mut Arc::get_mut(&mut written)
             .expect("nothing has called it yet")
             .name;
         if is_in_the_way {
             own_name.push_str(OWN_SUFFIX);
+        } else if would_change_earlier_calls {
+            own_name.push_str(LATER_SUFFIX);
         }
         while !self.written_names.insert(own_name.clone()) {
             own_name.push_str(OWN_SUFFIX);

@@ -110,6 +110,11 @@ impl Dialect {
         }
     }
 
+    /// How a result writes the library gate `name` if the file's own gate has its [spelling](Self::spelling).
+    pub fn second_spelling(self, name: &str) -> Option<&'static str> {
+        (self == Dialect::Braket && name == "cx").then_some("ctrl @ x")
+    }
+
     /// How a result names the library gate `name`.
     pub fn spelling(self, name: &str) -> &str {
         match name {

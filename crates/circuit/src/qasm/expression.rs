@@ -97,6 +97,15 @@ impl From<Atom> for Value {
     }
 }
 
+impl From<i64> for Value {
+    fn from(whole: i64) -> Value {
+        Value {
+            real: Rational::from(whole).into(),
+            is_integer: true,
+        }
+    }
+}
+
 impl From<Real> for Value {
     fn from(real: Real) -> Value {
         Value {
@@ -113,8 +122,8 @@ fn sum(cursor: &mut Cursor, names: Names) -> Result<Value> {
         let mut sum = RealSum::default();
         let mut fits = sum.add(&total.real);
         while has_more(cursor) {
-            // The sign is left for the term to take.
-            let term = product(cursor, names)?;
+            let is_subtracted = cursor.take() == "-";
+            let term = negate_if(is_subtracted, product(cursor, names)?);
             fits &= sum.add(&term.real);
             total.is_integer &= term.is_integer;
             if !fits {
@@ -138,16 +147,36 @@ fn sum(cursor: &mut Cursor, names: Names) -> Result<Value> {
 fn product(cursor: &mut Cursor, names: Names) -> Result<Value> {
     let negated = signs(cursor);
     let mut total = power(cursor, names)?;
+    // Readers differ on which way a negative number is rounded.
+    let divides = cursor.divides_whole_numbers && !negated;
     loop {
         let function = match cursor.peek() {
-            Token::Star => Function::Product,
-            Token::Slash => Function::Quotient,
+            Token::Star => Some(Function::Product),
+            Token::Slash => Some(Function::Quotient),
+            _ if divides && cursor.text() == "%" => None,
             _ => return Ok(negate_if(negated, total)),
         };
         cursor.take();
         let factor = signed_power(cursor, names)?;
-        total = combine(cursor, function, total, factor)?;
+        let division = divides.then(|| divide(&total, &factor)).flatten();
+        total = match (function, division) {
+            (Some(Function::Quotient), Some([quotient, _])) => quotient.into(),
+            (Some(function), _) => combine(cursor, function, total, factor)?,
+            (None, Some([_, remainder])) => remainder.into(),
+            (None, None) => return Err(cursor.not_flat("`%` is not supported here")),
+        };
     }
+}
+
+/// The quotient and the remainder of two whole numbers, if neither is negative.
+fn divide(left: &Value, right: &Value) -> Option<[i64; 2]> {
+    let natural = |it: &Value| {
+        it.real
+            .as_whole()
+            .filter(|&whole| it.is_integer && whole >= 0)
+    };
+    let (left, right) = (natural(left)?, natural(right)?);
+    Some([left.checked_div(right)?, left % right])
 }
 
 /// Takes any run of signs, and says whether they negate.

@@ -114,6 +114,9 @@ pub(super) struct Cursor<'a> {
     nesting: u32,
     is_not_flat: bool,
     pub version: Version,
+    /// Whether expressions take `%`, and `/` with a remainder, on whole numbers that are not negative.
+    /// A statement that has them is always copied, so this is only for finding its qubits.
+    pub divides_whole_numbers: bool,
 }
 
 impl<'a> Cursor<'a> {
@@ -126,6 +129,7 @@ impl<'a> Cursor<'a> {
             nesting: 0,
             is_not_flat: false,
             version: Version::Two,
+            divides_whole_numbers: false,
         };
         cursor.take();
         cursor

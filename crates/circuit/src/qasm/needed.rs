@@ -87,8 +87,10 @@ impl<'a> Needed<'a> {
             }
             None => {}
         }
-        // What Braket has built in does not depend on the file's own gates.
-        let own = is_brakets.then(|| std::mem::take(&mut self.own));
+        // What Braket has built in does not depend on the file's own gates, in any dialect.
+        let is_built_in =
+            is_brakets || gate.origin == Origin::Maker && self.dialect == Dialect::Standard;
+        let own = is_built_in.then(|| std::mem::take(&mut self.own));
         for dependency in gate.dependencies() {
             self.visit(dependency.worded(self.wording))?;
         }

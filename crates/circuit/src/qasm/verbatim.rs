@@ -10,7 +10,7 @@ mod placing;
 use std::ops::Range;
 use std::sync::Arc;
 
-use loops::{Loops, Values};
+use loops::Loops;
 use placing::Parameters;
 
 use super::definition::Definition;
@@ -183,6 +183,7 @@ impl<'r, 'a> Copier<'r, 'a> {
             "let" | "extern" => {
                 self.take(cursor)?;
                 let is_alias = word == "let";
+                self.pairs.pairs.has_unknown |= is_alias && self.aliases_a_loop(cursor.clone());
                 self.declare(
                     cursor,
                     if is_alias {
@@ -219,6 +220,19 @@ impl<'r, 'a> Copier<'r, 'a> {
         let has_qubits = self.namespace.is_subroutine(word) && has_operands(cursor.clone());
         self.pairs.pairs.has_unknown |= self.loops.has(word) || has_qubits;
         self.rest(cursor)
+    }
+
+    /// Whether the `let` at `cursor` gives another name to bits of a loop's variable.
+    fn aliases_a_loop(&self, mut cursor: Cursor<'a>) -> bool {
+        let mut depth = 0;
+        while !matches!(cursor.peek(), Token::Semicolon | Token::End) {
+            let token = cursor.peek();
+            depth += i64::from(token == Token::OpenSquare) - i64::from(token == Token::CloseSquare);
+            if self.loops.has(cursor.take()) && depth == 0 {
+                return true;
+            }
+        }
+        false
     }
 
     /// Whether the name at `cursor` begins an assignment, or a call of a subroutine.
@@ -324,8 +338,7 @@ impl<'r, 'a> Copier<'r, 'a> {
         }
         self.take(cursor)?;
         let values = range.and_then(|range| {
-            let values = Values::read(cursor.clone(), &|name| self.namespace.meaning(name))?;
-            values.are_within(range).then_some(values)
+            (self.loops).values_inside(cursor, range, self.namespace, self.pairs)
         });
         let is_named = cursor.peek() == Token::Name;
         self.item(cursor)?;
@@ -349,6 +362,8 @@ impl<'r, 'a> Copier<'r, 'a> {
         match kind {
             "int" => Some(-(1 << (bits - 1))..1 << (bits - 1)),
             "uint" => Some(0..1 << bits),
+            // A variable with no type is an `int`.
+            _ if cursor.text() == "in" => Some(i32::MIN.into()..i32::MAX.into()),
             _ => None,
         }
     }
@@ -497,6 +512,8 @@ impl<'r, 'a> Copier<'r, 'a> {
         if self.namespace.is_subroutine(name) {
             self.place_subroutine(cursor.clone());
         }
+        let is_measured_into = self.copy.text.trim_end().ends_with("->");
+        self.pairs.pairs.has_unknown |= is_measured_into && self.loops.has(name);
         let is_number = |last: char| last.is_ascii_digit() || last == '.';
         let is_out_of_place = is_function(name) && cursor.peek_second() != Token::OpenRound
             || is_among(UNITS, name) && !self.copy.text.trim_end().ends_with(is_number);

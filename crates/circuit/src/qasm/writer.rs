@@ -28,7 +28,13 @@ pub fn write_qasm(
     out: &mut impl Write,
 ) -> io::Result<()> {
     let qubits = QubitNames::new(frame, circuit);
+    let spellings = Vec::from_iter(
+        gate_set
+            .kinds()
+            .map(|it| spelling(frame, gate_set.name(it))),
+    );
     let writer = || Writer {
+        spellings: &spellings,
         frame,
         gate_set,
         qubits: &qubits,
@@ -137,7 +143,22 @@ fn own_definition(frame: &Frame, gate_set: &GateSet, gate: &Gate) -> Option<&'st
     (gate.op.angle.is_zero() || gate_set.routes().has(twin)).then_some(definition)
 }
 
+/// How a result writes the library gate `name`.
+fn spelling<'a>(frame: &Frame, name: &'a str) -> &'a str {
+    let (manner, usual) = (&frame.manner, frame.manner.dialect.spelling(name));
+    let hides_it = |(text, position): (&String, u32)| {
+        let mut cursor = Cursor::new(text);
+        cursor.accept_word("gate")
+            && cursor.text() == usual
+            && !manner.unwritten.contains(&position)
+    };
+    let is_hidden = |_: &&str| frame.texts.declarations.iter().zip(0..).any(hides_it);
+    (manner.dialect.second_spelling(name).filter(is_hidden)).unwrap_or(usual)
+}
+
 struct Writer<'a> {
+    /// By kind.
+    spellings: &'a [&'a str],
     frame: &'a Frame,
     gate_set: &'a GateSet,
     qubits: &'a QubitNames<'a>,
@@ -227,7 +248,7 @@ impl<'a> Writer<'a> {
                 let name = self.gate_set.name(kind);
                 let name = match own_definition(self.frame, self.gate_set, gate) {
                     Some(_) => name,
-                    None => self.frame.manner.dialect.spelling(name),
+                    None => self.spellings[usize::from(kind.0)],
                 };
                 self.text.extend_from_slice(name.as_bytes());
                 if self.gate_set.has_angle(kind) {

@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use super::{Copier, skip_brackets};
 use crate::qasm::definition::Definition;
-use crate::qasm::expression::{Meaning, Names, Value, whole_number};
+use crate::qasm::expression::{Names, whole_number};
 use crate::qasm::lexer::{Cursor, Token};
 use crate::qasm::limits::MAX_NESTING;
 use crate::qasm::modifier::Modifier;
 use crate::qasm::pairs::{PairFinder, Pairs, Subroutine};
 use crate::qasm::registers::{Holds, Operand, Operands, Registers};
 use crate::qasm::statement::check_operands;
-use crate::real::{Rational, Real};
+use crate::real::Real;
 
 /// The parameters of the subroutine that is being copied.
 #[derive(Default)]
@@ -144,7 +144,7 @@ impl<'a> Copier<'_, 'a> {
     fn place(
         &mut self,
         own: &Pairs,
-        cursor: Cursor<'a>,
+        mut cursor: Cursor<'a>,
         read: impl Fn(&mut Registers<'a>, &mut Cursor<'a>, Names) -> Option<Operands>,
     ) -> Option<()> {
         // One call that is not known settles the answer, and each further one would take time.
@@ -171,11 +171,9 @@ impl<'a> Copier<'_, 'a> {
         };
         let length = ahead.start() - cursor.start();
         (self.pairs.affords(turns.saturating_mul(length))).then_some(())?;
+        cursor.divides_whole_numbers = true;
         for turn in 0..turns {
-            let names = &|name: &str| match self.loops.has(name) {
-                true => self.loops.value(name, turn).map_or(Meaning::Other, integer),
-                false => self.namespace.meaning(name),
-            };
+            let names = &|name: &str| self.loops.meaning(name, turn, self.namespace);
             let parameters = self.parameters.as_mut().filter(|_| has_parameter);
             let (registers, pairs) = match parameters {
                 Some(Parameters { qubits, pairs, .. }) => (qubits, Some(pairs)),
@@ -188,11 +186,4 @@ impl<'a> Copier<'_, 'a> {
         }
         Some(())
     }
-}
-
-fn integer(value: i64) -> Meaning {
-    Meaning::Number(Value {
-        real: Rational::from(value).into(),
-        is_integer: true,
-    })
 }
