@@ -326,6 +326,14 @@ impl Destination {
         }))
     }
 
+    /// Keeps copies of the earlier pair, and says that `reason` holds for it.
+    fn set_aside(&self, reason: &str) -> anyhow::Result<()> {
+        let [circuit, proof] = files::set_aside(self.paths(), "unproved")?;
+        let [was, circuit, proof] = [&self.circuit, &circuit, &proof].map(|it| it.display());
+        tracing::warn!("the earlier {was} {reason}; it is kept as {circuit} and {proof}");
+        Ok(())
+    }
+
     /// Gives `pair` its names, durably. If a cheaper result stays instead, returns its figures.
     pub fn publish(self: &Arc<Self>, pair: Pair) -> anyhow::Result<Option<Figures>> {
         let figures = Box::new(pair.figures.clone());
@@ -377,12 +385,18 @@ impl Destination {
                     return Ok(Prepared::Kept(Figures::clone(figures)));
                 }
             }
-            Earlier::Unproved(reason) | Earlier::Unjudged(reason) => {
-                let [circuit, proof] = files::set_aside(self.paths(), "unproved")?;
-                let [was, circuit, proof] =
-                    [&self.circuit, &circuit, &proof].map(|it| it.display());
-                tracing::warn!("the earlier {was} {reason}; it is kept as {circuit} and {proof}");
+            Earlier::InOtherWords(figures) if cost(&figures.after) < own => {
+                let file = earlier::reworded(&self.original, &self.circuit);
+                let name = self.circuit.display();
+                let cause = || format!("the earlier {name} is cheaper, and cannot be written anew");
+                Synced::new(vec![file.with_context(cause)?])?.name()?;
+                let _costs_at_most_a_copy = seal::put(&self.proof, &self.circuit);
+                return Ok(Prepared::Kept(Figures::clone(figures)));
             }
+            Earlier::InOtherWords(_) => {
+                self.set_aside("is written in another dialect, or with other definitions")?;
+            }
+            Earlier::Unproved(reason) | Earlier::Unjudged(reason) => self.set_aside(reason)?,
             Earlier::Replaceable => {}
         }
         let fits = |it: &Bridge| it.stamps == examination.stamps && it.may_lead_to(&pair.proof);

@@ -10,8 +10,9 @@ use regraft_rules::Library;
 
 use super::destination::Figures;
 use super::original::Original;
+use super::readback::stage_checked;
 use super::seal;
-use crate::files;
+use crate::files::{self, Staged};
 use crate::report::Counts;
 
 /// What the two names hold.
@@ -23,6 +24,8 @@ pub(super) enum Earlier {
     /// A result for this input that verifies. If its file is a bridge, also the offset and the length
     /// of the proof that holds.
     Valid(Box<Figures>, Option<(u64, u64)>),
+    /// A result that verifies, but that the tool which reads the input may not take.
+    InOtherWords(Box<Figures>),
     /// A pair that does not verify or will not do, for this reason. Somebody may need it.
     Unproved(String),
     /// A pair on which there is no verdict, for this reason. It may well be valid.
@@ -59,9 +62,6 @@ pub(super) fn examine(
     };
     let verdict = judge(&library_of(original), &file, read_input, read_output);
     Ok(match verdict {
-        Ok(Ok(accepted)) if !accepted.is_written_alike => {
-            Earlier::Unproved("is written in another dialect, or with other definitions".into())
-        }
         Ok(Ok(_)) if is_against_the_input => {
             Earlier::Unproved("has a gate in a direction that the input never uses".into())
         }
@@ -80,7 +80,10 @@ pub(super) fn examine(
             };
             let offset = (part.as_ptr().addr() - file.as_ptr().addr()) as u64;
             let part = (offset > 0).then_some((offset, part.len() as u64));
-            Earlier::Valid(Box::new(figures), part)
+            match accepted.is_written_alike {
+                true => Earlier::Valid(Box::new(figures), part),
+                false => Earlier::InOtherWords(Box::new(figures)),
+            }
         }
         Ok(Err(refused)) => match refused.error {
             ProofError::Coupling(..) => Earlier::Replaceable,
@@ -91,6 +94,16 @@ pub(super) fn examine(
         },
         Err(cause) => Earlier::Unjudged(format!("cannot be verified ({cause:#})")),
     })
+}
+
+/// The gates of the result at `path`, written as a new result would be. Its proof serves both files.
+pub(super) fn reworded(original: &Original, path: &Path) -> anyhow::Result<Staged> {
+    let library = original.checker.library();
+    let text = files::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let result = read_qasm(&text, library.result_gates())?;
+    let mut file = Staged::new(path);
+    stage_checked(&mut file, &original.frame, &result.circuit, library)?;
+    Ok(file)
 }
 
 /// The library that `verify` would be given. A fetched job may have had an earlier edition of a

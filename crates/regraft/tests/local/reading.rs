@@ -159,3 +159,44 @@ fn turning_gates_round_never_makes_a_result_dearer_than_its_input() {
         assert!(gates("after") <= gates("before"), "{rules}: {circuit}");
     }
 }
+
+#[test]
+fn a_library_that_cannot_turn_a_gate_round_still_gives_a_cheaper_result() {
+    let desk = Desk::new();
+    let recipe = "regraft-rules 1\ngate sx cost 0\ngate x cost 0\ngate rz cost 0\ngate cx cost 1\n\
+        define h = rz(pi/2) 0; sx 0; rz(pi/2) 0\nenumerate all 2 wires 4 gates of sx, x, cx, rz(a)\n";
+    desk.write("own.recipe", recipe);
+    desk.succeed("rules generate own.recipe --out own.rules");
+    let zz = |a: u32, b: u32| format!("cx q[{a}],q[{b}]; rz(0.3) q[{b}]; cx q[{a}],q[{b}];");
+    let body = [
+        "cx q[2],q[3]; cx q[2],q[3];".into(),
+        zz(0, 1),
+        zz(1, 2),
+        zz(0, 1),
+    ]
+    .join(" ");
+    let input = format!("{HEADER_3}qubit[4] q; {body}");
+    desk.write("a.qasm", &input);
+    desk.succeed("optimize a.qasm --out out --tries 20k --threads 1 --rules own.rules");
+    desk.succeed("verify a.qasm out/a.qasm out/a.proof --rules own.rules");
+    assert!(directions(&desk.read("out/a.qasm")).is_subset(&directions(&input)));
+    let circuit = &desk.report("out")["circuits"][0];
+    let count = |when: &str| circuit[when]["two_qubit"].as_u64().unwrap();
+    assert!(count("after") < count("before"), "{circuit}");
+}
+
+#[test]
+fn a_cheaper_earlier_result_in_other_words_stays_in_the_inputs() {
+    let desk = Desk::new();
+    let (bare, braced) = ("if (c) x q[1];", "if (c) { x q[1]; }");
+    let body = "qubit[2] q; bit c; cx q[0],q[1]; t q[0]; cx q[0],q[1];";
+    desk.write("a.qasm", &format!("{HEADER_3}{body} {braced}"));
+    desk.succeed("optimize a.qasm --out out --tries 10k");
+    let earlier = desk.read("out/a.qasm");
+    assert!(earlier.contains(braced) && !earlier.contains("cx"));
+    desk.write("a.qasm", &format!("{HEADER_3}{body} {bare}"));
+    desk.succeed("optimize a.qasm --out out --tries 0");
+    assert_eq!(desk.read("out/a.qasm"), earlier.replace(braced, bare));
+    assert_eq!(desk.report("out")["circuits"][0]["kept"], true);
+    desk.succeed("verify a.qasm out/a.qasm out/a.proof");
+}
