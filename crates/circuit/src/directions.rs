@@ -33,12 +33,15 @@ impl Directions {
         gate.arity() == 2 && gate.op.kind.is_gate() && self.lacking.contains(&gate.wires)
     }
 
+    /// Whether a device may run the gate `name` one way round only.
+    pub fn matter_for(name: &str) -> bool {
+        matches!(name, "cx" | "cy" | "ch" | "ecr")
+    }
+
     /// The qubits of the first such gate that is not the same both ways round.
     pub fn first_against(&self, circuit: &Circuit, gate_set: &GateSet) -> Option<[u32; 2]> {
-        let is_one_way = |gate: &&Gate| {
-            self.is_against(gate)
-                && matches!(gate_set.name(gate.op.kind), "cx" | "cy" | "ch" | "ecr")
-        };
+        let is_one_way =
+            |gate: &&Gate| self.is_against(gate) && Self::matter_for(gate_set.name(gate.op.kind));
         (circuit.gates.iter().find(is_one_way)).map(|gate| gate.wires)
     }
 }

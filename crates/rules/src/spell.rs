@@ -170,6 +170,20 @@ impl Library {
         })
     }
 
+    /// The kinds of gate that the spelling may leave in a direction that the device lacks.
+    pub fn irreversible_kinds(&self) -> Vec<Kind> {
+        let gates = self.gate_set();
+        let turned = |index: RuleIx| self.rules()[index.0 as usize].left[0].kind;
+        let reversible = Vec::from_iter(self.reversals().map(turned));
+        let mut kinds = Vec::from_iter(gates.kinds());
+        kinds.retain(|&it| Directions::matter_for(gates.name(it)) && !reversible.contains(&it));
+        // A gate that is only defined is turned round once it is unfolded.
+        if !kinds.iter().any(|&it| self.header.is_declared(it)) {
+            kinds.clear();
+        }
+        kinds
+    }
+
     /// A lowered circuit as a result would be written, with no steps.
     pub fn spelt<'a>(&self, circuit: &'a Circuit) -> Cow<'a, Circuit> {
         match self.is_lowered_for_search() {

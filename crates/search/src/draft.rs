@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use regraft_circuit::{Circuit, Cost, Coupling};
+use regraft_circuit::{Circuit, Cost, Coupling, Kind};
 use regraft_diff::graph::{Node, node_table};
 use regraft_diff::{GateId, Rewrite, Snapshot};
 use regraft_rules::Library;
+use rustc_hash::FxHashSet;
 
 use crate::backlog::{Backlog, Finder, Public};
 use crate::budget::Meter;
@@ -22,6 +23,10 @@ pub(crate) struct Draft {
     pub library: Arc<Library>,
     pub tile: Tokened,
     coupling: Option<Arc<Coupling>>,
+    /// Under a coupling, the gates that the library cannot turn round. They keep to `directions`.
+    irreversible: Vec<Kind>,
+    /// The qubits of the two-qubit gates that the tile came with, in their order, if that matters.
+    directions: FxHashSet<[u32; 2]>,
     pub cost: Cost,
     /// Whether to look for the many small wins that remove only a rotation and free nothing else.
     pub is_thorough: bool,
@@ -52,6 +57,11 @@ impl Draft {
         let Snapshot { circuit, ids } = gates;
         let cost = library.gate_set().cost_of(&circuit);
         let [tile, public] = [(); 2].map(|()| Tokened::laid_out(&circuit, nodes));
+        let irreversible =
+            (coupling.as_ref()).map_or_else(Vec::new, |_| library.irreversible_kinds());
+        let gates = circuit.gates.iter().filter(|_| !irreversible.is_empty());
+        let pairs = gates.filter(|it| it.op.kind.is_gate() && it.arity() == 2);
+        let directions = pairs.map(|gate| gate.wires).collect();
         drop(circuit);
         let mut placed = node_table(GateId::default(), ids.len());
         for (node, id) in nodes.iter().zip(ids) {
@@ -60,6 +70,8 @@ impl Draft {
         Self {
             cost,
             coupling,
+            irreversible,
+            directions,
             is_thorough: false,
             has_slowed: false,
             stay: 0,
@@ -131,7 +143,12 @@ impl Draft {
             .gates
             .iter()
             .all(|gate| match *gate.wires() {
-                [a, b] => coupling.allows(qubits[a as usize], qubits[b as usize]),
+                [a, b] => {
+                    let [a, b] = [a, b].map(|wire| qubits[wire as usize]);
+                    coupling.allows(a, b)
+                        && (!self.irreversible.contains(&gate.op.kind)
+                            || self.directions.contains(&[a, b]))
+                }
                 _ => true,
             })
     }

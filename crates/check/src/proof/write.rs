@@ -156,7 +156,8 @@ impl Draft {
     /// lead to in the declared ones, and writes the steps. Likewise if it has gates that go against
     /// `directions`, which are turned round. The result is then the circuit to hand out.
     ///
-    /// If that would cost more than the `input` does, it is the input, and no diff is to be placed.
+    /// If that would cost more than the `input` does, or a gate cannot be turned, it is the input, and no
+    /// diff is to be placed.
     pub fn spell(
         &mut self,
         checker: &Checker,
@@ -176,7 +177,9 @@ impl Draft {
             return as_it_is(circuit, false);
         }
         let mut spelt = spell(checker, &circuit, directions)?;
-        let is_input = written.library.gate_set().cost_of(&spelt.circuit) > input_cost;
+        let gates = written.library.gate_set();
+        let is_input = gates.cost_of(&spelt.circuit) > input_cost
+            || directions.first_against(&spelt.circuit, gates).is_some();
         if is_input && !is_lowered {
             return as_it_is(Arc::unwrap_or_clone(input()), true);
         } else if is_input {
