@@ -10,9 +10,8 @@ overrun without a bound. A signal while the library loaded killed the process.
 **Fix.** `client/deadline.rs` gives up loading, reading, waiting and staging, each with an error that names it. The other
 results and the reports are written, and unfinished files are removed. `docs/command-line.md` lists each wait.
 
-**Cost.** An input that would have been written late fails.
+**Cost.** An input that would have been read late fails, and so does a large one with no gain that would have been written late.
 
-**What was not done.** A result that has gained gets 2 s or 1% past the time, because giving it up at once would throw away
-the search for a moment's delay. A sync is never given up.
+**What was not done.** A result that has gained is never given up (`bug-pause-discarded-batch.md`), and neither is a sync.
 
 **Tests.** Those in `crates/regraft/tests/local/folder/waits.rs` and `crates/job/src/client/deadline.rs`.

@@ -6,7 +6,7 @@
 
 **Cause.** It took the lock of the folder itself, with a call that blocks.
 
-**Fix.** The lock is on the file `.regraft-lock.part`, which exists only while results are named. The wait is told of, and ends
+**Fix.** The lock is on a file `.regraft-lock-*.part`, which exists only while a result is named. The wait is told of, and ends
 with the time or a signal.
 
 **Cost.** A run of this release and one of an earlier release do not keep each other out.

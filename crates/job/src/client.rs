@@ -128,6 +128,8 @@ pub struct Options {
 struct Session {
     options: Options,
     checker: Arc<Checker>,
+    /// The library's [`inputs::growth`].
+    growth: usize,
     /// What [`Options::rewrites`] held.
     rewrites: Vec<Arc<Rewrite>>,
     standing: Arc<Standing>,
@@ -183,6 +185,7 @@ impl Session {
         (desk.deadline, desk.sources) = (deadline, inputs.iter().map(source).collect());
         let session = Self {
             desk: Arc::new(desk),
+            growth: inputs::growth(&options.library),
             options,
             checker,
             rewrites: rewrites.unwrap_or_default(),

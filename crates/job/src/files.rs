@@ -8,14 +8,13 @@ use std::fs::{File, Metadata, Permissions};
 use std::io::{self, BufWriter, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use anyhow::Context;
-use parking_lot::Mutex;
 use rayon::prelude::*;
 use rustix::fs::{Advice, fadvise};
 
-pub(crate) use self::lock::{LOCK_NAME, Lock};
+pub(crate) use self::lock::Lock;
 use self::part::Part;
 
 /// How much of a file one thread reads at a time.
@@ -44,30 +43,17 @@ pub(crate) fn read(path: &Path) -> io::Result<Vec<u8>> {
 /// A folder that several processes may write results into.
 pub(crate) struct Folder {
     path: PathBuf,
-    lock: Mutex<Weak<Lock>>,
 }
 
 impl Folder {
     pub fn new(path: &Path) -> Arc<Self> {
         part::open(path);
-        let (path, lock) = (path.into(), Mutex::default());
-        Arc::new(Self { path, lock })
+        lock::remove_unheld(path);
+        Arc::new(Self { path: path.into() })
     }
 
     pub fn path(&self) -> &Path {
         &self.path
-    }
-
-    /// Keeps other processes out while the result lives, or is `None` while one keeps this one out.
-    /// This one's threads share the lock.
-    pub fn try_lock(&self) -> anyhow::Result<Option<Arc<Lock>>> {
-        let mut held = self.lock.lock();
-        if let Some(lock) = held.upgrade() {
-            return Ok(Some(lock));
-        }
-        let lock = Lock::try_take(&self.path);
-        let lock = lock.with_context(|| cannot_write(&self.path.join(LOCK_NAME)))?;
-        Ok(lock.map(Arc::new).inspect(|it| *held = Arc::downgrade(it)))
     }
 
     /// Removes the files that threads of this process have yet to finish. It writes no more here.
@@ -76,7 +62,7 @@ impl Folder {
     }
 }
 
-fn cannot_write(path: &Path) -> String {
+pub(crate) fn cannot_write(path: &Path) -> String {
     format!("cannot write {}", path.display())
 }
 

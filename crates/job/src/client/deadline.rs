@@ -1,6 +1,9 @@
 //! When the client gives up on what no timetable can foresee: an input that stalls, a lock that is
 //! held, a long proof of an earlier result, a machine that has become busy.
 //!
+//! The writing of a result that has gained is never given up, and neither is anything just after the
+//! process has been paused.
+//!
 //! Work that is given up goes on in its thread, with no effect, until the process ends.
 
 use std::sync::atomic::Ordering::Relaxed;
@@ -8,7 +11,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::bail;
-use tokio::sync::OnceCell;
+use parking_lot::Mutex;
 
 use super::Standing;
 
@@ -16,9 +19,11 @@ use super::Standing;
 pub(super) const GLANCE: Duration = Duration::from_millis(10);
 /// However short the job's time, nothing is given up in less.
 const LEAST_TIME: Duration = Duration::from_secs(1);
-/// How much longer than the job's time it may take to save a gain, or to finish something small.
-const LEAST_GRACE: Duration = Duration::from_secs(2);
-const GRACES_PER_TIME: u32 = 100;
+/// How long work goes on after the process wakes, and small work after the last progress.
+pub(super) const GRACE: Duration = Duration::from_secs(2);
+/// How often the process shows that it runs, and the silence that counts as a pause.
+const BEAT: Duration = Duration::from_millis(100);
+const PAUSE: Duration = Duration::from_secs(1);
 /// How long reading and waiting go on after an interruption.
 const AFTER_INTERRUPTION: Duration = Duration::from_secs(1);
 /// What is kept back to name the results and write the reports: a share of the time, up to a bound.
@@ -26,18 +31,18 @@ const RESERVES_PER_TIME: u32 = 8;
 const MOST_RESERVE: Duration = Duration::from_millis(500);
 /// Work on fewer gates takes milliseconds, unless it waits for a core.
 const SMALL_GATES: u64 = 5_000;
+/// A result of fewer gates is written in a fraction of a second.
+const BRIEF_GATES: usize = 100_000;
 
 /// What may be given up.
 #[derive(Clone, Copy)]
 pub(super) enum Task {
     /// A read or a wait. It ends in time for the reports, and soon after an interruption.
     Wait,
-    /// The same for something small, which is given the grace.
+    /// The same for something small, which goes on while any work makes progress.
     SmallWait,
     /// Writing a large result that has gained nothing.
     BareResult,
-    /// Writing any other result, which is given the grace.
-    Result,
 }
 
 impl Task {
@@ -49,12 +54,28 @@ impl Task {
         }
     }
 
-    /// Writing a result of so many gates.
-    pub fn writing(gates: usize, has_gained: bool) -> Self {
-        match has_gained || (gates as u64) < SMALL_GATES {
-            true => Self::Result,
-            false => Self::BareResult,
+    /// Writing a result of so many gates, if that may be given up.
+    pub fn writing(gates: usize, has_gained: bool) -> Option<Self> {
+        (!has_gained && gates >= BRIEF_GATES).then_some(Self::BareResult)
+    }
+}
+
+/// When things last happened, in the job's time.
+#[derive(Clone, Copy, Default)]
+struct Pulse {
+    ran: Duration,
+    woke: Option<Duration>,
+    progressed: Duration,
+}
+
+impl Pulse {
+    /// Notes that the process runs.
+    fn beat(&mut self, standing: &Standing) -> Self {
+        let now = standing.elapsed();
+        if now.saturating_sub(std::mem::replace(&mut self.ran, now)) > PAUSE {
+            self.woke = Some(now);
         }
+        *self
     }
 }
 
@@ -65,51 +86,69 @@ pub(super) struct Deadline {
     time: Option<Duration>,
     /// When an interruption was first seen.
     interrupted: OnceLock<Instant>,
-    passed: [OnceCell<()>; 4],
+    pulse: Arc<Mutex<Pulse>>,
 }
 
 impl Deadline {
     /// For a job that may be interrupted, and may have a `time`.
     pub fn new(standing: Arc<Standing>, time: Option<Duration>) -> Self {
+        let pulse = Arc::new(Mutex::new(Pulse {
+            ran: standing.elapsed(),
+            ..Pulse::default()
+        }));
+        let (watched, clock) = (Arc::downgrade(&pulse), standing.clone());
+        let _costs_at_most_a_grace = std::thread::Builder::new().spawn(move || {
+            while let Some(pulse) = watched.upgrade() {
+                pulse.lock().beat(&clock);
+                std::thread::sleep(BEAT);
+            }
+        });
         Self {
             standing: Some(standing),
             time: time.map(|time| time.max(LEAST_TIME)),
-            ..Self::default()
+            interrupted: OnceLock::new(),
+            pulse,
         }
     }
 
-    /// Why `task` is to be given up, once it is.
+    /// Notes that a piece of work has ended.
+    pub fn note_progress(&self) {
+        if let Some(standing) = &self.standing {
+            self.pulse.lock().progressed = standing.elapsed();
+        }
+    }
+
+    /// Why `task` is to be given up, while it is.
     pub fn cause(&self, task: Task) -> Option<&'static str> {
         let standing = self.standing.as_ref()?;
         let patience = match task {
             Task::Wait => Some(AFTER_INTERRUPTION),
-            Task::SmallWait => Some(AFTER_INTERRUPTION + LEAST_GRACE),
-            Task::BareResult | Task::Result => None,
+            Task::SmallWait => Some(AFTER_INTERRUPTION + GRACE),
+            Task::BareResult => None,
         };
         if let Some(patience) = patience.filter(|_| standing.interrupted.load(Relaxed))
             && self.interrupted.get_or_init(Instant::now).elapsed() >= patience
         {
             return Some("the job was interrupted");
         }
-        let time = self.time?;
-        let reserve = (time / RESERVES_PER_TIME).min(MOST_RESERVE);
+        let (time, pulse) = (self.time?, self.pulse.lock().beat(standing));
         let end = match task {
-            Task::Wait => time - reserve,
+            Task::Wait => time - (time / RESERVES_PER_TIME).min(MOST_RESERVE),
             Task::BareResult => time,
-            Task::SmallWait | Task::Result => time + LEAST_GRACE.max(time / GRACES_PER_TIME),
+            Task::SmallWait => time.max(pulse.progressed).saturating_add(GRACE),
         };
-        (standing.elapsed() >= end).then_some("--time ran out")
+        let end = pulse.woke.map_or(end, |woke| end.max(woke + GRACE));
+        (pulse.ran >= end).then_some("--time ran out")
     }
 
-    /// Waits until `task` is to be given up. One waiter watches the clock for all.
+    /// Waits until `task` is to be given up.
     pub async fn passed(&self, task: Task) -> &'static str {
-        let watch = async || {
-            while self.cause(task).is_none() {
-                tokio::time::sleep(GLANCE).await;
+        loop {
+            match self.cause(task) {
+                Some(cause) => return cause,
+                None => tokio::time::sleep(GLANCE).await,
             }
-        };
-        self.passed[task as usize].get_or_init(watch).await;
-        self.cause(task).expect("it has passed for good")
+        }
     }
 
     /// The outcome of `work`, or an error that says what came first: "... before `what`".
@@ -124,7 +163,10 @@ impl Deadline {
         }
         tokio::select! {
             biased;
-            outcome = work => outcome,
+            outcome = work => {
+                self.note_progress();
+                outcome
+            }
             cause = self.passed(task) => bail!("{cause} before {what}"),
         }
     }
@@ -157,12 +199,28 @@ mod tests {
     #[tokio::test]
     async fn work_that_never_ends_is_given_up_with_the_cause() {
         let deadline = Deadline::of_ten_seconds(Duration::from_millis(11_900));
-        for task in [Task::Wait, Task::BareResult, Task::SmallWait, Task::Result] {
+        for task in [Task::Wait, Task::BareResult, Task::SmallWait] {
             let endless = std::future::pending::<anyhow::Result<()>>();
             let error = deadline.within(task, "it ended", endless).await;
             let error = error.unwrap_err().to_string();
             assert_eq!(error, "--time ran out before it ended");
         }
+    }
+
+    #[test]
+    fn time_in_which_the_process_did_not_run_is_no_stall() {
+        let deadline = Deadline::of_ten_seconds(Duration::from_secs(20));
+        deadline.pulse.lock().ran = Duration::from_secs(9);
+        for task in [Task::Wait, Task::BareResult, Task::SmallWait] {
+            assert_eq!(deadline.cause(task), None);
+        }
+    }
+
+    #[test]
+    fn small_work_goes_on_while_there_is_progress() {
+        let deadline = Deadline::of_ten_seconds(Duration::from_secs(20));
+        deadline.note_progress();
+        assert_eq!(deadline.cause(Task::SmallWait), None);
     }
 
     #[tokio::test]

@@ -35,6 +35,8 @@ const SYNC_PATIENCE: Duration = Duration::from_millis(300);
 const SYNCS: u64 = 32;
 /// Each has two files open, and together they take a small part of what the process may open.
 const FILE_LIMIT_PER_SYNC: u64 = 16;
+/// How many results may hold their locks, each an open file, for each that may wait for the disk.
+const LOCKS_PER_SYNC: usize = 4;
 /// How many groups are asked something at once, and how long a silent one keeps its turn.
 const QUESTIONS: usize = 256;
 /// How many pages may be on their way from a replica to a follower. Decoded, one takes several MiB.
@@ -67,6 +69,7 @@ pub(super) struct Desk {
     pub syncs_at_once: usize,
     cores: Semaphore,
     syncs: Semaphore,
+    locks: Semaphore,
     /// The results that wait for their names, and the turn at giving those.
     unnamed: parking_lot::Mutex<Vec<Unnamed>>,
     naming: Mutex<()>,
@@ -151,6 +154,7 @@ impl Desk {
                 turn: Mutex::default(),
             }),
             syncs: Semaphore::new(syncs_at_once),
+            locks: Semaphore::new(LOCKS_PER_SYNC * syncs_at_once),
             unnamed: Default::default(),
             naming: Mutex::default(),
             questions: Semaphore::new(QUESTIONS),
@@ -207,7 +211,8 @@ impl Desk {
         (fetch.await, self.pages.clone().acquire_owned().await.ok())
     }
 
-    /// Stages the result of `subject` in its turn, unless the time for that runs out.
+    /// Stages the result of `subject` in its turn, unless it is large, has gained nothing, and
+    /// the time runs out.
     pub async fn stage(&self, subject: Arc<Subject>) -> anyhow::Result<Pair> {
         let task = Task::writing(subject.size(), subject.cost() < subject.input_cost);
         let staging = async {
@@ -223,7 +228,11 @@ impl Desk {
             };
             spawn_blocking(stage).await?
         };
-        self.deadline.within(task, "it was written", staging).await
+        let pair = match task {
+            Some(task) => self.deadline.within(task, "it was written", staging).await,
+            None => staging.await,
+        };
+        pair.inspect(|_| self.deadline.note_progress())
     }
 
     /// Whether results wait for their turn at the disk.
@@ -237,13 +246,14 @@ impl Desk {
         destination: Arc<Destination>,
         pair: Pair,
     ) -> anyhow::Result<Option<Figures>> {
-        let turn = async { Ok(self.syncs.acquire().await?) };
-        let turn = (self.deadline.within(Task::Result, "it was written", turn)).await?;
+        let _room = self.locks.acquire().await?;
+        let turn = self.syncs.acquire().await?;
         let (files, _lock) = match spawn_blocking(move || destination.prepare(pair)).await?? {
             Prepared::Kept(earlier) => return Ok(Some(earlier)),
             Prepared::New(files, lock) => (files, lock),
         };
         drop(turn);
+        self.deadline.note_progress();
         let (named, mut outcome) = oneshot::channel();
         self.unnamed.lock().push((files, named));
         let _turn = tokio::select! {
@@ -283,6 +293,21 @@ mod tests {
     use crate::client::Standing;
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn a_result_is_written_however_late_it_is() {
+        let (folder, library) = (tempfile::tempdir().unwrap(), Library::builtin());
+        let mut desk = Desk::new(folder.path(), 1, 1, false, false).unwrap();
+        desk.deadline = Arc::new(Deadline::of_ten_seconds(Duration::from_secs(20)));
+        let input = read_qasm(b"OPENQASM 2.0; qreg q[1];", library.gate_set()).unwrap();
+        let checker = Arc::new(Checker::new(library));
+        let subject = Subject::new("a.qasm".into(), input, checker, None, &desk).unwrap();
+        let destination = subject.destination.clone();
+        let pair = desk.stage(Arc::new(subject)).await.unwrap();
+        desk.publish(destination.clone(), pair).await.unwrap();
+        assert!(destination.holds_pair().unwrap());
+        assert!(Task::writing(usize::MAX, true).is_none());
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
     #[should_panic(expected = "a result waits for the disk long after --time")]
     async fn known_issue_a_slow_sync_overruns_the_time() {
         let (folder, library) = (tempfile::tempdir().unwrap(), Library::builtin());
@@ -296,7 +321,7 @@ mod tests {
         let _slow_sync_of_another_result = desk.naming.lock().await;
         let publishing = desk.publish(subject.destination.clone(), pair);
         let overdue = async {
-            desk.deadline.passed(Task::Result).await;
+            desk.deadline.passed(Task::SmallWait).await;
             tokio::time::sleep(Duration::from_secs(1)).await;
         };
         let has_ended = tokio::select! {

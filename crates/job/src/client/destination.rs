@@ -12,27 +12,23 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Context, bail, ensure};
 use parking_lot::Mutex;
 use regraft_check::{MAX_BRIDGED_PROOFS, Summary, bridge_header, is_proof_file, proof_count};
 use regraft_circuit::Cost;
 
-use super::deadline::{Deadline, GLANCE, Task};
+use super::deadline::{Deadline, GLANCE, GRACE, Task};
 use super::desk::{Desk, Examiner};
 use super::earlier::{self, Earlier};
 use super::original::Original;
 use super::seal;
-use crate::files::{self, Folder, LOCK_NAME, Lock, Staged, Synced};
+use crate::files::{self, Lock, Staged, Synced};
 use crate::report::Counts;
 
 /// Room for the headers of the longest bridge.
 const HEAD_BYTES: u64 = 1 << 10;
-/// A wait for the folder's lock that takes longer is told of.
-const QUIET_WAIT: Duration = Duration::from_secs(2);
-/// A process that is running lets go of the lock by then, so it is waited for even when time is up.
-const LEAST_WAIT: Duration = Duration::from_millis(200);
 /// A pair of fewer bytes is verified in a moment.
 const SMALL_PAIR_BYTES: u64 = 64 << 10;
 
@@ -55,8 +51,8 @@ pub(super) struct Pair {
 pub(super) enum Prepared {
     /// Nothing: this cheaper one stays.
     Kept(Figures),
-    /// To name its files, while the folder's lock is held.
-    New(Synced, Arc<Lock>),
+    /// To name its files, while their lock is held.
+    New(Synced, Lock),
 }
 
 /// Tells whether a file has been replaced or changed: its inode, length and time of change.
@@ -87,7 +83,6 @@ struct Bridge {
 
 /// See the module.
 pub(super) struct Destination {
-    folder: Arc<Folder>,
     deadline: Arc<Deadline>,
     examiner: Arc<Examiner>,
     pub circuit: PathBuf,
@@ -135,7 +130,6 @@ impl Destination {
     pub fn new(desk: &Desk, name: &str, original: Original) -> anyhow::Result<Self> {
         let stem = name.strip_suffix(".qasm").unwrap_or(name);
         let destination = Self {
-            folder: desk.out.clone(),
             deadline: desk.deadline.clone(),
             examiner: desk.examiner.clone(),
             circuit: desk.out.path().join(name),
@@ -259,8 +253,11 @@ impl Destination {
             }
             let bytes: u64 = examination.stamps.iter().flatten().map(|it| it.1).sum();
             if bytes > SMALL_PAIR_BYTES || wait(Task::SmallWait).is_err() {
+                // The examination may be far back in its queue.
+                let count = || earlier::count(&self.original, &self.circuit);
+                let claimed = examination.claimed.get().copied().or_else(count);
                 ensure!(
-                    (examination.claimed.get()).is_some_and(|claimed| cost(claimed) >= own),
+                    claimed.is_some_and(|claimed| cost(&claimed) >= own),
                     "{cause} before the earlier {} was verified; it may be cheaper, so it stays",
                     self.circuit.display()
                 );
@@ -283,22 +280,22 @@ impl Destination {
         })
     }
 
-    fn lock(&self) -> anyhow::Result<Arc<Lock>> {
+    fn lock(&self) -> anyhow::Result<Lock> {
         let (began, mut is_told) = (Instant::now(), false);
+        let path = Lock::path_for(&self.circuit);
         loop {
-            if let Some(lock) = self.folder.try_lock()? {
+            let lock = Lock::try_take(&path);
+            if let Some(lock) = lock.with_context(|| files::cannot_write(&self.circuit))? {
                 return Ok(lock);
             }
-            let (path, waited) = (self.folder.path().join(LOCK_NAME), began.elapsed());
-            if let Some(cause) = self.deadline.cause(Task::Wait)
-                && (waited > LEAST_WAIT || self.deadline.cause(Task::SmallWait).is_some())
-            {
-                bail!("{cause} while another process held {}", path.display());
-            } else if waited > QUIET_WAIT && !std::mem::replace(&mut is_told, true) {
-                tracing::warn!(
-                    "waiting for another process, which holds {}",
-                    path.display()
-                );
+            // A process that is running lets go sooner.
+            if began.elapsed() > GRACE {
+                let path = path.display();
+                if let Some(cause) = self.deadline.cause(Task::SmallWait) {
+                    bail!("{cause} while another process held {path}");
+                } else if !std::mem::replace(&mut is_told, true) {
+                    tracing::warn!("waiting for another process, which holds {path}");
+                }
             }
             std::thread::sleep(GLANCE);
         }
@@ -396,7 +393,11 @@ impl Destination {
             Earlier::InOtherWords(_) => {
                 self.set_aside("is written in another dialect, or with other definitions")?;
             }
-            Earlier::Unproved(reason) | Earlier::Unjudged(reason) => self.set_aside(reason)?,
+            Earlier::OffTheMap(_)
+                if (examination.claimed.get()).is_some_and(|there| cost(there) >= own) => {}
+            Earlier::Unproved(reason) | Earlier::Unjudged(reason) | Earlier::OffTheMap(reason) => {
+                self.set_aside(reason)?;
+            }
             Earlier::Replaceable => {}
         }
         let fits = |it: &Bridge| it.stamps == examination.stamps && it.may_lead_to(&pair.proof);

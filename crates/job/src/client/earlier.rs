@@ -30,6 +30,16 @@ pub(super) enum Earlier {
     Unproved(String),
     /// A pair on which there is no verdict, for this reason. It may well be valid.
     Unjudged(String),
+    /// A pair that is refused for qubits that this run may not couple. Only a cheaper one is of use.
+    OffTheMap(String),
+}
+
+/// The counts of an earlier `circuit`, if it can be read.
+pub(super) fn count(original: &Original, circuit: &Path) -> Option<Counts> {
+    let library = original.checker.library();
+    let gates = library.result_gates();
+    let program = read_qasm(&files::read(circuit).ok()?, gates).ok()?;
+    Some(Counts::of(&program.circuit, gates))
 }
 
 /// Gives the verdict of `verify` on a pair. `claimed` gets the circuit's counts as soon as it is read.
@@ -86,7 +96,9 @@ pub(super) fn examine(
             }
         }
         Ok(Err(refused)) => match refused.error {
-            ProofError::Coupling(..) => Earlier::Replaceable,
+            error @ ProofError::Coupling(..) => Earlier::OffTheMap(format!(
+                "is cheaper, but does not keep to the pairs that --coupling allows ({error})"
+            )),
             _ if refused.is_for_another_input && seal::holds(proof, circuit) => {
                 Earlier::Replaceable
             }

@@ -112,8 +112,8 @@ fn refuse_clashes(inputs: &[InputFile], out: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Whether `circuit` has at most `most` gates as a result would be written.
-fn fits_once_spelt(circuit: &Circuit, library: &Library, most: usize) -> bool {
+/// The most gates that one gate is spelt in. It takes milliseconds to find.
+pub(super) fn growth(library: &Library) -> usize {
     let gates = library.gate_set();
     let growth = gates.kinds().map(|kind| {
         let wires = [0, if gates.arity(kind) == 2 { 1 } else { NO_WIRE }];
@@ -121,8 +121,13 @@ fn fits_once_spelt(circuit: &Circuit, library: &Library, most: usize) -> bool {
         let alone = Circuit::from_iter([Gate { op, wires }]);
         library.spelt(&alone).gates.len()
     });
+    growth.fold(1, usize::max)
+}
+
+/// Whether `circuit` has at most `most` gates as a result would be written, given the [`growth`].
+fn fits_once_spelt(circuit: &Circuit, library: &Library, growth: usize, most: usize) -> bool {
     // Spelling takes time, which a circuit far below the limit need not spend.
-    let is_far_below = circuit.gates.len() * 2 * growth.fold(1, usize::max) <= most;
+    let is_far_below = circuit.gates.len() * 2 * growth <= most;
     is_far_below || library.spelt(circuit).gates.len() <= most
 }
 
@@ -144,8 +149,9 @@ impl InputFile {
         let program = read_input(&text, session.options.library.gate_set());
         let program = program.map_err(|error| anyhow!("{path}: {error}"))?;
         drop(text);
+        let library = &session.options.library;
         ensure!(
-            fits_once_spelt(&program.circuit, &session.options.library, MAX_GATES),
+            fits_once_spelt(&program.circuit, library, session.growth, MAX_GATES),
             "{path}: in the library's gates, the circuit is over the limit of {MAX_GATES} gates"
         );
         let coupling = session.options.coupling.for_input(&program);
@@ -186,7 +192,7 @@ mod tests {
         let fits = |name: &str, most| {
             let library = Library::resolve(Some(Path::new(name))).unwrap();
             let program = read_input(text.as_bytes(), library.gate_set()).unwrap();
-            fits_once_spelt(&program.circuit, &library, most)
+            fits_once_spelt(&program.circuit, &library, growth(&library), most)
         };
         assert!(fits("h-x-rz-cx", 100) && fits("rz-sx-x-cz", 700));
         assert!(!fits("rz-sx-x-cz", 400));

@@ -7,7 +7,6 @@
 
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use regraft_check::Summary;
@@ -25,9 +24,9 @@ const VOUCHER: &str = "user.regraft.checked.1";
 
 type Numbers = ([i64; 2], NonClifford, [u64; 2], [u64; 4]);
 
-fn hash(circuit: &Path) -> io::Result<blake3::Hash> {
+fn hash(file: &Path) -> io::Result<blake3::Hash> {
     let mut hasher = blake3::Hasher::new();
-    Ok(hasher.update_reader(File::open(circuit)?)?.finalize())
+    Ok(hasher.update_reader(File::open(file)?)?.finalize())
 }
 
 /// Marks `proof` as written with `circuit`. It fails on a file system without extended attributes.
@@ -48,16 +47,12 @@ pub(super) fn holds(proof: &Path, circuit: &Path) -> bool {
         && hash(circuit).is_ok_and(|hash| hash == sealed)
 }
 
-/// The hash of all that a pair's verdict rests on, and of `figures`. The proof, which may be long,
-/// counts by its length and its time of change.
+/// The hash of all that a pair's verdict rests on, and of `figures`.
 fn case(original: &Original, [circuit, proof]: [&Path; 2], figures: &[u8]) -> io::Result<[u8; 32]> {
-    let proof = proof.metadata()?;
     let mut case = Vec::from(env!("CARGO_PKG_VERSION"));
     case.extend(original.root_id().0);
     case.extend(hash(circuit)?.as_bytes());
-    for number in [proof.len() as i64, proof.mtime(), proof.mtime_nsec()] {
-        case.extend(number.to_le_bytes());
-    }
+    case.extend(hash(proof)?.as_bytes());
     case.extend(figures);
     original.frame.encode(&mut case);
     (original.coupling.iter()).for_each(|coupling| coupling.encode(&mut case));

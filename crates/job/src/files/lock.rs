@@ -1,4 +1,4 @@
-//! Keeps two processes from naming results in one folder at once.
+//! Keeps two processes from naming the files of one result at once.
 //!
 //! The lock is on a file that exists only while it is held. The folder's own lock is left to the
 //! user, as in `flock out regraft optimize --out out`.
@@ -10,8 +10,7 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::{Mode, OFlags};
 
-/// The name of the file. It is that of a part, so that whatever clears up after a kill takes it too.
-pub(crate) const LOCK_NAME: &str = ".regraft-lock.part";
+const PREFIX: &str = ".regraft-lock-";
 
 /// Holds the lock until it is dropped.
 pub(crate) struct Lock {
@@ -20,9 +19,17 @@ pub(crate) struct Lock {
 }
 
 impl Lock {
+    /// The file of the lock on `result`. Its name is short, and that of a part.
+    pub fn path_for(result: &Path) -> PathBuf {
+        // Some file systems do not tell upper case from lower.
+        let name = result.file_name().unwrap_or_default().to_string_lossy();
+        let hash = blake3::hash(name.to_lowercase().as_bytes()).to_hex();
+        result.with_file_name(format!("{PREFIX}{}.part", &hash[..16]))
+    }
+
     /// `None` while another process has it.
-    pub fn try_take(folder: &Path) -> io::Result<Option<Self>> {
-        let path = folder.join(LOCK_NAME);
+    pub fn try_take(path: &Path) -> io::Result<Option<Self>> {
+        let path = path.to_owned();
         // Only for reading, so that another user's file will do.
         let flags = OFlags::CREATE | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
         let file = File::from(rustix::fs::open(&path, flags, Mode::from(0o666))?);
@@ -34,6 +41,16 @@ impl Lock {
         let inode = file.metadata()?.ino();
         let is_named = (path.symlink_metadata()).is_ok_and(|named| named.ino() == inode);
         Ok(is_named.then(|| Self { path, _file: file }))
+    }
+}
+
+/// Removes the locks' files that killed processes have left in `folder`.
+pub(super) fn remove_unheld(folder: &Path) {
+    for entry in folder.read_dir().into_iter().flatten().flatten() {
+        let name = entry.file_name();
+        if (name.to_str()).is_some_and(|it| it.starts_with(PREFIX) && it.ends_with(".part")) {
+            drop(Lock::try_take(&entry.path()));
+        }
     }
 }
 
@@ -50,8 +67,11 @@ mod tests {
     #[test]
     fn one_holds_it_at_a_time_and_it_leaves_nothing() {
         let folder = tempfile::tempdir().unwrap();
-        let take = || Lock::try_take(folder.path()).unwrap();
+        let path = |name| Lock::path_for(&folder.path().join(name));
+        let take = || Lock::try_take(&path("a")).unwrap();
         let held = take().unwrap();
+        File::create(path("killed")).unwrap();
+        remove_unheld(folder.path());
         assert!(take().is_none());
         drop(held);
         assert!(take().is_some());

@@ -2,6 +2,7 @@
 
 mod earlier;
 mod export;
+mod pairs;
 mod rewrites;
 mod waits;
 

@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use regraft_check::{Checker, proofs_in};
 use regraft_circuit::read_qasm;
 use regraft_rules::Library;
@@ -10,12 +12,16 @@ const INPUT: &str = "OPENQASM 2.0; include \"qelib1.inc\"; qreg q[2]; cx q[0],q[
 
 /// A run into `folder`, whose result is its bare input.
 fn run(folder: &TempDir, deadline: Deadline) -> Subject {
+    run_as("a.qasm", folder, deadline)
+}
+
+fn run_as(name: &str, folder: &TempDir, deadline: Deadline) -> Subject {
     let library = Library::builtin();
     let mut desk = Desk::new(folder.path(), 1, 1, false, false).unwrap();
     desk.deadline = Arc::new(deadline);
     let program = read_qasm(INPUT.as_bytes(), library.gate_set()).unwrap();
     let checker = Arc::new(Checker::new(library));
-    Subject::new("a.qasm".into(), program, checker, None, &desk).unwrap()
+    Subject::new(name.into(), program, checker, None, &desk).unwrap()
 }
 
 fn folder_with_a_result() -> TempDir {
@@ -89,9 +95,43 @@ fn with_no_time_to_verify_a_cheaper_result_is_kept_only_as_it_was_checked() {
 #[test]
 fn the_wait_for_the_lock_ends_with_the_time() {
     let folder = tempfile::tempdir().unwrap();
-    let _held = Lock::try_take(folder.path()).unwrap().unwrap();
+    let path = Lock::path_for(&folder.path().join("a.qasm"));
+    let _held = Lock::try_take(&path).unwrap().unwrap();
     let error = run(&folder, past()).checkpoint().unwrap_err().to_string();
     assert!(error.contains("ran out while another process"), "{error}");
+}
+
+#[test]
+fn a_run_that_is_naming_another_result_holds_nothing_up() {
+    let folder = tempfile::tempdir().unwrap();
+    let other = run_as("b.qasm", &folder, Deadline::default());
+    let _naming = other.destination.prepare(other.stage().unwrap()).unwrap();
+    run(&folder, past()).checkpoint().unwrap();
+}
+
+#[test]
+fn with_no_time_to_verify_a_result_that_is_no_cheaper_is_copied_and_replaced() {
+    let folder = folder_with_a_result();
+    let subject = run(&folder, past());
+    let proof = &subject.destination.proof;
+    fs::write(proof, [fs::read(proof).unwrap(), vec![0]].concat()).unwrap();
+    subject.checkpoint().unwrap();
+    assert!(folder.path().join("a.qasm.unproved-1").exists());
+}
+
+#[test]
+fn a_proof_that_has_rotted_is_not_vouched_for() {
+    let folder = folder_with_a_result();
+    let destination = run(&folder, past()).destination.clone();
+    let vouched = || seal::vouched(&destination.original, destination.paths());
+    assert!(vouched().is_some());
+    let proof = &destination.proof;
+    let modified = proof.metadata().unwrap().modified().unwrap();
+    let mut bytes = fs::read(proof).unwrap();
+    *bytes.last_mut().unwrap() ^= 2;
+    fs::write(proof, bytes).unwrap();
+    File::open(proof).unwrap().set_modified(modified).unwrap();
+    assert!(vouched().is_none());
 }
 
 #[test]
@@ -108,7 +148,7 @@ fn a_job_leaves_no_part_of_work_that_it_gave_up() {
     let folder = tempfile::tempdir().unwrap();
     let subject = run(&folder, Deadline::default());
     let _unfinished = subject.stage().unwrap();
-    subject.destination.folder.sweep();
+    files::Folder::new(folder.path()).sweep();
     let mut late = Staged::new(&subject.destination.proof);
     late.append(|_| Ok(())).unwrap_err();
     assert_eq!(folder.path().read_dir().unwrap().count(), 0);
