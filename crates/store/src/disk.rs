@@ -111,6 +111,8 @@ fn identity(file: &fs::Metadata) -> (u64, u64) {
 
 impl Disk for Folder {
     fn open(&mut self, name: &str) -> io::Result<Box<dyn File>> {
+        // What the folder lies in may have been moved, and is not this one's to make anew.
+        self.0.parent().map(fs::metadata).transpose()?;
         make_folder(&self.0)?;
         let path = self.0.join(name);
         let file = fs::File::options()

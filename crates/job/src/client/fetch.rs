@@ -114,7 +114,7 @@ pub async fn fetch_circuit(
     client: &Client,
     reader: &mut BestReader,
     (out, name): (&Path, &str),
-) -> anyhow::Result<CircuitBest> {
+) -> anyhow::Result<(CircuitBest, Arc<Library>)> {
     let desk = Arc::new(Desk::new(
         out,
         1,
@@ -124,11 +124,11 @@ pub async fn fetch_circuit(
     )?);
     let (libraries, lineage) = (Libraries::default(), reader.survey().await);
     let fetched = fetch_one(client, &libraries, (None, name), lineage, &desk).await;
-    let (finished, _, mut best) = fetched?;
+    let (finished, library, mut best) = fetched?;
     // A result may be spelt in other gates than those that were searched.
     let after = finished.report.after;
     best.cost = best.cost.map(|_| Cost::new(after.two_qubit, after.gates));
-    Ok(best)
+    Ok((best, library))
 }
 
 /// The group of each circuit by name, and the inputs that have none.

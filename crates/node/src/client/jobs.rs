@@ -39,7 +39,7 @@ impl Client {
             name: name.into(),
             spec: spec.clone(),
         };
-        self.save_entry(Entry::Circuit(listing.clone())).await?;
+        self.list(listing.clone()).await?;
         let call = Call::Found(listing, starts);
         let found = || async {
             // Each is a task, so that a node which is not waited for is told all the same.
@@ -54,6 +54,10 @@ impl Client {
         let outcome = self.persist(found).await;
         outcome.map_err(|error| error.blaming(self.absent(&spec)))?;
         Ok(spec)
+    }
+
+    pub(crate) async fn list(&self, listing: Listing) -> Result<(), Error> {
+        self.save_entry(Entry::Circuit(listing)).await
     }
 
     /// Saves `bytes` in the catalogue, for every node to read. They must be under 1 MiB.

@@ -353,9 +353,11 @@ pub fn storing_machines(members: &[Member]) -> usize {
 
 impl Contents {
     /// Whether a file of version 2, which does not say so, can only have been made with
-    /// `--allow-few-hosts`. Three or more nodes on two machines may also come of an edited address.
+    /// `--allow-few-hosts`. Three or more nodes on two machines may also come of an edited address,
+    /// and a small catalogue among more machines of version 1.
     fn implies_few_hosts(&self) -> bool {
-        let is_small = self.catalogue.len() < SAVED_COPIES || storing_machines(&self.members) == 1;
+        let machines = storing_machines(&self.members);
+        let is_small = machines == 1 || (machines == 2 && self.catalogue.len() < SAVED_COPIES);
         self.version == 2 && is_small
     }
 

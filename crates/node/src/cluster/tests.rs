@@ -105,7 +105,9 @@ fn an_old_file_allows_few_hosts_only_if_it_must_have_been_made_so() {
         let cluster = Cluster::in_folder(dir.path()).unwrap().unwrap();
         cluster.allows_few_hosts()
     };
-    assert!(allows(2, 2, "xy") && allows(2, 1, "xyz") && allows(2, 5, "xxxxx"));
+    assert!(allows(2, 2, "xy") && allows(2, 5, "xxxxx"));
+    // Version 1 needed no flag to begin so, and `init` kept its catalogue when machines were added.
+    assert!(!allows(2, 1, "xyz") && !allows(2, 2, "vwxyz"));
     assert!(!allows(2, 3, "xyx") && !allows(2, 5, "xxxyyz") && !allows(2, 3, "xyz"));
     assert!(!allows(1, 5, "xxxxx") && !allows(3, 1, "x"));
 }

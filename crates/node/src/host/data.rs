@@ -6,12 +6,13 @@ use std::cmp::Reverse;
 use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use nix::unistd::{AccessFlags, access};
+use parking_lot::Mutex;
 use regraft_store::{
     BlobId, ClusterTag, Disk, Folder, GroupId, Libraries, Wire, adopt_catalogue, first_seat,
     is_unmarked_catalogue,
@@ -53,18 +54,14 @@ pub(super) struct DataFolder {
     pub cluster: ClusterTag,
     pub libraries: Arc<Libraries>,
     is_copying: AtomicBool,
-    _lock: File,
+    lock: Mutex<File>,
 }
 
 impl DataFolder {
     /// Claims the folder at `path`. It refuses one that is in use, or is another node's.
     pub fn open(path: &Path, cluster: &Cluster, name: &NodeName) -> io::Result<Self> {
         fs::create_dir_all(path)?;
-        let lock = private_file(&path.join(LOCK_FILE))?;
-        lock.try_lock().map_err(|cause| match cause {
-            fs::TryLockError::WouldBlock => io::Error::other("another node is running in it"),
-            fs::TryLockError::Error(cause) => cause,
-        })?;
+        let lock = take_lock(path)?;
         reserve::release_if_full(path, reserve::free_bytes(path))?;
         let mut data = Self {
             path: path.to_owned(),
@@ -73,7 +70,7 @@ impl DataFolder {
             cluster: ClusterTag::of(cluster.id()),
             libraries: Arc::default(),
             is_copying: AtomicBool::new(path.join(COPYING_FILE).exists()),
-            _lock: lock,
+            lock: Mutex::new(lock),
         };
         data.claim(cluster, name)?;
         let is_empty = |mut groups: fs::ReadDir| groups.next().is_none();
@@ -216,8 +213,8 @@ impl DataFolder {
 
     /// The folder of a group's replica, made if need be.
     pub fn folder(&self, listing: &Listing) -> io::Result<Folder> {
+        self.hold_on()?;
         if !self.groups.try_exists()? {
-            Folder::open(&self.path)?;
             write_private(&self.path.join(OWNER_FILE), self.owner.as_bytes())?;
             self.begin_copying()?;
         }
@@ -236,8 +233,27 @@ impl DataFolder {
         Ok(folder)
     }
 
+    /// Makes the folder anew if it has been removed. It fails if the folder still exists elsewhere:
+    /// what was saved in a new one would be lost when the node is started on the old.
+    fn hold_on(&self) -> io::Result<()> {
+        let mut lock = self.lock.lock();
+        let held = lock.metadata()?;
+        let is_held = |found: fs::Metadata| (found.dev(), found.ino()) == (held.dev(), held.ino());
+        if fs::metadata(self.path.join(LOCK_FILE)).is_ok_and(is_held) {
+            return Ok(());
+        }
+        if held.nlink() > 0 {
+            let cause = "its data folder has been moved; put it back, or start the node on it";
+            return Err(io::Error::new(io::ErrorKind::NotFound, cause));
+        }
+        Folder::open(&self.path)?;
+        *lock = take_lock(&self.path)?;
+        Ok(())
+    }
+
     /// Fails if a new circuit's replica could not be opened.
     pub fn check_room(&self) -> io::Result<()> {
+        self.hold_on()?;
         if self.groups.try_exists()? {
             // Only a folder can be entered, whoever asks.
             access(&self.groups.join("."), AccessFlags::W_OK)?;
@@ -286,6 +302,15 @@ impl DataFolder {
 
     fn path_of(&self, group: GroupId) -> PathBuf {
         self.groups.join(group.to_string())
+    }
+}
+
+fn take_lock(folder: &Path) -> io::Result<File> {
+    let lock = private_file(&folder.join(LOCK_FILE))?;
+    match lock.try_lock() {
+        Ok(()) => Ok(lock),
+        Err(fs::TryLockError::WouldBlock) => Err(io::Error::other("another node is running in it")),
+        Err(fs::TryLockError::Error(cause)) => Err(cause),
     }
 }
 

@@ -77,7 +77,7 @@ impl Host {
         ));
         host.spawn(host.clone().follow_cluster_file(network.clone()));
         host.spawn(host.clone().poll_catalogue(network));
-        host.spawn(host.clone().join());
+        host.spawn(host.clone().join(listings));
         host.spawn(host.clone().scrub());
         Ok(host)
     }

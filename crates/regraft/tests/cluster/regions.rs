@@ -114,5 +114,8 @@ fn what_a_circuit_gains_after_a_move_is_fetched_without_any_of_its_old_replicas(
     let written = job.verified()["after"]["two_qubit"].as_i64();
     let fetched = job.fetch(&circuit, "10s");
     assert_eq!(fetched["stale"], true);
+    let files = ["a.qasm", "b.qasm", "b.proof"].map(|name| cluster.path(name));
+    let group = circuit["group"].as_str().unwrap();
+    succeed(cluster.command(&["store", "export", group]).args(&files));
     assert!(fetched["after"]["two_qubit"].as_i64() <= written.min(Some(later)));
 }

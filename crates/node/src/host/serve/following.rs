@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::host::{GroupHandle, Host};
 use crate::network::Network;
-use crate::{Error, GroupStatus};
+use crate::{Error, GroupStatus, Job, Listing};
 
 /// The least time between one node's reads of the catalogue is this for each node of the cluster, so
 /// that the load of a changing catalogue does not grow with the cluster.
@@ -33,7 +33,7 @@ fn poll_gap(network: &Network) -> Duration {
 impl Host {
     /// Reads the catalogue from a majority, since one replica may be behind without knowing it. A
     /// majority that goes on without its fifth will do, or the cluster could take no job.
-    pub(super) async fn join(self) {
+    pub(super) async fn join(self, stored: Vec<Listing>) {
         let client = self.client();
         while client.read_catalogue().await.is_err() {
             if client.notes(&client.catalogue_spec()).await.is_ok() {
@@ -43,6 +43,20 @@ impl Host {
             sleep(MIN_POLL).await;
         }
         self.joined();
+        for listing in stored {
+            while self.is_unlisted(&listing) && client.list(listing.clone()).await.is_err() {
+                sleep(MIN_COMPARISON_GAP).await;
+            }
+        }
+    }
+
+    /// Whether a replica runs here that the catalogue does not know, as after a restore from copies of
+    /// different ages. Until it is listed again, its peers never start and it cannot be deleted.
+    fn is_unlisted(&self, listing: &Listing) -> bool {
+        let (id, catalogue) = (listing.spec.id, self.client().catalogue());
+        let lists_it = |job: &Job| job.circuits.iter().any(|it| it.spec.id == id);
+        let is_listed = (catalogue.borrow().jobs().get(&listing.job)).is_some_and(lists_it);
+        !is_listed && id != GroupId::CATALOGUE && self.group(id).is_ok()
     }
 
     pub(super) async fn poll_catalogue(self, network: Arc<Network>) {

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use regraft_job::fetch_circuit;
 use regraft_job::regions::BestReader;
 use regraft_node::{Client, GroupSpec};
+use regraft_rules::Library;
 
 use super::read::{CATALOGUE_PATIENCE, print_best};
 
@@ -31,7 +32,8 @@ pub async fn export(
 ) -> anyhow::Result<()> {
     let scratch = pair::Scratch::new(files)?;
     let mut reader = BestReader::new(client, group, CATALOGUE_PATIENCE);
-    let best = fetch_circuit(client, &mut reader, (scratch.path(), FETCHED)).await?;
-    scratch.deliver(client, group, FETCHED, rules).await?;
+    let (best, own) = fetch_circuit(client, &mut reader, (scratch.path(), FETCHED)).await?;
+    let library = rules.map_or(Ok(own), |rules| Library::resolve(Some(rules)))?;
+    scratch.deliver(FETCHED, &library)?;
     print_best(group.id, &best)
 }

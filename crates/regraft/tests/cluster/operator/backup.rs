@@ -1,7 +1,7 @@
 //! Backing up data folders, and starting from the copies.
 
 use super::{copy, expect_success, items, wait};
-use crate::harness::{Cluster, succeed};
+use crate::harness::{Cluster, eventually, succeed};
 
 const NODES: [&str; 5] = ["node0", "node1", "node2", "node3", "node4"];
 
@@ -78,4 +78,40 @@ fn new_keys_keep_every_job_and_shut_out_the_old_ones() {
     )
     .unwrap();
     assert_eq!(wait(&cluster, "0s").status.code(), Some(2));
+}
+
+#[test]
+fn a_circuit_that_only_the_later_copies_know_is_listed_again() {
+    let cluster = Cluster::new(10);
+    let file = regraft_node::Cluster::load(&cluster.path("cluster.toml")).unwrap();
+    let catalogue = Vec::from_iter(file.catalogue_replicas().iter().map(|it| it.as_str()));
+    expect_success(cluster.down());
+    catalogue.iter().for_each(|node| back_up(&cluster, node));
+    cluster.up(10);
+    let group = cluster.create_pairs(1);
+    let saved = group.save(&group.cancellations(0..1));
+    group.expect_contents(&group.replicas(), &saved);
+
+    expect_success(cluster.down());
+    catalogue.iter().for_each(|node| restore(&cluster, node));
+    cluster.up(10);
+    expect_success(wait(&cluster, "1m"));
+    group.expect_contents(&group.replicas(), &saved);
+    succeed(&mut cluster.command(&["cluster", "delete", group.field("job")]));
+}
+
+#[test]
+fn a_data_folder_that_is_moved_from_under_its_node_is_not_made_anew() {
+    let cluster = Cluster::new(5);
+    let group = cluster.create_pairs(1);
+    let saved = group.save(&group.cancellations(0..1));
+    let [data, moved] = ["node0/data", "moved"].map(|name| cluster.path(name));
+    std::fs::rename(&data, &moved).unwrap();
+    eventually("the node says what has happened", || {
+        cluster.status().to_string().contains("has been moved")
+    });
+    assert!(!data.exists());
+    std::fs::rename(&moved, &data).unwrap();
+    expect_success(wait(&cluster, "2m"));
+    group.expect_contents(&NODES, &saved);
 }

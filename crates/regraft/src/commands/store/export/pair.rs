@@ -7,9 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use regraft_job::CouplingChoice;
-use regraft_node::{Client, GroupSpec};
 use regraft_rules::Library;
-use regraft_store::Libraries;
 use tempfile::{NamedTempFile, TempDir};
 
 use super::Files;
@@ -44,21 +42,6 @@ fn name(file: NamedTempFile, path: &Path) -> std::io::Result<()> {
     File::open(folder_of(path)?)?.sync_all()
 }
 
-/// The library that `rules` names, or else the one that the group was made with.
-async fn library_of(
-    client: &Client,
-    group: &GroupSpec,
-    rules: Option<&Path>,
-) -> anyhow::Result<Arc<Library>> {
-    if rules.is_some() {
-        return Ok(Library::resolve(rules)?);
-    }
-    let root = client.root(group).await?;
-    let blobs = client.blobs(group, &root.library_text).await?;
-    let checker = Libraries::default().checker(&blobs);
-    Ok(checker.map_err(anyhow::Error::msg)?.library().clone())
-}
-
 impl<'a> Scratch<'a> {
     /// Fails if either new file exists.
     pub fn new(files: &'a Files) -> anyhow::Result<Self> {
@@ -78,19 +61,12 @@ impl<'a> Scratch<'a> {
     }
 
     /// Verifies the result that was `fetched` under this name, and writes both files or neither.
-    pub async fn deliver(
-        self,
-        client: &Client,
-        group: &GroupSpec,
-        fetched: &str,
-        rules: Option<&Path>,
-    ) -> anyhow::Result<()> {
+    pub fn deliver(self, fetched: &str, library: &Arc<Library>) -> anyhow::Result<()> {
         let (files, circuit) = (self.files, self.path().join(fetched));
         let stem = fetched.strip_suffix(".qasm").unwrap_or(fetched);
         let proof = self.path().join(format!("{stem}.proof"));
-        let library = library_of(client, group, rules).await?;
         verdict(
-            &library,
+            library,
             [&files.input, &circuit, &proof],
             &CouplingChoice::All,
         )?
