@@ -7,9 +7,11 @@ use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use regraft_diff::Rank;
 use regraft_store::{Best, BestRead, Closure, Record, Refusal, Request, Response, better};
+use tokio::time::timeout;
 
 use super::Client;
-use crate::{Error, GroupSpec};
+use super::failover::Backoff;
+use crate::{Error, GroupSpec, NodeName};
 
 /// How long the last replicas have to agree with a final best, before that is confirmed for them.
 const STRAGGLING: Duration = Duration::from_millis(100);
@@ -85,6 +87,20 @@ impl Client {
         self.save(group, record.into()).await.map(drop)
     }
 
+    /// Waits for its turn if `node` has too many calls, as when all regions of a circuit are read.
+    async fn ask_best(&self, node: &NodeName, group: &GroupSpec) -> Result<Response, Error> {
+        let mut backoff = Backoff::new();
+        let attempts = async {
+            loop {
+                match self.ask(node, group.id, Request::Best).await {
+                    Err(Error::Refused(Refusal::Busy)) => backoff.pause().await,
+                    outcome => return outcome,
+                }
+            }
+        };
+        (timeout(self.patience, attempts).await).unwrap_or(Err(Error::TimedOut))
+    }
+
     /// Asks every replica once, and takes answers until the read `is_enough` or no more will come.
     async fn poll_best(
         &self,
@@ -94,8 +110,7 @@ impl Client {
     ) -> Result<BestRead, Error> {
         let mut read = BestRead::new(group.replicas.len(), seen);
         let (mut heard, mut shown) = (Err(Error::wrong_answer()), Vec::new());
-        let ask =
-            |(seat, node)| async move { (seat, self.ask(node, group.id, Request::Best).await) };
+        let ask = |(seat, node)| async move { (seat, self.ask_best(node, group).await) };
         let mut answers: FuturesUnordered<_> = group.seats().map(ask).collect();
         while !is_enough(&read)
             && let Some((seat, response)) = answers.next().await

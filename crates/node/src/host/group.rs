@@ -32,6 +32,9 @@ const CROWDED_ROUND: usize = 6;
 /// however little it holds.
 const CROWDED_PACE: Duration = Duration::from_millis(6);
 
+/// A replica whose sync has taken so long counts as away until that ends.
+pub(super) const STALL: Duration = Duration::from_secs(10);
+
 /// One of this node's replicas.
 #[derive(Clone)]
 pub struct GroupHandle(Arc<Shared>);
@@ -54,6 +57,8 @@ struct Shared {
     /// The replica's, within reach while that is busy.
     prover: OnceLock<Prover>,
     status: watch::Receiver<GroupStatus>,
+    /// When the sync began that is under way.
+    syncing_since: Mutex<Option<Instant>>,
 }
 
 impl GroupHandle {
@@ -73,6 +78,7 @@ impl GroupHandle {
             .collect();
         let (inbox, replica) = (Inbox::new(), Mutex::new(None));
         let group = Self(Arc::new(Shared {
+            syncing_since: Mutex::new(None),
             start: host.start_for(opening),
             may_be_founded: host.has_joined() && !matches!(opening, Opening::Again(_)),
             failure: OnceLock::new(),
@@ -123,9 +129,23 @@ impl GroupHandle {
         self.0.seat
     }
 
-    /// The replica's status after its last round. It never waits.
+    /// The replica's status after its last round, but not ready while its disk stalls. It never waits.
     pub fn status(&self) -> GroupStatus {
-        *self.0.status.borrow()
+        let mut status = *self.0.status.borrow();
+        status.ready &= !self.has_stalled();
+        status
+    }
+
+    pub(super) fn has_stalled(&self) -> bool {
+        (self.0.syncing_since.lock()).is_some_and(|since| since.elapsed() >= STALL)
+    }
+
+    /// Does a `sync` that counts from the moment that it `began`.
+    pub(super) fn time_sync<T>(&self, began: Instant, sync: impl FnOnce() -> T) -> T {
+        *self.0.syncing_since.lock() = Some(began);
+        let outcome = sync();
+        *self.0.syncing_since.lock() = None;
+        outcome
     }
 
     /// A watch on [`GroupHandle::status`], which is closed when the group is.
@@ -390,7 +410,7 @@ impl Driver {
             self.feed(replica, input);
         }
         self.send_outputs(replica);
-        replica.sync()?;
+        self.group.time_sync(Instant::now(), || replica.sync())?;
         if self.is_to_sleep && replica.is_ready() {
             replica.sleep();
             self.is_to_sleep = !replica.is_asleep();

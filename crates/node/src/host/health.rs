@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use regraft_store::{GroupId, Stop};
 
-use super::{GroupHandle, Host};
+use super::Host;
 use crate::NodeStatus;
 
 impl Host {
@@ -21,8 +21,10 @@ impl Host {
         let catalogue = open.iter().find(|group| group.id() == GroupId::CATALOGUE);
         status.catalogue_seats = catalogue.map_or(0, |group| group.spec().replicas.len());
         let libraries = self.tend_libraries(|| self.0.libraries.restore());
-        for group in open.iter().map(GroupHandle::inspect) {
+        for handle in &open {
+            let group = handle.inspect();
             let cause = match &libraries {
+                _ if handle.has_stalled() => "its disk has stalled in a sync".into(),
                 _ if group.stats.lacking_blobs > 0 && !group.ready => {
                     "its rule library is missing, and no peer has sent it yet".into()
                 }

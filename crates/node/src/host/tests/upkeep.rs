@@ -1,6 +1,7 @@
 //! A node knows the state of its files, and follows the cluster file.
 
 use super::*;
+use crate::Client;
 
 fn is_ready(host: &Host, group: GroupId) -> bool {
     host.status().group(group).is_some_and(|group| group.ready)
@@ -111,4 +112,42 @@ async fn a_missing_library_is_reported_until_a_client_sends_it() {
     let input = load().pack([0; 16]).1.remove(0);
     host.client().save(&spec, input).await.unwrap();
     assert_eq!(digest(&host, spec.id).await.diffs, 100);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_is_away_while_its_sync_stalls() {
+    let dir = tempfile::tempdir().unwrap();
+    let host = start(dir.path());
+    let id = fill(&host, 0).await.id;
+    let (handle, runtime) = (host.group(id).unwrap(), tokio::runtime::Handle::current());
+    let read = || host.carry_out(Call::Store(id, Request::Best));
+    let look = || (handle.inspect(), host.status(), runtime.block_on(read()));
+    let began = std::time::Instant::now() - group::STALL;
+    let stall = || handle.with(|_| Ok(handle.time_sync(began, look)));
+    let (roll_call, status, best) = tokio::task::block_in_place(stall).unwrap();
+    assert!(!roll_call.ready && best.is_err());
+    assert!(!status.is_ready() && status.stopped[&id].contains("stalled"));
+    assert!(is_ready(&host, id) && read().await.is_ok());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn more_reads_at_once_than_a_connection_takes_are_all_fresh() {
+    let dir = tempfile::tempdir().unwrap();
+    let host = start(dir.path());
+    let spec = fill(&host, 0).await;
+    let cluster = Cluster::load(&dir.path().join("cluster.toml")).unwrap();
+    let client = Client::connect(&cluster).unwrap();
+    // A closed group is read through its replica, so calls pile up while that is held.
+    client.close(&spec).await.unwrap();
+    let (handle, runtime) = (
+        host.group(spec.id).unwrap(),
+        tokio::runtime::Handle::current(),
+    );
+    let reads = Vec::from_iter((0..2_000).map(|_| client.read_best(&spec, None)));
+    let mut reads = std::pin::pin!(futures_util::future::join_all(reads));
+    let mut pile_up = || runtime.block_on(timeout(Duration::from_millis(300), &mut reads));
+    let early = tokio::task::block_in_place(|| handle.with(|_| Ok(pile_up())));
+    assert!(early.unwrap().is_err());
+    let fresh = reads.await.into_iter().flatten().filter(|best| !best.stale);
+    assert_eq!(fresh.count(), 2_000);
 }
