@@ -140,3 +140,129 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Fuzzing the log, the framing and a job's records](fuzzing-jobs.md)
 - [The Slurm and systemd examples, tried](slurm-and-systemd.md)
 - [Merge blow-up, causal gaps and hot regions, measured](failures-of-scale.md)
+
+## Bugs
+
+One entry for each: who found it, how it showed, its cause, the fix, its cost and its test.
+
+- [`status` gave no advice when ready replicas shared a machine](bug-advice-counts-replicas.md)
+- [A group that began asleep never extracted its last diffs](bug-asleep-never-extracts.md)
+- [`barrier;` held only the qubits named before it](bug-bare-barrier.md)
+- [A small file that expands ended a long job at once](bug-batch-ends-at-once.md)
+- [The best depended on when the extractor began](bug-best-depends-on-timing.md)
+- [A kill during a rerun left a damaged proof](bug-bridge-of-two-proofs.md)
+- [Added machines never widened a small catalogue](bug-catalogue-never-widens.md)
+- [Catch-up fetched each page many times](bug-catch-up-fetched-pages-again.md)
+- [A cheaper result gave way to a dearer one over braces](bug-cheaper-result-in-other-words.md)
+- [A cheaper result on other pairs was replaced with no copy](bug-cheaper-result-off-the-map.md)
+- [A cheaper result that verified was replaced by a worse one](bug-cheaper-result-replaced.md)
+- [The promise check missed answers that were wrongly fresh](bug-check-missed-stale-answers.md)
+- [A run could keep its own checkpoint](bug-checkpoint-kept.md)
+- [The client key could make a wiped replica ready](bug-client-could-found-old-group.md)
+- [Stalled files and late work ignored `--time` and signals](bug-client-waits-without-deadline.md)
+- [A failed read of the cluster file was never repeated](bug-cluster-file-read-once.md)
+- [A final best was confirmed after its client had ended](bug-confirmation-cut-off.md)
+- [A map was not applied to gates in fences](bug-coupling-skips-fences.md)
+- [Workers that were cut off looked like a lack of time](bug-cut-off-workers-exit-0.md)
+- [The CZ stage planned with rules that its library lacked](bug-cz-stage-without-its-rules.md)
+- [Other users could read the data folder](bug-data-folder-readable.md)
+- [A result held a gate that the library only defines](bug-defined-gate-in-result.md)
+- [The client of a deleted job founded groups until its deadline](bug-deleted-job-goes-on.md)
+- [`cluster down` killed an unrelated process](bug-down-kills-a-stranger.md)
+- [Four intact replicas never saved, and a wiped one counted at its second start](bug-empty-disk-misjudged.md)
+- [`store export` failed after a move, though `fetch` worked](bug-export-after-move.md)
+- [`store export` refused the circuits of jobs and of earlier releases](bug-export-with-another-library.md)
+- [Two kept calls of different gates became calls of one](bug-fences-of-one-text.md)
+- [`fetch` failed after a move while the old group was away](bug-fetch-after-move.md)
+- [Ctrl-C killed `fetch` outright](bug-fetch-killed-by-signal.md)
+- [`fetch` beat a result that `optimize` had called fresh](bug-final-result-beaten.md)
+- [Every idle worker did the first pass of one small circuit](bug-first-pass-of-small-circuit-repeated.md)
+- [One flipped bit lost a large note](bug-flipped-bit-in-large-note.md)
+- [The wait for the output folder's lock had no end](bug-folder-lock-hang.md)
+- [A node stayed with a catalogue replica that was cut off or stalled](bug-followed-lagging-catalogue.md)
+- [Another cluster's catalogue was merged](bug-foreign-catalogue-merged.md)
+- [A user's own report was replaced](bug-foreign-report-replaced.md)
+- [A gain was never chosen once its ancestors were forgotten](bug-forgotten-ancestors.md)
+- [A beaten answer was called fresh](bug-fresh-without-evidence.md)
+- [No job could be deleted once the disks were full](bug-full-disks-could-not-be-emptied.md)
+- [A node with a full disk was given new circuits](bug-full-node-gets-circuits.md)
+- [The report's gain was lost or counted twice at a takeover](bug-gain-counts-lost.md)
+- [A circuit placed on the catalogue's machines could not move](bug-group-on-the-catalogue.md)
+- [A group on two machines went on saving](bug-group-on-two-machines-saved.md)
+- [Closing the terminal lost a local run's search](bug-hangup-lost-the-search.md)
+- [Harmless names were refused](bug-harmless-names-refused.md)
+- [Workers idled from the end of a round that nothing followed](bug-idle-after-round.md)
+- [`cluster init` and `cluster up` could replace keys that were in use](bug-init-replaces-keys.md)
+- [`cluster init` undid a replacement](bug-init-undoes-a-replacement.md)
+- [One replica's invalid record stopped all its peers](bug-invalid-record-stopped-peers.md)
+- [A node whose host name has only an IPv6 address could not be reached](bug-ipv6-name.md)
+- [Two jobs could share an ID](bug-job-id-collision.md)
+- [Verifying an earlier result overran `--time`](bug-kept-result-overruns-time.md)
+- [A late round took the workers off the current one](bug-late-round-wins.md)
+- [A later definition changed an earlier call](bug-later-definition.md)
+- [`verify` accepted malformed lemmas, and `explain --lemma` any input](bug-lemmas-unchecked.md)
+- [A batch kept another run out of its folder](bug-lock-starved-second-run.md)
+- [A small bridge held `verify` for minutes](bug-long-bridge.md)
+- [Sums of symbols took memory as the square of the circuit](bug-long-sums.md)
+- [Sending all but stopped with thousands of cut circuits](bug-many-cut-circuits.md)
+- [The map check misjudged some loops](bug-map-check-of-loops.md)
+- [A saved parent was called missing while its holders were down](bug-missing-by-a-minority.md)
+- [A missing library was taken for a damaged root](bug-missing-library-taken-for-damage.md)
+- [A data folder that was moved under its node was made anew](bug-moved-folder-made-anew.md)
+- [A diff was saved on two machines after a node moved](bug-moved-node-counted-twice.md)
+- [A subroutine was taken for a gate, and a variable for a constant](bug-names-misread.md)
+- [A new job got no worker during the first passes of an older one](bug-new-job-waits.md)
+- [The nightly unit never deleted the job of a killed client](bug-nightly-leaks-a-job.md)
+- [No round began after a restart that one catalogue node missed](bug-no-rounds-with-four.md)
+- [A library that cannot turn a gate round gave no result](bug-no-rule-to-turn-a-gate.md)
+- [A new disk held every circuit in memory, and libraries stayed for good](bug-node-growth.md)
+- [A move by a node saved no spare](bug-node-saved-no-spare.md)
+- [A catalogue with some history made every result stale](bug-old-catalogue-makes-stale.md)
+- [An old `owner` file was believed too much and too little](bug-old-owner-file-misread.md)
+- [A circuit with no client was never moved if its three watchers were dead](bug-orphan-never-moved.md)
+- [A killed client's unfinished files stayed for good](bug-parts-of-killed-clients.md)
+- [The Qiskit pass raised KeyError on graph states](bug-pass-braket-names.md)
+- [Each call of a pass left a job on the cluster](bug-pass-leaves-jobs.md)
+- [The Qiskit pass hung on a few hundred parameters](bug-pass-many-parameters.md)
+- [Both passes raised ValueError on pi times a parameter](bug-pass-pi-times-parameter.md)
+- [A pause across the deadline threw a whole run away](bug-pause-discarded-batch.md)
+- [Fences lost their phase](bug-phase-of-fences.md)
+- [The page on proofs did not describe the bytes](bug-proof-format-page.md)
+- [The pytket pass did not cancel a rotation against its inverse](bug-pytket-inverse.md)
+- [A read error beside two new disks gave an empty circuit as fresh](bug-read-error-beside-new-disks.md)
+- [A passing read error erased an intact log](bug-read-error-cut-the-log.md)
+- [A node was `ready` without its data](bug-ready-without-data.md)
+- [A replica whose log was gone stayed ready](bug-removed-log-still-ready.md)
+- [A proof of 510 bytes took gigabytes](bug-replay-memory.md)
+- [After a restore of the whole cluster, nodes were `recovering` for ever](bug-restore-leaves-unlisted-groups.md)
+- [The writer made results that the reader took otherwise](bug-result-does-not-read-back.md)
+- [A result did not load in its input's tool](bug-result-names-clash.md)
+- [A result that did not verify was reported as checked](bug-result-not-read-back.md)
+- [Retiring nodes destroyed a job that had been cut](bug-retiring-loses-rounds.md)
+- [A better rival of an old diff was not chosen, even by a review](bug-review-freezes-too.md)
+- [A file of rewrites was replaced without a copy](bug-rewrites-file-replaced.md)
+- [A full file of rewrites overran `--time`](bug-rewrites-overrun-time.md)
+- [A damaged proof could be kept as checked](bug-rotten-proof-kept.md)
+- [A routed circuit came back off its device](bug-routed-off-device.md)
+- [Rule files at the documented limits were refused](bug-rule-limits.md)
+- [Many cancellations on one wire took quadratic time](bug-runs-of-placeholders.md)
+- [A job was searched again after its deadline](bug-searched-after-deadline.md)
+- [A saved selection raised the T count of the best](bug-selection-raised-t-count.md)
+- [Under a crowd, a new best came over 5 s after the extractor was lost](bug-slow-takeover.md)
+- [The Slurm example gave no result if a machine never started](bug-slurm-first-start.md)
+- [A batch of thousands was not read in time under a hardware library](bug-speller-for-each-input.md)
+- [Spelling many parameters took quadratic time](bug-spelling-overruns-time.md)
+- [Stalled inputs kept later ones unread](bug-stalled-inputs-held-others.md)
+- [Clients and nodes kept to a replica that answered but had no news](bug-stalled-replica-followed.md)
+- [The wait for the catalogue ignored Ctrl-C and `--time`](bug-start-ignores-ctrl-c.md)
+- [A failed sync did not always stop the node, and a failed read did](bug-stop-judged-by-error-kind.md)
+- [Some tests were weaker than they looked](bug-tests-weaker-than-they-looked.md)
+- [A cheaper result that could not be judged was replaced](bug-unjudged-result-replaced.md)
+- [A circuit that was out of reach held up workers](bug-unreachable-circuit-holds-workers.md)
+- [Added nodes that had not started blocked new circuits](bug-unstarted-nodes-block-placement.md)
+- [A log line that could not be written was a panic](bug-unwritable-log.md)
+- [`cluster up` on a copy used the original's nodes](bug-up-on-a-copy.md)
+- [`cluster up` could not add a node after one was retired](bug-up-reuses-a-name.md)
+- [An upgrade took a small catalogue for leave to save on few hosts](bug-upgrade-guessed-few-hosts.md)
+- [`verify` panicked on a valid proof](bug-verify-without-definition-lemma.md)
+- [Ten gates on a wide register ran nodes out of memory](bug-wide-registers.md)

@@ -376,7 +376,7 @@ async fn run(seed: u64) -> usize {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn whatever_coordinators_do_the_best_never_gets_worse_and_has_a_proof() {
-    let seeds = std::env::var("REGRAFT_SEEDS").map_or(40, |seeds| seeds.parse().unwrap());
+    let seeds = std::env::var("REGRAFT_SEEDS").map_or(80, |seeds| seeds.parse().unwrap());
     let mut forks = 0;
     for seed in 0..seeds {
         forks += run(seed).await;

@@ -96,12 +96,24 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         .worker_threads(threads.clamp(2, 8))
         .enable_all()
         .build()?;
+    start_blocking_thread(&runtime)?;
     let (out, json) = (args.out.clone(), args.json);
     let ended = runtime.block_on(see_through(args, threads, standing));
     // Extractors may still be waiting on its timers. The end of the process stops them.
     std::mem::forget(runtime);
     let (report, is_interrupted) = ended?;
     sum_up(report, is_interrupted, &out, json)
+}
+
+/// A runtime panics if it cannot start its first thread for blocking work. Once it has one, further
+/// work waits for that instead.
+fn start_blocking_thread(runtime: &tokio::runtime::Runtime) -> anyhow::Result<()> {
+    let hook = std::panic::take_hook();
+    std::panic::set_hook(Box::new(|_| {}));
+    let spawn = std::panic::AssertUnwindSafe(|| runtime.spawn_blocking(|| ()));
+    let started = std::panic::catch_unwind(spawn);
+    std::panic::set_hook(hook);
+    Ok(runtime.block_on(started.ok().context("cannot start a thread")?)?)
 }
 
 /// Prints how a job or a fetch ended, and returns the exit code for that.
