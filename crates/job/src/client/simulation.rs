@@ -53,6 +53,8 @@ struct World {
     groups: BTreeMap<(String, usize), Group>,
     /// Whether the client has its result.
     has_ended: bool,
+    /// Whether a diff is followed by its selection.
+    has_extractors: bool,
     rng: StdRng,
 }
 
@@ -132,13 +134,18 @@ impl World {
         let parent = parent.map(|(parent, _)| (parent.id(), parent.number));
         let selection = Selection::adding(parent, vec![placed.id], cost);
         let mut batches = Batch::of_diffs(&[placed], |_| false);
-        batches.push(Record::from(selection.clone()).into());
+        batches.extend(
+            self.has_extractors
+                .then(|| Record::from(selection.clone()).into()),
+        );
         for batch in batches {
             if let Err(cause) = self.site.client.save(&group.spec, batch).await {
                 return assert!(self.has_ended, "{cause}");
             }
         }
-        group.selections.push((selection, gone));
+        group
+            .selections
+            .extend(self.has_extractors.then_some((selection, gone)));
     }
 
     /// Any state that a replica of the region could show.
@@ -248,6 +255,7 @@ async fn begin(seed: u64, host: &Host, folder: &Path) -> (World, Following, Prog
         home,
         groups: BTreeMap::new(),
         has_ended: false,
+        has_extractors: true,
         rng,
     };
     for entry in &world.rounds().current().unwrap().part.circuits {

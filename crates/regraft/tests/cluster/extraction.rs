@@ -1,8 +1,13 @@
 //! The best does not depend on when an extractor began.
 
-use serde_json::json;
+use std::process::Command;
+use std::time::Duration;
 
-use crate::harness::{Cluster, eventually};
+use regraft_node::Host;
+use serde_json::json;
+use tokio::runtime::Runtime;
+
+use crate::harness::{Cluster, eventually, succeed};
 
 #[test]
 fn a_better_rival_of_a_chosen_diff_wins_after_a_restart() {
@@ -31,4 +36,39 @@ fn a_better_rival_of_a_chosen_diff_wins_after_a_restart() {
     eventually("the rival is chosen", || {
         cost() == json!({"two_qubit": 0, "gates": 2})
     });
+}
+
+#[test]
+#[should_panic(expected = "the first read is fresh without the last saved diff")]
+fn known_issue_the_first_read_of_a_group_that_began_asleep_lacks_its_last_diffs() {
+    let cluster = Cluster::new(1);
+    cluster.kill("node0");
+    // A node with no extractor stands for one that stops between a save and its selection.
+    let file = regraft_node::Cluster::load(&cluster.path("cluster.toml")).unwrap();
+    let (runtime, data) = (Runtime::new().unwrap(), cluster.path("node0/data"));
+    let start = async { Host::start(&file, &"node0".parse().unwrap(), &data) };
+    let host = runtime.block_on(start).unwrap();
+    let group = cluster.create_pairs(1);
+    let mut save = group.store("save", &[], &group.cancellations(0..1));
+    assert_eq!(save.remove(0)["status"], "saved");
+    // A node starts with its 16 newest groups awake.
+    std::thread::sleep(Duration::from_millis(1_100));
+    (0..17).for_each(|_| _ = cluster.create_pairs(1));
+    host.shut_down();
+    drop((runtime, host));
+    // This process may keep the folder's lock, so the next node gets a copy.
+    let locked = cluster.path("locked");
+    std::fs::rename(&data, &locked).unwrap();
+    succeed(Command::new("cp").arg("-a").args([&locked, &data]));
+
+    let _node = cluster.run("node0");
+    succeed(&mut cluster.command(&["status", "--wait=1m"]));
+    let first = group.best();
+    eventually("the diff is chosen", || {
+        group.best()["cost"]["two_qubit"] == 0
+    });
+    assert!(
+        first["stale"] == true || first["cost"]["two_qubit"] == 0,
+        "the first read is fresh without the last saved diff"
+    );
 }

@@ -172,3 +172,20 @@ fn a_library_is_kept_once_outside_the_log_and_copied_where_it_is_missing() {
             .all(|disk| disk.image()[name] == *library)
     );
 }
+
+#[test]
+#[should_panic(expected = "one damaged frame makes the log much longer")]
+fn known_issue_a_repair_can_double_the_log() {
+    let load = load();
+    let (mut group, mut writer) = (five(&load), load.writer(0));
+    (0..30).for_each(|_| drop(group.save(0, writer.batch(10)).unwrap()));
+    let (saved, before) = (group.agreed(), log(&group, 2).len());
+    spoil(&group, 2, 29, &mut Rng::with_seed(0));
+    group.start(2);
+    group.wait(5_000);
+    assert_eq!(group.agreed(), saved);
+    assert!(
+        2 * log(&group, 2).len() < 3 * before,
+        "one damaged frame makes the log much longer"
+    );
+}

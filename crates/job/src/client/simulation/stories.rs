@@ -70,3 +70,25 @@ async fn a_move_by_a_node_saves_the_way_to_its_pick_in_a_spare() {
     client.follow(&spare.spec, way).await.unwrap();
     host.shut_down();
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a fresh result lacks a saved diff that has no rival")]
+async fn known_issue_a_diff_that_is_not_chosen_when_its_group_closes_never_is() {
+    let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
+    let (mut world, following, _) = begin(0, &host, folder.path()).await;
+    world.has_extractors = false;
+    world.search().await;
+    let saved = host.status().groups.into_iter().map(|it| it.stats.saved);
+    assert_eq!(saved.sum::<u64>(), 1);
+    let job = ("job".into(), world.site.feed.clone());
+    let (ender, ending) = Ender::new(following.client.clone(), job, Duration::default);
+    tokio::spawn(ending);
+    let (end, rounds) = (ender.end(world.home.id, false), world.rounds());
+    let turn_by = Instant::now() + Duration::from_secs(3_600);
+    let freshness = (following.conclude((&world.home, &rounds), end, turn_by)).await;
+    host.shut_down();
+    assert!(
+        freshness.is_stale() || following.subject.cost() < following.subject.input_cost,
+        "a fresh result lacks a saved diff that has no rival"
+    );
+}
