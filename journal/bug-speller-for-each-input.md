@@ -8,6 +8,7 @@
 
 **Fix.** That is done once for a job, and late results are written (`bug-pause-discarded-batch.md`).
 
-**Cost.** None. The largest circuits are still written last.
+**What is left.** On a busy machine that batch is written whole but late, in 13 to 18 s. The speller is still set up for each
+result, and the largest circuits are still written last.
 
 **Tests.** Those of `bug-pause-discarded-batch.md`. No test times the reading.
