@@ -16,11 +16,12 @@ use std::time::Instant;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use regraft_anneal::Annealer;
-use regraft_circuit::{Cost, Coupling, DenseWires};
+use regraft_circuit::{Circuit, Cost, Coupling, DenseWires, Gate};
 use regraft_diff::graph::Node;
 use regraft_diff::{Placed, Tile};
 use regraft_rules::Library;
 use regraft_scout::Scout;
+use rustc_hash::FxHashSet;
 
 use self::laps::Laps;
 use self::pace::Pace;
@@ -142,6 +143,9 @@ impl Searcher {
             tile.gates.circuit = narrow;
         }
         let coupling = coupling.map(|all| wires.narrow_coupling(&all).map_or(all, Arc::new));
+        let may_turn_gates = || self.library().irreversible_kinds().is_empty();
+        let coupling =
+            coupling.filter(|it| !(joins_all_wires(it, &tile.gates.circuit) && may_turn_gates()));
         let nodes = layout(&tile.gates.circuit);
         let draft = Draft::new(self.memory.library.clone(), tile.gates, &nodes, coupling);
         effort.yields.begin(draft.cost.gates, &mut self.rng);
@@ -153,6 +157,14 @@ impl Searcher {
             ..TileSearch::new(draft, effort)
         }
     }
+}
+
+/// Whether `coupling` allows every pair of the wires that have gates, so that there is nothing to route.
+fn joins_all_wires(coupling: &Coupling, circuit: &Circuit) -> bool {
+    let mut seen = FxHashSet::default();
+    (circuit.gates.iter().flat_map(Gate::wires)).all(|&wire| {
+        !seen.insert(wire) || (seen.iter()).all(|&it| it == wire || coupling.allows(it, wire))
+    })
 }
 
 impl TileSearch {

@@ -39,6 +39,8 @@ const LOYALTY: Duration = Duration::from_secs(10);
 const SAMPLING_A_WORKER: Duration = Duration::from_millis(60);
 /// and no more often than this.
 const LEAST_SAMPLING: Duration = Duration::from_millis(300);
+/// With less time for a circuit, long work in first turns would leave the last circuits of a batch with none.
+const AMPLE_SHARE: Duration = Duration::from_secs(1);
 
 /// A worker that wants a tile.
 pub(super) struct Asker {
@@ -76,6 +78,27 @@ pub(super) struct Leased {
     pub race_tries: u64,
     /// The tile's share of the time that the circuit's workers have left, up to all of one's.
     pub stay: Duration,
+    /// See [`is_brief_turn`].
+    pub is_brief: bool,
+}
+
+/// Whether `grant` is a first turn that must leave routing and treks for later: `circuit` has a small
+/// `share` of the time left, and another of its job may have had no turn.
+fn is_brief_turn(
+    grant: &Grant,
+    share: Duration,
+    circuit: &Arc<CircuitHandle>,
+    all: &[Arc<CircuitHandle>],
+) -> bool {
+    let waits = |it: &Arc<CircuitHandle>| {
+        Arc::ptr_eq(&it.job, &circuit.job)
+            && !Arc::ptr_eq(it, circuit)
+            && !it.is_touched()
+            && it.is_open()
+    };
+    matches!(grant, Grant::New { terms, .. } if terms.is_fresh)
+        && share < AMPLE_SHARE
+        && all.iter().any(waits)
 }
 
 /// Returns soon after `circuit` has closed.
@@ -351,7 +374,9 @@ impl WorkerPool {
         };
         // In a large batch a circuit has a worker for only a part of the time.
         let share_of_time = |part: f64| ((workers * part).min(1.0) * left_ms as f64) as u64;
+        let share = Duration::from_millis(share_of_time(1.0));
         Some(Leased {
+            is_brief: workers < 1.0 && is_brief_turn(&grant, share, circuit, &self.circuits()),
             race_tries: race_tries(share_of_time(1.0).saturating_mul(TRIES_PER_MS)),
             stay: Duration::from_millis(share_of_time(
                 gates as f64 / quote.cost.gates.max(1) as f64,
@@ -373,7 +398,43 @@ mod tests {
     use super::*;
     use crate::announcement::{Entry, Part};
     use crate::clock::JobClock;
+    use crate::protocol::LeaseTerms;
     use crate::stewards::Stewards;
+
+    #[tokio::test]
+    async fn a_first_turn_is_brief_only_while_time_is_short_and_another_circuit_has_had_none() {
+        let (client, part) = (Host::in_process().client(), Part::default());
+        let job = Arc::new(OpenJob::new(
+            "night".into(),
+            &part,
+            JobClock::start().into(),
+        ));
+        let all = ["a", "b"].map(|name| {
+            let entry = Entry::unsaved(name.into(), Cost::ZERO);
+            let circuit = CircuitHandle::new(&client, job.clone(), (&part, entry), None);
+            circuit.season.lock().extend(3_600_000);
+            Arc::new(circuit)
+        });
+        let is_brief = |is_fresh, share| {
+            let grant = Grant::New {
+                lease: Default::default(),
+                tile: Default::default(),
+                terms: LeaseTerms {
+                    is_fresh,
+                    ..LeaseTerms::default()
+                },
+                effort: Default::default(),
+            };
+            is_brief_turn(&grant, share, &all[0], &all)
+        };
+        assert!(is_brief(true, AMPLE_SHARE / 2));
+        assert!(!is_brief(true, AMPLE_SHARE) && !is_brief(false, AMPLE_SHARE / 2));
+        all[1].hear(Some(Quote {
+            is_searched: true,
+            ..Quote::default()
+        }));
+        assert!(!is_brief(true, AMPLE_SHARE / 2));
+    }
 
     #[tokio::test]
     async fn a_circuit_whose_setting_does_not_come_is_left_for_others() {

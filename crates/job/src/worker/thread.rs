@@ -180,6 +180,10 @@ impl Worker {
         let mut search = searcher.open(tile, setting.coupling, effort);
         search.set_whole(terms.is_some_and(|terms| terms.is_whole));
         set_methods(&mut search, terms, leased.is_frugal, leased.quote);
+        if leased.is_brief {
+            search.forgo_laps();
+            search.forgo_treks();
+        }
         let mut cycle = Cycle::new(terms, self.now_ms());
         if is_opening {
             search.allow_race(leased.race_tries);

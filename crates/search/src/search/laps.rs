@@ -15,6 +15,8 @@ const SHARED_TILE_GATES: i64 = 40_000;
 pub(super) struct Laps {
     current: Option<Box<Lap>>,
     has_lapped: bool,
+    /// Whether none may begin before the lease is renewed.
+    is_put_off: bool,
     /// Whether the current lap began straight after another, and no lease has been renewed since.
     /// The worker is then free to go, or one tile would hold it from lap to lap.
     is_unclaimed: bool,
@@ -32,9 +34,16 @@ impl Laps {
 impl TileSearch {
     /// Says that the tile's lease has been renewed, so that what has begun may [engage](Self::is_engaged) it.
     pub fn renew(&mut self) {
-        self.laps
-            .iter_mut()
-            .for_each(|laps| (laps.is_unclaimed, laps.ended_at) = (false, None));
+        if let Some(laps) = &mut self.laps {
+            (laps.is_unclaimed, laps.is_put_off, laps.ended_at) = (false, false, None);
+        }
+    }
+
+    /// Begins no lap until the lease is [renewed](Self::renew), because other circuits wait for the worker.
+    pub fn forgo_laps(&mut self) {
+        if let Some(laps) = &mut self.laps {
+            laps.is_put_off = true;
+        }
     }
 }
 
@@ -50,6 +59,7 @@ impl Run<'_, '_> {
         } = self.tile;
         let (laps, age) = (laps.as_mut()?, effort.age());
         let Some(lap) = &mut laps.current else {
+            (!laps.is_put_off).then_some(())?;
             // The first pass aligns swaps and shortens words, so that a region holds more.
             let is_ready = draft.routing.is_aligned
                 || self.tile.has_had_first_pass

@@ -52,7 +52,7 @@ impl TileSearch {
         self.draft.has_slowed &= !is_frugal;
     }
 
-    /// Begins no trek until the next [`Self::set_frugal`], because other workers wait for the tile.
+    /// Begins no trek until the next [`Self::set_frugal`], because others wait for the tile or the worker.
     pub fn forgo_treks(&mut self) {
         self.may_scout = false;
     }

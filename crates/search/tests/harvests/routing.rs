@@ -283,3 +283,32 @@ fn a_parity_that_is_checked_in_every_round_is_held_on_the_pairs() {
         );
     }
 }
+
+#[test]
+fn a_coupling_of_all_pairs_is_searched_as_none() {
+    let harvest = |coupling| {
+        let mut judge = Judge::with(Library::builtin(), random(5, 150, 1), coupling);
+        let harvest = judge.lease(&mut Searcher::new(memory(), 1), tries(50_000));
+        (harvest.stages.0.contains_key("routing"), judge.cost())
+    };
+    let all = (0..5).flat_map(|a| (0..a).map(move |b| (a, b)));
+    assert_eq!(harvest(Some(all.collect())), harvest(None));
+}
+
+#[test]
+fn a_brief_turn_has_its_first_pass_and_is_routed_only_once_renewed() {
+    let (input, coupling) = routed(&random(6, 100, 1), 2);
+    let mut judge = Judge::with(Library::builtin(), input, Some(coupling));
+    let mut searcher = Searcher::new(memory(), 1);
+    let mut search = judge.open(&mut searcher);
+    search.allow_stay(1_000_000);
+    search.forgo_laps();
+    let first = search.run(&mut searcher, tries(50_000));
+    assert!(search.has_had_first_pass() && !first.stages.0.contains_key("routing"));
+    judge.take(&first);
+    search.renew();
+    let second = search.run(&mut searcher, tries(200_000));
+    assert!(second.stages.0.contains_key("routing"));
+    judge.take(&second);
+    judge.assert_equal_to_input();
+}
