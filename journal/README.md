@@ -205,6 +205,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A small bridge held `verify` for minutes](bug-long-bridge.md)
 - [Sums of symbols took memory as the square of the circuit](bug-long-sums.md)
 - [Sending all but stopped with thousands of cut circuits](bug-many-cut-circuits.md)
+- [A circuit of many regions read as stale with no fault](bug-many-regions-read-stale.md)
 - [The map check misjudged some loops](bug-map-check-of-loops.md)
 - [A saved parent was called missing while its holders were down](bug-missing-by-a-minority.md)
 - [A missing library was taken for a damaged root](bug-missing-library-taken-for-damage.md)
@@ -252,9 +253,11 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [The Slurm example gave no result if a machine never started](bug-slurm-first-start.md)
 - [A batch of thousands was not read in time under a hardware library](bug-speller-for-each-input.md)
 - [Spelling many parameters took quadratic time](bug-spelling-overruns-time.md)
+- [A circuit stayed on three stalled disks](bug-stalled-disks-looked-ready.md)
 - [Stalled inputs kept later ones unread](bug-stalled-inputs-held-others.md)
 - [Clients and nodes kept to a replica that answered but had no news](bug-stalled-replica-followed.md)
 - [The wait for the catalogue ignored Ctrl-C and `--time`](bug-start-ignores-ctrl-c.md)
+- [On a busy machine a short run gave up before it began](bug-starved-start-gave-up.md)
 - [A failed sync did not always stop the node, and a failed read did](bug-stop-judged-by-error-kind.md)
 - [Some tests were weaker than they looked](bug-tests-weaker-than-they-looked.md)
 - [A cheaper result that could not be judged was replaced](bug-unjudged-result-replaced.md)

@@ -94,7 +94,8 @@ impl Deadline {
     pub fn new(standing: Arc<Standing>, time: Option<Duration>) -> Self {
         let pulse = Arc::new(Mutex::new(Pulse {
             ran: standing.elapsed(),
-            ..Pulse::default()
+            woke: None,
+            progressed: standing.elapsed(),
         }));
         let (watched, clock) = (Arc::downgrade(&pulse), standing.clone());
         let _costs_at_most_a_grace = std::thread::Builder::new().spawn(move || {

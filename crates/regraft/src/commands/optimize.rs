@@ -22,7 +22,7 @@ use crate::display;
 
 /// What a shell reports for a program that Ctrl-C ended.
 const EXIT_INTERRUPTED: u8 = 130;
-/// However short the time, loading gets this long. A built-in library takes a fraction of it.
+/// However short the time, loading the files that the options name gets this long.
 const LEAST_LOADING_TIME: Duration = Duration::from_secs(2);
 const NO_TIME_TO_LOAD: &str =
     "--time ran out before the rule library, the cluster file and the coupling map were loaded";
@@ -150,10 +150,17 @@ async fn see_through(
 ) -> anyhow::Result<(anyhow::Result<Report>, bool)> {
     let mut signals = tokio::spawn(interrupt_on_signal(standing.clone())?);
     let time = args.tries.is_none().then_some(args.time);
-    let left = time.map_or(MAX_TIME, |time| time.max(LEAST_LOADING_TIME));
-    let loading = timeout(left, spawn_blocking(move || load(args, threads)));
+    let loading = async {
+        // Only a file can stall or be huge. A built-in library is late just if the machine is busy.
+        let (rules, began) = (args.rules.clone(), Instant::now());
+        let builtin = spawn_blocking(move || load_builtin(rules.as_deref())).await?;
+        let left = time.unwrap_or(MAX_TIME).saturating_sub(began.elapsed());
+        let rest = spawn_blocking(move || load(args, builtin, threads));
+        let loaded = timeout(left.max(LEAST_LOADING_TIME), rest).await;
+        loaded.ok().context(NO_TIME_TO_LOAD)??
+    };
     let options = tokio::select! {
-        loaded = loading => loaded.ok().context(NO_TIME_TO_LOAD)???,
+        loaded = loading => loaded?,
         _ = &mut signals => return Ok((Err(anyhow!("interrupted before the job began")), true)),
     };
     let progress = display::Progress::show(standing.clone(), time);
@@ -162,14 +169,25 @@ async fn see_through(
     Ok((report, signals.is_finished()))
 }
 
+/// The library that `rules` names, with its lemmas, unless that is a file.
+fn load_builtin(rules: Option<&Path>) -> Option<Library> {
+    let library = match rules {
+        Some(name) => Library::named(name.to_str()?)?,
+        None => Library::builtin().listed(),
+    };
+    Some(library.with_lemmas())
+}
+
 /// Reads the files that the options name.
-fn load(args: Args, threads: usize) -> anyhow::Result<Options> {
+fn load(args: Args, builtin: Option<Library>, threads: usize) -> anyhow::Result<Options> {
+    let library = match builtin {
+        Some(library) => library,
+        None => Library::resolve(args.rules.as_deref())?.with_lemmas(),
+    };
     let options = Options {
         inputs: args.inputs,
         out: args.out,
-        library: Library::resolve(args.rules.as_deref())?
-            .with_lemmas()
-            .into(),
+        library: library.into(),
         place: match &args.cluster {
             Some(path) => Place::Cluster(Box::new(Cluster::load(path)?)),
             None => Place::Here,

@@ -160,3 +160,22 @@ fn a_sum_of_many_parameters_is_not_built_up_term_by_term_when_it_is_spelt() {
     let terms = result.lines().map(|line| line.matches('a').count());
     assert!((10..100).contains(&terms.max().unwrap()));
 }
+
+#[test]
+fn a_starved_start_does_not_give_up_a_built_in_library() {
+    use nix::sys::signal::{Signal, kill};
+
+    let desk = Desk::new();
+    desk.write("a.qasm", &format!("{HEADER}h q[0];"));
+    let line = "optimize a.qasm --out out --time 0s --rules rz-sx-x-cz";
+    let mut child = desk.command(line).spawn().unwrap();
+    let process = nix::unistd::Pid::from_raw(child.id() as i32);
+    // A fiftieth of a core, for longer than loading a file may take.
+    for _ in 0..12 {
+        kill(process, Signal::SIGSTOP).unwrap();
+        std::thread::sleep(Duration::from_millis(250));
+        kill(process, Signal::SIGCONT).unwrap();
+        std::thread::sleep(Duration::from_millis(5));
+    }
+    assert!(child.wait().unwrap().success());
+}
