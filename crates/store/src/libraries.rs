@@ -16,6 +16,9 @@ use crate::{Batch, BlobId, Disk, GroupId, MAX_BLOB_BYTES, MemoryDisk, Record};
 /// How many libraries are kept for groups that have yet to come.
 const KEPT: usize = 8;
 
+/// How many of a node's replicas ask for one library at a time.
+const ASKERS: usize = 3;
+
 const MAX_LISTED_BLOBS: usize = 64;
 const MAX_TEXT_BYTES: u64 = 256 << 20;
 
@@ -27,6 +30,13 @@ pub struct Libraries {
     depot: Mutex<Depot>,
     checkers: Arc<Mutex<Checkers>>,
     lent: Mutex<HashMap<Vec<BlobId>, Weak<Circuit>>>,
+    /// For each library that is being asked for, the turns that are held.
+    turns: Mutex<HashMap<Vec<BlobId>, Weak<()>>>,
+}
+
+/// A replica's turn to ask for a library. It ends when dropped.
+pub(crate) struct Turn {
+    _held: Arc<()>,
 }
 
 /// Libraries that do not outlive the process.
@@ -36,6 +46,7 @@ impl Default for Libraries {
             depot: Mutex::new(Depot::new(Box::new(MemoryDisk))),
             checkers: Arc::default(),
             lent: Mutex::default(),
+            turns: Mutex::default(),
         }
     }
 }
@@ -47,6 +58,7 @@ impl Libraries {
             depot: Mutex::new(Depot::new(disk)),
             checkers: self.checkers.clone(),
             lent: Mutex::default(),
+            turns: Mutex::default(),
         }
     }
 
@@ -87,6 +99,18 @@ impl Libraries {
     ) -> io::Result<()> {
         let mut depot = self.depot();
         keep_only(&depot.forget_unused(is_deleted))
+    }
+
+    /// A turn to ask peers for `blobs`, unless enough of this node's replicas have one.
+    pub(crate) fn turn_to_ask(&self, blobs: &[BlobId]) -> Option<Turn> {
+        let mut turns = self.turns.lock().expect("no holder panics");
+        turns.retain(|_, held| held.strong_count() > 0);
+        let held = turns.entry(blobs.to_vec()).or_default();
+        (held.strong_count() < ASKERS).then(|| {
+            let turn = held.upgrade().unwrap_or_default();
+            *held = Arc::downgrade(&turn);
+            Turn { _held: turn }
+        })
     }
 
     pub(crate) fn depot(&self) -> MutexGuard<'_, Depot> {

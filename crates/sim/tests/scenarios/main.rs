@@ -6,6 +6,7 @@ mod closing;
 mod damage;
 mod group;
 mod lack;
+mod libraries;
 mod machines;
 mod narrow;
 mod recovery;

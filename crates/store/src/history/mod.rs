@@ -333,6 +333,11 @@ impl History {
         }
     }
 
+    /// Those of the replica's node.
+    pub fn libraries(&self) -> &crate::Libraries {
+        &self.config.libraries
+    }
+
     /// The blobs that a root in a peer's `batch` needs for its library, and that are not at hand.
     pub fn lacking_library(&self, batch: &Batch) -> io::Result<Vec<BlobId>> {
         let mut lacking = Vec::new();

@@ -3,6 +3,7 @@
 use serde_bytes::ByteBuf;
 
 use super::{Replica, Stop, apply};
+use crate::libraries::Turn;
 use crate::message::Body;
 use crate::{Batch, BlobId, Record, Seat};
 
@@ -18,6 +19,9 @@ pub(super) struct Want {
     is_for_own_log: bool,
     due_ms: u64,
     questions: u32,
+    turn: Option<Turn>,
+    /// When it first found that the node's other replicas had all the turns.
+    queued_ms: Option<u64>,
 }
 
 impl Want {
@@ -50,6 +54,9 @@ impl Replica {
             return Ok(());
         }
         self.review_library()?;
+        if self.library.is_wanting() && self.leaves_asking_to_others() {
+            return Ok(());
+        }
         let mut peers = Vec::from_iter(self.roster.peers());
         peers.sort_by_key(|&seat| self.roster.heard(seat).is_none());
         let want = &mut self.library;
@@ -64,6 +71,21 @@ impl Replica {
         }
         self.library.questions += 1;
         Ok(())
+    }
+
+    /// Whether to wait for the copy that other replicas of this node have asked for. Their peers may
+    /// be away, so that wait has an end.
+    fn leaves_asking_to_others(&mut self) -> bool {
+        let (want, limits) = (&mut self.library, &self.limits);
+        if want.turn.is_none() {
+            want.turn = self.history.libraries().turn_to_ask(&want.blobs);
+        }
+        if want.turn.is_some() {
+            return false;
+        }
+        let waited_ms = self.now_ms - *want.queued_ms.get_or_insert(self.now_ms);
+        want.due_ms = self.now_ms + (waited_ms / 4).clamp(limits.retry_ms, 8 * limits.retry_ms);
+        waited_ms < MAX_PATIENCE * limits.max_retry_ms
     }
 
     pub(super) fn send_library(&mut self, to: Seat, ids: &[BlobId]) -> Result<(), Stop> {
