@@ -177,6 +177,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Ctrl-C killed `fetch` outright](bug-fetch-killed-by-signal.md)
 - [`fetch` beat a result that `optimize` had called fresh](bug-final-result-beaten.md)
 - [Every idle worker did the first pass of one small circuit](bug-first-pass-of-small-circuit-repeated.md)
+- [Half of a huge batch was never searched](bug-first-turns-too-long.md)
 - [One flipped bit lost a large note](bug-flipped-bit-in-large-note.md)
 - [The wait for the output folder's lock had no end](bug-folder-lock-hang.md)
 - [A node stayed with a catalogue replica that was cut off or stalled](bug-followed-lagging-catalogue.md)
@@ -201,6 +202,8 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A late round took the workers off the current one](bug-late-round-wins.md)
 - [A later definition changed an earlier call](bug-later-definition.md)
 - [`verify` accepted malformed lemmas, and `explain --lemma` any input](bug-lemmas-unchecked.md)
+- [The library of a kept job was removed while its folder was away](bug-library-pruned-on-a-guess.md)
+- [A replaced node was sent the rule library for every circuit](bug-library-sent-for-every-group.md)
 - [A batch kept another run out of its folder](bug-lock-starved-second-run.md)
 - [A small bridge held `verify` for minutes](bug-long-bridge.md)
 - [Sums of symbols took memory as the square of the circuit](bug-long-sums.md)
@@ -214,6 +217,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A subroutine was taken for a gate, and a variable for a constant](bug-names-misread.md)
 - [A new job got no worker during the first passes of an older one](bug-new-job-waits.md)
 - [The nightly unit never deleted the job of a killed client](bug-nightly-leaks-a-job.md)
+- [No node moved a lost circuit while the catalogue's reads were stale](bug-no-move-with-four.md)
 - [No round began after a restart that one catalogue node missed](bug-no-rounds-with-four.md)
 - [A library that cannot turn a gate round gave no result](bug-no-rule-to-turn-a-gate.md)
 - [A new disk held every circuit in memory, and libraries stayed for good](bug-node-growth.md)

@@ -90,15 +90,17 @@ impl Libraries {
         (self.depot.try_lock()).map_or(Ok(()), |mut depot| depot.restore())
     }
 
-    /// Forgets the libraries of deleted groups, and lets `keep_only` remove all files but those named,
-    /// while no replica can take one up. Every group that lives must have read its root since the start.
+    /// Forgets the libraries of deleted groups, and lets `remove` have the names of their files while
+    /// no replica can take one up. Every group that lives must have read its root since the start. A
+    /// file that no group has asked for stays, since the folder of its group may only be away.
     pub fn prune(
         &self,
         is_deleted: impl Fn(GroupId) -> bool,
-        keep_only: impl FnOnce(&HashSet<String>) -> io::Result<()>,
+        remove: impl FnOnce(&HashSet<String>) -> io::Result<()>,
     ) -> io::Result<()> {
         let mut depot = self.depot();
-        keep_only(&depot.forget_unused(is_deleted))
+        let used = depot.forget_unused(|_| false);
+        remove(&(&used - &depot.forget_unused(is_deleted)))
     }
 
     /// A turn to ask peers for `blobs`, unless enough of this node's replicas have one.

@@ -36,7 +36,7 @@ impl Site {
     /// and begins to save a spare. It does nothing if a round has left that group already.
     pub async fn rescue(&self, lost: &GroupSpec, now_ms: u64) -> anyhow::Result<()> {
         let outcome = self.outcome(lost).await.context("no replica answers")?;
-        self.client.read_catalogue().await?;
+        self.client.read_catalogue_even_if_stale().await?;
         let Some((base, regions)) = self.base_of(lost.id) else {
             return Ok(());
         };

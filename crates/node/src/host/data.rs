@@ -285,19 +285,18 @@ impl DataFolder {
                 return Ok(());
             }
         }
-        let keep_only = |used: &HashSet<String>| {
+        let remove = |unused: &HashSet<String>| {
             for entry in fs::read_dir(self.path.join(LIBRARIES_FOLDER))? {
                 let entry = entry?;
                 let name = entry.file_name().to_string_lossy().into_owned();
-                let is_blob = name.len() == 32 && name.bytes().all(|byte| byte.is_ascii_hexdigit());
-                if is_blob && !used.contains(&name) {
+                if unused.contains(&name) {
                     fs::remove_file(entry.path())?;
                 }
             }
             Ok(())
         };
         self.libraries
-            .prune(|group| deleted.contains(&group), keep_only)
+            .prune(|group| deleted.contains(&group), remove)
     }
 
     fn path_of(&self, group: GroupId) -> PathBuf {

@@ -39,26 +39,22 @@ async fn a_library_goes_with_the_last_job_that_has_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn no_library_is_removed_while_a_folder_has_not_been_read() {
+async fn no_library_is_removed_while_a_folder_is_unread_or_away() {
     let dir = tempfile::tempdir().unwrap();
     let host = start(dir.path());
-    fill(&host, 0).await;
-    let (data, groups) = (
-        host.0.data.as_ref().unwrap(),
-        dir.path().join("data/groups"),
-    );
-    let library = dir.path().join("data/libraries").join("a".repeat(32));
-    fs::create_dir(groups.join("unread")).unwrap();
+    let deleted = HashSet::from([fill(&host, 0).await.id]);
+    let data = host.0.data.as_ref().unwrap();
+    let [unread, libraries] = ["groups/unread", "libraries"].map(|name| data.path().join(name));
+    let files = || fs::read_dir(&libraries).unwrap().count();
+    let of_a_group_that_is_away = libraries.join("a".repeat(32));
+    fs::write(&of_a_group_that_is_away, "").unwrap();
     let open = Vec::from_iter(host.0.groups.lock().open.keys().copied());
-    // The scrub may have looked at the folders just before.
-    until(|| {
-        fs::write(&library, "").unwrap();
-        data.prune_libraries(&HashSet::new(), &open).unwrap();
-        library.exists()
-    })
-    .await;
-    fs::remove_dir(groups.join("unread")).unwrap();
-    until(|| !library.exists()).await;
+    fs::create_dir(&unread).unwrap();
+    data.prune_libraries(&deleted, &open).unwrap();
+    assert_eq!(files(), 2);
+    fs::remove_dir(unread).unwrap();
+    data.prune_libraries(&deleted, &open).unwrap();
+    assert!(of_a_group_that_is_away.exists() && files() == 1);
 }
 
 /// Counts the groups that a node hands to its service, which it does for each that it keeps awake.
