@@ -189,7 +189,10 @@ impl Deadline {
     /// That of a job of 10 s which began so long `ago`.
     pub fn of_ten_seconds(ago: Duration) -> Self {
         let standing = Standing::new(Instant::now() - ago);
-        Self::new(Arc::new(standing), Some(Duration::from_secs(10)))
+        let deadline = Self::new(Arc::new(standing), Some(Duration::from_secs(10)));
+        // Its loading ended then too.
+        deadline.pulse.lock().progressed = Duration::ZERO;
+        deadline
     }
 }
 
