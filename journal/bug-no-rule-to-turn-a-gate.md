@@ -7,7 +7,7 @@
 **Cause.** The search ignored directions and left the turning to the spelling, which needs a rule for it.
 
 **Fix.** Under a coupling, the search makes a gate that the library cannot turn only where its tile has a gate in that direction. If one gets through
-all the same, the input is handed out. An error remains only where the library's own definitions reverse the input's gates.
+all the same, the input is handed out. For a library whose definitions reverse a gate, see [the next fix](bug-map-without-directions.md).
 
 **Cost.** None with the built-in libraries. With such a library, pairs that only a map has go unused. Of ten runs of 20,000 tries with two such libraries,
 eight end as e74ece1's do; `barenco_tof_4` ends at 34 `cx` for 30, and `mod5_4` at 27 for 23. `--coupling all` avoids that.

@@ -24,7 +24,8 @@ class Options(TypedDict, total=False):
     """A rule library: a file, or the name of a built-in one."""
     coupling: Coupling
     """The allowed qubit pairs: the pairs, a file, `"input"` for those that each input uses, or
-    `"all"`. With none or `"auto"`, an input that may be routed stays on its own pairs."""
+    `"all"`. With none or `"auto"`, an input that may be routed stays on its own pairs. A pair
+    that is listed in one order only is one-way, unless the input goes against that order."""
     cluster: StrPath | None
     """The `cluster.toml` of the cluster to run on."""
     rewrites: StrPath | None

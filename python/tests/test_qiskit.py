@@ -134,3 +134,12 @@ def test_a_manager_keeps_an_earlier_routing_on_one_way_triangles() -> None:
     assert Operator(result) == Operator(routed)
     for gate in result.get_instructions("ecr"):
         assert tuple(result.find_bit(qubit).index for qubit in gate.qubits) in edges
+
+
+def test_a_pair_that_only_the_coupling_map_has_keeps_its_direction() -> None:
+    bridge = QuantumCircuit(3)
+    bridge.cx([0, 1, 0, 1], [1, 2, 1, 2])
+    result = RegraftPass(tries=100_000, coupling=CouplingMap([(0, 1), (1, 2), (2, 0)]))(bridge)
+    assert Operator(result) == Operator(bridge)
+    (gate,) = result.get_instructions("cx")
+    assert [result.find_bit(qubit).index for qubit in gate.qubits] == [2, 0]

@@ -93,6 +93,12 @@ pub enum ProofError {
     /// The output has a gate on two qubits that the coupling does not join.
     #[error("the output has a gate on qubits {0} and {1}, which are not coupled")]
     Coupling(u32, u32),
+    /// The output has a gate against a direction of the map, and the input has none.
+    #[error(
+        "the output has a gate from qubit {0} to {1}, and the map lists only `{1} {0}`; \
+         if the device runs both directions, list both"
+    )]
+    Direction(u32, u32),
     /// A kept statement is not known to keep to the map.
     #[error("{0}")]
     OffMap(#[from] OffMap),

@@ -3,7 +3,7 @@
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::codec::{DecodeError, Reader, put_varint};
-use crate::{Circuit, Frame, Gate, Program};
+use crate::{Circuit, Directions, Frame, Gate, Program};
 
 /// The most neighbours of a qubit on a line, ring, grid or heavy-hexagon device.
 const MAX_GRID_NEIGHBOURS: usize = 4;
@@ -12,10 +12,13 @@ const MAX_CHIP_NEIGHBOURS: usize = 8;
 /// Any part of such a chip has a qubit, at a corner, with at most so many neighbours in that part.
 const MAX_CORNER_NEIGHBOURS: usize = 4;
 
-/// The pairs of qubits that a two-qubit gate may act on, in either direction.
+/// The pairs of qubits that a two-qubit gate may act on. The search uses each in either direction, and
+/// a result is turned round afterwards.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Coupling {
     pairs: FxHashSet<(u32, u32)>,
+    /// Of each pair that a map lists in one order only, the other order.
+    unlisted: Directions,
 }
 
 /// Why some text is not a coupling map.
@@ -57,6 +60,29 @@ impl Coupling {
             .filter(|gate| gate.op.kind.is_gate() && gate.arity() == 2)
             .map(|gate| (gate.wires[0], gate.wires[1]))
             .collect()
+    }
+
+    /// The directions that the device lacks, going by its map.
+    pub fn directions(&self) -> &Directions {
+        &self.unlisted
+    }
+
+    /// The same pairs, each in either direction.
+    pub fn undirected(&self) -> Coupling {
+        self.pairs.iter().copied().collect()
+    }
+
+    /// Whether `other` has the same pairs, in whatever directions.
+    pub fn has_pairs_of(&self, other: &Coupling) -> bool {
+        self.pairs == other.pairs
+    }
+
+    /// The map that lists each control with its target.
+    fn listing(listed: FxHashSet<[u32; 2]>) -> Coupling {
+        Coupling {
+            unlisted: Directions::of_pairs(&listed),
+            ..listed.iter().map(|&[a, b]| (a, b)).collect()
+        }
     }
 
     /// Checks the two-qubit gates in the conditions, loops, boxes, subroutines and other fences of a
@@ -122,14 +148,15 @@ impl Coupling {
     }
 
     /// Reads one pair of qubit numbers from each line, or a list of pairs in brackets, as JSON and
-    /// Python write it. `#` starts a comment.
+    /// Python write it. `#` starts a comment. A pair's order is its direction.
     pub fn parse(text: &str) -> Result<Coupling, CouplingError> {
         let mut lines = crate::list_items(text).peekable();
         let pair = |(text, line): (&str, usize)| parse_pair(text).ok_or(CouplingError { line });
-        match lines.peek() {
+        let listed = match lines.peek() {
             Some((first, _)) if first.trim_start().starts_with(OPENING) => parse_list(lines),
             _ => lines.map(pair).collect(),
-        }
+        };
+        listed.map(Coupling::listing)
     }
 
     /// Every pair, lower qubit first, in order.
@@ -139,24 +166,35 @@ impl Coupling {
         pairs
     }
 
-    /// Appends the map's one encoding.
+    /// Appends the map's one encoding. A one-way pair is followed by its control, twice.
     pub fn encode(&self, out: &mut Vec<u8>) {
-        put_varint(out, self.pairs.len() as u64);
+        let mut entries = Vec::new();
         for (a, b) in self.pairs() {
-            put_varint(out, a.into());
-            put_varint(out, b.into());
+            entries.push([a, b]);
+            entries.extend(self.unlisted.lacks([b, a]).then_some([a, a]));
+            entries.extend(self.unlisted.lacks([a, b]).then_some([b, b]));
         }
+        put_varint(out, entries.len() as u64);
+        (entries.into_iter().flatten()).for_each(|qubit| put_varint(out, qubit.into()));
     }
 
     /// Reads what [`Coupling::encode`] wrote.
     pub fn decode(reader: &mut Reader) -> Result<Coupling, DecodeError> {
-        let pairs = (0..reader.count(Circuit::MAX_GATES)?)
-            .map(|_| Ok((reader.u32()?, reader.u32()?)))
-            .collect::<Result<Vec<_>, _>>()?;
-        if !pairs.is_sorted_by(|a, b| a < b) || pairs.iter().any(|(a, b)| a >= b) {
-            return Err(DecodeError::Invalid("qubit pairs out of order"));
+        let (mut listed, mut last, mut is_two_way) = (FxHashSet::default(), [0, 0], false);
+        for _ in 0..reader.count(Circuit::MAX_GATES)? {
+            let [a, b] = [reader.u32()?, reader.u32()?];
+            if a < b && last < [a, b] {
+                listed.extend([[a, b], [b, a]]);
+                (last, is_two_way) = ([a, b], true);
+            } else if a == b && is_two_way && last.contains(&a) {
+                let target = if a == last[0] { last[1] } else { last[0] };
+                listed.remove(&[target, a]);
+                is_two_way = false;
+            } else {
+                return Err(DecodeError::Invalid("qubit pairs out of order"));
+            }
         }
-        Ok(pairs.into_iter().collect())
+        Ok(Coupling::listing(listed))
     }
 }
 
@@ -182,7 +220,7 @@ const CLOSING: [char; 2] = [']', ')'];
 /// Each innermost pair of brackets holds a pair, and only commas stand elsewhere.
 fn parse_list<'a>(
     lines: impl Iterator<Item = (&'a str, usize)>,
-) -> Result<Coupling, CouplingError> {
+) -> Result<FxHashSet<[u32; 2]>, CouplingError> {
     let (mut pairs, mut inner, mut depth) = (Vec::new(), None::<String>, 0);
     let mut error = CouplingError { line: 1 };
     for (text, line) in lines {
@@ -207,11 +245,11 @@ fn parse_list<'a>(
         .ok_or(error)
 }
 
-fn parse_pair(text: &str) -> Option<(u32, u32)> {
+fn parse_pair(text: &str) -> Option<[u32; 2]> {
     let words = text.split(|symbol: char| symbol.is_whitespace() || ",;".contains(symbol));
     let mut numbers = (words.filter(|word| !word.is_empty())).map(|word| word.parse().ok());
     let (a, b) = (numbers.next()??, numbers.next()??);
-    (a != b && numbers.next().is_none()).then_some((a, b))
+    (a != b && numbers.next().is_none()).then_some([a, b])
 }
 
 impl FromIterator<(u32, u32)> for Coupling {
@@ -219,6 +257,7 @@ impl FromIterator<(u32, u32)> for Coupling {
         let distinct = pairs.into_iter().filter(|(a, b)| a != b);
         Coupling {
             pairs: distinct.map(|(a, b)| (a.min(b), a.max(b))).collect(),
+            unlisted: Directions::default(),
         }
     }
 }

@@ -4,9 +4,9 @@ use rustc_hash::FxHashSet;
 
 use crate::{Circuit, Gate, GateSet};
 
-/// The directions that a device may lack: of each pair that a routed circuit uses one way only, the
-/// other way.
-#[derive(Debug, Clone, Default)]
+/// The directions that a device may lack: of each pair that a routed circuit uses or a map lists
+/// one way only, the other way.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Directions {
     lacking: FxHashSet<[u32; 2]>,
 }
@@ -15,11 +15,31 @@ impl Directions {
     /// What the gates of `circuit` show.
     pub fn of_circuit(circuit: &Circuit) -> Directions {
         let gates = (circuit.gates.iter()).filter(|it| it.op.kind.is_gate() && it.arity() == 2);
-        let used: FxHashSet<[u32; 2]> = gates.map(|gate| gate.wires).collect();
+        Directions::of_pairs(&gates.map(|gate| gate.wires).collect())
+    }
+
+    /// What some controls with their targets show.
+    pub(crate) fn of_pairs(used: &FxHashSet<[u32; 2]>) -> Directions {
         let reversed = used.iter().map(|&[a, b]| [b, a]);
         Directions {
             lacking: reversed.filter(|pair| !used.contains(pair)).collect(),
         }
+    }
+
+    /// Adds what `other` lacks, on the pairs that have no direction yet.
+    pub fn and(mut self, other: &Directions) -> Directions {
+        for &[a, b] in &other.lacking {
+            if !self.lacks([b, a]) {
+                self.lacking.insert([a, b]);
+            }
+        }
+        self
+    }
+
+    /// Whether the device may lack the direction from the first qubit to the second.
+    #[inline]
+    pub fn lacks(&self, pair: [u32; 2]) -> bool {
+        self.lacking.contains(&pair)
     }
 
     /// Whether no direction is in doubt.
@@ -30,7 +50,7 @@ impl Directions {
     /// Whether `gate` goes in a direction that the device may lack.
     #[inline]
     pub fn is_against(&self, gate: &Gate) -> bool {
-        gate.arity() == 2 && gate.op.kind.is_gate() && self.lacking.contains(&gate.wires)
+        gate.arity() == 2 && gate.op.kind.is_gate() && self.lacks(gate.wires)
     }
 
     /// Whether a device may run the gate `name` one way round only.

@@ -81,7 +81,7 @@ fn every_value_has_one_encoding() {
         fuzz(&program.frame, Frame::encode, Frame::decode);
     }
     fuzz(
-        &Coupling::parse("0 1\n300 2\n1 2").unwrap(),
+        &Coupling::parse("0 1\n300 2\n1 2\n2 1").unwrap(),
         Coupling::encode,
         Coupling::decode,
     );
@@ -95,10 +95,12 @@ fn every_value_has_one_encoding() {
 }
 
 #[test]
-fn coupling_maps_are_undirected_and_name_bad_lines() {
+fn coupling_maps_have_directions_and_name_bad_lines() {
     let coupling = Coupling::parse("\u{feff}# a line\r\n2 1\r\n\r\n0\t1 # first\r\n").unwrap();
     assert_eq!(coupling.pairs(), [(0, 1), (1, 2)]);
     assert!(coupling.allows(1, 0) && !coupling.allows(0, 2));
+    let lacks = |pair| coupling.directions().lacks(pair);
+    assert!(lacks([1, 0]) && lacks([1, 2]) && !lacks([0, 1]) && !lacks([2, 1]));
     assert_eq!(Coupling::parse("# a line\r2 1\r0 1").unwrap(), coupling);
     for bad in ["0 1\n1 1", "0 1\n2", "0 1\n1 2 3", "0 1\n-1 2"] {
         assert_eq!(Coupling::parse(bad).unwrap_err().line, 2);
@@ -106,5 +108,5 @@ fn coupling_maps_are_undirected_and_name_bad_lines() {
     let circuit = common::read("qreg q[3]; cx q[2],q[1]; barrier q; cz q[0],q[1];")
         .unwrap()
         .circuit;
-    assert_eq!(Coupling::of_circuit(&circuit), coupling);
+    assert_eq!(Coupling::of_circuit(&circuit), coupling.undirected());
 }

@@ -82,7 +82,7 @@ pub enum CouplingChoice {
     All,
     /// The pairs that each input acts on.
     Input,
-    /// The same pairs for every input.
+    /// The same pairs for every input. One that goes against their directions shows that they have none.
     Fixed(Arc<Coupling>),
 }
 
@@ -93,7 +93,13 @@ impl CouplingChoice {
             Self::Auto => Coupling::if_routed(input).map(Arc::new),
             Self::All => None,
             Self::Input => Some(Arc::new(Coupling::of_circuit(&input.circuit))),
-            Self::Fixed(coupling) => Some(coupling.clone()),
+            Self::Fixed(map) => {
+                let mut gates = input.circuit.gates.iter();
+                Some(match gates.any(|gate| map.directions().is_against(gate)) {
+                    true => Arc::new(map.undirected()),
+                    false => map.clone(),
+                })
+            }
         }
     }
 }

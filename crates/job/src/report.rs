@@ -240,7 +240,7 @@ impl Pairs {
     pub(crate) fn of(allowed: Option<&Arc<Coupling>>, own: &Coupling) -> Self {
         match allowed {
             None => Self::All,
-            Some(allowed) if **allowed == *own => Self::Input,
+            Some(allowed) if allowed.has_pairs_of(own) => Self::Input,
             Some(_) => Self::Map,
         }
     }

@@ -86,6 +86,8 @@ struct Speller<'a, F> {
     wires: &'a DenseWires,
     /// By kind, the rule that turns a gate round.
     reversals: Vec<Option<Known>>,
+    /// By kind, whether a gate's definition has a one-way gate that goes the other way.
+    is_defined_reversed: Vec<bool>,
     /// By the kind of their last gate.
     rules: Vec<Vec<Known>>,
     /// By kind, for the gates that are only defined.
@@ -113,6 +115,7 @@ impl Library {
             directions,
             wires: &wires,
             reversals: kinds().map(|_| None).collect(),
+            is_defined_reversed: kinds().map(|_| false).collect(),
             rules: kinds().map(|_| Vec::new()).collect(),
             unfoldings: kinds().map(|_| None).collect(),
             scratch: Vec::new(),
@@ -127,7 +130,12 @@ impl Library {
         for rule in self.header.unfoldings() {
             // A proof's library has only the lemmas that it uses, and its spelling needs no steps.
             let index = self.place_of(&rule).unwrap_or(RuleIx(u32::MAX));
-            speller.unfoldings[usize::from(rule.left[0].kind.0)] = Some(Known::new(index, &rule));
+            let (defined, kind) = (&rule.left[0], usize::from(rule.left[0].kind.0));
+            speller.unfoldings[kind] = Some(Known::new(index, &rule));
+            speller.is_defined_reversed[kind] = rule.right.iter().any(|gate| {
+                gate.wires == [defined.wires[1], defined.wires[0]]
+                    && Directions::matter_for(self.gate_set().name(gate.kind))
+            });
         }
         for index in self.reversals().filter(|_| !directions.is_empty()) {
             let rule = &self.rules()[index.0 as usize];
@@ -222,9 +230,18 @@ impl<F: FnMut(Step, u32)> Speller<'_, F> {
         }
     }
 
+    /// Whether a two-qubit gate, once it is spelt, has a direction that the device may lack.
+    fn would_go_against(&self, gate: &Gate) -> bool {
+        let [a, b] = gate.wires.map(|wire| self.wires.original(wire));
+        match self.is_defined_reversed[usize::from(gate.op.kind.0)] {
+            true => self.directions.lacks([b, a]),
+            false => self.directions.lacks([a, b]),
+        }
+    }
+
     fn take(&mut self, taken: Numbered) {
         if let Some(Some(reversal)) = self.reversals.get(usize::from(taken.0.op.kind.0))
-            && (self.directions).is_against(&taken.0.map_wires(|wire| self.wires.original(wire)))
+            && self.would_go_against(&taken.0)
             && self.trail.apply(reversal, &[], &taken)
         {
             return;

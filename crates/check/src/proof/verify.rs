@@ -222,8 +222,11 @@ pub fn verify_circuits(
     {
         return Err(ProofError::Coupling(a, b));
     }
-    let mut seen: HashSet<_> = pairs(input).collect();
     let gate_set = checker.library().gate_set();
+    if let Some([a, b]) = coupling.and_then(|it| it.directions().first_against(output, gate_set)) {
+        return Err(ProofError::Direction(a, b));
+    }
+    let mut seen: HashSet<_> = pairs(input).collect();
     Ok(Verified {
         before: spelling::spelt_cost(checker.library(), input),
         after: gate_set.cost_of(output),

@@ -73,7 +73,7 @@ pub(super) fn examine(
     let verdict = judge(&library_of(original), &file, read_input, read_output);
     Ok(match verdict {
         Ok(Ok(_)) if is_against_the_input => {
-            Earlier::Unproved("has a gate in a direction that the input never uses".into())
+            Earlier::Unproved("has a gate in a direction that the device may lack".into())
         }
         Ok(Ok(accepted)) => {
             let (verified, part) = (accepted.verified, accepted.proof);
@@ -96,9 +96,11 @@ pub(super) fn examine(
             }
         }
         Ok(Err(refused)) => match refused.error {
-            error @ ProofError::Coupling(..) => Earlier::OffTheMap(format!(
-                "is cheaper, but does not keep to the pairs that --coupling allows ({error})"
-            )),
+            error @ (ProofError::Coupling(..) | ProofError::Direction(..)) => {
+                Earlier::OffTheMap(format!(
+                    "is cheaper, but does not keep to the pairs that --coupling allows ({error})"
+                ))
+            }
             _ if refused.is_for_another_input && seal::holds(proof, circuit) => {
                 Earlier::Replaceable
             }

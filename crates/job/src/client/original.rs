@@ -59,8 +59,8 @@ impl Original {
 
     /// The directions that its result must not have. There are none unless it keeps to some pairs.
     pub fn directions(&self) -> &Directions {
-        self.directions.get_or_init(|| match self.coupling {
-            Some(_) => Directions::of_circuit(&self.circuit()),
+        self.directions.get_or_init(|| match &self.coupling {
+            Some(map) => Directions::of_circuit(&self.circuit()).and(map.directions()),
             None => Directions::default(),
         })
     }

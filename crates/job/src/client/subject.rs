@@ -229,7 +229,7 @@ impl Subject {
         }
         if let Some([a, b]) = self.original().directions().first_against(&circuit, gates) {
             anyhow::bail!(
-                "the result has a gate from qubit {a} to {b}, a direction that the input never uses, \
+                "the result has a gate from qubit {a} to {b}, a direction that the device may lack, \
                  and the library has no rule that turns it round; add one, or give --coupling all"
             );
         }

@@ -104,16 +104,3 @@ fn a_trivial_circuit_does_not_wait_for_its_deadline() {
     );
     assert_eq!(report["totals"]["two_qubit_after"], 0);
 }
-
-#[test]
-#[should_panic(expected = "a gate goes against the order of its pair in the map")]
-fn known_issue_a_pair_that_only_the_map_has_comes_in_either_direction() {
-    let (desk, body) = (Desk::new(), "cx q[0],q[1]; cx q[1],q[2];".repeat(2));
-    desk.write("a.qasm", &format!("OPENQASM 2.0; qreg q[3]; {body}"));
-    desk.write("map", "0 1\n1 2\n2 0\n");
-    desk.succeed("optimize a.qasm --out out --tries 100k --coupling map");
-    assert!(
-        !desk.read("out/a.qasm").contains("cx q[0],q[2];"),
-        "a gate goes against the order of its pair in the map"
-    );
-}

@@ -2,6 +2,7 @@
 
 mod batches;
 mod circuits;
+mod directions;
 mod folder;
 mod harness;
 mod large_angles;

@@ -1,0 +1,75 @@
+//! A result runs on the device whose map and one-way gates its input keeps to.
+
+use crate::harness::{Desk, stderr};
+
+/// It is one gate on qubits 0 and 2, which it does not use together.
+const BRIDGE: &str = "OPENQASM 2.0; qreg q[3]; cx q[0],q[1]; cx q[1],q[2]; \
+                      cx q[0],q[1]; cx q[1],q[2];";
+
+fn two_qubit_gates(desk: &Desk, out: &str) -> Vec<String> {
+    let text = desk.read(&format!("{out}/a.qasm"));
+    let gates = text.lines().filter(|line| line.contains("],q["));
+    gates.map(str::to_owned).collect()
+}
+
+#[test]
+fn a_pair_that_only_the_map_has_keeps_the_maps_direction() {
+    let desk = Desk::new();
+    desk.write("a.qasm", BRIDGE);
+    desk.write("map", "0 1\n1 2\n2 0\n");
+    for (rules, gate) in [("h-x-rz-cx", "cx"), ("rz-sx-x-ecr", "ecr")] {
+        let options = format!("--coupling map --rules {rules}");
+        desk.succeed(&format!(
+            "optimize a.qasm --out {gate} --tries 100k {options}"
+        ));
+        assert_eq!(two_qubit_gates(&desk, gate), [format!("{gate} q[2],q[0];")]);
+        desk.succeed(&format!(
+            "verify a.qasm {gate}/a.qasm {gate}/a.proof {options}"
+        ));
+    }
+}
+
+#[test]
+fn a_result_against_the_map_is_invalid_and_is_not_kept() {
+    let desk = Desk::new();
+    desk.write("a.qasm", BRIDGE);
+    desk.write("one-way", "0 1\n1 2\n2 0\n");
+    desk.write("two-way", "0 1\n1 2\n2 0\n0 2\n");
+    desk.succeed("optimize a.qasm --out out --tries 100k --coupling two-way");
+    assert_eq!(two_qubit_gates(&desk, "out"), ["cx q[0],q[2];"]);
+    let verify = "verify a.qasm out/a.qasm out/a.proof --coupling";
+    desk.succeed(&format!("{verify} two-way"));
+    let refused = desk.run(&format!("{verify} one-way"));
+    assert_eq!(refused.status.code(), Some(1));
+    assert!(stderr(&refused).contains("the map lists only `2 0`"));
+    desk.succeed("optimize a.qasm --out out --tries 100k --coupling one-way");
+    assert_eq!(two_qubit_gates(&desk, "out"), ["cx q[2],q[0];"]);
+}
+
+#[test]
+fn an_input_against_the_listed_order_shows_that_the_map_has_no_directions() {
+    let desk = Desk::new();
+    desk.write("a.qasm", BRIDGE);
+    desk.write("map", "1 0\n1 2\n2 0\n");
+    desk.succeed("optimize a.qasm --out out --tries 100k --coupling map");
+    assert_eq!(two_qubit_gates(&desk, "out"), ["cx q[0],q[2];"]);
+    desk.succeed("verify a.qasm out/a.qasm out/a.proof --coupling map");
+}
+
+#[test]
+fn a_library_whose_definition_reverses_a_gate_keeps_the_inputs_directions() {
+    let desk = Desk::new();
+    let turn = "rz(pi/2) 0; sx 0; rz(pi/2) 0; rz(pi/2) 1; sx 1; rz(pi/2) 1";
+    let rules = format!(
+        "regraft-rules 1\ngate rz cost 0\ngate sx cost 0\ngate x cost 0\ngate ecr cost 1\n\
+         define h = rz(pi/2) 0; sx 0; rz(pi/2) 0\n\
+         define cx = {turn}; rz(-pi/2) 1; rz(pi) 0; sx 0; rz(pi) 0; ecr 1 0; x 1; {turn}\n"
+    );
+    desk.write("bare.rules", &rules);
+    desk.succeed("rules complete bare.rules --out own.rules");
+    let body = "ecr q[0],q[1]; ecr q[1],q[2]; ecr q[1],q[2];";
+    desk.write("a.qasm", &format!("OPENQASM 2.0; qreg q[3]; {body}"));
+    desk.succeed("optimize a.qasm --out out --tries 20k --rules own.rules");
+    assert_eq!(two_qubit_gates(&desk, "out"), ["ecr q[0],q[1];"]);
+    desk.succeed("verify a.qasm out/a.qasm out/a.proof --rules own.rules");
+}
