@@ -309,7 +309,11 @@ impl Findings {
         let mut flag = || one_of(reader, [false, true]);
         let (has_own_phases, has_wide_gate, has_unknown) = (flag()?, flag()?, flag()?);
         let standard_texts = flag()?.then(|| Texts::decode(reader)).transpose()?;
-        let known = Coupling::decode(reader)?.pairs().into_iter().collect();
+        let pairs = Coupling::decode(reader)?;
+        if !pairs.directions().is_empty() {
+            return Err(DecodeError::Invalid("a direction in a frame"));
+        }
+        let known = pairs.pairs().into_iter().collect();
         Ok(Findings {
             minor_version,
             standard_texts,
