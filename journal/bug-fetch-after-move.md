@@ -11,6 +11,6 @@ on the circuit and not on the group, so the same records fit. `fetch` reads from
 **Cost.** The client of a job on a cluster keeps the steps of the rewrites that it has checked: in memory up to the ledgers' 256 MiB, and past that in a
 temporary file of about the proofs' size. A move uploads the old group once more.
 
-**Left.** A node that moves a circuit saves no spare, since it needs a replica of the old group itself. The spare is saved beside the move, and not before it.
+**Since then,** [a node saves a spare too](bug-node-saved-no-spare.md), and [the move waits for it](bug-mover-died-before-its-spare.md).
 
 **Test.** `what_a_circuit_gains_after_a_move_is_fetched_without_any_of_its_old_replicas` (regraft).

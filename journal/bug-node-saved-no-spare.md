@@ -6,6 +6,6 @@
 
 **Fix.** The node copies the root, and the pages that lead to its pick, from the replicas that answer (`regions/spare.rs`). The spare's replicas check them.
 
-**Cost.** One more group for each move. The copy runs in the background and is not taken up again, so a node that dies during it leaves no spare.
+**Cost.** One more group for each move. It is now [saved before the move](bug-mover-died-before-its-spare.md).
 
-**Test.** `a_move_by_a_node_saves_the_way_to_its_pick_in_a_spare` (job), which fails without the fix.
+**Test.** `a_move_by_a_node_first_saves_the_way_to_its_pick_in_a_spare` (job), which fails without the fix.

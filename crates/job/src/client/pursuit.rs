@@ -15,10 +15,10 @@ use regraft_node::{Client, Error, GroupSpec};
 use regraft_store::{GroupId, Root};
 use tokio::sync::watch;
 use tokio::task::{JoinSet, block_in_place, spawn_blocking};
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, timeout, timeout_at};
 
 use self::conclusion::close_left_groups;
-use self::spare::save_spare;
+use self::spare::Spares;
 use super::closing::Dismissal;
 use super::counters::counters;
 use super::line::{Line, Region};
@@ -38,7 +38,7 @@ const CLOSING: Duration = Duration::from_secs(15);
 const SETTLING_SHARE: f64 = 0.5;
 /// The pause after a round could not be followed.
 const RETRY: Duration = Duration::from_secs(2);
-/// How long moving to new groups may take.
+/// How long moving to new groups may take, and how long its spares are waited for at a time.
 const MOVING: Duration = Duration::from_secs(15);
 
 /// The roots that need not be fetched, because this client saved them.
@@ -196,7 +196,7 @@ impl Pursuit<'_> {
         let (standing, timetable) = (self.following.standing.clone(), self.timetable);
         let ticket = self.following.ticket.clone();
         let home = self.following.subject.whole().spec().clone();
-        let (mut helpers, mut spares) = (JoinSet::new(), HashMap::new());
+        let (mut helpers, mut spares) = (JoinSet::new(), Spares::default());
         let mut ending = Ending::default();
         if self.site.local.is_some() {
             ending.freshness = Freshness::UNSHARED;
@@ -231,17 +231,8 @@ impl Pursuit<'_> {
                 Turn::Lost => {
                     let lost = |track: &Track| track.is_lost.then(|| track.region.spec().id);
                     let lost: Vec<_> = tracks.iter().filter_map(lost).collect();
-                    for region in line
-                        .regions
-                        .iter()
-                        .filter(|it| lost.contains(&it.spec().id))
-                    {
-                        let saving = || self.save_spare(region, &home);
-                        (spares.entry((region.spec().id, region.best().map(|it| it.id))))
-                            .or_insert_with(saving);
-                    }
                     tokio::select! {
-                        _tried_again = timeout(MOVING, self.move_on(&line, &lost)) => {}
+                        () = self.leave((&line, &home), &lost, &mut spares) => {}
                         () = timetable.cutoff_of(&ticket) => {}
                         () = standing.interruption() => {}
                     }
@@ -259,13 +250,27 @@ impl Pursuit<'_> {
         }
     }
 
-    /// Goes on until the result is dropped.
-    fn save_spare(&self, region: &Arc<Region>, home: &GroupSpec) -> JoinSet<()> {
-        let (subject, mut task) = (&self.following.subject, JoinSet::new());
-        let frame = (region.spec().id == home.id).then(|| subject.encoded_frame());
-        let root = (subject.name.as_str(), frame.unwrap_or_default());
-        task.spawn(save_spare(self.site.clone(), region.clone(), root));
-        task
+    /// Moves the `lost` regions of `line`, if their spares are saved in time. Otherwise that work goes
+    /// on while the other regions are followed.
+    async fn leave(
+        &mut self,
+        (line, home): (&Line, &GroupSpec),
+        lost: &[GroupId],
+        spares: &mut Spares,
+    ) {
+        let subject = &self.following.subject;
+        for region in (line.regions.iter()).filter(|it| lost.contains(&it.spec().id)) {
+            let frame = (region.spec().id == home.id).then(|| subject.encoded_frame());
+            spares.begin(
+                &self.site,
+                region,
+                (&subject.name, frame.unwrap_or_default()),
+            );
+        }
+        let until = self.search_end.min(Instant::now() + MOVING);
+        if let Ok(true) = timeout_at(until.into(), spares.are_saved(lost)).await {
+            let _tried_again = timeout(MOVING, self.move_on(line, lost)).await;
+        }
     }
 
     /// What has not been checked by then stays out of the result.

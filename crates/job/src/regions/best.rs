@@ -157,9 +157,14 @@ impl Lineage {
     /// The spares of those groups that do not show as much themselves.
     pub async fn sources(&self, client: &Client) -> Sources {
         let mut sources = Sources::default();
+        let path = (self.rounds.current_id()).and_then(|current| self.rounds.path(current));
+        let rounds = path.iter().flatten().map(|(_, round)| round);
+        // Of two movers one has lost, and its spare may lack the way to the other's pick.
+        let is_picked = |spare: &Spare| rounds.clone().any(|it| it.picks.contains(&spare.best));
         for group in self.rounds.groups(&self.home) {
             let spares = self.spares.iter().filter(|spare| spare.of == group.id);
-            if let Some(spare) = spares.max_by_key(|spare| spare.best.map(Reverse)) {
+            let fitness = |it: &&Spare| (it.best.is_some() && is_picked(it), it.best.map(Reverse));
+            if let Some(spare) = spares.max_by_key(fitness) {
                 let shown = client.read_best(group, None).await;
                 if !shown.is_ok_and(|shown| better(shown.rank, spare.best) == shown.rank) {
                     sources.0.insert(group.id, spare.spec.clone());

@@ -26,6 +26,14 @@ pub(crate) enum Base {
 }
 
 impl Base {
+    /// That of the circuit.
+    pub fn name(&self) -> &str {
+        match self {
+            Self::Home(home, ..) => &home.name,
+            Self::Round(round) => &round.home.name,
+        }
+    }
+
     /// When a round ends that is made at `now_ms`, and not because the last has ended.
     pub fn end_ms(&self, now_ms: u64) -> u64 {
         match self {

@@ -10,6 +10,7 @@ use tokio::task::block_in_place;
 
 use super::{Base, Plan, Recut, Rounds, Site};
 use crate::announcement::{Announcement, Entry, Part};
+use crate::clock::JobClock;
 
 /// The time between two roll calls of a group, and for each.
 pub(crate) const ROLL_CALL_GAP: Duration = Duration::from_secs(3);
@@ -32,14 +33,22 @@ pub(crate) async fn is_out_of_reach(client: &Client, group: &GroupSpec) -> bool 
 }
 
 impl Site {
-    /// Saves a round in which the gates of `lost` go on from the best that any of its replicas has,
-    /// and begins to save a spare. It does nothing if a round has left that group already.
-    pub async fn rescue(&self, lost: &GroupSpec, now_ms: u64) -> anyhow::Result<()> {
+    /// Saves a spare of `lost`, and then a round in which its gates go on from the best that any of its
+    /// replicas has. It does nothing if a round has left that group already.
+    pub async fn rescue(&self, lost: &GroupSpec, clock: &JobClock) -> anyhow::Result<()> {
         let outcome = self.outcome(lost).await.context("no replica answers")?;
         self.client.read_catalogue_even_if_stale().await?;
+        if let Some((base, _)) = self.base_of(lost.id)
+            && !self.has_spare(lost.id, outcome.pick)
+        {
+            let saved = self.copy_to_spare(base.name(), lost, outcome.pick).await;
+            saved.context("cannot save a spare")?;
+            self.client.read_catalogue_even_if_stale().await?;
+        }
         let Some((base, regions)) = self.base_of(lost.id) else {
             return Ok(());
         };
+        let now_ms = clock.now_ms();
         let of = |region: &Entry| (region.spec.id == lost.id).then(|| outcome.clone());
         let (outcomes, times) = (regions.iter().map(of), (now_ms, base.end_ms(now_ms)));
         let cut = || Recut::new(base, outcomes.collect(), self.library.gate_set(), times);
@@ -52,13 +61,6 @@ impl Site {
         }
         let name = &round.home.name;
         tracing::warn!("a group of {name} is out of reach; it goes on from a replica's best");
-        let (site, name, lost) = (self.clone(), name.clone(), lost.clone());
-        // It may take longer than the move, and the circuit does not wait for it.
-        tokio::spawn(async move {
-            if let Err(cause) = site.copy_to_spare(&name, &lost, outcome.pick).await {
-                tracing::warn!("cannot save a spare of {name}: {cause:#}");
-            }
-        });
         Ok(self.propose(round).await?)
     }
 

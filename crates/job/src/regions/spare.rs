@@ -1,5 +1,6 @@
 //! A *spare* group holds the way through a lost one. The proof of whatever a circuit gains after its
-//! move leads through the lost group, which may never come back.
+//! move leads through the lost group, which may never come back. So the spare is saved before the
+//! round that moves the circuit, and a mover that dies leaves no gain that depends on the lost group.
 
 use std::sync::Arc;
 
@@ -33,10 +34,10 @@ impl<'a> NewSpare<'a> {
         Ok(Self { site, spec, what })
     }
 
+    /// Fails if the spare is itself out of reach for long. The move then needs another.
     pub async fn save(&self, batches: Vec<Batch>) -> Result<(), Error> {
-        let client = &self.site.client;
         for batch in batches {
-            insist(&self.what, || client.save(&self.spec, batch.clone())).await?;
+            self.site.client.save(&self.spec, batch).await?;
         }
         Ok(())
     }
@@ -47,11 +48,21 @@ impl<'a> NewSpare<'a> {
         let note = Announcement::Spare(Spare { of, best, spec });
         insist(&self.what, || client.announce(job, note.to_bytes().into())).await?;
         // Its extractor has nothing to add.
-        client.begin_closing(&self.spec).await
+        let _serves_all_the_same = client.begin_closing(&self.spec).await;
+        Ok(())
     }
 }
 
 impl Site {
+    /// Whether an earlier attempt at a move has saved the way to `pick` of `lost`.
+    pub(super) fn has_spare(&self, lost: GroupId, pick: Option<Rank>) -> bool {
+        let catalogue = self.client.catalogue();
+        let catalogue = catalogue.borrow();
+        let job = catalogue.jobs().get(&*self.job);
+        (job.into_iter().flat_map(Announcement::of))
+            .any(|note| matches!(note, Announcement::Spare(it) if (it.of, it.best) == (lost, pick)))
+    }
+
     /// Copies the way to `pick` from whichever replicas of `lost` answer. The spare checks it.
     pub(super) async fn copy_to_spare(
         &self,

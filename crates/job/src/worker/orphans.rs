@@ -5,12 +5,13 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures_util::future::join_all;
 use rand::seq::SliceRandom;
 use regraft_node::{GroupSpec, NodeName};
-use tokio::time::{sleep, timeout};
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
 
 use super::circuit::CircuitHandle;
 use super::pool::WorkerPool;
@@ -25,7 +26,8 @@ const MISSED_ROLL_CALLS: usize = 4;
 const MISSED_FOR_SENIOR: usize = 3;
 const MAX_SENIORS: usize = 2;
 const ROLL_CALLS_AT_ONCE: usize = 64;
-const RESCUE: Duration = Duration::from_secs(20);
+/// Each move holds its circuit in memory.
+static MOVES: Semaphore = Semaphore::const_new(4);
 
 /// The watchers of `group` that come before `node`, unless it is none.
 fn seniors(group: &GroupSpec, searchers: &[NodeName], node: &NodeName) -> Option<Vec<NodeName>> {
@@ -44,23 +46,28 @@ fn seniors(group: &GroupSpec, searchers: &[NodeName], node: &NodeName) -> Option
 impl WorkerPool {
     /// Runs until the node stops.
     pub(super) async fn watch_orphans(self: Arc<Self>) {
-        let mut missed = HashMap::new();
-        while self.wait_for_work().await {
+        // A move goes on for as long as its circuit is open and out of reach.
+        let mut missed = HashMap::<_, (usize, JoinSet<()>)>::new();
+        while !missed.is_empty() || self.wait_for_work().await {
             sleep(ROLL_CALL_GAP).await;
             let mut orphans = self.orphans();
             orphans.shuffle(&mut rand::rng());
             orphans.sort_by_key(|(orphan, _)| !missed.contains_key(&orphan.entry.spec.id));
             orphans.truncate(ROLL_CALLS_AT_ONCE);
             let calls = (orphans.iter()).map(|(it, seniors)| self.roll_call(it, seniors));
-            let (limits, before) = (join_all(calls).await, std::mem::take(&mut missed));
+            let (limits, mut before) = (join_all(calls).await, std::mem::take(&mut missed));
             for ((orphan, _), limit) in orphans.iter().zip(limits) {
                 let Some(limit) = limit else { continue };
-                let count = before.get(&orphan.entry.spec.id).unwrap_or(&0) + 1;
-                if count < limit {
-                    missed.insert(orphan.entry.spec.id, count);
-                } else if let Ok(Err(cause)) = timeout(RESCUE, self.rescue(orphan)).await {
-                    tracing::debug!("cannot move {}: {cause:#}", orphan.entry.name);
+                let group = orphan.entry.spec.id;
+                let (mut count, mut moving) = before.remove(&group).unwrap_or_default();
+                if moving.try_join_next().is_some() {
+                    count = 0;
                 }
+                count += 1;
+                if count >= limit && moving.is_empty() {
+                    moving.spawn(self.clone().move_on(orphan.clone()));
+                }
+                missed.insert(group, (count, moving));
             }
         }
     }
@@ -88,6 +95,13 @@ impl WorkerPool {
         Some(MISSED_ROLL_CALLS + MISSED_FOR_SENIOR * running.min(MAX_SENIORS))
     }
 
+    async fn move_on(self: Arc<Self>, orphan: Arc<CircuitHandle>) {
+        let _turn = MOVES.acquire().await;
+        if let Err(cause) = self.rescue(&orphan).await {
+            tracing::debug!("cannot move {}: {cause:#}", orphan.entry.name);
+        }
+    }
+
     async fn rescue(&self, orphan: &CircuitHandle) -> anyhow::Result<()> {
         let setting = self.setting(orphan).await?;
         let site = Site {
@@ -98,8 +112,7 @@ impl WorkerPool {
             coupling: setting.coupling,
             local: None,
         };
-        site.rescue(&orphan.entry.spec, orphan.job.clock.now_ms())
-            .await
+        site.rescue(&orphan.entry.spec, &orphan.job.clock).await
     }
 }
 

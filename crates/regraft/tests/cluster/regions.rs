@@ -1,5 +1,7 @@
 //! Circuits that are cut into regions, or must move, while nodes or their client die.
 
+use std::time::{Duration, Instant};
+
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 use serde_json::Value;
 
@@ -103,13 +105,6 @@ fn what_a_circuit_gains_after_a_move_is_fetched_without_any_of_its_old_replicas(
         .for_each(|node| cluster.kill(node));
     let moved = in_round(&cluster, 1);
     let later = best(&job.improves_on(best(&moved).min(best(&circuit))));
-    let mut fetch = cluster.command(&["fetch", circuit["job"].as_str().unwrap(), "--json"]);
-    fetch
-        .args(["--timeout=2s", "--out"])
-        .arg(cluster.path("fetched"));
-    eventually("the old group has a spare", || {
-        fetch.output().unwrap().status.success()
-    });
     job.interrupt();
     let written = job.verified()["after"]["two_qubit"].as_i64();
     let fetched = job.fetch(&circuit, "10s");
@@ -118,4 +113,28 @@ fn what_a_circuit_gains_after_a_move_is_fetched_without_any_of_its_old_replicas(
     let group = circuit["group"].as_str().unwrap();
     succeed(cluster.command(&["store", "export", group]).args(&files));
     assert!(fetched["after"]["two_qubit"].as_i64() <= written.min(Some(later)));
+}
+
+#[test]
+fn a_move_is_fetched_though_its_client_dies_as_soon_as_it_is_saved() {
+    let cluster = Cluster::searching(12);
+    let (mut job, circuit, _) = doomed_job(&cluster, "10m");
+    job.improves_on(best(&circuit));
+    let replicas = strings(&circuit["replicas"]);
+    replicas.iter().for_each(|node| cluster.kill(node));
+    let file = regraft_node::Cluster::load(&cluster.path("cluster.toml")).unwrap();
+    let id = circuit["job"].as_str().unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = regraft_node::Client::connect(&file).unwrap();
+        let deadline = Instant::now() + Duration::from_secs(120);
+        while regraft_job::regions::Rounds::of_all(&client.catalogue().borrow()).is_empty() {
+            assert!(Instant::now() < deadline, "{id} is never moved");
+            let _tried_again = client.read_catalogue().await;
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
+    });
+    job.client.kill().unwrap();
+    let moved = in_round(&cluster, 1);
+    let fetched = job.fetch(&circuit, "10s");
+    assert!(fetched["after"]["two_qubit"].as_i64() <= Some(best(&moved)));
 }

@@ -1,12 +1,12 @@
 //! Saves what the client has checked of a lost group in a spare one.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use anyhow::Context;
-use regraft_diff::{Placed, Selection};
-use regraft_store::{Batch, Record};
-use tokio::task::block_in_place;
+use regraft_diff::{Placed, Rank, Selection};
+use regraft_store::{Batch, GroupId, Record};
+use tokio::task::{JoinSet, block_in_place};
 
 use crate::client::line::Region;
 use crate::regions::{NewSpare, Site};
@@ -14,17 +14,37 @@ use crate::regions::{NewSpare, Site};
 /// About how many diffs are in memory at once.
 const DIFFS_AT_ONCE: usize = 1_024;
 
-/// Copies `region`, whose root has this `frame`, as far as it has been checked by now.
-pub(super) fn save_spare(
-    site: Site,
-    region: Arc<Region>,
-    (name, frame): (&str, Vec<u8>),
-) -> impl Future<Output = ()> + use<> {
-    let (name, chain) = (name.to_owned(), region.follower.read().chain().to_vec());
-    async move {
-        if let Err(cause) = copy(&site, &region, (&name, &frame), &chain).await {
-            tracing::warn!("cannot save a spare of {name}: {cause:#}");
+/// The spare of each lost group: the selection that it leads to, and its task until that has succeeded.
+#[derive(Default)]
+pub(super) struct Spares(HashMap<GroupId, (Option<Rank>, JoinSet<anyhow::Result<()>>)>);
+
+impl Spares {
+    /// Copies `region`, whose root has this `frame`, as far as it has been checked by now, unless that
+    /// has been begun.
+    pub fn begin(&mut self, site: &Site, region: &Arc<Region>, (name, frame): (&str, Vec<u8>)) {
+        let (group, follower) = (region.spec().id, region.follower.read());
+        if (self.0.get(&group)).is_none_or(|(best, _)| *best != follower.best()) {
+            let (site, region, mut task) = (site.clone(), region.clone(), JoinSet::new());
+            let (name, chain) = (name.to_owned(), follower.chain().to_vec());
+            task.spawn(async move {
+                let copied = copy(&site, &region, (&name, &frame), &chain).await;
+                copied
+                    .inspect_err(|cause| tracing::warn!("cannot save a spare of {name}: {cause:#}"))
+            });
+            self.0.insert(group, (follower.best(), task));
         }
+    }
+
+    /// Waits for those of `groups`. One that fails is forgotten, so that it can be begun again.
+    pub async fn are_saved(&mut self, groups: &[GroupId]) -> bool {
+        for group in groups {
+            if let Some((_, task)) = self.0.get_mut(group)
+                && let Some(Err(_) | Ok(Err(_))) = task.join_next().await
+            {
+                self.0.remove(group);
+            }
+        }
+        groups.iter().all(|group| self.0.contains_key(group))
     }
 }
 

@@ -1,6 +1,5 @@
 //! Single orders of events in the world of the simulation.
 
-use regraft_node::Catalogue;
 use regraft_store::{Follow, better};
 
 use super::*;
@@ -36,7 +35,7 @@ async fn known_issue_gain_saved_after_a_rounds_pick_is_not_carried_on() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_move_by_a_node_saves_the_way_to_its_pick_in_a_spare() {
+async fn a_move_by_a_node_first_saves_the_way_to_its_pick_in_a_spare() {
     let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
     let _regions = crate::serve(&host, 0).unwrap();
     let (mut world, Following { client, .. }, _) = begin(0, &host, folder.path()).await;
@@ -45,20 +44,19 @@ async fn a_move_by_a_node_saves_the_way_to_its_pick_in_a_spare() {
     }
     let mut groups = world.groups.values();
     let lost = groups.find(|it| !it.selections.is_empty()).unwrap();
-    world.site.rescue(&lost.spec, 0).await.unwrap();
+    let site = &world.site;
+    site.rescue(&lost.spec, &site.feed.clock).await.unwrap();
     let picks = world.rounds().current().unwrap().picks.clone();
     let pick = picks.into_iter().flatten().next().unwrap();
 
-    let spare_in = |catalogue: &Catalogue| {
-        Announcement::of(&catalogue.jobs()["job"]).find_map(|note| match note {
-            Announcement::Spare(spare) => Some(spare),
-            _ => None,
-        })
-    };
-    let mut catalogue = client.catalogue();
-    let saved = catalogue.wait_for(|it| spare_in(it).is_some());
-    let saved = tokio::time::timeout(Duration::from_secs(60), saved).await;
-    let spare = spare_in(&saved.expect("no spare is saved").unwrap()).unwrap();
+    let notes = Vec::from_iter(Announcement::of(&client.catalogue().borrow().jobs()["job"]));
+    let is_move = |it: &Announcement| matches!(it, Announcement::Round(it) if it.number() == 2);
+    let mut before = notes.into_iter().take_while(|note| !is_move(note));
+    let spare = before.find_map(|note| match note {
+        Announcement::Spare(spare) => Some(spare),
+        _ => None,
+    });
+    let spare = spare.expect("the move is saved before its spare");
     assert_eq!((spare.of, spare.best), (lost.spec.id, Some(pick)));
     let shown = client.read_best(&spare.spec, None).await.unwrap().rank;
     assert!(better(shown, Some(pick)) == shown);
