@@ -200,7 +200,7 @@ impl Session {
         Ok((Arc::new(session), inputs, learned))
     }
 
-    /// Does [`InputFile::read`] in a turn of `readers`, unless the time for that runs out.
+    /// Reads and lowers `input` in a turn of `readers`, unless the time for that runs out.
     async fn read(
         self: &Arc<Self>,
         input: InputFile,

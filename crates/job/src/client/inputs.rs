@@ -132,18 +132,12 @@ fn fits_once_spelt(circuit: &Circuit, library: &Library, growth: usize, most: us
 }
 
 impl InputFile {
-    /// Reads the file and lowers it into the library's gates. Also returns how long that took,
-    /// without the wait for the disk.
-    pub fn read(&self, session: &Session) -> anyhow::Result<(Subject, Duration)> {
-        self.lower(self.text()?, session)
-    }
-
-    /// The part of [`InputFile::read`] that may stall.
+    /// The part of reading that may stall.
     pub fn text(&self) -> anyhow::Result<Vec<u8>> {
         files::read(&self.path).with_context(|| format!("cannot read {}", self.path.display()))
     }
 
-    /// The rest of it.
+    /// Lowers the file's `text` into the library's gates. Also returns how long that took.
     pub fn lower(&self, text: Vec<u8>, session: &Session) -> anyhow::Result<(Subject, Duration)> {
         let (path, began) = (self.path.display(), Instant::now());
         let program = read_input(&text, session.options.library.gate_set());

@@ -1,25 +1,21 @@
 //! A job on a budget of tries. Each circuit's replica, steward, search and follower take turns on one
 //! thread, with no clock, so the same inputs and seed give the same bytes.
 
-use std::mem::replace;
-use std::panic::resume_unwind;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
-use anyhow::{Context, anyhow, bail};
-use parking_lot::Mutex;
-use rayon::prelude::*;
+use anyhow::{Context, bail};
 use regraft_search::{Budget, Memory, Searcher, TileSearch, repeats};
 use regraft_store::{Batch, Libraries, Output, Record, Replica, Request, Response, Token};
 use tokio::task::spawn_blocking;
 
 use super::Session;
 use super::checkpoints::Checkpoints;
-use super::deadline::{GLANCE, Task};
 use super::desk::Desk;
 use super::inputs::InputFile;
 use super::outcome::{Counters, Finished, Outcome, failure};
+use super::readers::Readers;
 use super::subject::Subject;
 use crate::follower::CheckedPage;
 use crate::pace::{TRIES_PER_MS, race_tries};
@@ -31,71 +27,47 @@ use crate::steward::Steward;
 /// A lease may publish one diff for each gate of the circuit, and this many more.
 const SPARE_CREDITS: u32 = 64;
 
-/// How far one input has come.
-enum Stage {
-    Unread,
-    Running,
-    Ended(Box<Outcome>),
-}
-
 /// Inputs that are still unread a moment after an interruption fail.
 pub(super) async fn run(
     session: &Arc<Session>,
     inputs: Vec<InputFile>,
     tries: u64,
 ) -> Vec<Outcome> {
-    let all = inputs.into_iter().map(|it| (it, Mutex::new(Stage::Unread)));
-    let all: Arc<[_]> = all.collect();
-    let (shared, work) = (session.clone(), all.clone());
-    let mut work = spawn_blocking(move || {
-        let libraries = Arc::new(Libraries::default());
-        (work.par_iter().with_max_len(1))
-            .for_each(|(input, stage)| run_one(&shared, &libraries, input, stage, tries));
-    });
-    let deadline = &session.desk.deadline;
-    let has_ended = |(input, stage): &(InputFile, Mutex<Stage>)| {
-        let mut stage = stage.lock();
-        if let (Stage::Unread, Some(cause)) = (&*stage, deadline.cause(Task::reading(input.gates)))
-        {
-            let error = anyhow!("{cause} before it was read");
-            *stage = Stage::Ended(Box::new(Err(failure(&input.name, &error))));
-        }
-        matches!(*stage, Stage::Ended(_))
-    };
-    let give_up = async {
-        deadline.passed(Task::Wait).await;
-        while all.iter().filter(|it| has_ended(it)).count() < all.len() {
-            tokio::time::sleep(GLANCE).await;
-        }
-    };
-    tokio::select! {
-        ended = &mut work => ended.unwrap_or_else(|panic| resume_unwind(panic.into_panic())),
-        () = give_up => {}
+    let libraries = Arc::new(Libraries::default());
+    // A circuit keeps its turn until it is written, so that only those under way are in memory.
+    let turns = Arc::new(Readers::new(session.options.threads));
+    let mut tasks = Vec::new();
+    for input in inputs {
+        turns.take_turn().await;
+        let (session, libraries, turns) = (session.clone(), libraries.clone(), turns.clone());
+        tasks.push((
+            input.name.clone(),
+            tokio::spawn(async move {
+                let finished = run_one(&session, libraries, (input, &turns), tries).await;
+                session.standing.finished.fetch_add(1, Relaxed);
+                turns.end_turn();
+                finished
+            }),
+        ));
     }
-    let outcome = |(_, stage): &(_, Mutex<Stage>)| match replace(&mut *stage.lock(), Stage::Running)
-    {
-        Stage::Ended(outcome) => *outcome,
-        _ => unreachable!("every input has ended"),
-    };
-    all.iter().map(outcome).collect()
+    let mut outcomes = Vec::new();
+    for (name, task) in tasks {
+        let finished = task.await.unwrap_or_else(|panic| Err(panic.into()));
+        outcomes.push(finished.map_err(|error| failure(&name, &error)));
+    }
+    outcomes
 }
 
-fn run_one(
-    session: &Session,
-    libraries: &Arc<Libraries>,
-    input: &InputFile,
-    stage: &Mutex<Stage>,
+async fn run_one(
+    session: &Arc<Session>,
+    libraries: Arc<Libraries>,
+    (input, turns): (InputFile, &Readers),
     tries: u64,
-) {
-    let read = input.read(session);
-    match &mut *stage.lock() {
-        unread @ Stage::Unread => *unread = Stage::Running,
-        _given_up => return,
-    }
-    let finished = read.and_then(|(subject, _)| see_through(session, libraries, subject, tries));
-    session.standing.finished.fetch_add(1, Relaxed);
-    let outcome = finished.map_err(|error| failure(&input.name, &error));
-    *stage.lock() = Stage::Ended(Box::new(outcome));
+) -> anyhow::Result<Finished> {
+    let ((subject, _), session) = (session.read(input, turns).await?, session.clone());
+    // On a thread of the pool, so that the job takes no more cores than it was given.
+    let work = move || rayon::scope(|_| see_through(&session, &libraries, subject, tries));
+    spawn_blocking(work).await?
 }
 
 fn see_through(

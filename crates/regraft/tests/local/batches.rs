@@ -185,22 +185,3 @@ fn a_batch_without_two_qubit_gates_has_a_cut_of_plain_zero() {
     let mean = &desk.report("out")["totals"]["mean_cut_percent"];
     assert_eq!(mean.to_string(), "0.0");
 }
-
-#[test]
-#[should_panic(expected = "a stalled input keeps a later one unread")]
-fn known_issue_with_tries_stalled_inputs_keep_later_ones_unread() {
-    let desk = Desk::new();
-    let [first, later] = ["a.qasm", "b.qasm"].map(|name| desk.path(name));
-    let mut make = std::process::Command::new("mkfifo");
-    assert!(make.args([&first, &later]).status().unwrap().success());
-    let mut command = desk.command("optimize a.qasm b.qasm --out out --threads 1 --tries 1");
-    let mut run = command.spawn().unwrap();
-    let open = |pipe| std::fs::File::options().write(true).open(pipe).unwrap();
-    let (_silent, (sender, opened)) = (open(first), std::sync::mpsc::channel());
-    std::thread::spawn(move || sender.send(open(later)));
-    let is_read = opened
-        .recv_timeout(std::time::Duration::from_secs(2))
-        .is_ok();
-    run.kill().and_then(|()| run.wait()).unwrap();
-    assert!(is_read, "a stalled input keeps a later one unread");
-}

@@ -37,12 +37,12 @@ pub fn stall(desk: &Desk, name: &str) {
 }
 
 /// Terminates `run` once it is reading the pipe `name`.
-fn terminate_at(desk: &Desk, name: &str, run: Child) -> Output {
+pub fn terminate_at(desk: &Desk, name: &str, run: Child) -> Output {
     let _silent = File::options().write(true).open(desk.path(name)).unwrap();
     terminate(run)
 }
 
-fn terminate(run: Child) -> Output {
+pub fn terminate(run: Child) -> Output {
     let sent = Command::new("kill").arg(run.id().to_string()).status();
     assert!(sent.unwrap().success());
     end_of(run)
@@ -97,20 +97,22 @@ fn a_stalled_input_fails_when_the_time_is_up_and_the_others_are_written() {
 
 #[test]
 fn stalled_inputs_do_not_keep_a_later_one_unread() {
-    let desk = desk();
-    let pipes = ["in/b.qasm", "in/c.qasm", "in/d.qasm"];
-    pipes.iter().for_each(|name| stall(&desk, name));
-    let run = start(&desk, "optimize in --out out --threads 1 --time 1h");
-    let paths = pipes.map(|name| desk.path(name));
-    let last_first = move || {
-        paths
-            .iter()
-            .rev()
-            .try_for_each(|it| std::fs::write(it, HEADER))
-    };
-    std::thread::spawn(last_first);
-    assert!(end_of(run).status.success());
-    assert_eq!(desk.report("out")["circuits"].as_array().unwrap().len(), 4);
+    for limit in ["--time 1h", "--tries 1"] {
+        let desk = desk();
+        let pipes = ["in/b.qasm", "in/c.qasm", "in/d.qasm"];
+        pipes.iter().for_each(|name| stall(&desk, name));
+        let run = start(&desk, &format!("optimize in --out out --threads 1 {limit}"));
+        let paths = pipes.map(|name| desk.path(name));
+        let last_first = move || {
+            paths
+                .iter()
+                .rev()
+                .try_for_each(|it| std::fs::write(it, HEADER))
+        };
+        std::thread::spawn(last_first);
+        assert!(end_of(run).status.success());
+        assert_eq!(desk.report("out")["circuits"].as_array().unwrap().len(), 4);
+    }
 }
 
 #[test]
