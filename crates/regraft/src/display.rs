@@ -1,5 +1,6 @@
 //! What a person sees of a job: a progress line while it runs, and a summary at the end.
 
+use std::fmt::Write as _;
 use std::io::{IsTerminal, Write};
 use std::path::Path;
 use std::process::ExitCode;
@@ -10,6 +11,9 @@ use indicatif::{HumanBytes, HumanCount, ProgressBar, ProgressStyle};
 use regraft_job::Standing;
 use regraft_job::report::{Report, StopReason};
 use tokio::task::JoinHandle;
+
+use crate::outlet;
+pub use crate::outlet::note;
 
 /// Some inputs gave no result, or a fault kept them from being searched.
 const EXIT_SOME_FAILED: u8 = 1;
@@ -77,7 +81,9 @@ impl Progress {
         self.task.abort();
         // A job can end between two redraws.
         self.line.name_job();
-        self.line.bar.finish_and_clear();
+        if std::io::stderr().is_terminal() {
+            outlet::draw(move || self.line.bar.finish_and_clear());
+        }
     }
 }
 
@@ -85,8 +91,11 @@ impl Line {
     /// Prints the job's ID, if it has one that has not been printed.
     fn name_job(&self) {
         if let Some(job) = self.standing.job() {
-            let print = || note(format_args!("job {job}"));
-            self.named.call_once(|| self.bar.suspend(print));
+            self.named.call_once(|| {
+                let (bar, line) = (self.bar.clone(), format!("job {job}\n"));
+                let print = move || _ = std::io::stderr().write_all(line.as_bytes());
+                outlet::draw(move || bar.suspend(print));
+            });
         }
     }
 
@@ -95,8 +104,13 @@ impl Line {
         loop {
             self.name_job();
             if std::io::stderr().is_terminal() {
-                self.bar.set_message(line(&self.standing, time));
-                self.bar.tick();
+                if outlet::is_idle() {
+                    let (bar, message) = (self.bar.clone(), line(&self.standing, time));
+                    outlet::draw(move || {
+                        bar.set_message(message);
+                        bar.tick();
+                    });
+                }
             } else if self.standing.elapsed() >= next_log {
                 note(format_args!("{}", line(&self.standing, time)));
                 next_log += LOG_GAP;
@@ -106,22 +120,15 @@ impl Line {
     }
 }
 
-/// Prints a line on standard error. Unlike `eprintln!`, it does not panic if that is closed or full.
-pub fn note(text: std::fmt::Arguments<'_>) {
-    let _closed = writeln!(std::io::stderr(), "{text}");
-}
-
 /// Prints how a job ended, and returns the exit code for that.
 pub fn summary(report: &Report, out: &Path, json: bool) -> anyhow::Result<ExitCode> {
+    let mut notes = Vec::new();
     for failure in &report.failures {
-        note(format_args!("error: {}", failure.error));
+        notes.push(format!("error: {}", failure.error));
     }
     for circuit in &report.circuits {
         if let Some(fault) = &circuit.fault {
-            note(format_args!(
-                "error: {} was not searched: {fault}",
-                circuit.name
-            ));
+            notes.push(format!("error: {} was not searched: {fault}", circuit.name));
         }
     }
     let unsearched = report.circuits.iter().filter(|it| {
@@ -131,7 +138,7 @@ pub fn summary(report: &Report, out: &Path, json: bool) -> anyhow::Result<ExitCo
     });
     let (unsearched, all) = (unsearched.count(), report.circuits.len());
     if unsearched > 0 {
-        note(format_args!(
+        notes.push(format!(
             "warning: time ran out before any search was reported for {unsearched} of {all} circuits"
         ));
     }
@@ -142,18 +149,21 @@ pub fn summary(report: &Report, out: &Path, json: bool) -> anyhow::Result<ExitCo
             Some(job) => format!("`regraft fetch {job}` may get a better one"),
             None => "may not be the best that was found".to_owned(),
         };
-        note(format_args!(
+        notes.push(format!(
             "warning: {} is stale: the result is checked, but {better}",
             circuit.name
         ));
     }
     for circuit in report.circuits.iter().filter(|circuit| circuit.kept) {
-        note(format_args!(
+        notes.push(format!(
             "note: kept the earlier {}, which is cheaper and verifies; --force replaces it",
             circuit.name
         ));
     }
-    let (totals, mut stdout) = (&report.totals, std::io::stdout().lock());
+    if !notes.is_empty() {
+        note(format_args!("{}", notes.join("\n")));
+    }
+    let (totals, mut stdout) = (&report.totals, String::new());
     if json {
         writeln!(stdout, "{}", serde_json::to_string_pretty(report)?)?;
     } else if !report.circuits.is_empty() {
@@ -168,6 +178,7 @@ pub fn summary(report: &Report, out: &Path, json: bool) -> anyhow::Result<ExitCo
             out.display()
         )?;
     }
+    outlet::print(stdout)?;
     Ok(if report.failures.is_empty() && !has_faults {
         ExitCode::SUCCESS
     } else {

@@ -7,7 +7,10 @@ mod allocator;
 mod arguments;
 mod commands;
 mod display;
+mod outlet;
+mod signals;
 
+use std::backtrace::{Backtrace, BacktraceStatus};
 use std::io::{self, IsTerminal, Write};
 use std::process::ExitCode;
 
@@ -67,11 +70,10 @@ fn main() -> ExitCode {
     let filter = EnvFilter::try_from_env("REGRAFT_LOG").unwrap_or_else(|_| EnvFilter::new("warn"));
     tracing_subscriber::fmt()
         .with_env_filter(filter)
-        .with_writer(io::stderr)
-        // It would report a failed write with `eprintln!`, which panics.
-        .log_internal_errors(false)
+        .with_writer(|| outlet::Log)
         .with_ansi(io::stderr().is_terminal())
         .init();
+    std::panic::set_hook(Box::new(report_panic));
     let outcome = match cli.command {
         Command::Optimize(args) => commands::optimize::run(args),
         Command::Verify(args) => commands::verify::run(args),
@@ -85,13 +87,28 @@ fn main() -> ExitCode {
         Command::Generate(args) => commands::generate::run(args),
         Command::Completions { shell } => completions(shell),
     };
-    outcome.unwrap_or_else(|error| {
+    let code = outcome.unwrap_or_else(|error| {
         if is_closed_output(&error) {
             return ExitCode::from(EXIT_BROKEN_PIPE);
         }
         note(format_args!("error: {error:#}"));
         ExitCode::from(EXIT_ERROR)
-    })
+    });
+    outlet::flush();
+    code
+}
+
+/// The usual report would wait for the reader of standard error.
+fn report_panic(panic: &std::panic::PanicHookInfo<'_>) {
+    let (thread, trace) = (std::thread::current(), Backtrace::capture());
+    note(format_args!(
+        "thread '{}' {panic}",
+        thread.name().unwrap_or("<unnamed>")
+    ));
+    if trace.status() == BacktraceStatus::Captured {
+        note(format_args!("{trace}"));
+    }
+    outlet::flush();
 }
 
 fn completions(shell: clap_complete::Shell) -> anyhow::Result<ExitCode> {

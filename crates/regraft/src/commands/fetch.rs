@@ -29,10 +29,10 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let standing = Arc::new(Standing::new(Instant::now()));
-    let (report, is_interrupted) = args.target.run(async |client| {
+    args.target.run(async |client| {
         let signals = tokio::spawn(interrupt_on_signal(standing.clone())?);
         let report = (standing.fetch(&client, &args.job, (&args.out, args.force))).await;
-        Ok((report, signals.is_finished()))
-    })?;
-    sum_up(report, is_interrupted, &args.out, args.json)
+        // Here, while signals are still heard.
+        sum_up(report, signals.is_finished(), &args.out, args.json)
+    })
 }

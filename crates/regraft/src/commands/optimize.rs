@@ -7,21 +7,17 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
-use nix::sys::signal::SIGHUP;
-use nix::sys::signal::SigHandler::SigIgn;
 use regraft_job::report::Report;
 use regraft_job::{Limit, Options, Place, Standing};
 use regraft_node::Cluster;
 use regraft_rules::Library;
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::arguments::{parse_count, read_coupling};
-use crate::display;
+use crate::signals::{EXIT_INTERRUPTED, interruption};
+use crate::{display, outlet};
 
-/// What a shell reports for a program that Ctrl-C ended.
-const EXIT_INTERRUPTED: u8 = 130;
 /// However short the time, loading the files that the options name gets this long.
 const LEAST_LOADING_TIME: Duration = Duration::from_secs(2);
 const NO_TIME_TO_LOAD: &str =
@@ -85,6 +81,9 @@ fn parse_time(text: &str) -> Result<Duration, String> {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let standing = Arc::new(Standing::new(Instant::now()).listed_in(args.job_list.clone()));
+    if args.tries.is_none() {
+        outlet::end_by(Instant::now() + args.time);
+    }
     let threads = args.threads.map_or_else(
         || std::thread::available_parallelism().map_or(1, NonZero::get),
         usize::from,
@@ -215,21 +214,9 @@ fn load(args: Args, builtin: Option<Library>, threads: usize) -> anyhow::Result<
 
 /// Ends once Ctrl-C, a hangup or a scheduler's request to terminate has been passed on to the job.
 pub fn interrupt_on_signal(standing: Arc<Standing>) -> std::io::Result<impl Future<Output = ()>> {
-    let (mut interrupt, mut terminate) = (
-        signal(SignalKind::interrupt())?,
-        signal(SignalKind::terminate())?,
-    );
-    // SAFETY: no handler is installed, and there is none yet to replace.
-    let inherited = unsafe { nix::sys::signal::signal(SIGHUP, SigIgn) }?;
-    // Whoever ignores it, as `nohup` does, wants the job to go on.
-    let hangup = (!matches!(inherited, SigIgn)).then(|| signal(SignalKind::hangup()));
-    let hangup = hangup.transpose()?;
+    let interruption = interruption()?;
     Ok(async move {
-        tokio::select! {
-            Some(()) = async { hangup?.recv().await } => {}
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
-        }
+        interruption.await;
         standing.interrupt();
     })
 }

@@ -3,6 +3,7 @@
 mod earlier;
 mod export;
 mod pairs;
+mod readers;
 mod rewrites;
 mod waits;
 

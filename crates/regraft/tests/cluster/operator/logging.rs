@@ -1,9 +1,13 @@
 //! A standard error that cannot be written changes nothing else.
 
+use std::io::Write;
 use std::process::Stdio;
 
+use nix::sys::signal::{SIGTERM, kill};
+use nix::unistd::Pid;
+
 use super::{expect_success, wait};
-use crate::harness::{Cluster, Node, regraft};
+use crate::harness::{Cluster, Node, eventually, regraft};
 
 fn closed_pipe() -> Stdio {
     std::io::pipe().unwrap().1.into()
@@ -39,4 +43,22 @@ fn a_node_goes_on_and_copies_a_replica_afresh() {
     std::fs::remove_dir_all(group.folder("node0")).unwrap();
     saved.extend(group.save(&group.cancellations(5..10)));
     group.expect_contents(&["node0"], &saved);
+}
+
+#[test]
+fn a_node_whose_log_is_not_read_saves_and_heeds_a_signal() {
+    let cluster = Cluster::new(3);
+    let group = cluster.create_pairs(10);
+    cluster.kill("node0");
+    let (_reader, log) = std::io::pipe().unwrap();
+    let mut filler = log.try_clone().unwrap();
+    std::thread::spawn(move || filler.write_all(&vec![0; 4 << 20]));
+    let mut command = cluster.node_command("node0");
+    let mut node = Node::spawn(command.env("REGRAFT_LOG", "debug").stderr(log));
+    expect_success(wait(&cluster, "1m"));
+    group.expect_contents(&["node0"], &group.save(&group.cancellations(0..10)));
+
+    kill(Pid::from_raw(node.0.id() as i32), SIGTERM).unwrap();
+    eventually("the node ends", || node.0.try_wait().unwrap().is_some());
+    assert!(node.0.wait().unwrap().success());
 }

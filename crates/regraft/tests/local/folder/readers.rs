@@ -1,0 +1,84 @@
+//! Readers of standard output and standard error that stay, and take nothing.
+
+use std::io::{PipeReader, Read, Write};
+use std::os::fd::AsFd;
+use std::process::Stdio;
+
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+
+use super::desk;
+use super::waits::{end_of, stall, terminate, terminate_at};
+
+/// A pipe with no room left, and its reader.
+fn full_pipe() -> (Stdio, PipeReader) {
+    let (reader, mut writer) = std::io::pipe().unwrap();
+    while poll(
+        &mut [PollFd::new(writer.as_fd(), PollFlags::POLLOUT)],
+        PollTimeout::ZERO,
+    ) != Ok(0)
+    {
+        writer.write_all(&[b' '; 4096]).unwrap();
+    }
+    (writer.into(), reader)
+}
+
+#[test]
+fn unread_errors_hold_up_neither_a_job_nor_its_summary() {
+    let (desk, (errors, _reader)) = (desk(), full_pipe());
+    desk.write("in/bad.qasm", "nonsense");
+    let mut command = desk.command("optimize in --out out --time 1h --threads 2 --json");
+    command.env("REGRAFT_LOG", "debug").stderr(errors);
+    let ended = end_of(command.stdout(Stdio::piped()).spawn().unwrap());
+    assert_eq!(ended.status.code(), Some(1));
+    let printed: serde_json::Value = serde_json::from_slice(&ended.stdout).unwrap();
+    assert_eq!(printed["totals"]["two_qubit_after"], 0);
+}
+
+#[test]
+fn unread_errors_do_not_hold_up_a_signal() {
+    let (desk, (errors, _reader)) = (desk(), full_pipe());
+    stall(&desk, "in/b.qasm");
+    let mut command = desk.command("optimize in --out out --time 1h --threads 2");
+    let run = command
+        .stderr(errors)
+        .stdout(Stdio::null())
+        .spawn()
+        .unwrap();
+    assert_eq!(
+        terminate_at(&desk, "in/b.qasm", run).status.code(),
+        Some(130)
+    );
+    desk.succeed("verify in/a.qasm out/a.qasm out/a.proof");
+}
+
+#[test]
+fn an_unread_summary_ends_with_the_time_or_a_signal() {
+    for (limit, codes) in [("--time 2s", &[141][..]), ("--tries 1", &[130, 141])] {
+        let (desk, (output, _reader)) = (desk(), full_pipe());
+        let mut command = desk.command(&format!("optimize in --out out --threads 2 {limit}"));
+        let mut run = command.stdout(output).spawn().unwrap();
+        while !desk.path("out/report.html").exists() && run.try_wait().unwrap().is_none() {
+            std::thread::sleep(std::time::Duration::from_millis(20));
+        }
+        let end = if limit == "--tries 1" {
+            terminate
+        } else {
+            end_of
+        };
+        assert!(codes.contains(&end(run).status.code().unwrap()), "{limit}");
+        desk.succeed("verify in/a.qasm out/a.qasm out/a.proof");
+    }
+}
+
+#[test]
+fn a_summary_waits_for_a_late_reader_while_there_is_time() {
+    let (desk, (output, mut reader)) = (desk(), full_pipe());
+    let run = (desk
+        .command("optimize in --out out --tries 1")
+        .stdout(output))
+    .spawn();
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    let mut printed = String::new();
+    reader.read_to_string(&mut printed).unwrap();
+    assert!(end_of(run.unwrap()).status.success() && printed.contains("proofs are in out"));
+}
