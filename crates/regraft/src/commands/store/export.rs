@@ -10,6 +10,7 @@ use regraft_node::{Client, GroupSpec};
 use regraft_rules::Library;
 
 use super::read::{CATALOGUE_PATIENCE, print_best};
+use crate::signals::{EXIT_INTERRUPTED, interruption};
 
 /// What the result is called until it has been verified.
 const FETCHED: &str = "best.qasm";
@@ -30,7 +31,14 @@ pub async fn export(
     files: &Files,
     rules: Option<&Path>,
 ) -> anyhow::Result<()> {
-    let scratch = pair::Scratch::new(files)?;
+    let (interruption, litter) = (interruption()?, pair::Litter::default());
+    let left = litter.clone();
+    // A task of its own, since verifying and writing block this one.
+    tokio::spawn(async move {
+        interruption.await;
+        left.clear_and_exit(EXIT_INTERRUPTED)
+    });
+    let scratch = pair::Scratch::new(files, litter)?;
     let mut reader = BestReader::new(client, group, CATALOGUE_PATIENCE);
     let (best, own) = fetch_circuit(client, &mut reader, (scratch.path(), FETCHED)).await?;
     let library = rules.map_or(Ok(own), |rules| Library::resolve(Some(rules)))?;

@@ -1,6 +1,7 @@
 use serde_json::Value;
 
-use super::desk;
+use super::waits::{stall, start, terminate_at};
+use super::{desk, names};
 use crate::harness::{Desk, HEADER, assert_success};
 
 /// Stops the nodes, however the test ends.
@@ -36,4 +37,20 @@ fn a_circuit_of_a_job_is_exported_with_the_library_of_its_group() {
     let verdict = json(&format!("verify in/a.qasm b.qasm b.proof --json {rules}"));
     assert_eq!(exported["cost"], verdict["after"]);
     assert_eq!(verdict["after"]["two_qubit"], 0);
+}
+
+#[test]
+fn an_interrupted_export_leaves_nothing() {
+    let desk = desk();
+    let _nodes = Nodes(&desk);
+    desk.succeed("cluster up --nodes 3 --threads 0 --dir c");
+    let created = desk.run("store create in/a.qasm --cluster c/cluster.toml");
+    let created: Value = serde_json::from_slice(&created.stdout).unwrap();
+    let group = created["group"].as_str().unwrap();
+    stall(&desk, "pipe");
+    let before = names(&desk, ".");
+    let export = format!("store export {group} pipe b.qasm b.proof --cluster c/cluster.toml");
+    let stopped = terminate_at(&desk, "pipe", start(&desk, &export));
+    assert_eq!(names(&desk, "."), before);
+    assert_eq!(stopped.status.code(), Some(130));
 }
