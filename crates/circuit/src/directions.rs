@@ -53,15 +53,16 @@ impl Directions {
         gate.arity() == 2 && gate.op.kind.is_gate() && self.lacks(gate.wires)
     }
 
-    /// Whether a device may run the gate `name` one way round only.
-    pub fn matter_for(name: &str) -> bool {
-        matches!(name, "cx" | "cy" | "ch" | "ecr")
+    /// The qubits of the first such gate.
+    pub fn first_against(&self, circuit: &Circuit) -> Option<[u32; 2]> {
+        (circuit.gates.iter().find(|gate| self.is_against(gate))).map(|gate| gate.wires)
     }
 
-    /// The qubits of the first such gate that is not the same both ways round.
-    pub fn first_against(&self, circuit: &Circuit, gate_set: &GateSet) -> Option<[u32; 2]> {
-        let is_one_way =
-            |gate: &&Gate| self.is_against(gate) && Self::matter_for(gate_set.name(gate.op.kind));
+    /// The same among the gates that would be other gates if their qubits changed places.
+    pub fn first_asymmetric_against(&self, circuit: &Circuit, gates: &GateSet) -> Option<[u32; 2]> {
+        let is_one_way = |gate: &&Gate| {
+            self.is_against(gate) && matches!(gates.name(gate.op.kind), "cx" | "cy" | "ch" | "ecr")
+        };
         (circuit.gates.iter().find(is_one_way)).map(|gate| gate.wires)
     }
 }

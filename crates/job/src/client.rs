@@ -93,13 +93,10 @@ impl CouplingChoice {
             Self::Auto => Coupling::if_routed(input).map(Arc::new),
             Self::All => None,
             Self::Input => Some(Arc::new(Coupling::of_circuit(&input.circuit))),
-            Self::Fixed(map) => {
-                let mut gates = input.circuit.gates.iter();
-                Some(match gates.any(|gate| map.directions().is_against(gate)) {
-                    true => Arc::new(map.undirected()),
-                    false => map.clone(),
-                })
-            }
+            Self::Fixed(map) => Some(match map.directions().first_against(&input.circuit) {
+                Some(_) => Arc::new(map.undirected()),
+                None => map.clone(),
+            }),
         }
     }
 }

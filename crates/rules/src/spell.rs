@@ -86,7 +86,7 @@ struct Speller<'a, F> {
     wires: &'a DenseWires,
     /// By kind, the rule that turns a gate round.
     reversals: Vec<Option<Known>>,
-    /// By kind, whether a gate's definition has a one-way gate that goes the other way.
+    /// By kind, whether a gate's definition has a gate that goes the other way.
     is_defined_reversed: Vec<bool>,
     /// By the kind of their last gate.
     rules: Vec<Vec<Known>>,
@@ -133,8 +133,7 @@ impl Library {
             let (defined, kind) = (&rule.left[0], usize::from(rule.left[0].kind.0));
             speller.unfoldings[kind] = Some(Known::new(index, &rule));
             speller.is_defined_reversed[kind] = rule.right.iter().any(|gate| {
-                gate.wires == [defined.wires[1], defined.wires[0]]
-                    && Directions::matter_for(self.gate_set().name(gate.kind))
+                gate.wires == [defined.wires[1], defined.wires[0]] && gate.arity() == 2
             });
         }
         for index in self.reversals().filter(|_| !directions.is_empty()) {
@@ -164,12 +163,11 @@ impl Library {
             let mut wide = rule.right.iter().filter(|gate| gate.arity() == 2);
             matches!((&rule.left[..], wide.next(), wide.next()), ([old], Some(new), None)
                 if old.kind == kind && new.kind == kind && new.wires == [old.wires[1], old.wires[0]])
+                && (!self.gate_set().has_angle(kind) || rule.left[0].angle.as_variable().is_some())
                 && rule.right.iter().all(|gate| self.may_hold(gate.kind))
         };
         let gates = self.gate_set();
-        let kinds = gates
-            .kinds()
-            .filter(|&it| gates.arity(it) == 2 && !gates.has_angle(it));
+        let kinds = gates.kinds().filter(|&it| gates.arity(it) == 2);
         kinds.filter_map(move |kind| {
             let rules = self.unfused_rules().iter().zip(0..);
             let fitting = rules.filter(|(rule, _)| turns(rule, kind));
@@ -184,7 +182,7 @@ impl Library {
         let turned = |index: RuleIx| self.rules()[index.0 as usize].left[0].kind;
         let reversible = Vec::from_iter(self.reversals().map(turned));
         let mut kinds = Vec::from_iter(gates.kinds());
-        kinds.retain(|&it| Directions::matter_for(gates.name(it)) && !reversible.contains(&it));
+        kinds.retain(|&it| gates.arity(it) == 2 && !reversible.contains(&it));
         // A gate that is only defined is turned round once it is unfolded.
         if !kinds.iter().any(|&it| self.header.is_declared(it)) {
             kinds.clear();

@@ -223,7 +223,9 @@ pub fn verify_circuits(
         return Err(ProofError::Coupling(a, b));
     }
     let gate_set = checker.library().gate_set();
-    if let Some([a, b]) = coupling.and_then(|it| it.directions().first_against(output, gate_set)) {
+    if let Some([a, b]) =
+        coupling.and_then(|it| it.directions().first_asymmetric_against(output, gate_set))
+    {
         return Err(ProofError::Direction(a, b));
     }
     let mut seen: HashSet<_> = pairs(input).collect();

@@ -173,13 +173,13 @@ impl Draft {
         }
         let as_it_is = |circuit, is_input| Ok(Some(Spelling { circuit, is_input }));
         let circuit = circuit();
-        if !is_lowered && !circuit.gates.iter().any(|gate| directions.is_against(gate)) {
+        if !is_lowered && directions.first_against(&circuit).is_none() {
             return as_it_is(circuit, false);
         }
         let mut spelt = spell(checker, &circuit, directions)?;
         let gates = written.library.gate_set();
         let is_input = gates.cost_of(&spelt.circuit) > input_cost
-            || directions.first_against(&spelt.circuit, gates).is_some();
+            || directions.first_against(&spelt.circuit).is_some();
         if is_input && !is_lowered {
             return as_it_is(Arc::unwrap_or_clone(input()), true);
         } else if is_input {

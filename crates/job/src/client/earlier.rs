@@ -55,9 +55,7 @@ pub(super) fn examine(
     let read_output = |gates: &GateSet| {
         let output = read_qasm_with_phase(&text, gates)?;
         claimed.get_or_init(|| Counts::of(&output.0.circuit, gates));
-        let against = original
-            .directions()
-            .first_against(&output.0.circuit, gates);
+        let against = original.directions().first_against(&output.0.circuit);
         is_against_the_input = against.is_some();
         Ok(output)
     };

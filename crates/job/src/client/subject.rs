@@ -227,7 +227,7 @@ impl Subject {
         if let Some(&(a, b)) = pairs.iter().find(is_off) {
             anyhow::bail!(ProofError::Coupling(a, b));
         }
-        if let Some([a, b]) = self.original().directions().first_against(&circuit, gates) {
+        if let Some([a, b]) = self.original().directions().first_against(&circuit) {
             anyhow::bail!(
                 "the result has a gate from qubit {a} to {b}, a direction that the device may lack, \
                  and the library has no rule that turns it round; add one, or give --coupling all"

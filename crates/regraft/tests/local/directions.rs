@@ -73,3 +73,26 @@ fn a_library_whose_definition_reverses_a_gate_keeps_the_inputs_directions() {
     assert_eq!(two_qubit_gates(&desk, "out"), ["ecr q[0],q[1];"]);
     desk.succeed("verify a.qasm out/a.qasm out/a.proof --rules own.rules");
 }
+
+#[test]
+fn symmetric_gates_keep_their_directions_whether_or_not_a_rule_turns_them() {
+    // This rule gains a gate, and leaves one in the other direction.
+    let rules = "regraft-rules 1\ngate x cost 0\ngate rzz cost 1\n\
+                 rzz(a) 0 1; rzz(b) 0 1 -> rzz(a+b) 1 0\n";
+    for (turn, gates) in [("rzz(a) 0 1 -> rzz(a) 1 0\n", 1), ("", 2)] {
+        let desk = Desk::new();
+        desk.write("own.rules", &format!("{rules}{turn}"));
+        desk.write(
+            "a.qasm",
+            "OPENQASM 2.0; qreg q[2]; rzz(0.1) q[0],q[1]; rzz(0.2) q[0],q[1];",
+        );
+        desk.succeed("optimize a.qasm --out out --tries 20k --rules own.rules");
+        let result = two_qubit_gates(&desk, "out");
+        assert!(
+            result.iter().all(|it| it.ends_with("q[0],q[1];")),
+            "{result:?}"
+        );
+        assert_eq!(result.len(), gates);
+        desk.succeed("verify a.qasm out/a.qasm out/a.proof --rules own.rules");
+    }
+}
