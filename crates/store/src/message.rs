@@ -84,6 +84,8 @@ pub struct Status {
     pub unreadable: bool,
     /// Whether the disk was empty at this start, and it has not caught up.
     pub is_new: bool,
+    /// Whether `synced` lacks entries that the replica's node has known to be saved.
+    pub is_short: bool,
 }
 
 /// The unit of the log and of replication: records that one replica checked and found new.

@@ -52,6 +52,7 @@ impl Roster {
             stranded: false,
             unreadable: false,
             is_new: false,
+            is_short: false,
         };
         Self {
             me,
@@ -145,6 +146,11 @@ impl Roster {
         self.own.is_new = true;
     }
 
+    /// Notes whether the disk [is short](Status::is_short). It can only begin so.
+    pub fn set_short(&mut self, is_short: bool) {
+        self.own.is_short = is_short;
+    }
+
     /// Declares that this start is older than every record of the group.
     pub fn found(&mut self) {
         (self.own.acknowledges, self.own.caught_up) = (true, true);
@@ -186,9 +192,11 @@ impl Roster {
         heard.status.stranded &= status.stranded;
         heard.status.unreadable &= status.unreadable;
         heard.status.is_new &= status.is_new;
+        heard.status.is_short &= status.is_short;
         let outranks = |target: &Status| {
             let knows_more = |head: EntryId| !target.synced.lists(head.stream);
             target.stranded
+                || target.is_short
                 || (heard.status.caught_up && !target.caught_up)
                 || heard.status.synced.heads().any(knows_more)
         };
@@ -245,11 +253,11 @@ impl Roster {
     /// In the second case each copy must be from after all the others' starts. Otherwise a record
     /// could slip past: to a peer that has been copied, from one that is then lost before its turn.
     /// And a saved record must not fit in the parts of the disks that cannot be read, and on those
-    /// that have been replaced.
+    /// that have been replaced. A copy that is known to lack one counts for nothing.
     fn try_to_catch_up(&mut self) {
         // A start of a seat that it does not know shows that the group has grown without it.
         let is_unknown = |head: EntryId| head.stream.seat.index() >= self.peers.len();
-        if self.own.caught_up || self.held.heads().any(is_unknown) {
+        if self.own.caught_up || self.own.is_short || self.held.heads().any(is_unknown) {
             return;
         }
         let (mut copied, mut trusted, mut recent) = (0, 0, 0);
@@ -258,7 +266,7 @@ impl Roster {
         for target in self.current().filter_map(|heard| heard.target.as_ref()) {
             // What this replica holds may free a peer's stranded entries, so that peer must have it.
             let is_all = !target.stranded || target.synced.holds_all(&self.own.synced);
-            if is_all && self.own.synced.covers(&target.synced) {
+            if is_all && !target.is_short && self.own.synced.covers(&target.synced) {
                 let knows_all = self.current().all(|heard| target.synced.lists(heard.from));
                 copied += 1;
                 unreadable |= target.unreadable;

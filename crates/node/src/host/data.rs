@@ -215,7 +215,6 @@ impl DataFolder {
     pub fn folder(&self, listing: &Listing) -> io::Result<Folder> {
         self.hold_on()?;
         if !self.groups.try_exists()? {
-            write_private(&self.path.join(OWNER_FILE), self.owner.as_bytes())?;
             self.begin_copying()?;
         }
         if listing.spec.id != GroupId::CATALOGUE {
@@ -233,20 +232,22 @@ impl DataFolder {
         Ok(folder)
     }
 
-    /// Makes the folder anew if it has been removed. It fails if the folder still exists elsewhere:
-    /// what was saved in a new one would be lost when the node is started on the old.
-    fn hold_on(&self) -> io::Result<()> {
+    /// Fails unless the node's folder is at its path, or a copy of one that is no more. It is never
+    /// made anew: a move to another file system looks like a removal, and what was saved in a new
+    /// folder would be lost when the node is started on the old.
+    pub fn hold_on(&self) -> io::Result<()> {
         let mut lock = self.lock.lock();
-        let held = lock.metadata()?;
+        let (held, owner) = (lock.metadata()?, self.path.join(OWNER_FILE));
         let is_held = |found: fs::Metadata| (found.dev(), found.ino()) == (held.dev(), held.ino());
-        if fs::metadata(self.path.join(LOCK_FILE)).is_ok_and(is_held) {
+        let is_in_place = fs::metadata(self.path.join(LOCK_FILE)).is_ok_and(is_held);
+        if is_in_place && owner.exists() {
             return Ok(());
         }
-        if held.nlink() > 0 {
-            let cause = "its data folder has been moved; put it back, or start the node on it";
+        if held.nlink() > 0 || !fs::read(owner).is_ok_and(|it| it == self.owner.as_bytes()) {
+            let cause =
+                "its data folder has been moved or removed; put it back, or restart the node";
             return Err(io::Error::new(io::ErrorKind::NotFound, cause));
         }
-        Folder::open(&self.path)?;
         *lock = take_lock(&self.path)?;
         Ok(())
     }
@@ -308,7 +309,10 @@ fn take_lock(folder: &Path) -> io::Result<File> {
     let lock = private_file(&folder.join(LOCK_FILE))?;
     match lock.try_lock() {
         Ok(()) => Ok(lock),
-        Err(fs::TryLockError::WouldBlock) => Err(io::Error::other("another node is running in it")),
+        Err(fs::TryLockError::WouldBlock) => Err(io::Error::new(
+            io::ErrorKind::WouldBlock,
+            "another node is running in it",
+        )),
         Err(fs::TryLockError::Error(cause)) => Err(cause),
     }
 }

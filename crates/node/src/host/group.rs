@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
+use regraft_store::protocol::Vector;
 use regraft_store::{
     Batch, GroupId, MAX_REPLICAS, Output, Proofs, Prover, Receipt, Replica, Request, Response,
     Seat, StartId, Stop, Token, Wire,
@@ -191,6 +192,20 @@ impl GroupHandle {
 
     pub(super) fn may_be_founded(&self) -> bool {
         self.0.may_be_founded
+    }
+
+    /// Whether it is a circuit's that is older than this start, and has found no input. One whose logs
+    /// are all gone cannot be told from one that was never sent any, so that is no fresh answer.
+    pub(super) fn may_have_lost_input(&self) -> bool {
+        !self.may_be_founded()
+            && self.id() != GroupId::CATALOGUE
+            && self.status().input_cost.is_none()
+    }
+
+    /// What the replica knows to be saved, if it has been opened.
+    pub(super) fn saved_entries(&self) -> Option<Vector> {
+        let replica = self.0.replica.lock();
+        replica.as_ref().map(|at| at.saved_entries().clone())
     }
 
     /// Saves `batch` through this replica, in one attempt.
@@ -411,6 +426,12 @@ impl Driver {
         }
         self.send_outputs(replica);
         self.group.time_sync(Instant::now(), || replica.sync())?;
+        if let Some(data) = &shared.host.0.data
+            && replica.stats().disk_bytes != self.status.borrow().stats.disk_bytes
+        {
+            // Its own folder may be all that is left of the node's, and then no start will find it.
+            data.hold_on()?;
+        }
         if self.is_to_sleep && replica.is_ready() {
             replica.sleep();
             self.is_to_sleep = !replica.is_asleep();

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use regraft_store::{GroupId, Stop};
 
-use super::Host;
+use super::{DataFolder, Host};
 use crate::NodeStatus;
 
 impl Host {
@@ -20,15 +20,22 @@ impl Host {
         drop(groups);
         let catalogue = open.iter().find(|group| group.id() == GroupId::CATALOGUE);
         status.catalogue_seats = catalogue.map_or(0, |group| group.spec().replicas.len());
+        let folder = self.0.data.iter().try_for_each(DataFolder::hold_on);
         let libraries = self.tend_libraries(|| self.0.libraries.restore());
         for handle in &open {
             let group = handle.inspect();
-            let cause = match &libraries {
+            let cause = match (&folder, &libraries) {
                 _ if handle.has_stalled() => "its disk has stalled in a sync".into(),
+                (Err(cause), _) => cause.to_string(),
+                _ if group.stats.has_lost_saved => {
+                    "saved records are gone from its folder, and no peer has them. Put the folders \
+                     back, or restart the nodes to go on without those records"
+                        .into()
+                }
                 _ if group.stats.lacking_blobs > 0 && !group.ready => {
                     "its rule library is missing, and no peer has sent it yet".into()
                 }
-                Err(cause) if group.id != GroupId::CATALOGUE => {
+                (_, Err(cause)) if group.id != GroupId::CATALOGUE => {
                     format!("its rule library cannot be kept on disk: {cause}")
                 }
                 _ => {
@@ -54,8 +61,11 @@ impl Host {
 
     /// Does `work` on the libraries' files, and stops the node if a write fails.
     pub(super) fn tend_libraries(&self, work: impl FnOnce() -> io::Result<()>) -> Result<(), Stop> {
-        let outcome = (self.0.data.as_ref()).map_or(Ok(()), |_| work().map_err(Stop::from));
-        outcome.inspect_err(|stop| {
+        let Some(data) = &self.0.data else {
+            return Ok(());
+        };
+        let outcome = data.hold_on().and_then(|()| work());
+        outcome.map_err(Stop::from).inspect_err(|stop| {
             if !stop.calls_for_a_restart() {
                 self.stop(format!("the rule libraries: {stop}"));
             }

@@ -22,7 +22,8 @@ use std::time::Instant;
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
-use regraft_store::{GroupId, Libraries, Refusal, Request, Response, StartId};
+use regraft_store::protocol::Vector;
+use regraft_store::{BestAnswer, Digest, GroupId, Libraries, Refusal, Request, Response, StartId};
 use tokio::sync::{Semaphore, watch};
 
 pub use group::GroupHandle;
@@ -82,6 +83,8 @@ struct Groups {
     deleted: HashSet<GroupId>,
     /// The replicas that have stopped, and why.
     stopped: HashMap<GroupId, String>,
+    /// What those that have ever stopped had known to be saved by then.
+    saved: HashMap<GroupId, Vector>,
     /// For each job of the catalogue: how many of its circuits have been seen, and if deleted.
     followed: HashMap<String, (usize, bool)>,
     /// The peers whose return is being watched for.
@@ -282,6 +285,19 @@ impl Host {
             // Reading a long log takes a while, and other replicas can answer meanwhile.
             return Err(Refusal::Unknown.into());
         }
+        if group.may_have_lost_input() {
+            match request {
+                Request::Best => {
+                    let (best, settled) = (None, false);
+                    return Ok(Answer::Store(Response::Best(BestAnswer { best, settled })));
+                }
+                Request::Digest => {
+                    return Ok(Answer::Store(Response::StaleDigest(Digest::default())));
+                }
+                Request::Contents(_) => return Err(Refusal::Unknown.into()),
+                _ => {}
+            }
+        }
         let status = Some(group.status()).filter(|status| !status.stats.is_closing);
         // Diffs that were saved just before a stop may still wait for a selection.
         let may_improve = |status: GroupStatus| status.is_serving() && status.stats.saved > 0;
@@ -411,6 +427,7 @@ impl Host {
                 return;
             }
             groups.stopped.remove(&id);
+            groups.saved.remove(&id);
             groups.open.remove(&id)
         };
         match open {

@@ -68,6 +68,9 @@ impl Host {
             },
         };
         let mut replica = Replica::open(config, Box::new(folder))?;
+        if let Some(saved) = self.0.groups.lock().saved.get(&group.id()) {
+            replica.require(saved.clone());
+        }
         let stats = replica.stats();
         // Damage to the last frame looks like a torn end, but a node that has kept running tears none.
         let has_kept_running = matches!(opening, Opening::Again(_));
@@ -102,8 +105,10 @@ impl Host {
         if stop.is_some_and(|stop| !stop.calls_for_a_restart()) {
             return self.stop(format!("replica of {id}: {cause}"));
         }
+        let saved = driver.group().saved_entries();
         let mut groups = self.0.groups.lock();
         if groups.open.remove(&id).is_some() {
+            groups.saved.extend(saved.map(|saved| (id, saved)));
             groups.stopped.insert(id, cause.clone());
         }
         drop((groups, driver));

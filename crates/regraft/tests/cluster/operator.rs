@@ -7,6 +7,7 @@ mod local;
 mod logging;
 mod readiness;
 mod retiring;
+mod vanishing;
 
 use std::path::Path;
 use std::process::{Command, Output};

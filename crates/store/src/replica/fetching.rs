@@ -143,6 +143,16 @@ impl Replica {
         synced.filter(|(_, synced)| !self.roster.held().holds_all(synced))
     }
 
+    /// Whether saved entries are missing here, and every peer has shown that it has nothing to add.
+    pub(super) fn has_lost_saved(&self) -> bool {
+        self.roster.status().is_short
+            && self
+                .roster
+                .peers()
+                .all(|at| self.roster.heard(at).is_some())
+            && self.peers_ahead().next().is_none()
+    }
+
     fn wanted(&self) -> Option<Vector> {
         let mut ahead = self.peers_ahead();
         let mut wanted = ahead.next()?.1.clone();

@@ -125,6 +125,8 @@ pub struct Stats {
     pub corrected_bits: u64,
     /// The records that this start has given up, since they descend from one that no replica has.
     pub lost_records: u64,
+    /// Whether it is silent for want of [saved entries](Replica::require) that no peer has either.
+    pub has_lost_saved: bool,
     /// The blobs of its rule library that it lacks. It is silent until a peer has sent them.
     pub lacking_blobs: u64,
     /// The peers that have sent an invalid record, from which it copies nothing until they restart.
@@ -393,6 +395,7 @@ impl Replica {
             dropped_bytes: harm.dropped_bytes,
             damaged_bytes: harm.damaged_bytes,
             corrected_bits: harm.corrected_bits,
+            has_lost_saved: self.has_lost_saved(),
             lacking_blobs: self.library.blobs() as u64,
             faulty_peers: self.peers.faulty() as u64,
             ..self.counts

@@ -39,6 +39,8 @@ pub(super) struct Saving {
     /// Not known to be saved, oldest first.
     commits: VecDeque<Commit>,
     waiters: VecDeque<Waiter>,
+    /// The entries that are known to be saved, by this start or an earlier one in the same process.
+    entries: Vector,
     saved_log_size: u64,
     /// Who acknowledged the last saved commit.
     holders: Vec<Seat>,
@@ -57,6 +59,23 @@ impl Saving {
 }
 
 impl Replica {
+    /// The entries that are known to be saved, for the next start to [require](Replica::require).
+    pub fn saved_entries(&self) -> &Vector {
+        &self.saving.entries
+    }
+
+    /// Keeps this replica from acknowledging or answering until it holds `saved` again. Otherwise
+    /// replicas whose files have all gone would vouch for each other. Call it before the first sync.
+    pub fn require(&mut self, saved: Vector) {
+        self.saving.entries = saved;
+        self.roster.set_short(self.is_short());
+    }
+
+    /// A log with stranded entries is the old one, damaged. What is left of it is worth going on with.
+    fn is_short(&self) -> bool {
+        !self.roster.held().holds_all(&self.saving.entries) && !self.has_stranded()
+    }
+
     pub(super) fn unsaved_bytes(&self) -> u64 {
         self.log_size() - self.saving.saved_log_size
     }
@@ -91,6 +110,7 @@ impl Replica {
     pub(super) fn acknowledge(&mut self) -> Result<(), Stop> {
         let news = self.roster.status().synced != *self.roster.held();
         if news {
+            (self.roster).set_short(self.roster.status().is_short && self.is_short());
             self.roster.synced(self.has_stranded());
             self.announce();
         }
@@ -127,6 +147,7 @@ impl Replica {
             self.saving.saved_log_size = commit.log_size;
             self.saving.holders = holders;
             self.fresh = commit.caught_up;
+            self.saving.entries.clone_from(&commit.entries);
             self.saving.commits.pop_front();
             self.ready = true;
             self.show(mark);

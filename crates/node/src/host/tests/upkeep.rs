@@ -19,14 +19,23 @@ async fn a_replica_whose_log_is_removed_cut_or_replaced_is_not_ready() {
             fs::rename(log.with_extension("new"), log).unwrap();
         },
     ];
-    for (salt, harm) in (0..).zip(harms) {
+    for (salt, (harm, is_whole)) in (0..).zip(harms.into_iter().zip([false, false, true])) {
         let id = fill(&host, salt).await.id;
         let group = host.group(id).unwrap();
         until(|| group.is_dormant()).await;
-        harm(&dir.path().join(format!("data/groups/{id}/log")));
+        let log = dir.path().join(format!("data/groups/{id}/log"));
+        let (before, copy) = (digest(&host, id).await, dir.path().join("copy"));
+        fs::copy(&log, &copy).unwrap();
+        harm(&log);
         // A replica is opened again only after its handle has said so.
         until(|| !group.inspect().ready).await;
+        if !is_whole {
+            let is_named = |cause: &String| cause.contains("no peer has them");
+            until(|| host.status().stopped.get(&id).is_some_and(is_named)).await;
+            fs::rename(&copy, &log).unwrap();
+        }
         until(|| is_ready(&host, id) && host.group(id).unwrap().start() != group.start()).await;
+        assert_eq!(digest(&host, id).await, before);
     }
 }
 

@@ -39,7 +39,8 @@ impl NodeFolder {
 
     /// Whether a node that `cluster up` started is running here.
     pub fn is_running(&self) -> anyhow::Result<bool> {
-        Ok(self.path.join("pid").try_exists()? && self.claim()?.is_none())
+        let is_locked = self.path.join("pid").try_exists()? && self.claim()?.is_none();
+        Ok(is_locked || self.uprooted_process().is_some())
     }
 
     /// The locked `pid` file, unless the node is running.
@@ -59,7 +60,8 @@ impl NodeFolder {
 
     /// Starts the node, unless it is running.
     pub fn start(&self, cluster: &Cluster) -> anyhow::Result<Option<Child>> {
-        let Some(mut pid_file) = self.claim()? else {
+        let is_down = |_: &File| self.uprooted_process().is_none();
+        let Some(mut pid_file) = self.claim()?.filter(is_down) else {
             return Ok(None);
         };
         // First, so that a running node's file never names another process.
@@ -103,24 +105,29 @@ impl NodeFolder {
             return self.named_process();
         }
         let pid_file = fs::canonicalize(self.path.join("pid")).ok()?;
-        let is_it = |process: &u32| {
-            let is_node = |words: Vec<u8>| words.split(|&byte| byte == 0).nth(1) == Some(b"node");
-            fs::read_link(format!("/proc/{process}/fd/0")).is_ok_and(|input| input == pid_file)
-                && fs::read(format!("/proc/{process}/cmdline")).is_ok_and(is_node)
-        };
+        let is_it = |&process: &u32| input_of_node(process).is_some_and(|input| input == pid_file);
         let all = fs::read_dir("/proc").ok()?.flatten();
         let all = all.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
         self.named_process().into_iter().chain(all).find(is_it)
     }
 
+    /// The node that the `pid` file names, if that is a copy and the original has been removed, as by
+    /// a move to another file system.
+    fn uprooted_process(&self) -> Option<u32> {
+        let process = self.named_process()?;
+        let removed = Path::new(self.name.as_str()).join("pid (deleted)");
+        (input_of_node(process)?.ends_with(removed)).then_some(process)
+    }
+
     /// Kills the node if it can be found, or clears up after it. Tells whether it had gone already.
     /// A node has nothing to flush, and this ends a paused one too.
     pub fn stop(&self) -> anyhow::Result<bool> {
-        if let Some(_locked) = self.claim()? {
+        let uprooted = self.uprooted_process();
+        if let Some(_locked) = self.claim()?.filter(|_| uprooted.is_none()) {
             fs::remove_file(self.path.join("pid"))?;
             return Ok(true);
         }
-        let Some(process) = self.process() else {
+        let Some(process) = uprooted.or_else(|| self.process()) else {
             return Ok(false);
         };
         match kill(Pid::from_raw(process.try_into()?), Signal::SIGKILL) {
@@ -134,4 +141,11 @@ impl NodeFolder {
         let line = log.lines().last().unwrap_or("its log is empty");
         line.trim_start_matches("error: ").to_owned()
     }
+}
+
+/// The standard input of `process`, if that is a node and the system shows it.
+fn input_of_node(process: u32) -> Option<PathBuf> {
+    let is_node = |words: Vec<u8>| words.split(|&byte| byte == 0).nth(1) == Some(b"node");
+    let input = fs::read_link(format!("/proc/{process}/fd/0")).ok();
+    input.filter(|_| fs::read(format!("/proc/{process}/cmdline")).is_ok_and(is_node))
 }
