@@ -20,6 +20,7 @@ use regraft_store::{
 use serde::{Deserialize, Serialize};
 
 use super::owner;
+use super::stall::{self, Stopwatch};
 use crate::cluster::write_private;
 use crate::{Cluster, Listing, NodeName};
 
@@ -53,6 +54,8 @@ pub(super) struct DataFolder {
     owner: String,
     pub cluster: ClusterTag,
     pub libraries: Arc<Libraries>,
+    /// It times the calls that all replicas depend on.
+    pub stopwatch: Stopwatch,
     is_copying: AtomicBool,
     lock: Mutex<File>,
 }
@@ -69,6 +72,7 @@ impl DataFolder {
             owner: owner::contents(name, cluster),
             cluster: ClusterTag::of(cluster.id()),
             libraries: Arc::default(),
+            stopwatch: Stopwatch::default(),
             is_copying: AtomicBool::new(path.join(COPYING_FILE).exists()),
             lock: Mutex::new(lock),
         };
@@ -79,7 +83,9 @@ impl DataFolder {
         if is_emptied || !data.groups.exists() {
             data.begin_copying()?;
         }
-        let libraries = Box::new(Folder::open(path.join(LIBRARIES_FOLDER))?);
+        let libraries = data
+            .stopwatch
+            .watch(Folder::open(path.join(LIBRARIES_FOLDER))?);
         data.libraries = Arc::new(Libraries::default().on(libraries));
         data.make_private()?;
         File::open(path)?.sync_all()?;
@@ -236,6 +242,18 @@ impl DataFolder {
     /// made anew: a move to another file system looks like a removal, and what was saved in a new
     /// folder would be lost when the node is started on the old.
     pub fn hold_on(&self) -> io::Result<()> {
+        self.stopwatch.time(|| self.keep_lock())
+    }
+
+    /// The same, but it does not join a call that has stalled.
+    pub fn check(&self) -> io::Result<()> {
+        match self.stopwatch.has_stalled() {
+            true => Err(io::Error::new(io::ErrorKind::TimedOut, stall::CAUSE)),
+            false => self.hold_on(),
+        }
+    }
+
+    fn keep_lock(&self) -> io::Result<()> {
         let mut lock = self.lock.lock();
         let (held, owner) = (lock.metadata()?, self.path.join(OWNER_FILE));
         let is_held = |found: fs::Metadata| (found.dev(), found.ino()) == (held.dev(), held.ino());
@@ -254,7 +272,7 @@ impl DataFolder {
 
     /// Fails if a new circuit's replica could not be opened.
     pub fn check_room(&self) -> io::Result<()> {
-        self.hold_on()?;
+        self.check()?;
         if self.groups.try_exists()? {
             // Only a folder can be entered, whoever asks.
             access(&self.groups.join("."), AccessFlags::W_OK)?;

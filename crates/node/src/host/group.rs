@@ -16,6 +16,7 @@ use super::inbox::{Inbox, Input};
 use super::pool::{self, Alarm};
 use super::running::Opening;
 use super::siting::Siting;
+use super::stall::Stopwatch;
 use super::{Host, assistants};
 use crate::protocol::PeerMessage;
 use crate::transport::Link;
@@ -32,9 +33,6 @@ const CROWDED_ROUND: usize = 6;
 /// The least time from the start of such a round to the next. Each costs a sync and eight packets,
 /// however little it holds.
 const CROWDED_PACE: Duration = Duration::from_millis(6);
-
-/// A replica whose sync has taken so long counts as away until that ends.
-pub(super) const STALL: Duration = Duration::from_secs(10);
 
 /// One of this node's replicas.
 #[derive(Clone)]
@@ -58,8 +56,7 @@ struct Shared {
     /// The replica's, within reach while that is busy.
     prover: OnceLock<Prover>,
     status: watch::Receiver<GroupStatus>,
-    /// When the sync began that is under way.
-    syncing_since: Mutex<Option<Instant>>,
+    stopwatch: Stopwatch,
 }
 
 impl GroupHandle {
@@ -79,7 +76,7 @@ impl GroupHandle {
             .collect();
         let (inbox, replica) = (Inbox::new(), Mutex::new(None));
         let group = Self(Arc::new(Shared {
-            syncing_since: Mutex::new(None),
+            stopwatch: Stopwatch::default(),
             start: host.start_for(opening),
             may_be_founded: host.has_joined() && !matches!(opening, Opening::Again(_)),
             failure: OnceLock::new(),
@@ -137,16 +134,15 @@ impl GroupHandle {
         status
     }
 
+    /// Whether a call has stalled on the replica's files, or on those that the node's replicas share.
     pub(super) fn has_stalled(&self) -> bool {
-        (self.0.syncing_since.lock()).is_some_and(|since| since.elapsed() >= STALL)
+        let shared = self.host().0.data.as_ref();
+        self.0.stopwatch.has_stalled() || shared.is_some_and(|data| data.stopwatch.has_stalled())
     }
 
-    /// Does a `sync` that counts from the moment that it `began`.
-    pub(super) fn time_sync<T>(&self, began: Instant, sync: impl FnOnce() -> T) -> T {
-        *self.0.syncing_since.lock() = Some(began);
-        let outcome = sync();
-        *self.0.syncing_since.lock() = None;
-        outcome
+    /// It times the calls to the replica's files.
+    pub(super) fn stopwatch(&self) -> &Stopwatch {
+        &self.0.stopwatch
     }
 
     /// A watch on [`GroupHandle::status`], which is closed when the group is.
@@ -180,6 +176,9 @@ impl GroupHandle {
     /// which looks for itself at each sync.
     pub(super) fn inspect(&self) -> GroupStatus {
         let mut status = self.status();
+        if self.has_stalled() {
+            return status;
+        }
         let replica = self.0.replica.try_lock();
         if let Some(Err(stop)) = replica.and_then(|mut at| at.as_mut().map(Replica::inspect)) {
             self.fail(stop);
@@ -425,7 +424,7 @@ impl Driver {
             self.feed(replica, input);
         }
         self.send_outputs(replica);
-        self.group.time_sync(Instant::now(), || replica.sync())?;
+        replica.sync()?;
         if let Some(data) = &shared.host.0.data
             && replica.stats().disk_bytes != self.status.borrow().stats.disk_bytes
         {
@@ -491,7 +490,7 @@ impl Driver {
     }
 
     fn publish_status(&self, replica: &Replica) -> GroupStatus {
-        let old = self.group.status();
+        let old = *self.status.borrow();
         let mut stats = replica.stats();
         stats.pushed_back += self.group.inbox().pushed_back();
         let new = GroupStatus {
@@ -513,7 +512,9 @@ impl Driver {
     fn note_changes(&self, old: &GroupStatus, new: &GroupStatus) {
         let (group, is_fresh) = (new.id, |at: &GroupStatus| at.ready && !at.stale);
         if is_fresh(new) && !is_fresh(old) {
-            (self.group.host().0.data.iter()).for_each(|data| data.note_copied(group));
+            let note =
+                || (self.group.host().0.data.iter()).for_each(|data| data.note_copied(group));
+            self.group.stopwatch().time(note);
         }
         if new.stats.lost_records > old.stats.lost_records {
             let records = new.stats.lost_records;

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use regraft_store::{GroupId, Stop};
 
-use super::{DataFolder, Host};
+use super::{DataFolder, Host, stall};
 use crate::NodeStatus;
 
 impl Host {
@@ -20,12 +20,12 @@ impl Host {
         drop(groups);
         let catalogue = open.iter().find(|group| group.id() == GroupId::CATALOGUE);
         status.catalogue_seats = catalogue.map_or(0, |group| group.spec().replicas.len());
-        let folder = self.0.data.iter().try_for_each(DataFolder::hold_on);
+        let folder = self.0.data.iter().try_for_each(DataFolder::check);
         let libraries = self.tend_libraries(|| self.0.libraries.restore());
         for handle in &open {
             let group = handle.inspect();
             let cause = match (&folder, &libraries) {
-                _ if handle.has_stalled() => "its disk has stalled in a sync".into(),
+                _ if handle.has_stalled() => stall::CAUSE.into(),
                 (Err(cause), _) => cause.to_string(),
                 _ if group.stats.has_lost_saved => {
                     "saved records are gone from its folder, and no peer has them. Put the folders \
@@ -64,7 +64,7 @@ impl Host {
         let Some(data) = &self.0.data else {
             return Ok(());
         };
-        let outcome = data.hold_on().and_then(|()| work());
+        let outcome = data.check().and_then(|()| work());
         outcome.map_err(Stop::from).inspect_err(|stop| {
             if !stop.calls_for_a_restart() {
                 self.stop(format!("the rule libraries: {stop}"));

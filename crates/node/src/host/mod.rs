@@ -12,6 +12,7 @@ mod running;
 mod scrub;
 mod serve;
 mod siting;
+mod stall;
 #[cfg(test)]
 mod tests;
 

@@ -53,7 +53,7 @@ impl Host {
         let Some((data, machines)) = self.0.data.as_ref().zip(machines) else {
             return Ok(Replica::in_memory(group.id(), libraries));
         };
-        let folder = data.folder(group.listing())?;
+        let folder = group.stopwatch().time(|| data.folder(group.listing()))?;
         let config = Config {
             group: group.id(),
             seat: group.seat(),
@@ -67,7 +67,7 @@ impl Host {
                 ..Limits::default()
             },
         };
-        let mut replica = Replica::open(config, Box::new(folder))?;
+        let mut replica = Replica::open(config, group.stopwatch().watch(folder))?;
         if let Some(saved) = self.0.groups.lock().saved.get(&group.id()) {
             replica.require(saved.clone());
         }

@@ -124,16 +124,16 @@ async fn a_missing_library_is_reported_until_a_client_sends_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_replica_is_away_while_its_sync_stalls() {
+async fn a_replica_is_away_while_its_disk_stalls() {
     let dir = tempfile::tempdir().unwrap();
     let host = start(dir.path());
     let id = fill(&host, 0).await.id;
     let (handle, runtime) = (host.group(id).unwrap(), tokio::runtime::Handle::current());
     let read = || host.carry_out(Call::Store(id, Request::Best));
     let look = || (handle.inspect(), host.status(), runtime.block_on(read()));
-    let began = std::time::Instant::now() - group::STALL;
-    let stall = || handle.with(|_| Ok(handle.time_sync(began, look)));
-    let (roll_call, status, best) = tokio::task::block_in_place(stall).unwrap();
+    let began = std::time::Instant::now() - stall::STALL;
+    let stalled = || handle.with(|_| Ok(handle.stopwatch().time_from(began, look)));
+    let (roll_call, status, best) = tokio::task::block_in_place(stalled).unwrap();
     assert!(!roll_call.ready && best.is_err());
     assert!(!status.is_ready() && status.stopped[&id].contains("stalled"));
     assert!(is_ready(&host, id) && read().await.is_ok());
@@ -159,4 +159,24 @@ async fn more_reads_at_once_than_a_connection_takes_are_all_fresh() {
     assert!(early.unwrap().is_err());
     let fresh = reads.await.into_iter().flatten().filter(|best| !best.stale);
     assert_eq!(fresh.count(), 2_000);
+}
+
+/// Reading a pipe in the place of a file blocks, as reading a disk that has stalled does.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_disk_that_stalls_outside_a_sync_is_noticed() {
+    let dir = tempfile::tempdir().unwrap();
+    let host = start(dir.path());
+    let id = fill(&host, 0).await.id;
+    let file = |name| dir.path().join(format!("data/groups/{id}/{name}"));
+    fs::remove_file(file("listing")).unwrap();
+    nix::unistd::mkfifo(&file("listing"), nix::sys::stat::Mode::S_IRWXU).unwrap();
+    let stop = || Err::<(), _>(std::io::Error::from(std::io::ErrorKind::InvalidData).into());
+    assert!(host.group(id).unwrap().with(|_| stop()).is_err());
+    let is_named = |cause: &String| cause.contains("stalled");
+    until(|| host.status().stopped.get(&id).is_some_and(is_named)).await;
+
+    let writer = fs::File::options().write(true).open(file("listing"));
+    fs::remove_file(file("listing")).unwrap();
+    drop(writer);
+    until(|| is_ready(&host, id)).await;
 }
