@@ -261,6 +261,10 @@ impl Cluster {
         if !(self.path.try_exists()).map_err(|e| ClusterError::at(&self.path, e))? {
             self.provide_keys()?;
         }
+        // So that `cluster up` can start the nodes of a full disk, to have jobs deleted.
+        if std::fs::read(&self.path).is_ok_and(|old| old == text.as_bytes()) {
+            return Ok(());
+        }
         write_private(&self.path, text.as_bytes()).map_err(|e| ClusterError::at(&self.path, e))
     }
 
@@ -354,10 +358,19 @@ pub fn storing_machines(members: &[Member]) -> usize {
 impl Contents {
     /// Whether a file of version 2, which does not say so, can only have been made with
     /// `--allow-few-hosts`. Three or more nodes on two machines may also come of an edited address,
-    /// and a small catalogue among more machines of version 1.
+    /// unless their names still spell their
+    /// addresses, and a small catalogue among more machines of version 1.
     fn implies_few_hosts(&self) -> bool {
         let machines = storing_machines(&self.members);
-        let is_small = machines == 1 || (machines == 2 && self.catalogue.len() < SAVED_COPIES);
+        let is_unedited = |it: &Member| {
+            let names = [it.host.clone(), format!("{}-{}", it.host, it.port)];
+            it.store && it.machine.is_none() && names.contains(&it.name.to_string())
+        };
+        let began_so = self.catalogue.len() < SAVED_COPIES
+            || (self.catalogue.iter()).all(|name| {
+                (self.members.iter()).any(|member| member.name == *name && is_unedited(member))
+            });
+        let is_small = machines == 1 || (machines == 2 && began_so);
         self.version == 2 && is_small
     }
 

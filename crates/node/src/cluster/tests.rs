@@ -138,3 +138,34 @@ fn keys_without_a_cluster_file_are_not_replaced() {
     Cluster::init(dir.path(), members(3)).unwrap_err();
     assert_eq!(key(), first);
 }
+
+#[test]
+fn an_old_file_on_two_machines_allows_few_hosts_if_its_names_show_that_it_began_so() {
+    let allows = |last_name: &str, setting: &str| {
+        let mut text = format!("version=2\nid='0'\ncatalogue=['x-1','y-1','x-2','{last_name}']\n");
+        let nodes = [("x-1", 'x', 1), ("y-1", 'y', 1), ("x-2", 'x', 2)];
+        for (name, host, port) in nodes.into_iter().chain([(last_name, 'y', 2)]) {
+            text += &format!("[[node]]\nname='{name}'\nhost='{host}'\nport={port}\n");
+        }
+        let dir = tempfile::tempdir().unwrap();
+        std::fs::write(Cluster::file_in(dir.path()), text + setting).unwrap();
+        let cluster = Cluster::in_folder(dir.path()).unwrap().unwrap();
+        cluster.allows_few_hosts()
+    };
+    assert!(allows("y-2", ""));
+    assert!(!allows("z-2", "") && !allows("y-2", "machine='x'") && !allows("y-2", "store=false"));
+}
+
+#[test]
+fn a_file_that_would_stay_the_same_is_not_written() {
+    use std::os::unix::fs::MetadataExt;
+
+    let dir = tempfile::tempdir().unwrap();
+    let inode = |count| {
+        let cluster = Cluster::init(dir.path(), members(count)).unwrap();
+        cluster.path().metadata().unwrap().ino()
+    };
+    let first = inode(3);
+    assert_eq!(inode(3), first);
+    assert_ne!(inode(4), first);
+}

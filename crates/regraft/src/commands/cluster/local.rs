@@ -182,6 +182,9 @@ impl Starting {
             ensure!(!is_alive, copy::stranger(&self.folder, status.process));
             return Ok(false);
         }
+        if (self.child.as_ref()).is_some_and(|child| child.id() == status.process) {
+            let _only_a_hint = self.folder.name_process(status.process);
+        }
         match status.stopped.first_key_value() {
             Some((id, cause))
                 if self.harmed.get_or_insert_with(Instant::now).elapsed() > STOPPED_TIMEOUT =>

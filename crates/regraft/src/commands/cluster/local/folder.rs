@@ -4,7 +4,6 @@
 //! Where the system shows which files a process has open, the number in the file is only a hint.
 
 use std::fs::{self, File, TryLockError};
-use std::io::Write;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
@@ -61,7 +60,7 @@ impl NodeFolder {
     /// Starts the node, unless it is running.
     pub fn start(&self, cluster: &Cluster) -> anyhow::Result<Option<Child>> {
         let is_down = |_: &File| self.uprooted_process().is_none();
-        let Some(mut pid_file) = self.claim()?.filter(is_down) else {
+        let Some(pid_file) = self.claim()?.filter(is_down) else {
             return Ok(None);
         };
         // First, so that a running node's file never names another process.
@@ -77,8 +76,19 @@ impl NodeFolder {
             .stderr(log)
             .process_group(0)
             .spawn()?;
-        pid_file.write_all(format!("{}\n", child.id()).as_bytes())?;
-        Ok(Some(child))
+        match self.name_process(child.id()) {
+            Err(cause) if !SHOWS_OPEN_FILES => Err(cause.into()),
+            _ => Ok(Some(child)),
+        }
+    }
+
+    /// Writes the number of the node that was started here, unless it stands there. A full disk has no
+    /// room for it until the node has given up its reserve.
+    pub fn name_process(&self, process: u32) -> std::io::Result<()> {
+        match self.named_process() {
+            Some(named) if named == process => Ok(()),
+            _ => fs::write(self.path.join("pid"), format!("{process}\n")),
+        }
     }
 
     /// Whether `process` is a node with this folder's data, however it was started.
