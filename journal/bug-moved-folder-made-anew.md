@@ -9,6 +9,6 @@ and later saves were gone once the nodes were started on the moved folder.
 
 **Fix.** The node looks at the lock file that it holds. If that still has a name elsewhere, its replicas stop and say so. Otherwise it takes a new lock.
 
-**Cost.** Two system calls when a replica opens. A move to another file system is a copy and a removal, and counts as a lost disk.
+**Cost.** Two system calls when a replica opens. A move to another file system is a copy and a removal, and needed [another fix](bug-vanished-files-founded-anew.md).
 
 **Test.** `a_data_folder_that_is_moved_from_under_its_node_is_not_made_anew`, in `crates/regraft/tests/cluster/operator/backup.rs`.

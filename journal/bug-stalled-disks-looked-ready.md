@@ -7,6 +7,6 @@ the circuit had not moved after 60 s.
 
 **Fix.** A replica whose sync has taken 10 s is not ready until that ends. In the same trial the circuit moved after 26 s.
 
-**Cost.** Such a replica answers no read, so a read that needs it is stale. A stall outside the sync, as in reading a log, is not noticed.
+**Cost.** Such a replica answers no read, so a read that needs it is stale. Stalls in other calls needed [another fix](bug-stall-outside-a-sync.md).
 
-**Test.** `a_replica_is_away_while_its_sync_stalls` (node). It feigns the stall; the blocked `fsync` was tried by hand.
+**Test.** `a_replica_is_away_while_its_disk_stalls` (node). It feigns the stall; the blocked `fsync` was tried by hand.

@@ -9,6 +9,7 @@
 **Fix.** The flag is inferred only if the whole cluster stores on under three machines.
 
 **Cost.** A cluster that began with the flag and has grown saves nothing until `cluster init` has widened its catalogue. One with three or more nodes on two machines must be
-given the flag again, since it looks like one whose address was edited. The changelog has both steps.
+given the flag again if they have names or machines of their own: an edited address gives the very same file. Default names spell the addresses that
+`init` saw, so those need nothing. The changelog has both steps.
 
-**Test.** `an_old_file_allows_few_hosts_only_if_it_must_have_been_made_so`.
+**Tests.** `an_old_file_allows_few_hosts_only_if_it_must_have_been_made_so`, `an_old_file_on_two_machines_allows_few_hosts_if_its_names_show_that_it_began_so`.
