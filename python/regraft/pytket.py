@@ -160,6 +160,9 @@ def _without_commands(circuit: Circuit) -> Circuit:
         blank.add_qubit(qubit)
     for bit in circuit.bits:
         blank.add_bit(bit)
+    # It needs the random generator's wire, but does not name it, so nothing else would add that.
+    if circuit.n_gates_of_type(OpType.JobShotNum, include_conditional=True):
+        return Circuit.from_dict(blank.to_dict() | {"number_of_rs": 1})
     return blank
 
 

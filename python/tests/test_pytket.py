@@ -147,3 +147,11 @@ def test_a_placed_circuit_stays_on_pairs_that_no_chip_has(register: str, is_kept
         circuit.CX(q[a], q[b]).add_barrier([q[a], q[b]])
     RegraftPass(tries=100_000).apply(circuit)
     assert circuit.n_2qb_gates() == 66 + (3 if is_kept else 2)
+
+
+@pytest.mark.parametrize("is_conditioned", [False, True])
+def test_a_shot_number_keeps_the_wire_that_it_does_not_name(is_conditioned: bool) -> None:
+    circuit = Circuit(2, 1).CX(0, 1)
+    register = circuit.add_c_register("n", 32)
+    circuit.get_job_shot_num(register, **({"condition": Bit(0)} if is_conditioned else {}))
+    assert Circuit.from_dict(optimized(circuit).to_dict()) == circuit
