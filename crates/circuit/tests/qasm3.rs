@@ -277,6 +277,14 @@ fn mistakes_and_limits_are_named() {
             "gate z a { rz(pi) a; } pow(0.5) @ z q[0];",
             "redefines a standard gate",
         ),
+        (
+            "gate z a { rz(pi) a; } gate g(t) a,b { h a; pow(t) @ ctrl @ z a,b; } g(2) q[0],q[1];",
+            "redefines a standard gate",
+        ),
+        (
+            "gate z a { rz(pi) a; } gate g a,b { rz(1/2) a; negctrl @ z a,b; } g q[0],q[1];",
+            "redefines a standard gate",
+        ),
         ("defcal x $0 { }", "`defcal` is not supported"),
         ("pow(100000000000) @ x q[0];", "limit"),
         ("def f(qubit a) { cx a,$0; cx a,$1; }", "cannot be mixed"),

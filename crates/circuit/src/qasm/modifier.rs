@@ -97,6 +97,14 @@ impl Modifier {
         Arc::new(Definition::new(&name, parameters, qubits, body))
     }
 
+    /// What stands for `gate` where copied text names it. Under a modifier its phase counts.
+    pub fn mark(gate: &Arc<Definition>, is_modified: bool) -> Arc<Definition> {
+        match is_modified {
+            true => Modifier::Power(1).apply(gate.clone()),
+            false => gate.clone(),
+        }
+    }
+
     /// How many times the target is applied.
     pub fn repeats(&self) -> u64 {
         match self {

@@ -237,17 +237,20 @@ impl<'a> Scope<'a> {
         constants: Names,
     ) -> Option<Body> {
         let (mut text, mut gates, mut wants_a_gate) = (String::new(), Vec::new(), false);
+        let mut is_modified = false;
         loop {
             let (token, mut word) = (cursor.peek(), cursor.text());
             match token {
                 Token::End | Token::Unknown | Token::HardwareQubit | Token::Assign => return None,
                 Token::CloseCurly if !wants_a_gate => return None,
-                Token::Name if wants_a_gate && is_among("ctrl negctrl inv pow", word) => {}
+                Token::Name if wants_a_gate && is_among("ctrl negctrl inv pow", word) => {
+                    is_modified = true;
+                }
                 Token::Name if wants_a_gate => {
                     let is_hidden = matches!(constants(word), Meaning::Subroutine);
                     let gate = self.used(word).filter(|_| !is_hidden)?;
                     word = &gate.worded(Wording::Own).name;
-                    gates.push(gate.clone());
+                    gates.push(Modifier::mark(gate, std::mem::take(&mut is_modified)));
                 }
                 Token::Name if !is_own(word) => match constants(word) {
                     Meaning::Number(_) | Meaning::Rounded => {}

@@ -301,10 +301,7 @@ impl<'r, 'a> Copier<'r, 'a> {
         cursor.take();
         self.needs_its_place |= !gate.is_included(cursor.version);
         self.copy.push_name(gate);
-        self.copy.gates.push(match is_modified {
-            true => Modifier::Power(1).apply(gate.clone()),
-            false => gate.clone(),
-        });
+        self.copy.gates.push(Modifier::mark(gate, is_modified));
         Ok(())
     }
 
