@@ -6,6 +6,6 @@
 
 **Fix.** It counts, if the group has diffs and is not closed.
 
-**Cost.** Such a read wakes the first replica and builds an extractor. It does not wait for that, so the gain shows in a later read, as it does right after a save.
+**Cost.** Such a read wakes the first replica and builds an extractor. It [waits for that](bug-fresh-before-extraction.md).
 
 **Test.** `a_read_of_the_best_gets_a_steward_for_a_group_that_began_asleep`.

@@ -16,7 +16,7 @@ wakes. Waiting for all five would make every result stale with one machine down.
 seen just before it. So a selection counts only if a majority held it before they held the closure, which any three can vouch for.
 
 **Cost.** One more save and two reads for each group, and a save and a read of the catalogue, within `--time`. The last diffs have half of the
-time that they had, and a saved diff that is not chosen by then is never chosen. Ctrl-C may take 1.5 s longer, and a circuit that ends early
+time that they had, which [at first lost saved gain](bug-closed-before-extraction.md). Ctrl-C may take 1.5 s longer, and a circuit that ends early
 waits up to 15 s for a majority. A result is stale without the catalogue's majority. Closures
 are notes and the announcements are new variants, so no stored format changes; a group that has no closure is open.
 

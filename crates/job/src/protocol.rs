@@ -56,6 +56,23 @@ pub enum Ask {
     Vitals,
     /// Answered by [`Answer::Unreached`], by any node.
     Unreached,
+    /// Answered by [`Answer::Weighing`], by any replica that has caught up.
+    Weighing,
+}
+
+/// How far extraction has come with a group's diffs, as one replica knows it.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Weighing {
+    /// How many diffs the replica holds, saved or not.
+    pub held: u64,
+    /// How many saved diffs a steward has weighed, with all that came of them saved.
+    pub weighed: u64,
+    /// Whether the replica's steward is in office.
+    pub leads: bool,
+    /// Whether that may make more of those diffs yet, by weighing them afresh.
+    pub is_refining: bool,
+    /// Whether the group is being closed.
+    pub is_closing: bool,
 }
 
 /// A request that a [`Steward`](crate::Steward) answers. One that names a lease of an earlier
@@ -212,6 +229,8 @@ pub enum Answer {
     Unreached(Vec<NodeName>),
     /// The latest term that the replica knows of.
     Elsewhere(Term),
+    /// How far extraction has come.
+    Weighing(Weighing),
 }
 
 impl Answer {

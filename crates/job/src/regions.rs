@@ -17,6 +17,7 @@ mod rescue;
 mod round;
 mod service;
 mod spare;
+mod weighing;
 
 pub(crate) use best::{Atlas, Lineage, Sources};
 pub use best::{BestReader, CircuitBest, Freshness, UNSEARCHED_JOB};
@@ -33,3 +34,4 @@ pub use round::{Round, Rounds, is_region};
 pub(crate) use round::{RoundId, Span};
 pub(crate) use service::RegionService;
 pub(crate) use spare::NewSpare;
+pub(crate) use weighing::weighed;

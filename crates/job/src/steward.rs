@@ -136,9 +136,15 @@ impl Steward {
             self.handover = Handover::new(now_ms + self.grace_ms);
             self.leases.grace_ms = self.grace_ms;
         }
-        let Some(Extraction { extractor, .. }) = &mut self.extraction else {
+        let Some(Extraction {
+            extractor,
+            is_solved,
+            ..
+        }) = &mut self.extraction
+        else {
             return;
         };
+        *is_solved &= news.diffs.is_empty();
         (self.payoff).get_or_insert_with(|| Payoff::new(extractor.cost()));
         for placed in &news.diffs {
             self.feed.count(&placed.rewrite);
@@ -182,7 +188,8 @@ impl Steward {
         self.make_room(now_ms);
         let extraction = self.extraction.as_mut()?;
         let selection = extraction.propose(now_ms);
-        if selection.is_some() {
+        // The first parts of a large change lack some of the gain.
+        if (selection.as_ref()).is_some_and(|it| it.cost <= extraction.extractor.cost()) {
             self.selected_diffs.1 = self.read_diffs;
         }
         if extraction.saving || !self.leases.is_empty() {
@@ -268,12 +275,20 @@ impl Steward {
     }
 
     /// How many diffs have been weighed, with all that came of them saved.
-    fn selected_diffs(&self) -> u64 {
-        let is_ahead = |it: &Extraction| it.saving || it.next_selection_ms().is_some();
-        u64::from(match self.extraction.as_ref().is_some_and(is_ahead) {
+    pub fn selected_diffs(&self) -> u64 {
+        u64::from(match self.is_ahead() {
             true => self.selected_diffs.0,
             false => self.read_diffs,
         })
+    }
+
+    fn is_ahead(&self) -> bool {
+        (self.extraction.as_ref()).is_some_and(|it| it.saving || it.next_selection_ms().is_some())
+    }
+
+    /// Whether a better selection may come though no further diff does.
+    pub fn is_refining(&self) -> bool {
+        self.is_ahead() || self.review_due_ms.is_some()
     }
 
     /// Whether the steward holds an extractor.

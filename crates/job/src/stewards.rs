@@ -18,7 +18,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use self::host::{Input, Notices, Resources, StewardHost};
 use crate::cpu::SearchClocks;
-use crate::protocol::{Answer, Ask, Call, Quote, Term};
+use crate::protocol::{Answer, Ask, Call, Quote, Term, Weighing};
 
 /// Requests beyond this many wait in their connections.
 const MAX_QUEUED_ASKS: usize = 4_096;
@@ -34,6 +34,7 @@ const BURST: Duration = Duration::from_millis(30);
 
 #[derive(Clone)]
 struct Mailbox {
+    group: GroupHandle,
     inputs: mpsc::Sender<Input>,
     notices: Arc<Mutex<Notices>>,
 }
@@ -72,9 +73,16 @@ impl Stewards {
     pub fn start(&self, group: GroupHandle) {
         let ((inputs, inbox), id) = (mpsc::channel(MAX_QUEUED_ASKS), group.id());
         let notices = Arc::<Mutex<Notices>>::default();
-        let host = StewardHost::new(group, self.resources.clone(), notices.clone());
+        let host = StewardHost::new(group.clone(), self.resources.clone(), notices.clone());
         self.runtime.spawn(host.attend(inbox));
-        (self.mailboxes.lock()).insert(id, Mailbox { inputs, notices });
+        (self.mailboxes.lock()).insert(
+            id,
+            Mailbox {
+                group,
+                inputs,
+                notices,
+            },
+        );
     }
 
     pub fn on_each_thread(&self, chore: fn()) {
@@ -136,6 +144,17 @@ impl Stewards {
 }
 
 impl Mailbox {
+    fn weighing(&self) -> Option<Weighing> {
+        let (status, notices) = (self.group.status(), self.notices.lock());
+        status.is_caught_up().then_some(Weighing {
+            held: status.stats.held,
+            weighed: notices.weighed,
+            leads: notices.leads,
+            is_refining: notices.is_refining,
+            is_closing: status.stats.is_closing,
+        })
+    }
+
     async fn answer(&self, ask: Ask) -> Vec<u8> {
         let elsewhere = || Answer::Elsewhere(self.notices.lock().term);
         let answer = match ask {
@@ -159,6 +178,7 @@ impl Mailbox {
                 }
                 elsewhere()
             }
+            Ask::Weighing => self.weighing().map_or_else(elsewhere, Answer::Weighing),
             Ask::Echo | Ask::Vitals | Ask::Unreached => elsewhere(),
         };
         answer.to_bytes()

@@ -226,11 +226,13 @@ async fn subject_of(
 
 /// The best of `lineage`, after a few reads if replicas may be coming back.
 async fn look_at(client: &Client, lineage: &Lineage) -> CircuitBest {
-    let mut best = lineage.best(client, HashMap::new()).await;
+    let mut best = lineage
+        .best(client, HashMap::new(), client.patience())
+        .await;
     for _ in 1..LOOKS {
         if best.freshness().is_stale() && (lineage.is_complete() || best.silence.is_some()) {
             tokio::time::sleep(PAUSE).await;
-            best = lineage.best(client, best.regions).await;
+            best = lineage.best(client, best.regions, client.patience()).await;
         }
     }
     best

@@ -34,8 +34,6 @@ pub(super) const LAST_LOOK: Duration = Duration::from_secs(1);
 /// What it then spends on making that final, and what a circuit does that ends before its time.
 const INTERRUPTED_CLOSING: Duration = Duration::from_millis(1_500);
 const CLOSING: Duration = Duration::from_secs(15);
-/// The share of the time after the search that the last diffs have, before their groups are closed.
-const SETTLING_SHARE: f64 = 0.5;
 /// The pause after a round could not be followed.
 const RETRY: Duration = Duration::from_secs(2);
 /// How long moving to new groups may take, and how long its spares are waited for at a time.
@@ -326,13 +324,8 @@ impl Pursuit<'_> {
         is_current: bool,
     ) -> (Turn, Vec<Track>) {
         let (stop, mut running) = (watch::Sender::new(None), JoinSet::new());
-        let share = if self.site.local.is_some() {
-            1.0
-        } else {
-            SETTLING_SHARE
-        };
-        let drain = self.cutoff().saturating_duration_since(self.search_end);
-        let times = (self.search_end, self.search_end + drain.mul_f64(share));
+        let settled_by = self.timetable.settled_by(self.search_end, self.cutoff());
+        let times = (self.search_end, settled_by);
         for region in &line.regions {
             let track = Track::new(self.following.clone(), region.clone());
             running.spawn(track.run(times, self.timetable.poll(), stop.subscribe()));

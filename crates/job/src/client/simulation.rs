@@ -2,6 +2,7 @@
 //! old views of the catalogue, and get old or no answers from regions, while workers go on saving
 //! in any region, and after the client's end. The store, the client and `fetch` are the real ones.
 
+mod stand_in;
 mod stories;
 
 use std::collections::{BTreeMap, HashSet};
@@ -210,6 +211,7 @@ impl World {
 async fn begin(seed: u64, host: &Host, folder: &Path) -> (World, Following, Program) {
     let mut rng = StdRng::seed_from_u64(seed);
     let library = sample::library("cx 0 1; cx 0 1 -> nothing\n");
+    stand_in::serve(host);
     let (client, checker) = (host.client(), Arc::new(Checker::new(library.clone())));
     let input = read_qasm(nests(&mut rng).as_bytes(), library.gate_set()).unwrap();
     let desk = Arc::new(Desk::new(folder, 1, 2, false, false).unwrap());

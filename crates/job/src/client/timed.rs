@@ -37,6 +37,8 @@ use crate::report::{Report, Sample, StopReason};
 const GREETING: Duration = Duration::from_secs(15);
 /// The share of a short job's time that it may have, which leaves enough to say that it did not.
 const GREETING_SHARE: f64 = 0.9;
+/// How long it has for each answer that shows how far away it is.
+const SOUNDING: Duration = Duration::from_secs(2);
 /// How many circuits are sent at once.
 const UPLOADS: usize = 32;
 /// How many groups get a copy of the rewrites to start from, to share the load of serving them.
@@ -201,8 +203,16 @@ impl Job {
         };
         if self.client.cluster().is_some() {
             standing.list(&self.id)?;
+            // The end of the search depends on it, so no circuit is sent before it is known.
+            let sound = async {
+                let patient = self.client.with_patience(SOUNDING.min(time / 4));
+                if let Ok(took) = patient.round_trip().await {
+                    self.timetable.note_round_trip(took);
+                }
+                Ok(())
+            };
             tokio::select! {
-                greeted = greet => greeted?,
+                greeted = async { tokio::try_join!(greet, sound) } => greeted.map(drop)?,
                 () = standing.interruption() => {}
             }
         }

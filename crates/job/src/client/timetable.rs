@@ -3,6 +3,7 @@
 //! How long the end takes depends on the machine and on what else runs there. Reading the inputs
 //! is much the same work as writing the results, so its pace sets what is kept back.
 
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -58,6 +59,14 @@ const SLACK_SHARE: f64 = 0.025;
 const MOST_SLACK_S: f64 = 1.0;
 /// A cluster's last steps also wait for disks and the network.
 const CLUSTER_S: f64 = 0.3;
+/// So many round trips to a cluster see the last diffs in, close a group and check its best, and then
+/// get the counts and end the job. However far it is, they get only this share of the time.
+const SETTLING_TRIPS: f64 = 3.0;
+const CLOSING_TRIPS: f64 = 10.0;
+const REPORT_TRIPS: f64 = 2.0;
+const MOST_TRIPS_SHARE: f64 = 0.4;
+/// The share of the other time after the search that the last diffs have, before their groups are closed.
+const SETTLING_SHARE: f64 = 0.5;
 /// How often a wait for the cutoff looks whether that has moved.
 const RECHECK: Duration = Duration::from_millis(250);
 
@@ -116,6 +125,7 @@ pub(super) struct Timetable {
     time: Duration,
     cores: usize,
     cluster_s: f64,
+    round_trip: OnceLock<Duration>,
     sync_s: f64,
     circuits: f64,
     /// Those that are searched to the end, and so have all their work in the last moments.
@@ -147,6 +157,7 @@ impl Timetable {
             time,
             cores,
             cluster_s: if clustered { CLUSTER_S } else { 0.0 },
+            round_trip: OnceLock::new(),
             sync_s: 0.0,
             circuits: inputs.len() as f64,
             staying: inputs.len() as f64,
@@ -172,6 +183,28 @@ impl Timetable {
             // Reading has been shared among cores as well as writing will be.
             read.seconds
                 .add(seconds, 1f64.max(pieces / CUT_WRITE_PIECES));
+        }
+    }
+
+    /// Takes note of how far away the cluster is.
+    pub fn note_round_trip(&self, took: Duration) {
+        self.round_trip.get_or_init(|| took);
+    }
+
+    /// What is kept back for each round trip.
+    fn trip_s(&self) -> f64 {
+        let trips = SETTLING_TRIPS + CLOSING_TRIPS + REPORT_TRIPS;
+        let most_s = MOST_TRIPS_SHARE * self.time.as_secs_f64() / trips;
+        (self.round_trip.get()).map_or(0.0, |trip| trip.as_secs_f64().min(most_s))
+    }
+
+    /// Until when the last diffs are waited for, between a circuit's `search_end` and its `cutoff`.
+    pub fn settled_by(&self, search_end: Instant, cutoff: Instant) -> Instant {
+        let closing = Duration::from_secs_f64(CLOSING_TRIPS * self.trip_s());
+        let drain = cutoff.saturating_duration_since(search_end);
+        match self.cluster_s > 0.0 {
+            true => search_end + drain.saturating_sub(closing).mul_f64(SETTLING_SHARE),
+            false => search_end + drain,
         }
     }
 
@@ -208,9 +241,11 @@ impl Timetable {
         let files_s = self.sync_s
             + WRITE_S_PER_CIRCUIT * self.staying / self.cores.min(MOST_WRITERS) as f64
             + REPORT_S_PER_CIRCUIT * self.circuits;
-        let write_s = write_s + files_s.min(MOST_MEASURED_SHARE * seconds);
+        let write_s =
+            write_s + files_s.min(MOST_MEASURED_SHARE * seconds) + REPORT_TRIPS * self.trip_s();
         let drain_s = LEAST_S
             + self.cluster_s
+            + (SETTLING_TRIPS + CLOSING_TRIPS) * self.trip_s()
             + DRAIN_SHARE * seconds
             + (LAST_REWRITE_SHARE * seconds).min(LAST_REWRITE_S)
             + (DRAIN_S_PER_CIRCUIT * self.staying).min(MOST_MEASURED_SHARE * seconds)

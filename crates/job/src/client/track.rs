@@ -1,5 +1,7 @@
 //! Keeps one region's follower up with the store.
 
+mod lull;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -13,6 +15,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, sleep_until, timeout_at};
 
+use self::lull::Lull;
 use super::Standing;
 use super::closing::Ticket;
 use super::desk::{Desk, PageRoom};
@@ -21,7 +24,7 @@ use super::subject::Subject;
 use crate::Follower;
 use crate::blocking::work_on;
 use crate::follower::CheckedPage;
-use crate::link::StewardLink;
+use crate::link::{Need, StewardLink};
 use crate::protocol::{Answer, Ask, Call, Quote};
 use crate::regions::{ROLL_CALL_GAP, Sources, is_out_of_reach};
 
@@ -37,8 +40,12 @@ const HOLDERS_GAP: Duration = Duration::from_secs(1);
 /// The first pause between looks, and every pause once search has ended.
 const SHORTEST_POLL: Duration = Duration::from_millis(10);
 
-/// How long a steward has to answer once search has ended.
-const QUOTE_PATIENCE: Duration = Duration::from_millis(80);
+/// How long a steward has to answer once search has ended: the first of these, and twice what the last
+/// question took, up to the second.
+const QUOTE_PATIENCE: (Duration, Duration) = (Duration::from_millis(80), Duration::from_secs(1));
+
+/// The pause between looks while the last diffs are being weighed.
+const WEIGHING_POLL: Duration = Duration::from_millis(100);
 
 /// How many pages are fetched ahead of the one that the follower is taking.
 const PAGES_AHEAD: usize = 2;
@@ -140,7 +147,8 @@ impl Track {
     }
 
     /// Follows until the region has settled or is lost, or `stop` gives a moment. Until then there is
-    /// time for a last look. The steward is not waited for after `settled_by`.
+    /// time for a last look. Workers are not waited for after `settled_by`, unless their
+    /// steward has [kept them waiting](lull).
     pub async fn run(
         mut self,
         (search_end, settled_by): (Instant, Instant),
@@ -210,6 +218,14 @@ impl Track {
         }
     }
 
+    /// Looks again and again, until it is dropped.
+    pub async fn keep_up(&mut self) {
+        loop {
+            sleep(WEIGHING_POLL.max(self.following.least_pause())).await;
+            let _tried_again = self.look().await;
+        }
+    }
+
     /// Checks the way to `target`, and ends.
     pub async fn end_at(mut self, target: Option<Rank>) -> anyhow::Result<()> {
         let reached = self.reach(target).await;
@@ -236,7 +252,8 @@ impl Track {
         if let Some(_core) = self.following.desk.spare_core() {
             self.work(|| _ = self.region.follower.read().chosen());
         }
-        let mut poll = SHORTEST_POLL;
+        let (mut poll, mut lull) = (SHORTEST_POLL, Lull::new((search_end, settled_by)));
+        let mut patience = QUOTE_PATIENCE.0;
         // In a large batch, others are still being saved, and this one has had no search yet.
         sleep_until(
             search_end
@@ -248,10 +265,14 @@ impl Track {
             let asked = Instant::now();
             // A silent steward must not use up the time for the last read, which does not need it.
             let patient = async {
-                let until = search_end.max(Instant::now() + QUOTE_PATIENCE);
-                timeout_at(until.into(), self.quote()).await
+                let sent = Instant::now();
+                let until = search_end.max(sent + patience);
+                let answer = timeout_at(until.into(), self.quote(lull.is_stalled())).await;
+                (answer.ok().flatten(), sent.elapsed())
             };
-            let answer = self.following.desk.ask(patient).await.ok().flatten();
+            let (answer, took) = self.following.desk.ask(patient).await;
+            patience = QUOTE_PATIENCE.0 + QUOTE_PATIENCE.1.min(2 * took);
+            lull.hear(answer, Instant::now());
             let quote = answer.flatten();
             // Once search has ended the steward needs a moment to catch up, and is given it.
             if asked < search_end || quote.is_none() {
@@ -285,11 +306,10 @@ impl Track {
                 // Nobody has come to the steward.
                 None => answer.is_some() && self.is_level(began),
             };
-            if self.exhausted || (asked >= search_end && is_settled) || Instant::now() >= settled_by
-            {
+            let now = Instant::now();
+            if self.exhausted || lull.is_over(is_settled.then_some(asked), now) {
                 return;
             }
-            let now = Instant::now();
             // A look that took long found a flood, and the next one will too.
             poll = if now - began > poll {
                 SHORTEST_POLL
@@ -311,8 +331,16 @@ impl Track {
     }
 
     /// What the steward says, if it answers. It has no quote before a worker has come.
-    async fn quote(&self) -> Option<Option<Quote>> {
-        match self.link.ask(&Ask::Quote).await? {
+    /// One that `is_needed` is replaced if it is gone.
+    async fn quote(&self, is_needed: bool) -> Option<Option<Quote>> {
+        let need = match is_needed {
+            true => Need::Work {
+                hold_ms: 0,
+                crowd: 1,
+            },
+            false => Need::Curiosity,
+        };
+        match self.link.ask_for(&Ask::Quote, need).await? {
             Answer::Quote(quote) => Some(quote),
             _ => None,
         }

@@ -1,8 +1,9 @@
 //! Reads a circuit's best, and holds the one rule for when that is fresh.
 //!
 //! A read is fresh on positive evidence alone: a majority of the catalogue, read for this answer,
-//! and a majority of every group that the circuit has had. A job's own result also needs evidence
-//! that [nothing more can count](super::finale). A timeout or an error is no evidence.
+//! and a majority of every group that the circuit has had, whose diffs are [weighed](super::weighing).
+//! A job's own result also needs evidence that [nothing more can count](super::finale). A timeout or an
+//! error is no evidence.
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
@@ -15,6 +16,7 @@ use regraft_diff::Rank;
 use regraft_node::{Client, Error, GroupSpec, Listing};
 use regraft_store::{GroupId, better};
 
+use super::weighing::read_weighed_best;
 use super::{Round, Rounds, is_region};
 use crate::announcement::{Announcement, Spare};
 
@@ -63,11 +65,13 @@ impl CircuitBest {
         freshness: Freshness,
     ) -> Self {
         let reached = |id| regions.get(&id).map(|rank: &Rank| rank.cost);
+        // A circuit that was cut from the start has no gates in its own group, whatever is saved there.
+        let own = reached(home).filter(|_| rounds.iter().all(|round| round.plan.is_whole()));
         let best = rounds.best(|spec| reached(spec.id));
-        let best = best.filter(|&(_, cost)| reached(home).is_none_or(|home| cost <= home));
+        let best = best.filter(|&(_, cost)| own.is_none_or(|own| cost <= own));
         Self {
             round: best.map(|(round, _)| round.clone()),
-            cost: best.map(|(_, cost)| cost).or(reached(home)),
+            cost: best.map(|(_, cost)| cost).or(own),
             has_rounds: rounds.current().is_some(),
             silence: None,
             regions,
@@ -179,11 +183,17 @@ impl Lineage {
     }
 
     /// Reads every group. The result is never worse than the selections that have been `seen`.
-    pub async fn best(&self, client: &Client, mut seen: HashMap<GroupId, Rank>) -> CircuitBest {
+    /// Extraction is waited for with so much `patience`.
+    pub async fn best(
+        &self,
+        client: &Client,
+        mut seen: HashMap<GroupId, Rank>,
+        patience: Duration,
+    ) -> CircuitBest {
         let groups = self.rounds.groups(&self.home);
         let read = |spec: &&GroupSpec| {
             let (spec, seen) = (GroupSpec::clone(spec), seen.get(&spec.id).copied());
-            async move { client.read_best(&spec, seen).await }
+            async move { read_weighed_best(client, &spec, (seen, patience)).await }
         };
         let reads = join_all(Vec::from_iter(groups.iter().map(read))).await;
         let is_vouched = (reads.iter()).all(|read| read.as_ref().is_ok_and(|best| !best.stale));
@@ -203,6 +213,7 @@ impl Lineage {
 pub struct BestReader {
     client: Client,
     catalogue_patience: Duration,
+    extraction_patience: Duration,
     listing: Option<Listing>,
     /// It keeps the rounds that a tombstone takes out of the catalogue.
     lineage: Lineage,
@@ -215,6 +226,7 @@ impl BestReader {
         Self {
             client: client.clone(),
             catalogue_patience,
+            extraction_patience: client.patience(),
             listing: None,
             lineage: Lineage {
                 home: group.clone(),
@@ -226,11 +238,20 @@ impl BestReader {
         }
     }
 
+    /// The same, waiting no longer for extraction than for the catalogue.
+    pub fn hasty(mut self) -> Self {
+        self.extraction_patience = self.extraction_patience.min(self.catalogue_patience);
+        self
+    }
+
     /// The best as of now.
     pub async fn read(&mut self) -> CircuitBest {
         self.survey().await;
         let seen = std::mem::take(&mut self.seen);
-        let best = self.lineage.best(&self.client, seen).await;
+        let best = self
+            .lineage
+            .best(&self.client, seen, self.extraction_patience)
+            .await;
         self.seen.clone_from(&best.regions);
         best
     }

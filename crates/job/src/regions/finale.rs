@@ -2,7 +2,8 @@
 //!
 //! The job's client saves the circuit's end in the catalogue, and then reads a majority. Whoever
 //! makes a round [names its groups and then reads likewise](super::Site::propose). So either the
-//! round is never announced, or the client knows its groups. It then closes every group.
+//! round is never announced, or the client knows its groups. It then closes every group
+//! whose diffs have been [weighed](super::weighing).
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -16,7 +17,7 @@ use regraft_store::{GroupId, Wire};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
 
-use super::{CircuitBest, Course, Freshness, JobFeed, Rounds};
+use super::{CircuitBest, Course, Freshness, JobFeed, Rounds, weighed};
 use crate::announcement::Announcement;
 
 /// The most circuits that one note ends.
@@ -105,8 +106,18 @@ impl Ender {
 pub(crate) struct Finale(Mutex<HashMap<GroupId, Option<Option<Rank>>>>);
 
 impl Finale {
-    /// Closes `group`, and returns its final best. Only the first call for a group tries.
-    pub async fn close(&self, client: &Client, group: &GroupSpec) -> Option<Option<Rank>> {
+    /// Closes `group` once its diffs are weighed, which may be never. It then stays open, so that
+    /// their gain can be fetched later.
+    async fn close(&self, client: &Client, group: &GroupSpec) {
+        if !self.0.lock().contains_key(&group.id) {
+            weighed(client, group).await;
+            self.close_weighed(client, group).await;
+        }
+    }
+
+    /// Closes `group`, whose diffs are [`weighed`], and returns its final best. Only the first call
+    /// for a group tries.
+    pub async fn close_weighed(&self, client: &Client, group: &GroupSpec) -> Option<Option<Rank>> {
         if let Some(&known) = self.0.lock().get(&group.id) {
             return known;
         }

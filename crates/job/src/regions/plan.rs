@@ -145,6 +145,11 @@ impl Plan {
         }
     }
 
+    /// Whether this is such a plan. Any other circuit's own group has no gates.
+    pub fn is_whole(&self) -> bool {
+        self.regions == Some(1)
+    }
+
     /// When the whole search ends.
     pub fn end_ms(&self) -> u64 {
         self.ends_ms.last().copied().unwrap_or(0)

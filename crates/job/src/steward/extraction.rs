@@ -30,6 +30,8 @@ pub(super) struct Extraction {
     pub record: Option<Rank>,
     /// Whether the last selection has still to be saved.
     pub saving: bool,
+    /// Whether the conflicts of the last diffs have been solved. That is done for each selection.
+    pub is_solved: bool,
     /// The cost of `head`.
     proposed: Cost,
     /// That of the graph that it began with.
@@ -71,6 +73,7 @@ impl Extraction {
             head: best,
             record: best,
             saving: false,
+            is_solved: true,
             next_selection_ms: 0,
             reviewed: start.is_complete.then_some(0),
         }
@@ -111,7 +114,8 @@ impl Extraction {
     }
 
     pub fn next_selection_ms(&self) -> Option<u64> {
-        (!self.saving && self.extractor.cost() < self.proposed).then_some(self.next_selection_ms)
+        let may_gain = !self.is_solved || self.extractor.cost() < self.proposed;
+        (!self.saving && may_gain).then_some(self.next_selection_ms)
     }
 
     pub fn propose(&mut self, now_ms: u64) -> Option<Selection> {
@@ -128,6 +132,7 @@ impl Extraction {
     }
 
     pub fn select(&mut self) -> Option<Selection> {
+        self.is_solved |= !self.saving;
         let selection = (!self.saving).then(|| self.extractor.select())??;
         self.head = Some(selection.rank());
         self.record = better(self.record, self.head);

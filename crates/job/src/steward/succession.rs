@@ -117,6 +117,11 @@ impl Succession {
         self.term.seat == self.seat
     }
 
+    /// How many diffs a steward is known to have dealt with.
+    pub fn vouched(&self) -> u64 {
+        self.vouched
+    }
+
     /// Takes a saved term, and tells whether it is a later one. Any probe under way is then void.
     pub fn learn(&mut self, term: Term, now_ms: u64) -> bool {
         let is_later = term > self.term;

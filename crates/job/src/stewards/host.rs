@@ -55,6 +55,9 @@ pub(super) struct Notices {
     pub leads: bool,
     pub quote: Option<Quote>,
     pub tally: Tally,
+    /// As in [`Weighing`](crate::protocol::Weighing).
+    pub weighed: u64,
+    pub is_refining: bool,
 }
 
 /// The end of something that was done in the background.
@@ -168,6 +171,7 @@ impl StewardHost {
                 self.calls.clear();
                 self.watch(stats.saved, stats.selections)
             };
+            self.post_weighing();
             let pause_ms = due_ms.map(|due_ms| due_ms.saturating_sub(self.now_ms()));
             tokio::select! {
                 biased;
@@ -346,6 +350,13 @@ impl StewardHost {
                 let _gone = reply.send(answer.to_bytes());
             }
         }
+    }
+
+    fn post_weighing(&self) {
+        let weighed = (self.steward.selected_diffs()).max(self.succession.vouched());
+        let mut notices = self.notices.lock();
+        notices.weighed = notices.weighed.max(weighed);
+        notices.is_refining = self.steward.is_refining();
     }
 
     fn post(&mut self) {

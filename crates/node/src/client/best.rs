@@ -1,6 +1,6 @@
 //! Reading a group's best selection, and making it final.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -20,8 +20,28 @@ impl Client {
     /// Asks every replica once for the best selection. The result is never worse than `seen`, and
     /// is stale unless a majority vouched for it. Fails if none answers.
     pub async fn read_best(&self, group: &GroupSpec, seen: Option<Rank>) -> Result<Best, Error> {
-        let read = self.poll_best(group, seen, |read| !read.best().stale).await;
+        let read = self.read_best_in_full(group, seen).await;
         read.map(|read| read.best())
+    }
+
+    /// Like [`Client::read_best`], with all that the answers have shown.
+    pub async fn read_best_in_full(
+        &self,
+        group: &GroupSpec,
+        seen: Option<Rank>,
+    ) -> Result<BestRead, Error> {
+        self.poll_best(group, seen, |read| !read.best().stale).await
+    }
+
+    /// How long it takes to hear from most replicas of the catalogue, once they are connected.
+    pub async fn round_trip(&self) -> Result<Duration, Error> {
+        let catalogue = self.catalogue_spec();
+        let time = async || {
+            let began = Instant::now();
+            let read = self.read_best(&catalogue, None).await;
+            read.map(|_| began.elapsed())
+        };
+        Ok(time().await?.min(time().await?))
     }
 
     /// Closes `group`, and returns a best that no replica can ever beat. **Call it only once for a
@@ -55,9 +75,7 @@ impl Client {
 
     /// Closes `group` at what a majority shows, unless it is closed. Anyone may, at any time.
     pub async fn begin_closing(&self, group: &GroupSpec) -> Result<(), Error> {
-        let read = self
-            .poll_best(group, None, |read| !read.best().stale)
-            .await?;
+        let read = self.read_best_in_full(group, None).await?;
         match read.best() {
             _ if read.is_final() => Ok(()),
             Best { stale: true, .. } => Err(Refusal::NoQuorum.into()),

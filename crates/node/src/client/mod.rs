@@ -104,6 +104,11 @@ impl Client {
         }
     }
 
+    /// How long it waits for a request.
+    pub fn patience(&self) -> Duration {
+        self.patience
+    }
+
     /// The cluster file as it is now, or `None` without a cluster.
     pub fn cluster(&self) -> Option<Arc<Cluster>> {
         self.shared

@@ -3,11 +3,19 @@
 use std::process::Command;
 use std::time::Duration;
 
+use nix::sys::signal::Signal;
 use regraft_node::Host;
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
-use crate::harness::{Cluster, eventually, succeed};
+use crate::harness::{Cluster, Group, eventually, succeed};
+
+/// The cost that one read gives, which must be fresh.
+fn patient_best(group: &Group) -> Value {
+    let mut best = group.store("best", &["--timeout=1m"], &[]).remove(0);
+    assert_eq!(best["stale"], false);
+    best["cost"].take()
+}
 
 #[test]
 fn a_better_rival_of_a_chosen_diff_wins_after_a_restart() {
@@ -33,14 +41,11 @@ fn a_better_rival_of_a_chosen_diff_wins_after_a_restart() {
     ]);
     let placeholders = json!([{"id": gone[0]["placeholders"][0]["id"], "gate": 1, "port": 0}]);
     group.save(&[json!({"rule": "cx 0 1; cx 0 1 -> nothing", "consumes": [cx, group.gate(5)], "placeholders": placeholders})]);
-    eventually("the rival is chosen", || {
-        cost() == json!({"two_qubit": 0, "gates": 2})
-    });
+    assert_eq!(patient_best(&group), json!({"two_qubit": 0, "gates": 2}));
 }
 
 #[test]
-#[should_panic(expected = "the first read is fresh without the last saved diff")]
-fn known_issue_the_first_read_of_a_group_that_began_asleep_lacks_its_last_diffs() {
+fn the_first_read_of_a_group_that_began_asleep_has_its_last_diffs() {
     let cluster = Cluster::new(1);
     cluster.kill("node0");
     // A node with no extractor stands for one that stops between a save and its selection.
@@ -63,12 +68,16 @@ fn known_issue_the_first_read_of_a_group_that_began_asleep_lacks_its_last_diffs(
 
     let _node = cluster.run("node0");
     succeed(&mut cluster.command(&["status", "--wait=1m"]));
-    let first = group.best();
-    eventually("the diff is chosen", || {
-        group.best()["cost"]["two_qubit"] == 0
-    });
-    assert!(
-        first["stale"] == true || first["cost"]["two_qubit"] == 0,
-        "the first read is fresh without the last saved diff"
-    );
+    assert_eq!(patient_best(&group)["two_qubit"], 0);
+}
+
+#[test]
+fn a_fresh_read_has_the_diffs_that_were_saved_while_the_extractor_was_paused() {
+    let cluster = Cluster::new(5);
+    let group = cluster.create_pairs(2);
+    cluster.signal(group.replicas()[0], Signal::SIGSTOP);
+    group.save(&group.cancellations(0..2));
+    let cost = patient_best(&group);
+    cluster.signal(group.replicas()[0], Signal::SIGCONT);
+    assert_eq!(cost["two_qubit"], 0);
 }

@@ -2,6 +2,7 @@
 
 mod catalogue;
 mod closing;
+mod distance;
 
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;

@@ -39,6 +39,12 @@ impl<'a> Job<'a> {
                 ])
                 .arg(&input),
         );
+        Self::of_input(cluster, options)
+    }
+
+    /// A job on the file `a.qasm` in the cluster's folder.
+    pub fn of_input(cluster: &'a Cluster, options: &[&str]) -> Self {
+        let input = cluster.path("a.qasm");
         let mut command = cluster.command(&["optimize", "--threads", "2"]);
         command.args(options);
         command.arg(input).arg("--out").arg(cluster.path("out"));

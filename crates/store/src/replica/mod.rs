@@ -95,6 +95,8 @@ pub struct Stats {
     pub proposed: u64,
     /// Those that the group held already.
     pub duplicate: u64,
+    /// Distinct diffs on this replica, saved or not.
+    pub held: u64,
     /// Distinct saved diffs.
     pub saved: u64,
     /// Saved diffs with two or more parents besides the root.
@@ -383,6 +385,7 @@ impl Replica {
                 .counts
                 .proposed
                 .saturating_sub(self.history.mark.digest.diffs),
+            held: self.history.mark.digest.diffs,
             saved: self.saved.digest.diffs,
             merged: self.saved.merged,
             rewrites: self.saved.rewrites.into(),

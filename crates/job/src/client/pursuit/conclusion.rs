@@ -5,11 +5,11 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use futures_util::future::join_all;
 use regraft_node::GroupSpec;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::KnownRoots;
 use crate::client::track::{Following, Track};
-use crate::regions::{CircuitBest, End, Finale, Freshness, Rounds, Site};
+use crate::regions::{CircuitBest, End, Finale, Freshness, Rounds, Site, weighed};
 
 /// A group that a round has left is closed after one or two of these. Its workers may save for so long.
 const LEAVING: Duration = Duration::from_secs(30);
@@ -51,9 +51,15 @@ impl Following {
         let mut followed = Vec::new();
         for region in &line.regions {
             followed.push(async {
-                if let Some(best) = self.desk.ask(finale.close(client, region.spec())).await {
+                let mut track = Track::new(self.clone(), region.clone());
+                tokio::select! {
+                    () = self.desk.ask(weighed(client, region.spec())) => {}
+                    () = track.keep_up() => {}
+                }
+                let closing = finale.close_weighed(client, region.spec());
+                if let Some(best) = self.desk.ask(closing).await {
                     let mut task = tokio::task::JoinSet::new();
-                    task.spawn(Track::new(self.clone(), region.clone()).end_at(best));
+                    task.spawn(track.end_at(best));
                     task.join_all().await;
                 }
             });
@@ -82,9 +88,10 @@ pub(super) async fn close_left_groups(Site { client, feed, .. }: Site, home: Gro
         let before = std::mem::replace(&mut left, rounds.superseded().collect());
         let mut groups = rounds.groups(&home);
         groups.retain(|group| before.contains(&group.id) && left.contains(&group.id));
-        join_all(Vec::from_iter(
-            groups.into_iter().map(|it| client.begin_closing(it)),
-        ))
-        .await;
+        let close = async |group| {
+            timeout(LEAVING, weighed(&client, group)).await.ok()?;
+            client.begin_closing(group).await.ok()
+        };
+        join_all(Vec::from_iter(groups.into_iter().map(close))).await;
     }
 }

@@ -37,8 +37,8 @@ async fn known_issue_gain_saved_after_a_rounds_pick_is_not_carried_on() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_move_by_a_node_first_saves_the_way_to_its_pick_in_a_spare() {
     let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
-    let _regions = crate::serve(&host, 0).unwrap();
     let (mut world, Following { client, .. }, _) = begin(0, &host, folder.path()).await;
+    let _regions = crate::serve(&host, 0).unwrap();
     for _ in 0..10 {
         world.search().await;
     }
@@ -70,8 +70,7 @@ async fn a_move_by_a_node_first_saves_the_way_to_its_pick_in_a_spare() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a fresh result lacks a saved diff that has no rival")]
-async fn known_issue_a_diff_that_is_not_chosen_when_its_group_closes_never_is() {
+async fn a_diff_that_no_extractor_has_weighed_keeps_its_group_open_until_one_has() {
     let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
     let (mut world, following, _) = begin(0, &host, folder.path()).await;
     world.has_extractors = false;
@@ -83,10 +82,34 @@ async fn known_issue_a_diff_that_is_not_chosen_when_its_group_closes_never_is() 
     tokio::spawn(ending);
     let (end, rounds) = (ender.end(world.home.id, false), world.rounds());
     let turn_by = Instant::now() + Duration::from_secs(3_600);
-    let freshness = (following.conclude((&world.home, &rounds), end, turn_by)).await;
-    host.shut_down();
+    let conclusion = following.conclude((&world.home, &rounds), end, turn_by);
+    let cutoff = Duration::from_millis(500);
+    let freshness = tokio::time::timeout(cutoff, conclusion).await;
     assert!(
-        freshness.is_stale() || following.subject.cost() < following.subject.input_cost,
+        freshness.unwrap_or_default().is_stale(),
         "a fresh result lacks a saved diff that has no rival"
     );
+    let mut reader = BestReader::new(&following.client, &world.home, cutoff).hasty();
+    assert!(reader.read().await.freshness().is_stale());
+
+    let _extractors = crate::serve(&host, 0).unwrap();
+    let fetched = fetch(&following.client, "job", folder.path(), true).await;
+    host.shut_down();
+    let fetched = &fetched.unwrap().circuits[0];
+    assert!(!fetched.stale && fetched.after.two_qubit < fetched.before.two_qubit);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_selection_in_the_empty_group_of_a_cut_circuit_is_not_its_best() {
+    let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
+    let (mut world, Following { client, .. }, _) = begin(0, &host, folder.path()).await;
+    world.search().await;
+    let mut reader = BestReader::new(&client, &world.home, Duration::MAX);
+    let before = reader.read().await.cost;
+    let nothing = Record::from(Selection::adding(None, Vec::new(), Cost::ZERO));
+    client.save(&world.home, nothing.into()).await.unwrap();
+    assert_eq!(reader.read().await.cost, before);
+    let fetched = fetch(&client, "job", folder.path(), true).await.unwrap();
+    host.shut_down();
+    assert!(fetched.failures.is_empty() && !fetched.circuits[0].stale);
 }

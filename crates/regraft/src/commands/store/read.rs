@@ -13,8 +13,9 @@ use serde_json::{Value, json};
 use super::lines::gate_name;
 use super::print;
 
-/// How long a read of the best waits for a majority of the catalogue, and a line of a watch.
+/// How long a read of the best waits for a majority of the catalogue.
 pub const CATALOGUE_PATIENCE: Duration = Duration::from_secs(3);
+/// How long a line of a watch waits for that, and for extraction.
 const WATCH_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Lists the diffs that one start of one replica shows.
@@ -95,8 +96,10 @@ pub async fn best(
     group: &GroupSpec,
     interval: Option<Duration>,
 ) -> anyhow::Result<()> {
-    let patience = interval.map_or(CATALOGUE_PATIENCE, |_| WATCH_PATIENCE);
-    let mut reader = BestReader::new(client, group, patience);
+    let mut reader = match interval {
+        Some(_) => BestReader::new(client, group, WATCH_PATIENCE).hasty(),
+        None => BestReader::new(client, group, CATALOGUE_PATIENCE),
+    };
     loop {
         let best = reader.read().await;
         let Some(interval) = interval else {

@@ -1,0 +1,46 @@
+//! Stands in for the stewards, whose selections the simulation makes itself: one for each diff.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use regraft_node::{BoxFuture, Bytes, GroupHandle, Host, Reading, Service};
+use regraft_store::{GroupId, Wire};
+
+use crate::protocol::{Answer, Ask, Term, Weighing};
+
+#[derive(Default)]
+struct StandIn(Mutex<HashMap<GroupId, GroupHandle>>);
+
+pub fn serve(host: &Host) {
+    host.set_service(Arc::new(StandIn::default()));
+}
+
+impl Service for StandIn {
+    fn group_ready(&self, group: GroupHandle) {
+        self.0.lock().insert(group.id(), group);
+    }
+
+    fn group_deleted(&self, group: GroupId) {
+        self.0.lock().remove(&group);
+    }
+
+    fn call(self: Arc<Self>, group: GroupId, request: Bytes) -> BoxFuture<'static, Bytes> {
+        let stats = self.0.lock().get(&group).map(|it| it.status().stats);
+        let answer = match (Ask::from_bytes(&request), stats) {
+            (Ok(Ask::Weighing), Some(stats)) => Answer::Weighing(Weighing {
+                held: stats.held,
+                weighed: stats.selections,
+                leads: true,
+                is_refining: false,
+                is_closing: stats.is_closing,
+            }),
+            _ => Answer::Elsewhere(Term::default()),
+        };
+        Box::pin(async move { answer.to_bytes().into() })
+    }
+
+    fn readings(&self) -> Vec<Reading> {
+        Vec::new()
+    }
+}

@@ -1,0 +1,107 @@
+//! Finds out whether extraction has weighed the diffs that a group has saved.
+//!
+//! Until it has, the group's best may lack saved gain. So no read is fresh before that, and nobody
+//! closes the group. Every saved diff is held by one of any majority. So it is enough that a majority
+//! held no more diffs, when first asked, than a steward has since weighed.
+
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use regraft_diff::Rank;
+use regraft_node::{Client, Error, GroupSpec};
+use regraft_store::{Best, quorum};
+use tokio::time::{sleep, timeout};
+
+use crate::link::ask_node;
+use crate::protocol::{Answer, Ask, Weighing};
+
+/// The bounds on the pause between two rounds of questions. It grows by a quarter each time.
+const PAUSES: (Duration, Duration) = (Duration::from_millis(4), Duration::from_millis(100));
+/// How long the other replicas are waited for, once a majority has answered.
+const STRAGGLING: Duration = Duration::from_millis(100);
+
+/// What the replicas of one group have said, by seat.
+struct Poll {
+    /// How many diffs each held at its first answer.
+    held: Vec<Option<u64>>,
+    weighed: u64,
+    /// Whether a steward must also have done all that it can with those diffs. A job's end has no
+    /// time for that.
+    is_thorough: bool,
+}
+
+impl Poll {
+    fn is_met(&self) -> bool {
+        let covered = self.held.iter().flatten().filter(|&&it| it <= self.weighed);
+        covered.count() >= quorum(self.held.len())
+    }
+
+    /// Takes one round of answers, and tells whether they end the wait.
+    async fn round(&mut self, client: &Client, group: &GroupSpec) -> bool {
+        let ask = |(seat, node)| async move {
+            (seat, ask_node(client, node, group.id, &Ask::Weighing).await)
+        };
+        let mut answers: FuturesUnordered<_> = group.replicas.iter().enumerate().map(ask).collect();
+        let (mut heard, mut is_steward_heard, mut is_refining) = (0, false, false);
+        while !(self.is_met() && (is_steward_heard || !self.is_thorough)) {
+            let next = match heard < quorum(self.held.len()) {
+                true => answers.next().await,
+                false => timeout(STRAGGLING, answers.next()).await.ok().flatten(),
+            };
+            match next {
+                Some((_, Ok(Answer::Weighing(Weighing { is_closing, .. })))) if is_closing => {
+                    return true;
+                }
+                Some((seat, Ok(Answer::Weighing(answer)))) => {
+                    let is_quiet = *self.held[seat].get_or_insert(answer.held) == answer.held;
+                    self.weighed = self.weighed.max(answer.weighed);
+                    is_steward_heard |= answer.leads;
+                    is_refining |= answer.is_refining && is_quiet;
+                    heard += 1;
+                }
+                Some(_) => {}
+                None => break,
+            }
+        }
+        self.is_met() && !(self.is_thorough && is_refining)
+    }
+
+    async fn run(client: &Client, group: &GroupSpec, is_thorough: bool) {
+        let mut poll = Self {
+            held: vec![None; group.replicas.len()],
+            weighed: 0,
+            is_thorough,
+        };
+        let mut pause = PAUSES.0;
+        while !poll.round(client, group).await {
+            sleep(pause).await;
+            pause = PAUSES.1.min(pause + pause / 4);
+        }
+    }
+}
+
+/// Returns once the diffs that `group` has saved by now are weighed, and what came of them is saved.
+pub(crate) async fn weighed(client: &Client, group: &GroupSpec) {
+    Poll::run(client, group, false).await;
+}
+
+/// Does [`Client::read_best`], but the result is fresh only if it reflects the saved diffs. Extraction
+/// is waited for with so much `patience`.
+pub(super) async fn read_weighed_best(
+    client: &Client,
+    group: &GroupSpec,
+    (seen, patience): (Option<Rank>, Duration),
+) -> Result<Best, Error> {
+    let first = client.read_best_in_full(group, seen).await?;
+    let Best { rank, stale } = first.best();
+    if stale || first.closed() > 0 {
+        return Ok(first.best());
+    }
+    let is_late = (timeout(patience, Poll::run(client, group, true)).await).is_err();
+    let last = client.read_best(group, rank).await.ok();
+    Ok(Best {
+        rank: last.map_or(rank, |last| last.rank),
+        stale: is_late || last.is_none_or(|last| last.stale),
+    })
+}
