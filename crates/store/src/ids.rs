@@ -43,7 +43,7 @@ impl FromStr for GroupId {
 
 /// The hash of a cluster's ID.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub struct ClusterTag(pub(crate) [u8; 16]);
+pub struct ClusterTag(pub [u8; 16]);
 
 impl ClusterTag {
     /// The tag of the cluster with this ID.

@@ -37,7 +37,7 @@ pub use disk::{Disk, File, Folder, MemoryDisk};
 pub use history::Origin;
 pub use ids::{BlobId, ClusterTag, GroupId, MAX_REPLICAS, Seat, StartId, quorum};
 pub use libraries::Libraries;
-pub use log::{adopt_catalogue, first_seat, is_unmarked_catalogue};
+pub use log::{adopt_catalogue, catalogue_owner, first_seat, is_unmarked_catalogue};
 pub use machines::{Machines, Neighbours, SAVED_COPIES};
 pub use message::Message;
 pub use prover::{Proofs, Prover};

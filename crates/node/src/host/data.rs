@@ -1,11 +1,12 @@
 //! A node's data folder: a lock, the name of its owner, the libraries, and a folder for each replica.
 
+mod listing;
 mod reserve;
 
 use std::cmp::Reverse;
 use std::collections::HashSet;
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -14,10 +15,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use nix::unistd::{AccessFlags, access};
 use parking_lot::Mutex;
 use regraft_store::{
-    BlobId, ClusterTag, Disk, Folder, GroupId, Libraries, Wire, adopt_catalogue, first_seat,
+    ClusterTag, Disk, Folder, GroupId, Libraries, adopt_catalogue, catalogue_owner, first_seat,
     is_unmarked_catalogue,
 };
-use serde::{Deserialize, Serialize};
 
 use super::owner;
 use super::stall::{self, Stopwatch};
@@ -32,20 +32,8 @@ const GROUPS_FOLDER: &str = "groups";
 const LIBRARIES_FOLDER: &str = "libraries";
 
 const LOG_FILE: &str = "log";
-const LISTING_FILE: &str = "listing";
 /// Stands in the folder of a replica that has caught up while others are still copying.
 const COPIED_FILE: &str = "copied";
-
-/// A copy of a group's entry in the catalogue, so that its replica can start while the catalogue
-/// is out of reach. A damaged copy is ignored and written again.
-#[derive(Serialize, Deserialize)]
-struct StoredListing {
-    listing: Listing,
-    checksum: BlobId,
-}
-
-impl Wire for Listing {}
-impl Wire for StoredListing {}
 
 pub(super) struct DataFolder {
     path: PathBuf,
@@ -101,25 +89,50 @@ impl DataFolder {
             Err(cause) if cause.kind() == io::ErrorKind::NotFound => None,
             found => Some(found?),
         };
-        if found.as_deref() == Some(self.owner.as_bytes()) {
+        let is_current = found.as_deref() == Some(self.owner.as_bytes());
+        if let Some(found) = found.as_ref().filter(|_| !is_current) {
+            owner::check(found, name, cluster, || self.author())?;
+        }
+        // A log that cannot be read is its replica's trouble, and not the node's.
+        let named = (self.log(GroupId::CATALOGUE).ok().flatten())
+            .and_then(|log| catalogue_owner(&*log).ok()?);
+        if named.is_some_and(|named| named != self.cluster) {
+            return Err(io::Error::other(
+                "its catalogue belongs to another cluster. Restore this node's own folder, or start \
+                 with an empty one",
+            ));
+        }
+        if is_current {
             return Ok(());
         }
-        if let Some(found) = &found {
-            owner::check(found, name, cluster, || self.author())?;
+        if found.is_none() && named.is_none() && self.may_be_anothers()? {
+            return Err(io::Error::other(format!(
+                "its file `{OWNER_FILE}` is missing, so it may be another cluster's. Restore that \
+                 file, or start with an empty folder. If the folder is certainly this node's, an \
+                 empty file `{OWNER_FILE}` will do"
+            )));
         }
         if let Some(mut log) = self.log(GroupId::CATALOGUE)?
             && is_unmarked_catalogue(&*log)?
         {
-            if found.is_none() {
-                return Err(io::Error::other(format!(
-                    "its file `{OWNER_FILE}` is missing, so its catalogue may be another cluster's. \
-                     Restore that file, or start with an empty folder. If the folder is certainly \
-                     this node's, an empty file `{OWNER_FILE}` will do"
-                )));
-            }
             adopt_catalogue(&mut *log, self.cluster)?;
         }
         write_private(&path, self.owner.as_bytes())
+    }
+
+    /// Whether it has a log whose folder does not show that it is this cluster's.
+    fn may_be_anothers(&self) -> io::Result<bool> {
+        if !self.groups.try_exists()? {
+            return Ok(false);
+        }
+        let folders = fs::read_dir(&self.groups)?.map(|entry| Ok(entry?.path()));
+        let is_doubtful = |folder: &PathBuf| {
+            folder.join(LOG_FILE).exists() && !listing::is_of(folder, self.cluster)
+        };
+        Ok(folders
+            .collect::<io::Result<Vec<_>>>()?
+            .iter()
+            .any(is_doubtful))
     }
 
     /// The node that began the logs.
@@ -210,8 +223,8 @@ impl DataFolder {
         let mut listings = Vec::new();
         for entry in fs::read_dir(&self.groups)? {
             let folder = entry?.path();
-            let made = fs::metadata(folder.join(LISTING_FILE)).and_then(|file| file.modified());
-            listings.extend(made.ok().zip(read_listing(&folder)));
+            let made = fs::metadata(folder.join(listing::FILE)).and_then(|file| file.modified());
+            listings.extend(made.ok().zip(listing::read(&folder, self.cluster)));
         }
         listings.sort_by_key(|(made, _)| Reverse(*made));
         Ok(listings.into_iter().map(|(_, listing)| listing).collect())
@@ -228,12 +241,8 @@ impl DataFolder {
         }
         let path = self.path_of(listing.spec.id);
         let folder = Folder::open(&path)?;
-        if read_listing(&path).is_none() {
-            let stored = StoredListing {
-                listing: listing.clone(),
-                checksum: BlobId::of(&listing.to_bytes()),
-            };
-            private_file(&path.join(LISTING_FILE))?.write_all(&stored.to_bytes())?;
+        if listing::read(&path, self.cluster).is_none() {
+            listing::write(&path, listing, self.cluster)?;
         }
         Ok(folder)
     }
@@ -344,9 +353,4 @@ fn private_file(path: &Path) -> io::Result<File> {
         .truncate(true)
         .mode(0o600)
         .open(path)
-}
-
-fn read_listing(folder: &Path) -> Option<Listing> {
-    let stored = StoredListing::from_bytes(&fs::read(folder.join(LISTING_FILE)).ok()?).ok()?;
-    (stored.checksum == BlobId::of(&stored.listing.to_bytes())).then_some(stored.listing)
 }

@@ -24,7 +24,7 @@ use crate::{Batch, ClusterTag, File, GroupId, Wire};
 use damage::Correction;
 use stranded::Stranded;
 use title::Titles;
-pub use title::{adopt_catalogue, first_seat, is_unmarked_catalogue};
+pub use title::{adopt_catalogue, catalogue_owner, first_seat, is_unmarked_catalogue};
 
 /// The most log that a search for one entry reads in vain.
 const SIGNPOST_GAP_BYTES: u64 = 256 << 10;

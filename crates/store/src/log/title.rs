@@ -71,6 +71,18 @@ pub fn is_unmarked_catalogue(log: &dyn File) -> io::Result<bool> {
     Ok(title.is_some_and(|title| Titles::naming(GroupId::CATALOGUE).include(title.payload())))
 }
 
+/// The cluster that the catalogue's `log` names, if it names one.
+pub fn catalogue_owner(log: &dyn File) -> io::Result<Option<ClusterTag>> {
+    let tag = |title: Frame| {
+        title
+            .payload()
+            .strip_prefix(CLUSTER_FORMAT)?
+            .try_into()
+            .ok()
+    };
+    Ok(read(log)?.and_then(tag).map(ClusterTag))
+}
+
 /// Marks an [unmarked](is_unmarked_catalogue) `log` as the catalogue of `cluster`.
 pub fn adopt_catalogue(log: &mut dyn File, cluster: ClusterTag) -> io::Result<()> {
     Titles::new(GroupId::CATALOGUE, cluster)

@@ -1,6 +1,6 @@
 //! Backing up data folders, and starting from the copies.
 
-use super::{copy, expect_success, items, wait};
+use super::{copy, expect_failure, expect_success, items, wait};
 use crate::harness::{Cluster, eventually, succeed};
 
 const NODES: [&str; 5] = ["node0", "node1", "node2", "node3", "node4"];
@@ -114,4 +114,54 @@ fn a_data_folder_that_is_moved_from_under_its_node_is_not_made_anew() {
     std::fs::rename(&moved, &data).unwrap();
     expect_success(wait(&cluster, "2m"));
     group.expect_contents(&NODES, &saved);
+}
+
+/// Two clusters whose nodes have the same names, each with a circuit. `node0` is down in both.
+fn own_and_foreign() -> (Cluster, Cluster) {
+    let (own, foreign) = (Cluster::new(3), Cluster::new(3));
+    own.create_pairs(1);
+    let group = foreign.create_pairs(2);
+    group.expect_contents(&NODES[..3], &group.save(&group.cancellations(0..1)));
+    expect_success(foreign.down());
+    own.kill("node0");
+    (own, foreign)
+}
+
+const CATALOGUE: &str = "groups/00000000000000000000000000000000";
+
+#[test]
+fn another_clusters_folder_is_refused_whatever_has_become_of_its_owner_file() {
+    let (own, foreign) = own_and_foreign();
+    let (data, owner) = (own.path("node0/data"), own.path("node0/data/owner"));
+    let own_owner = std::fs::read(&owner).unwrap();
+    std::fs::remove_dir_all(&data).unwrap();
+    copy(&foreign.path("node0/data"), &data);
+    for contents in [&b""[..], b"damaged", &own_owner] {
+        std::fs::write(&owner, contents).unwrap();
+        expect_failure(own.try_up(3), 2, "belongs to another cluster");
+        assert_eq!(std::fs::read(&owner).unwrap(), contents);
+    }
+    std::fs::remove_file(&owner).unwrap();
+    expect_failure(own.try_up(3), 2, "belongs to another cluster");
+    // As on a node that has no part of the catalogue.
+    std::fs::remove_dir_all(data.join(CATALOGUE)).unwrap();
+    expect_failure(own.try_up(3), 2, "may be another cluster's");
+    assert!(!owner.exists());
+}
+
+#[test]
+fn another_clusters_circuit_is_not_listed_and_a_nodes_own_needs_no_owner_file() {
+    let (own, foreign) = own_and_foreign();
+    let [data, others] = [&own, &foreign].map(|cluster| cluster.path("node0/data"));
+    for folder in [&data, &others] {
+        std::fs::remove_dir_all(folder.join(CATALOGUE)).unwrap();
+    }
+    std::fs::remove_file(data.join("owner")).unwrap();
+    own.up(3);
+
+    own.kill("node0");
+    copy(&others.join("groups"), &data);
+    own.up(3);
+    expect_success(wait(&own, "1m"));
+    assert_eq!(items(&own.status()["circuits"]).len(), 1);
 }
