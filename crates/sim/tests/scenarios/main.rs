@@ -2,16 +2,19 @@
 
 mod admission;
 mod bad_bytes;
+mod blackout;
 mod closing;
 mod damage;
 mod group;
 mod lack;
 mod libraries;
 mod machines;
+mod merges;
 mod narrow;
 mod recovery;
 mod saving;
 mod sleep;
+mod widening;
 
 use std::sync::Arc;
 
