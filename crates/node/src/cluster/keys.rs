@@ -4,13 +4,15 @@
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::KeyUsagePurpose::{CrlSign, DigitalSignature, KeyCertSign};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
+use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
@@ -20,6 +22,21 @@ use super::{ClusterError, write_private};
 /// The ALPN name of this version of the wire protocol.
 pub(crate) const PROTOCOL: &[u8] = b"regraft/6";
 const AUTHORITY_FILE: &str = "ca.pem";
+/// The start of 2026. No key was made before.
+const EARLIEST_TIME: Duration = Duration::from_secs(1_767_225_600);
+
+/// The time by which keys are judged. A machine whose clock has fallen back to 1970 would find
+/// that none is valid yet.
+#[derive(Debug)]
+struct KeyClock(fn() -> SystemTime);
+
+impl TimeProvider for KeyClock {
+    fn current_time(&self) -> Option<UnixTime> {
+        let now = self.0().duration_since(SystemTime::UNIX_EPOCH);
+        let now = now.unwrap_or_default().max(EARLIEST_TIME);
+        Some(UnixTime::since_unix_epoch(now))
+    }
+}
 
 /// Which of the cluster's two keys a process holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -98,6 +115,10 @@ pub(crate) struct Keys {
 
 impl Keys {
     pub(super) fn load(dir: &Path, role: Role) -> Result<Self, ClusterError> {
+        Self::load_with(dir, role, KeyClock(SystemTime::now))
+    }
+
+    fn load_with(dir: &Path, role: Role, clock: KeyClock) -> Result<Self, ClusterError> {
         let path = dir.join(AUTHORITY_FILE);
         let authority =
             CertificateDer::from_pem_file(&path).map_err(|e| ClusterError::at(&path, e))?;
@@ -106,12 +127,14 @@ impl Keys {
             .add(authority)
             .map_err(|e| ClusterError::at(&path, e))?;
         let path = dir.join(role.file_name());
-        Self::configure(Arc::new(roots), &path).map_err(|e| ClusterError::at(&path, e))
+        Self::configure(Arc::new(roots), &path, Arc::new(clock))
+            .map_err(|e| ClusterError::at(&path, e))
     }
 
     fn configure(
         roots: Arc<RootCertStore>,
         path: &Path,
+        clock: Arc<KeyClock>,
     ) -> Result<Self, Box<dyn std::error::Error>> {
         let certificate = CertificateDer::from_pem_file(path)?;
         let key = PrivateKeyDer::from_pem_file(path)?;
@@ -120,13 +143,13 @@ impl Keys {
             reason = "ring lacks post-quantum key exchange, but builds in seconds"
         )]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
-        let mut client = ClientConfig::builder_with_provider(provider.clone())
+        let mut client = ClientConfig::builder_with_details(provider.clone(), clock.clone())
             .with_safe_default_protocol_versions()?
             .with_root_certificates(roots.clone())
             .with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
         client.alpn_protocols = vec![PROTOCOL.to_vec()];
         client.resumption = rustls::client::Resumption::disabled();
-        let mut server = ServerConfig::builder_with_provider(provider.clone())
+        let mut server = ServerConfig::builder_with_details(provider.clone(), clock)
             .with_safe_default_protocol_versions()?
             .with_client_cert_verifier(
                 WebPkiClientVerifier::builder_with_provider(roots, provider).build()?,
@@ -172,11 +195,10 @@ impl Keys {
 }
 
 #[cfg(test)]
+mod handshakes;
+
+#[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
-    use rustls::pki_types::UnixTime;
-
     use super::*;
 
     #[test]
