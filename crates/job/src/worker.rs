@@ -4,6 +4,8 @@ mod board;
 mod choice;
 mod circuit;
 pub(crate) mod cycle;
+#[cfg(test)]
+mod fixture;
 mod holding;
 mod orphans;
 mod outbox;

@@ -2,6 +2,7 @@
 //! old views of the catalogue, and get old or no answers from regions, while workers go on saving
 //! in any region, and after the client's end. The store, the client and `fetch` are the real ones.
 
+mod crowding;
 mod stand_in;
 mod stories;
 

@@ -224,6 +224,12 @@ mod tests {
     }
 
     #[test]
+    fn idle_workers_are_a_reason_for_only_so_many_regions() {
+        let plan = plan(10_000_000, 400, 100).unwrap();
+        assert_eq!(plan.regions(10_000_000, true, false), MAX_REGIONS_FOR_IDLE);
+    }
+
+    #[test]
     fn pauses_take_a_small_part_of_any_search() {
         for (seconds, rounds) in [(15, 1), (90, 2), (960, 6)] {
             let plan = plan(2_000_000, 400, seconds).unwrap();

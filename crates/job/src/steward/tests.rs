@@ -80,3 +80,31 @@ fn a_successor_with_nothing_to_select_hands_out_one_small_tile_at_once() {
         assert!(ask(&mut successor, 2).is_none());
     }
 }
+
+#[test]
+fn a_circuit_is_not_exhausted_while_a_reported_diff_is_on_its_way() {
+    for last_diff in [None, Some(regraft_diff::DiffId([1; 16]))] {
+        let mut steward = Steward::new(1);
+        let news = steward.reading(true).news(&mut replica(200)).unwrap();
+        steward.absorb(news.unwrap(), 0);
+        let ask = LeaseAsk {
+            left_ms: 60_000,
+            job_ms: 60_000,
+            ..LeaseAsk::default()
+        };
+        let Grant::New { lease, .. } = steward.lease(&ask, 0).unwrap().grant else {
+            panic!("the first worker gets no tile");
+        };
+        // A harvest, and then the word that there is nothing more.
+        for (last_diff, exhausted) in [(last_diff, false), (None, true)] {
+            let progress = Progress {
+                lease,
+                last_diff,
+                exhausted,
+                ..Progress::default()
+            };
+            steward.progress(progress, 0);
+        }
+        assert_eq!(steward.quote(0).unwrap().exhausted, last_diff.is_none());
+    }
+}

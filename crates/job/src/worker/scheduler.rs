@@ -456,3 +456,6 @@ mod tests {
         assert!(circuit.prospect(0, false).is_none());
     }
 }
+
+#[cfg(test)]
+mod crowds;

@@ -81,4 +81,20 @@ mod tests {
         tokio::time::sleep(std::time::Duration::from_millis(20)).await;
         assert!((60_010..600_000).contains(&JobStarts::open(folder.path()).1["night"]));
     }
+
+    #[tokio::test]
+    async fn a_jump_of_the_clock_either_way_is_written_out_of_the_hint() {
+        let folder = tempfile::tempdir().unwrap();
+        let ages = Times::from([("night".into(), 60_000)]);
+        // The start as a clock would have noted it that was decades behind, or ahead.
+        for (start_ms, is_ahead) in [(0, false), (u64::MAX / 2, true)] {
+            let noted = serde_json::json!({"night": start_ms}).to_string();
+            std::fs::write(folder.path().join(FILE), noted).unwrap();
+            let (mut starts, found) = JobStarts::open(folder.path());
+            assert_eq!(found["night"] == 0, is_ahead);
+            starts.keep(&ages);
+            starts.writing.unwrap().await.unwrap();
+            assert!((60_000..600_000).contains(&JobStarts::open(folder.path()).1["night"]));
+        }
+    }
 }

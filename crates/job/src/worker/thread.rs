@@ -326,3 +326,6 @@ impl Worker {
         Some(self.outbox.send(parcel))
     }
 }
+
+#[cfg(test)]
+mod tiles;
