@@ -199,3 +199,27 @@ impl Stage for Slices {
         has_gained.then_some(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use regraft_circuit::read_qasm;
+    use regraft_rules::Library;
+
+    use super::*;
+    use crate::fixture::Fixture;
+
+    #[test]
+    fn slices_are_short_enough_to_prove_and_shorter_where_products_are_long() {
+        let library = Library::builtin();
+        let cast = PassRules::new(&library).network.unwrap().cast;
+        for (ladder, slices) in [("cx q[0],q[1];", 2), ("cx q[2],q[0]; cx q[0],q[1];", 3)] {
+            let product = format!("{ladder} rz(0.1) q[1]; {ladder}");
+            let gates = product.repeat(12_000 / product.matches("cx").count());
+            let text = format!("OPENQASM 2.0; include \"qelib1.inc\"; qreg q[3]; {gates}");
+            let input = read_qasm(text.as_bytes(), library.gate_set()).unwrap();
+            let nodes = Vec::from_iter((0..input.circuit.gates.len() as u32).map(Node));
+            let draft = Fixture::new(&input.circuit, &nodes, None).draft;
+            assert_eq!(Slices::new(&draft, cast).waiting.len(), slices);
+        }
+    }
+}

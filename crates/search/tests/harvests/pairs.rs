@@ -287,3 +287,28 @@ fn no_cz_is_planned_with_rules_that_a_stored_library_lacks() {
         judge.assert_equal_to_input();
     }
 }
+
+#[test]
+fn toffolis_with_no_rotation_on_the_third_wire_are_not_negated() {
+    let mut bare = toffoli(0, 1, 3);
+    bare.remove(8);
+    let gaps = [
+        vec![],
+        vec![cx(3, 4)],
+        vec![cx(4, 3)],
+        vec![cx(0, 4)],
+        vec![x(0)],
+        vec![cx(4, 1)],
+    ];
+    for (gap, count) in gaps.iter().flat_map(|gap| [(gap, 2), (gap, 4)]) {
+        // A plan that has no proof panics in a test.
+        let (judge, _) = passed(
+            [&bare[..], gap]
+                .concat()
+                .into_iter()
+                .cycle()
+                .take(count * (bare.len() + gap.len())),
+        );
+        judge.assert_equal_to_input();
+    }
+}

@@ -312,3 +312,29 @@ fn a_brief_turn_has_its_first_pass_and_is_routed_only_once_renewed() {
     judge.take(&second);
     judge.assert_equal_to_input();
 }
+
+#[test]
+fn a_region_that_runs_late_takes_the_best_route_so_far() {
+    const STAY: u64 = 1_000_000_000;
+    let tries_to_route = |later_stay| {
+        let (input, coupling) = routed(&random(12, 300, 1), 3);
+        let mut judge = Judge::with(Library::builtin(), input, Some(coupling));
+        let mut searcher = Searcher::new(memory(), 1);
+        let (mut search, mut spent) = (judge.open(&mut searcher), 0);
+        search.allow_stay(STAY);
+        loop {
+            let harvest = search.run(&mut searcher, tries(2_000));
+            judge.take(&harvest);
+            let work = harvest.stages.0.get("routing").copied();
+            if work.is_some_and(|it| it.gain > 0) {
+                return spent;
+            }
+            assert!(!harvest.stages.0.contains_key("walks"));
+            // The machine turns out slower than was thought when the region began.
+            work.inspect(|_| search.allow_stay(later_stay));
+            spent += harvest.tries;
+        }
+    };
+    let [late, in_time] = [STAY / 4, STAY / 2].map(tries_to_route);
+    assert!(4 * late < 3 * in_time, "{late} and {in_time} tries");
+}

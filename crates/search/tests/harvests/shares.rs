@@ -57,3 +57,24 @@ fn disturbed_tables_come_back_equal_and_cheaper() {
         judge.assert_equal_to_input();
     }
 }
+
+#[test]
+fn a_shuttle_along_a_sparse_row_keeps_to_what_has_been_read_of_a_dense_one() {
+    let (mut rng, mut gates) = (SmallRng::seed_from_u64(72), Vec::new());
+    for row in 1..1500 {
+        for (wire, share) in [(1, 0.03), (2, 0.9), (3, 0.5)] {
+            gates.extend(rng.random_bool(share).then(|| cx(0, wire)));
+        }
+        if rng.random_bool(0.02) {
+            let strays = [h(2), rz(row, 2), x(2), cx(2, 3), cx(3, 2)];
+            gates.push(strays[rng.random_range(0..5)].clone());
+        }
+        gates.extend([h(0), rz(row, 0), h(0), rz(row, 0)]);
+    }
+    let mut judge = Judge::new(circuit(gates));
+    let before = judge.cost();
+    // A plan that has no proof panics in a test.
+    judge.first_pass_alone();
+    assert!(judge.cost().two_qubit < before.two_qubit);
+    judge.assert_equal_to_input();
+}

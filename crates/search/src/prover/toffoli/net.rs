@@ -513,3 +513,32 @@ struct Fit {
     inner_edges: Vec<u32>,
     placeholders: Vec<Name>,
 }
+
+#[cfg(test)]
+mod tests {
+    use regraft_circuit::read_qasm;
+
+    use super::*;
+    use crate::fixture::Fixture;
+
+    #[test]
+    fn an_attempt_keeps_each_old_gate_once_however_many_steps_it_takes() {
+        let (library, nodes) = (Library::builtin(), [Node(0), Node(1)]);
+        let text = b"OPENQASM 2.0; qreg q[3]; CX q[0],q[1]; CX q[0],q[2];";
+        let input = read_qasm(text, library.gate_set()).unwrap();
+        let mut fixture = Fixture::new(&input.circuit, &nodes, None);
+        let mut net = Net::new(library, 3).unwrap();
+        (nodes.iter()).for_each(|&node| net.push(&fixture.draft.tile, node));
+        let (first, mut kept) = (net.start(0), Vec::new());
+        let outcome = net.attempt(&mut fixture.placer(), |net| {
+            for _ in 0..101 {
+                let legs = Vec::from_iter(net.legs_on(0));
+                net.exchange(legs[0], legs[1]).unwrap();
+                kept.push(net.undo.gates.len());
+            }
+            None
+        });
+        assert!(outcome.is_err() && net.start(0) == first);
+        assert_eq!(kept[100], kept[0]);
+    }
+}
