@@ -8,4 +8,4 @@
 
 **Fix.** A move accepts a stale majority too. It goes through the same guard against a circuit that has ended. **Cost:** none.
 
-**Test.** Only the tester's script so far. The project has no test of this case.
+**Test.** `nodes_move_a_lost_circuit_after_a_restart_that_one_node_of_the_catalogue_misses`.

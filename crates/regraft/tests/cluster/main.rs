@@ -8,6 +8,8 @@ mod harness;
 mod jobs;
 mod operations;
 mod operator;
+mod power;
+mod region_faults;
 mod regions;
 mod scheduling;
 mod store;

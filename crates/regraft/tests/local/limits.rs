@@ -48,3 +48,21 @@ fn threads_that_cannot_start_never_look_like_success() {
         }
     }
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_run_never_panics_whichever_thread_is_the_first_that_cannot_start() {
+    for nth in 1..12 {
+        let desk = Desk::new();
+        desk.write("a.qasm", &format!("{HEADER}cx q[0],q[1];\n"));
+        let refusal = format!("-o trace -e inject=/^clone:error=EAGAIN:when={nth}+");
+        let mut command = Command::new("strace");
+        command.current_dir(desk.path("")).args(refusal.split(' '));
+        command.arg(env!("CARGO_BIN_EXE_regraft"));
+        command.args("optimize a.qasm --out out --threads 1 --time 5s".split(' '));
+        let output = command.output().expect("this test needs strace");
+        let said = stderr(&output);
+        assert!(matches!(output.status.code(), Some(0..=2)), "{nth}: {said}");
+        assert!(!said.contains("panicked"), "{nth}: {said}");
+    }
+}
