@@ -280,6 +280,9 @@ fn an_own_gate_may_have_brakets_name_for_a_gate_of_the_library() {
         read_input(source.as_bytes(), &GateSet::nam()).unwrap();
         let text = written(&read(&source).unwrap(), &GateSet::nam());
         assert!(text.contains(spelt) && !text.contains("include"), "{text}");
+        let [input, result] = [&source, &text].map(|text| read(text).unwrap());
+        assert!(input.circuit == result.circuit && input.frame.is_written_like(&result.frame));
+        assert!(text.contains("gate cnot ") && text.contains("cnot q[0],q[1]; }"));
     }
 }
 
@@ -287,7 +290,8 @@ fn an_own_gate_may_have_brakets_name_for_a_gate_of_the_library() {
 fn a_value_may_have_the_name_of_a_function_that_is_not_needed() {
     for name in ["exp", "log", "sin", "sqrt"] {
         let source = format!("{INCLUDING}input float {name}; qubit q; rz({name}/2) q;");
-        read(&source).unwrap();
         read_input(source.as_bytes(), &GateSet::nam()).unwrap();
+        let text = written(&read(&source).unwrap(), &GateSet::nam());
+        assert!(text.ends_with(&format!("rz({name}/2) q;\n")), "{text}");
     }
 }
