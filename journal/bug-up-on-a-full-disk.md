@@ -1,6 +1,6 @@
 # `cluster up` could not start the nodes of a full disk
 
-**Found by** a reading of the fix for [full disks](bug-full-disks-could-not-be-emptied.md).
+**Found by** a tester of the operator's tools, after the fix for [full disks](bug-full-disks-could-not-be-emptied.md).
 
 **How it showed.** It failed before any node had given up its reserve, so no job could be deleted.
 

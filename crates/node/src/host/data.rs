@@ -289,6 +289,11 @@ impl DataFolder {
         reserve::keep(&self.path, reserve::free_bytes(&self.path))
     }
 
+    /// Fails if not even the catalogue has room.
+    pub fn check_spent(&self) -> io::Result<()> {
+        reserve::check_spent(reserve::free_bytes(&self.path))
+    }
+
     /// Removes a deleted group's folder, if it is there.
     pub fn remove(&self, group: GroupId) {
         match fs::remove_dir_all(self.path_of(group)) {

@@ -1,5 +1,6 @@
 //! A replica's life on its node: opened, driven whenever it has input, and opened again after damage.
 
+use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::{Duration, Instant};
 
@@ -16,6 +17,9 @@ const SLEEP_AFTER: Duration = Duration::from_millis(if cfg!(test) { 200 } else {
 /// A replica that has stopped is opened again after twice the last wait, within these.
 const FIRST_RETRY: Duration = Duration::from_millis(50);
 const LAST_RETRY: Duration = Duration::from_secs(60);
+
+/// How long a node with no room for its replica of the catalogue tries to read that from the others.
+const FULL_DISK_WAIT: Duration = Duration::from_secs(10);
 
 /// How a replica begins.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -53,6 +57,13 @@ impl Host {
         let Some((data, machines)) = self.0.data.as_ref().zip(machines) else {
             return Ok(Replica::in_memory(group.id(), libraries));
         };
+        // Its first write would end the node before that had learnt which jobs to remove. It is
+        // risked only if the other replicas cannot do without it.
+        if group.id() == GroupId::CATALOGUE
+            && (self.has_joined() || self.0.started.elapsed() < FULL_DISK_WAIT)
+        {
+            group.stopwatch().time(|| data.check_spent())?;
+        }
         let folder = group.stopwatch().time(|| data.folder(group.listing()))?;
         let config = Config {
             group: group.id(),
@@ -102,11 +113,16 @@ impl Host {
             _ => Duration::ZERO,
         };
         let cause = stop.as_ref().map_or("it panicked".into(), Stop::to_string);
+        let lacks_room =
+            matches!(&stop, Some(Stop::Disk(it)) if it.kind() == io::ErrorKind::WouldBlock);
         if stop.is_some_and(|stop| !stop.calls_for_a_restart()) {
             return self.stop(format!("replica of {id}: {cause}"));
         }
         let saved = driver.group().saved_entries();
         let mut groups = self.0.groups.lock();
+        // The lines could fill the very disk that is short of room.
+        let is_news =
+            waited.is_zero() && !(lacks_room && groups.stopped.values().any(|it| *it == cause));
         if groups.open.remove(&id).is_some() {
             groups.saved.extend(saved.map(|saved| (id, saved)));
             groups.stopped.insert(id, cause.clone());
@@ -120,7 +136,10 @@ impl Host {
             });
         }
         // Last, so that a log that cannot be written keeps nothing from being done.
-        tracing::error!(group = %id, %cause, "a replica has stopped");
+        match is_news {
+            true => tracing::error!(group = %id, %cause, "a replica has stopped"),
+            false => tracing::debug!(group = %id, %cause, "a replica has stopped"),
+        }
     }
 
     fn sweep_up(&self, id: GroupId) {

@@ -2,6 +2,7 @@
 
 mod backup;
 mod examples;
+mod full;
 mod growing;
 mod local;
 mod logging;

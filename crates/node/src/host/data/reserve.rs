@@ -11,6 +11,8 @@ pub(super) const FILE: &str = "reserve";
 const BYTES: u64 = 1 << 20;
 /// What must be free to set it aside: enough that the next start does not give it up at once.
 const LEAST_FREE_BYTES: u64 = 3 * BYTES;
+/// With less than this free, the catalogue may well fill the disk at once.
+const CATALOGUE_BYTES: u64 = BYTES / 4;
 
 /// The bytes that may still be written in `folder`, if its file system tells.
 pub(super) fn free_bytes(folder: &Path) -> Option<u64> {
@@ -31,10 +33,7 @@ pub(super) fn release_if_full(folder: &Path, free_bytes: Option<u64>) -> io::Res
 pub(super) fn keep(folder: &Path, free_bytes: Option<u64>) -> io::Result<()> {
     match free_bytes {
         _ if folder.join(FILE).exists() => Ok(()),
-        Some(..LEAST_FREE_BYTES) => Err(io::Error::new(
-            io::ErrorKind::WouldBlock,
-            "no space is left on it; delete a job, or make room",
-        )),
+        Some(..LEAST_FREE_BYTES) => Err(no_room()),
         _ => {
             // Zeros would take no room on a disk that compresses.
             let mut bytes = vec![0; BYTES as usize];
@@ -42,6 +41,19 @@ pub(super) fn keep(folder: &Path, free_bytes: Option<u64>) -> io::Result<()> {
             super::private_file(&folder.join(FILE))?.write_all(&bytes)
         }
     }
+}
+
+/// Fails likewise if the room has been given up and used.
+pub(super) fn check_spent(free_bytes: Option<u64>) -> io::Result<()> {
+    match free_bytes {
+        Some(..CATALOGUE_BYTES) => Err(no_room()),
+        _ => Ok(()),
+    }
+}
+
+fn no_room() -> io::Error {
+    let cause = "no space is left on it; delete a job, or make room";
+    io::Error::new(io::ErrorKind::WouldBlock, cause)
 }
 
 #[cfg(test)]

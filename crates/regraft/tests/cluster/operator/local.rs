@@ -94,32 +94,3 @@ fn several_ups_at_once_make_one_cluster() {
     });
     assert_eq!(cluster.down().stdout, b"stopped 3 nodes\n");
 }
-
-/// It needs a small file system of its own, and does nothing where a user may not mount one.
-#[test]
-fn up_starts_the_nodes_of_a_full_disk_so_that_a_job_can_be_deleted() {
-    const MOUNT: &str = r#"mount -t tmpfs -o size=24m small "$PWD" && cd "$PWD""#;
-    const STEPS: &str = r#"
-        up() { "$0" cluster up --nodes 3 --threads 0 --dir D; }
-        trap '"$0" cluster down --dir D' EXIT
-        set -e
-        up
-        echo 'OPENQASM 2.0; include "qelib1.inc"; qreg q[2]; cx q[0],q[1];' > in.qasm
-        job=$("$0" store create in.qasm --cluster D/cluster.toml | grep -o 'store-[0-9a-f]*')
-        "$0" cluster down --dir D
-        cat /dev/zero > filler || true
-        up || true
-        "$0" cluster delete "$job" --cluster D/cluster.toml --timeout 1m
-        up
-        test -s D/node0/pid
-    "#;
-    let dir = tempfile::tempdir().unwrap();
-    let shell = |script: &str| {
-        let mut command = Command::new("unshare");
-        command.args(["-Urm", "sh", "-c", script, env!("CARGO_BIN_EXE_regraft")]);
-        command.current_dir(&dir).output()
-    };
-    if shell(MOUNT).is_ok_and(|output| output.status.success()) {
-        expect_success(shell(&format!("{MOUNT} || exit\n{STEPS}")).unwrap());
-    }
-}

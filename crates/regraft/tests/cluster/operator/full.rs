@@ -1,0 +1,60 @@
+//! Disks that are really full. Each test mounts a small one, and does nothing where a user may not.
+
+use std::process::Command;
+
+use super::expect_success;
+
+const MOUNT: &str = "mkdir -p small && mount -t tmpfs -o size=24m small small";
+
+/// Runs a shell `script`, in which `$0` is the program and `small` is a file system of its own.
+fn run(script: &str) {
+    let dir = tempfile::tempdir().unwrap();
+    let circuit = "OPENQASM 2.0; include \"qelib1.inc\"; qreg q[2]; cx q[0],q[1];";
+    std::fs::write(dir.path().join("in.qasm"), circuit).unwrap();
+    let shell = |script: &str| {
+        let mut command = Command::new("unshare");
+        command.args(["-Urm", "sh", "-ec", script, env!("CARGO_BIN_EXE_regraft")]);
+        command.current_dir(&dir).output()
+    };
+    if shell(MOUNT).is_ok_and(|output| output.status.success()) {
+        expect_success(shell(&format!("{MOUNT}\n{script}")).unwrap());
+    }
+}
+
+#[test]
+fn up_starts_the_nodes_of_a_full_disk_so_that_a_job_can_be_deleted() {
+    run(r#"
+        up() { "$0" cluster up --nodes 3 --threads 0 --dir small; }
+        trap '"$0" cluster down --dir small' EXIT
+        up
+        job=$("$0" store create in.qasm --cluster small/cluster.toml | grep -o 'store-[0-9a-f]*')
+        "$0" cluster down --dir small
+        cat /dev/zero > small/filler || true
+        up || true
+        "$0" cluster delete "$job" --cluster small/cluster.toml --timeout 1m
+        up
+        test -s small/node0/pid
+    "#);
+}
+
+#[test]
+fn a_node_that_has_used_up_its_reserve_removes_deleted_jobs_and_comes_back() {
+    run(r#"
+        up() { "$0" cluster up --nodes 5 --threads 0 --dir D; }
+        trap '"$0" cluster down --dir D' EXIT
+        mkdir -p D/node0 && ln -s ../../small D/node0/data
+        up
+        job=$("$0" store create in.qasm --cluster D/cluster.toml | grep -o 'store-[0-9a-f]*')
+        "$0" status --wait 1m --cluster D/cluster.toml
+        kill -9 "$(cat D/node0/pid)" && flock D/node0/pid true
+
+        # The job takes all the room, and the catalogue has to grow at its first write.
+        rm small/reserve small/groups/00000000000000000000000000000000/log
+        cat /dev/zero > "$(ls -d small/groups/* | tail -n 1)/filler" || true
+        "$0" cluster delete "$job" --cluster D/cluster.toml
+
+        "$0" node --name node0 --threads 0 --cluster D/cluster.toml --data small &
+        trap 'kill $! || true; "$0" cluster down --dir D' EXIT
+        "$0" status --wait 2m --cluster D/cluster.toml
+    "#);
+}

@@ -1,0 +1,14 @@
+# A node whose disk had filled exited at every start
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** A node gave up its reserve, and its own log or the catalogue used that up. It then exited within a second of each start, even after all jobs were deleted.
+
+**Cause.** Its replica of the catalogue wrote at once, and a failed write ends the node before it has read the tombstones. Each retry of each stopped replica was logged.
+
+**Fix.** With under 256 KiB free that replica stays stopped, and the node reads the catalogue from the others. It is opened regardless only if that has failed for 10 s, since a tombstone
+may still fit. A stop is logged once, and a lack of room once for all replicas.
+
+**Cost.** Such a node does not count towards the catalogue until it has room, and for up to a minute more.
+
+**Test.** `a_node_that_has_used_up_its_reserve_removes_deleted_jobs_and_comes_back` (regraft), on a small file system that it mounts.
