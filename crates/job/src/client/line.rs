@@ -1,5 +1,6 @@
 //! The client's checked copy of a circuit's regions, and the check of each change of rounds.
 
+use std::sync::atomic::AtomicU32;
 use std::sync::{Arc, LazyLock, OnceLock};
 
 use anyhow::{Context, ensure};
@@ -27,6 +28,8 @@ pub(super) struct Region {
     pub follower: LazyLock<RwLock<Follower>, MakeFollower>,
     /// The follower's best and its cost, which can be read while it is busy.
     reached: Mutex<(Option<Rank>, Cost)>,
+    /// How many roll calls in a row its group has missed, in whichever rounds.
+    pub missed_calls: AtomicU32,
 }
 
 impl Region {
@@ -49,6 +52,7 @@ impl Region {
             root,
             follower: LazyLock::new(Box::new(follower)),
             reached: Mutex::new((None, cost)),
+            missed_calls: AtomicU32::new(0),
         })
     }
 

@@ -5,6 +5,7 @@ mod spare;
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
@@ -227,8 +228,9 @@ impl Pursuit<'_> {
                 Turn::NewRound => {}
                 Turn::Dismissed(dismissal) => self.search_end = dismissal.search_end,
                 Turn::Lost => {
-                    let lost = |track: &Track| track.is_lost.then(|| track.region.spec().id);
-                    let lost: Vec<_> = tracks.iter().filter_map(lost).collect();
+                    // Those that are lost with it may be a roll call behind.
+                    let lost = (line.regions.iter()).filter(|it| it.missed_calls.load(Relaxed) > 0);
+                    let lost = Vec::from_iter(lost.map(|region| region.spec().id));
                     tokio::select! {
                         () = self.leave((&line, &home), &lost, &mut spares) => {}
                         () = timetable.cutoff_of(&ticket) => {}
@@ -265,6 +267,7 @@ impl Pursuit<'_> {
                 (&subject.name, frame.unwrap_or_default()),
             );
         }
+        spares.begin_left(&self.site, home.id, line.round_id());
         let until = self.search_end.min(Instant::now() + MOVING);
         if let Ok(true) = timeout_at(until.into(), spares.are_saved(lost)).await {
             let _tried_again = timeout(MOVING, self.move_on(line, lost)).await;

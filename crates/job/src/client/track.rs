@@ -131,13 +131,14 @@ pub(super) struct Track {
 
 impl Track {
     pub fn new(following: Following, region: Arc<Region>) -> Self {
+        let is_heard = region.missed_calls.load(Relaxed) == 0;
         Self {
             link: Arc::new(StewardLink::new(&following.client, region.spec())),
             following,
             region,
             holders: Default::default(),
             fresh_from: None,
-            is_heard: Arc::new(true.into()),
+            is_heard: Arc::new(is_heard.into()),
             promised: None,
             exhausted: false,
             is_searched: false,
@@ -160,7 +161,7 @@ impl Track {
         let stopped = async { stop.wait_for(Option::is_some).await.ok().and_then(|it| *it) };
         tokio::select! {
             () = self.follow((search_end, settled_by), longest_poll) => {}
-            () = lost(&following, region.spec(), &is_heard, search_end) => self.is_lost = true,
+            () = lost(&following, &region, &is_heard, search_end) => self.is_lost = true,
             until = stopped => if let Some(until) = until.filter(|&until| until > Instant::now()) {
                 let _late = timeout_at(until.into(), self.look()).await;
             }
@@ -373,16 +374,17 @@ impl Track {
     }
 }
 
-/// Returns once most replicas of `spec` have long been away while the catalogue's were not, if there
+/// Returns once most replicas of `region` have long been away while the catalogue's were not, if there
 /// is still time to go on elsewhere.
-async fn lost(following: &Following, spec: &GroupSpec, is_heard: &AtomicBool, search_end: Instant) {
-    let mut missed = 0;
+async fn lost(following: &Following, region: &Region, is_heard: &AtomicBool, search_end: Instant) {
+    let (spec, missed) = (region.spec(), &region.missed_calls);
     while following.client.cluster().is_some() && Instant::now() + 2 * ROLL_CALL_GAP < search_end {
         sleep(ROLL_CALL_GAP.max(8 * following.least_pause())).await;
         let is_away =
             !is_heard.swap(false, Relaxed) && is_out_of_reach(&following.client, spec).await;
-        missed = if is_away { missed + 1 } else { 0 };
-        if missed == ROLL_CALLS {
+        if !is_away {
+            missed.store(0, Relaxed);
+        } else if missed.fetch_add(1, Relaxed) + 1 >= ROLL_CALLS {
             return;
         }
     }

@@ -26,11 +26,11 @@ pub(crate) enum Base {
 }
 
 impl Base {
-    /// That of the circuit.
-    pub fn name(&self) -> &str {
+    /// The circuit's own group.
+    pub fn home(&self) -> &Entry {
         match self {
-            Self::Home(home, ..) => &home.name,
-            Self::Round(round) => &round.home.name,
+            Self::Home(home, ..) => home,
+            Self::Round(round) => &round.home,
         }
     }
 

@@ -1,19 +1,24 @@
 //! Moves a circuit whose group is out of reach to a new one, when its job has no client to do so.
 
+use std::collections::HashMap;
 use std::time::Duration;
 
 use anyhow::Context;
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
+use futures_util::{StreamExt, stream};
+use regraft_diff::Rank;
 use regraft_node::{Client, Error, GroupSpec, NodeName};
 use regraft_store::{GroupId, quorum};
 use tokio::task::block_in_place;
 
-use super::{Base, Plan, Recut, Rounds, Site};
+use super::{Base, Outcome, Plan, Recut, Rounds, Site};
 use crate::announcement::{Announcement, Entry, Part};
 use crate::clock::JobClock;
 
 /// The time between two roll calls of a group, and for each.
 pub(crate) const ROLL_CALL_GAP: Duration = Duration::from_secs(3);
+/// How many groups of one circuit are called, or copied, at once.
+pub(super) const AT_ONCE: usize = 16;
 
 /// Whether most replicas of `group` are away, though most of the catalogue's are not. A deleted
 /// group is not.
@@ -33,31 +38,77 @@ pub(crate) async fn is_out_of_reach(client: &Client, group: &GroupSpec) -> bool 
 }
 
 impl Site {
-    /// Saves a spare of `lost`, and then a round in which its gates go on from the best that any of its
-    /// replicas has. It does nothing if a round has left that group already.
-    pub async fn rescue(&self, lost: &GroupSpec, clock: &JobClock) -> anyhow::Result<()> {
-        let outcome = self.outcome(lost).await.context("no replica answers")?;
-        self.client.read_catalogue_even_if_stale().await?;
-        if let Some((base, _)) = self.base_of(lost.id)
-            && !self.has_spare(lost.id, outcome.pick)
-        {
-            let saved = self.copy_to_spare(base.name(), lost, outcome.pick).await;
-            saved.context("cannot save a spare")?;
-            self.client.read_catalogue_even_if_stale().await?;
+    /// What a replica of `group` shows, if the group is out of reach and one answers.
+    pub(super) async fn stranded_best(&self, group: &GroupSpec) -> Option<Option<Rank>> {
+        is_out_of_reach(&self.client, group).await.then_some(())?;
+        let client = self.client.with_patience(ROLL_CALL_GAP);
+        Some(client.read_best(group, None).await.ok()?.rank)
+    }
+
+    /// Moves `lost`, and all regions of its round that are out of reach with it, unless one of those
+    /// comes before it: that one's watchers then move them all.
+    pub async fn rescue_all(&self, lost: &GroupSpec, clock: &JobClock) -> anyhow::Result<()> {
+        let regions = self.base_of(lost.id).map_or(Vec::new(), |(_, all)| all);
+        let calls = regions.into_iter().map(|Entry { spec, .. }| async move {
+            (spec.id == lost.id || self.stranded_best(&spec).await.is_some()).then_some(spec)
+        });
+        let (mut calls, mut all) = (stream::iter(calls).buffered(AT_ONCE), Vec::new());
+        while let Some(stranded) = calls.next().await {
+            all.extend(stranded);
+            if all.first().is_some_and(|first| first.id != lost.id) {
+                return Ok(());
+            }
         }
-        let Some((base, regions)) = self.base_of(lost.id) else {
+        self.rescue(&all, clock).await
+    }
+
+    /// The best that any replica of `lost` has, once a spare holds the way there.
+    async fn spared_outcome(&self, name: &str, lost: &GroupSpec) -> anyhow::Result<Outcome> {
+        let outcome = self.outcome(lost).await.context("no replica answers")?;
+        if !self.has_spare(lost.id, outcome.pick) {
+            let saved = self.copy_to_spare(name, lost, outcome.pick).await;
+            saved.context("cannot save a spare")?;
+        }
+        Ok(outcome)
+    }
+
+    /// Saves spares, and then a round in which the gates of the `lost` groups of one circuit go on from
+    /// the best that any of their replicas has. It does nothing if a round has left the first already.
+    pub async fn rescue(&self, lost: &[GroupSpec], clock: &JobClock) -> anyhow::Result<()> {
+        self.client.read_catalogue_even_if_stale().await?;
+        let find_base = || self.base_of(lost.first()?.id);
+        let Some((base, _)) = find_base() else {
+            return Ok(());
+        };
+        let home = base.home();
+        let spares = Vec::from_iter(lost.iter().map(|it| self.spared_outcome(&home.name, it)));
+        let spares = stream::iter(spares).buffered(AT_ONCE).collect::<Vec<_>>();
+        let (spared, ()) = tokio::join!(spares, self.spare_left_groups(home.spec.id));
+        let mut outcomes = HashMap::new();
+        for (group, outcome) in lost.iter().zip(spared) {
+            match outcome {
+                Ok(outcome) => _ = outcomes.insert(group.id, outcome),
+                Err(cause) => tracing::warn!("cannot move a group of {}: {cause:#}", home.name),
+            }
+        }
+        self.client.read_catalogue_even_if_stale().await?;
+        let is_moved = |region: &Entry| outcomes.contains_key(&region.spec.id);
+        let Some((base, regions)) = find_base().filter(|(_, all)| all.iter().any(is_moved)) else {
             return Ok(());
         };
         let now_ms = clock.now_ms();
-        let of = |region: &Entry| (region.spec.id == lost.id).then(|| outcome.clone());
+        let of = |region: &Entry| outcomes.remove(&region.spec.id);
         let (outcomes, times) = (regions.iter().map(of), (now_ms, base.end_ms(now_ms)));
         let cut = || Recut::new(base, outcomes.collect(), self.library.gate_set(), times);
         let Recut {
             mut round, roots, ..
         } = block_in_place(cut);
-        for (place, root) in roots {
-            let entry = &mut round.part.circuits[place];
-            entry.spec = self.clone().found_region(entry.name.clone(), root).await?;
+        let found = |(place, root): (usize, _)| {
+            let name = round.part.circuits[place].name.clone();
+            async move { Ok::<_, Error>((place, self.clone().found_region(name, root).await?)) }
+        };
+        for (place, spec) in try_join_all(Vec::from_iter(roots.into_iter().map(found))).await? {
+            round.part.circuits[place].spec = spec;
         }
         let name = &round.home.name;
         tracing::warn!("a group of {name} is out of reach; it goes on from a replica's best");

@@ -163,6 +163,24 @@ impl Rounds {
         Some((&self.0[&id], cost))
     }
 
+    /// The groups that the way to the current round leads through, each with the selection at which it
+    /// was left.
+    pub(crate) fn left_groups(&self) -> Vec<(GroupSpec, Option<Rank>)> {
+        let path = self.current_id().and_then(|current| self.path(current));
+        let (mut left, mut parent) = (Vec::new(), None::<Arc<Round>>);
+        for (_, round) in path.into_iter().flatten() {
+            let home = std::slice::from_ref(&round.home);
+            let old = parent.as_ref().map_or(home, |it| &it.part.circuits);
+            let picked = old
+                .iter()
+                .map(|it| it.spec.clone())
+                .zip(round.picks.clone());
+            left.extend(picked.filter(|(old, _)| round.regions().all(|(new, _)| new.id != old.id)));
+            parent = Some(round);
+        }
+        left
+    }
+
     /// The rounds that lead to `last`, from the first, if all have been heard of.
     pub(crate) fn path(&self, last: RoundId) -> Option<Vec<(RoundId, Arc<Round>)>> {
         let (mut path, mut next) = (Vec::new(), Some(last));

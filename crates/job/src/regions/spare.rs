@@ -4,12 +4,14 @@
 
 use std::sync::Arc;
 
+use futures_util::{StreamExt, stream};
 use regraft_circuit::Circuit;
 use regraft_diff::Rank;
 use regraft_node::{Error, GroupSpec};
-use regraft_store::{Batch, Follow, GroupId, Root, Wire};
+use regraft_store::{Batch, Follow, GroupId, Root, Wire, better};
 use tokio::task::spawn_blocking;
 
+use super::rescue::AT_ONCE;
 use super::{Site, insist};
 use crate::announcement::{Announcement, Spare};
 
@@ -61,6 +63,24 @@ impl Site {
         let job = catalogue.jobs().get(&*self.job);
         (job.into_iter().flat_map(Announcement::of))
             .any(|note| matches!(note, Announcement::Spare(it) if (it.of, it.best) == (lost, pick)))
+    }
+
+    /// Saves a spare of each group that the circuit has left and that is out of reach, as far as its
+    /// other replicas can tell the way. The circuit's own group, `home`, is among those.
+    pub async fn spare_left_groups(&self, home: GroupId) {
+        let rounds = self.feed.course(home).rounds;
+        let name = rounds.current().map_or("", |round| &round.home.name);
+        let save = |(group, pick): (GroupSpec, _)| async move {
+            if !self.has_spare(group.id, pick)
+                && let Some(shown) = self.stranded_best(&group).await
+                && better(shown, pick) == shown
+                && let Err(cause) = self.copy_to_spare(name, &group, pick).await
+            {
+                tracing::warn!("cannot save a spare of {name}: {cause:#}");
+            }
+        };
+        let left = stream::iter(rounds.left_groups());
+        left.for_each_concurrent(AT_ONCE, save).await;
     }
 
     /// Copies the way to `pick` from whichever replicas of `lost` answer. The spare checks it.

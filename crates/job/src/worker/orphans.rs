@@ -29,6 +29,15 @@ const ROLL_CALLS_AT_ONCE: usize = 64;
 /// Each move holds its circuit in memory.
 static MOVES: Semaphore = Semaphore::const_new(4);
 
+/// A circuit that is out of reach. It is forgotten, and its move ends, when it is back or over.
+#[derive(Default)]
+struct Absence {
+    /// The roll calls that it has missed since the last attempt at a move.
+    calls: usize,
+    attempts: usize,
+    moving: JoinSet<()>,
+}
+
 /// The watchers of `group` that come before `node`, unless it is none.
 fn seniors(group: &GroupSpec, searchers: &[NodeName], node: &NodeName) -> Option<Vec<NodeName>> {
     let mut seniors = Vec::new();
@@ -46,8 +55,7 @@ fn seniors(group: &GroupSpec, searchers: &[NodeName], node: &NodeName) -> Option
 impl WorkerPool {
     /// Runs until the node stops.
     pub(super) async fn watch_orphans(self: Arc<Self>) {
-        // A move goes on for as long as its circuit is open and out of reach.
-        let mut missed = HashMap::<_, (usize, JoinSet<()>)>::new();
+        let mut missed = HashMap::<_, Absence>::new();
         while !missed.is_empty() || self.wait_for_work().await {
             sleep(ROLL_CALL_GAP).await;
             let mut orphans = self.orphans();
@@ -59,15 +67,16 @@ impl WorkerPool {
             for ((orphan, _), limit) in orphans.iter().zip(limits) {
                 let Some(limit) = limit else { continue };
                 let group = orphan.entry.spec.id;
-                let (mut count, mut moving) = before.remove(&group).unwrap_or_default();
-                if moving.try_join_next().is_some() {
-                    count = 0;
+                let mut absence = before.remove(&group).unwrap_or_default();
+                if absence.moving.try_join_next().is_some() {
+                    (absence.calls, absence.attempts) = (0, absence.attempts + 1);
                 }
-                count += 1;
-                if count >= limit && moving.is_empty() {
-                    moving.spawn(self.clone().move_on(orphan.clone()));
+                absence.calls += 1;
+                if absence.calls >= limit && absence.moving.is_empty() && orphan.is_open() {
+                    let is_first = absence.attempts == 0;
+                    (absence.moving).spawn(self.clone().move_on(orphan.clone(), is_first));
                 }
-                missed.insert(group, (count, moving));
+                missed.insert(group, absence);
             }
         }
     }
@@ -81,7 +90,7 @@ impl WorkerPool {
         };
         let orphans = circuits
             .iter()
-            .filter(|it| it.job.is_orphan() && it.is_open());
+            .filter(|it| it.job.is_orphan() && it.is_live());
         orphans.filter_map(watched).collect()
     }
 
@@ -95,14 +104,15 @@ impl WorkerPool {
         Some(MISSED_ROLL_CALLS + MISSED_FOR_SENIOR * running.min(MAX_SENIORS))
     }
 
-    async fn move_on(self: Arc<Self>, orphan: Arc<CircuitHandle>) {
+    async fn move_on(self: Arc<Self>, orphan: Arc<CircuitHandle>, is_first: bool) {
         let _turn = MOVES.acquire().await;
-        if let Err(cause) = self.rescue(&orphan).await {
+        if let Err(cause) = self.rescue(&orphan, is_first).await {
             tracing::debug!("cannot move {}: {cause:#}", orphan.entry.name);
         }
     }
 
-    async fn rescue(&self, orphan: &CircuitHandle) -> anyhow::Result<()> {
+    /// Unless the attempt `is_first`, it waits for no other region's watchers, and moves no other.
+    async fn rescue(&self, orphan: &CircuitHandle, is_first: bool) -> anyhow::Result<()> {
         let setting = self.setting(orphan).await?;
         let site = Site {
             client: self.client.clone(),
@@ -112,7 +122,11 @@ impl WorkerPool {
             coupling: setting.coupling,
             local: None,
         };
-        site.rescue(&orphan.entry.spec, &orphan.job.clock).await
+        let (lost, clock) = (&orphan.entry.spec, &orphan.job.clock);
+        match is_first {
+            true => site.rescue_all(lost, clock).await,
+            false => site.rescue(std::slice::from_ref(lost), clock).await,
+        }
     }
 }
 

@@ -138,3 +138,51 @@ fn a_move_is_fetched_though_its_client_dies_as_soon_as_it_is_saved() {
     let fetched = job.fetch(&circuit, "10s");
     assert!(fetched["after"]["two_qubit"].as_i64() <= Some(best(&moved)));
 }
+
+/// Kills the three of eight nodes that hold no catalogue, and so most of each group of a cut circuit.
+fn regions_move_together_and_are_fetched_without_their_own_group(has_client: bool) {
+    let cluster = Cluster::searching(8);
+    let mut job = Job::start_with(&cluster, &["--time=150s", "--regions=6"]);
+    let circuit = job.improves_on(i64::MAX);
+    if !has_client {
+        job.client.kill().unwrap();
+    }
+    let file = regraft_node::Cluster::load(&cluster.path("cluster.toml")).unwrap();
+    let is_doomed = |node: &&str| (file.catalogue_replicas().iter()).all(|it| it.as_str() != *node);
+    let nodes = Vec::from_iter(file.members().iter().map(|it| it.name.as_str()));
+    (nodes.into_iter().filter(is_doomed)).for_each(|node| cluster.kill(node));
+    let count_lost = |circuit: &Value| {
+        let replicas = |region: &Value| {
+            strings(&region["replicas"])
+                .into_iter()
+                .filter(is_doomed)
+                .count()
+        };
+        let regions = circuit["regions"].as_array().unwrap();
+        regions.iter().filter(|it| replicas(it) == 3).count()
+    };
+    let mut moved = cluster.status()["circuits"][0].take();
+    let lost = count_lost(&moved);
+    assert!(lost > 1, "{moved}");
+    eventually("a region moves", || {
+        moved = cluster.status()["circuits"][0].take();
+        count_lost(&moved) < lost
+    });
+    assert_eq!(count_lost(&moved), 0, "some regions stay behind");
+
+    job.client.kill().unwrap();
+    let others = strings(&circuit["replicas"]).into_iter();
+    (others.filter(|it| !is_doomed(it)).take(2)).for_each(|node| cluster.kill(node));
+    let fetched = job.fetch(&circuit, "10s");
+    assert!(fetched["after"]["two_qubit"].as_i64() < circuit["input_cost"]["two_qubit"].as_i64());
+}
+
+#[test]
+fn a_client_moves_all_lost_regions_at_once_with_all_that_their_proof_needs() {
+    regions_move_together_and_are_fetched_without_their_own_group(true);
+}
+
+#[test]
+fn a_node_moves_all_lost_regions_at_once_with_all_that_their_proof_needs() {
+    regions_move_together_and_are_fetched_without_their_own_group(false);
+}

@@ -9,21 +9,35 @@ use regraft_store::{Batch, GroupId, Record};
 use tokio::task::{JoinSet, block_in_place};
 
 use crate::client::line::Region;
-use crate::regions::{NewSpare, Site};
+use crate::regions::{NewSpare, RoundId, Site};
 
 /// About how many diffs are in memory at once.
 const DIFFS_AT_ONCE: usize = 1_024;
 
-/// The spare of each lost group: the selection that it leads to, and its task until that has succeeded.
+/// The spares of one circuit.
 #[derive(Default)]
-pub(super) struct Spares(HashMap<GroupId, (Option<Rank>, JoinSet<anyhow::Result<()>>)>);
+pub(super) struct Spares {
+    /// For each lost group, the selection that its spare leads to, and its task until that has succeeded.
+    lost: HashMap<GroupId, (Option<Rank>, JoinSet<anyhow::Result<()>>)>,
+    /// The task for the groups that were left before some round.
+    left: (Option<RoundId>, JoinSet<()>),
+}
 
 impl Spares {
+    /// Copies the groups out of reach that the circuit has left before `round`, unless that is under way.
+    pub fn begin_left(&mut self, site: &Site, home: GroupId, round: Option<RoundId>) {
+        if self.left.0 != round || self.left.1.is_empty() {
+            let site = site.clone();
+            self.left = (round, JoinSet::new());
+            (self.left.1).spawn(async move { site.spare_left_groups(home).await });
+        }
+    }
+
     /// Copies `region`, whose root has this `frame`, as far as it has been checked by now, unless that
     /// has been begun.
     pub fn begin(&mut self, site: &Site, region: &Arc<Region>, (name, frame): (&str, Vec<u8>)) {
         let (group, follower) = (region.spec().id, region.follower.read());
-        if (self.0.get(&group)).is_none_or(|(best, _)| *best != follower.best()) {
+        if (self.lost.get(&group)).is_none_or(|(best, _)| *best != follower.best()) {
             let (site, region, mut task) = (site.clone(), region.clone(), JoinSet::new());
             let (name, chain) = (name.to_owned(), follower.chain().to_vec());
             task.spawn(async move {
@@ -31,20 +45,21 @@ impl Spares {
                 copied
                     .inspect_err(|cause| tracing::warn!("cannot save a spare of {name}: {cause:#}"))
             });
-            self.0.insert(group, (follower.best(), task));
+            self.lost.insert(group, (follower.best(), task));
         }
     }
 
     /// Waits for those of `groups`. One that fails is forgotten, so that it can be begun again.
     pub async fn are_saved(&mut self, groups: &[GroupId]) -> bool {
         for group in groups {
-            if let Some((_, task)) = self.0.get_mut(group)
+            if let Some((_, task)) = self.lost.get_mut(group)
                 && let Some(Err(_) | Ok(Err(_))) = task.join_next().await
             {
-                self.0.remove(group);
+                self.lost.remove(group);
             }
         }
-        groups.iter().all(|group| self.0.contains_key(group))
+        self.left.1.join_next().await;
+        groups.iter().all(|group| self.lost.contains_key(group))
     }
 }
 

@@ -45,7 +45,8 @@ async fn a_move_by_a_node_first_saves_the_way_to_its_pick_in_a_spare() {
     let mut groups = world.groups.values();
     let lost = groups.find(|it| !it.selections.is_empty()).unwrap();
     let site = &world.site;
-    site.rescue(&lost.spec, &site.feed.clock).await.unwrap();
+    let moved = site.rescue(std::slice::from_ref(&lost.spec), &site.feed.clock);
+    moved.await.unwrap();
     let picks = world.rounds().current().unwrap().picks.clone();
     let pick = picks.into_iter().flatten().next().unwrap();
 
