@@ -68,6 +68,11 @@ impl StewardLink {
         }
     }
 
+    /// That of the steward, as far as is known.
+    pub fn node(&self) -> Option<&NodeName> {
+        self.spec.replicas.get(usize::from(self.term.lock().seat))
+    }
+
     /// `None` if no steward can be reached now.
     pub async fn ask(&self, ask: &Ask) -> Option<Answer> {
         self.ask_for(ask, Need::Curiosity).await

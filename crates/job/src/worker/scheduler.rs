@@ -1,5 +1,9 @@
 //! Gets a worker its next tile: [chooses](super::choice) a circuit, and asks its steward.
 
+mod asks;
+#[cfg(test)]
+mod stuck;
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -8,6 +12,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use regraft_circuit::Cost;
 use tokio::time::{sleep, timeout};
 
+pub(super) use self::asks::Asks;
 use super::choice::{Prospect, choose};
 use super::circuit::{CircuitHandle, OpenJob, Setting};
 use super::holding::{Holding, call};
@@ -20,9 +25,11 @@ use crate::protocol::{Answer, Ask, Call, Grant, LeaseAsk, Offer, Quote};
 
 /// How long a worker waits for the diffs of a whole circuit to be saved, before it asks all the same.
 const SAVING_PATIENCE: Duration = Duration::from_secs(4);
-/// How long to wait for a steward, before trying another circuit.
+/// How long a request for a tile stays open.
 const LEASE_TIMEOUT: Duration = Duration::from_secs(20);
-/// Likewise for a circuit's setting, which is fetched on meanwhile.
+/// How long a worker waits for a steward before it asks another as well, and then for each further one.
+const STEWARD_PATIENCE: (Duration, Duration) = (Duration::from_secs(3), Duration::from_secs(1));
+/// How long it waits for a circuit's setting, which is fetched on meanwhile.
 const SETTING_PATIENCE: Duration = Duration::from_secs(1);
 const QUOTE_PATIENCE: Duration = Duration::from_secs(10);
 const IDLE: Duration = Duration::from_millis(50);
@@ -49,6 +56,9 @@ pub(super) struct Asker {
     pub only: Option<Arc<OpenJob>>,
     /// See [`LeaseAsk::core_share`].
     pub core_share: Option<f32>,
+    /// Whether one steward can be stuck while others are not. In one process they share their threads.
+    pub has_peers: bool,
+    pub asks: Arc<tokio::sync::Mutex<Asks>>,
 }
 
 /// What a worker has while it asks for a tile.
@@ -118,6 +128,10 @@ impl WorkerPool {
         asker: Asker,
         from: Standpoint,
     ) -> Option<Leased> {
+        let mut asks = asker.asks.lock().await;
+        if let Some(first_pass) = asks.renew() {
+            return Some(first_pass);
+        }
         let (is_idle, began) = (matches!(from, Standpoint::Idle), Instant::now());
         let (mut held, mut home) = match from {
             Standpoint::Idle => (None, None),
@@ -139,43 +153,88 @@ impl WorkerPool {
             held.take_if(|held| !held.holding.circuit.is_open());
             let current = held.as_ref().map(|held| &held.holding.circuit);
             let circuits = shortlist(&circuits, current);
-            home.take_if(|home| began.elapsed() > LOYALTY || !self.is_worth_a_wait(worker, home));
-            let pick = || self.pick(worker, &circuits, current, refusals);
-            let Some((circuit, would_wait)) = home.clone().map(|home| (home, true)).or_else(pick)
-            else {
-                sleep(IDLE).await;
-                continue;
+            home.take_if(|home| {
+                began.elapsed() > LOYALTY || asks.has(home) || !self.is_worth_a_wait(worker, home)
+            });
+            let pick = || {
+                (asks.others(&circuits).iter())
+                    .find_map(|others| self.pick(worker, others, current, refusals))
             };
-            let is_staying = current.is_some_and(|it| Arc::ptr_eq(it, &circuit));
-            if let Some(published) = published.take_if(|_| is_staying) {
-                let _late = timeout(SAVING_PATIENCE, published).await;
-                continue;
+            let mut patience = IDLE;
+            if let Some((circuit, would_wait)) = home.clone().map(|it| (it, true)).or_else(pick) {
+                let is_staying = current.is_some_and(|it| Arc::ptr_eq(it, &circuit));
+                if let Some(published) = published.take_if(|_| is_staying) {
+                    let _late = timeout(SAVING_PATIENCE, published).await;
+                    continue;
+                }
+                let held = held.as_ref().filter(|_| is_staying);
+                let ask = LeaseAsk {
+                    worker,
+                    held: held.map(|held| (held.holding.name, held.cost)),
+                    // One process alone cannot be cut off.
+                    wants_standby: is_idle && self.client.cluster().is_some(),
+                    would_wait,
+                    core_share: asker.core_share,
+                    ..LeaseAsk::default()
+                };
+                patience = match asker.has_peers {
+                    true => self.patience(&circuit, &ask, asks.are_waited_for()),
+                    false => Duration::MAX,
+                };
+                circuit.note_arrival();
+                let holding = held.map(|held| held.holding.clone());
+                let answer = self.clone().ask(circuit.clone(), ask, holding);
+                asks.add(circuit, self.runtime.spawn(answer));
             }
-            circuit.note_arrival();
-            let held = held.as_ref().filter(|_| is_staying);
-            let ask = LeaseAsk {
-                worker,
-                held: held.map(|held| (held.holding.name, held.cost)),
-                // One process alone cannot be cut off.
-                wants_standby: is_idle && self.client.cluster().is_some(),
-                would_wait,
-                core_share: asker.core_share,
-                ..LeaseAsk::default()
-            };
-            let leased = tokio::select! {
-                biased;
-                leased = timeout(LEASE_TIMEOUT, self.lease(&circuit, ask, held)) => leased.ok().flatten(),
-                () = closing(&circuit) => None,
-            };
-            circuit.note_outcome(leased.as_ref().map(|leased| &leased.grant));
-            match leased {
-                Some(leased) if !matches!(leased.grant, Grant::Wait) => {
-                    self.sample(&circuits, &circuit);
+            match timeout(patience, asks.next()).await {
+                Ok(Some(leased)) => {
+                    self.sample(&circuits, &leased.circuit);
                     return Some(leased);
                 }
-                _ => refusals += 1,
+                Ok(None) => refusals += 1,
+                Err(_) => {}
             }
         }
+    }
+
+    /// How many workers `circuit` has, or is about to.
+    fn crowd(&self, circuit: &CircuitHandle) -> usize {
+        (circuit.crowd()).max(self.share_of_workers(circuit) as usize)
+    }
+
+    /// How long `ask` is waited for before another is made, if it `is_further` to one that is overdue.
+    fn patience(&self, circuit: &CircuitHandle, ask: &LeaseAsk, is_further: bool) -> Duration {
+        let grace = Duration::from_millis(cluster_grace_ms(&self.client));
+        let is_held = ask.would_wait && !ask.wants_standby;
+        let hold = Duration::from_millis(u64::from(is_held) * turn_ms(self.crowd(circuit)));
+        hold + match is_further {
+            true => STEWARD_PATIENCE.1,
+            false => STEWARD_PATIENCE.0.max(grace),
+        }
+    }
+
+    /// Makes one request, whose arrival has been noted.
+    async fn ask(
+        self: Arc<Self>,
+        circuit: Arc<CircuitHandle>,
+        ask: LeaseAsk,
+        holding: Option<Arc<Holding>>,
+    ) -> Option<Leased> {
+        let leased = tokio::select! {
+            biased;
+            leased = timeout(LEASE_TIMEOUT, self.lease(&circuit, ask, holding)) => leased.ok().flatten(),
+            () = closing(&circuit) => None,
+        };
+        let is_new = matches!(
+            leased,
+            Some(Leased {
+                grant: Grant::New { .. },
+                ..
+            })
+        );
+        tracing::trace!(circuit = circuit.entry.name, is_new, "asked");
+        circuit.note_outcome(leased.as_ref().map(|leased| &leased.grant));
+        leased
     }
 
     /// Whether `circuit` has a crowd, and no more than its share.
@@ -327,7 +386,7 @@ impl WorkerPool {
         self: &Arc<Self>,
         circuit: &Arc<CircuitHandle>,
         ask: LeaseAsk,
-        held: Option<&Held>,
+        holding: Option<Arc<Holding>>,
     ) -> Option<Leased> {
         let workers = self.share_of_workers(circuit);
         if workers >= CROWD && circuit.setting.get().is_none() {
@@ -339,7 +398,7 @@ impl WorkerPool {
         }
         let setting = self.prompt_setting(circuit).await?;
         let left_ms = circuit.time_left().as_millis() as u64;
-        let crowd = circuit.crowd().max(workers as usize);
+        let (crowd, held) = (self.crowd(circuit), ask.held);
         let hold_ms = if ask.would_wait { turn_ms(crowd) } else { 0 };
         let ask = LeaseAsk {
             has_unsaved: !circuit.is_clear(ask.worker),
@@ -351,9 +410,7 @@ impl WorkerPool {
             feed: self.client.cluster().map(|_| circuit.feed_cursor()),
             ..ask
         };
-        let holdings = held
-            .map(|held| std::slice::from_ref(&held.holding))
-            .unwrap_or_default();
+        let holdings = holding.as_slice();
         let need = Need::Work { hold_ms, crowd };
         let Answer::Offer(offer) = call(circuit, holdings, Call::Lease(ask.into()), need).await?
         else {
@@ -370,7 +427,7 @@ impl WorkerPool {
             .for_each(|page| circuit.learn(page, &setting));
         let gates = match &grant {
             Grant::New { tile, .. } => tile.gates.ids.len() as i64,
-            _ => held.map_or(0, |held| held.cost.gates),
+            _ => held.map_or(0, |(_, cost)| cost.gates),
         };
         // In a large batch a circuit has a worker for only a part of the time.
         let share_of_time = |part: f64| ((workers * part).min(1.0) * left_ms as f64) as u64;

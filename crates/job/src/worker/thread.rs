@@ -12,7 +12,7 @@ use super::outbox::{Delivery, Outbox};
 use super::pool::{Post, WorkerPool};
 use super::relief::Relief;
 use super::run::TileRun;
-use super::scheduler::{Asker, Held, Leased, Standpoint};
+use super::scheduler::{Asker, Asks, Held, Leased, Standpoint};
 use crate::cpu::CoreShare;
 use crate::panics::{AFTER_PANIC, survive};
 use crate::protocol::{Grant, LeaseTerms, Quote};
@@ -34,6 +34,7 @@ struct Worker {
     outbox: Outbox,
     core_share: CoreShare,
     relief: Option<Relief>,
+    asks: Arc<tokio::sync::Mutex<Asks>>,
 }
 
 /// Starts a worker, which works until the node stops, or for as long as it is needed as a `relief`.
@@ -59,6 +60,7 @@ fn work(pool: &Arc<WorkerPool>, name: &str, relief: Option<Relief>) {
         outbox: Outbox::new(pool.clone(), id),
         core_share: CoreShare::default(),
         relief,
+        asks: Arc::default(),
     };
     while let Err(cause) = survive(|| worker.run()) {
         worker.searcher = None;
@@ -94,14 +96,18 @@ impl Worker {
             worker: self.id,
             only: self.relief.as_ref().map(|relief| relief.job.clone()),
             core_share: self.core_share.measured(),
+            has_peers: self.pool.client.cluster().is_some(),
+            asks: self.asks.clone(),
         }
     }
 
     /// Takes tile after tile, until no circuit is left.
     fn serve_all(&mut self) {
-        let pool = self.pool.clone();
-        let first = pool.next_lease(self.asker(), Standpoint::Idle);
-        let mut next = pool.runtime.block_on(first);
+        // Not on this thread, which on a busy machine may wait long for each turn on a core.
+        let (pool, asker) = (self.pool.clone(), self.asker());
+        let first = async move { pool.next_lease(asker, Standpoint::Idle).await };
+        let runtime = &self.pool.runtime;
+        let mut next = runtime.block_on(runtime.spawn(first)).ok().flatten();
         while let Some((run, cycle)) = next.and_then(|leased| self.begin(leased)) {
             next = self.serve(run, cycle);
         }

@@ -28,6 +28,7 @@ fn begin(fixture: &Fixture, gates: &str, crowd: u32) -> (Worker, TileRun) {
         outbox: Outbox::new(pool.clone(), 1),
         core_share: CoreShare::default(),
         relief: None,
+        asks: Arc::default(),
         pool,
     };
     let leased = Leased {

@@ -1,0 +1,113 @@
+//! A worker among stewards that are stuck, on a node that is well.
+
+use regraft_node::{BoxFuture, Bytes, GroupHandle, GroupSpec, Host, NodeName, Reading, Service};
+use regraft_rules::Library;
+use regraft_search::Memory;
+use regraft_store::{GroupId, Wire};
+use tokio::sync::watch;
+
+use super::*;
+use crate::announcement::{Announcement, Entry, Part};
+use crate::protocol::LeaseTerms;
+use crate::stewards::Stewards;
+
+const SMALL: GroupId = GroupId([1; 16]);
+
+/// Grants a first pass of the small circuit at once, and of any other once the flag is set.
+struct Stuck(watch::Receiver<bool>);
+
+impl Service for Stuck {
+    fn group_ready(&self, _: GroupHandle) {}
+
+    fn group_deleted(&self, _: GroupId) {}
+
+    fn call(self: Arc<Self>, group: GroupId, _: Bytes) -> BoxFuture<'static, Bytes> {
+        Box::pin(async move {
+            let mut flag = self.0.clone();
+            flag.wait_for(|&it| it || group == SMALL).await.unwrap();
+            let grant = Grant::New {
+                lease: Default::default(),
+                tile: Default::default(),
+                terms: LeaseTerms {
+                    is_fresh: true,
+                    ..LeaseTerms::default()
+                },
+                effort: Default::default(),
+            };
+            let offer = Offer {
+                grant,
+                is_frugal: false,
+                feed: None,
+                quote: Quote::default(),
+            };
+            Answer::Offer(offer.into()).to_bytes().into()
+        })
+    }
+
+    fn readings(&self) -> Vec<Reading> {
+        Vec::new()
+    }
+}
+
+/// The pool of a job with a small circuit, and three that are a billion times as likely to be drawn.
+async fn pool(host: &Host) -> Arc<WorkerPool> {
+    let entry = |id| Entry {
+        spec: GroupSpec {
+            id: GroupId([id; 16]),
+            replicas: vec![NodeName::local()],
+        },
+        ..Entry::unsaved(format!("{id}"), Cost::new(0, i64::from(id > 1) << 30))
+    };
+    let open = Announcement::Open(Part {
+        until_ms: 3_600_000,
+        job_gates: u64::MAX,
+        job_circuits: 4,
+        circuits: [1, 2, 3, 4].map(entry).into(),
+        ..Part::default()
+    });
+    let client = host.client();
+    let pool = WorkerPool::new(host, Stewards::new(host.client(), 0).unwrap().into(), 1);
+    (client.announce("night", open.to_bytes().into()).await).unwrap();
+    assert!(pool.wait_for_work().await);
+    let setting = Setting {
+        checker: regraft_check::Checker::new(Library::builtin()).into(),
+        memory: Memory::new(Library::builtin()).into(),
+        coupling: None,
+    };
+    for circuit in pool.circuits().iter() {
+        assert!(circuit.setting.set(setting.clone()).is_ok());
+    }
+    pool
+}
+
+#[tokio::test]
+async fn stuck_stewards_keep_no_worker_idle_for_ten_seconds_and_their_late_first_passes_are_taken()
+{
+    let (host, (flag, is_free)) = (Host::in_process(), watch::channel(false));
+    host.set_service(Arc::new(Stuck(is_free)));
+    let (pool, asks) = (pool(&host).await, Arc::default());
+    let next = async || {
+        let asker = Asker {
+            worker: 0,
+            only: None,
+            core_share: None,
+            has_peers: true,
+            asks: Arc::clone(&asks),
+        };
+        let leased = pool.next_lease(asker, Standpoint::Idle);
+        let leased = timeout(Duration::from_secs(10), leased).await;
+        leased.expect("the worker idles").unwrap().circuit.clone()
+    };
+    assert_eq!(next().await.entry.spec.id, SMALL);
+
+    flag.send_replace(true);
+    while pool.circuits().iter().any(|it| it.has_arrivals()) {
+        sleep(IDLE).await;
+    }
+    let mut late = Vec::new();
+    for _ in 0..3 {
+        late.push(next().await.entry.name.clone());
+    }
+    late.sort();
+    assert_eq!(late, ["2", "3", "4"]);
+}
