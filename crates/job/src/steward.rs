@@ -494,6 +494,7 @@ impl Steward {
         }
         tally.saved = tally.saved.max((self.read_diffs, self.saved_gain));
         tally.undone = self.undone_gain();
+        tally.has_lost_first_pass |= self.leases.has_lost_first_pass();
         let payoff = self.payoff.as_ref().filter(|_| self.is_searched);
         tally.experience = payoff.map(|payoff| Experience {
             effort: self.effort.clone(),

@@ -13,6 +13,8 @@ use crate::link::ask_node;
 use crate::protocol::{Answer, Ask, Tally, WORKERS_READING};
 
 const THREAD_PROBE_GAP: Duration = Duration::from_millis(250);
+const LOST_FIRST_PASS: &str =
+    "the worker that had its first pass was lost, or got no processor time";
 
 /// What the client has found of one node.
 struct Witness {
@@ -85,7 +87,9 @@ impl Inquest {
         let groups = Vec::from_iter(groups.iter().map(|group| &group.replicas[..]));
         let early = self.early.lock();
         let mut surveys = [late].into_iter().chain(early.iter().rev());
-        (surveys.find_map(|survey| survey.fault(&groups, cluster.catalogue_replicas()))).or(symptom)
+        let fault = surveys.find_map(|survey| survey.fault(&groups, cluster.catalogue_replicas()));
+        let is_lost = tallies.iter().any(|tally| tally.has_lost_first_pass);
+        (fault.or(symptom)).or_else(|| is_lost.then(|| LOST_FIRST_PASS.into()))
     }
 }
 

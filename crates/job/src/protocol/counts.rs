@@ -146,6 +146,8 @@ pub struct Tally {
     pub experience: Option<Experience>,
     /// The last failure of the steward, or of a worker on its circuit.
     pub fault: Option<String>,
+    /// Whether a worker that was given a first pass has died with it, or got no core.
+    pub has_lost_first_pass: bool,
 }
 
 impl Tally {

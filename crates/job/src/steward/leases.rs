@@ -13,7 +13,7 @@ use regraft_diff::{DiffId, Tile};
 use regraft_extract::{Extractor, LeaseId};
 
 use super::arrivals::Arrivals;
-use super::terms::Terms;
+use super::terms::{MIN_TILE_GATES, Terms};
 use crate::pace::{beat_ms, lapse_ms, turn_ms};
 use crate::protocol::{Beat, Claim, LeaseAsk, LeaseName, LeaseTerms, Progress};
 
@@ -31,6 +31,8 @@ const MAX_REVOKED: usize = 3;
 const SHIPPING_MS: u64 = 2_500;
 /// For how many times its lease the first pass of a small circuit has no rivals. Its holder may be starved.
 const LEASES_ALONE: u64 = 3;
+/// A small circuit's first pass takes milliseconds. A holder that reports nothing for so long has no core.
+const STALLED_MS: u64 = 1_000;
 /// The share of a core below which a first pass is better begun again elsewhere.
 const STARVED_SHARE: f32 = 0.12;
 /// The share that most of the workers who wait must have for that.
@@ -59,6 +61,8 @@ pub(super) struct Lease {
     has_reported: bool,
     /// Until when it may have no rivals, unless the extractor has had its first diffs.
     alone_until_ms: Option<u64>,
+    /// When its holder counts as stalled, if it is a small circuit's first and has had no report.
+    stalls_ms: Option<u64>,
     /// Whether its worker may look for wins with long proofs.
     is_lavish: bool,
     /// The last diff that was reported, until the extractor has it or the time given has passed.
@@ -115,6 +119,7 @@ pub(super) struct Leases {
     taken_back: BTreeSet<LeaseName>,
     /// The leases of earlier stewards that have been claimed.
     claimed: BTreeSet<LeaseName>,
+    has_stalled: bool,
     /// How many workers the latest lease was cut for.
     pub crowd: usize,
     /// How much later than they are due leases lapse.
@@ -124,6 +129,17 @@ pub(super) struct Leases {
 impl Leases {
     pub fn is_empty(&self) -> bool {
         self.open.is_empty()
+    }
+
+    /// Whether a worker that was given a first pass has died with it, or got no core.
+    pub fn has_lost_first_pass(&self) -> bool {
+        self.has_stalled || !self.taken_back.is_empty()
+    }
+
+    /// When a first pass is next overdue.
+    pub fn due_ms(&self) -> Option<u64> {
+        let ends = self.open.values().filter_map(|it| it.alone_until_ms);
+        ends.min().map(|until_ms| until_ms + 1)
     }
 
     /// The workers that hold a lease.
@@ -348,6 +364,8 @@ impl Leases {
             has_reported: false,
             alone_until_ms: (terms.is_whole && terms.is_fresh)
                 .then_some(now_ms + LEASES_ALONE * terms.search_ms),
+            stalls_ms: (terms.is_whole && terms.is_fresh && gates < 2 * MIN_TILE_GATES)
+                .then_some(now_ms + STALLED_MS.max(LEASES_ALONE * terms.search_ms)),
             is_lavish: false,
             awaited: None,
         };
@@ -401,7 +419,7 @@ impl Leases {
     pub fn report(&mut self, progress: &Progress, now_ms: u64) -> Option<&Lease> {
         let lease = self.open.get_mut(&progress.lease)?;
         lease.hear(self.crowd, now_ms);
-        lease.has_reported = true;
+        (lease.has_reported, lease.stalls_ms) = (true, None);
         lease.owed_ms = (lease.owed_ms).saturating_sub((progress.work.search_s * 1e3) as u64);
         if let Some(last) = progress.last_diff {
             (lease.awaited, lease.shipped_ms) = (Some((last, now_ms + HANDOVER_MS)), now_ms);
@@ -421,7 +439,13 @@ impl Leases {
             let is_in = |diff| arrivals.contains(diff) || extractor.knows(diff);
             (lease.awaited).take_if(|&mut (diff, until_ms)| until_ms < now_ms || is_in(diff));
             let has_delivered = lease.has_reported && lease.is_all_in();
-            (lease.alone_until_ms).take_if(|&mut until_ms| has_delivered || until_ms < now_ms);
+            let was_alone =
+                (lease.alone_until_ms).take_if(|&mut until_ms| has_delivered || until_ms < now_ms);
+            // Its holder may get no core. So the quote calls for a rival, unless a circuit has had no lease.
+            if was_alone.is_some() && lease.stalls_ms.is_some() {
+                lease.owed_ms = lease.owed_ms.min(1);
+            }
+            self.has_stalled |= lease.stalls_ms.is_some_and(|stalls_ms| stalls_ms < late_ms);
             match lease.awaited {
                 Some(_) => {
                     may_revoke && lease.terms.is_fresh && lease.shipped_ms + SHIPPING_MS < late_ms

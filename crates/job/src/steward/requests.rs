@@ -175,7 +175,7 @@ impl Steward {
         None
     }
 
-    /// When some request can be answered, unless news comes first.
+    /// When some request can be answered or the quote changes, unless news comes first.
     pub(super) fn answer_due_ms(&self) -> Option<u64> {
         let (requests, selected) = (&self.requests, self.selected_diffs());
         let now_or = |is_ready: bool, until_ms: u64| if is_ready { 0 } else { until_ms };
@@ -187,6 +187,7 @@ impl Steward {
             .map(|it| now_or(it.1 <= selected, it.2));
         (probes.chain(parked).chain(self.flow.due_ms()))
             .chain(has_some.then_some(0))
+            .chain(self.leases.due_ms())
             .min()
     }
 }

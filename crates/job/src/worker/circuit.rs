@@ -93,12 +93,13 @@ pub(super) struct CircuitHandle {
     pub experience: Option<Experience>,
     pub season: Mutex<Season>,
     pub setting: OnceCell<Setting>,
-    /// When this process heard of it, and when it last asked whether it has had a lease.
+    /// When this process heard of it, and when it last asked whether it has been searched.
     pub opened: Instant,
     pub asked_after: Mutex<Option<Instant>>,
     /// Whether that question awaits its answer.
     pub is_asked_after: AtomicBool,
     is_touched: AtomicBool,
+    is_searched: AtomicBool,
     state: Mutex<State>,
 }
 
@@ -159,6 +160,7 @@ impl CircuitHandle {
             asked_after: Mutex::default(),
             is_asked_after: AtomicBool::new(false),
             is_touched: AtomicBool::new(false),
+            is_searched: AtomicBool::new(false),
             state: Mutex::default(),
         }
     }
@@ -210,14 +212,21 @@ impl CircuitHandle {
     }
 
     pub fn hear(&self, quote: Option<Quote>) {
-        let is_touched = quote.is_some_and(|it| it.rate.seconds > 0.0 || it.is_searched);
-        self.is_touched.fetch_or(is_touched, Relaxed);
-        self.state.lock().quote = Some((quote, Instant::now()));
+        let mut state = self.state.lock();
+        (self.is_searched).fetch_or(quote.is_some_and(|it| it.is_searched), Relaxed);
+        let is_leased = quote.is_some_and(|it| it.rate.seconds > 0.0);
+        (self.is_touched).store(is_leased || self.is_searched(), Relaxed);
+        state.quote = Some((quote, Instant::now()));
     }
 
-    /// Whether it is known to have had a lease.
+    /// Whether it is known to have been searched, or to have a lease. That may yet come to nothing.
     pub fn is_touched(&self) -> bool {
         self.is_touched.load(Relaxed)
+    }
+
+    /// Whether some search of it is known to have been reported.
+    pub fn is_searched(&self) -> bool {
+        self.is_searched.load(Relaxed)
     }
 
     /// How many workers were here when the steward was last heard, and at least one.

@@ -1,7 +1,8 @@
 //! Sees to it that no circuit waits for its first pass while others are searched for seconds.
 //!
 //! A worker knows only the few circuits that it samples. So each circuit is the *ward* of one node
-//! that searches, which asks after it until it has had a lease. More do so later, in case that node is
+//! that searches, which asks after it until its first search is reported, since a lease's holder may
+//! starve or die. More do so later, in case that node is
 //! away or busy. A ward of another job than the node's workers have calls one of them away, or else
 //! gets a [relief](super::relief).
 
@@ -26,7 +27,7 @@ const WARDENS: usize = 12;
 /// after the last. A worker that is called away has one, and a relief starts after two.
 const NOTICE_PART: u32 = 40;
 const LONGEST_NOTICE: Duration = Duration::from_secs(10);
-/// A later warden that works for the ward's job already has its own wards to see to first.
+/// A later warden that works for the ward's job already waits so long, while nearer wards have no lease.
 const NOTICES_WHILE_AT_WORK: u32 = 8;
 /// A round goes over all open circuits, so it is followed by this pause for each.
 const ROUND_PER_CIRCUIT: Duration = Duration::from_micros(500);
@@ -45,6 +46,24 @@ pub(super) fn wardens<'a>(
 
 fn notice(ward: &CircuitHandle) -> Duration {
     LONGEST_NOTICE.min((ward.opened.elapsed() + ward.time_left()) / NOTICE_PART)
+}
+
+/// Whether the turn has come with each of `wards`, for a warden of these ranks that works for `jobs`.
+fn with_turns(
+    wards: Vec<(Arc<CircuitHandle>, u32)>,
+    jobs: &[Arc<OpenJob>],
+) -> Vec<(Arc<CircuitHandle>, bool)> {
+    let untouched = wards.iter().filter(|(ward, _)| !ward.is_touched());
+    let nearest = untouched.map(|&(_, rank)| rank).min().unwrap_or(u32::MAX);
+    let with_turn = |(ward, rank): (Arc<CircuitHandle>, u32)| {
+        let delay = match rank > nearest && jobs.iter().any(|job| Arc::ptr_eq(job, &ward.job)) {
+            true => LONGEST_NOTICE.min(NOTICES_WHILE_AT_WORK * notice(&ward)),
+            false => notice(&ward),
+        };
+        let is_due = ward.opened.elapsed() >= rank * delay;
+        (ward, is_due)
+    };
+    wards.into_iter().map(with_turn).collect()
 }
 
 impl WorkerPool {
@@ -79,31 +98,26 @@ impl WorkerPool {
         searchers
     }
 
-    /// The open wards that may have had no lease, and whether this node's turn with each has come.
+    /// The open wards that may have had no search, and whether this node's turn with each has come.
     fn waiting_wards(&self) -> Vec<(Arc<CircuitHandle>, bool)> {
         let (circuits, searchers) = (
             self.circuits(),
             std::cell::LazyCell::new(|| self.searchers()),
         );
-        let jobs = self.jobs_in_hand();
-        let if_ward = |circuit: &Arc<CircuitHandle>| {
+        let rank = |circuit: &Arc<CircuitHandle>| {
             let rank = wardens(&circuit.entry.spec, &searchers).position(|it| *it == self.node)?;
-            let delay = match jobs.iter().any(|job| Arc::ptr_eq(job, &circuit.job)) {
-                true => LONGEST_NOTICE.min(NOTICES_WHILE_AT_WORK * notice(circuit)),
-                false => notice(circuit),
-            };
-            let is_due = circuit.opened.elapsed() >= rank as u32 * delay;
-            Some((circuit.clone(), is_due))
+            Some((circuit.clone(), rank as u32))
         };
         let waiting = circuits
             .iter()
-            .filter(|it| !it.is_touched() && it.is_open());
-        waiting.filter_map(if_ward).collect()
+            .filter(|it| !it.is_searched() && it.is_open());
+        with_turns(waiting.filter_map(rank).collect(), &self.jobs_in_hand())
     }
 
     pub(super) fn has_waiting_ward(&self, job: &Arc<OpenJob>) -> bool {
         let wards = self.waiting_wards();
-        (wards.iter()).any(|(ward, is_due)| *is_due && Arc::ptr_eq(&ward.job, job))
+        (wards.iter())
+            .any(|(ward, is_due)| *is_due && !ward.is_touched() && Arc::ptr_eq(&ward.job, job))
     }
 
     async fn ask_after(self: Arc<Self>, ward: Arc<CircuitHandle>) {
@@ -128,10 +142,37 @@ impl WorkerPool {
 
 #[cfg(test)]
 mod tests {
-    use regraft_node::parse_hosts;
+    use regraft_node::{Host, parse_hosts};
     use regraft_store::GroupId;
 
     use super::*;
+    use crate::announcement::{Entry, Part};
+    use crate::clock::JobClock;
+    use crate::protocol::{Quote, Rate};
+
+    #[tokio::test]
+    async fn a_warden_whose_nearer_wards_have_leases_turns_to_the_next_and_back_if_a_lease_is_lost()
+    {
+        let (client, part) = (Host::in_process().client(), Part::default());
+        let job = Arc::new(OpenJob::new("a".into(), &part, JobClock::start().into()));
+        // A notice is a second, and five have passed.
+        let wards = [0, 2].map(|rank| {
+            let entry = Entry::unsaved("a".into(), Default::default());
+            let mut ward = CircuitHandle::new(&client, job.clone(), (&part, entry), None);
+            ward.season.lock().extend(35_000);
+            ward.opened -= Duration::from_secs(5);
+            (Arc::new(ward), rank)
+        });
+        for (seconds, is_due) in [(0.0, false), (0.1, true), (0.0, false)] {
+            wards[0].0.hear(Some(Quote {
+                rate: Rate { gain: 1.0, seconds },
+                ..Quote::default()
+            }));
+            let turns = with_turns(wards.to_vec(), std::slice::from_ref(&job));
+            assert_eq!((turns[0].1, turns[1].1), (true, is_due));
+            assert!(!wards[0].0.is_searched());
+        }
+    }
 
     #[test]
     fn every_circuit_has_one_warden_of_each_rank_and_a_steward_that_searches_is_the_first() {

@@ -229,3 +229,25 @@ fn a_starved_first_pass_stays_where_it_is_if_those_who_wait_are_starved_too() {
         assert_eq!(desk.beat(0, 0.05), may_go_on);
     }
 }
+
+#[test]
+fn an_overdue_first_pass_of_a_small_circuit_calls_for_a_rival_and_is_then_a_fault() {
+    for (gates, is_called_for) in [(400, true), (50_000, false)] {
+        let mut desk = Desk::new(gates, 1, false);
+        assert!(desk.ask(0));
+        let lease_ms = desk.leases.owed_ms();
+        assert_eq!(desk.leases.due_ms(), Some(LEASES_ALONE * lease_ms + 1));
+        desk.wait(lease_ms);
+        assert_eq!(desk.leases.owed_ms(), lease_ms);
+        desk.wait(LEASES_ALONE * lease_ms);
+        assert_eq!(desk.leases.holders().count(), 1);
+        let owed_ms = if is_called_for { 1 } else { lease_ms };
+        assert_eq!(desk.leases.owed_ms(), owed_ms);
+
+        assert!(!desk.leases.has_lost_first_pass());
+        desk.wait(STALLED_MS);
+        assert_eq!(desk.leases.has_lost_first_pass(), is_called_for);
+        desk.wait(HANDOVER_MS);
+        assert!(desk.leases.has_lost_first_pass());
+    }
+}
