@@ -101,7 +101,8 @@ const FRESH_PART: i64 = 20;
 fn give_way(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
     at.notes.is_late = true;
     let (began, time) = at.notes.began.zip(at.notes.time)?;
-    at.notes.gives_way = time < HURRIED_TRIES_A_GATE * began.gates as u64
+    at.notes.gives_way = !at.notes.goes_first
+        && time < HURRIED_TRIES_A_GATE * began.gates as u64
         && (began - at.draft.cost).two_qubit * FRESH_PART > began.two_qubit;
     None
 }
@@ -137,10 +138,12 @@ pub(crate) struct FirstPass {
 }
 
 impl FirstPass {
-    /// For a tile that has so much `time` in tries, if that is known.
-    pub fn new(time: Option<u64>, is_walked: bool) -> Self {
+    /// For a tile that has so much `time` in tries, if that is known. A pass that `goes_first` never
+    /// gives way.
+    pub fn new(time: Option<u64>, is_walked: bool, goes_first: bool) -> Self {
         let mut pass = Self::default();
         (pass.notes.time, pass.notes.is_walked) = (time, is_walked);
+        pass.notes.goes_first = goes_first;
         pass
     }
 

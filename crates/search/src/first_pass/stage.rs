@@ -77,6 +77,8 @@ pub(crate) struct Notes {
     pub(super) runs: Option<Runs>,
     /// Whether only the slow stages are left.
     pub is_late: bool,
+    /// Whether the whole pass must come before any walk.
+    pub goes_first: bool,
     /// Whether other work is to come before the later stages.
     pub gives_way: bool,
 }

@@ -123,9 +123,9 @@ impl Run<'_, '_> {
         }
         let is_walked = tile.has_had_first_pass || tile.effort.age() > THOROUGH_AGE;
         // A race has been given its time, and must be the first to walk.
-        let time = tile.time.filter(|_| tile.race.is_none());
+        let goes_first = tile.race.is_some();
         Tidying {
-            first_pass: FirstPass::new(time, is_walked),
+            first_pass: FirstPass::new(tile.time, is_walked, goes_first),
             ..Tidying::default()
         }
     }

@@ -79,6 +79,24 @@ fn a_race_keeps_to_the_coupling_and_repeats_with_its_seed() {
 }
 
 #[test]
+fn a_first_pass_before_a_race_keeps_to_its_time_and_does_not_give_way() {
+    let mirrors_tries = |stay| {
+        let link = |at: u32| toffoli(2 * (at % 500), 2 * (at % 500) + 1, 2 * (at % 500) + 2);
+        let judge = Judge::new(circuit((0..5_000).flat_map(link)));
+        let mut searcher = Searcher::new(memory(), 1);
+        let mut search = racing(&judge, &mut searcher);
+        search.allow_stay(stay);
+        while !search.has_had_first_pass() {
+            search.improve(&mut searcher, tries(10_000));
+            assert!(!search.has_given_way());
+        }
+        search.harvest(&mut searcher, u32::MAX).stages.0["mirrors"].tries
+    };
+    assert!(mirrors_tries(100_000_000) > 50_000);
+    assert!(mirrors_tries(1_000_000) < 1_000);
+}
+
+#[test]
 fn there_is_no_race_without_the_tries_or_the_gates_for_it() {
     for (count, race_tries) in [(300, RACE_TRIES / 2), (50, u64::MAX)] {
         let mut searcher = Searcher::new(memory(), 3);
