@@ -42,8 +42,11 @@ pub struct Accepted<'a> {
 pub struct Refused {
     /// What is wrong with the latest.
     pub error: ProofError,
-    /// Whether every proof can be read, and names another input or another set of gates.
+    /// Whether every proof can be read, and names another input, or the same in other gates.
     pub is_for_another_input: bool,
+    /// Whether a proof follows another library. That may number its gates otherwise, and then the same
+    /// input looks like another.
+    pub is_of_another_library: bool,
 }
 
 /// Judges `file` by the listed rules of `library`. The output is read once, and the input once for
@@ -75,9 +78,11 @@ pub fn judge<'a, E: Send>(
         return Ok(Err(Refused {
             error: ProofError::LongBridge,
             is_for_another_input: false,
+            is_of_another_library: false,
         }));
     }
     let (mut latest, mut first_error, mut is_for_another_input) = (Some(latest), None, true);
+    let mut is_of_another_library = false;
     for proof in proofs {
         let (lowering, edition) = latest.take().unwrap_or_else(|| libraries(proof));
         let input = match &mut inputs[way(&lowering)] {
@@ -100,11 +105,17 @@ pub fn judge<'a, E: Send>(
             }
             Err(error) => _ = first_error.get_or_insert(error),
         }
-        is_for_another_input &= ProofFile::read(proof)
-            .is_ok_and(|file| file.root != root_id(&input.program.circuit, file.library));
+        match ProofFile::read(proof) {
+            Ok(file) => {
+                is_for_another_input &= file.root != root_id(&input.program.circuit, file.library);
+                is_of_another_library |= file.listed() != checker.library().listed_id();
+            }
+            Err(_) => is_for_another_input = false,
+        }
     }
     Ok(Err(Refused {
         error: first_error.expect("a file is at least one proof"),
         is_for_another_input,
+        is_of_another_library,
     }))
 }

@@ -393,9 +393,11 @@ impl Destination {
             Earlier::InOtherWords(_) => {
                 self.set_aside("is written in another dialect, or with other definitions")?;
             }
-            Earlier::OffTheMap(_)
+            Earlier::OfUseIfCheaper(_)
                 if (examination.claimed.get()).is_some_and(|there| cost(there) >= own) => {}
-            Earlier::Unproved(reason) | Earlier::Unjudged(reason) | Earlier::OffTheMap(reason) => {
+            Earlier::Unproved(reason)
+            | Earlier::Unjudged(reason)
+            | Earlier::OfUseIfCheaper(reason) => {
                 self.set_aside(reason)?;
             }
             Earlier::Replaceable => {}

@@ -30,8 +30,8 @@ pub(super) enum Earlier {
     Unproved(String),
     /// A pair on which there is no verdict, for this reason. It may well be valid.
     Unjudged(String),
-    /// A pair that is refused for qubits that this run may not couple. Only a cheaper one is of use.
-    OffTheMap(String),
+    /// A pair that may be right for other pairs of qubits, or by another library.
+    OfUseIfCheaper(String),
 }
 
 /// The counts of an earlier `circuit`, if it can be read.
@@ -95,12 +95,17 @@ pub(super) fn examine(
         }
         Ok(Err(refused)) => match refused.error {
             error @ (ProofError::Coupling(..) | ProofError::Direction(..)) => {
-                Earlier::OffTheMap(format!(
+                Earlier::OfUseIfCheaper(format!(
                     "is cheaper, but does not keep to the pairs that --coupling allows ({error})"
                 ))
             }
             _ if refused.is_for_another_input && seal::holds(proof, circuit) => {
-                Earlier::Replaceable
+                match refused.is_of_another_library {
+                    true => Earlier::OfUseIfCheaper(
+                        "is cheaper, but was made with another rule library".into(),
+                    ),
+                    false => Earlier::Replaceable,
+                }
             }
             error => Earlier::Unproved(format!("does not verify ({error})")),
         },

@@ -48,10 +48,25 @@ fn a_result_that_cannot_be_judged_is_copied_with_its_proof_and_the_cause_is_show
 }
 
 #[test]
-fn the_untouched_result_of_another_gate_set_is_replaced_without_a_copy() {
-    let desk = desk_with_a_result_by("later");
-    desk.succeed("optimize in --out out --tries 1");
+fn the_untouched_result_of_another_gate_set_is_replaced_without_a_copy_by_a_cheaper_one() {
+    let desk = desk();
+    desk.succeed("optimize in --out out --rules rz-sx-x-cz --tries 0");
+    desk.succeed("optimize in --out out --tries 100k");
     assert_eq!(names(&desk, "out"), PLAIN);
+}
+
+#[test]
+fn a_cheaper_result_of_a_library_that_numbers_its_gates_otherwise_is_copied() {
+    let desk = desk_with_a_result_by("first");
+    let reordered = LIBRARY.replace("gate sx cost 0\ngate x", "gate x cost 0\ngate sx");
+    desk.write("reordered", &reordered);
+    for (other, copy) in [("--rules reordered", 1), ("", 2)] {
+        desk.succeed("optimize in --out out --rules first --tries 100k --force");
+        let said = stderr(&desk.run(&format!("optimize in --out out --tries 0 {other}")));
+        assert!(said.contains("made with another rule library"), "{said}");
+        let pair = format!("out/a.qasm.unproved-{copy} out/a.proof.unproved-{copy}");
+        desk.succeed(&format!("verify in/a.qasm {pair} --rules first"));
+    }
 }
 
 #[test]
