@@ -52,6 +52,27 @@ fn init_keeps_an_address_that_was_edited_in_the_cluster_file() {
 }
 
 #[test]
+fn the_first_init_of_an_earlier_releases_cluster_undoes_no_edit() {
+    let cluster = Cluster::new(3);
+    let before = file_of(&cluster).members().to_vec();
+    let former = super::reserve_port();
+    let outdated = |nodes: &mut Vec<regraft_node::Member>| {
+        nodes[1].port = former.local_addr().unwrap().port();
+    };
+    expect_failure(init(&cluster, outdated), 2, "runs at");
+    assert_eq!(file_of(&cluster).members(), before);
+
+    let line = |it: &regraft_node::Member| format!("{}:{} name={}\n", it.host, it.port, it.name);
+    let without_machines = String::from_iter(before.iter().map(line));
+    std::fs::write(cluster.path("hosts"), without_machines).unwrap();
+    let words = ["cluster", "init", "--hosts", "hosts", "--dir", "."];
+    succeed(regraft().current_dir(cluster.path("")).args(words));
+    let machines =
+        |nodes: &[regraft_node::Member]| Vec::from_iter(nodes.iter().map(|it| it.machine.clone()));
+    assert_eq!(machines(file_of(&cluster).members()), machines(&before));
+}
+
+#[test]
 fn a_cluster_of_three_that_gains_machines_outlives_two_of_the_three() {
     let cluster = Cluster::new(3);
     let group = cluster.create_pairs(5);

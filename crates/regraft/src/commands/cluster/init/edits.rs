@@ -4,11 +4,14 @@
 use std::collections::HashMap;
 use std::fs;
 use std::io::ErrorKind::NotFound;
+use std::iter::zip;
 use std::path::Path;
 
-use anyhow::Context;
+use anyhow::{Context, bail};
+use futures_util::future::join_all;
 use regraft_node::{Cluster, Member, parse_hosts};
 
+use super::Target;
 use crate::display::note;
 
 /// A copy of the hosts file, as `cluster init` last read it.
@@ -28,13 +31,20 @@ pub fn keep(dir: &Path, old: &Cluster, members: &mut [Member]) -> anyhow::Result
     };
     let last = parse_hosts(&last).with_context(|| path.display().to_string())?;
     let last: HashMap<_, _> = last.iter().map(|member| (&member.name, member)).collect();
+    let mut in_doubt = Vec::new();
     for new in members {
         let Some(edited) = old.member(&new.name) else {
             continue;
         };
         let (name, listed) = (&edited.name, new.clone());
-        if let Some(last) = last.get(name) {
-            merge(new, last, edited);
+        match last.get(name) {
+            Some(last) => merge(new, last, edited),
+            None if address(new) != address(edited) => in_doubt.push(edited),
+            // Without it, two nodes of one machine would count as two machines.
+            None => new.machine = new.machine.take().or_else(|| edited.machine.clone()),
+        }
+        if new.store && !edited.store {
+            note(format_args!("note: {name} gets new circuits again"));
         }
         if *new != listed {
             note(format_args!(
@@ -49,7 +59,29 @@ pub fn keep(dir: &Path, old: &Cluster, members: &mut [Member]) -> anyhow::Result
             ));
         }
     }
-    Ok(())
+    check_moves(old, &in_doubt)
+}
+
+/// Fails if one of `moving` runs where it is. No record says which of its two addresses is the newer.
+fn check_moves(old: &Cluster, moving: &[&Member]) -> anyhow::Result<()> {
+    if moving.is_empty() {
+        return Ok(());
+    }
+    let statuses = Target::of(old.path())
+        .run(async |client| Ok(join_all(moving.iter().map(|it| client.status(&it.name))).await))?;
+    match zip(moving, statuses).find(|(_, status)| status.is_ok()) {
+        None => Ok(()),
+        Some((
+            Member {
+                name, host, port, ..
+            },
+            _,
+        )) => bail!(
+            "{name} runs at {host}:{port}, as {} says, but the hosts file gives another address. \
+             Correct its line, or stop the node if it is to move",
+            old.path().display()
+        ),
+    }
 }
 
 fn address(member: &Member) -> (String, u16) {
