@@ -17,6 +17,7 @@ mod frame;
 mod lexer;
 pub mod limits;
 mod lower;
+mod misread;
 mod modifier;
 mod namespace;
 mod needed;

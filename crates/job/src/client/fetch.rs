@@ -184,6 +184,13 @@ fn groups_of(
     Ok((groups, failures))
 }
 
+/// Whether `job` has the short ID of the releases up to `e74ece1`: a second and four hex digits.
+fn is_of_an_earlier_release(job: &str) -> bool {
+    job.rsplit_once('-').is_some_and(|(second, random)| {
+        second.len() == "2026-01-01T000000".len() && random.len() == 4
+    })
+}
+
 /// Reads a circuit's input. That of one which was cut at once is joined from its first round, whose
 /// roots are left in `known`.
 async fn subject_of(
@@ -193,7 +200,7 @@ async fn subject_of(
     (sources, known): (&Sources, &mut KnownRoots),
     desk: &Desk,
 ) -> anyhow::Result<Subject> {
-    let spec = sources.of(spec);
+    let (home, spec) = (spec.id, sources.of(spec));
     let root = client.root(spec).await?;
     let blobs = |ids| client.blobs(spec, ids);
     let (library, circuit, frame, coupling) = tokio::try_join!(
@@ -204,6 +211,14 @@ async fn subject_of(
     )?;
     let mut rest = Reader::new(&frame);
     let frame = Frame::decode(&mut rest)?;
+    if let Some(part) = frame.once_misread() {
+        let catalogue = client.catalogue();
+        let is_earlier = |it: &Listing| it.spec.id == home && is_of_an_earlier_release(&it.job);
+        ensure!(
+            !catalogue.borrow().circuits().any(is_earlier),
+            "an earlier release read its input, and may have misread {part}: optimise it again"
+        );
+    }
     let circuit = if rest.is_empty() {
         block_in_place(|| Root::decode_circuit(&circuit))?
     } else {

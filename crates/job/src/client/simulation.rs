@@ -3,6 +3,7 @@
 //! in any region, and after the client's end. The store, the client and `fetch` are the real ones.
 
 mod crowding;
+mod misread;
 mod stand_in;
 mod stories;
 

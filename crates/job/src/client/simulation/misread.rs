@@ -1,0 +1,62 @@
+//! Jobs whose inputs an earlier release has read.
+
+use regraft_circuit::read_qasm;
+use regraft_node::Host;
+use regraft_store::Input;
+
+use super::{fetch, stand_in};
+
+/// The failures of a fetch of `job`, whose one circuit has this `body`.
+async fn failures(job: &str, body: &str) -> Vec<String> {
+    let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
+    stand_in::serve(&host);
+    let (client, library) = (host.client(), regraft_rules::sample::library(""));
+    let text = format!("OPENQASM 3.0; include \"stdgates.inc\"; {body}");
+    let program = read_qasm(text.as_bytes(), library.gate_set()).unwrap();
+    let mut frame = Vec::new();
+    program.frame.encode(&mut frame);
+    let input = Input {
+        library: &library,
+        circuit: &program.circuit,
+        frame: &frame,
+        coupling: None,
+    };
+    let (id, batches) = input.pack([0; 16]);
+    let spec = client.found(job, "a.qasm", id).await.unwrap();
+    client.save_input(&spec, batches).await.unwrap();
+    let report = fetch(&client, job, folder.path(), false).await.unwrap();
+    let is_written = folder.path().join("a.qasm").exists();
+    assert_eq!(is_written, report.failures.is_empty());
+    report.failures.into_iter().map(|it| it.error).collect()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn what_an_earlier_release_may_have_misread_is_not_returned() {
+    let (earlier, later) = (
+        "2026-01-02T030405-ab12",
+        "2026-01-02T030405-0123456789abcdef01234567",
+    );
+    for (body, part) in [
+        (
+            "def ln(float a) -> float { return 2*a; } qubit q; h q;",
+            "`ln`",
+        ),
+        ("extern ms(float); qubit q; h q;", "`ms`"),
+        ("h $1; barrier $0,$1; x $2;", "`barrier`"),
+        ("h $0; delay[8dt] $0; x $2;", "`delay`"),
+    ] {
+        let refused = failures(earlier, body).await;
+        assert!(
+            refused.len() == 1 && refused[0].contains(part),
+            "{refused:?}"
+        );
+        assert_eq!(failures(later, body).await, [""; 0], "{body}");
+    }
+    for body in [
+        "def twice(float a) -> float { return 2*a; } qubit q; h q;",
+        "h $2; barrier $0,$1,$2; barrier $1;",
+        "qubit[2] q; barrier q[0];",
+    ] {
+        assert_eq!(failures(earlier, body).await, [""; 0], "{body}");
+    }
+}
