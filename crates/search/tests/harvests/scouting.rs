@@ -6,7 +6,7 @@ use regraft_circuit::{Circuit, Coupling, Gate, Kind, Op};
 use regraft_rules::Library;
 use regraft_search::Searcher;
 
-use crate::circuits::{circuit, gadget, h, random, rz};
+use crate::circuits::{circuit, cx, gadget, h, random, rz};
 use crate::judge::{Judge, memory, tries};
 
 /// Rounds of QAOA, each with angles of its own, on a ring with these longer edges too.
@@ -96,4 +96,40 @@ fn what_it_finds_in_random_circuits_is_proved_however_wide_they_are() {
         let mut judge = Judge::new(random(wires, 700, seed));
         assert!(scouted(&mut judge, 5_000_000) > 0, "{wires} wires");
     }
+}
+
+/// Rounds of the same rotations about random products of Z or of X, each followed by a mixer.
+fn trotter(wires: u32, rounds: usize, seed: u64) -> Circuit {
+    let (mut rng, mut gates) = (SmallRng::seed_from_u64(seed), Vec::new());
+    let terms = Vec::from_iter((0..2 * wires).map(|_| {
+        let length = rng.random_range(1..5);
+        let term = rand::seq::index::sample(&mut rng, wires as usize, length);
+        let term = Vec::from_iter(term.iter().map(|wire| wire as u32));
+        (term, rng.random_bool(0.4))
+    }));
+    for _ in 0..rounds {
+        for (term, is_x) in &terms {
+            let basis = term.iter().filter(|_| *is_x).map(|&wire| h(wire));
+            let ladder = term.windows(2).map(|pair| cx(pair[0], pair[1]));
+            gates.extend(basis.clone().chain(ladder.clone()));
+            gates.push(rz(rng.random(), term[term.len() - 1]));
+            gates.extend(ladder.rev().chain(basis));
+        }
+        gates.extend((0..wires).flat_map(|wire| [h(wire), rz(rng.random(), wire), h(wire)]));
+    }
+    circuit(gates)
+}
+
+#[test]
+fn a_period_whose_tidied_gates_miss_rotations_is_not_annealed() {
+    let mut judge = Judge::new(trotter(6, 8, 3229));
+    let mut searcher = Searcher::new(memory(), 1);
+    let mut search = judge.open(&mut searcher);
+    search.allow_stay(150_000);
+    while !search.has_had_first_pass() {
+        judge.take(&search.run(&mut searcher, tries(1)));
+    }
+    // Annealing it takes more tries, and leaves 114.
+    assert!(judge.cost().two_qubit <= 105, "{:?}", judge.cost());
+    judge.assert_equal_to_input();
 }
