@@ -1,4 +1,4 @@
-# `optimize` panicked if it could not start a thread for blocking work
+# Commands panicked if they could not start a thread
 
 **Found by** someone whom the fix, `a641bd7`, does not name. This entry comes from a reading of the history.
 
@@ -8,6 +8,9 @@
 
 **Fix.** `optimize` starts one such thread before anything else, and reports a failure as "cannot start a thread". While the runtime has one, further work waits for it.
 
-**Cost.** None.
+`fetch`, `explain`, `generate`, `store export` and a node had the same mistake with the pool for parallel work, which started at its first use and
+panicked at every use after a failure. They start it first.
 
-**Test.** `a_run_never_panics_whichever_thread_is_the_first_that_cannot_start`.
+**Cost.** A node starts those threads up to 10 s sooner.
+
+**Test.** `a_run_never_panics_whichever_thread_is_the_first_that_cannot_start` and `no_other_command_panics_if_no_thread_can_start`.

@@ -17,6 +17,7 @@ use std::process::ExitCode;
 use clap::{CommandFactory, Parser, Subcommand};
 use tracing_subscriber::EnvFilter;
 
+use commands::start_pool;
 use display::note;
 
 #[global_allocator]
@@ -77,14 +78,14 @@ fn main() -> ExitCode {
     let outcome = match cli.command {
         Command::Optimize(args) => commands::optimize::run(args),
         Command::Verify(args) => commands::verify::run(args),
-        Command::Explain(args) => commands::explain::run(args),
-        Command::Fetch(args) => commands::fetch::run(args),
+        Command::Explain(args) => start_pool().and_then(|()| commands::explain::run(args)),
+        Command::Fetch(args) => start_pool().and_then(|()| commands::fetch::run(args)),
         Command::Cluster(args) => commands::cluster::run(args),
-        Command::Node(args) => commands::node::run(args),
+        Command::Node(args) => start_pool().and_then(|()| commands::node::run(args)),
         Command::Status(args) => commands::status::run(args),
         Command::Store(args) => commands::store::run(args),
         Command::Rules(args) => commands::rules::run(args),
-        Command::Generate(args) => commands::generate::run(args),
+        Command::Generate(args) => start_pool().and_then(|()| commands::generate::run(args)),
         Command::Completions { shell } => completions(shell),
     };
     let code = outcome.unwrap_or_else(|error| {

@@ -49,20 +49,47 @@ fn threads_that_cannot_start_never_look_like_success() {
     }
 }
 
+/// Runs `line` with its `nth` thread and all later ones refused. It may fail, but not panic.
+#[cfg(target_os = "linux")]
+fn run_short_of_threads(desk: &Desk, nth: usize, line: &str) {
+    let refusal = format!("-o trace -e inject=/^clone:error=EAGAIN:when={nth}+");
+    let mut command = Command::new("strace");
+    command.current_dir(desk.path("")).args(refusal.split(' '));
+    command.arg(env!("CARGO_BIN_EXE_regraft"));
+    let output = command.args(line.split(' ')).output();
+    let output = output.expect("this test needs strace");
+    let said = format!("{line}, at {nth}: {}", stderr(&output));
+    assert!(matches!(output.status.code(), Some(0..=2)), "{said}");
+    assert!(!said.contains("panicked"), "{said}");
+}
+
 #[test]
 #[cfg(target_os = "linux")]
 fn a_run_never_panics_whichever_thread_is_the_first_that_cannot_start() {
     for nth in 1..12 {
         let desk = Desk::new();
         desk.write("a.qasm", &format!("{HEADER}cx q[0],q[1];\n"));
-        let refusal = format!("-o trace -e inject=/^clone:error=EAGAIN:when={nth}+");
-        let mut command = Command::new("strace");
-        command.current_dir(desk.path("")).args(refusal.split(' '));
-        command.arg(env!("CARGO_BIN_EXE_regraft"));
-        command.args("optimize a.qasm --out out --threads 1 --time 5s".split(' '));
-        let output = command.output().expect("this test needs strace");
-        let said = stderr(&output);
-        assert!(matches!(output.status.code(), Some(0..=2)), "{nth}: {said}");
-        assert!(!said.contains("panicked"), "{nth}: {said}");
+        run_short_of_threads(
+            &desk,
+            nth,
+            "optimize a.qasm --out out --threads 1 --time 5s",
+        );
+    }
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn no_other_command_panics_if_no_thread_can_start() {
+    let desk = Desk::new();
+    desk.write("a.qasm", &format!("{HEADER}cx q[0],q[1]; cx q[0],q[1];\n"));
+    desk.succeed("optimize a.qasm --out out --tries 1000");
+    for line in [
+        "verify a.qasm out/a.qasm out/a.proof",
+        "explain a.qasm out/a.proof",
+        "generate --gates 1000 --out b.qasm",
+        "rules check",
+        "store gates a.qasm",
+    ] {
+        run_short_of_threads(&desk, 1, line);
     }
 }

@@ -31,6 +31,7 @@ pub async fn export(
     files: &Files,
     rules: Option<&Path>,
 ) -> anyhow::Result<()> {
+    crate::commands::start_pool()?;
     let (interruption, litter) = (interruption()?, pair::Litter::default());
     let left = litter.clone();
     // A task of its own, since verifying and writing block this one.
