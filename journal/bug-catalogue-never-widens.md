@@ -13,7 +13,8 @@ that reads a catalogue of fewer than five asks each replica how many seats it kn
 does not know never counts as caught up.
 
 **Cost.** Clients need the new file. Until the new nodes run, an old one that restarts waits for them, and a catalogue of one or two
-machines does not save. The model check does not cover a change of size.
+machines does not save. The model check does not cover a change of size; `crates/sim/tests/scenarios/widening.rs` does, under seeded faults.
+A catalogue of one whose node restarts with the outdated file still answers as fresh, if four added nodes with older data folders have gone on without it.
 
 **Tests.** `operator::growing`, `added_machines_widen_a_small_catalogue_and_move_no_seat`,
 `a_replica_does_not_catch_up_while_its_group_has_seats_that_it_does_not_know`.

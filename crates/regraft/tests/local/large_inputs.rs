@@ -131,3 +131,14 @@ fn a_long_run_of_cancellations_on_one_wire_takes_linear_time() {
     let body = format!("qubit[2] q;\n{}", "cx q[0],q[1];\n".repeat(300_000));
     assert_eq!(two_qubit_left(&body, "--tries 3M"), 0);
 }
+
+#[test]
+fn a_large_mirror_that_removes_little_is_not_proved_again_and_again() {
+    let desk = Desk::new();
+    desk.succeed("generate --family lookup --gates 20000 --out a.qasm");
+    desk.succeed("optimize a.qasm --out out --tries 300k --threads 1 --coupling all");
+    let mirrors = &desk.report("out")["circuits"][0]["stages"]["mirrors"];
+    // Such proofs would take five sixths of the run's tries, and gain half as much.
+    assert!(mirrors["tries"].as_u64() < Some(200_000), "{mirrors}");
+    assert!(mirrors["gain"].as_u64() > Some(120), "{mirrors}");
+}
