@@ -11,6 +11,7 @@ mod errands;
 mod feed;
 mod finale;
 mod home;
+mod late;
 mod plan;
 mod recut;
 mod rescue;

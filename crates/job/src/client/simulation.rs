@@ -3,6 +3,7 @@
 //! in any region, and after the client's end. The store, the client and `fetch` are the real ones.
 
 mod crowding;
+mod late;
 mod misread;
 mod stand_in;
 mod stories;
@@ -151,10 +152,10 @@ impl World {
             .extend(self.has_extractors.then_some((selection, gone)));
     }
 
-    /// Any state that a replica of the region could show.
-    fn outcome(&mut self, id: GroupId) -> Outcome {
+    /// Any state that a replica of the region could show, unless it `is_level`.
+    fn outcome(&mut self, id: GroupId, is_level: bool) -> Outcome {
         let group = self.groups.values().find(|it| it.spec.id == id).unwrap();
-        let shown = match self.rng.random_bool(0.6) {
+        let shown = match is_level || self.rng.random_bool(0.6) {
             true => (group.selections.iter()).min_by_key(|(selection, _)| selection.cost),
             false => (group.selections).get(self.rng.random_range(0..=group.selections.len())),
         };
@@ -187,7 +188,7 @@ impl World {
         match errands.swap_remove(self.rng.random_range(0..errands.len())) {
             Errand::Gather(place, Entry { spec, .. }) => {
                 let answers = !has_faults || self.rng.random_bool(0.8);
-                let outcome = answers.then(|| self.outcome(spec.id));
+                let outcome = answers.then(|| self.outcome(spec.id, false));
                 coordinator.report(Report::Gathered(place, outcome, None));
             }
             Errand::Found(place, name, root) => {
@@ -196,10 +197,10 @@ impl World {
                 coordinator.report(Report::Founded(place, spec));
             }
             // Two coordinators may both have looked before either announces.
-            Errand::Announce(round) if !self.has_ended && self.rng.random_bool(0.8) => {
+            Errand::Announce(round, _) if !self.has_ended && self.rng.random_bool(0.8) => {
                 self.site.announce(*round).await.unwrap();
             }
-            Errand::Announce(round) => {
+            Errand::Announce(round, _) => {
                 let (before, number) = (self.rounds().current().unwrap().clone(), round.number());
                 self.site.propose(*round).await.unwrap();
                 let is_late = self.has_ended || number <= before.number();

@@ -11,6 +11,7 @@ use regraft_circuit::Circuit;
 use regraft_node::GroupSpec;
 use regraft_rules::Library;
 
+use super::late::Cutting;
 use super::{Base, Outcome, Recut, Round, RoundId, Rounds};
 use crate::announcement::Entry;
 use crate::protocol::Experience;
@@ -28,8 +29,9 @@ pub(crate) enum Errand {
     Gather(usize, Entry),
     /// Save this root, under this name, in a new group. Report by [`Report::Founded`].
     Found(usize, String, Arc<Circuit>),
-    /// Save the round in the catalogue, and report nothing: it comes back among the rounds.
-    Announce(Box<Round>),
+    /// Save the round in the catalogue, and report nothing: it comes back among the rounds. Then
+    /// [carry late gain](super::late) into it.
+    Announce(Box<Round>, Cutting),
 }
 
 /// What came of an errand.
@@ -42,7 +44,7 @@ pub(crate) enum Report {
 enum Stage {
     Waiting,
     Gathering(Vec<Option<Outcome>>, Vec<Experience>),
-    Founding(Box<Round>),
+    Founding(Box<Round>, Cutting),
     Announcing,
 }
 
@@ -93,7 +95,7 @@ impl Coordinator {
                 outcomes[place] = outcome;
                 experience.extend(more.map(|more| *more));
             }
-            (Report::Founded(place, spec), Stage::Founding(round)) => {
+            (Report::Founded(place, spec), Stage::Founding(round, _)) => {
                 round.part.circuits[place].spec = spec;
             }
             _ => unreachable!("errands are dropped with their stage"),
@@ -126,17 +128,19 @@ impl Coordinator {
                     all
                 };
                 let experience = experience.into_iter().reduce(merge).filter(|_| is_general);
+                let mut cutting = Cutting::of(&outcomes);
                 let Recut {
                     mut round, roots, ..
                 } = Recut::new(Base::Round(parent), outcomes, gate_set, times);
                 round.experience = experience.map_or(round.experience, |it| it.to_bytes());
                 let name = |place: usize| round.part.circuits[place].name.clone();
                 let found = |(place, root)| Errand::Found(place, name(place), root);
+                cutting.roots.clone_from(&roots);
                 let errands = roots.into_iter().map(found).collect();
-                self.stage = Stage::Founding(Box::new(round));
+                self.stage = Stage::Founding(Box::new(round), cutting);
                 errands
             }
-            Stage::Founding(round) => return vec![Errand::Announce(round)],
+            Stage::Founding(round, cutting) => return vec![Errand::Announce(round, cutting)],
             idle => {
                 self.stage = idle;
                 return Vec::new();

@@ -23,7 +23,7 @@ use crate::blocking::work_on;
 use crate::link::StewardLink;
 use crate::protocol::{Answer, Ask, Experience};
 
-/// How long a region's last diffs are waited for. Later ones are lost to the next round.
+/// How long a region's last diffs are waited for. Later ones are [carried on](super::late).
 const SETTLING: Duration = Duration::from_secs(3);
 /// A store that is still working off a flood has this long, while no gap between its gains is longer than that.
 const DRAINING: (Duration, Duration) = (Duration::from_secs(7), Duration::from_secs(1));
@@ -138,7 +138,7 @@ impl Site {
         insist(&format!("announce a round of {name}"), save).await
     }
 
-    pub(super) async fn run(self, errand: Errand) -> Option<Report> {
+    pub(crate) async fn run(self, errand: Errand) -> Option<Report> {
         match errand {
             Errand::Gather(place, Entry { spec, cost, .. }) => {
                 let began = Instant::now();
@@ -159,7 +159,11 @@ impl Site {
                 let founded = self.found_region(name, root).await;
                 Some(Report::Founded(place, founded.ok()?))
             }
-            Errand::Announce(round) => self.propose(*round).await.ok().and(None),
+            Errand::Announce(round, cutting) => {
+                // The news of the round ends this errand, perhaps before its saving has returned.
+                tokio::spawn(self.clone().carry_late_gain(Round::clone(&round), cutting));
+                self.propose(*round).await.ok().and(None)
+            }
         }
     }
 

@@ -13,11 +13,14 @@ use regraft_store::{GroupId, Root, Wire};
 use serde::{Deserialize, Serialize};
 use tokio::task::{JoinSet, block_in_place, spawn_blocking};
 
+use super::late::LateGain;
 use super::{JobFeed, Outcome, Round, Site, coordinate};
 use crate::announcement::Announcement;
 
 /// The request for a [`Reply`]. No request to a steward starts so.
 const ASK_OUTCOME: &[u8] = b"\xffoutcome";
+/// The request for a [`LateGain`] begins so, and ends with a [`Pick`].
+const ASK_LATE_GAIN: &[u8] = b"\xfflate";
 const RETRY: Duration = Duration::from_secs(1);
 
 /// A replica's best saved selection, and its encoded circuit.
@@ -36,6 +39,26 @@ pub(super) async fn ask_outcome(
     let Reply(pick, bytes) = Reply::from_bytes(&reply.ok()?).ok()?;
     let circuit = Arc::new(block_in_place(|| Root::decode_circuit(&bytes)).ok()?);
     Some(Outcome { pick, circuit })
+}
+
+#[derive(Serialize, Deserialize)]
+struct Pick(Option<Rank>);
+
+impl Wire for Pick {}
+
+/// What that replica has gained since `pick`, if it answers and holds that.
+pub(super) async fn ask_late_gain(
+    client: &Client,
+    node: &NodeName,
+    group: GroupId,
+    pick: Option<Rank>,
+) -> Option<LateGain> {
+    let request = [ASK_LATE_GAIN, &Pick(pick).to_bytes()].concat();
+    let reply = client
+        .call_service(node, group, request.into())
+        .await
+        .ok()?;
+    block_in_place(|| LateGain::from_bytes(&reply)).ok()
 }
 
 /// See the module.
@@ -59,8 +82,14 @@ impl RegionService {
 
     /// The answer to `request`, if it is one of this service's. It is empty if there is none to give.
     pub async fn answer(&self, group: GroupId, request: &[u8]) -> Option<Vec<u8>> {
-        let group = (request == ASK_OUTCOME).then(|| self.0.lock().get(&group).cloned())?;
-        let reply = spawn_blocking(move || reply(&group?)).await;
+        let pick = (request.strip_prefix(ASK_LATE_GAIN)).and_then(|it| Pick::from_bytes(it).ok());
+        let is_own = pick.is_some() || request == ASK_OUTCOME;
+        let group = is_own.then(|| self.0.lock().get(&group).cloned())?;
+        let reply = move || match pick {
+            Some(Pick(pick)) => Some(LateGain::read(&group?, pick)?.to_bytes()),
+            None => reply(&group?),
+        };
+        let reply = spawn_blocking(reply).await;
         Some(reply.ok().flatten().unwrap_or_default())
     }
 }

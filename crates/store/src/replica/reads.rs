@@ -2,7 +2,7 @@
 
 use regraft_check::{CheckError, DiffIx, Sketch};
 use regraft_circuit::Cost;
-use regraft_diff::{DiffId, Placed, Rank};
+use regraft_diff::{DiffId, Placed, Rank, Snapshot};
 use serde_bytes::ByteBuf;
 
 use super::saving::Promise;
@@ -98,6 +98,36 @@ impl Replica {
             .collect();
         picked.reverse();
         Ok(picked)
+    }
+
+    /// The graph of `pick`, if that is held, and the first diffs, at most `limit`, that
+    /// [`Replica::best`] has and it lacks, parents first.
+    pub fn beyond(
+        &mut self,
+        pick: Option<Rank>,
+        limit: usize,
+    ) -> Result<Option<(Snapshot, Vec<Placed>)>, Stop> {
+        let best = self.best();
+        let Some(Rooted {
+            ledger, selections, ..
+        }) = self.rooted_mut()
+        else {
+            return Ok(None);
+        };
+        if selections.find(pick.map(|rank| rank.id))?.is_none() {
+            return Ok(None);
+        }
+        let mut diffs = Vec::from_iter(selections.chosen(ledger, best)?.diffs());
+        let picked = selections.chosen(ledger, pick)?;
+        diffs.retain(|&diff| !picked.contains(diff));
+        let diffs = diffs
+            .into_iter()
+            .take(limit)
+            .map(|diff| ledger.placed(diff));
+        Ok(Some((
+            picked.snapshot(ledger)?,
+            diffs.collect::<Result<_, _>>()?,
+        )))
     }
 
     fn rooted(&self) -> Option<&Rooted> {

@@ -6,35 +6,6 @@ use super::*;
 use crate::announcement::Announcement;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the next round lacks a gain that was saved before it began")]
-async fn known_issue_gain_saved_after_a_rounds_pick_is_not_carried_on() {
-    let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
-    let (mut world, following, _) = begin(0, &host, folder.path()).await;
-    let mut actor = Actor(Coordinator::new(world.site.library.clone()), Vec::new());
-    let now_ms = world.rounds().current().unwrap().part.end_ms() + 1_000;
-    let is_picked = |actor: &Actor| matches!(actor.1.first(), Some(Errand::Found(..)));
-    for _ in 0..20 {
-        if !is_picked(&actor) {
-            world.act(&mut actor, now_ms, false).await;
-        }
-    }
-    assert!(is_picked(&actor));
-    world.search().await;
-    for _ in 0..20 {
-        world.act(&mut actor, now_ms, false).await;
-    }
-    let mut reader = BestReader::new(&following.client, &world.home, Duration::MAX);
-    let (best, rounds) = (reader.read().await.cost.unwrap(), world.rounds());
-    host.shut_down();
-    let next = rounds.current().unwrap();
-    assert!(next.number() == 2 && best < following.subject.cost());
-    assert!(
-        next.regions().map(|(_, root)| root).sum::<Cost>() <= best,
-        "the next round lacks a gain that was saved before it began"
-    );
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_move_by_a_node_first_saves_the_way_to_its_pick_in_a_spare() {
     let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
     let (mut world, Following { client, .. }, _) = begin(0, &host, folder.path()).await;

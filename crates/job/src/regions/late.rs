@@ -1,0 +1,272 @@
+//! Carries gain that a region saves after a round was cut from it into that round's regions.
+//!
+//! The new regions have the gates of the picks under other IDs. But on each wire they keep their order,
+//! so a gate is known on both sides by its first wire and its number among such gates. A late diff
+//! whose gates all went to one new region is placed there again, and weighed like any other.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use regraft_circuit::{Circuit, Gate, Kind};
+use regraft_diff::{DiffId, GateId, Placed, Rank, root_id};
+use regraft_node::{Error, GroupHandle, GroupSpec};
+use regraft_rules::Library;
+use regraft_store::{Batch, Record, Wire, better};
+use serde::{Deserialize, Serialize};
+use tokio::task::block_in_place;
+use tokio::time::sleep;
+
+use super::service::ask_late_gain;
+use super::{Outcome, Round, Site};
+
+/// The old regions are looked at after each of these pauses. Workers save for 30 s after a round.
+const PAUSES_MS: [u64; 10] = [50, 200, 250, 500, 1_000, 2_000, 4_000, 8_000, 8_000, 8_000];
+const REGIONS_AT_ONCE: usize = 8;
+/// The most of one region's late gain that is carried.
+const MAX_DIFFS: usize = 200_000;
+const MAX_WEIGHT: usize = 128 << 20;
+const PATIENCE: Duration = Duration::from_secs(10);
+
+/// A gate's first wire, and how many gates before it have the same.
+type Spot = (u32, u32);
+
+fn wire_of(gate: &Gate) -> u32 {
+    gate.wires()[0]
+}
+
+/// What a replica's best has beyond a pick.
+#[derive(Serialize, Deserialize)]
+pub(super) struct LateGain {
+    best: Option<Rank>,
+    /// The gates of the pick that the diffs consume. A placeholder has no spot.
+    spots: Vec<(GateId, Option<Spot>)>,
+    /// The diffs, parents first, after their rewrites.
+    batches: Vec<Batch>,
+}
+
+impl Wire for LateGain {}
+
+impl LateGain {
+    /// It blocks.
+    pub fn read(group: &GroupHandle, pick: Option<Rank>) -> Option<Self> {
+        let read = group.with(|replica| Ok((replica.best(), replica.beyond(pick, MAX_DIFFS)?)));
+        let (best, (picked, diffs)) = read.ok().and_then(|(best, it)| Some((best, it?)))?;
+        let spent =
+            HashSet::<GateId>::from_iter(diffs.iter().flat_map(|it| it.diff.spent().copied()));
+        let (mut counts, mut spots) = (vec![0; picked.circuit.wires as usize], Vec::new());
+        for (gate, id) in picked.circuit.gates.iter().zip(picked.ids) {
+            let spot = (gate.op.kind != Kind::PLACEHOLDER).then(|| {
+                let count = &mut counts[wire_of(gate) as usize];
+                (wire_of(gate), std::mem::replace(count, *count + 1))
+            });
+            spots.extend(spent.contains(&id).then_some((id, spot)));
+        }
+        let (mut batches, mut weight) = (Batch::of_diffs(&diffs, |_| false), 0);
+        batches.retain(|batch| {
+            weight += batch.weight();
+            weight <= MAX_WEIGHT
+        });
+        Some(Self {
+            best,
+            spots,
+            batches,
+        })
+    }
+}
+
+/// What went into a cut, and what came out.
+#[derive(Default)]
+pub(crate) struct Cutting {
+    /// For each old region that was cut: how many gates the earlier ones have on each of its wires.
+    offsets: Vec<Option<HashMap<u32, u32>>>,
+    /// The root of each new region, with its place in the round.
+    pub roots: Vec<(usize, Arc<Circuit>)>,
+}
+
+impl Cutting {
+    /// It has no roots yet.
+    pub fn of(outcomes: &[Option<Outcome>]) -> Self {
+        let wires = outcomes.iter().flatten().map(|it| it.circuit.wires).max();
+        // The count of each wire, and the region that has it last.
+        let mut counts = vec![(0, usize::MAX); wires.unwrap_or(0) as usize];
+        let offsets = outcomes.iter().enumerate().map(|(place, outcome)| {
+            let mut offsets = HashMap::new();
+            for wire in outcome.as_ref()?.circuit.gates.iter().map(wire_of) {
+                let (count, last) = &mut counts[wire as usize];
+                if std::mem::replace(last, place) != place {
+                    offsets.insert(wire, *count);
+                }
+                *count += 1;
+            }
+            Some(offsets)
+        });
+        Self {
+            offsets: offsets.collect(),
+            roots: Vec::new(),
+        }
+    }
+}
+
+/// Where the gates of the picks are in the new round.
+struct Whereabouts {
+    offsets: Vec<Option<HashMap<u32, u32>>>,
+    /// By wire: the place of each gate's region, and its index in that root.
+    gates: HashMap<u32, Vec<(u32, u32)>>,
+    root_ids: HashMap<u32, DiffId>,
+}
+
+impl Whereabouts {
+    fn new(Cutting { offsets, roots }: Cutting, library: &Library) -> Self {
+        let (mut gates, mut root_ids) = (HashMap::<u32, Vec<_>>::new(), HashMap::new());
+        for (place, root) in roots {
+            root_ids.insert(place as u32, root_id(&root, library.id()));
+            for (gate, index) in root.gates.iter().zip(0..) {
+                gates
+                    .entry(wire_of(gate))
+                    .or_default()
+                    .push((place as u32, index));
+            }
+        }
+        Self {
+            offsets,
+            gates,
+            root_ids,
+        }
+    }
+
+    fn find(&self, old: usize, (wire, number): Spot) -> Option<(u32, GateId)> {
+        let number = self.offsets[old]
+            .as_ref()?
+            .get(&wire)?
+            .checked_add(number)?;
+        let &(place, index) = self.gates.get(&wire)?.get(number as usize)?;
+        let diff = self.root_ids[&place];
+        Some((place, GateId { diff, index }))
+    }
+
+    /// The late diffs of the region at `old`, placed anew, by the place of their new region.
+    fn transplant(&self, old: usize, late: LateGain) -> HashMap<u32, Vec<Placed>> {
+        let spots = HashMap::<GateId, Option<Spot>>::from_iter(late.spots);
+        let (mut rewrites, mut moved) = (HashMap::new(), HashMap::<DiffId, (u32, DiffId)>::new());
+        let mut all = HashMap::<u32, Vec<Placed>>::new();
+        for record in late.batches.into_iter().flat_map(|batch| batch.records) {
+            match record {
+                Record::Rewrite(rewrite) => drop(rewrites.insert(rewrite.id(), rewrite)),
+                Record::Diff(diff) => {
+                    let mut region = None;
+                    let mut rename = |gate: &GateId| {
+                        let (place, gate) = match spots.get(gate) {
+                            Some(&spot) => self.find(old, spot?)?,
+                            None => {
+                                let &(place, diff) = moved.get(&gate.diff)?;
+                                (place, GateId { diff, ..*gate })
+                            }
+                        };
+                        (*region.get_or_insert(place) == place).then_some(gate)
+                    };
+                    let consumed: Option<_> = diff.consumed.iter().map(&mut rename).collect();
+                    // The cut has dropped the pick's own placeholders.
+                    let kept = diff
+                        .placeholders
+                        .iter()
+                        .filter(|it| !spots.contains_key(it));
+                    let placeholders: Option<_> = kept.map(&mut rename).collect();
+                    if let (Some(consumed), Some(placeholders), Some(place), Some(rewrite)) =
+                        (consumed, placeholders, region, rewrites.get(&diff.rewrite))
+                    {
+                        let placed = Placed::new(Arc::clone(rewrite), consumed, placeholders);
+                        moved.insert(diff.id(), (place, placed.id));
+                        all.entry(place).or_default().push(placed);
+                    }
+                }
+                _ => {}
+            }
+        }
+        all
+    }
+}
+
+/// A region that a round has left.
+struct Left {
+    place: usize,
+    spec: GroupSpec,
+    pick: Option<Rank>,
+    /// The best whose gain has been carried, and the new diffs that have been saved for that.
+    carried: Option<Rank>,
+    sent: HashSet<DiffId>,
+}
+
+impl Site {
+    /// Carries late gain into `round` for a while, unless that is no longer the one that is searched.
+    pub(super) async fn carry_late_gain(self, round: Round, cutting: Cutting) {
+        let (client, home) = (self.client.with_patience(PATIENCE), round.home.spec.id);
+        let (site, id) = (Self { client, ..self }, round.id());
+        let rounds = site.feed.course(home).rounds;
+        let Some(parent) = rounds.iter().find(|it| Some(it.id()) == round.parent) else {
+            return;
+        };
+        let old = parent.regions().zip(&round.picks).enumerate();
+        let old = old.filter(|&(place, _)| cutting.offsets[place].is_some());
+        let mut regions = Vec::from_iter(old.map(|(place, ((spec, _), &pick))| Left {
+            place,
+            spec: spec.clone(),
+            pick,
+            carried: pick,
+            sent: HashSet::new(),
+        }));
+        let whereabouts = block_in_place(|| Whereabouts::new(cutting, &site.library));
+        for pause_ms in PAUSES_MS {
+            sleep(Duration::from_millis(pause_ms)).await;
+            let course = site.feed.course(home);
+            let current = course.rounds.current_id();
+            if course.has_ended || (current != Some(id) && current != round.parent) {
+                return;
+            } else if current != Some(id) {
+                // Gain in a round that is never announced would make the job's result stale.
+                continue;
+            }
+            let carrying = stream::iter(&mut regions).for_each_concurrent(REGIONS_AT_ONCE, async |left| {
+                if let Err(cause) = site.carry(left, &round, &whereabouts).await {
+                    tracing::debug!(%cause, "cannot carry the late gain of {} yet", left.spec.id);
+                }
+            });
+            carrying.await;
+        }
+    }
+
+    async fn carry(
+        &self,
+        left: &mut Left,
+        round: &Round,
+        whereabouts: &Whereabouts,
+    ) -> Result<(), Error> {
+        let best = self.client.read_best(&left.spec, left.carried).await?.rank;
+        for node in left.spec.replicas.iter() {
+            if better(best, left.carried) == left.carried {
+                break;
+            }
+            let Some(late) = ask_late_gain(&self.client, node, left.spec.id, left.pick).await
+            else {
+                continue;
+            };
+            let shown = late.best;
+            for (place, mut diffs) in block_in_place(|| whereabouts.transplant(left.place, late)) {
+                diffs.retain(|placed| !left.sent.contains(&placed.id));
+                let spec = &round.part.circuits[place as usize].spec;
+                for batch in Batch::of_diffs(&diffs, |_| false) {
+                    self.client.save(spec, batch).await?;
+                }
+                let gain: i64 = (diffs
+                    .iter()
+                    .map(|it| it.rewrite.gain(self.library.gate_set()).two_qubit))
+                .sum();
+                tracing::debug!(from = left.place, to = place, gain, "late gain is carried");
+                left.sent.extend(diffs.iter().map(|placed| placed.id));
+            }
+            left.carried = better(left.carried, shown);
+        }
+        Ok(())
+    }
+}
