@@ -5,6 +5,7 @@
 mod crowding;
 mod late;
 mod misread;
+mod restored;
 mod stand_in;
 mod stories;
 

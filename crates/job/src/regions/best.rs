@@ -16,7 +16,7 @@ use regraft_diff::Rank;
 use regraft_node::{Client, Error, GroupSpec, Listing};
 use regraft_store::{GroupId, better};
 
-use super::weighing::read_weighed_best;
+use super::weighing::{Shown, read_weighed_best};
 use super::{Round, Rounds, is_region};
 use crate::announcement::{Announcement, Spare};
 
@@ -182,6 +182,21 @@ impl Lineage {
         self.is_complete
     }
 
+    /// The rounds that are left, or `None` if the input itself is gone. A restore can bring a round back
+    /// without all that it was made from.
+    fn provable(&self, shown: &HashMap<GroupId, Shown>) -> Option<Rounds> {
+        let is_lost = |group, pick| {
+            let has_pick = |best| better(best, pick) == best;
+            let is_spared = || (self.spares.iter()).any(|it| it.of == group && has_pick(it.best));
+            let lacks = |it: &Shown| it.is_rootless || !(it.best.stale || has_pick(it.best.rank));
+            shown.get(&group).is_some_and(lacks) && !is_spared()
+        };
+        let rounds = self.rounds.provable(is_lost);
+        let has_gates =
+            rounds.current().is_some() || self.rounds.iter().all(|it| it.plan.is_whole());
+        (has_gates && !is_lost(self.home.id, None)).then_some(rounds)
+    }
+
     /// Reads every group. The result is never worse than the selections that have been `seen`.
     /// Extraction is waited for with so much `patience`.
     pub async fn best(
@@ -196,15 +211,20 @@ impl Lineage {
             async move { read_weighed_best(client, &spec, (seen, patience)).await }
         };
         let reads = join_all(Vec::from_iter(groups.iter().map(read))).await;
-        let is_vouched = (reads.iter()).all(|read| read.as_ref().is_ok_and(|best| !best.stale));
+        let mut shown = HashMap::new();
         for (spec, read) in groups.iter().zip(&reads) {
-            seen.extend(read.iter().filter_map(|best| Some((spec.id, best.rank?))));
+            seen.extend(read.iter().filter_map(|it| Some((spec.id, it.best.rank?))));
+            shown.extend(read.iter().map(|&it| (spec.id, it)));
         }
+        let provable = self.provable(&shown);
+        let rounds = provable.as_ref().unwrap_or(&self.rounds);
+        let is_vouched = |it: &&GroupSpec| shown.get(&it.id).is_some_and(|it| !it.best.stale);
+        let is_vouched = provable.is_some() && rounds.groups(&self.home).iter().all(is_vouched);
         let freshness = Freshness::of(self.is_complete && is_vouched);
         let errors: Option<Vec<Error>> = reads.into_iter().map(Result::err).collect();
         CircuitBest {
             silence: errors.and_then(|mut errors| errors.pop()),
-            ..CircuitBest::new((self.home.id, &self.rounds), seen, freshness)
+            ..CircuitBest::new((self.home.id, rounds), seen, freshness)
         }
     }
 }
@@ -217,7 +237,7 @@ pub struct BestReader {
     listing: Option<Listing>,
     /// It keeps the rounds that a tombstone takes out of the catalogue.
     lineage: Lineage,
-    seen: HashMap<GroupId, Rank>,
+    last: CircuitBest,
 }
 
 impl BestReader {
@@ -234,7 +254,7 @@ impl BestReader {
                 spares: Arc::default(),
                 is_complete: false,
             },
-            seen: HashMap::new(),
+            last: CircuitBest::default(),
         }
     }
 
@@ -247,13 +267,17 @@ impl BestReader {
     /// The best as of now.
     pub async fn read(&mut self) -> CircuitBest {
         self.survey().await;
-        let seen = std::mem::take(&mut self.seen);
+        let seen = self.last.regions.clone();
         let best = self
             .lineage
             .best(&self.client, seen, self.extraction_patience)
             .await;
-        self.seen.clone_from(&best.regions);
-        best
+        match best.cost.is_some_and(|cost| self.last.is_met_by(cost)) || self.last.cost.is_none() {
+            true => self.last = best,
+            // A round that it has shown has been lost since.
+            false => self.last.freshness = Freshness::default(),
+        }
+        self.last.clone()
     }
 
     /// Finds out which groups the circuit has had by now.

@@ -181,6 +181,32 @@ impl Rounds {
         left
     }
 
+    /// Those that a proof can be made for. `is_lost` tells whether a group is known to lack its root,
+    /// or the selection that is given.
+    pub(crate) fn provable(&self, is_lost: impl Fn(GroupId, Option<Rank>) -> bool) -> Self {
+        let is_whole = |round: &Round| {
+            let own = Vec::from_iter(round.regions().map(|(spec, _)| spec.id));
+            let old = match round.parent.and_then(|parent| self.0.get(&parent)) {
+                Some(parent) => Vec::from_iter(parent.regions().map(|(spec, _)| spec.id)),
+                None => vec![round.home.spec.id],
+            };
+            // A region that is carried has no pick.
+            let picks = old.into_iter().zip(round.picks.iter().copied());
+            let mut needs = picks.chain(own.into_iter().map(|group| (group, None)));
+            !needs.any(|(group, pick)| is_lost(group, pick))
+        };
+        let broken = HashSet::<RoundId>::from_iter(
+            (self.0.iter())
+                .filter(|(_, it)| !is_whole(it))
+                .map(|(&id, _)| id),
+        );
+        let mut all = self.clone();
+        all.0.retain(|&id, _| {
+            !(self.path(id).iter().flatten()).any(|(step, _)| broken.contains(step))
+        });
+        all
+    }
+
     /// The rounds that lead to `last`, from the first, if all have been heard of.
     pub(crate) fn path(&self, last: RoundId) -> Option<Vec<(RoundId, Arc<Round>)>> {
         let (mut path, mut next) = (Vec::new(), Some(last));

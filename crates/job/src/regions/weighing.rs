@@ -4,6 +4,7 @@
 //! closes the group. Every saved diff is held by one of any majority. So it is enough that a majority
 //! held no more diffs, when first asked, than a steward has since weighed.
 
+use std::future::ready;
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -86,22 +87,45 @@ pub(crate) async fn weighed(client: &Client, group: &GroupSpec) {
     Poll::run(client, group, false).await;
 }
 
+/// Whether a majority that has caught up lacks the group's root, as after a restore from copies that
+/// are older than the group. It has no steward then.
+async fn lacks_root(client: &Client, group: &GroupSpec) -> bool {
+    let ask = |node| client.group_status(node, group.id);
+    let statuses: FuturesUnordered<_> = group.replicas.iter().map(ask).collect();
+    let answers = statuses.filter_map(|status| ready(status.ok()));
+    let rootless = answers.take_while(|status| ready(status.input_cost.is_none()));
+    let empty =
+        rootless.filter(|status| ready(status.is_caught_up() && status.stats.unsaved_bytes == 0));
+    let needed = quorum(group.replicas.len());
+    empty.take(needed).count().await == needed
+}
+
+/// What a group has shown.
+#[derive(Clone, Copy)]
+pub(super) struct Shown {
+    pub best: Best,
+    pub is_rootless: bool,
+}
+
 /// Does [`Client::read_best`], but the result is fresh only if it reflects the saved diffs. Extraction
 /// is waited for with so much `patience`.
 pub(super) async fn read_weighed_best(
     client: &Client,
     group: &GroupSpec,
     (seen, patience): (Option<Rank>, Duration),
-) -> Result<Best, Error> {
+) -> Result<Shown, Error> {
     let first = client.read_best_in_full(group, seen).await?;
-    let Best { rank, stale } = first.best();
-    if stale || first.closed() > 0 {
-        return Ok(first.best());
+    let mut best = first.best();
+    let is_bare = best.rank.is_none() && first.closed() == 0;
+    let is_rootless = is_bare && lacks_root(client, group).await;
+    if !best.stale && first.closed() == 0 && !is_rootless {
+        let is_late = (timeout(patience, Poll::run(client, group, true)).await).is_err();
+        let last = client.read_best(group, best.rank).await;
+        best = last.unwrap_or(Best {
+            stale: true,
+            ..best
+        });
+        best.stale |= is_late;
     }
-    let is_late = (timeout(patience, Poll::run(client, group, true)).await).is_err();
-    let last = client.read_best(group, rank).await.ok();
-    Ok(Best {
-        rank: last.map_or(rank, |last| last.rank),
-        stale: is_late || last.is_none_or(|last| last.stale),
-    })
+    Ok(Shown { best, is_rootless })
 }
