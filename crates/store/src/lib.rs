@@ -4,6 +4,7 @@
 //! [`Replica`]s. There is no master: a [`Batch`] may enter at any replica, and is *saved* once a
 //! majority has checked it and synced it. The caller supplies the clock, the network and a [`Disk`].
 
+mod abridging;
 mod batch;
 mod chores;
 mod closure;

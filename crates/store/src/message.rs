@@ -5,6 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
+use crate::abridging::Abridgement;
 use crate::vector::{EntryId, Stream, Vector};
 use crate::{BlobId, Neighbours, Seat};
 
@@ -43,6 +44,7 @@ pub(crate) enum Body {
     /// The acknowledgement of everything on the sender's disk.
     Status {
         status: Status,
+        abridgement: Abridgement,
         answer_wanted: bool,
         /// Whether the sender holds a closure.
         is_closed: bool,

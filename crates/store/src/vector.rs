@@ -72,6 +72,16 @@ impl Vector {
             .all(|head| self.lists(head.stream) && self.holds(head))
     }
 
+    /// The heads that `other` does not cover.
+    pub fn beyond(&self, other: &Self) -> Self {
+        let is_covered = |head: &EntryId| {
+            other
+                .find(head.stream)
+                .is_ok_and(|at| other.0[at].number >= head.number)
+        };
+        Self(self.heads().filter(|head| !is_covered(head)).collect())
+    }
+
     /// Adds `head` and all of its stream before it.
     pub fn raise(&mut self, head: EntryId) {
         match self.find(head.stream) {

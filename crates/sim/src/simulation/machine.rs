@@ -5,6 +5,7 @@ use std::sync::{Arc, LazyLock};
 
 use anyhow::{Result, bail};
 use fastrand::Rng;
+use regraft_check::CheckError;
 use regraft_diff::{Selection, SelectionId, Snapshot};
 use regraft_job::Steward;
 use regraft_job::protocol::{Grant, LeaseAsk};
@@ -188,11 +189,18 @@ impl Machine {
 
     /// A replica may stop only because of something that was done to its disk.
     fn halt(&mut self, stop: Stop, random: &mut Rng) -> Result<()> {
+        let is_invalid = |error: &std::io::Error| {
+            let cause = error.get_ref().and_then(|it| it.downcast_ref());
+            matches!(cause, Some(CheckError::Invalid(_)))
+        };
         match (self.disk.take_failed(), &stop) {
             (Some(Failure::Power), Stop::Disk(_)) => self.lose_power(random),
             (Some(_), Stop::Disk(_)) => self.kill(),
             (None, Stop::Disk(_)) if (self.lost || self.flipped) && stop.calls_for_a_restart() => {
                 self.kill()
+            }
+            (None, Stop::Disk(error)) if is_invalid(error) => {
+                bail!("promise 4: a replica has accepted an invalid record: {error}")
             }
             _ => bail!("a replica stopped for no good reason: {stop}"),
         }

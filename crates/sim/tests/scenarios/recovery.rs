@@ -188,8 +188,7 @@ fn a_start_resumes_its_index_only_as_far_as_the_log_agrees() {
 }
 
 #[test]
-#[should_panic(expected = "every start is in every acknowledgement")]
-fn known_issue_many_restarts_make_each_later_save_larger() {
+fn many_restarts_do_not_make_later_saves_larger() {
     let load = load();
     let (mut group, mut writer) = (five(&load), load.writer(0));
     let mut bytes_of_a_save = |group: &mut Group| {

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use super::{Output, Replica, Stop, apply, decode};
+use crate::abridging::Abridging;
 use crate::log::Event;
 use crate::message::{Body, Entry, Status};
 use crate::room::{Party, Room};
@@ -30,6 +31,7 @@ pub(super) struct Peers {
     /// Entries that came before one that they need, with their senders.
     pub room: Room<EntryId, (Option<Seat>, Arc<Entry>)>,
     parties: Party,
+    abridging: Abridging,
 }
 
 impl Peers {
@@ -43,6 +45,7 @@ impl Peers {
             list: vec![peer; size],
             room: Room::new(),
             parties: 0,
+            abridging: Abridging::default(),
         }
     }
 
@@ -105,11 +108,13 @@ impl Replica {
             let peer = &mut self.peers.list[seat.index()];
             if let Some(answer_wanted) = peer.owed.take() {
                 peer.told_ms = self.now_ms;
-                let status = self.roster.status().clone();
+                let mut status = self.roster.status().clone();
+                let abridgement = self.peers.abridging.abridge(seat, &mut status.synced);
                 self.send(
                     seat,
                     Body::Status {
                         status,
+                        abridgement,
                         neighbours: self.roster.own_neighbours(),
                         answer_wanted,
                         is_closed: self.history.mark.closure.is_some(),
@@ -129,11 +134,16 @@ impl Replica {
             Body::Library(blobs) => self.take_library(&blobs)?,
             _ if self.library.is_blocking() => {}
             Body::Status {
-                status,
+                mut status,
+                abridgement,
                 neighbours,
                 answer_wanted,
                 is_closed,
             } => {
+                if !(self.peers.abridging).restore(from, abridgement, &mut status.synced) {
+                    self.nudge(from.seat);
+                    return Ok(());
+                }
                 if is_closed {
                     self.hear_of_closure(from);
                 }
