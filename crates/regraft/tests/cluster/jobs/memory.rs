@@ -1,4 +1,4 @@
-//! What a job takes of its client's machine.
+//! What a job takes of its client's machine, and of the nodes.
 
 use std::process::Command;
 
@@ -30,5 +30,21 @@ fn known_issue_the_client_holds_every_circuit_in_memory() {
     assert!(
         2 * many < 3 * few,
         "the client's memory grows with the batch: {few} KiB, then {many}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "a node's memory grows with every circuit in use")]
+fn known_issue_a_node_has_no_bound_on_the_memory_of_its_circuits() {
+    let cluster = Cluster::new(1);
+    let memory_after = |circuits: usize| {
+        (0..circuits).for_each(|_| drop(cluster.create_pairs(100_000)));
+        let node = &cluster.status()["nodes"][0];
+        node["memory_bytes"].as_u64().unwrap()
+    };
+    let (few, many) = (memory_after(2), memory_after(10));
+    assert!(
+        2 * many < 3 * few,
+        "a node's memory grows with every circuit in use: {few} bytes, then {many}"
     );
 }
