@@ -11,7 +11,6 @@ The file and the memory of each rule library stayed after its jobs were deleted.
 The depot notes each group that asks for a blob. The scrub removes those that only deleted groups have used, and only when every folder on the disk is that of a replica which has caught up.
 
 **Cost.** Groups whose peers are away start at 16 a second. A running job's circuit that was put to sleep reads its log once more. A library is sent again if a later job has it.
-A repair can still double a log, once for each damage.
 
 **Tests.** `a_node_with_an_empty_disk_keeps_only_its_newest_circuits_awake`, `replicas_copy_in_turns_and_one_that_is_stuck_gives_up_its_own`,
 `a_library_goes_with_the_last_job_that_has_it`, `no_library_is_removed_while_a_folder_has_not_been_read`.

@@ -141,8 +141,7 @@ fn forge(log: &mut [u8], old: &[u8], new: &[u8]) {
 }
 
 #[test]
-#[should_panic(expected = "a start has accepted a selection whose cost is false")]
-fn known_issue_a_log_with_forged_checksums_passes_a_start() {
+fn a_start_refuses_a_false_cost_in_a_log_with_forged_checksums() {
     let mut random = Rng::with_seed(1);
     let workload = Workload::new(200, &mut random);
     let input = (workload.group, workload.input.clone());
@@ -164,5 +163,36 @@ fn known_issue_a_log_with_forged_checksums_passes_a_start() {
     assert!(
         group.replica(0).best() != Some(forged.rank()),
         "a start has accepted a selection whose cost is false"
+    );
+    assert_eq!(group.agreed().diffs, diffs.len() as u64);
+}
+
+#[test]
+#[should_panic(expected = "a start has taken its digest from a forged index")]
+fn known_issue_an_index_with_forged_checksums_passes_a_start() {
+    let load = crate::load();
+    let limits = Limits {
+        cache_bytes: 8 << 10,
+        ..Limits::default()
+    };
+    let mut group = Group::running(load.pack([0; 16]), 1, limits);
+    let mut writer = load.writer(0);
+    (0..100).for_each(|_| drop(group.save(0, writer.batch(20)).unwrap()));
+    let honest = group.agreed();
+    group.replicas[0] = None;
+    group.disks[0].edit("index", |index| {
+        // The sum of the diffs' IDs comes a few bytes before the end of a checkpoint.
+        let is_checkpoint = |frame: &[u8]| frame.windows(13).any(|it| it == b"regraft index");
+        let mut frames = crate::damage::frames(index).into_iter();
+        let last = frames
+            .rfind(|at| is_checkpoint(&index[at.clone()]))
+            .unwrap();
+        let old = index[last.end - 16..last.end - 8].to_vec();
+        forge(index, &old, &[&[old[0] ^ 1], &old[1..]].concat());
+    });
+    group.start(0);
+    assert!(
+        group.agreed() == honest,
+        "a start has taken its digest from a forged index"
     );
 }

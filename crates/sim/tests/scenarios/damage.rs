@@ -173,9 +173,9 @@ fn a_library_is_kept_once_outside_the_log_and_copied_where_it_is_missing() {
     );
 }
 
-#[test]
-#[should_panic(expected = "one damaged frame makes the log much longer")]
-fn known_issue_a_repair_can_double_the_log() {
+/// Thirty entries on five replicas, of which the third has had the first repaired. Also the size
+/// that its log had before.
+fn repaired() -> (Group, usize) {
     let load = load();
     let (mut group, mut writer) = (five(&load), load.writer(0));
     (0..30).for_each(|_| drop(group.save(0, writer.batch(10)).unwrap()));
@@ -184,8 +184,48 @@ fn known_issue_a_repair_can_double_the_log() {
     group.start(2);
     group.wait(5_000);
     assert_eq!(group.agreed(), saved);
+    (group, before)
+}
+
+#[test]
+fn a_repair_does_not_double_the_log() {
+    let (group, before) = repaired();
     assert!(
         2 * log(&group, 2).len() < 3 * before,
         "one damaged frame makes the log much longer"
     );
+}
+
+#[test]
+fn a_repaired_log_alone_restores_its_group() {
+    let (mut group, _) = repaired();
+    let saved = group.agreed();
+    group.replica(2).sleep();
+    group.replica(2).wake().unwrap();
+    for seat in [0, 1, 3, 4] {
+        group.destroy(seat);
+    }
+    (0..5).for_each(|seat| group.start(seat));
+    group.wait(5_000);
+    assert_eq!(group.agreed(), saved);
+}
+
+#[test]
+fn damage_anywhere_in_a_repaired_log_is_found_and_repaired() {
+    let (group, before) = repaired();
+    let after = log(&group, 2).len();
+    // The entries that were stranded, and then all that the repair has added.
+    let stranded = (1..20).map(|step| before - 211 * step);
+    for place in stranded.chain((before..after).step_by(23)) {
+        let (mut group, _) = repaired();
+        let saved = group.agreed();
+        group.disks[2].edit("log", |log| log[place] = !log[place]);
+        while group.replica(2).scrub(100) {}
+        assert!(group.replica(2).sync().is_err(), "at {place}");
+        for _ in 0..2 {
+            group.start(2);
+            group.wait(5_000);
+            assert_eq!(group.agreed(), saved, "at {place}");
+        }
+    }
 }

@@ -41,7 +41,7 @@ pub(super) fn correction(
         matches!(at, Record::Note(_))
     });
     Ok(match Event::from_bytes(frame.payload()) {
-        Ok(Event::Start(_)) => Some(Correction::Apply(flip)),
+        Ok(Event::Start(_) | Event::Again { .. }) => Some(Correction::Apply(flip)),
         Ok(Event::Entry(entry)) => Batch::decode(&entry.batch).ok().map(|batch| {
             if length > SURE_BYTES && batch.records.iter().any(is_note) {
                 Correction::Guess(entry, (HEADER_BYTES + length) as u64)
@@ -87,6 +87,9 @@ fn is_shaped_like_a_frame(bytes: &[u8]) -> bool {
         1 => postcard::take_from_bytes::<EntryHead>(fields)
             .ok()
             .map(|(head, rest)| (rest, head.3 as usize)),
+        2 => postcard::take_from_bytes::<(EntryId, u64)>(fields)
+            .ok()
+            .map(|(_, rest)| (rest, 0)),
         _ => None,
     };
     rest.is_some_and(|(rest, batch)| 1 + fields.len() - rest.len() + batch == length)

@@ -4,7 +4,7 @@
 //! after all that they need, so any prefix of a log is a good log.
 //!
 //! Damage leaves a *gap* that readers step over. Later entries that need a lost one are *stranded*:
-//! they are part of a gap too, until a peer supplies what they lack and they are appended again.
+//! they stay in a gap too. Once a peer has supplied what they lack, a later event points back to each.
 
 mod damage;
 mod stranded;
@@ -38,6 +38,8 @@ pub(crate) enum Event {
     Start(Stream),
     /// An entry, all of whose records have passed their checks.
     Entry(Arc<Entry>),
+    /// The entry `id` belongs here. Its frame is at `offset`, where it was stranded.
+    Again { id: EntryId, offset: u64 },
 }
 
 impl Wire for Event {}
@@ -50,6 +52,7 @@ impl Event {
                 number: 0,
             },
             Self::Entry(entry) => entry.id,
+            Self::Again { id, .. } => *id,
         }
     }
 }
@@ -99,6 +102,8 @@ pub(crate) struct Log {
     /// The end of each gap, by its start.
     gaps: BTreeMap<u64, u64>,
     stranded: Stranded,
+    /// Where the intact frames are of entries that were stranded and are not held yet.
+    originals: BTreeMap<EntryId, u64>,
     /// The corrections of this start, by their frames' offsets.
     corrections: BTreeMap<u64, Flip>,
     /// [Guessed](Correction::Guess) entries by their offsets. They are stranded, and stay damaged on disk.
@@ -170,6 +175,7 @@ impl Log {
             signposts: Vec::new(),
             gaps: BTreeMap::new(),
             stranded: Stranded::default(),
+            originals: BTreeMap::new(),
             corrections: BTreeMap::new(),
             guesses: BTreeMap::new(),
             unusable: Vec::new(),
@@ -194,6 +200,7 @@ impl Log {
             }
         }
         self.stranded.prune(&self.held);
+        self.originals.retain(|&id, _| !self.held.holds(id));
         if self.file.has_lost_sectors() && self.end.offset < self.file.size() {
             // What could not be read may be whole, and readable at the next start.
             self.harm.damaged_bytes += self.file.size() - self.end.offset;
@@ -217,20 +224,38 @@ impl Log {
             let is_own = self.titles.include(frame.payload());
             return is_own.then_some(()).ok_or_else(foreign);
         }
-        let is_usable = !self.unusable.contains(&offset);
-        match Event::from_bytes(frame.payload()).map_err(invalid)? {
-            Event::Entry(entry) if self.held.holds(entry.id) => self.step_over(after.offset),
-            Event::Entry(entry) if !is_usable || entry.lacks(&self.held).is_some() => {
+        let event = event(frame)?;
+        let (entry, place) = match &event {
+            Event::Start(_) => (None, offset),
+            Event::Entry(entry) => (Some(entry.clone()), offset),
+            &Event::Again { id, offset } => (self.original(id, offset)?, offset),
+        };
+        let is_usable = !self.unusable.contains(&place);
+        match entry {
+            None if place != offset => self.step_over(after.offset),
+            Some(entry) if self.held.holds(entry.id) => self.step_over(after.offset),
+            Some(entry) if !is_usable || entry.lacks(&self.held).is_some() => {
                 self.harm.damaged_bytes += u64::from(!is_usable) * (after.offset - offset);
-                self.stranded.add(&entry, offset, is_usable);
+                self.stranded.add(&entry, place, is_usable);
+                self.originals
+                    .extend(is_usable.then_some((entry.id, place)));
                 self.step_over(after.offset);
             }
-            event => {
+            _ => {
                 self.index(&event);
                 self.end = after;
             }
         }
         Ok(())
+    }
+
+    /// The entry that an [`Event::Again`] points to, unless it has been damaged.
+    fn original(&self, id: EntryId, offset: u64) -> io::Result<Option<Arc<Entry>>> {
+        let frame = self.frame(&mut Position::at(offset))?;
+        Ok(match frame.as_ref().map(event) {
+            Some(Ok(Event::Entry(entry))) if entry.id == id => Some(entry),
+            _ => None,
+        })
     }
 
     /// Makes a gap from the end to `offset`.
@@ -266,11 +291,6 @@ impl Log {
             self.corrections.insert(offset, flip);
         }
         Ok(true)
-    }
-
-    /// Whether the frame at `offset` is as a correction has guessed, so that its records need a check.
-    pub fn is_corrected(&self, offset: u64) -> bool {
-        self.corrections.contains_key(&offset)
     }
 
     pub fn has_stranded(&self) -> bool {
@@ -311,6 +331,7 @@ impl Log {
 
     /// Ends the wait of the stranded entries, and returns their offsets in order.
     pub fn abandon_stranded(&mut self) -> Vec<u64> {
+        self.originals.clear();
         std::mem::take(&mut self.stranded).offsets()
     }
 
@@ -319,9 +340,9 @@ impl Log {
             return Ok(entry.clone());
         }
         let frame = self.mended_frame(&mut Position::at(offset))?;
-        match Event::from_bytes(frame.payload()).map_err(invalid)? {
+        match event(&frame)? {
             Event::Entry(entry) => Ok(entry),
-            Event::Start(_) => Err(damaged()),
+            Event::Start(_) | Event::Again { .. } => Err(damaged()),
         }
     }
 
@@ -337,8 +358,16 @@ impl Log {
         if span.start == 0 {
             self.file.refresh(span.clone());
         }
-        while at.offset < span.end {
-            self.mended_frame(&mut at)?;
+        let mut behind = 0;
+        while at.offset + behind < span.end {
+            let is_title = at.offset == 0;
+            let frame = self.mended_frame(&mut at)?;
+            if !is_title && let Event::Again { offset, .. } = event(&frame)? {
+                let mut end = Position::at(offset);
+                self.mended_frame(&mut end)?;
+                self.file.refresh(offset..end.offset);
+                behind += end.offset - offset;
+            }
             self.skip_gap(&mut at);
         }
         if at.offset < written {
@@ -376,8 +405,13 @@ impl Log {
                 return Ok(None);
             }
             let frame = self.frame(&mut at)?.ok_or_else(damaged)?;
-            if let Event::Entry(entry) = Event::from_bytes(frame.payload()).map_err(invalid)? {
-                return Ok(Some((entry, offset, at)));
+            match event(&frame)? {
+                Event::Start(_) => {}
+                Event::Entry(entry) => return Ok(Some((entry, offset, at))),
+                Event::Again { id, offset } => {
+                    let entry = self.original(id, offset)?.ok_or_else(damaged)?;
+                    return Ok(Some((entry, offset, at)));
+                }
             }
         };
         std::iter::from_fn(move || next().transpose())
@@ -399,7 +433,17 @@ impl Log {
 
     pub fn append(&mut self, event: &Event) {
         self.index(event);
-        self.put(&event.to_bytes());
+        let (id, bytes) = (event.head(), event.to_bytes());
+        let is_there = |log: &Self, offset| {
+            let frame = log.frame(&mut Position::at(offset)).ok().flatten();
+            frame.is_some_and(|frame| frame.payload() == bytes)
+        };
+        match self.originals.remove(&id) {
+            Some(offset) if is_there(self, offset) => {
+                self.put(&Event::Again { id, offset }.to_bytes())
+            }
+            _ => self.put(&bytes),
+        }
     }
 
     pub fn sync(&mut self) -> io::Result<()> {
@@ -423,14 +467,14 @@ impl Log {
         let (mut entries, mut total) = (Vec::new(), 0);
         while total < weight && !held.holds_all(&self.held) {
             self.skip_gap(&mut at);
-            let frame = self.mended_frame(&mut at)?;
-            if let Event::Entry(entry) = Event::from_bytes(frame.payload()).map_err(invalid)?
-                && !held.holds(entry.id)
-            {
-                held.raise(entry.id);
-                total += entry.weight();
-                entries.push(entry);
-            }
+            let entry = match event(&self.mended_frame(&mut at)?)? {
+                Event::Entry(entry) if !held.holds(entry.id) => entry,
+                Event::Again { id, offset } if !held.holds(id) => self.entry_at(offset)?,
+                _ => continue,
+            };
+            held.raise(entry.id);
+            total += entry.weight();
+            entries.push(entry);
         }
         Ok(entries)
     }
@@ -481,6 +525,10 @@ impl Log {
         let end = self.gaps.get(&at.offset);
         end.map(|&end| at.offset = end).is_some()
     }
+}
+
+fn event(frame: &Frame) -> io::Result<Event> {
+    Event::from_bytes(frame.payload()).map_err(invalid)
 }
 
 fn foreign() -> io::Error {

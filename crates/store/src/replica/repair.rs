@@ -12,7 +12,7 @@ impl Replica {
         let mut log = self.log.take().expect("only a log is loaded");
         (self.counts.proposed, self.counts.resumed) = loop {
             let mut last = 0;
-            match sleep::replay(&mut self.history, &log, &mut last) {
+            match sleep::replay(&mut self.history, &log, false, &mut last) {
                 Ok(counts) => break counts,
                 Err(Stop::Disagreement(_)) => {}
                 Err(stop) => return Err(stop),

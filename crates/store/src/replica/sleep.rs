@@ -11,7 +11,13 @@ use crate::log::Log;
 
 /// Fills an empty `history` from `log`. Returns how many diffs were proposed in all, and how many
 /// were taken from the index without a check. `last` is left at the offset of the last entry tried.
-pub(super) fn replay(history: &mut History, log: &Log, last: &mut u64) -> Result<(u64, u64), Stop> {
+/// Proofs and selections are checked, unless they have `passed` in this very start.
+pub(super) fn replay(
+    history: &mut History,
+    log: &Log,
+    passed: bool,
+    last: &mut u64,
+) -> Result<(u64, u64), Stop> {
     let indexed = history.resume(log)?;
     let (mut proposed, resumed) = (0, history.mark.digest.diffs);
     for entry in log.entries() {
@@ -23,7 +29,7 @@ pub(super) fn replay(history: &mut History, log: &Log, last: &mut u64) -> Result
                 .records
                 .retain(|record| !matches!(record, Record::Diff(_)));
         }
-        apply(history, &batch, !log.is_corrected(offset), |_, _| ())?;
+        apply(history, &batch, passed, |_, _| ())?;
         history.reached(end);
         proposed += u64::from(entry.proposed);
     }
@@ -72,7 +78,7 @@ impl Replica {
         self.history.clear();
         self.wakes += 1;
         log.write()?;
-        replay(&mut self.history, log, &mut 0)?;
+        replay(&mut self.history, log, true, &mut 0)?;
         let after = self.history.mark;
         if (after.records, after.digest) != (before.records, before.digest) {
             return Err(invalid("the log has changed while its replica slept").into());
