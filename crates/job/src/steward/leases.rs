@@ -31,6 +31,8 @@ const MAX_REVOKED: usize = 3;
 const SHIPPING_MS: u64 = 2_500;
 /// For how many times its lease the first pass of a small circuit has no rivals. Its holder may be starved.
 const LEASES_ALONE: u64 = 3;
+/// Open leases are looked at more often than this, unless the steward is stopped or hard at work.
+const LOOK_GAP_MS: u64 = 500;
 /// A small circuit's first pass takes milliseconds. A holder that reports nothing for so long has no core.
 const STALLED_MS: u64 = 1_000;
 /// The share of a core below which a first pass is better begun again elsewhere.
@@ -80,6 +82,15 @@ impl Lease {
         self.gates > 2 * terms.tile_gates && terms.tile_gates < extractor.gate_count()
     }
 
+    /// Gives its worker `ms` more for everything.
+    fn postpone(&mut self, ms: u64) {
+        let limits = [&mut self.alone_until_ms, &mut self.stalls_ms]
+            .into_iter()
+            .flatten();
+        let limits = limits.chain(self.awaited.as_mut().map(|(_, until_ms)| until_ms));
+        (limits.chain([&mut self.lapses_ms, &mut self.shipped_ms])).for_each(|limit| *limit += ms);
+    }
+
     fn hear(&mut self, crowd: usize, now_ms: u64) {
         let until_ms = now_ms + lapse_ms(self.terms.beat_ms, crowd);
         self.lapses_ms = self.lapses_ms.max(until_ms);
@@ -120,6 +131,8 @@ pub(super) struct Leases {
     /// The leases of earlier stewards that have been claimed.
     claimed: BTreeSet<LeaseName>,
     has_stalled: bool,
+    /// When they were last looked at.
+    settled_ms: u64,
     /// How many workers the latest lease was cut for.
     pub crowd: usize,
     /// How much later than they are due leases lapse.
@@ -352,6 +365,9 @@ impl Leases {
         terms: LeaseTerms,
         now_ms: u64,
     ) {
+        if self.open.is_empty() {
+            self.settled_ms = now_ms;
+        }
         let mut lease = Lease {
             worker,
             tile,
@@ -432,6 +448,10 @@ impl Leases {
 
     /// Frees the tiles whose diffs are all in, and those whose workers have fallen silent.
     pub fn settle(&mut self, arrivals: &Arrivals, now_ms: u64, extractor: &mut Extractor) {
+        // Heartbeats and diffs may have waited meanwhile, so the steward's own absence is nobody's silence.
+        let looked_ms = std::mem::replace(&mut self.settled_ms, now_ms);
+        let absence_ms = now_ms.saturating_sub(looked_ms + LOOK_GAP_MS);
+        (self.open.values_mut()).for_each(|lease| lease.postpone(absence_ms));
         // If several workers' diffs are missing, it is the store that is stuck.
         let may_revoke = self.may_revoke() && self.open.len() == 1 && !arrivals.are_flowing(now_ms);
         let late_ms = now_ms.saturating_sub(self.grace_ms);

@@ -89,6 +89,11 @@ impl Desk {
     }
 
     fn wait(&mut self, ms: u64) {
+        (0..ms / LOOK_GAP_MS).for_each(|_| self.look_after(LOOK_GAP_MS));
+        self.look_after(ms % LOOK_GAP_MS);
+    }
+
+    fn look_after(&mut self, ms: u64) {
         self.now_ms += ms;
         (self.leases).settle(&Arrivals::default(), self.now_ms, &mut self.extractor);
     }
@@ -249,5 +254,19 @@ fn an_overdue_first_pass_of_a_small_circuit_calls_for_a_rival_and_is_then_a_faul
         assert_eq!(desk.leases.has_lost_first_pass(), is_called_for);
         desk.wait(HANDOVER_MS);
         assert!(desk.leases.has_lost_first_pass());
+    }
+}
+
+#[test]
+fn a_steward_that_was_stopped_does_not_take_that_for_its_holders_silence() {
+    for gates in [400, 50_000] {
+        let mut desk = Desk::new(gates, 2, false);
+        desk.left_ms = 600_000;
+        assert!(desk.ask(0));
+        desk.look_after(60_000);
+        assert!(!desk.leases.has_lost_first_pass());
+        assert!(desk.beat(0, 1.0) && desk.leases.holders().eq([0]));
+        desk.wait(5_000);
+        assert!(desk.leases.is_empty());
     }
 }
