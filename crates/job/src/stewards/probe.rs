@@ -20,11 +20,25 @@ const VITALS_PATIENCE: Duration = Duration::from_millis(1_200);
 const ECHO_PATIENCE: Duration = Duration::from_millis(300);
 /// Likewise for one that can take over at all.
 const REACH_PATIENCE: Duration = Duration::from_secs(3);
+/// A wait is made in so many parts.
+const WAIT_PARTS: u32 = 8;
+
+/// Waits for `answer` with so much `patience`. If this process is stopped or starved meanwhile, that
+/// uses up one part of it at most, since it is no sign of how the other is doing.
+async fn while_running<T>(patience: Duration, answer: impl Future<Output = T>) -> Option<T> {
+    let mut answer = std::pin::pin!(answer);
+    for _ in 0..WAIT_PARTS {
+        if let Ok(answer) = timeout(patience / WAIT_PARTS, &mut answer).await {
+            return Some(answer);
+        }
+    }
+    None
+}
 
 pub(super) async fn probe(client: Client, group: GroupHandle, probe: Probe) -> Finding {
     let node = &group.spec().replicas[usize::from(probe.term.seat)];
     let ask = async |ask, patience| {
-        let answer = timeout(patience, ask_node(&client, node, group.id(), &ask)).await;
+        let answer = while_running(patience, ask_node(&client, node, group.id(), &ask)).await;
         answer.unwrap_or(Err(Error::TimedOut))
     };
     let call = Ask::Call(Call::Probe { diffs: probe.diffs });
@@ -69,4 +83,23 @@ async fn has_majority(
     let heard = timeout(patience, heard.take(needed).count()).await;
     // A process that was stopped meanwhile finds the echoes before its timer.
     heard == Ok(needed) && began.elapsed() < patience
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_prober_that_is_stopped_does_not_find_the_steward_late() {
+        let patience = Duration::from_millis(400);
+        // The answer takes a tenth of the patience, from when this process runs again.
+        let answer = async {
+            tokio::task::yield_now().await;
+            std::thread::sleep(2 * patience);
+            tokio::time::sleep(patience / 10).await;
+        };
+        assert_eq!(while_running(patience, answer).await, Some(()));
+        let silence = std::future::pending::<()>();
+        assert_eq!(while_running(patience, silence).await, None);
+    }
 }
