@@ -11,7 +11,7 @@
 
 **Fix.** Wardens ask until a search is reported. A small circuit's first lease that is overdue counts as a millisecond, which ranks it next after circuits with no lease. A
 warden whose nearer wards have leases turns to the next. The first request runs on the node's runtime. If a circuit on a cluster still ends unsearched, and its first pass was lost or
-silent for a second, it has a `fault` and the exit code is 1.
+silent for a second, it has a `fault` and the exit code is 1. That does not hold in a job which had no time for some other circuit: at first it did, and a starved batch of 700 ended with four faults among hundreds of warnings.
 
 **Cost.** A first pass of under 2,000 gates may be done twice on a busy machine. Wardens ask four times a second during a long first pass.
 

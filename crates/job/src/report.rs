@@ -247,6 +247,13 @@ impl Pairs {
 }
 
 impl CircuitReport {
+    /// Whether time ran out, with no fault, before any search of it was reported.
+    pub fn had_no_time(&self) -> bool {
+        self.stopped == StopReason::Deadline
+            && self.search_seconds.is_none()
+            && self.diffs.saved + self.diffs.chosen == 0
+    }
+
     /// Uphill steps spend much of what downhill steps remove. This scales the rules' gains down
     /// alike, until together they are no more than the result's.
     pub(crate) fn share_gain_among_rules(&mut self) {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use indicatif::{HumanBytes, HumanCount, ProgressBar, ProgressStyle};
 use regraft_job::Standing;
-use regraft_job::report::{Report, StopReason};
+use regraft_job::report::Report;
 use tokio::task::JoinHandle;
 
 use crate::outlet;
@@ -131,11 +131,7 @@ pub fn summary(report: &Report, out: &Path, json: bool) -> anyhow::Result<ExitCo
             notes.push(format!("error: {} was not searched: {fault}", circuit.name));
         }
     }
-    let unsearched = report.circuits.iter().filter(|it| {
-        it.stopped == StopReason::Deadline
-            && it.search_seconds.is_none()
-            && it.diffs.saved + it.diffs.chosen == 0
-    });
+    let unsearched = report.circuits.iter().filter(|it| it.had_no_time());
     let (unsearched, all) = (unsearched.count(), report.circuits.len());
     if unsearched > 0 {
         notes.push(format!(

@@ -11,6 +11,7 @@ use tokio::sync::OnceCell;
 
 use crate::link::ask_node;
 use crate::protocol::{Answer, Ask, Tally, WORKERS_READING};
+use crate::report::{CircuitReport, StopReason};
 
 const THREAD_PROBE_GAP: Duration = Duration::from_millis(250);
 const LOST_FIRST_PASS: &str =
@@ -90,6 +91,18 @@ impl Inquest {
         let fault = surveys.find_map(|survey| survey.fault(&groups, cluster.catalogue_replicas()));
         let is_lost = tallies.iter().any(|tally| tally.has_lost_first_pass);
         (fault.or(symptom)).or_else(|| is_lost.then(|| LOST_FIRST_PASS.into()))
+    }
+}
+
+/// In a job that had no time for some circuits, one whose first pass was lost is no worse off than
+/// those: no worker was free to begin it again.
+pub(super) fn excuse_lost_first_passes(mut reports: Vec<&mut CircuitReport>) {
+    if reports.iter().any(|report| report.had_no_time()) {
+        for report in &mut reports {
+            if report.fault.take_if(|it| it == LOST_FIRST_PASS).is_some() {
+                report.stopped = StopReason::Deadline;
+            }
+        }
     }
 }
 

@@ -17,7 +17,7 @@ use super::Session;
 use super::checkpoints::keep_writing;
 use super::closing::{Closing, STAYING, Ticket};
 use super::counters::last_counts;
-use super::faults::Inquest;
+use super::faults::{Inquest, excuse_lost_first_passes};
 use super::inputs::InputFile;
 use super::outcome::{Finished, Outcome, failure};
 use super::presence::{follow_job, tell_time};
@@ -162,6 +162,8 @@ pub(super) async fn run(
         () = job.record(&mut timeline, time / TIMELINE_SAMPLES) => unreachable!("recording goes on for ever"),
     };
     drop(chores);
+    let reports = outcomes.iter_mut().flatten().map(|it| &mut it.report);
+    excuse_lost_first_passes(reports.collect());
     job.blame_refused_threads(&mut outcomes);
     job.close().await;
     let seconds = standing.elapsed().as_secs_f64();
