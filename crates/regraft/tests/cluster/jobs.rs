@@ -226,13 +226,6 @@ fn a_job_that_ends_at_once_still_prints_its_id() {
 /// Of more than 512 circuits the smallest end early, and their workers must hear of that.
 #[test]
 fn nothing_better_is_saved_after_a_fresh_result_of_a_huge_batch() {
-    // Every job must keep the promise. A longer one follows only if a slow machine left it untried.
-    let times = ["--time=15s", "--time=45s", "--time=135s"];
-    assert!(times.into_iter().any(compare_huge_batch_with_fetch));
-}
-
-/// Returns whether the batch gained, and had fresh results to compare.
-fn compare_huge_batch_with_fetch(time: &str) -> bool {
     let cluster = Cluster::searching(5);
     let [input, out, fetched] = ["in", "out", "fetched"].map(|name| cluster.path(name));
     std::fs::create_dir(&input).unwrap();
@@ -249,7 +242,7 @@ fn compare_huge_batch_with_fetch(time: &str) -> bool {
         serde_json::from_slice(&succeed(command.arg("--json").arg("--out").arg(out)).stdout)
             .unwrap()
     };
-    let written = report(cluster.command(&["optimize", time]).arg(input), out);
+    let written = report(cluster.command(&["optimize", "--time=15s"]).arg(input), out);
     let job = written["job"].as_str().unwrap();
     let mut fetch = cluster.command(&["fetch", job, "--json"]);
     fetch.arg("--out").arg(fetched);
@@ -271,11 +264,12 @@ fn compare_huge_batch_with_fetch(time: &str) -> bool {
             compared += 1;
         }
     }
+    assert!(compared > 0);
     let total = |side: &str| {
         written
             .iter()
             .map(|it| it[side]["two_qubit"].as_i64())
             .sum::<Option<i64>>()
     };
-    compared > 0 && total("after") < total("before")
+    assert!(total("after") < total("before"));
 }
