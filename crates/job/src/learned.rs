@@ -7,6 +7,7 @@
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
+use std::fs::File;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -22,7 +23,8 @@ use regraft_diff::{Rewrite, RewriteId, Step};
 use regraft_rules::{Library, LibraryId, Rule, RuleIx};
 use regraft_store::MAX_BLOB_BYTES;
 
-use crate::{Follower, files};
+use crate::Follower;
+use crate::files::{self, Lock, Staged};
 
 const MAGIC: &[u8] = b"regraft rewrites 2\n";
 const MAGIC_WITHOUT_LEMMAS: &[u8] = b"regraft rewrites 1\n";
@@ -30,6 +32,8 @@ const MAGIC_WITHOUT_LEMMAS: &[u8] = b"regraft rewrites 1\n";
 const MAX_FILE_BYTES: usize = (16 << 20) - (512 << 10);
 /// No release has written a larger file.
 const MAX_READ_BYTES: u64 = 64 << 20;
+/// A process that is running lets go of the file sooner.
+const LOCK_WAIT: Duration = Duration::from_secs(3);
 const DAMAGED: &str = "is damaged";
 const UNUSABLE: &str = "has rewrites that do not hold";
 /// One long proof must not crowd out hundreds of short ones.
@@ -136,6 +140,32 @@ fn read(path: &Path) -> anyhow::Result<Vec<u8>> {
     Ok(bytes)
 }
 
+/// Keeps other runs from replacing the file. `None` if one of them does not let go.
+fn lock(path: &Path) -> anyhow::Result<Option<Lock>> {
+    let (began, name) = (Instant::now(), Lock::path_for(path));
+    loop {
+        let lock = Lock::try_take(&name).with_context(|| files::cannot_write(path))?;
+        if lock.is_some() || began.elapsed() > LOCK_WAIT {
+            return Ok(lock);
+        }
+        std::thread::sleep(Duration::from_millis(5));
+    }
+}
+
+/// Writes `bytes` under a new name beside `path`, and returns that.
+fn write_beside(path: &Path, bytes: &[u8]) -> anyhow::Result<PathBuf> {
+    for name in (1..).map(|n| path.with_added_extension(format!("unmerged-{n}"))) {
+        match File::create_new(&name) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => continue,
+            made => made.with_context(|| files::cannot_write(&name))?,
+        };
+        let mut file = Staged::like(&name, path);
+        file.append(|out| Ok(out.write_all(bytes)?))?;
+        return Staged::commit_in_order([file]).map(|()| name);
+    }
+    unreachable!("there is no end to the names")
+}
+
 /// The rewrites of a file for an edition of `library`, and what is wrong with it.
 fn parse(bytes: &[u8], library: &Arc<Library>) -> (Vec<Arc<Rewrite>>, Option<&'static str>) {
     let mut reader = Reader::new(&bytes[MAGIC.len()..]);
@@ -173,7 +203,12 @@ impl Learned {
         let (path, mut bytes) = (followed(path), read(path)?);
         if bytes.is_empty() {
             bytes = file_of(library, &[]);
-            files::replace(&path, &bytes)?;
+            // Another run may be saving there just now.
+            if let Some(_lock) = lock(&path)?
+                && read(&path)?.is_empty()
+            {
+                files::replace(&path, &bytes)?;
+            }
         }
         let began = Instant::now();
         let (earlier, flaw) = parse(&bytes, library);
@@ -210,16 +245,23 @@ impl Learned {
         self.took
     }
 
-    /// Writes those that earned most, and then as many of the earlier ones as still fit. A file that
-    /// holds what could not be used is copied first.
+    /// Writes those that earned most, then those that other runs have saved meanwhile, and then as many
+    /// of the earlier ones as still fit. A file that holds what could not be used is copied first.
     pub fn save(self, earnings: Earnings, library: &Arc<Library>) -> anyhow::Result<()> {
-        let bytes = file_of(library, &earnings.best_with(&self.earlier));
-        let there = read(&self.path)?;
-        let flaw = match blake3::hash(&there) == self.hash {
-            true => self.flaw,
-            false if there.is_empty() => None,
-            false => parse(&there, library).1,
+        let Some(_lock) = lock(&self.path)? else {
+            let bytes = file_of(library, &earnings.best_with(&self.earlier, &[]));
+            let beside = write_beside(&self.path, &bytes)?;
+            let (path, beside) = (self.path.display(), beside.display());
+            tracing::warn!("another process holds {path}; this run's rewrites are in {beside}");
+            return Ok(());
         };
+        let there = read(&self.path)?;
+        let (others, flaw) = match blake3::hash(&there) == self.hash {
+            true => (Vec::new(), self.flaw),
+            false if there.is_empty() => (Vec::new(), None),
+            false => parse(&there, library),
+        };
+        let bytes = file_of(library, &earnings.best_with(&self.earlier, &others));
         if let Some(flaw) = flaw {
             let [copy] = files::set_aside([&self.path], "replaced")?;
             let (path, copy) = (self.path.display(), copy.display());
@@ -302,14 +344,18 @@ impl Earnings {
         }
     }
 
-    /// Those that earned most, and then as many of the `earlier` ones as still fit, in their order.
-    fn best_with(self, earlier: &[Arc<Rewrite>]) -> Vec<Arc<Rewrite>> {
+    /// Those that earned most, then those that only `others` has, and then as many of the `earlier` ones
+    /// as still fit, in their order.
+    fn best_with(self, earlier: &[Arc<Rewrite>], others: &[Arc<Rewrite>]) -> Vec<Arc<Rewrite>> {
         // An earlier one is at hand, and a new one is decoded only if it is kept.
         let entry = |rewrite: &Arc<Rewrite>| {
             let bytes = encoded(rewrite)?.len();
             Some((rewrite.id(), (-1, bytes, Either::Left(rewrite.clone()))))
         };
         let mut all: IndexMap<_, _> = earlier.iter().filter_map(entry).collect();
+        for (id, (_, bytes, rewrite)) in others.iter().filter_map(entry) {
+            all.entry(id).or_insert((0, bytes, rewrite));
+        }
         for (id, (gain, bytes)) in self.0 {
             all.entry(id)
                 .or_insert((0, bytes.len(), Either::Right(bytes)))
@@ -378,6 +424,42 @@ mod tests {
         learned.save(Earnings::default(), &library).unwrap();
         assert_eq!(std::fs::read(&path).unwrap(), file);
         assert_eq!(folder.path().read_dir().unwrap().count(), 1);
+    }
+
+    #[test]
+    fn runs_that_share_a_file_keep_what_each_other_learned() {
+        let (library, folder) = (Library::builtin(), tempfile::tempdir().unwrap());
+        let path = folder.path().join("rewrites");
+        let runs = (0..6).map(|rule| (rule, Learned::load(&path, &library).unwrap()));
+        std::thread::scope(|scope| {
+            for (rule, learned) in Vec::from_iter(runs) {
+                let library = &library;
+                scope.spawn(move || learned.save(earned_by(library, rule), library).unwrap());
+            }
+        });
+        let saved = Learned::load(&path, &library).unwrap().earlier;
+        for rule in (0..6).map(RuleIx) {
+            let id = step_by(&library, rule).id();
+            assert!(saved.iter().any(|it| it.id() == id), "{rule:?} is lost");
+        }
+        assert_eq!(folder.path().read_dir().unwrap().count(), 1);
+    }
+
+    #[test]
+    fn a_run_saves_beside_a_file_that_a_stopped_process_holds() {
+        let (library, folder) = (Library::builtin(), tempfile::tempdir().unwrap());
+        let path = folder.path().join("rewrites");
+        let learned = Learned::load(&path, &library).unwrap();
+        let _held = Lock::try_take(&Lock::path_for(&path)).unwrap();
+        learned.save(earned_by(&library, 0), &library).unwrap();
+        let count = |path: &Path| Learned::load(path, &library).unwrap().earlier.len();
+        assert_eq!(count(&path), 0);
+        assert_eq!(count(&path.with_extension("unmerged-1")), 1);
+    }
+
+    fn earned_by(library: &Library, rule: u32) -> Earnings {
+        let rewrite = step_by(library, RuleIx(rule));
+        Earnings([(rewrite.id(), (1, encoded(&rewrite).unwrap()))].into())
     }
 
     #[test]

@@ -1,0 +1,13 @@
+# Of two runs with one `--rewrites` file, the last erased what the other learned
+
+**Found by** a tester of the clients.
+
+**How it showed.** A short run left 40 kB in the file. A longer one that had started earlier then left 45 bytes, with no copy or warning.
+
+**Cause.** Saving saw that the file had changed, and parsed it only to look for damage. Nothing kept two saves apart, or a save and the making of a missing file.
+
+**Fix.** Both hold a lock, and saving merges what is there. What another run has added ranks above what both started from.
+
+**Cost.** A run waits up to 3 s for the lock, which may take it past `--time`. If the holder is stopped, the run writes `FILE.unmerged-1` and says so.
+
+**Tests.** `runs_that_share_a_file_keep_what_each_other_learned` and `a_run_saves_beside_a_file_that_a_stopped_process_holds`, seen to fail.
