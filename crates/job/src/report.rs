@@ -229,7 +229,7 @@ impl Counts {
     pub(crate) fn of_input(circuit: &Circuit, library: &Library) -> Self {
         let mut counts = Self::of(&library.spelt(circuit), library.gate_set());
         if library.is_lowered_for_search() {
-            counts.non_clifford = NonClifford::of(circuit, library.gate_set());
+            counts.non_clifford = library.unmerged_rotations(circuit);
         }
         counts
     }

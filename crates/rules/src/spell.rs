@@ -7,7 +7,9 @@
 
 use std::borrow::Cow;
 
-use regraft_circuit::{Angle, Circuit, DenseWires, Directions, Gate, Kind, NO_WIRE, Op};
+use regraft_circuit::{
+    Angle, Circuit, DenseWires, Directions, Gate, Kind, NO_WIRE, NonClifford, Op,
+};
 
 use crate::needs::NEEDS;
 use crate::{Library, Pattern, Rule, RuleIx, Step};
@@ -196,6 +198,26 @@ impl Library {
             true => Cow::Owned(self.spell(circuit, &Directions::default(), |_, _| {})),
             false => Cow::Borrowed(circuit),
         }
+    }
+
+    /// The rotations of a lowered circuit if each gate is spelt by itself, so that none merge.
+    pub fn unmerged_rotations(&self, circuit: &Circuit) -> NonClifford {
+        let gates = self.gate_set();
+        let added_by_definition = |kind| {
+            let gate = match gates.arity(kind) {
+                1 => Gate::one(Op::plain(kind), 0),
+                _ => Gate::two(Op::plain(kind), 0, 1),
+            };
+            let alone = Circuit {
+                wires: 2,
+                gates: vec![gate],
+            };
+            NonClifford::of(&self.spelt(&alone), gates) - NonClifford::of(&alone, gates)
+        };
+        let added = Vec::from_iter(gates.kinds().map(added_by_definition));
+        (circuit.gates.iter())
+            .filter_map(|gate| added.get(usize::from(gate.op.kind.0)))
+            .fold(NonClifford::of(circuit, gates), |sum, &more| sum + more)
     }
 
     /// The rules and lemmas that [`Library::spell`] may use. With fewer it would leave more gates.

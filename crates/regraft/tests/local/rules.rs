@@ -207,6 +207,23 @@ fn spelling_a_result_makes_no_t_gate() {
     assert!(report["before"]["t"] == 0 && report["after"]["t"] == 0);
 }
 
+#[test]
+fn the_t_gates_of_a_definition_count_before_as_well_as_after() {
+    let desk = Desk::new();
+    let rules = "regraft-rules 1\ngate h cost 0\ngate x cost 0\ngate rz cost 0\ngate ch cost 1\n\
+        define cx = rz(-pi/4) 1; h 1; rz(-pi/2) 1; ch 0 1; rz(pi/2) 1; h 1; rz(pi/4) 1\n\
+        rz(a) 0; rz(b) 0 -> rz(a+b) 0\n";
+    desk.write("bare.rules", rules);
+    desk.succeed("rules complete bare.rules --out own.rules");
+    let body = "cx q[0],q[1]; cx q[1],q[0]; t q[0]; h q[0]; rz(0.3) q[0];";
+    desk.write("a.qasm", &format!("{HEADER}{body}"));
+    desk.succeed("optimize a.qasm --out out --tries 100 --rules own.rules");
+    let report = &desk.report("out")["circuits"][0];
+    assert_eq!(report["before"]["t"], 9);
+    assert_eq!(report["before"]["other_rotations"], 1);
+    assert!(report["after"]["t"].as_u64() <= Some(9));
+}
+
 /// Optimises and verifies circuits in which gates that `library` may only define could arise.
 fn assert_results_verify(library: &str) {
     let desk = Desk::new();
