@@ -295,3 +295,49 @@ fn a_value_may_have_the_name_of_a_function_that_is_not_needed() {
         assert!(text.ends_with(&format!("rz({name}/2) q;\n")), "{text}");
     }
 }
+
+#[test]
+fn a_gate_with_the_name_of_a_renamed_one_is_kept_under_a_modifier() {
+    for (name, body, other) in [
+        ("rz_custom", "p(t) a;", "rz(t) a;"),
+        ("rz_custom", "p(t) a;", "p(t) a; gphase(1);"),
+        ("rxx_redefined", "rxx(t) a,b; gphase(t);", "rxx(t) a,b;"),
+    ] {
+        let (own, on) = match name {
+            "rz_custom" => ("a", "q[1]"),
+            _ => ("a,b", "q[1],q[2]"),
+        };
+        for call in [
+            format!("if (c[0]) {{ ctrl @ {name}(0.3) q[0],{on}; }}"),
+            format!("ctrl @ pow(0.5) @ {name}(0.3) q[0],{on};"),
+            format!("gate g(t) {own} {{ {name}(t) {own}; }} box {{ ctrl @ g(1) q[0],{on}; }}"),
+            format!("gate g(t) w,{own} {{ ctrl @ pow(t) @ {name}(t) w,{own}; }} g(1) q[0],{on};"),
+        ] {
+            let file = |body| format!("gate {name}(t) {own} {{ {body} }} {call}");
+            assert!(lowered(&file(body)).contains(&format!("gate {name}(")));
+            let frame = |body| read(&format!("{HEADER_3}{}", file(body))).unwrap().frame;
+            assert!(!frame(body).matches(&frame(other)), "{call}");
+            assert!(!frame(other).matches(&frame(body)), "{call}");
+        }
+    }
+}
+
+#[test]
+fn the_names_of_a_kept_gates_parameters_sort_in_their_order() {
+    for count in [10, 11, 101] {
+        let file = |name: fn(usize) -> String| {
+            let names = Vec::from_iter((0..count).map(name));
+            let body = String::from_iter(names.iter().map(|it| format!("rx({it}) w; ")));
+            let (names, values) = (names.join(","), vec!["1"; count].join(","));
+            format!("gate g({names}) w {{ {body}}} box {{ g({values}) q[0]; }}")
+        };
+        let text = lowered(&file(|n| format!("p{n}")));
+        let names = text.split(['(', ')']).nth(1).unwrap().split(',');
+        assert!(
+            names.clone().count() == count && names.is_sorted(),
+            "{text}"
+        );
+        // As an earlier release wrote it.
+        assert_eq!(lowered(&file(|n| format!("angle_{n}"))), text);
+    }
+}

@@ -62,10 +62,18 @@ impl<'a> Reader<'a> {
         let renamed = name.strip_suffix(OWN_SUFFIX);
         let later = (name.strip_suffix(LATER_SUFFIX)).filter(|it| !is_included(it, version));
         let plain = renamed.filter(|it| is_included(it, version)).or(later);
+        let plain = plain.filter(|_| self.undoes_renaming);
         let standard = STANDARD.get(plain.unwrap_or(name));
-        let phase = standard
-            .and_then(|standard| phase_of_alias(&written, standard, version))
-            .filter(|phase| renamed.is_none() || !phase.is_zero());
+        let phase = standard.and_then(|standard| {
+            let phase = phase_of_alias(&written, standard, version)?;
+            // A gate that a result would not have renamed has the name that its author gave it.
+            let is_authors = phase.is_zero()
+                && (renamed.is_some()
+                    || later.is_some()
+                        && written.has_disputed_phase == standard.has_disputed_phase);
+            (!is_authors).then_some(phase)
+        });
+        self.has_undone_a_renaming |= plain.is_some() && phase.is_some();
         // The result must be able to name both this gate and the standard one, if they differ.
         let is_in_the_way = match &phase {
             Some(phase) => is_included(name, version) && !phase.is_zero(),

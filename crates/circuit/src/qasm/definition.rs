@@ -268,8 +268,14 @@ impl Definition {
         if let Body::Copied(text, _) = &self.body {
             return Ok(format!("gate {}{text}", self.name));
         }
-        let parameters =
-            (0..self.parameters as u32).map(|position| Atom::Parameter(position).into());
+        // Qiskit binds parameters in the order of their names, so all have as many digits. The standard
+        // wording has no such zeros, like the frames that earlier releases stored.
+        let digits = self.parameters.saturating_sub(1).to_string().len();
+        let parameter = |position| match (wording, digits) {
+            (Wording::Own, 2..) => Atom::Symbol(format!("angle_{position:0digits$}").into()),
+            _ => Atom::Parameter(position),
+        };
+        let parameters = (0..self.parameters as u32).map(|position| parameter(position).into());
         let parameters: Vec<Real> = parameters.collect();
         let qubits: Vec<u32> = (0..self.qubits as u32).collect();
         let signature = self.call_text(&parameters, &qubit_names(&qubits), version);

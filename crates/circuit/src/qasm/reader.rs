@@ -67,21 +67,29 @@ fn read(
     let mut cursor = Cursor::new(text);
     let (stated, minor_version) = header(&mut cursor)?;
     let read_as = |version| {
-        let mut registers = Registers::default();
+        let (mut registers, mut undoes_renaming) = (Registers::default(), true);
         loop {
             let mut cursor = cursor.clone();
             cursor.version = version;
             let mut reader = Reader::new(source, version, gate_set, tracks_phase);
-            reader.registers = registers;
+            (reader.registers, reader.undoes_renaming) = (registers, undoes_renaming);
             reader.limit_long_angles(most_long_angle_bytes);
             reader.read_all(text, &mut cursor)?;
             // A result declares its registers first, and must be read just as its input is.
             let has_missed_a_register =
                 reader.registers.has_outgrown_everything() || reader.has_hidden_register;
             if reader.registers.is_complete || !has_missed_a_register {
-                return reader.finish(&cursor, minor_version);
+                let may_have_misjudged = reader.has_undone_a_renaming;
+                match reader.finish(&cursor, minor_version) {
+                    // Such a gate cannot stand for a standard one under a modifier, but it can be kept.
+                    Err(_) if may_have_misjudged => {
+                        (registers, undoes_renaming) = (Registers::default(), false);
+                    }
+                    reading => return reading,
+                }
+            } else {
+                registers = reader.registers.for_another_reading();
             }
-            registers = reader.registers.for_another_reading();
         }
     };
     match stated {
@@ -159,6 +167,10 @@ pub(super) struct Reader<'a> {
     pub own_gates: Vec<(usize, &'a str, Arc<Definition>)>,
     /// The names that those have in a result.
     pub written_names: FxHashSet<String>,
+    /// Whether a gate such as `rz_custom`, which a result may have renamed, is taken for the standard
+    /// gate that it equals up to a phase, and whether one has been.
+    pub undoes_renaming: bool,
+    pub has_undone_a_renaming: bool,
     /// The first name in a definition that Braket resolves in its own way, and its offset.
     pub disputed_name: Option<(usize, &'a str)>,
     pub has_bits_named_as_a_gate: bool,
@@ -203,6 +215,8 @@ impl<'a> Reader<'a> {
             has_include: false,
             own_gates: Vec::new(),
             written_names: FxHashSet::default(),
+            undoes_renaming: true,
+            has_undone_a_renaming: false,
             disputed_name: None,
             has_bits_named_as_a_gate: false,
             has_hidden_register: false,
