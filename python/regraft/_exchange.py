@@ -1,7 +1,8 @@
 """Carries a compiler's circuit to the program and back, as OpenQASM 3.
 
 Gates go by name. Any other operation stays here, and is sent as a `delay` on its wires whose length
-is its number, so that nothing crosses it and the very same object comes back. Classical wires are
+is its number, so that nothing crosses it and the very same object comes back. If there is a map,
+the delay shares a `box` with a `cx` on each pair that the operation couples. Classical wires are
 sent as spare qubits. Parameters go as inputs called `s0`, `s1`, and so on.
 
 A long circuit repeats its lines, and their two halves even more. So each distinct gate, list of
@@ -19,6 +20,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from fractions import Fraction
 from functools import cache, lru_cache
+from itertools import permutations
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Any, Generic, TypeVar
@@ -38,6 +40,7 @@ PASS_SECONDS = 10.0
 
 # Without the include, a file whose gates all have Braket's names is answered in Braket's dialect.
 _HEADER = 'OPENQASM 3.0;\ninclude "stdgates.inc";\n'
+_BOX = "box { "
 _DECIMAL = re.compile(r"-?[\d.]+(?:e-?\d+)?")
 _TERM = re.compile(r"[+-]?(?:e-|[^+-])+")
 _FACTOR = re.compile(r"([*/]?)([^*/]+)")
@@ -102,9 +105,16 @@ class Exchange(Generic[Operation]):
     """One circuit on its way out. Angles are in units of a half turn if `in_half_turns`."""
 
     def __init__(
-        self, qubits: Sequence[Hashable], *, in_half_turns: bool = False, definitions: str = ""
+        self,
+        qubits: Sequence[Hashable],
+        options: Options,
+        *,
+        in_half_turns: bool = False,
+        definitions: str = "",
     ) -> None:
         self._qubits = qubits
+        self._options = options
+        self._has_map = options.get("coupling") not in (None, "auto", "input", "all")
         self._wires = {qubit: f"q[{index}]" for index, qubit in enumerate(qubits)}
         self._symbols: dict[Hashable, str] = {}
         self._expressions: list[Angle] = []
@@ -134,22 +144,37 @@ class Exchange(Generic[Operation]):
         """The second half of a gate's line."""
         return f" {','.join(map(self._wires.__getitem__, qubits))};\n"
 
-    def keep(self, operation: Operation, wires: Iterable[Hashable]) -> str:
-        """The line for an operation that must stay as it is, in its place on each of `wires`."""
+    def keep(
+        self,
+        operation: Operation,
+        wires: Iterable[Hashable],
+        gates: Iterable[Sequence[Hashable]] = (),
+    ) -> str:
+        """The line for an operation that must stay as it is, in its place on each of `wires`.
+
+        `gates` has the qubits of the gates in it, and is read only if there is a map to hold them
+        to. A gate on three qubits or more needs all their pairs.
+        """
         # A statement needs a wire, so operations that have none share a spare one.
         names = [
             self._wires.setdefault(wire, f"q[{len(self._wires)}]") for wire in [*wires] or [()]
         ]
         self._kept.append(operation)
-        return f"delay[{len(self._kept) - 1}dt] {','.join(names)};\n"
+        line = f"delay[{len(self._kept) - 1}dt] {','.join(names)};"
+        if not self._has_map:
+            return f"{line}\n"
+        pairs = (pair for on in gates for pair in ([on] if len(on) == 2 else permutations(on, 2)))
+        inside = "".join(dict.fromkeys(f" cx{self.operands(pair).rstrip()}" for pair in pairs))
+        return f"{_BOX}{line}{inside} }}\n" if inside else f"{line}\n"
 
     def run(
-        self, lines: Iterable[str], options: Options, builder: Builder[Gate, Operation, Result]
+        self, lines: Iterable[str], builder: Builder[Gate, Operation, Result]
     ) -> tuple[Result, list[Angle], CircuitReport]:
         """Optimises the circuit of `lines`, and builds the result while its proof is checked.
 
         Returns the result, the terms to add to its global phase, and the report.
         """
+        options = self._options
         with TemporaryDirectory(prefix="regraft-") as folder, ThreadPoolExecutor(1) as checker:
             source = Path(folder, "circuit.qasm")
             with _collector_paused():
@@ -190,8 +215,8 @@ class Exchange(Generic[Operation]):
 
         @cache
         def operation(line: str) -> Operation:
-            if line.startswith("delay["):
-                return self._kept[int(line.removeprefix("delay[").partition("dt]")[0])]
+            if line.startswith(("delay[", _BOX)):
+                return self._kept[int(line.partition("[")[2].partition("dt]")[0])]
             head, _, operands = line.rpartition(" ")
             return builder.place(gate(head), qubits(operands))
 

@@ -4,11 +4,19 @@ import math
 from collections.abc import Iterable, Iterator, Sequence
 from fractions import Fraction
 from functools import cache, partial
-from itertools import starmap
+from itertools import pairwise, starmap
 from typing import Unpack
 
-from pytket.circuit import BarrierOp, Circuit, Op, OpType, UnitID  # type: ignore[attr-defined]
+from pytket.circuit import (  # type: ignore[attr-defined]
+    BarrierOp,
+    Circuit,
+    Conditional,
+    Op,
+    OpType,
+    UnitID,
+)
 from pytket.passes import BasePass, CustomPass
+from pytket.unit_id import UnitType
 from sympy import Add, Expr
 
 from regraft import _pytket_graph
@@ -68,12 +76,12 @@ def _optimize(circuit: Circuit, options: Options) -> Circuit:
     if is_placed and options.get("coupling") in (None, "auto"):
         options = {**options, "coupling": "input"}
     exchange: Exchange[_Command]
-    exchange = Exchange(circuit.qubits, in_half_turns=True, definitions=_DEFINITIONS)
+    exchange = Exchange(circuit.qubits, options, in_half_turns=True, definitions=_DEFINITIONS)
     is_wide = circuit.n_qubits + circuit.n_bits >= _WIDE
     from_graph = is_wide and _pytket_graph.is_listable(circuit, set(_NAMES))
     lines = (_lines_of_graph if from_graph else _lines_of_commands)(circuit, exchange)
     builder = Builder(_total, _make_gate, _place, partial(_rebuild, circuit))
-    result, phase, _ = exchange.run(lines, options, builder)
+    result, phase, _ = exchange.run(lines, builder)
     return result.add_phase(_total([circuit.phase, *phase]))
 
 
@@ -84,7 +92,25 @@ def _lines_of_commands(circuit: Circuit, exchange: Exchange[_Command]) -> Iterat
         if group is None and (kind := op.type) in _NAMES:
             yield head(kind, *op.params) + exchange.operands(units)
         else:
-            yield exchange.keep((op, units, group), units)
+            yield exchange.keep((op, units, group), units, _coupled(op, units))
+
+
+def _coupled(op: Op, units: Sequence[UnitID]) -> Iterator[Sequence[UnitID]]:
+    """The qubits of each gate in `op` that has two, or has more and cannot be opened."""
+    while isinstance(op, Conditional):
+        op = op.op
+    qubits = [unit for unit in units if unit.type == UnitType.qubit]
+    if len(qubits) < 2 or isinstance(op, BarrierOp):
+        return
+    if op.type == OpType.BRIDGE:
+        yield from pairwise(qubits)
+    elif hasattr(op, "get_circuit") and (len(qubits) > 2 or op.type == OpType.CircBox):
+        box = op.get_circuit()
+        outer = dict(zip(box.qubits, qubits, strict=True))
+        for inner in box.get_commands():
+            yield from _coupled(inner.op, [outer[qubit] for qubit in inner.qubits])
+    else:
+        yield qubits
 
 
 def _lines_of_graph(circuit: Circuit, exchange: Exchange[_Command]) -> Iterator[str]:

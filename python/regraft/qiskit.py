@@ -1,11 +1,20 @@
 """A transpiler pass for Qiskit."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
 from functools import cache, partial, reduce
 from operator import add
 from typing import Unpack
 
-from qiskit.circuit import CircuitInstruction, Gate, ParameterExpression, QuantumCircuit
+from qiskit.circuit import (
+    CircuitInstruction,
+    ControlFlowOp,
+    Gate,
+    Operation,
+    ParameterExpression,
+    QuantumCircuit,
+    Qubit,
+)
 from qiskit.circuit.library import get_standard_gate_name_mapping
 from qiskit.converters import circuit_to_dag, dag_to_circuit
 from qiskit.dagcircuit import DAGCircuit
@@ -58,12 +67,12 @@ class RegraftPass(TransformationPass):  # type: ignore[misc]
         options = self._options.copy()
         if self.property_set["layout"] is not None and options.get("coupling") in (None, "auto"):
             options["coupling"] = "input"
-        exchange: Exchange[CircuitInstruction] = Exchange(dag.qubits)
+        exchange: Exchange[CircuitInstruction] = Exchange(dag.qubits, options)
         parameters: set[ParameterExpression] = set()
         rebuild = partial(_rebuild, dag, parameters)
         builder = Builder(_total, _make_gate, CircuitInstruction, rebuild)
         lines = _lines(dag, exchange, parameters)
-        result, phase, self.property_set["regraft"] = exchange.run(lines, options, builder)
+        result, phase, self.property_set["regraft"] = exchange.run(lines, builder)
         result.global_phase = _total([result.global_phase, *phase])
         return result
 
@@ -80,15 +89,22 @@ def _lines(
     def text(angle: Angle) -> str:
         if not isinstance(angle, ParameterExpression):
             return exchange.linear(float(angle), [])
-        parameters.update(angle.parameters)
         return exchange.linear(*_as_linear(angle))
+
+    def noted(angle: Angle) -> Angle:
+        """An expression that has folded to a number still has parameters, and may have no hash."""
+        if isinstance(angle, ParameterExpression):
+            parameters.update(angle.parameters)
+            with suppress(TypeError):
+                return float(angle)
+        return angle
 
     @cache
     def head(name: str, *angles: Angle) -> str:
         return exchange.gate(_NAMES[name], [*map(text, angles)]) if name in _NAMES else ""
 
     for node in dag.topological_op_nodes():
-        if node.is_standard_gate() and (gate := head(node.name, *node.params)):
+        if node.is_standard_gate() and (gate := head(node.name, *map(noted, node.params))):
             match node.qargs:
                 case (a,):
                     yield f"{gate} {names[hash(a)]};\n"
@@ -99,7 +115,27 @@ def _lines(
         else:
             # The edges include the bits and variables that a condition reads.
             wires = [wire for _, _, wire in dag.edges(node)]
-            yield exchange.keep(CircuitInstruction(node.op, node.qargs, node.cargs), wires)
+            kept = CircuitInstruction(node.op, node.qargs, node.cargs)
+            yield exchange.keep(kept, wires, _coupled(node.op, node.qargs))
+
+
+def _coupled(operation: Operation, qubits: Sequence[Qubit]) -> Iterator[Sequence[Qubit]]:
+    """The qubits of each gate in `operation` that has two, or has more and cannot be opened."""
+    if len(qubits) < 2 or getattr(operation, "_directive", False):
+        return
+    if isinstance(operation, ControlFlowOp):
+        parts = operation.blocks
+    elif len(qubits) == 2 and isinstance(operation, Gate):
+        parts = ()
+    else:
+        definition = getattr(operation, "definition", None)
+        parts = () if definition is None else (definition,)
+    if not parts:
+        yield qubits
+    for part in parts:
+        outer = dict(zip(part.qubits, qubits, strict=True))
+        for inner in part.data:
+            yield from _coupled(inner.operation, [outer[qubit] for qubit in inner.qubits])
 
 
 def _as_linear(angle: ParameterExpression) -> tuple[float, list[tuple[float, Angle]]]:

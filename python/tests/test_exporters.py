@@ -158,3 +158,14 @@ def test_a_folder_stands_for_files_of_either_version(tmp_path: Path) -> None:
     (tmp_path / "three.QASM3").write_text(qasm3.dumps(circuit))
     results = regraft.optimize(tmp_path, tmp_path / "out", tries=1).circuits
     assert sorted(each.output.name for each in results) == ["three.qasm", "two.qasm"]
+
+
+def test_a_rerun_gives_braket_the_idle_qubits_of_the_new_input(tmp_path: Path) -> None:
+    source = tmp_path / "a.qasm"
+    gates = "ccnot q[0],q[1],q[3]; ccnot q[0],q[1],q[4]; ccnot q[0],q[3],q[4];"
+    # The later runs find nothing, so the first one's cheaper result stays.
+    for idle, tries in [("", 200_000), ("i q[2];", 1), ("", 1)]:
+        source.write_text(f"OPENQASM 3.0; qubit[5] q; {idle} {gates}")
+        (circuit,) = regraft.optimize(source, tmp_path / "out", tries=tries).circuits
+        assert ("q[2]" in circuit.output.read_text()) == bool(idle)
+        regraft.verify(source, circuit.output, circuit.proof)

@@ -155,3 +155,18 @@ def test_a_shot_number_keeps_the_wire_that_it_does_not_name(is_conditioned: bool
     register = circuit.add_c_register("n", 32)
     circuit.get_job_shot_num(register, **({"condition": Bit(0)} if is_conditioned else {}))
     assert Circuit.from_dict(optimized(circuit).to_dict()) == circuit
+
+
+@pytest.mark.parametrize("is_boxed", [False, True])
+def test_conditioned_gates_are_held_to_a_list_of_pairs(is_boxed: bool) -> None:
+    circuit = Circuit(3, 1).CX(0, 1)
+    if is_boxed:
+        box = CircBox(Circuit(3).CX(1, 0).add_barrier([0, 1, 2]))
+        circuit.add_circbox(box, [0, 2, 1], condition_bits=[0], condition_value=1)
+    else:
+        circuit.CX(2, 0, condition_bits=[0], condition_value=1)
+    with pytest.raises(RegraftError, match="qubits 0 and 2 share a gate"):
+        RegraftPass(tries=100, coupling=[(0, 1), (1, 2)]).apply(circuit)
+    result = circuit.copy()
+    RegraftPass(tries=100, coupling=[(0, 1), (2, 0)]).apply(result)
+    assert result == circuit

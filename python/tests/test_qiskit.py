@@ -11,6 +11,7 @@ from qiskit.quantum_info import Operator, random_unitary
 from qiskit.synthesis import synth_qft_full
 from qiskit.transpiler import CouplingMap, PassManager, generate_preset_pass_manager
 
+from regraft import RegraftError
 from regraft.qiskit import RegraftPass
 
 TRIES = 100_000
@@ -143,3 +144,30 @@ def test_a_pair_that_only_the_coupling_map_has_keeps_its_direction() -> None:
     assert Operator(result) == Operator(bridge)
     (gate,) = result.get_instructions("cx")
     assert [result.find_bit(qubit).index for qubit in gate.qubits] == [2, 0]
+
+
+@pytest.mark.parametrize("constant", [-0.5, -2, 0, 0.5])
+def test_an_angle_that_has_folded_to_a_constant_keeps_its_parameter(constant: float) -> None:
+    x, v, w, y = map(Parameter, "xvwy")
+    circuit = QuantumCircuit(1)
+    for angle in [constant, x * w + constant, y, x * v + y]:
+        circuit.ry(angle, 0)
+    circuit.assign_parameters({x: 0}, inplace=True)
+    values = {v: 0.1, w: 0.2, y: 0.3}
+    result = optimized(circuit).assign_parameters(values)
+    assert Operator(result) == Operator(circuit.assign_parameters(values))
+
+
+def test_gates_in_control_flow_are_held_to_a_list_of_pairs() -> None:
+    circuit = QuantumCircuit(3, 1)
+    for _ in range(2):
+        circuit.cx(0, 1)
+        circuit.cx(1, 2)
+    with circuit.if_test((0, 1)), circuit.for_loop(range(2)):
+        circuit.cx(2, 0)
+        circuit.barrier()
+    with pytest.raises(RegraftError, match="qubits 0 and 2 share a gate"):
+        RegraftPass(tries=TRIES, coupling=CouplingMap.from_line(3))(circuit)
+    result = RegraftPass(tries=TRIES, coupling=CouplingMap.from_full(3))(circuit)
+    assert [each.qubits for each in result if each.name == "cx"] == [tuple(result.qubits[::-2])]
+    assert result[-1] == circuit[-1]

@@ -78,7 +78,7 @@ impl Coupling {
     }
 
     /// The map that lists each control with its target.
-    fn listing(listed: FxHashSet<[u32; 2]>) -> Coupling {
+    pub(crate) fn listing(listed: FxHashSet<[u32; 2]>) -> Coupling {
         Coupling {
             unlisted: Directions::of_pairs(&listed),
             ..listed.iter().map(|&[a, b]| (a, b)).collect()
@@ -90,7 +90,7 @@ impl Coupling {
     pub fn check_fences(&self, frame: &Frame) -> Result<(), OffMap> {
         let pairs = frame.pairs_in_fences();
         match pairs.known.iter().find(|&&(a, b)| !self.allows(a, b)) {
-            Some(&(a, b)) => Err(OffMap::Pair(a, b)),
+            Some(&(a, b)) => Err(OffMap::Pair(a.min(b), a.max(b))),
             None if pairs.has_unknown => Err(OffMap::Unknown),
             None => Ok(()),
         }

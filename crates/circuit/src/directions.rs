@@ -2,7 +2,7 @@
 
 use rustc_hash::FxHashSet;
 
-use crate::{Circuit, Gate, GateSet};
+use crate::{Circuit, Coupling, Frame, Gate, GateSet};
 
 /// The directions that a device may lack: of each pair that a routed circuit uses or a map lists
 /// one way only, the other way.
@@ -11,11 +11,24 @@ pub struct Directions {
     lacking: FxHashSet<[u32; 2]>,
 }
 
+fn used_pairs(circuit: &Circuit) -> FxHashSet<[u32; 2]> {
+    let gates = (circuit.gates.iter()).filter(|it| it.op.kind.is_gate() && it.arity() == 2);
+    gates.map(|gate| gate.wires).collect()
+}
+
 impl Directions {
     /// What the gates of `circuit` show.
     pub fn of_circuit(circuit: &Circuit) -> Directions {
-        let gates = (circuit.gates.iter()).filter(|it| it.op.kind.is_gate() && it.arity() == 2);
-        Directions::of_pairs(&gates.map(|gate| gate.wires).collect())
+        Directions::of_pairs(&used_pairs(circuit))
+    }
+
+    /// What a result for an input must keep to on `map`. A pair's direction is that of the input's
+    /// gates, or else of the map, or else of the gates in the input's fences.
+    pub fn on_map(circuit: &Circuit, frame: &Frame, map: &Coupling) -> Directions {
+        let mut used = used_pairs(circuit);
+        let shown = Directions::of_pairs(&used).and(map.directions());
+        used.extend(frame.pairs_in_fences().known.iter().map(|&(a, b)| [a, b]));
+        shown.and(&Directions::of_pairs(&used))
     }
 
     /// What some controls with their targets show.

@@ -157,7 +157,9 @@ impl Frame {
     /// Whether a `result` that [matches](Frame::matches) is also written as a new one would be, so that
     /// the tool which reads this file takes it.
     pub fn is_written_like(&self, result: &Frame) -> bool {
-        self.manner.dialect == result.manner.dialect && self.texts == result.texts
+        self.manner.dialect == result.manner.dialect
+            && self.manner.busy == result.manner.busy
+            && self.texts == result.texts
     }
 
     /// Whether the kept statements of a `result` that [matches](Frame::matches) have the phases of this
@@ -301,7 +303,7 @@ impl Findings {
             self.standard_texts.is_some().into(),
         ]);
         (self.standard_texts.iter()).for_each(|texts| texts.encode(out));
-        Coupling::from_iter(self.pairs.known.iter().copied()).encode(out);
+        Coupling::listing(self.pairs.known.iter().map(|&(a, b)| [a, b]).collect()).encode(out);
     }
 
     fn decode(reader: &mut Reader) -> Result<Findings, DecodeError> {
@@ -310,10 +312,11 @@ impl Findings {
         let (has_own_phases, has_wide_gate, has_unknown) = (flag()?, flag()?, flag()?);
         let standard_texts = flag()?.then(|| Texts::decode(reader)).transpose()?;
         let pairs = Coupling::decode(reader)?;
-        if !pairs.directions().is_empty() {
-            return Err(DecodeError::Invalid("a direction in a frame"));
-        }
-        let known = pairs.pairs().into_iter().collect();
+        let both_ways = pairs
+            .pairs()
+            .into_iter()
+            .flat_map(|(a, b)| [(a, b), (b, a)]);
+        let known = (both_ways.filter(|&(a, b)| !pairs.directions().lacks([a, b]))).collect();
         Ok(Findings {
             minor_version,
             standard_texts,

@@ -11,10 +11,10 @@ use super::registers::Operand;
 
 /// The most pairs that are held for one gate, and that are gathered for one file. With more, the
 /// pairs are not known.
-const MAX_GATE_PAIRS: usize = 1 << 12;
+const MAX_GATE_PAIRS: usize = 1 << 13;
 const MAX_GATHERED: usize = 1 << 24;
 
-/// Pairs of qubits, the lower first.
+/// Pairs of qubits, the control first.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub(crate) struct Pairs {
     pub known: BTreeSet<(u32, u32)>,
@@ -49,6 +49,7 @@ impl Pairs {
                 },
                 _,
             ) => pairs = target.pairs().clone(),
+            (Body::Copied(..), 2) => pairs.known = [(0, 1), (1, 0)].into(),
             (_, 2) => pairs.known = [(0, 1)].into(),
             _ => pairs = Pairs::UNKNOWN,
         }
@@ -58,7 +59,7 @@ impl Pairs {
     fn add(&mut self, other: &Pairs, wire: impl Fn(usize) -> u32) {
         self.has_unknown |= other.has_unknown;
         let placed = (other.known.iter()).map(|&(a, b)| (wire(a as usize), wire(b as usize)));
-        self.known.extend(placed.map(|(a, b)| (a.min(b), a.max(b))));
+        self.known.extend(placed);
     }
 }
 

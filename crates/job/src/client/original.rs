@@ -60,7 +60,7 @@ impl Original {
     /// The directions that its result must not have. There are none unless it keeps to some pairs.
     pub fn directions(&self) -> &Directions {
         self.directions.get_or_init(|| match &self.coupling {
-            Some(map) => Directions::of_circuit(&self.circuit()).and(map.directions()),
+            Some(map) => Directions::on_map(&self.circuit(), &self.frame, map),
             None => Directions::default(),
         })
     }

@@ -96,3 +96,18 @@ fn symmetric_gates_keep_their_directions_whether_or_not_a_rule_turns_them() {
         desk.succeed("verify a.qasm out/a.qasm out/a.proof --rules own.rules");
     }
 }
+
+#[test]
+fn a_pair_that_only_a_fence_uses_keeps_its_direction() {
+    for fence in [
+        "if(c==1) cx q[2],q[0];",
+        "gate g a,b { cx b,a; } if(c==1) g q[0],q[2];",
+    ] {
+        let desk = Desk::new();
+        desk.write("a.qasm", &format!("{BRIDGE} creg c[1]; {fence}"));
+        desk.write("map", "0 1\n1 0\n1 2\n2 1\n2 0\n0 2\n");
+        desk.succeed("optimize a.qasm --out out --tries 100k --coupling map");
+        assert_eq!(two_qubit_gates(&desk, "out")[0], "cx q[2],q[0];");
+        desk.succeed("verify a.qasm out/a.qasm out/a.proof --coupling map");
+    }
+}
