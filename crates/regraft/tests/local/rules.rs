@@ -224,6 +224,22 @@ fn the_t_gates_of_a_definition_count_before_as_well_as_after() {
     assert!(report["after"]["t"].as_u64() <= Some(9));
 }
 
+#[test]
+#[should_panic(expected = "the T count rose")]
+fn known_issue_an_h_that_is_defined_with_t_gates_raises_the_t_count() {
+    let desk = Desk::new();
+    let rules = "regraft-rules 1\ngate ry cost 0\ngate x cost 0\ngate rz cost 0\ngate cx cost 1\n\
+        define h = ry(-pi/4) 0; rz(pi) 0; ry(pi/4) 0\n";
+    desk.write("bare.rules", rules);
+    desk.succeed("rules complete bare.rules --out own.rules");
+    let bridge = "cx q[0],q[1]; cx q[1],q[2]; ".repeat(2);
+    desk.write("a.qasm", &format!("OPENQASM 2.0; qreg q[3]; {bridge}"));
+    desk.write("map", "0 1\n1 2\n2 0\n");
+    desk.succeed("optimize a.qasm --out out --tries 100k --rules own.rules --coupling map");
+    let report = &desk.report("out")["circuits"][0];
+    assert_eq!(report["after"]["t"], 0, "the T count rose");
+}
+
 /// Optimises and verifies circuits in which gates that `library` may only define could arise.
 fn assert_results_verify(library: &str) {
     let desk = Desk::new();
