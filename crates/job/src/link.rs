@@ -91,6 +91,18 @@ impl StewardLink {
             };
             match answer {
                 Ok(Answer::Elsewhere(later)) => self.learn(later),
+                Ok(answer) if answer.is_cut_off() => {
+                    // Whoever can reach the others has it replaced, and the rest make do with it.
+                    let crowd = match need {
+                        Need::Work { crowd, .. } => crowd,
+                        Need::Curiosity => 1,
+                    };
+                    let need = Need::Work { hold_ms: 0, crowd };
+                    match self.look_for_successor(term, need).await {
+                        true => continue,
+                        false => return Some(answer),
+                    }
+                }
                 Ok(answer) => return Some(answer),
                 Err(_) => {}
             }

@@ -234,6 +234,15 @@ pub enum Answer {
 }
 
 impl Answer {
+    /// Whether it shows a steward that [is cut off](Quote::is_cut_off).
+    pub(crate) fn is_cut_off(&self) -> bool {
+        match self {
+            Self::Offer(offer) => offer.quote.is_cut_off,
+            Self::Admission(_, quote) | Self::Quote(quote) => quote.is_some_and(|it| it.is_cut_off),
+            _ => false,
+        }
+    }
+
     pub(crate) fn ballast() -> Self {
         Self::Ballast(Bytes::from_static(&[0; 48 << 10]))
     }

@@ -92,6 +92,7 @@ pub struct Steward {
     cost: Cost,
     exhaustion: Exhaustion,
     is_searched: bool,
+    is_cut_off: bool,
     /// The reports that no tally has yet.
     reports: Vec<Progress>,
     /// The gain of the diffs that have been read.
@@ -112,6 +113,17 @@ impl Steward {
     /// The same, waiting so much longer for any worker before it gives its tile to another.
     pub fn with_grace(self, grace_ms: u64) -> Self {
         Self { grace_ms, ..self }
+    }
+
+    /// Notes what its quotes are to say of [its reach](Quote::is_cut_off). It goes on serving, since some
+    /// workers may have nobody else.
+    pub fn note_reach(&mut self, is_cut_off: bool) {
+        self.is_cut_off = is_cut_off;
+    }
+
+    /// Whether any worker holds a lease.
+    pub fn has_workers(&self) -> bool {
+        !self.leases.is_empty()
     }
 
     /// What to ask the replica for. With `wanted`, an extractor starts even if no diff is new.
@@ -460,6 +472,7 @@ impl Steward {
             backlog_ms,
             exhausted: self.exhaustion.tried_gates >= self.exhaustion.needed_gates,
             is_searched: self.is_searched,
+            is_cut_off: self.is_cut_off,
         })
     }
 

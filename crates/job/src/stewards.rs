@@ -2,6 +2,7 @@
 
 mod host;
 mod probe;
+mod roll_call;
 
 use std::collections::HashMap;
 use std::num::NonZero;
@@ -17,6 +18,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 
 use self::host::{Input, Notices, Resources, StewardHost};
+use self::roll_call::is_cut_off;
 use crate::cpu::SearchClocks;
 use crate::protocol::{Answer, Ask, Call, Quote, Term, Weighing};
 
@@ -118,6 +120,12 @@ impl Stewards {
         }
         let answer = match (ask, mailbox) {
             (Ok(Ask::Echo), _) => Answer::ballast(),
+            // However busy or quick it is, it can save nothing.
+            (Ok(Ask::Vitals | Ask::Call(Call::Probe { .. })), Some(mailbox))
+                if is_cut_off(&self.resources.client, &mailbox.group) =>
+            {
+                Answer::Elsewhere(mailbox.notices.lock().term)
+            }
             (Ok(Ask::Vitals), _) => Answer::Vitals(self.service_share().await),
             (Ok(Ask::Unreached), _) => Answer::Unreached(self.unreached()),
             (Ok(ask), Some(mailbox)) => return mailbox.answer(ask).await,

@@ -114,6 +114,8 @@ pub struct Quote {
     pub exhausted: bool,
     /// Whether some search has been reported, and its diffs saved.
     pub is_searched: bool,
+    /// Whether its node cannot reach a majority of the group. It may then have been deposed unawares.
+    pub is_cut_off: bool,
 }
 
 /// What the search of some gates has learnt, for a new group that goes on with them.

@@ -15,6 +15,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::probe::probe;
+use super::roll_call::{is_cut_off, roll_call};
 use crate::link::cluster_grace_ms;
 use crate::panics::{AFTER_PANIC, survive};
 use crate::protocol::{Call, Quote, Tally, Term};
@@ -29,6 +30,8 @@ const ANSWERING: Duration = Duration::from_millis(40);
 const LOAN: Duration = Duration::from_millis(25);
 /// The graph of a new circuit of so many gates is built before a worker asks for it.
 const EAGER_GATES: i64 = 50_000;
+/// How often a steward with workers makes sure of its group.
+const ROLL_CALL_GAP: Duration = Duration::from_secs(1);
 const LOGGING: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_millis(200);
 
@@ -67,6 +70,8 @@ enum Event {
     Probed(Finding),
     /// A takeover is saved, or is not known to be.
     Claimed,
+    /// The latest term that other replicas know of.
+    RollCall(Term),
 }
 
 impl Lender for GroupHandle {
@@ -105,6 +110,9 @@ pub(super) struct StewardHost {
     tickets: Ticket,
     /// How many of the replica's notes have been read.
     read_notes: u64,
+    /// The latest term that a roll call has found, and when the last one ended, unless one is under way.
+    heard_term: Term,
+    roll_called: Option<Instant>,
     /// The replica's saved diffs and selections when the steward last had all its news.
     read: Option<(u64, u64)>,
     /// A selection that a turn has made.
@@ -137,6 +145,8 @@ impl StewardHost {
             replies: HashMap::new(),
             tickets: 0,
             read_notes: 0,
+            heard_term: Term::default(),
+            roll_called: Some(Instant::now()),
             read: None,
             proposal: None,
             background: JoinSet::new(),
@@ -150,7 +160,7 @@ impl StewardHost {
         let (mut changes, mut inputs) = (self.group.watch(), Vec::new());
         loop {
             let stats = changes.borrow_and_update().stats;
-            if stats.notes != self.read_notes {
+            if stats.notes != self.read_notes || self.heard_term > self.succession.term() {
                 self = self.on_thread(Self::read_term).await?;
             }
             let due_ms = if stats.is_closing {
@@ -166,6 +176,7 @@ impl StewardHost {
                 if let Some(selection) = self.proposal.take() {
                     self.background.spawn(save(self.group.clone(), selection));
                 }
+                self.call_roll();
                 (self.has_news().then_some(0)).or(self.steward.due_ms())
             } else {
                 self.calls.clear();
@@ -232,6 +243,7 @@ impl StewardHost {
         let seats = self.group.spec().replicas.len();
         let terms = notes.iter().filter_map(|note| Term::from_note(note));
         let term = terms.filter(|term| usize::from(term.seat) < seats).max();
+        let term = term.max(Some(self.heard_term));
         if term.is_some_and(|term| self.succession.learn(term, self.now_ms())) {
             let mut notices = self.notices.lock();
             if self.succession.leads() {
@@ -245,10 +257,18 @@ impl StewardHost {
             drop(notices);
             self.steward.resign();
             self.replies.clear();
-            self.background = JoinSet::new();
+            (self.background, self.roll_called) = (JoinSet::new(), Some(Instant::now()));
             self.read = None;
         }
         Ok(())
+    }
+
+    fn call_roll(&mut self) {
+        let is_due = |at: &mut Instant| at.elapsed() >= ROLL_CALL_GAP;
+        if self.steward.has_workers() && self.roll_called.take_if(is_due).is_some() {
+            let calling = roll_call(self.resources.client.clone(), self.group.clone());
+            (self.background).spawn(async move { Event::RollCall(calling.await) });
+        }
     }
 
     /// Probes the steward in office if it is time to, and tells when it next will be.
@@ -279,6 +299,9 @@ impl StewardHost {
                     });
                 }
             }
+            Event::RollCall(term) => {
+                (self.heard_term, self.roll_called) = (term, Some(Instant::now()));
+            }
             Event::Claimed => self.succession.end_claim(self.now_ms()),
         }
     }
@@ -296,6 +319,7 @@ impl StewardHost {
     /// Takes in some news and all calls, and gives some answers.
     fn turn(&mut self) -> Result<(), Error> {
         let _span = tracing::info_span!("steward", group = %self.group.id()).entered();
+        (self.steward).note_reach(is_cut_off(&self.resources.client, &self.group));
         let status = self.group.status();
         let is_large = status.input_cost.is_some_and(|it| it.gates >= EAGER_GATES);
         let wanted = (self.read.is_none() && is_large && status.stats.saved == 0)

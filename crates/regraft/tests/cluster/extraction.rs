@@ -1,5 +1,7 @@
 //! The best does not depend on when an extractor began.
 
+mod partition;
+
 use std::process::Command;
 use std::time::Duration;
 
