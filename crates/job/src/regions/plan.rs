@@ -96,7 +96,8 @@ impl Demand {
             MAX_WHOLE_GATES
         };
         let is_huge = self.nodes.is_some() && self.gates > least_gates;
-        (self.regions).map_or(is_crowded || is_huge, |regions| regions > 1)
+        let has_gates_for = |regions| (2..=self.gates).contains(&(regions as usize));
+        (self.regions).map_or(is_crowded || is_huge, has_gates_for)
     }
 }
 

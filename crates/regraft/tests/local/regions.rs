@@ -54,3 +54,15 @@ fn regions_keep_fences_and_couplings_and_have_one_proof_through_their_rounds() {
         Some(&report["totals"]["two_qubit_after"].as_i64())
     );
 }
+
+#[test]
+fn a_circuit_with_fewer_gates_than_regions_stays_whole_and_ends_early() {
+    let desk = Desk::new();
+    desk.write("in/a.qasm", "OPENQASM 2.0; qreg q[2]; cx q[0],q[1];");
+    desk.succeed("optimize in --out out --threads 2 --regions 2 --time 1m");
+    let circuit = &desk.report("out")["circuits"][0];
+    assert!(
+        circuit["stopped"] == "exhausted" && circuit["rounds"] == 0,
+        "{circuit}"
+    );
+}
