@@ -178,14 +178,15 @@ impl Session {
         let rewrites = learned.as_mut().map(|it| it.check(&checker, goes_on));
         let (circuits, keeps_steps) = (inputs.len(), learned.is_some());
         let source = |input: &InputFile| (input.name.clone(), input.path.clone());
-        let mut desk = Desk::new(
+        let mut desk = Desk::within(
+            deadline,
             &options.out,
             circuits,
             options.threads,
             keeps_steps,
             options.force,
         )?;
-        (desk.deadline, desk.sources) = (deadline, inputs.iter().map(source).collect());
+        desk.sources = inputs.iter().map(source).collect();
         let session = Self {
             desk: Arc::new(desk),
             growth: inputs::growth(&options.library),

@@ -1,6 +1,7 @@
 //! Reads large files quickly, and writes files so that no reader finds a part of one, even after a
 //! power loss.
 
+mod disk;
 mod lock;
 mod part;
 
@@ -14,6 +15,8 @@ use anyhow::Context;
 use rayon::prelude::*;
 use rustix::fs::{Advice, fadvise};
 
+pub(crate) use self::disk::Disk;
+use self::disk::GivenUp;
 pub(crate) use self::lock::Lock;
 use self::part::Part;
 
@@ -171,7 +174,8 @@ impl Staged {
         }
     }
 
-    fn sync(&mut self) -> io::Result<()> {
+    /// Gives the file its mode, and returns it to be synced.
+    fn finish(&mut self) -> io::Result<File> {
         let file = self.open()?;
         if let Some(model) = self.model() {
             let mut mode = model.mode() & 0o777;
@@ -187,12 +191,46 @@ impl Staged {
                 file.set_permissions(Permissions::from_mode(mode))?;
             }
         }
-        file.sync_all()
+        Ok(file)
     }
 
     /// Gives files their names. All are on the disk first, and so is each name before the next.
     pub fn commit_in_order(files: impl Into<Vec<Self>>) -> anyhow::Result<()> {
         Synced::new(files.into())?.name()
+    }
+
+    /// Like [`Staged::commit_in_order`], but if the disk is given up they get their names all
+    /// the same, and may not survive a power loss.
+    pub fn commit_anyhow(mut files: Vec<Self>) -> anyhow::Result<()> {
+        let Some(first) = files.first().map(|file| file.path.clone()) else {
+            return Ok(());
+        };
+        let sync = |files| match disk::sync(folder_of(&first), files) {
+            Err(cause) if cause.get_ref().is_some_and(|it| it.is::<GivenUp>()) => Ok(()),
+            synced => synced.with_context(|| cannot_write(&first)),
+        };
+        sync(Self::finish_all(&mut files)?)?;
+        files.into_iter().try_for_each(|file| {
+            let path = file.name()?;
+            sync(vec![
+                File::open(folder_of(&path)).context(cannot_write(&path))?,
+            ])
+        })
+    }
+
+    fn finish_all(files: &mut [Self]) -> anyhow::Result<Vec<File>> {
+        let finish = |file: &mut Self| file.finish().with_context(|| cannot_write(&file.path));
+        files.iter_mut().map(finish).collect()
+    }
+
+    /// Returns the name.
+    fn name(self) -> anyhow::Result<PathBuf> {
+        let Self { part, path, .. } = self;
+        let named = part.expect("it was finished").path.persist(&path);
+        named
+            .map_err(|failure| failure.error)
+            .with_context(|| cannot_write(&path))?;
+        Ok(path)
     }
 }
 
@@ -201,8 +239,9 @@ pub(crate) struct Synced(std::vec::IntoIter<Staged>);
 
 impl Synced {
     pub fn new(mut files: Vec<Staged>) -> anyhow::Result<Self> {
-        for file in &mut files {
-            file.sync().with_context(|| cannot_write(&file.path))?;
+        let finished = Staged::finish_all(&mut files)?;
+        if let Some(Staged { path, .. }) = files.first() {
+            disk::sync(folder_of(path), finished).with_context(|| cannot_write(path))?;
         }
         Ok(Self(files.into_iter()))
     }
@@ -218,17 +257,18 @@ impl Synced {
         loop {
             let mut named = Vec::new();
             for (list, outcome) in lists.iter_mut().zip(&mut outcomes) {
-                if let Some(Staged { part, path, .. }) = list.0.next().filter(|_| outcome.is_ok()) {
-                    match part.expect("it was synced").path.persist(&path) {
-                        Ok(()) => named.push((path, outcome)),
-                        Err(failure) => *outcome = Err(failure.error).context(cannot_write(&path)),
+                if let Some(file) = list.0.next().filter(|_| outcome.is_ok()) {
+                    match file.name() {
+                        Ok(path) => named.push((path, outcome)),
+                        Err(failure) => *outcome = Err(failure),
                     }
                 }
             }
             let Some((path, _)) = named.first() else {
                 return outcomes;
             };
-            if let Err(cause) = File::open(folder_of(path)).and_then(|folder| folder.sync_all()) {
+            let folder = folder_of(path);
+            if let Err(cause) = File::open(folder).and_then(|it| disk::sync(folder, vec![it])) {
                 for (path, outcome) in named {
                     *outcome = Err(anyhow::anyhow!("{cause}")).context(cannot_write(&path));
                 }

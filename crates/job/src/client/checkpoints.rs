@@ -21,6 +21,8 @@ const LEAST_GAP: Duration = Duration::from_secs(2);
 const GAPS_PER_AGE: u32 = 20;
 /// No checkpoint starts unless so many of them would fit before the end.
 const MARGIN: u32 = 5;
+/// Nor unless so many syncs would: its own, and those of the result.
+const SYNCS_TO_SPARE: u32 = 12;
 
 /// What one checkpoint of every running circuit takes. All have one gap, which follows from that.
 pub(super) struct Budget {
@@ -103,7 +105,11 @@ pub(super) async fn keep_writing(subject: Arc<Subject>, desk: Arc<Desk>, search_
     let mut checkpoints = Checkpoints::new(&desk.checkpoints, subject.cost(), Instant::now());
     loop {
         tokio::time::sleep((desk.checkpoints.gap().max(LEAST_GAP)) / 4).await;
-        let is_due = || checkpoints.is_due(subject.cost(), Instant::now(), Some(search_end));
+        let is_due = || {
+            let (now, syncs) = (Instant::now(), SYNCS_TO_SPARE * desk.disk.sync_time());
+            let end = search_end.checked_sub(syncs).unwrap_or(now);
+            checkpoints.is_due(subject.cost(), now, Some(end))
+        };
         if is_due()
             && let _core = desk.core().await
             && is_due()

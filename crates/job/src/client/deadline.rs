@@ -1,8 +1,8 @@
 //! When the client gives up on what no timetable can foresee: an input that stalls, a lock that is
 //! held, a long proof of an earlier result, a machine that has become busy.
 //!
-//! The writing of a result that has gained is never given up, and neither is anything just after the
-//! process has been paused.
+//! A result that has gained is given up only for a stalled disk, and nothing is just after the process has
+//! been paused.
 //!
 //! Work that is given up goes on in its thread, with no effect, until the process ends.
 
@@ -43,6 +43,8 @@ pub(super) enum Task {
     SmallWait,
     /// Writing a large result that has gained nothing.
     BareResult,
+    /// Waiting for a disk that has stalled. It ends in time for the reports.
+    StalledSync,
 }
 
 impl Task {
@@ -112,6 +114,11 @@ impl Deadline {
         }
     }
 
+    /// The job's time, if it has one.
+    pub fn time(&self) -> Option<Duration> {
+        self.time
+    }
+
     /// Notes that a piece of work has ended.
     pub fn note_progress(&self) {
         if let Some(standing) = &self.standing {
@@ -125,7 +132,7 @@ impl Deadline {
         let patience = match task {
             Task::Wait => Some(AFTER_INTERRUPTION),
             Task::SmallWait => Some(AFTER_INTERRUPTION + GRACE),
-            Task::BareResult => None,
+            Task::BareResult | Task::StalledSync => None,
         };
         if let Some(patience) = patience.filter(|_| standing.interrupted.load(Relaxed))
             && self.interrupted.get_or_init(Instant::now).elapsed() >= patience
@@ -134,7 +141,7 @@ impl Deadline {
         }
         let (time, pulse) = (self.time?, self.pulse.lock().beat(standing));
         let end = match task {
-            Task::Wait => time - (time / RESERVES_PER_TIME).min(MOST_RESERVE),
+            Task::Wait | Task::StalledSync => time - (time / RESERVES_PER_TIME).min(MOST_RESERVE),
             Task::BareResult => time,
             Task::SmallWait => time.max(pulse.progressed).saturating_add(GRACE),
         };

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Context;
 use rayon::{ThreadPool, ThreadPoolBuilder};
@@ -18,7 +18,7 @@ use super::deadline::{Deadline, Task};
 use super::destination::{Destination, Figures, Pair, Prepared};
 use super::own_reports;
 use super::subject::Subject;
-use crate::files::{Folder, Synced};
+use crate::files::{Disk, Folder, Synced};
 
 /// How much of all ledgers' entries stays in memory.
 const LEDGER_BYTES: usize = 256 << 20;
@@ -29,11 +29,14 @@ const LEAST_SHARE_BYTES: usize = 1 << 20;
 const MOST_SHARE_BYTES: usize = 24 << 20;
 /// Written at the start, so that a full disk stops a job before its search and not after.
 const PROBE_BYTES: usize = 64 << 10;
-/// How long a trial sync is waited for, and what a slower one is taken to last.
-const SYNC_PATIENCE: Duration = Duration::from_millis(300);
+/// How often a sync is tried in the course of a job, and the least gap between two.
+const TRIALS_PER_JOB: u32 = 50;
+const LEAST_TRIAL_GAP: Duration = Duration::from_millis(250);
+/// A shorter wait for further results to name is not worth it.
+const LEAST_GATHERING: Duration = Duration::from_millis(40);
 /// How many results wait for the disk at once. A file system syncs them together.
 const SYNCS: u64 = 32;
-/// Each has two files open, and together they take a small part of what the process may open.
+/// Each has up to three files open, and together they take a small part of what the process may open.
 const FILE_LIMIT_PER_SYNC: u64 = 16;
 /// How many results may hold their locks, each an open file, for each that may wait for the disk.
 const LOCKS_PER_SYNC: usize = 4;
@@ -64,8 +67,8 @@ pub(super) struct Desk {
     pub waiting_bytes: usize,
     /// Whether rewrites will be wanted again once they are in their proofs.
     pub keeps_steps: bool,
-    /// What a sync takes in `out`, and how many results wait for theirs at once.
-    pub sync_time: Duration,
+    /// The disk of `out`, and how many results wait for it at once.
+    pub disk: Arc<Disk>,
     pub syncs_at_once: usize,
     cores: Semaphore,
     syncs: Semaphore,
@@ -101,27 +104,21 @@ impl Examiner {
     }
 }
 
-/// What a sync of `probe` takes. A disk that other programs have stalled must not use up the time for
-/// searching, which does not need it.
-fn time_syncs(probe: std::fs::File) -> anyhow::Result<Duration> {
-    let (sender, times) = std::sync::mpsc::channel();
-    let measure = move || {
-        (0..3).try_for_each(|turn| {
-            let began = Instant::now();
-            let written = probe.write_all_at(&[0], turn * PROBE_BYTES as u64);
-            let synced = written.and_then(|()| probe.sync_all());
-            sender.send(synced.map(|()| began.elapsed()))
-        })
-    };
-    (std::thread::Builder::new().spawn(measure)).context("cannot start a thread")?;
-    // The quickest of a few, since one may have waited for another program's writes.
-    let mut times = std::iter::from_fn(|| times.recv_timeout(SYNC_PATIENCE).ok());
-    Ok(times.try_fold(SYNC_PATIENCE, |least, time| time.map(|it| least.min(it)))?)
-}
-
 impl Desk {
-    /// For so many `circuits` at once. `out` must exist.
+    /// Like [`Desk::within`], with no deadline.
     pub fn new(
+        out: &Path,
+        circuits: usize,
+        cores: usize,
+        keeps_steps: bool,
+        force: bool,
+    ) -> anyhow::Result<Self> {
+        Self::within(Arc::default(), out, circuits, cores, keeps_steps, force)
+    }
+
+    /// For so many `circuits` at once. `out` must exist.
+    pub fn within(
+        deadline: Arc<Deadline>,
         out: &Path,
         circuits: usize,
         cores: usize,
@@ -138,7 +135,15 @@ impl Desk {
         });
         let cannot_write = || format!("cannot write in {}", out.display());
         let (file, probe) = file.with_context(cannot_write)?;
-        let sync_time = time_syncs(probe).with_context(cannot_write)?;
+        let disk = Arc::new(Disk::default());
+        let gap = deadline
+            .time()
+            .map(|time| LEAST_TRIAL_GAP.max(time / TRIALS_PER_JOB));
+        disk.measure(probe, gap).with_context(cannot_write)?;
+        if deadline.time().is_some() {
+            let deadline = deadline.clone();
+            disk.watch(out, move || deadline.cause(Task::StalledSync).is_some());
+        }
         let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let syncs_at_once = (files / FILE_LIMIT_PER_SYNC).clamp(1, SYNCS) as usize;
         let share = WAITING_BYTES / circuits.max(1);
@@ -146,7 +151,7 @@ impl Desk {
             out: Folder::new(out),
             force,
             checkpoints: Budget::new(cores),
-            deadline: Arc::default(),
+            deadline,
             sources: HashMap::new(),
             examiner: Arc::new(Examiner {
                 cores,
@@ -159,7 +164,7 @@ impl Desk {
             naming: Mutex::default(),
             questions: Semaphore::new(QUESTIONS),
             pages: Arc::new(Semaphore::new(PAGES)),
-            sync_time,
+            disk,
             syncs_at_once,
             spill: Arc::new(Spill::new(LEDGER_BYTES, file)),
             waiting_bytes: share.clamp(LEAST_SHARE_BYTES, MOST_SHARE_BYTES),
@@ -217,6 +222,7 @@ impl Desk {
         let task = Task::writing(subject.size(), subject.cost() < subject.input_cost);
         let staging = async {
             let _core = self.core().await;
+            self.disk.check()?;
             let must_wait = self.has_queue();
             let stage = move || {
                 let pair = subject.stage()?;
@@ -261,6 +267,11 @@ impl Desk {
             outcome = &mut outcome => return outcome?.map(|()| None),
             turn = self.naming.lock() => turn,
         };
+        // On a slow disk, one that came a moment later would wait for all of this turn's syncs.
+        let gathering = self.disk.sync_time() / 4;
+        if gathering >= LEAST_GATHERING {
+            tokio::time::sleep(gathering).await;
+        }
         let (lists, callers): (Vec<_>, Vec<_>) = self.unnamed.lock().drain(..).unzip();
         let outcomes = spawn_blocking(|| Synced::name_all(lists)).await?;
         for (caller, outcome) in callers.into_iter().zip(outcomes) {
@@ -285,50 +296,88 @@ impl Desk {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Instant;
+
     use regraft_check::Checker;
     use regraft_circuit::read_qasm;
     use regraft_rules::Library;
 
     use super::*;
     use crate::client::Standing;
+    use crate::client::outcome::{conclude, failure};
+    use crate::report::Report;
+
+    fn subject(desk: &Desk, gates: &str) -> Arc<Subject> {
+        let (library, text) = (
+            Library::builtin(),
+            format!("OPENQASM 2.0; qreg q[1]; {gates}"),
+        );
+        let input = read_qasm(text.as_bytes(), library.gate_set()).unwrap();
+        let checker = Arc::new(Checker::new(library));
+        Arc::new(Subject::new("a.qasm".into(), input, checker, None, desk).unwrap())
+    }
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
     async fn a_result_is_written_however_late_it_is() {
-        let (folder, library) = (tempfile::tempdir().unwrap(), Library::builtin());
+        let folder = tempfile::tempdir().unwrap();
         let mut desk = Desk::new(folder.path(), 1, 1, false, false).unwrap();
         desk.deadline = Arc::new(Deadline::of_ten_seconds(Duration::from_secs(20)));
-        let input = read_qasm(b"OPENQASM 2.0; qreg q[1];", library.gate_set()).unwrap();
-        let checker = Arc::new(Checker::new(library));
-        let subject = Subject::new("a.qasm".into(), input, checker, None, &desk).unwrap();
+        let subject = subject(&desk, "");
         let destination = subject.destination.clone();
-        let pair = desk.stage(Arc::new(subject)).await.unwrap();
+        let pair = desk.stage(subject).await.unwrap();
         desk.publish(destination.clone(), pair).await.unwrap();
         assert!(destination.holds_pair().unwrap());
         assert!(Task::writing(usize::MAX, true).is_none());
     }
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-    #[should_panic(expected = "a result waits for the disk long after --time")]
-    async fn known_issue_a_slow_sync_overruns_the_time() {
-        let (folder, library) = (tempfile::tempdir().unwrap(), Library::builtin());
-        let mut desk = Desk::new(folder.path(), 1, 1, false, false).unwrap();
-        let input = read_qasm(b"OPENQASM 2.0; qreg q[1];", library.gate_set()).unwrap();
-        let checker = Arc::new(Checker::new(library));
-        let subject = Subject::new("a.qasm".into(), input, checker, None, &desk).unwrap();
-        let pair = subject.stage().unwrap();
-        let standing = Arc::new(Standing::new(Instant::now()));
-        desk.deadline = Arc::new(Deadline::new(standing, Some(Duration::from_secs(1))));
-        let _slow_sync_of_another_result = desk.naming.lock().await;
-        let publishing = desk.publish(subject.destination.clone(), pair);
-        let overdue = async {
-            desk.deadline.passed(Task::SmallWait).await;
-            tokio::time::sleep(Duration::from_secs(1)).await;
+    async fn a_stalled_sync_fails_the_late_results_and_leaves_the_old_pair_and_a_report() {
+        let folder = tempfile::tempdir().unwrap();
+        let (out, read) = (folder.path(), |name| {
+            std::fs::read(folder.path().join(name)).unwrap()
+        });
+        let earlier = Desk::new(out, 1, 1, false, false).unwrap();
+        subject(&earlier, "").checkpoint().unwrap();
+        let old = ["a.qasm", "a.proof"].map(read);
+
+        let deadline = Arc::new(Deadline::of_ten_seconds(Duration::from_secs(20)));
+        let desk = Desk::within(deadline, out, 1, 1, false, true).unwrap();
+        let subject = subject(&desk, "x q[0];");
+        let pair = desk.stage(subject.clone()).await.unwrap();
+        let stalled = || {
+            std::thread::sleep(Duration::from_secs(60));
+            Ok(())
         };
+        assert!(desk.disk.wait_for([stalled]).is_err());
+        let published = desk.publish(subject.destination.clone(), pair).await;
+        let failed = failure("a.qasm", &published.err().unwrap());
+        assert!(
+            failed
+                .error
+                .contains("--time ran out while the disk was stalled")
+        );
+        assert_eq!(["a.qasm", "a.proof"].map(read), old);
+        conclude(&mut Report::default(), vec![Err(failed)], out).unwrap();
+        assert!(
+            String::from_utf8(read("report.json"))
+                .unwrap()
+                .contains("--time ran out")
+        );
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    #[should_panic(expected = "a result waits for a core after --time")]
+    async fn known_issue_a_busy_machine_overruns_the_time() {
+        let folder = tempfile::tempdir().unwrap();
+        let standing = Arc::new(Standing::new(Instant::now()));
+        let deadline = Arc::new(Deadline::new(standing, Some(Duration::from_secs(1))));
+        let desk = Desk::within(deadline, folder.path(), 1, 1, false, false).unwrap();
+        let _taken_by_another_result = desk.core().await;
         let has_ended = tokio::select! {
             biased;
-            _ = publishing => true,
-            () = overdue => false,
+            _ = desk.stage(subject(&desk, "")) => true,
+            _ = desk.deadline.passed(Task::SmallWait) => false,
         };
-        assert!(has_ended, "a result waits for the disk long after --time");
+        assert!(has_ended, "a result waits for a core after --time");
     }
 }

@@ -10,7 +10,7 @@ use regraft_store::{GroupId, Stats};
 use super::desk::Desk;
 use super::line::Region;
 use super::subject::Subject;
-use crate::files::{Staged, Synced};
+use crate::files::Staged;
 use crate::learned::Earnings;
 use crate::protocol::Tally;
 use crate::report::{
@@ -160,8 +160,7 @@ pub(super) fn conclude(
     report.totals = Totals::of(&report.circuits);
     let stage = |name, write: &dyn Fn(&mut dyn Write) -> anyhow::Result<()>| {
         let mut file = Staged::new(&out.join(name));
-        file.append(write)?;
-        Synced::new(vec![file])
+        file.append(write).map(|()| file)
     };
     let (json, html) = rayon::join(
         || {
@@ -175,7 +174,6 @@ pub(super) fn conclude(
             })
         },
     );
-    json?.name()?;
-    html?.name()?;
+    Staged::commit_anyhow(vec![json?, html?])?;
     Ok(earnings)
 }

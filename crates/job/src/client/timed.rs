@@ -127,7 +127,7 @@ pub(super) async fn run(
             clustered,
             session.options.rewrites.is_some(),
         )
-        .with_results(staying, session.desk.sync_time, session.desk.syncs_at_once)
+        .with_results(staying, &session.desk.disk, session.desk.syncs_at_once)
         .with_spelling(session.options.library.is_lowered_for_search()),
         feed,
         ender,

@@ -3,7 +3,7 @@
 //! How long the end takes depends on the machine and on what else runs there. Reading the inputs
 //! is much the same work as writing the results, so its pace sets what is kept back.
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -12,6 +12,7 @@ use tokio::time::sleep_until;
 
 use super::closing::Ticket;
 use super::inputs::InputFile;
+use crate::files::Disk;
 
 /// Writing one gate of a result and reading it back, with its share of the proof, on a fast core that
 /// is free.
@@ -49,6 +50,10 @@ const DRAIN_S_PER_CIRCUIT: f64 = 500e-6;
 /// The syncs that one result waits for, and that the reports do.
 const SYNCS_PER_RESULT: f64 = 6.0;
 const SYNCS_FOR_REPORTS: f64 = 4.0;
+/// The most of a job's time that the syncs of a single result can claim. Without them nothing is written.
+const MOST_SYNCS_SHARE: f64 = 0.65;
+/// A disk that has become slower moves the cutoff only from here on. The slack covers less.
+const SLOW_SYNC_S: f64 = 0.05;
 /// One circuit's part in the reports.
 const REPORT_S_PER_CIRCUIT: f64 = 100e-6;
 /// Reading that takes longer than this has been waiting for a core, which says little about writing.
@@ -126,7 +131,10 @@ pub(super) struct Timetable {
     cores: usize,
     cluster_s: f64,
     round_trip: OnceLock<Duration>,
-    sync_s: f64,
+    /// The output folder's disk, and what a sync took there at the start.
+    disk: Option<(Arc<Disk>, f64)>,
+    /// How many syncs follow each other at the end.
+    syncs: f64,
     circuits: f64,
     /// Those that are searched to the end, and so have all their work in the last moments.
     staying: f64,
@@ -158,7 +166,8 @@ impl Timetable {
             cores,
             cluster_s: if clustered { CLUSTER_S } else { 0.0 },
             round_trip: OnceLock::new(),
-            sync_s: 0.0,
+            disk: None,
+            syncs: 0.0,
             circuits: inputs.len() as f64,
             staying: inputs.len() as f64,
             is_cut_off: OnceCell::new(),
@@ -230,6 +239,17 @@ impl Timetable {
         expected.max(seconds(read.gates))
     }
 
+    fn sync_s(&self) -> f64 {
+        self.disk.as_ref().map_or(0.0, |(disk, first_s)| {
+            let now_s = disk.sync_time().as_secs_f64();
+            if now_s < SLOW_SYNC_S {
+                now_s.min(*first_s)
+            } else {
+                now_s
+            }
+        })
+    }
+
     /// The moments, by all that is known now.
     pub fn moments(&self) -> Moments {
         let [for_writing, for_drain] = *self.read.lock();
@@ -238,11 +258,13 @@ impl Timetable {
             self.writing_s(for_writing, self.cores, self.spelling),
         );
         let write_s = LEAST_S + self.cluster_s / 2.0 + self.write_share * seconds + writing_s;
-        let files_s = self.sync_s
+        let sync_s = self.sync_s();
+        let files_s = sync_s * self.syncs
             + WRITE_S_PER_CIRCUIT * self.staying / self.cores.min(MOST_WRITERS) as f64
             + REPORT_S_PER_CIRCUIT * self.circuits;
-        let write_s =
-            write_s + files_s.min(MOST_MEASURED_SHARE * seconds) + REPORT_TRIPS * self.trip_s();
+        let one_result_s = ((SYNCS_PER_RESULT + 1.0) * sync_s).min(MOST_SYNCS_SHARE * seconds);
+        let files_s = files_s.min(MOST_MEASURED_SHARE * seconds).max(one_result_s);
+        let write_s = write_s + files_s + REPORT_TRIPS * self.trip_s();
         let drain_s = LEAST_S
             + self.cluster_s
             + (SETTLING_TRIPS + CLOSING_TRIPS) * self.trip_s()
@@ -279,12 +301,13 @@ impl Timetable {
         }
     }
 
-    /// Keeps time back for so many results that are `staying` to the end, on a disk where a sync
-    /// takes `one` and so many wait `at_once`.
-    pub fn with_results(mut self, staying: usize, one: Duration, at_once: usize) -> Self {
+    /// Keeps time back for so many results that are `staying` to the end, on a `disk` for which
+    /// so many wait `at_once`.
+    pub fn with_results(mut self, staying: usize, disk: &Arc<Disk>, at_once: usize) -> Self {
         self.staying = staying as f64;
         let turns = (self.staying / at_once as f64).ceil();
-        self.sync_s = one.as_secs_f64() * (SYNCS_PER_RESULT * turns + SYNCS_FOR_REPORTS);
+        self.syncs = SYNCS_PER_RESULT * turns + SYNCS_FOR_REPORTS;
+        self.disk = Some((disk.clone(), disk.sync_time().as_secs_f64()));
         self
     }
 
@@ -338,6 +361,24 @@ mod tests {
         assert!((10.0..11.5).contains(&kept_s(1_000_000, 1_000)));
         assert!(kept_s(1_000_000, 60_000) < 27.0);
         assert!(kept_s(15_000_000, 100) > 24.0);
+    }
+
+    #[test]
+    fn a_disk_that_becomes_slow_brings_the_cutoff_forward() {
+        let (started, time, disk) = (
+            Instant::now(),
+            Duration::from_secs(10),
+            Arc::<Disk>::default(),
+        );
+        let take = |ms| (0..3).for_each(|_| disk.note_trial(Duration::from_millis(ms)));
+        take(1);
+        let table = Timetable::new(started, time, &[input(100)], 1, false, false);
+        let table = table.with_results(1, &disk, 32);
+        let [quick, uneven, slow, stalled] = [1, 30, 1_000, 60_000].map(|ms| {
+            take(ms);
+            (started + time - table.moments().cutoff).as_secs_f64()
+        });
+        assert!(quick < 0.5 && uneven == quick && slow > 6.0 && stalled < 7.0);
     }
 
     /// What is kept back for writing `inputs` on one core, once one of them has been read.

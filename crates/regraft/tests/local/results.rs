@@ -2,7 +2,7 @@
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
-use std::process::{Command, Stdio};
+use std::process::{Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
 use crate::harness::{Desk, HEADER, stderr};
@@ -76,6 +76,41 @@ fn a_stalled_disk_does_not_keep_a_circuit_from_being_searched() {
     let stall = "-f --seccomp-bpf -o trace -e fsync -e inject=fsync:delay_exit=2s:when=1..3";
     assert!(traced(&desk, stall, &SHORT.replace("0s", "6s")));
     assert_eq!(desk.report("out")["totals"]["two_qubit_after"], 1);
+}
+
+/// Runs `line` with each sync delayed by a minute. `strace` would outlast the process.
+fn with_stalled_syncs(desk: &Desk, line: &str) -> Output {
+    desk.write(
+        "stall.c",
+        "#include <unistd.h>\nint fsync(int file) { return sleep(60); }\n",
+    );
+    let mut compile = Command::new("cc");
+    compile.args(["-shared", "-fPIC", "-o", "stall.so", "stall.c"]);
+    assert!(
+        compile
+            .current_dir(desk.path(""))
+            .status()
+            .unwrap()
+            .success()
+    );
+    let mut command = desk.command(line);
+    command
+        .env("LD_PRELOAD", desk.path("stall.so"))
+        .output()
+        .unwrap()
+}
+
+#[test]
+fn a_disk_that_stays_stalled_is_not_waited_for_and_the_old_pair_stays() {
+    let desk = desk();
+    desk.succeed(SHORT);
+    let (old, began) = (pair(&desk), Instant::now());
+    let output = with_stalled_syncs(&desk, &SHORT.replace("0s", "3s"));
+    assert!(began.elapsed() < Duration::from_secs(60));
+    assert_eq!(output.status.code(), Some(1), "{}", stderr(&output));
+    let error = desk.report("out")["failures"][0]["error"].to_string();
+    assert!(error.contains("--time ran out"), "{error}");
+    assert!(pair(&desk) == old && desk.path("out").read_dir().unwrap().count() == 4);
 }
 
 #[test]
