@@ -20,6 +20,8 @@ use crate::protocol::{Answer, Ask, Beat, Call, Claim, LeaseName, LeaseTerms};
 
 /// A share of a core is not measured over less than this.
 const LEAST_SAMPLE: Duration = Duration::from_millis(500);
+/// A beat that is so late shows that the whole process has been stopped.
+const STOPPED: Duration = Duration::from_secs(1);
 
 /// See the module.
 pub(super) struct Holding {
@@ -75,9 +77,14 @@ impl Holding {
         *self.first_pass.lock() = None;
     }
 
-    fn core_share(&self) -> Option<f32> {
-        let (clock, began_s, began) = (*self.first_pass.lock())?;
-        let share = (clock.seconds()? - began_s) / began.elapsed().as_secs_f64();
+    /// For a beat that was `due` then. A stop says nothing of the core that the search has now.
+    fn core_share(&self, due: Instant) -> Option<f32> {
+        let mut first_pass = self.first_pass.lock();
+        let (clock, began_s, began) = first_pass.as_mut()?;
+        if due.elapsed() >= STOPPED {
+            (*began_s, *began) = (clock.seconds()?, Instant::now());
+        }
+        let share = (clock.seconds()? - *began_s) / began.elapsed().as_secs_f64();
         (began.elapsed() >= LEAST_SAMPLE).then_some(share as f32)
     }
 
@@ -107,7 +114,7 @@ async fn beat(holding: Weak<Holding>, interrupt: Arc<AtomicBool>) -> Option<()> 
         }
         let beat = Call::Beat(Beat {
             lease: holding.name,
-            core_share: holding.core_share(),
+            core_share: holding.core_share(due),
         });
         let (circuit, holdings) = (&holding.circuit, std::slice::from_ref(&holding));
         let need = Need::Work {
@@ -141,5 +148,31 @@ pub(super) async fn call(
             }
             answer => return Some(answer),
         }
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use regraft_node::Host;
+
+    use super::*;
+    use crate::worker::fixture::Fixture;
+
+    #[tokio::test]
+    async fn a_holder_whose_process_was_stopped_does_not_call_itself_starved() {
+        let mut fixture = Fixture::new(&Host::in_process(), 0);
+        let terms = LeaseTerms {
+            beat_ms: 700,
+            ..LeaseTerms::default()
+        };
+        let (worker, lease) = ((0, Arc::default()), (LeaseName::default(), terms));
+        let circuit = fixture.circuit("a");
+        let _holding = Holding::start(&Handle::current(), worker, circuit, lease, Vec::new());
+        std::thread::sleep(2 * STOPPED);
+        let beat = fixture.hear(|ask| match ask {
+            Ask::Call(Call::Beat(beat)) => Some(beat),
+            _ => None,
+        });
+        assert_eq!(beat.await.core_share, None);
     }
 }
