@@ -27,7 +27,8 @@ use super::timetable::Timetable;
 use super::track::{Following, Track};
 use crate::blocking::in_background;
 use crate::regions::{
-    Base, Course, Ender, Freshness, Outcome, Recut, Round, RoundId, Site, coordinate,
+    Base, Course, Ender, Freshness, Outcome, ROLL_CALL_GAP, Recut, Round, RoundId, Site, Sources,
+    coordinate,
 };
 
 /// What an interrupted job still spends on the latest selection.
@@ -314,7 +315,18 @@ impl Pursuit<'_> {
             let path = rounds
                 .path(current)
                 .context("a round's parent is unknown")?;
-            self.following.advance(home, &path, &self.known).await?;
+            // Nodes may have moved the circuit while this client was away.
+            let mut following = self.following.clone();
+            if following.subject.line().round_id() != Some(current) {
+                let (client, spares) = (
+                    following.client.with_patience(ROLL_CALL_GAP),
+                    self.site.feed.spares(),
+                );
+                following.sources = Sources::find(&client, (home, &rounds), &spares)
+                    .await
+                    .into();
+            }
+            following.advance(home, &path, &self.known).await?;
             self.known.clear();
         }
         Ok(())

@@ -151,6 +151,30 @@ pub(crate) struct Lineage {
 pub(crate) struct Sources(HashMap<GroupId, GroupSpec>);
 
 impl Sources {
+    /// Those of `spares` that stand in for a group of this circuit which does not show as much itself.
+    pub async fn find(
+        client: &Client,
+        (home, rounds): (&GroupSpec, &Rounds),
+        spares: &[Spare],
+    ) -> Self {
+        let left = rounds.left_groups();
+        // Of two movers one has lost, and its spare may lack the way to the other's pick.
+        let is_picked =
+            |it: &Spare| (left.iter()).any(|(of, pick)| (of.id, *pick) == (it.of, it.best));
+        let mut sources = Vec::new();
+        for group in rounds.groups(home) {
+            let spares = spares.iter().filter(|spare| spare.of == group.id);
+            let spare = spares.max_by_key(|it| (is_picked(it), it.best.map(Reverse)));
+            sources.extend(spare.map(|spare| async move {
+                let shown = client.read_best(group, None).await;
+                let is_shown =
+                    shown.is_ok_and(|shown| better(shown.rank, spare.best) == shown.rank);
+                (!is_shown).then(|| (group.id, spare.spec.clone()))
+            }));
+        }
+        Self(join_all(sources).await.into_iter().flatten().collect())
+    }
+
     /// Where the records of `group` are to be had.
     pub fn of<'a>(&'a self, group: &'a GroupSpec) -> &'a GroupSpec {
         self.0.get(&group.id).unwrap_or(group)
@@ -160,22 +184,7 @@ impl Sources {
 impl Lineage {
     /// The spares of those groups that do not show as much themselves.
     pub async fn sources(&self, client: &Client) -> Sources {
-        let mut sources = Sources::default();
-        let path = (self.rounds.current_id()).and_then(|current| self.rounds.path(current));
-        let rounds = path.iter().flatten().map(|(_, round)| round);
-        // Of two movers one has lost, and its spare may lack the way to the other's pick.
-        let is_picked = |spare: &Spare| rounds.clone().any(|it| it.picks.contains(&spare.best));
-        for group in self.rounds.groups(&self.home) {
-            let spares = self.spares.iter().filter(|spare| spare.of == group.id);
-            let fitness = |it: &&Spare| (it.best.is_some() && is_picked(it), it.best.map(Reverse));
-            if let Some(spare) = spares.max_by_key(fitness) {
-                let shown = client.read_best(group, None).await;
-                if !shown.is_ok_and(|shown| better(shown.rank, spare.best) == shown.rank) {
-                    sources.0.insert(group.id, spare.spec.clone());
-                }
-            }
-        }
-        sources
+        Sources::find(client, (&self.home, &self.rounds), &self.spares).await
     }
 
     pub fn is_complete(&self) -> bool {

@@ -10,7 +10,7 @@ use regraft_store::{GroupId, Wire};
 use tokio::sync::watch;
 
 use super::Rounds;
-use crate::announcement::Announcement;
+use crate::announcement::{Announcement, Spare};
 use crate::clock::JobClock;
 
 /// What has been heard of one circuit.
@@ -28,6 +28,7 @@ struct Heard {
     /// How many of the job's announcements.
     read: usize,
     is_closed: bool,
+    spares: Vec<Spare>,
     courses: HashMap<GroupId, watch::Sender<Course>>,
 }
 
@@ -89,6 +90,12 @@ impl JobFeed {
         self.watch(home).borrow().clone()
     }
 
+    /// Those of all the job's circuits.
+    pub fn spares(&self) -> Vec<Spare> {
+        self.read();
+        self.heard.lock().spares.clone()
+    }
+
     /// Whether the job's notes are gone.
     pub fn is_deleted(&self) -> bool {
         self.catalogue.borrow().is_deleted(&self.job)
@@ -121,7 +128,8 @@ impl JobFeed {
                 }
                 Announcement::Elapsed(reading_ms) => self.clock.hear(reading_ms),
                 Announcement::Closed => heard.close(),
-                Announcement::Open(_) | Announcement::Inputs(_) | Announcement::Spare(_) => {}
+                Announcement::Spare(spare) => heard.spares.push(spare),
+                Announcement::Open(_) | Announcement::Inputs(_) => {}
             }
         }
     }

@@ -58,11 +58,7 @@ impl<'a> NewSpare<'a> {
 impl Site {
     /// Whether an earlier attempt at a move has saved the way to `pick` of `lost`.
     pub(super) fn has_spare(&self, lost: GroupId, pick: Option<Rank>) -> bool {
-        let catalogue = self.client.catalogue();
-        let catalogue = catalogue.borrow();
-        let job = catalogue.jobs().get(&*self.job);
-        (job.into_iter().flat_map(Announcement::of))
-            .any(|note| matches!(note, Announcement::Spare(it) if (it.of, it.best) == (lost, pick)))
+        (self.feed.spares().iter()).any(|spare| (spare.of, spare.best) == (lost, pick))
     }
 
     /// Saves a spare of each group that the circuit has left and that is out of reach, as far as its

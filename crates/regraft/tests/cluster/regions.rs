@@ -96,6 +96,22 @@ fn a_client_that_was_paused_follows_a_circuit_that_nodes_have_moved() {
 }
 
 #[test]
+fn a_client_that_was_paused_follows_a_move_through_its_spare() {
+    let cluster = Cluster::searching(12);
+    let (mut job, circuit, doomed) = doomed_job(&cluster, "100s");
+    job.signal(SIGSTOP);
+    // The client lacks this part of the way.
+    job.improves_on(best(&cluster.status()["circuits"][0]));
+    doomed.iter().for_each(|node| cluster.kill(node));
+    in_round(&cluster, 1);
+    let others = strings(&circuit["replicas"]).into_iter();
+    (others.filter(|node| doomed.iter().all(|it| it != node))).for_each(|node| cluster.kill(node));
+    job.signal(SIGCONT);
+    assert!(job.client.wait().unwrap().success());
+    assert_eq!(job.verified()["rounds"], 1);
+}
+
+#[test]
 fn what_a_circuit_gains_after_a_move_is_fetched_without_any_of_its_old_replicas() {
     let cluster = Cluster::searching(12);
     let (mut job, circuit, _) = doomed_job(&cluster, "10m");
