@@ -270,3 +270,35 @@ fn a_steward_that_was_stopped_does_not_take_that_for_its_holders_silence() {
         assert!(desk.leases.is_empty());
     }
 }
+
+#[test]
+#[should_panic(expected = "a starved worker keeps a first pass that a dead one would have lost")]
+fn known_issue_a_slow_worker_keeps_a_large_first_pass_until_another_asks_for_it() {
+    let is_kept = |is_alive: bool| {
+        let mut desk = Desk::new(50_000, 1, false);
+        desk.left_ms = 60_000;
+        assert!(desk.ask(0));
+        for _ in 0..20 {
+            desk.wait(LOOK_GAP_MS);
+            _ = is_alive && desk.beat(0, 0.02);
+        }
+        !desk.leases.is_empty()
+    };
+    assert!(!is_kept(false));
+    assert!(
+        !is_kept(true),
+        "a starved worker keeps a first pass that a dead one would have lost"
+    );
+}
+
+#[test]
+#[should_panic(expected = "a starved first pass passes for lack of time")]
+fn known_issue_a_first_pass_that_is_starved_in_a_jobs_last_second_is_no_fault() {
+    let mut desk = Desk::new(100, 1, false);
+    assert!(desk.ask(0));
+    desk.wait(STALLED_MS - 100);
+    assert!(
+        desk.leases.has_lost_first_pass(),
+        "a starved first pass passes for lack of time"
+    );
+}
