@@ -9,6 +9,8 @@
 **Fix.** With under 256 KiB free that replica stays stopped, and the node reads the catalogue from the others. It is opened regardless only if that has failed for 10 s, since a tombstone
 may still fit. A stop is logged once, and a lack of room once for all replicas.
 
+Two faults of the same kind went with it. A disk with under 256 inodes left counts as full, where making a folder ended the node at each start. An upgrade with no room for a new `owner` writes it in place.
+
 **Cost.** Such a node does not count towards the catalogue until it has room, and for up to a minute more.
 
-**Test.** `a_node_that_has_used_up_its_reserve_removes_deleted_jobs_and_comes_back` (regraft), on a small file system that it mounts.
+**Tests.** `operator::full` (regraft), on small file systems that they mount.

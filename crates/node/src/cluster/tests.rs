@@ -169,3 +169,17 @@ fn a_file_that_would_stay_the_same_is_not_written() {
     assert_eq!(inode(3), first);
     assert_ne!(inode(4), first);
 }
+
+/// A cluster of four machines whose addresses were edited has the very same file.
+#[test]
+#[should_panic(expected = "the flag must be given again")]
+fn known_issue_an_old_file_with_named_nodes_on_two_machines_forgets_its_flag() {
+    let mut text = "version=2\nid='0'\ncatalogue=['n1','n2','n3','n4']\n".to_owned();
+    for (port, host) in (1..).zip("xyxy".chars()) {
+        text += &format!("[[node]]\nname='n{port}'\nhost='{host}'\nport={port}\n");
+    }
+    let dir = tempfile::tempdir().unwrap();
+    std::fs::write(Cluster::file_in(dir.path()), text).unwrap();
+    let cluster = Cluster::in_folder(dir.path()).unwrap().unwrap();
+    assert!(cluster.allows_few_hosts(), "the flag must be given again");
+}

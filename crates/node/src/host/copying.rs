@@ -35,9 +35,11 @@ impl Host {
                 } else {
                     PATIENCE
                 };
-                let has_news = |now: &GroupStatus| now.ready || now.stats.disk_bytes > bytes;
+                // The peer that it waits for may be copying too, and in another order.
+                let is_done = |now: &GroupStatus| now.ready || now.stats.awaits_peers;
+                let has_news = |now: &GroupStatus| is_done(now) || now.stats.disk_bytes > bytes;
                 match timeout(patience, status.wait_for(has_news)).await {
-                    Ok(Ok(now)) if !now.ready => bytes = now.stats.disk_bytes,
+                    Ok(Ok(now)) if !is_done(&now) => bytes = now.stats.disk_bytes,
                     _ => return,
                 }
             }

@@ -6,7 +6,7 @@ mod reserve;
 use std::cmp::Reverse;
 use std::collections::HashSet;
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -117,7 +117,16 @@ impl DataFolder {
         {
             adopt_catalogue(&mut *log, self.cluster)?;
         }
-        write_private(&path, self.owner.as_bytes())
+        match write_private(&path, self.owner.as_bytes()) {
+            // An earlier release kept no room back, but its file has a block to spare.
+            Err(cause) if cause.kind() == io::ErrorKind::StorageFull && found.is_some() => {
+                let mut file = File::options().write(true).open(&path)?;
+                file.write_all(self.owner.as_bytes())?;
+                file.set_len(self.owner.len() as u64)?;
+                file.sync_all()
+            }
+            outcome => outcome,
+        }
     }
 
     /// Whether it has a log whose folder does not show that it is this cluster's.
@@ -237,7 +246,7 @@ impl DataFolder {
             self.begin_copying()?;
         }
         if listing.spec.id != GroupId::CATALOGUE {
-            reserve::keep(&self.path, reserve::free_bytes(&self.path))?;
+            self.keep_reserve()?;
         }
         let path = self.path_of(listing.spec.id);
         let folder = Folder::open(&path)?;
@@ -286,6 +295,11 @@ impl DataFolder {
             // Only a folder can be entered, whoever asks.
             access(&self.groups.join("."), AccessFlags::W_OK)?;
         }
+        self.keep_reserve()
+    }
+
+    fn keep_reserve(&self) -> io::Result<()> {
+        reserve::check_inodes(&self.path)?;
         reserve::keep(&self.path, reserve::free_bytes(&self.path))
     }
 

@@ -302,7 +302,7 @@ pub(super) struct Driver {
     next_token: u64,
     epoch: Instant,
     introduced: bool,
-    /// Whether the replica is to sleep as soon as it has caught up.
+    /// Whether the replica is to sleep as soon as it has copied all that there is.
     is_to_sleep: bool,
     opening: Opening,
     /// When the replica's timers must next run, if ever.
@@ -431,9 +431,9 @@ impl Driver {
             // Its own folder may be all that is left of the node's, and then no start will find it.
             data.hold_on()?;
         }
-        if self.is_to_sleep && replica.is_ready() {
+        if self.is_to_sleep && (replica.is_ready() || replica.stats().awaits_peers) {
             replica.sleep();
-            self.is_to_sleep = !replica.is_asleep();
+            self.is_to_sleep = !(replica.is_asleep() && replica.is_ready());
         }
         let is_wanted = self.publish_status(replica).is_serving() && !replica.is_asleep();
         self.send_outputs(replica);

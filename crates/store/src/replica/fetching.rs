@@ -153,6 +153,11 @@ impl Replica {
             && self.peers_ahead().next().is_none()
     }
 
+    /// Whether it has the input and all else that its peers have shown, but is not ready.
+    pub(super) fn awaits_peers(&self) -> bool {
+        !self.ready && self.history.mark.input_cost.is_some() && self.peers_ahead().next().is_none()
+    }
+
     fn wanted(&self) -> Option<Vector> {
         let mut ahead = self.peers_ahead();
         let mut wanted = ahead.next()?.1.clone();

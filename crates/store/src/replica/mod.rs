@@ -127,6 +127,8 @@ pub struct Stats {
     pub corrected_bits: u64,
     /// The records that this start has given up, since they descend from one that no replica has.
     pub lost_records: u64,
+    /// Whether it has nothing left to copy, and only waits for more peers to vouch for that.
+    pub awaits_peers: bool,
     /// Whether it is silent for want of [saved entries](Replica::require) that no peer has either.
     pub has_lost_saved: bool,
     /// The blobs of its rule library that it lacks. It is silent until a peer has sent them.
@@ -398,6 +400,7 @@ impl Replica {
             dropped_bytes: harm.dropped_bytes,
             damaged_bytes: harm.damaged_bytes,
             corrected_bits: harm.corrected_bits,
+            awaits_peers: self.awaits_peers(),
             has_lost_saved: self.has_lost_saved(),
             lacking_blobs: self.library.blobs() as u64,
             faulty_peers: self.peers.faulty() as u64,

@@ -13,6 +13,8 @@ const BYTES: u64 = 1 << 20;
 const LEAST_FREE_BYTES: u64 = 3 * BYTES;
 /// With less than this free, the catalogue may well fill the disk at once.
 const CATALOGUE_BYTES: u64 = BYTES / 4;
+/// Enough for the files of the replicas that a node opens at once.
+const LEAST_INODES: nix::libc::fsfilcnt_t = 256;
 
 /// The bytes that may still be written in `folder`, if its file system tells.
 pub(super) fn free_bytes(folder: &Path) -> Option<u64> {
@@ -40,6 +42,14 @@ pub(super) fn keep(folder: &Path, free_bytes: Option<u64>) -> io::Result<()> {
             rand::fill(&mut bytes[..]);
             super::private_file(&folder.join(FILE))?.write_all(&bytes)
         }
+    }
+}
+
+/// Fails likewise if the disk of `folder` has hardly an inode left, whatever its free bytes.
+pub(super) fn check_inodes(folder: &Path) -> io::Result<()> {
+    match nix::sys::statvfs::statvfs(folder) {
+        Ok(found) if found.files() > 0 && found.files_available() < LEAST_INODES => Err(no_room()),
+        _ => Ok(()),
     }
 }
 

@@ -123,3 +123,37 @@ async fn replicas_copy_in_turns_and_one_that_is_stuck_gives_up_its_own() {
     until(|| started.lock().len() > copying::AT_ONCE).await;
     assert!(started.lock()[copying::AT_ONCE] >= Duration::from_secs(1));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_only_waits_for_its_peers_gives_up_its_turn_at_once() {
+    let dir = tempfile::tempdir().unwrap();
+    let (host, started) = (start(dir.path()), Arc::new(AtomicUsize::new(0)));
+    let mut status = GroupStatus::opening(GroupId([1; 16]));
+    (status.stats.disk_bytes, status.stats.awaits_peers) = (1 << 20, true);
+    // To wait out its patience with each would take far longer than `until` does.
+    let (waiting, count) = (watch::Sender::new(status), 10 * copying::AT_ONCE);
+    for _ in 0..count {
+        let started = started.clone();
+        host.start_in_turn(waiting.subscribe(), move || {
+            _ = started.fetch_add(1, SeqCst)
+        });
+    }
+    until(|| started.load(SeqCst) == count).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a library has outlived its last job")]
+async fn known_issue_a_restart_right_after_a_deletion_keeps_its_library() {
+    let dir = tempfile::tempdir().unwrap();
+    let host = start(dir.path());
+    let id = fill(&host, 0).await.id;
+    let (cluster, copy) = (host.client().cluster().unwrap(), dir.path().join("copy"));
+    host.shut_down();
+    // The folder as it is once the job has gone, and before the next scrub.
+    fs::create_dir(&copy).unwrap();
+    fs::rename(dir.path().join("data/libraries"), copy.join("libraries")).unwrap();
+    let data = DataFolder::open(&copy, &cluster, host.name()).unwrap();
+    data.prune_libraries(&HashSet::from([id]), &[]).unwrap();
+    let files = fs::read_dir(copy.join("libraries")).unwrap().count();
+    assert_eq!(files, 0, "a library has outlived its last job");
+}

@@ -4,7 +4,7 @@ use std::process::Command;
 
 use super::expect_success;
 
-const MOUNT: &str = "mkdir -p small && mount -t tmpfs -o size=24m small small";
+const MOUNT: &str = "mkdir -p small && mount -t tmpfs -o size=24m,nr_inodes=1000 small small";
 
 /// Runs a shell `script`, in which `$0` is the program and `small` is a file system of its own.
 fn run(script: &str) {
@@ -56,5 +56,43 @@ fn a_node_that_has_used_up_its_reserve_removes_deleted_jobs_and_comes_back() {
         "$0" node --name node0 --threads 0 --cluster D/cluster.toml --data small &
         trap 'kill $! || true; "$0" cluster down --dir D' EXIT
         "$0" status --wait 2m --cluster D/cluster.toml
+    "#);
+}
+
+#[test]
+fn a_node_with_no_inode_left_stays_up_and_comes_back_when_a_job_is_deleted() {
+    run(r#"
+        trap '"$0" cluster down --dir D' EXIT
+        mkdir -p D/node0 && ln -s ../../small D/node0/data
+        "$0" cluster up --nodes 5 --threads 0 --dir D
+        job=$("$0" store create in.qasm --cluster D/cluster.toml | grep -o 'store-[0-9a-f]*')
+        "$0" status --wait 1m --cluster D/cluster.toml
+        kill -9 "$(cat D/node0/pid)" && flock D/node0/pid true
+
+        (cd "$(ls -d small/groups/* | tail -n 1)" && touch $(seq 1000) 2> /dev/null) || true
+        "$0" store create in.qasm --cluster D/cluster.toml
+        "$0" node --name node0 --threads 0 --cluster D/cluster.toml --data small &
+        trap 'kill $! || true; "$0" cluster down --dir D' EXIT
+        until "$0" status --json --cluster D/cluster.toml | grep -q 'no space'; do kill -0 $!; done
+        "$0" cluster delete "$job" --cluster D/cluster.toml
+        "$0" status --wait 2m --cluster D/cluster.toml
+    "#);
+}
+
+#[test]
+fn a_full_disk_of_an_earlier_release_is_upgraded() {
+    run(r#"
+        trap '"$0" cluster down --dir D' EXIT
+        mkdir -p D/node0 && ln -s ../../small D/node0/data
+        "$0" cluster up --nodes 5 --threads 0 --dir D
+        kill -9 "$(cat D/node0/pid)" && flock D/node0/pid true
+        sed -i 's/format 3/format 2/' small/owner
+        rm -f small/reserve
+        cat /dev/zero > small/filler || true
+
+        "$0" node --name node0 --threads 0 --cluster D/cluster.toml --data small &
+        trap 'kill $! || true; "$0" cluster down --dir D' EXIT
+        until "$0" status --json --cluster D/cluster.toml | grep -q 'no space'; do kill -0 $!; done
+        grep 'format 3' small/owner
     "#);
 }
