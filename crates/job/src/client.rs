@@ -263,7 +263,8 @@ async fn see_through(
     }
     let earnings = outcome::conclude(&mut report, outcomes, &session.options.out)?;
     if let Some(learned) = learned {
-        learned.save(earnings, session.checker.library())?;
+        let has_time = || session.desk.deadline.cause(Task::Wait).is_none();
+        learned.save(earnings, session.checker.library(), has_time)?;
     }
     Ok(report)
 }

@@ -34,6 +34,8 @@ const MAX_FILE_BYTES: usize = (16 << 20) - (512 << 10);
 const MAX_READ_BYTES: u64 = 64 << 20;
 /// A process that is running lets go of the file sooner.
 const LOCK_WAIT: Duration = Duration::from_secs(3);
+/// Even a run that is out of time waits so long, since runs that share a file often end together.
+const LEAST_LOCK_WAIT: Duration = Duration::from_millis(200);
 const DAMAGED: &str = "is damaged";
 const UNUSABLE: &str = "has rewrites that do not hold";
 /// One long proof must not crowd out hundreds of short ones.
@@ -141,11 +143,16 @@ fn read(path: &Path) -> anyhow::Result<Vec<u8>> {
 }
 
 /// Keeps other runs from replacing the file. `None` if one of them does not let go.
-fn lock(path: &Path) -> anyhow::Result<Option<Lock>> {
+fn lock(path: &Path, has_time: impl Fn() -> bool) -> anyhow::Result<Option<Lock>> {
     let (began, name) = (Instant::now(), Lock::path_for(path));
     loop {
         let lock = Lock::try_take(&name).with_context(|| files::cannot_write(path))?;
-        if lock.is_some() || began.elapsed() > LOCK_WAIT {
+        let patience = if has_time() {
+            LOCK_WAIT
+        } else {
+            LEAST_LOCK_WAIT
+        };
+        if lock.is_some() || began.elapsed() > patience {
             return Ok(lock);
         }
         std::thread::sleep(Duration::from_millis(5));
@@ -204,7 +211,7 @@ impl Learned {
         if bytes.is_empty() {
             bytes = file_of(library, &[]);
             // Another run may be saving there just now.
-            if let Some(_lock) = lock(&path)?
+            if let Some(_lock) = lock(&path, || false)?
                 && read(&path)?.is_empty()
             {
                 files::replace(&path, &bytes)?;
@@ -247,8 +254,14 @@ impl Learned {
 
     /// Writes those that earned most, then those that other runs have saved meanwhile, and then as many
     /// of the earlier ones as still fit. A file that holds what could not be used is copied first.
-    pub fn save(self, earnings: Earnings, library: &Arc<Library>) -> anyhow::Result<()> {
-        let Some(_lock) = lock(&self.path)? else {
+    /// Another run that is saving is waited for while this one `has_time`.
+    pub fn save(
+        self,
+        earnings: Earnings,
+        library: &Arc<Library>,
+        has_time: impl Fn() -> bool,
+    ) -> anyhow::Result<()> {
+        let Some(_lock) = lock(&self.path, has_time)? else {
             let bytes = file_of(library, &earnings.best_with(&self.earlier, &[]));
             let beside = write_beside(&self.path, &bytes)?;
             let (path, beside) = (self.path.display(), beside.display());
@@ -421,7 +434,9 @@ mod tests {
         std::fs::write(&path, &file).unwrap();
         let mut learned = Learned::load(&path, &library).unwrap();
         assert!(learned.check(&checker, || false).is_empty());
-        learned.save(Earnings::default(), &library).unwrap();
+        learned
+            .save(Earnings::default(), &library, || true)
+            .unwrap();
         assert_eq!(std::fs::read(&path).unwrap(), file);
         assert_eq!(folder.path().read_dir().unwrap().count(), 1);
     }
@@ -434,7 +449,11 @@ mod tests {
         std::thread::scope(|scope| {
             for (rule, learned) in Vec::from_iter(runs) {
                 let library = &library;
-                scope.spawn(move || learned.save(earned_by(library, rule), library).unwrap());
+                scope.spawn(move || {
+                    learned
+                        .save(earned_by(library, rule), library, || true)
+                        .unwrap()
+                });
             }
         });
         let saved = Learned::load(&path, &library).unwrap().earlier;
@@ -451,10 +470,28 @@ mod tests {
         let path = folder.path().join("rewrites");
         let learned = Learned::load(&path, &library).unwrap();
         let _held = Lock::try_take(&Lock::path_for(&path)).unwrap();
-        learned.save(earned_by(&library, 0), &library).unwrap();
+        learned
+            .save(earned_by(&library, 0), &library, || true)
+            .unwrap();
         let count = |path: &Path| Learned::load(path, &library).unwrap().earlier.len();
         assert_eq!(count(&path), 0);
         assert_eq!(count(&path.with_extension("unmerged-1")), 1);
+    }
+
+    #[test]
+    fn a_run_that_is_out_of_time_does_not_wait_for_the_file() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("rewrites");
+        let held = std::cell::Cell::new(Lock::try_take(&Lock::path_for(&path)).unwrap());
+        let began = Instant::now();
+        // A run that went on waiting would get it.
+        let has_time = || {
+            if began.elapsed() > LOCK_WAIT / 2 {
+                held.take();
+            }
+            false
+        };
+        assert!(lock(&path, has_time).unwrap().is_none());
     }
 
     fn earned_by(library: &Library, rule: u32) -> Earnings {
