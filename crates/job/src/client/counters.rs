@@ -41,9 +41,10 @@ pub(super) async fn counters(client: &Client, spec: &GroupSpec, patience: Durati
     let patient = client.with_patience(patience);
     let mut first = std::pin::pin!(ask(&patient, first, spec.id));
     let early = timeout(patience / HEAD_START_PART, &mut first).await.ok();
-    // The first steward has all the counts, unless another has taken over by a note.
+    // The first steward has all the counts, unless another has taken over by a note. One that is cut off
+    // would not know, but neither would it have heard of the closure.
     let is_all = matches!(&early, Some((Some(status), Some(_)))
-        if status.ready && status.stats.notes + status.stats.unsaved_bytes == 0);
+        if status.ready && status.stats.is_closing && status.stats.notes + status.stats.unsaved_bytes == 0);
     let client = client.with_patience(until.saturating_duration_since(Instant::now()));
     let others = others.iter().filter(|_| !is_all);
     let (first, mut answers) = tokio::join!(

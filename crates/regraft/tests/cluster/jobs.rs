@@ -10,7 +10,10 @@ use std::process::{Child, Command, Stdio};
 use nix::sys::signal::Signal::{self, SIGINT, SIGSTOP};
 use nix::sys::signal::kill;
 use nix::unistd::Pid;
-use serde_json::Value;
+use regraft_circuit::read_qasm;
+use regraft_diff::root_id;
+use regraft_rules::Library;
+use serde_json::{Value, json};
 
 use crate::harness::{Cluster, eventually, regraft, strings, succeed};
 
@@ -43,8 +46,29 @@ impl<'a> Job<'a> {
         Self::of_input(cluster, options)
     }
 
+    /// A job on two gates that cancel, its circuit's status once that is sent, and the diff that removes them.
+    pub fn on_one_pair(cluster: &'a Cluster) -> (Self, Value, Value) {
+        let text =
+            "OPENQASM 2.0;\ninclude \"qelib1.inc\";\nqreg q[2];\ncx q[0],q[1];\ncx q[0],q[1];\n";
+        std::fs::write(cluster.path("a.qasm"), text).unwrap();
+        let library = Library::builtin().listed().with_lemmas();
+        let input = read_qasm(text.as_bytes(), library.gate_set()).unwrap();
+        let root = root_id(&input.circuit, library.id());
+        let gates = [0, 1].map(|index| format!("{root}:{index}"));
+        let diff = json!({"rule": "cx 0 1; cx 0 1 -> nothing", "consumes": gates});
+        let job = Self::of_input(cluster, &["--time=10m"]);
+        let mut circuit = Value::Null;
+        eventually("the circuit is sent", || {
+            circuit = cluster.status()["circuits"][0].clone();
+            let mut fetch = cluster.command(&["fetch", circuit["job"].as_str().unwrap_or("none")]);
+            let fetched = fetch.arg("--out").arg(cluster.path("early")).output();
+            fetched.unwrap().status.success()
+        });
+        (job, circuit, diff)
+    }
+
     /// A job on the file `a.qasm` in the cluster's folder.
-    pub fn of_input(cluster: &'a Cluster, options: &[&str]) -> Self {
+    fn of_input(cluster: &'a Cluster, options: &[&str]) -> Self {
         let input = cluster.path("a.qasm");
         let mut command = cluster.command(&["optimize", "--threads", "2"]);
         command.args(options);

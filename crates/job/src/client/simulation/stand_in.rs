@@ -9,11 +9,15 @@ use regraft_store::{GroupId, Wire};
 
 use crate::protocol::{Answer, Ask, Term, Weighing};
 
-#[derive(Default)]
-struct StandIn(Mutex<HashMap<GroupId, GroupHandle>>);
+struct StandIn(Mutex<HashMap<GroupId, GroupHandle>>, bool);
 
 pub fn serve(host: &Host) {
-    host.set_service(Arc::new(StandIn::default()));
+    host.set_service(Arc::new(StandIn(Mutex::default(), false)));
+}
+
+/// The same, but a review of each group is always due.
+pub fn serve_refining(host: &Host) {
+    host.set_service(Arc::new(StandIn(Mutex::default(), true)));
 }
 
 impl Service for StandIn {
@@ -32,7 +36,7 @@ impl Service for StandIn {
                 held: stats.held,
                 weighed: stats.selections,
                 leads: true,
-                is_refining: false,
+                is_refining: self.1,
                 is_closing: stats.is_closing,
             }),
             _ => Answer::Elsewhere(Term::default()),

@@ -4,6 +4,17 @@ use regraft_store::{Follow, better};
 
 use super::*;
 use crate::announcement::Announcement;
+use crate::regions::Freshness;
+
+/// Ends the circuit as its client does, if that takes less than `cutoff`.
+async fn conclude(world: &World, following: &Following, cutoff: Duration) -> Freshness {
+    let job = ("job".into(), world.site.feed.clone());
+    let (ender, ending) = Ender::new(following.client.clone(), job, Duration::default);
+    tokio::spawn(ending);
+    let (end, rounds) = (ender.end(world.home.id, false), world.rounds());
+    let conclusion = following.conclude((&world.home, &rounds), end, Instant::now() + cutoff);
+    (tokio::time::timeout(cutoff, conclusion).await).unwrap_or_default()
+}
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_move_by_a_node_first_saves_the_way_to_its_pick_in_a_spare() {
@@ -49,16 +60,10 @@ async fn a_diff_that_no_extractor_has_weighed_keeps_its_group_open_until_one_has
     world.search().await;
     let saved = host.status().groups.into_iter().map(|it| it.stats.saved);
     assert_eq!(saved.sum::<u64>(), 1);
-    let job = ("job".into(), world.site.feed.clone());
-    let (ender, ending) = Ender::new(following.client.clone(), job, Duration::default);
-    tokio::spawn(ending);
-    let (end, rounds) = (ender.end(world.home.id, false), world.rounds());
-    let turn_by = Instant::now() + Duration::from_secs(3_600);
-    let conclusion = following.conclude((&world.home, &rounds), end, turn_by);
     let cutoff = Duration::from_millis(500);
-    let freshness = tokio::time::timeout(cutoff, conclusion).await;
+    let freshness = conclude(&world, &following, cutoff).await;
     assert!(
-        freshness.unwrap_or_default().is_stale(),
+        freshness.is_stale(),
         "a fresh result lacks a saved diff that has no rival"
     );
     let mut reader = BestReader::new(&following.client, &world.home, cutoff).hasty();
@@ -84,4 +89,35 @@ async fn a_selection_in_the_empty_group_of_a_cut_circuit_is_not_its_best() {
     let fetched = fetch(&client, "job", folder.path(), true).await.unwrap();
     host.shut_down();
     assert!(fetched.failures.is_empty() && !fetched.circuits[0].stale);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a saved diff is never chosen")]
+async fn known_issue_a_diff_that_is_saved_after_its_group_has_closed_is_never_chosen() {
+    let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
+    let (mut world, following, _) = begin(0, &host, folder.path()).await;
+    let _extractors = crate::serve(&host, 0).unwrap();
+    conclude(&world, &following, Duration::from_secs(60)).await;
+    (world.has_extractors, world.has_ended) = (false, true);
+    world.search().await;
+    let is_saved = host.status().groups.iter().any(|it| it.stats.saved > 0);
+    let mut reader = BestReader::new(&following.client, &world.home, Duration::MAX);
+    let best = reader.read().await.cost.unwrap();
+    host.shut_down();
+    assert!(
+        !is_saved || best < following.subject.input_cost,
+        "a saved diff is never chosen"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a result is final before its review")]
+async fn known_issue_a_jobs_end_does_not_wait_for_a_review() {
+    let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
+    let (mut world, following, _) = begin(0, &host, folder.path()).await;
+    stand_in::serve_refining(&host);
+    world.search().await;
+    let freshness = conclude(&world, &following, Duration::from_secs(60)).await;
+    host.shut_down();
+    assert!(freshness.is_stale(), "a result is final before its review");
 }

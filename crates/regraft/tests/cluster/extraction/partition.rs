@@ -1,36 +1,93 @@
 //! An extractor that workers can reach, and that cannot reach the other replicas.
 
 use std::net::TcpListener;
+use std::time::Duration;
 
 use regraft_job::protocol::{Answer, Ask};
 use regraft_node::Client;
 use regraft_store::Wire;
 use tokio::runtime::Runtime;
 
-use crate::harness::{Cluster, Node, eventually, regraft, strings, succeed};
+use crate::harness::{Cluster, Node, eventually, exchange, regraft, strings, succeed};
 use crate::jobs::Job;
+
+/// The nodes of a cluster, each run on a file of its own.
+struct Wiring<'a> {
+    cluster: &'a Cluster,
+    file: regraft_node::Cluster,
+    _nodes: Vec<Node>,
+    /// Ports at which nobody answers.
+    voids: Vec<TcpListener>,
+}
+
+impl<'a> Wiring<'a> {
+    fn new(cluster: &'a Cluster, threads: &str) -> Self {
+        let shared = cluster.path("cluster.toml");
+        let file = regraft_node::Cluster::load(&shared).unwrap();
+        assert!(cluster.down().status.success());
+        let nodes = Vec::from_iter(file.members().iter().map(|member| {
+            let (name, mut command) = (member.name.as_str(), regraft());
+            let own = cluster.path(&format!("{name}.toml"));
+            std::fs::copy(&shared, &own).unwrap();
+            command.args(["node", "--threads", threads, "--name", name, "--data"]);
+            command.arg(cluster.path(name).join("data"));
+            Node::spawn(command.arg("--cluster").arg(own))
+        }));
+        succeed(&mut cluster.command(&["status", "--wait=1m"]));
+        Self {
+            cluster,
+            file,
+            _nodes: nodes,
+            voids: Vec::new(),
+        }
+    }
+
+    /// Keeps `node` from reaching its `peers`.
+    fn cut(&mut self, node: &str, peers: &[&str]) {
+        let path = self.cluster.path(&format!("{node}.toml"));
+        let mut text = std::fs::read_to_string(&path).unwrap();
+        for peer in peers {
+            let void = TcpListener::bind("127.0.0.1:0").unwrap();
+            let port = self.file.member(&peer.parse().unwrap()).unwrap().port;
+            let [old, new] =
+                [port, void.local_addr().unwrap().port()].map(|it| format!("port = {it}\n"));
+            text = text.replace(&old, &new);
+            self.voids.push(void);
+        }
+        std::fs::write(path, text).unwrap();
+    }
+}
+
+#[test]
+fn a_report_does_not_take_its_counts_from_a_replica_that_is_cut_off() {
+    let cluster = Cluster::new(5);
+    let mut wiring = Wiring::new(&cluster, "0");
+    let (mut job, circuit, diff) = Job::on_one_pair(&cluster);
+    let replicas = strings(&circuit["replicas"]);
+    let (first, others) = replicas.split_first().unwrap();
+    wiring.cut(first, others);
+    others.iter().for_each(|other| wiring.cut(other, &[first]));
+    // A node takes a moment to read its file.
+    std::thread::sleep(Duration::from_secs(3));
+    let mut save = cluster.command(&["store", "save", circuit["group"].as_str().unwrap()]);
+    let saved = exchange(save.args(["--node", others[0]]), &[diff]).remove(0);
+    assert_eq!(saved["status"], "saved");
+    job.interrupt();
+    assert_eq!(job.fetch(&circuit, "1m")["diffs"]["saved"], 1);
+}
 
 #[test]
 fn workers_leave_an_extractor_that_is_cut_off_from_its_peers() {
     let cluster = Cluster::new(5);
-    let file = regraft_node::Cluster::load(&cluster.path("cluster.toml")).unwrap();
-    let mut text = std::fs::read_to_string(cluster.path("cluster.toml")).unwrap();
-    let own_file = |node: &str| cluster.path(&format!("{node}.toml"));
-    assert!(cluster.down().status.success());
-    let _nodes = Vec::from_iter(file.members().iter().map(|member| {
-        let (name, mut command) = (member.name.as_str(), regraft());
-        std::fs::write(own_file(name), &text).unwrap();
-        command.args(["node", "--threads=1", "--name", name, "--data"]);
-        command.arg(cluster.path(name).join("data"));
-        Node::spawn(command.arg("--cluster").arg(own_file(name)))
-    }));
-    succeed(&mut cluster.command(&["status", "--wait=1m"]));
+    let mut wiring = Wiring::new(&cluster, "1");
     let job = Job::start(&cluster);
     let circuit = job.improves_on(i64::MAX);
     let group = circuit["group"].as_str().unwrap().parse().unwrap();
 
     let runtime = Runtime::new().unwrap();
-    let client = runtime.block_on(async { Client::connect(&file) }).unwrap();
+    let client = runtime
+        .block_on(async { Client::connect(&wiring.file) })
+        .unwrap();
     let has_workers = |node: &&str| {
         let (node, ask) = (node.parse().unwrap(), Ask::Quote.to_bytes().into());
         let reply = runtime.block_on(client.call_service(&node, group, ask));
@@ -43,15 +100,7 @@ fn workers_leave_an_extractor_that_is_cut_off_from_its_peers() {
         first.is_some()
     });
     let first = others.remove(first.unwrap());
-    // Its file now has the others at ports where nobody answers.
-    let voids = [(); 5].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-    let peers = file.members().iter().filter(|it| it.name.as_str() != first);
-    for (peer, void) in peers.zip(&voids) {
-        let [old, new] =
-            [peer.port, void.local_addr().unwrap().port()].map(|it| format!("port = {it}\n"));
-        text = text.replace(&old, &new);
-    }
-    std::fs::write(own_file(first), text).unwrap();
+    wiring.cut(first, &others);
     eventually("its successor has workers", || {
         others.iter().any(has_workers)
     });

@@ -1,34 +1,16 @@
 //! What has been saved by the time that a group's best is called final.
 
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
-use regraft_circuit::read_qasm;
-use regraft_diff::root_id;
 use regraft_node::{Client, GroupSpec};
-use regraft_rules::Library;
 use regraft_store::{Closure, Record};
-use serde_json::{Value, json};
 
-use crate::harness::{Cluster, eventually, exchange, strings};
+use crate::harness::{Cluster, exchange, strings};
 use crate::jobs::Job;
 
 #[test]
 fn a_job_whose_extractor_is_paused_at_its_end_loses_no_saved_gain() {
     let cluster = Cluster::new(5);
-    let text = "OPENQASM 2.0;\ninclude \"qelib1.inc\";\nqreg q[2];\ncx q[0],q[1];\ncx q[0],q[1];\n";
-    std::fs::write(cluster.path("a.qasm"), text).unwrap();
-    let library = Library::builtin().listed().with_lemmas();
-    let input = read_qasm(text.as_bytes(), library.gate_set()).unwrap();
-    let root = root_id(&input.circuit, library.id());
-    let gates = [0, 1].map(|index| format!("{root}:{index}"));
-    let diff = json!({"rule": "cx 0 1; cx 0 1 -> nothing", "consumes": gates});
-    let mut job = Job::of_input(&cluster, &["--time=10m"]);
-    let mut circuit = Value::Null;
-    eventually("the circuit is sent", || {
-        circuit = cluster.status()["circuits"][0].clone();
-        let mut fetch = cluster.command(&["fetch", circuit["job"].as_str().unwrap_or("none")]);
-        let fetched = fetch.arg("--out").arg(cluster.path("early")).output();
-        fetched.unwrap().status.success()
-    });
+    let (mut job, circuit, diff) = Job::on_one_pair(&cluster);
     let (group, extractor) = (
         circuit["group"].as_str().unwrap(),
         strings(&circuit["replicas"])[0],
