@@ -96,6 +96,7 @@ pub struct TileSearch {
     /// The tries that the tile has ahead of it, if the caller has ever said.
     time: Option<u64>,
     may_scout: bool,
+    pauses_after_first_pass: bool,
     /// The trek under way, if any.
     scouting: Option<Scouting>,
     /// Whether a race has taken time since [`TileSearch::take_has_raced`].
@@ -181,6 +182,7 @@ impl TileSearch {
             race: None,
             laps: None,
             may_scout: true,
+            pauses_after_first_pass: false,
             pace: Pace::default(),
             time: None,
             scouting: None,
@@ -196,6 +198,11 @@ impl TileSearch {
     /// Says whether the tile is all of its circuit, and so may have long walks however small it is.
     pub fn set_whole(&mut self, is_whole: bool) {
         self.is_whole = is_whole;
+    }
+
+    /// Makes the search pause once the first pass is through, so that its wins can be published.
+    pub fn pause_after_first_pass(&mut self) {
+        self.pauses_after_first_pass = true;
     }
 
     /// Says that the tile is a whole circuit that repeats, and that nobody has searched. Up to about
@@ -240,9 +247,12 @@ impl TileSearch {
             meter: Meter::new(budget),
         };
         let had_given_way = run.tile.has_given_way;
+        let pauses = run.tile.pauses_after_first_pass && !run.tile.has_had_first_pass;
+        let is_paused = |tile: &Self| pauses && tile.has_had_first_pass;
         while !run.tile.tally.exhausted
             && !run.meter.is_spent()
             && run.tile.has_given_way == had_given_way
+            && !is_paused(run.tile)
         {
             run.tile.close_if_due(run.meter.tries);
             run.advance_and_account();

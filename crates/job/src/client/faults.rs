@@ -17,6 +17,29 @@ const THREAD_PROBE_GAP: Duration = Duration::from_millis(250);
 const LOST_FIRST_PASS: &str =
     "the worker that had its first pass was lost, or got no processor time";
 
+/// A cluster that is not overloaded searches every circuit of a job that has so long: at least, and
+/// for its start, for each circuit and for each thousand gates.
+const AMPLE_TIME: Duration = Duration::from_secs(2);
+const AMPLE_START: Duration = Duration::from_secs(1);
+const AMPLE_A_CIRCUIT: Duration = Duration::from_millis(200);
+const AMPLE_A_THOUSAND_GATES: Duration = Duration::from_millis(70);
+
+/// Whether lack of `time` cannot be why one of so many `circuits`, of so many `gates` in all, has no search.
+pub(super) fn is_ample(time: Duration, circuits: usize, gates: u64) -> bool {
+    let work = AMPLE_A_CIRCUIT.mul_f64(circuits as f64)
+        + AMPLE_A_THOUSAND_GATES.mul_f64(gates as f64 / 1e3);
+    time >= AMPLE_TIME.max(AMPLE_START + work)
+}
+
+/// The fault of a circuit that had ample time and no other, if it `is_sent` to the cluster or not.
+pub(super) fn overload(is_sent: bool) -> String {
+    let (what, who) = match is_sent {
+        true => ("no worker reported on it", "the nodes are"),
+        false => ("it was never sent", "this machine or the cluster is"),
+    };
+    format!("{what}, though the job had the time: {who} too busy or too slow")
+}
+
 /// What the client has found of one node.
 struct Witness {
     name: NodeName,
@@ -216,6 +239,14 @@ mod tests {
             .collect(),
         };
         Survey((0..10).map(witness).collect()).fault(&[&names[..5]], &names[5..8])
+    }
+
+    #[test]
+    fn only_a_job_with_time_for_all_of_its_circuits_has_ample_time() {
+        let is_ample =
+            |seconds, circuits, gates| is_ample(Duration::from_secs(seconds), circuits, gates);
+        assert!(is_ample(5, 1, 10) && is_ample(600, 300, 3_000_000));
+        assert!(!is_ample(1, 1, 10) && !is_ample(15, 700, 21_000) && !is_ample(20, 1, 2_000_000));
     }
 
     #[test]

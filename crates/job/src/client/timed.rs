@@ -17,7 +17,7 @@ use super::Session;
 use super::checkpoints::keep_writing;
 use super::closing::{Closing, STAYING, Ticket};
 use super::counters::last_counts;
-use super::faults::{Inquest, excuse_lost_first_passes};
+use super::faults::{Inquest, excuse_lost_first_passes, is_ample, overload};
 use super::inputs::InputFile;
 use super::outcome::{Finished, Outcome, failure};
 use super::presence::{follow_job, tell_time};
@@ -73,6 +73,8 @@ struct Job {
     /// Set once the catalogue knows the job.
     is_open: SetOnce<()>,
     inquest: Inquest,
+    /// Whether it is on a cluster, and has time to search every circuit.
+    has_ample_time: bool,
     /// How many search threads there are.
     workers: OnceCell<usize>,
     /// Why the last note could not be announced, until one is.
@@ -114,6 +116,7 @@ pub(super) async fn run(
     let gap = move || MAX_END_GAP.min(NOTE_GAP_PER_CIRCUIT * counted.circuits().1 as u32);
     let feed = JobFeed::new(&client, &id);
     let (ender, ending) = Ender::new(client.clone(), (id.clone(), feed.clone()), gap);
+    let gates = inputs.iter().map(|input| input.gates).sum();
     let job = Arc::new(Job {
         session: session.clone(),
         client,
@@ -137,11 +140,12 @@ pub(super) async fn run(
             until_ms: 0,
             seed: session.options.seed,
             job_circuits: inputs.len() as u32,
-            job_gates: inputs.iter().map(|input| input.gates).sum(),
+            job_gates: gates,
             circuits: Vec::new(),
         },
         is_open: SetOnce::new(),
         inquest: Inquest::default(),
+        has_ample_time: clustered && is_ample(time, inputs.len(), gates),
         workers: OnceCell::new(),
         unannounced: Mutex::default(),
         readers: Readers::new(session.options.threads),
@@ -343,7 +347,9 @@ impl Job {
             StopReason::Deadline if !is_searched => {
                 let symptom = symptom.or_else(|| self.unannounced.lock().clone());
                 let (inquest, circuit) = (&self.inquest, (&groups[..], &tallies[..]));
-                (inquest.cause(&self.client, self.spare_time(), circuit, symptom)).await
+                let cause = inquest.cause(&self.client, self.spare_time(), circuit, symptom);
+                let is_sent = !groups.is_empty();
+                (cause.await).or_else(|| self.has_ample_time.then(|| overload(is_sent)))
             }
             _ => None,
         };

@@ -82,7 +82,8 @@ impl Payoff {
             .partition_point(|&(at, _)| at <= self.spent_s / 2.0);
         let (since_s, cost_then) = self.history[later - 1];
         let assumed = ASSUMED_SHARE + YOUNG_SHARE / (1.0 + self.age_s() / self.youth_s);
-        let gain = (cost_then - self.cost).max(0.0) + assumed * self.cost;
+        // A circuit with no gates needs its turn too, or its job would wait for it to the end.
+        let gain = (cost_then - self.cost).max(0.0) + assumed * self.cost.max(OTHER_GATE_WORTH);
         Rate {
             gain,
             seconds: self.spent_s - since_s + leased_s,
@@ -110,6 +111,14 @@ mod tests {
         mature.reach(Cost::new(30_000, 80_000));
         mature.spend(1.5);
         assert!(unlucky.rate(0.0).per_second() > mature.rate(0.0).per_second());
+    }
+
+    #[test]
+    fn an_untouched_circuit_with_no_gates_comes_before_second_turns() {
+        let mut young = Payoff::new(cost(1_000));
+        young.spend(0.01);
+        young.reach(cost(500));
+        assert!(untouched_rate(Cost::ZERO).per_second() > young.rate(0.1).per_second());
     }
 
     #[test]

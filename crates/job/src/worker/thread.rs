@@ -21,6 +21,9 @@ use crate::protocol::{Grant, LeaseTerms, Quote};
 const REST_AFTER: Duration = Duration::from_secs(120);
 /// The rewrites that a resting node keeps for its next job.
 const RESTING_MEMORY_BYTES: usize = 24 << 20;
+/// A smaller circuit's first pass takes a small part of its lease. It is published at once, since a
+/// starved worker may never get through the next step.
+const QUICK_PASS_GATES: i64 = 2_000;
 
 struct Worker {
     pool: Arc<WorkerPool>,
@@ -189,6 +192,10 @@ impl Worker {
         if leased.is_brief {
             search.forgo_laps();
             search.forgo_treks();
+        } else if terms.is_some_and(|it| it.is_whole && it.is_fresh)
+            && cost.gates < QUICK_PASS_GATES
+        {
+            search.pause_after_first_pass();
         }
         let mut cycle = Cycle::new(terms, self.now_ms());
         if is_opening {

@@ -2,10 +2,13 @@
 
 use std::net::TcpListener;
 use std::process::{Command, Output, Stdio};
+use std::sync::Arc;
 
+use regraft_node::{BoxFuture, Bytes, GroupHandle, Host, Reading, Service};
+use regraft_store::GroupId;
 use serde_json::Value;
 
-use crate::harness::{Cluster, Node, eventually, regraft};
+use crate::harness::{Cluster, Node, eventually, regraft, succeed};
 
 fn optimize(cluster: &Cluster, time: &str) -> Command {
     let input = cluster.path("a.qasm");
@@ -80,6 +83,38 @@ fn nodes_that_die_before_any_search_are_named() {
     });
     (0..5).for_each(|node| cluster.kill(&format!("node{node}")));
     expect_fault(&client.wait_with_output().unwrap(), "cannot reach node");
+}
+
+/// Stands for a search thread that never gets a core.
+struct Starved;
+
+impl Service for Starved {
+    fn group_ready(&self, _: GroupHandle) {}
+
+    fn group_deleted(&self, _: GroupId) {}
+
+    fn call(self: Arc<Self>, _: GroupId, _: Bytes) -> BoxFuture<'static, Bytes> {
+        Box::pin(async { Bytes::new() })
+    }
+
+    fn readings(&self) -> Vec<Reading> {
+        vec![Reading::gauge("workers", "Search threads", 1.0)]
+    }
+}
+
+#[test]
+fn a_circuit_that_had_ample_time_and_no_search_is_a_fault() {
+    let cluster = Cluster::new(5);
+    cluster.kill("node4");
+    let file = regraft_node::Cluster::load(&cluster.path("cluster.toml")).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _within = runtime.enter();
+    let host = Host::start(&file, &file.members()[4].name, &cluster.path("node4/data")).unwrap();
+    host.set_service(Arc::new(Starved));
+    succeed(&mut cluster.command(&["status", "--wait=60s"]));
+    let output = optimize(&cluster, "12s").output().unwrap();
+    host.shut_down();
+    expect_fault(&output, "though the job had the time");
 }
 
 #[test]

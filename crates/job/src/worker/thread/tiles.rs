@@ -45,6 +45,7 @@ fn begin(fixture: &Fixture, gates: &str, crowd: u32) -> (Worker, TileRun) {
             },
             terms: LeaseTerms {
                 is_fresh: true,
+                is_whole: true,
                 beat_ms: 3_600_000,
                 ..LeaseTerms::default()
             },
@@ -109,4 +110,16 @@ async fn no_trek_begins_on_the_tile_of_a_first_pass_while_others_wait() {
         let has_trekked = stages.keys().any(|name| name.ends_with("scout"));
         assert_eq!(has_trekked, crowd == 1, "{stages:?}");
     }
+}
+
+#[tokio::test]
+async fn the_first_pass_of_a_small_circuit_can_be_published_before_any_other_search() {
+    let fixture = Fixture::new(&Host::in_process(), 0);
+    let (mut worker, mut run) = begin(&fixture, "ccx q[0],q[1],q[2]; ccx q[3],q[1],q[2];", 1);
+    let searcher = &mut worker.searcher.as_mut().unwrap().1;
+    while !run.search.has_had_first_pass() {
+        run.search(searcher, Duration::from_secs(1), &AtomicBool::new(false));
+    }
+    let stages = run.search.harvest(searcher, u32::MAX).stages.0;
+    assert!(!stages.contains_key("walks"), "{stages:?}");
 }
