@@ -3,6 +3,7 @@
 mod assistants;
 mod copying;
 mod data;
+mod full;
 mod group;
 mod health;
 mod inbox;
@@ -18,6 +19,7 @@ mod tests;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -72,6 +74,7 @@ struct Shared {
     groups: Mutex<Groups>,
     plug: Mutex<Plug>,
     copying_turns: Arc<Semaphore>,
+    is_catalogue_needed: AtomicBool,
     /// Whether it has read the catalogue.
     joined: watch::Sender<bool>,
     /// Why the node has stopped, once it has.
@@ -121,6 +124,7 @@ impl Host {
             groups: Mutex::default(),
             plug: Mutex::default(),
             copying_turns: Arc::new(Semaphore::new(copying::AT_ONCE)),
+            is_catalogue_needed: AtomicBool::new(false),
             joined: watch::Sender::new(false),
             stopped: watch::Sender::new(None),
         }));

@@ -18,9 +18,6 @@ const SLEEP_AFTER: Duration = Duration::from_millis(if cfg!(test) { 200 } else {
 const FIRST_RETRY: Duration = Duration::from_millis(50);
 const LAST_RETRY: Duration = Duration::from_secs(60);
 
-/// How long a node with no room for its replica of the catalogue tries to read that from the others.
-const FULL_DISK_WAIT: Duration = Duration::from_secs(10);
-
 /// How a replica begins.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Opening {
@@ -57,11 +54,7 @@ impl Host {
         let Some((data, machines)) = self.0.data.as_ref().zip(machines) else {
             return Ok(Replica::in_memory(group.id(), libraries));
         };
-        // Its first write would end the node before that had learnt which jobs to remove. It is
-        // risked only if the other replicas cannot do without it.
-        if group.id() == GroupId::CATALOGUE
-            && (self.has_joined() || self.0.started.elapsed() < FULL_DISK_WAIT)
-        {
+        if group.id() == GroupId::CATALOGUE && !self.is_catalogue_needed() {
             group.stopwatch().time(|| data.check_spent())?;
         }
         let folder = group.stopwatch().time(|| data.folder(group.listing()))?;

@@ -96,3 +96,24 @@ fn a_full_disk_of_an_earlier_release_is_upgraded() {
         grep 'format 3' small/owner
     "#);
 }
+
+#[test]
+fn nearly_full_nodes_that_have_stood_aside_come_back_when_the_catalogue_needs_them() {
+    run(r#"
+        trap '"$0" cluster down --dir D' EXIT
+        for node in node0 node1; do
+            mkdir -p D/$node small/$node && ln -s ../../small/$node D/$node/data
+        done
+        "$0" cluster up --nodes 5 --threads 0 --dir D
+        for node in node0 node1; do
+            kill -9 "$(cat D/$node/pid)" && flock D/$node/pid rm -f small/$node/reserve
+        done
+        cat /dev/zero > small/filler || true
+        truncate -s -200K small/filler
+        "$0" cluster up --nodes 5 --threads 0 --dir D || true
+
+        kill -9 "$(cat D/node2/pid)" && flock D/node2/pid true
+        "$0" cluster up --nodes 5 --threads 0 --dir D || true
+        "$0" status --wait 1m --cluster D/cluster.toml
+    "#);
+}
