@@ -229,3 +229,24 @@ fn damage_anywhere_in_a_repaired_log_is_found_and_repaired() {
         }
     }
 }
+
+#[test]
+fn a_repaired_log_is_not_checked_anew_at_every_start() {
+    let load = load();
+    let limits = Limits {
+        cache_bytes: 64 << 10,
+        ..Limits::default()
+    };
+    let mut group = Group::running(load.pack([0; 16]), 3, limits);
+    let mut writer = load.writer(0);
+    (0..100).for_each(|_| drop(group.save(0, writer.batch(100)).unwrap()));
+    let saved = group.agreed();
+    spoil(&group, 2, 99, &mut Rng::with_seed(0));
+    for _ in 0..3 {
+        group.start(2);
+        group.wait(5_000);
+        assert_eq!(group.agreed(), saved);
+    }
+    let resumed = group.replica(2).stats().resumed;
+    assert!(2 * resumed > saved.diffs, "{resumed}");
+}

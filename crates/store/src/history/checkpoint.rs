@@ -15,6 +15,9 @@ use crate::log::{Log, Position};
 /// The index holds the checker's own entries, which another build may spell otherwise.
 const FORMAT: &str = concat!("regraft index 2 ", env!("CARGO_PKG_VERSION"));
 
+/// About the least that a diff takes in a log.
+const LEAST_DIFF_BYTES: u64 = 32;
+
 /// Says that the diffs before it in the index are exactly those of the log up to `log`.
 #[derive(Serialize, Deserialize)]
 struct Checkpoint {
@@ -55,7 +58,7 @@ impl History {
             };
             let usable = log.reaches(position)?;
             if usable {
-                self.checkpoint_offset = position.offset;
+                (self.checkpoint_offset, self.checkpoint_diffs) = (position.offset, diffs);
                 (self.mark.digest.diffs, self.mark.digest.diff_sum) = (diffs, diff_sum);
                 (self.mark.records, self.mark.merged) = (diffs, merged);
             }
@@ -66,7 +69,10 @@ impl History {
 
     /// Says that the history holds just what the log does up to `log`.
     pub fn reached(&mut self, log: Position) {
-        let due = log.offset > self.checkpoint_offset + self.checkpoint_gap_bytes();
+        // Entries that a repair has put back add their diffs, but hardly any bytes.
+        let diff_bytes = (self.mark.digest.diffs - self.checkpoint_diffs) * LEAST_DIFF_BYTES;
+        let bytes = diff_bytes.max(log.offset.saturating_sub(self.checkpoint_offset));
+        let due = log.offset > self.checkpoint_offset && bytes > self.checkpoint_gap_bytes();
         if let Some(rooted) = self.rooted.as_ref().filter(|_| due) {
             let (format, digest, merged) = (FORMAT.to_owned(), self.mark.digest, self.mark.merged);
             let checkpoint = Checkpoint {
@@ -77,7 +83,7 @@ impl History {
                 merged,
             };
             rooted.ledger.shelf().bookmark(checkpoint.to_bytes());
-            self.checkpoint_offset = log.offset;
+            (self.checkpoint_offset, self.checkpoint_diffs) = (log.offset, digest.diffs);
         }
     }
 }

@@ -129,6 +129,8 @@ pub(crate) struct History {
     diffs: Option<Stack>,
     /// Where the log ended at the last checkpoint.
     checkpoint_offset: u64,
+    /// How many diffs there were then.
+    checkpoint_diffs: u64,
     /// Boxed, since a node may have tens of thousands of sleeping histories.
     pub rooted: Option<Box<Rooted>>,
     /// While it sleeps, the size of the index that it has left on disk.
@@ -150,6 +152,7 @@ impl History {
             closures: Vec::new(),
             diffs: Some(Stack::lasting(&scratch, config.limits.cache_bytes)),
             checkpoint_offset: 0,
+            checkpoint_diffs: 0,
             rooted: None,
             asleep: None,
             mark: Mark::default(),
