@@ -6,8 +6,11 @@
 
 **Cause.** Edits are told from the hosts file's changes by `last-hosts`, which no earlier release wrote. Without it the hosts file won.
 
-**Fix.** Without that record, `init` refuses to move a node that answers at its present address, and keeps a `machine` that the line does not give. It also says
-when a node stores again.
+**Fix.** Without that record, `init` refuses to move a node that answers at its present address, and keeps a `machine` that the line does not give. It names
+each change of `store`, `search` or `threads`.
+
+**What failed.** Keeping those three too. A line that has lost its `store=no` looks the same as one that never had it, and e74ece1 obeyed the line. So the
+changelog says to copy such edits into the hosts file.
 
 **Cost.** That once, a running node must be stopped before it is moved. While all nodes are stopped the hosts file still wins, with a note.
 

@@ -43,8 +43,9 @@ pub fn keep(dir: &Path, old: &Cluster, members: &mut [Member]) -> anyhow::Result
             // Without it, two nodes of one machine would count as two machines.
             None => new.machine = new.machine.take().or_else(|| edited.machine.clone()),
         }
-        if new.store && !edited.store {
-            note(format_args!("note: {name} gets new circuits again"));
+        if settings(new) != settings(edited) {
+            let (was, is) = (settings(edited), settings(new));
+            note(format_args!("note: {name} changes from {was} to {is}"));
         }
         if *new != listed {
             note(format_args!(
@@ -82,6 +83,14 @@ fn check_moves(old: &Cluster, moving: &[&Member]) -> anyhow::Result<()> {
             old.path().display()
         ),
     }
+}
+
+/// What a node does, as a line of the hosts file says it.
+fn settings(member: &Member) -> String {
+    let word = |yes| if yes { "yes" } else { "no" };
+    let threads = (member.threads).map_or_else(String::new, |count| format!(" threads={count}"));
+    let (store, search) = (word(member.store), word(member.search));
+    format!("`store={store} search={search}{threads}`")
 }
 
 fn address(member: &Member) -> (String, u16) {
