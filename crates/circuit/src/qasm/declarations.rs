@@ -15,7 +15,7 @@ use super::{Result, Version};
 use crate::real::{Atom, Real};
 
 /// Ends the name of a file's own gate in a result that also has the standard gate of that name.
-const OWN_SUFFIX: &str = "_custom";
+pub(super) const OWN_SUFFIX: &str = "_custom";
 /// The same for a gate that no include has, and that the file defines with another phase after it has
 /// called the standard one.
 const LATER_SUFFIX: &str = "_redefined";

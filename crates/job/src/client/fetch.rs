@@ -74,6 +74,11 @@ async fn fetch_within(
         failures,
         ..Report::default()
     };
+    if is_of_an_earlier_release(job) {
+        tracing::warn!(
+            "an earlier release read this job's inputs: verify the results against them"
+        );
+    }
     let libraries = Arc::new(Libraries::default());
     let cores = rayon::current_num_threads();
     let mut desk = Desk::new(out, groups.len().min(UNDER_WAY), cores, false, force)?;
@@ -211,14 +216,6 @@ async fn subject_of(
     )?;
     let mut rest = Reader::new(&frame);
     let frame = Frame::decode(&mut rest)?;
-    if let Some(part) = frame.once_misread() {
-        let catalogue = client.catalogue();
-        let is_earlier = |it: &Listing| it.spec.id == home && is_of_an_earlier_release(&it.job);
-        ensure!(
-            !catalogue.borrow().circuits().any(is_earlier),
-            "an earlier release read its input, and may have misread {part}: optimise it again"
-        );
-    }
     let circuit = if rest.is_empty() {
         block_in_place(|| Root::decode_circuit(&circuit))?
     } else {
@@ -232,10 +229,19 @@ async fn subject_of(
         known.extend(specs.iter().map(|spec| spec.id).zip(roots.clone()));
         block_in_place(|| rejoin(&mut rest, &roots))?
     };
+    let program = Program { circuit, frame };
     block_in_place(|| {
+        if let Some(part) = program.once_misread().filter(|_| !desk.force) {
+            let is_earlier = |it: &Listing| it.spec.id == home && is_of_an_earlier_release(&it.job);
+            ensure!(
+                !client.catalogue().borrow().circuits().any(is_earlier),
+                "an earlier release read its input, and may have misread {part}: optimise it again, \
+                 or fetch it with --force and verify it against the input"
+            );
+        }
         let checker = libraries.checker(&library).map_err(anyhow::Error::msg)?;
         let coupling = Root::decode_coupling(&coupling)?.map(Arc::new);
-        Subject::new(name, Program { circuit, frame }, checker, coupling, desk)
+        Subject::new(name, program, checker, coupling, desk)
     })
 }
 

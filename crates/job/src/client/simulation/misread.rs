@@ -7,7 +7,7 @@ use regraft_store::Input;
 use super::{fetch, stand_in};
 
 /// The failures of a fetch of `job`, whose one circuit has this `body`.
-async fn failures(job: &str, body: &str) -> Vec<String> {
+async fn failures(job: &str, body: &str, force: bool) -> Vec<String> {
     let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
     stand_in::serve(&host);
     let (client, library) = (host.client(), regraft_rules::sample::library(""));
@@ -24,7 +24,7 @@ async fn failures(job: &str, body: &str) -> Vec<String> {
     let (id, batches) = input.pack([0; 16]);
     let spec = client.found(job, "a.qasm", id).await.unwrap();
     client.save_input(&spec, batches).await.unwrap();
-    let report = fetch(&client, job, folder.path(), false).await.unwrap();
+    let report = fetch(&client, job, folder.path(), force).await.unwrap();
     let is_written = folder.path().join("a.qasm").exists();
     assert_eq!(is_written, report.failures.is_empty());
     report.failures.into_iter().map(|it| it.error).collect()
@@ -43,20 +43,36 @@ async fn what_an_earlier_release_may_have_misread_is_not_returned() {
         ),
         ("extern ms(float); qubit q; h q;", "`ms`"),
         ("h $1; barrier $0,$1; x $2;", "`barrier`"),
-        ("h $0; delay[8dt] $0; x $2;", "`delay`"),
+        ("h $1; delay[8dt] $0,$1; x $2;", "`delay`"),
+        (
+            "gate h_custom a { y a; } qubit q; bit c; if (c) h_custom q;",
+            "`h_custom`",
+        ),
     ] {
-        let refused = failures(earlier, body).await;
+        let refused = failures(earlier, body, false).await;
         assert!(
             refused.len() == 1 && refused[0].contains(part),
             "{refused:?}"
         );
-        assert_eq!(failures(later, body).await, [""; 0], "{body}");
+        assert_eq!(failures(earlier, body, true).await, [""; 0], "{body}");
+        assert_eq!(failures(later, body, false).await, [""; 0], "{body}");
     }
     for body in [
         "def twice(float a) -> float { return 2*a; } qubit q; h q;",
         "h $2; barrier $0,$1,$2; barrier $1;",
         "qubit[2] q; barrier q[0];",
+        "h $0; delay[8dt] $0; x $2;",
+        "cx $2,$1; barrier $0,$1; x $2;",
     ] {
-        assert_eq!(failures(earlier, body).await, [""; 0], "{body}");
+        assert_eq!(failures(earlier, body, false).await, [""; 0], "{body}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "it is returned")]
+async fn known_issue_a_misreading_that_left_no_mark_is_returned() {
+    // What an earlier release made of `qubit[2] a; h a; barrier; qubit[2] b; x b;`.
+    let body = "qubit[2] a; qubit[2] b; h a; barrier a; x b;";
+    let refused = failures("2026-01-02T030405-ab12", body, false).await;
+    assert!(!refused.is_empty(), "it is returned");
 }
