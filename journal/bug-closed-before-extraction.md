@@ -6,7 +6,7 @@ the result was fresh in 6 runs of 6, and up to 1,700 of 5,500 saved diffs were n
 **Cause.** The client closed a group at a fixed moment, at whatever selection it had. It did not ask whether the saved diffs had been weighed. Workers also
 hold their diffs back while a steward is silent, and saved them after the closure.
 
-**Fix.** A group is closed only once a steward has weighed as many diffs as a majority holds (`job/src/regions/weighing.rs`). The same goes for groups that a round
+**Fix.** A group is closed only once a steward has weighed the diffs that a majority holds (`job/src/regions/weighing.rs`). The same goes for groups that a round
 has left. Workers' time for their last diffs runs only while they have a steward, and a new steward gets the time to hear of them (`client/track/lull.rs`).
 Otherwise the group stays open and the result is stale. In the same runs it is now stale, and a later `fetch` is fresh and up to 6% cheaper.
 

@@ -5,8 +5,9 @@ mod term;
 
 use regraft_circuit::Cost;
 use regraft_diff::{DiffId, GateId, Tile};
-use regraft_node::{Bytes, NodeName};
+use regraft_node::{Bytes, Holdings, NodeName};
 use regraft_search::Effort;
+use regraft_store::protocol::Vector;
 use regraft_store::{Batch, Wire};
 use serde::{Deserialize, Serialize};
 
@@ -58,14 +59,18 @@ pub enum Ask {
     Unreached,
     /// Answered by [`Answer::Weighing`], by any replica that has caught up.
     Weighing,
+    /// Answered like a [`Call::Probe`] for the diffs of these saved entries.
+    Probe(Vector),
 }
 
 /// How far extraction has come with a group's diffs, as one replica knows it.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Weighing {
-    /// How many diffs the replica holds, saved or not.
-    pub held: u64,
-    /// How many saved diffs a steward has weighed, with all that came of them saved.
+    /// The replica's entries.
+    pub holdings: Holdings,
+    /// How many diffs it holds, saved or not.
+    pub diffs: u64,
+    /// How many of the first, in its own order, a steward has weighed, with all that came of them saved.
     pub weighed: u64,
     /// Whether the replica's steward is in office.
     pub leads: bool,
@@ -94,7 +99,7 @@ pub enum Call {
     /// Answered by [`Answer::Ballast`] in its turn among requests for tiles, once so many saved
     /// `diffs` have been weighed and what came of them is saved.
     Probe {
-        /// How many diffs the asking replica has.
+        /// How many of the first, in the order of the steward's replica.
         diffs: u64,
     },
 }

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use parking_lot::Mutex;
 use regraft_node::{Client, GroupHandle, GroupSpec, NodeName, Reading};
+use regraft_store::protocol::Vector;
 use regraft_store::{GroupId, Wire};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
@@ -115,13 +116,13 @@ impl Stewards {
     pub async fn answer(&self, group: GroupId, request: &[u8]) -> Vec<u8> {
         let mailbox = self.mailboxes.lock().get(&group).cloned();
         let ask = Ask::from_bytes(request);
-        if let Ok(Ask::Echo | Ask::Call(Call::Probe { .. })) = ask {
+        if let Ok(Ask::Echo | Ask::Probe(_)) = ask {
             tokio::time::sleep(BURST).await;
         }
         let answer = match (ask, mailbox) {
             (Ok(Ask::Echo), _) => Answer::ballast(),
             // However busy or quick it is, it can save nothing.
-            (Ok(Ask::Vitals | Ask::Call(Call::Probe { .. })), Some(mailbox))
+            (Ok(Ask::Vitals | Ask::Probe(_)), Some(mailbox))
                 if is_cut_off(&self.resources.client, &mailbox.group) =>
             {
                 Answer::Elsewhere(mailbox.notices.lock().term)
@@ -152,10 +153,30 @@ impl Stewards {
 }
 
 impl Mailbox {
+    async fn call(&self, call: Call) -> Vec<u8> {
+        let (reply, answer) = oneshot::channel();
+        let _closed = self.inputs.send(Input::Call(call, reply)).await;
+        (answer.await).unwrap_or_else(|_| Answer::Elsewhere(self.notices.lock().term).to_bytes())
+    }
+
+    /// How many diffs the replica has saved once `entries` are among them, if its steward is still in office.
+    async fn diffs_with(&self, entries: &Vector) -> Option<u64> {
+        let mut changes = self.group.watch();
+        while self.notices.lock().leads {
+            let holdings = self.group.holdings();
+            if holdings.saved.holds_all(entries) {
+                return Some(holdings.saved_diffs);
+            }
+            changes.changed().await.ok()?;
+        }
+        None
+    }
+
     fn weighing(&self) -> Option<Weighing> {
         let (status, notices) = (self.group.status(), self.notices.lock());
         status.is_caught_up().then_some(Weighing {
-            held: status.stats.held,
+            holdings: self.group.holdings(),
+            diffs: status.stats.held,
             weighed: notices.weighed,
             leads: notices.leads,
             is_refining: notices.is_refining,
@@ -166,11 +187,11 @@ impl Mailbox {
     async fn answer(&self, ask: Ask) -> Vec<u8> {
         let elsewhere = || Answer::Elsewhere(self.notices.lock().term);
         let answer = match ask {
-            Ask::Call(call) => {
-                let (reply, answer) = oneshot::channel();
-                let _closed = self.inputs.send(Input::Call(call, reply)).await;
-                return answer.await.unwrap_or_else(|_| elsewhere().to_bytes());
-            }
+            Ask::Call(call) => return self.call(call).await,
+            Ask::Probe(entries) => match self.diffs_with(&entries).await {
+                Some(diffs) => return self.call(Call::Probe { diffs }).await,
+                None => elsewhere(),
+            },
             Ask::Quote => match &*self.notices.lock() {
                 notices if notices.leads => Answer::Quote(notices.quote),
                 notices => Answer::Elsewhere(notices.term),

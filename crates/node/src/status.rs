@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use regraft_circuit::Cost;
 use regraft_diff::Rank;
+use regraft_store::protocol::Vector;
 use regraft_store::{BestAnswer, GroupId, Stats};
 use serde::{Deserialize, Serialize};
 
@@ -69,6 +70,17 @@ impl NodeStatus {
             memory_stats::memory_stats().map_or(0, |memory| memory.physical_mem as u64);
         status
     }
+}
+
+/// Which entries one replica has at one moment. Unlike counts, these can be compared between replicas.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Holdings {
+    /// All that it holds, and so all that it has acknowledged.
+    pub held: Vector,
+    /// Those that it knows to be saved.
+    pub saved: Vector,
+    /// How many diffs those have. They are the first in its own order.
+    pub saved_diffs: u64,
 }
 
 /// One replica at one moment.

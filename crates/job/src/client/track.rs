@@ -24,7 +24,7 @@ use super::subject::Subject;
 use crate::Follower;
 use crate::blocking::work_on;
 use crate::follower::CheckedPage;
-use crate::link::{Need, StewardLink};
+use crate::link::{Need, StewardLink, cluster_grace_ms};
 use crate::protocol::{Answer, Ask, Call, Quote};
 use crate::regions::{ROLL_CALL_GAP, Sources, is_out_of_reach};
 
@@ -43,6 +43,9 @@ const SHORTEST_POLL: Duration = Duration::from_millis(10);
 /// How long a steward has to answer once search has ended: the first of these, and twice what the last
 /// question took, up to the second.
 const QUOTE_PATIENCE: (Duration, Duration) = (Duration::from_millis(80), Duration::from_secs(1));
+
+/// A larger graph's steward is replaced later.
+const TAKEOVER_GATES_A_MS: u64 = 500;
 
 /// The pause between looks while the last diffs are being weighed.
 const WEIGHING_POLL: Duration = Duration::from_millis(100);
@@ -253,7 +256,10 @@ impl Track {
         if let Some(_core) = self.following.desk.spare_core() {
             self.work(|| _ = self.region.follower.read().chosen());
         }
-        let (mut poll, mut lull) = (SHORTEST_POLL, Lull::new((search_end, settled_by)));
+        let gates = self.region.cost().gates as u64;
+        let grace_ms = 2 * cluster_grace_ms(&self.following.client) + gates / TAKEOVER_GATES_A_MS;
+        let mut lull = Lull::new((search_end, settled_by), Duration::from_millis(grace_ms));
+        let mut poll = SHORTEST_POLL;
         let mut patience = QUOTE_PATIENCE.0;
         // In a large batch, others are still being saved, and this one has had no search yet.
         sleep_until(
@@ -268,7 +274,7 @@ impl Track {
             let patient = async {
                 let sent = Instant::now();
                 let until = search_end.max(sent + patience);
-                let answer = timeout_at(until.into(), self.quote(lull.is_stalled())).await;
+                let answer = timeout_at(until.into(), self.quote(lull.is_stalled(sent))).await;
                 (answer.ok().flatten(), sent.elapsed())
             };
             let (answer, took) = self.following.desk.ask(patient).await;

@@ -1,8 +1,9 @@
 //! Finds out whether extraction has weighed the diffs that a group has saved.
 //!
 //! Until it has, the group's best may lack saved gain. So no read is fresh before that, and nobody
-//! closes the group. Every saved diff is held by one of any majority. So it is enough that a majority
-//! held no more diffs, when first asked, than a steward has since weighed.
+//! closes the group. Every saved diff is held by one of any majority. So it is enough that some
+//! replica has saved the entries that a majority held when first asked, and that a steward has weighed
+//! all the diffs which that replica had by then.
 
 use std::future::ready;
 use std::time::Duration;
@@ -22,20 +23,53 @@ const PAUSES: (Duration, Duration) = (Duration::from_millis(4), Duration::from_m
 /// How long the other replicas are waited for, once a majority has answered.
 const STRAGGLING: Duration = Duration::from_millis(100);
 
+/// What one replica has said.
+#[derive(Clone)]
+struct Witness {
+    first: Weighing,
+    last: Weighing,
+    /// How many diffs it had when its saved entries were first seen to have all that are asked about.
+    needed: Option<u64>,
+}
+
 /// What the replicas of one group have said, by seat.
 struct Poll {
-    /// How many diffs each held at its first answer.
-    held: Vec<Option<u64>>,
-    weighed: u64,
+    seats: Vec<Option<Witness>>,
     /// Whether a steward must also have done all that it can with those diffs. A job's end has no
     /// time for that.
     is_thorough: bool,
 }
 
 impl Poll {
+    fn new(seats: usize, is_thorough: bool) -> Self {
+        let seats = vec![None; seats];
+        Self { seats, is_thorough }
+    }
+
+    /// Takes an answer, and tells whether that replica has had no diff since its first.
+    fn hear(&mut self, seat: usize, answer: Weighing) -> bool {
+        let witness = self.seats[seat].get_or_insert_with(|| Witness {
+            first: answer.clone(),
+            last: Weighing::default(),
+            needed: None,
+        });
+        let is_quiet = witness.first.diffs == answer.diffs;
+        witness.last = answer;
+        let witnesses = self.seats.iter().flatten();
+        let asked = Vec::from_iter(witnesses.map(|it| it.first.holdings.held.clone()));
+        let majority = quorum(self.seats.len());
+        for Witness { last, needed, .. } in self.seats.iter_mut().flatten() {
+            let covered = asked
+                .iter()
+                .filter(|held| last.holdings.saved.holds_all(held));
+            *needed = needed.or((covered.count() >= majority).then_some(last.holdings.saved_diffs));
+        }
+        is_quiet
+    }
+
     fn is_met(&self) -> bool {
-        let covered = self.held.iter().flatten().filter(|&&it| it <= self.weighed);
-        covered.count() >= quorum(self.held.len())
+        let vouches = |it: &Witness| it.needed.is_some_and(|needed| needed <= it.last.weighed);
+        self.seats.iter().flatten().any(vouches)
     }
 
     /// Takes one round of answers, and tells whether they end the wait.
@@ -46,7 +80,7 @@ impl Poll {
         let mut answers: FuturesUnordered<_> = group.replicas.iter().enumerate().map(ask).collect();
         let (mut heard, mut is_steward_heard, mut is_refining) = (0, false, false);
         while !(self.is_met() && (is_steward_heard || !self.is_thorough)) {
-            let next = match heard < quorum(self.held.len()) {
+            let next = match heard < quorum(self.seats.len()) {
                 true => answers.next().await,
                 false => timeout(STRAGGLING, answers.next()).await.ok().flatten(),
             };
@@ -55,10 +89,9 @@ impl Poll {
                     return true;
                 }
                 Some((seat, Ok(Answer::Weighing(answer)))) => {
-                    let is_quiet = *self.held[seat].get_or_insert(answer.held) == answer.held;
-                    self.weighed = self.weighed.max(answer.weighed);
                     is_steward_heard |= answer.leads;
-                    is_refining |= answer.is_refining && is_quiet;
+                    let may_gain = answer.is_refining;
+                    is_refining |= self.hear(seat, answer) && may_gain;
                     heard += 1;
                 }
                 Some(_) => {}
@@ -69,11 +102,7 @@ impl Poll {
     }
 
     async fn run(client: &Client, group: &GroupSpec, is_thorough: bool) {
-        let mut poll = Self {
-            held: vec![None; group.replicas.len()],
-            weighed: 0,
-            is_thorough,
-        };
+        let mut poll = Self::new(group.replicas.len(), is_thorough);
         let mut pause = PAUSES.0;
         while !poll.round(client, group).await {
             sleep(pause).await;
@@ -128,4 +157,44 @@ pub(super) async fn read_weighed_best(
         best.stale |= is_late;
     }
     Ok(Shown { best, is_rootless })
+}
+
+#[cfg(test)]
+mod tests {
+    use regraft_node::Holdings;
+    use regraft_store::protocol::{EntryId, Stream, Vector};
+    use regraft_store::{Seat, StartId};
+
+    use super::*;
+
+    /// A replica with so many `entries`, of one diff each, from two streams.
+    fn answer(entries: [u64; 2], weighed: u64) -> Weighing {
+        let (mut held, start) = (Vector::default(), StartId(0));
+        for (seat, number) in (0..).map(Seat).zip(entries) {
+            let stream = Stream { seat, start };
+            held.raise(EntryId { stream, number });
+        }
+        let (saved, saved_diffs) = (held.clone(), entries.iter().sum());
+        Weighing {
+            holdings: Holdings {
+                held,
+                saved,
+                saved_diffs,
+            },
+            weighed,
+            ..Weighing::default()
+        }
+    }
+
+    #[test]
+    fn later_diffs_do_not_stand_in_for_one_that_the_steward_lacks() {
+        let mut poll = Poll::new(5, false);
+        (1..5).for_each(|seat| _ = poll.hear(seat, answer([3, 1], 0)));
+        poll.hear(0, answer([9, 0], 9));
+        assert!(!poll.is_met());
+        poll.hear(0, answer([10, 1], 10));
+        assert!(!poll.is_met());
+        poll.hear(0, answer([20, 1], 11));
+        assert!(poll.is_met());
+    }
 }

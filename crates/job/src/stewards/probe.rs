@@ -9,7 +9,7 @@ use regraft_store::quorum;
 use tokio::time::timeout;
 
 use crate::link::ask_node;
-use crate::protocol::{Answer, Ask, Call};
+use crate::protocol::{Answer, Ask};
 use crate::steward::{Finding, Probe};
 
 /// A node that gives this much of a core to all but search is doing what it can.
@@ -41,7 +41,8 @@ pub(super) async fn probe(client: Client, group: GroupHandle, probe: Probe) -> F
         let answer = while_running(patience, ask_node(&client, node, group.id(), &ask)).await;
         answer.unwrap_or(Err(Error::TimedOut))
     };
-    let call = Ask::Call(Call::Probe { diffs: probe.diffs });
+    // They have the diffs that the probe is for, and perhaps more by now.
+    let call = Ask::Probe(group.holdings().saved);
     let outcome = ask(call, Duration::from_millis(probe.patience_ms)).await;
     match &outcome {
         Ok(Answer::Ballast(_)) => return Finding::Serving,

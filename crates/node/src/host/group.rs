@@ -20,7 +20,7 @@ use super::stall::Stopwatch;
 use super::{Host, assistants};
 use crate::protocol::PeerMessage;
 use crate::transport::Link;
-use crate::{Error, GroupSpec, GroupStatus, Listing};
+use crate::{Error, GroupSpec, GroupStatus, Holdings, Listing};
 
 /// How long a replica keeps its thread for the next input, if there are threads to spare.
 const LINGER: Duration = Duration::from_millis(20);
@@ -56,6 +56,7 @@ struct Shared {
     /// The replica's, within reach while that is busy.
     prover: OnceLock<Prover>,
     status: watch::Receiver<GroupStatus>,
+    holdings: Mutex<Holdings>,
     stopwatch: Stopwatch,
 }
 
@@ -87,6 +88,7 @@ impl GroupHandle {
             inbox,
             replica,
             prover: OnceLock::new(),
+            holdings: Mutex::default(),
             status,
         }));
         let driver = Driver {
@@ -135,6 +137,11 @@ impl GroupHandle {
     }
 
     /// Whether a call has stalled on the replica's files, or on those that the node's replicas share.
+    /// The replica's entries after its last round. It never waits.
+    pub fn holdings(&self) -> Holdings {
+        self.0.holdings.lock().clone()
+    }
+
     pub(super) fn has_stalled(&self) -> bool {
         let shared = self.host().0.data.as_ref();
         self.0.stopwatch.has_stalled() || shared.is_some_and(|data| data.stopwatch.has_stalled())
@@ -490,6 +497,11 @@ impl Driver {
     }
 
     fn publish_status(&self, replica: &Replica) -> GroupStatus {
+        *self.group.0.holdings.lock() = Holdings {
+            held: replica.held_entries().clone(),
+            saved: replica.saved_entries().clone(),
+            saved_diffs: replica.saved_diffs().into(),
+        };
         let old = *self.status.borrow();
         let mut stats = replica.stats();
         stats.pushed_back += self.group.inbox().pushed_back();

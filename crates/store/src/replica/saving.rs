@@ -64,6 +64,11 @@ impl Replica {
         &self.saving.entries
     }
 
+    /// The entries that it holds, saved or not.
+    pub fn held_entries(&self) -> &Vector {
+        self.roster.held()
+    }
+
     /// Keeps this replica from acknowledging or answering until it holds `saved` again. Otherwise
     /// replicas whose files have all gone would vouch for each other. Call it before the first sync.
     pub fn require(&mut self, saved: Vector) {

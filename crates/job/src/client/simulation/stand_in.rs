@@ -30,10 +30,11 @@ impl Service for StandIn {
     }
 
     fn call(self: Arc<Self>, group: GroupId, request: Bytes) -> BoxFuture<'static, Bytes> {
-        let stats = self.0.lock().get(&group).map(|it| it.status().stats);
-        let answer = match (Ask::from_bytes(&request), stats) {
-            (Ok(Ask::Weighing), Some(stats)) => Answer::Weighing(Weighing {
-                held: stats.held,
+        let state = (self.0.lock().get(&group)).map(|it| (it.status().stats, it.holdings()));
+        let answer = match (Ask::from_bytes(&request), state) {
+            (Ok(Ask::Weighing), Some((stats, holdings))) => Answer::Weighing(Weighing {
+                holdings,
+                diffs: stats.held,
                 weighed: stats.selections,
                 leads: true,
                 is_refining: self.1,

@@ -11,6 +11,9 @@ use crate::protocol::Quote;
 /// How long a steward that is back takes to hear the workers that have waited for it.
 const WAKING: Duration = Duration::from_millis(50);
 
+/// A steward that is silent to all is replaced within this, and some more for a large graph or cluster.
+const TAKEOVER: Duration = Duration::from_secs(5);
+
 pub(super) struct Lull {
     search_end: Instant,
     /// When workers that are late are given up.
@@ -21,25 +24,32 @@ pub(super) struct Lull {
     gathered_by: Instant,
     /// The last quote, if that told of workers.
     busy: Option<Quote>,
-    is_silent: bool,
+    silent_since: Option<Instant>,
+    /// A longer silence with no successor shows that only this client cannot hear the steward.
+    longest_silence: Duration,
 }
 
 impl Lull {
-    pub fn new((search_end, settled_by): (Instant, Instant)) -> Self {
+    /// A takeover may take so much `grace` longer than usual.
+    pub fn new((search_end, settled_by): (Instant, Instant), grace: Duration) -> Self {
         Self {
             search_end,
             settled_by,
             extra: settled_by.saturating_duration_since(search_end) / 2,
             gathered_by: search_end,
             busy: None,
-            is_silent: false,
+            silent_since: None,
+            longest_silence: TAKEOVER + grace,
         }
     }
 
     /// Takes the steward's `answer`, or its silence.
     pub fn hear(&mut self, answer: Option<Option<Quote>>, now: Instant) {
-        let was_silent = std::mem::replace(&mut self.is_silent, answer.is_none());
-        let Some(quote) = answer else { return };
+        let Some(quote) = answer else {
+            self.silent_since.get_or_insert(now);
+            return;
+        };
+        let was_silent = self.silent_since.take().is_some();
         let busy = quote.filter(|it| it.workers + it.handovers > 0);
         let wait = match std::mem::replace(&mut self.busy, busy) {
             Some(last) if quote.is_none_or(|it| it.steward != last.steward) => {
@@ -53,14 +63,15 @@ impl Lull {
     }
 
     /// Whether workers may be waiting for a steward that is silent.
-    pub fn is_stalled(&self) -> bool {
-        self.is_silent && self.busy.is_some()
+    pub fn is_stalled(&self, now: Instant) -> bool {
+        let is_recent = |since| now < since + self.longest_silence;
+        self.busy.is_some() && self.silent_since.is_some_and(is_recent)
     }
 
     /// Whether to stop following. `idle_at` is when the steward was asked, if it had nothing to come.
     pub fn is_over(&self, idle_at: Option<Instant>, now: Instant) -> bool {
         let is_idle = idle_at.is_some_and(|asked| asked >= self.search_end.max(self.gathered_by));
-        !self.is_stalled() && (is_idle || now >= self.settled_by)
+        !self.is_stalled(now) && (is_idle || now >= self.settled_by)
     }
 }
 
@@ -82,13 +93,14 @@ mod tests {
         let end = Instant::now();
         let at = |ms| end + Duration::from_millis(ms);
         let after = |answers: &[(Option<Option<Quote>>, u64)]| {
-            let mut lull = Lull::new((end, at(400)));
+            let mut lull = Lull::new((end, at(400)), Duration::ZERO);
             (answers.iter()).for_each(|&(answer, ms)| lull.hear(answer, at(ms)));
             lull
         };
         assert!(after(&[(quote(1, 2), 0)]).is_over(None, at(400)));
         assert!(after(&[(quote(1, 0), 0), (None, 100)]).is_over(None, at(400)));
-        assert!(!after(&[(quote(1, 2), 0), (None, 100)]).is_over(None, at(9_000)));
+        assert!(!after(&[(quote(1, 2), 0), (None, 100)]).is_over(None, at(5_000)));
+        assert!(after(&[(quote(1, 2), 0), (None, 100)]).is_over(None, at(5_100)));
 
         let woken = after(&[(quote(1, 2), 0), (None, 100), (quote(1, 0), 900)]);
         assert!(!woken.is_over(Some(at(900)), at(910)));
