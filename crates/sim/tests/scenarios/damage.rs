@@ -250,3 +250,26 @@ fn a_repaired_log_is_not_checked_anew_at_every_start() {
     let resumed = group.replica(2).stats().resumed;
     assert!(2 * resumed > saved.diffs, "{resumed}");
 }
+
+#[test]
+fn salvage_takes_the_entries_of_a_repaired_log_parents_first() {
+    let load = load();
+    let (mut group, mut writer) = (five(&load), load.writer(0));
+    group.save(0, Record::Note(vec![1]).into()).unwrap();
+    group.wait(100);
+    let note = frames(&log(&group, 2)).pop().unwrap();
+    (0..30).for_each(|_| drop(group.save(0, writer.batch(10)).unwrap()));
+    let saved = group.agreed();
+    spoil(&group, 2, 29, &mut Rng::with_seed(0));
+    group.start(2);
+    group.wait(5_000);
+
+    // No diff needs the note, but every entry stands after it.
+    group.disks[2].edit("log", |log| log[note.clone()].fill(0xff));
+    for seat in [0, 1, 3, 4] {
+        group.destroy(seat);
+    }
+    (0..5).for_each(|seat| group.start(seat));
+    group.wait(5_000);
+    assert_eq!(group.agreed(), saved);
+}

@@ -104,6 +104,8 @@ pub(crate) struct Log {
     stranded: Stranded,
     /// Where the intact frames are of entries that were stranded and are not held yet.
     originals: BTreeMap<EntryId, u64>,
+    /// For the stranded entries that an earlier repair has put back, by their frames' offsets: where.
+    moved: BTreeMap<u64, u64>,
     /// The corrections of this start, by their frames' offsets.
     corrections: BTreeMap<u64, Flip>,
     /// [Guessed](Correction::Guess) entries by their offsets. They are stranded, and stay damaged on disk.
@@ -176,6 +178,7 @@ impl Log {
             gaps: BTreeMap::new(),
             stranded: Stranded::default(),
             originals: BTreeMap::new(),
+            moved: BTreeMap::new(),
             corrections: BTreeMap::new(),
             guesses: BTreeMap::new(),
             unusable: Vec::new(),
@@ -237,6 +240,8 @@ impl Log {
             Some(entry) if !is_usable || entry.lacks(&self.held).is_some() => {
                 self.harm.damaged_bytes += u64::from(!is_usable) * (after.offset - offset);
                 self.stranded.add(&entry, place, is_usable);
+                self.moved
+                    .extend((place != offset).then_some((place, offset)));
                 self.originals
                     .extend(is_usable.then_some((entry.id, place)));
                 self.step_over(after.offset);
@@ -329,10 +334,12 @@ impl Log {
         Ok(None)
     }
 
-    /// Ends the wait of the stranded entries, and returns their offsets in order.
+    /// Ends the wait of the stranded entries, and returns their offsets, parents first.
     pub fn abandon_stranded(&mut self) -> Vec<u64> {
         self.originals.clear();
-        std::mem::take(&mut self.stranded).offsets()
+        let mut offsets = std::mem::take(&mut self.stranded).offsets();
+        offsets.sort_by_key(|offset| *self.moved.get(offset).unwrap_or(offset));
+        offsets
     }
 
     pub fn entry_at(&mut self, offset: u64) -> io::Result<Arc<Entry>> {
