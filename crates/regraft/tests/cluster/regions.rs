@@ -37,6 +37,10 @@ fn rounds_go_on_without_the_client_and_the_first_two_coordinators() {
     let read = exchange(&mut cluster.command(&["store", "best", group]), &[]).remove(0);
     assert!(read["cost"]["two_qubit"].as_i64().unwrap() <= best(&circuit));
     let files = ["a.qasm", "b.qasm", "b.proof"].map(|name| cluster.path(name));
+    let region = circuit["regions"][0]["group"].as_str().unwrap();
+    let mut refused = cluster.command(&["store", "export", region]);
+    let said = String::from_utf8(refused.args(&files).output().unwrap().stderr).unwrap();
+    assert!(said.contains("is a region of a.qasm"), "{said}");
     succeed(cluster.command(&["store", "export", group]).args(&files));
     succeed(regraft().arg("verify").args(&files));
 }

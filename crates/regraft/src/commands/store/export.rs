@@ -4,8 +4,9 @@ mod pair;
 
 use std::path::{Path, PathBuf};
 
+use anyhow::bail;
 use regraft_job::fetch_circuit;
-use regraft_job::regions::BestReader;
+use regraft_job::regions::{BestReader, is_region};
 use regraft_node::{Client, GroupSpec};
 use regraft_rules::Library;
 
@@ -39,6 +40,14 @@ pub async fn export(
         interruption.await;
         left.clear_and_exit(EXIT_INTERRUPTED)
     });
+    let listing = client
+        .with_patience(CATALOGUE_PATIENCE)
+        .listing(group)
+        .await;
+    if let Some(region) = listing.ok().flatten().filter(is_region) {
+        let circuit = region.name.split('/').next().unwrap_or_default();
+        bail!("that group is a region of {circuit}, and no file: give the circuit's own group");
+    }
     let scratch = pair::Scratch::new(files, litter)?;
     let mut reader = BestReader::new(client, group, CATALOGUE_PATIENCE);
     let (best, own) = fetch_circuit(client, &mut reader, (scratch.path(), FETCHED)).await?;
