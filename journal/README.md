@@ -159,10 +159,16 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [The promise check missed answers that were wrongly fresh](bug-check-missed-stale-answers.md)
 - [A run could keep its own checkpoint](bug-checkpoint-kept.md)
 - [The client key could make a wiped replica ready](bug-client-could-found-old-group.md)
+- [A client that could not reach one node never closed that node's groups](bug-client-cut-from-steward.md)
+- [A running client could not follow a move through its spare](bug-client-ignored-spares.md)
 - [Stalled files and late work ignored `--time` and signals](bug-client-waits-without-deadline.md)
+- [A machine whose clock had fallen back to 1970 was shut out](bug-clock-at-1970.md)
+- [A job's end shut out saved diffs, and called the result fresh](bug-closed-before-extraction.md)
 - [A failed read of the cluster file was never repeated](bug-cluster-file-read-once.md)
 - [A final best was confirmed after its client had ended](bug-confirmation-cut-off.md)
+- [A report took its counts from a replica that was cut off](bug-counts-from-cut-off-replica.md)
 - [A map was not applied to gates in fences](bug-coupling-skips-fences.md)
+- [After a cut circuit had moved, `fetch` still needed old replicas](bug-cut-circuit-needs-old-replicas.md)
 - [Workers that were cut off looked like a lack of time](bug-cut-off-workers-exit-0.md)
 - [The CZ stage planned with rules that its library lacked](bug-cz-stage-without-its-rules.md)
 - [Other users could read the data folder](bug-data-folder-readable.md)
@@ -170,35 +176,48 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [The client of a deleted job founded groups until its deadline](bug-deleted-job-goes-on.md)
 - [`cluster down` killed an unrelated process](bug-down-kills-a-stranger.md)
 - [Four intact replicas never saved, and a wiped one counted at its second start](bug-empty-disk-misjudged.md)
+- [An empty selection became a cut circuit's best](bug-empty-group-beats-rounds.md)
 - [`store export` failed after a move, though `fetch` worked](bug-export-after-move.md)
+- [`store export` left its scratch folder on a signal](bug-export-left-scratch.md)
+- [`store export` of a region said "the data ends too soon"](bug-export-of-a-region.md)
 - [`store export` refused the circuits of jobs and of earlier releases](bug-export-with-another-library.md)
+- [A short job ended stale because its client was far away](bug-far-client-ends-stale.md)
 - [Two kept calls of different gates became calls of one](bug-fences-of-one-text.md)
+- [Gates in fences gave no direction, and the passes did not hold them to a map](bug-fences-off-the-map.md)
 - [`fetch` failed after a move while the old group was away](bug-fetch-after-move.md)
 - [Ctrl-C killed `fetch` outright](bug-fetch-killed-by-signal.md)
 - [`fetch` beat a result that `optimize` had called fresh](bug-final-result-beaten.md)
+- [The first `cluster init` after an upgrade undid edits of `cluster.toml`](bug-first-init-undoes-edits.md)
 - [Every idle worker did the first pass of one small circuit](bug-first-pass-of-small-circuit-repeated.md)
 - [Half of a huge batch was never searched](bug-first-turns-too-long.md)
 - [One flipped bit lost a large note](bug-flipped-bit-in-large-note.md)
+- [The Qiskit pass raised `OverflowError` on a partly bound circuit](bug-folded-expression.md)
 - [The wait for the output folder's lock had no end](bug-folder-lock-hang.md)
 - [A node stayed with a catalogue replica that was cut off or stalled](bug-followed-lagging-catalogue.md)
 - [Another cluster's catalogue was merged](bug-foreign-catalogue-merged.md)
 - [A user's own report was replaced](bug-foreign-report-replaced.md)
+- [A log with forged checksums passed a start](bug-forged-log-passed-a-start.md)
 - [A gain was never chosen once its ancestors were forgotten](bug-forgotten-ancestors.md)
+- [A read was fresh though saved diffs were still unweighed](bug-fresh-before-extraction.md)
 - [A beaten answer was called fresh](bug-fresh-without-evidence.md)
 - [No job could be deleted once the disks were full](bug-full-disks-could-not-be-emptied.md)
 - [A node with a full disk was given new circuits](bug-full-node-gets-circuits.md)
+- [A node whose disk had filled exited at every start](bug-full-node-never-starts.md)
 - [The report's gain was lost or counted twice at a takeover](bug-gain-counts-lost.md)
 - [A circuit placed on the catalogue's machines could not move](bug-group-on-the-catalogue.md)
 - [A group on two machines went on saving](bug-group-on-two-machines-saved.md)
 - [Closing the terminal lost a local run's search](bug-hangup-lost-the-search.md)
 - [Harmless names were refused](bug-harmless-names-refused.md)
+- [The test of a huge batch needs a quick machine](bug-huge-batch-test-needed-a-quick-machine.md)
 - [Workers idled from the end of a round that nothing followed](bug-idle-after-round.md)
 - [`cluster init` and `cluster up` could replace keys that were in use](bug-init-replaces-keys.md)
 - [`cluster init` undid a replacement](bug-init-undoes-a-replacement.md)
 - [One replica's invalid record stopped all its peers](bug-invalid-record-stopped-peers.md)
 - [A node whose host name has only an IPv6 address could not be reached](bug-ipv6-name.md)
 - [Two jobs could share an ID](bug-job-id-collision.md)
+- [A kept result had the idle qubits of another input](bug-kept-result-idle-qubits.md)
 - [Verifying an earlier result overran `--time`](bug-kept-result-overruns-time.md)
+- [Gain that was saved after a round's cut had to be found again](bug-late-gain-not-carried.md)
 - [A late round took the workers off the current one](bug-late-round-wins.md)
 - [A later definition changed an earlier call](bug-later-definition.md)
 - [`verify` accepted malformed lemmas, and `explain --lemma` any input](bug-lemmas-unchecked.md)
@@ -210,10 +229,14 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Sending all but stopped with thousands of cut circuits](bug-many-cut-circuits.md)
 - [A circuit of many regions read as stale with no fault](bug-many-regions-read-stale.md)
 - [The map check misjudged some loops](bug-map-check-of-loops.md)
+- [A gate on a pair that only the map has went either way](bug-map-without-directions.md)
 - [A saved parent was called missing while its holders were down](bug-missing-by-a-minority.md)
 - [A missing library was taken for a damaged root](bug-missing-library-taken-for-damage.md)
+- [`verify` accepted a changed phase under a control in a copied definition](bug-modifier-in-copied-body.md)
+- [`--regions 2` on a circuit of one gate did not end early](bug-more-regions-than-gates.md)
 - [A data folder that was moved under its node was made anew](bug-moved-folder-made-anew.md)
 - [A diff was saved on two machines after a node moved](bug-moved-node-counted-twice.md)
+- [A mover that died left no spare](bug-mover-died-before-its-spare.md)
 - [A subroutine was taken for a gate, and a variable for a constant](bug-names-misread.md)
 - [A new job got no worker during the first passes of an older one](bug-new-job-waits.md)
 - [The nightly unit never deleted the job of a killed client](bug-nightly-leaks-a-job.md)
@@ -223,23 +246,35 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A new disk held every circuit in memory, and libraries stayed for good](bug-node-growth.md)
 - [A move by a node saved no spare](bug-node-saved-no-spare.md)
 - [A catalogue with some history made every result stale](bug-old-catalogue-makes-stale.md)
+- [`fetch` returned an earlier release's job that was not equal to its input](bug-old-job-misread.md)
 - [An old `owner` file was believed too much and too little](bug-old-owner-file-misread.md)
 - [A circuit with no client was never moved if its three watchers were dead](bug-orphan-never-moved.md)
+- [A rerun with an imported library replaced a cheaper result, with no copy](bug-other-numbering-of-gates.md)
+- [A file was refused for a gate called `rz_custom`](bug-own-gate-taken-for-renamed.md)
+- [Commands panicked if they could not start a thread](bug-panic-without-a-thread.md)
+- [Qiskit permuted the angles of a kept gate with 11 parameters](bug-parameters-out-of-order.md)
 - [A killed client's unfinished files stayed for good](bug-parts-of-killed-clients.md)
 - [The Qiskit pass raised KeyError on graph states](bug-pass-braket-names.md)
 - [Each call of a pass left a job on the cluster](bug-pass-leaves-jobs.md)
 - [The Qiskit pass hung on a few hundred parameters](bug-pass-many-parameters.md)
 - [Both passes raised ValueError on pi times a parameter](bug-pass-pi-times-parameter.md)
 - [A pause across the deadline threw a whole run away](bug-pause-discarded-batch.md)
+- [The test of a paused client failed now and then](bug-paused-client-test-hung-up.md)
 - [Fences lost their phase](bug-phase-of-fences.md)
 - [The page on proofs did not describe the bytes](bug-proof-format-page.md)
 - [The pytket pass did not cancel a rotation against its inverse](bug-pytket-inverse.md)
+- [The pytket pass broke a circuit that reads the shot number](bug-pytket-shot-number.md)
+- [A race switched the stages' budgets off](bug-race-switched-budgets-off.md)
 - [A read error beside two new disks gave an empty circuit as fresh](bug-read-error-beside-new-disks.md)
 - [A passing read error erased an intact log](bug-read-error-cut-the-log.md)
 - [A node was `ready` without its data](bug-ready-without-data.md)
+- [Regions that were lost together moved one by one](bug-regions-moved-one-by-one.md)
 - [A replica whose log was gone stayed ready](bug-removed-log-still-ready.md)
+- [A repair could double a log](bug-repair-doubled-the-log.md)
 - [A proof of 510 bytes took gigabytes](bug-replay-memory.md)
+- [Every start stayed in each acknowledgement](bug-restarts-grew-acknowledgements.md)
 - [After a restore of the whole cluster, nodes were `recovering` for ever](bug-restore-leaves-unlisted-groups.md)
+- [After a restore, the best was a round that had no proof](bug-restored-round-without-proof.md)
 - [The writer made results that the reader took otherwise](bug-result-does-not-read-back.md)
 - [A result did not load in its input's tool](bug-result-names-clash.md)
 - [A result that did not verify was reported as checked](bug-result-not-read-back.md)
@@ -253,23 +288,40 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Many cancellations on one wire took quadratic time](bug-runs-of-placeholders.md)
 - [A job was searched again after its deadline](bug-searched-after-deadline.md)
 - [A saved selection raised the T count of the best](bug-selection-raised-t-count.md)
+- [Of two runs with one `--rewrites` file, the last erased what the other learned](bug-shared-rewrites-lost.md)
+- [A slow disk overran `--time`](bug-slow-sync.md)
 - [Under a crowd, a new best came over 5 s after the extractor was lost](bug-slow-takeover.md)
 - [The Slurm example gave no result if a machine never started](bug-slurm-first-start.md)
 - [A batch of thousands was not read in time under a hardware library](bug-speller-for-each-input.md)
 - [Spelling many parameters took quadratic time](bug-spelling-overruns-time.md)
+- [A disk that stalled outside a sync was not noticed](bug-stall-outside-a-sync.md)
 - [A circuit stayed on three stalled disks](bug-stalled-disks-looked-ready.md)
 - [Stalled inputs kept later ones unread](bug-stalled-inputs-held-others.md)
+- [With `--tries`, stalled inputs kept later ones unread](bug-stalled-inputs-with-tries.md)
 - [Clients and nodes kept to a replica that answered but had no news](bug-stalled-replica-followed.md)
 - [The wait for the catalogue ignored Ctrl-C and `--time`](bug-start-ignores-ctrl-c.md)
+- [A circuit went unsearched while others got second turns](bug-starved-holder-kept-a-circuit.md)
 - [On a busy machine a short run gave up before it began](bug-starved-start-gave-up.md)
 - [A failed sync did not always stop the node, and a failed read did](bug-stop-judged-by-error-kind.md)
+- [A replica that had been stopped could depose a steward that was well](bug-stopped-replica-deposed-a-steward.md)
+- [A steward that had been stopped handed a first pass out again](bug-stopped-steward-blamed-workers.md)
+- [A steward that answered no request held a worker for 20 s](bug-stuck-steward-held-workers.md)
+- [Symmetric gates came back against the input's direction](bug-symmetric-gates-turned.md)
+- [The report's `t` rose with a library that defines `cx` by `ch`](bug-t-count-of-definitions.md)
 - [Some tests were weaker than they looked](bug-tests-weaker-than-they-looked.md)
+- [On five to seven machines, losing three can stop a group and the catalogue together](bug-three-of-seven-machines.md)
+- [Two empty disks waited for each other, circuit by circuit](bug-two-empty-disks-waited.md)
 - [A cheaper result that could not be judged was replaced](bug-unjudged-result-replaced.md)
 - [A circuit that was out of reach held up workers](bug-unreachable-circuit-holds-workers.md)
+- [A reader that never read blocked the program](bug-unread-log-blocked.md)
 - [Added nodes that had not started blocked new circuits](bug-unstarted-nodes-block-placement.md)
 - [A log line that could not be written was a panic](bug-unwritable-log.md)
 - [`cluster up` on a copy used the original's nodes](bug-up-on-a-copy.md)
+- [`cluster up` could not start the nodes of a full disk](bug-up-on-a-full-disk.md)
 - [`cluster up` could not add a node after one was retired](bug-up-reuses-a-name.md)
 - [An upgrade took a small catalogue for leave to save on few hosts](bug-upgrade-guessed-few-hosts.md)
+- [Nodes whose files had all gone founded their groups anew](bug-vanished-files-founded-anew.md)
 - [`verify` panicked on a valid proof](bug-verify-without-definition-lemma.md)
+- [Later diffs stood in for one that was unweighed](bug-weighed-by-count.md)
 - [Ten gates on a wide register ran nodes out of memory](bug-wide-registers.md)
+- [Workers stayed with a steward that was cut off from its group](bug-workers-stay-with-deposed-steward.md)
