@@ -2,9 +2,10 @@
 
 import math
 from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
 from fractions import Fraction
 from functools import cache, partial
-from itertools import pairwise, starmap
+from itertools import chain, pairwise, starmap
 from typing import Unpack
 
 from pytket.circuit import (  # type: ignore[attr-defined]
@@ -35,6 +36,9 @@ _SHORT_NUMERATOR = 4096
 
 # What pytket's architectures call their qubits.
 _DEVICE_REGISTERS = {"node", "gridNode", "ringNode"}
+
+# What spans qubits without coupling them. By name, since not every pytket has them all.
+_UNCOUPLED = {"Barrier", "NPhasedX", "TwinPhasedX"}
 
 _PLAIN = "H X Y Z S Sdg T Tdg V Vdg SX SXdg CX CY CZ CH CS CSdg CSX ECR SWAP ZZMax CCX CSWAP BRIDGE"
 _SAME_NAME = f"{_PLAIN} Rx Ry Rz U1 U2 U3 TK1 CRx CRy CRz CU1 CU3"
@@ -100,17 +104,30 @@ def _coupled(op: Op, units: Sequence[UnitID]) -> Iterator[Sequence[UnitID]]:
     while isinstance(op, Conditional):
         op = op.op
     qubits = [unit for unit in units if unit.type == UnitType.qubit]
-    if len(qubits) < 2 or isinstance(op, BarrierOp):
+    if len(qubits) < 2 or op.type.name in _UNCOUPLED:
         return
     if op.type == OpType.BRIDGE:
         yield from pairwise(qubits)
-    elif hasattr(op, "get_circuit") and (len(qubits) > 2 or op.type == OpType.CircBox):
-        box = op.get_circuit()
-        outer = dict(zip(box.qubits, qubits, strict=True))
-        for inner in box.get_commands():
-            yield from _coupled(inner.op, [outer[qubit] for qubit in inner.qubits])
-    else:
+    elif (box := _opened(op)) is None:
         yield qubits
+    else:
+        outer = dict(zip(box.qubits, qubits, strict=True))
+        placed = ((inner.op, [outer[it] for it in inner.qubits]) for inner in box.get_commands())
+        gates = chain.from_iterable(starmap(_coupled, placed))
+        if len(qubits) > 2 or op.type == OpType.CircBox:
+            yield from gates
+        elif any(gates):
+            # A device may run the gate itself, whichever way its definition goes.
+            yield qubits
+
+
+def _opened(op: Op) -> Circuit | None:
+    """The circuit in `op`, if it is a box that has one."""
+    with suppress(RuntimeError):
+        if hasattr(op, "get_circuit"):
+            box: Circuit = op.get_circuit()
+            return box
+    return None
 
 
 def _lines_of_graph(circuit: Circuit, exchange: Exchange[_Command]) -> Iterator[str]:

@@ -7,17 +7,23 @@ from operator import add
 from typing import Unpack
 
 from qiskit.circuit import (
+    AnnotatedOperation,
+    BreakLoopOp,
     CircuitInstruction,
+    ContinueLoopOp,
     ControlFlowOp,
     Gate,
+    InverseModifier,
     Operation,
     ParameterExpression,
+    PowerModifier,
     QuantumCircuit,
     Qubit,
 )
 from qiskit.circuit.library import get_standard_gate_name_mapping
 from qiskit.converters import circuit_to_dag, dag_to_circuit
 from qiskit.dagcircuit import DAGCircuit
+from qiskit.exceptions import QiskitError
 from qiskit.transpiler import PropertySet, TransformationPass
 
 from regraft._api import Options
@@ -121,21 +127,45 @@ def _lines(
 
 def _coupled(operation: Operation, qubits: Sequence[Qubit]) -> Iterator[Sequence[Qubit]]:
     """The qubits of each gate in `operation` that has two, or has more and cannot be opened."""
-    if len(qubits) < 2 or getattr(operation, "_directive", False):
+    is_jump = isinstance(operation, BreakLoopOp | ContinueLoopOp)
+    if len(qubits) < 2 or is_jump or getattr(operation, "_directive", False):
         return
-    if isinstance(operation, ControlFlowOp):
-        parts = operation.blocks
-    elif len(qubits) == 2 and isinstance(operation, Gate):
-        parts = ()
-    else:
-        definition = getattr(operation, "definition", None)
-        parts = () if definition is None else (definition,)
+    if isinstance(operation, AnnotatedOperation) and all(map(_repeats, operation.modifiers)):
+        yield from _coupled(operation.base_op, qubits)
+        return
+    parts = _parts(operation)
+    gates = (gate for part in parts for gate in _coupled_in(part, qubits))
     if not parts:
         yield qubits
-    for part in parts:
-        outer = dict(zip(part.qubits, qubits, strict=True))
-        for inner in part.data:
-            yield from _coupled(inner.operation, [outer[qubit] for qubit in inner.qubits])
+    elif len(qubits) > 2 or not isinstance(operation, Gate):
+        yield from gates
+    elif any(gates):
+        # A device may run the gate itself, whichever way its definition goes.
+        yield qubits
+
+
+def _coupled_in(part: QuantumCircuit, qubits: Sequence[Qubit]) -> Iterator[Sequence[Qubit]]:
+    outer = dict(zip(part.qubits, qubits, strict=True))
+    for inner in part.data:
+        yield from _coupled(inner.operation, [outer[qubit] for qubit in inner.qubits])
+
+
+def _repeats(modifier: object) -> bool:
+    """Whether `modifier` only runs a gate or its inverse a whole number of times."""
+    if isinstance(modifier, PowerModifier):
+        return isinstance(modifier.power, int | float) and modifier.power % 1 == 0
+    return isinstance(modifier, InverseModifier)
+
+
+def _parts(operation: Operation) -> Sequence[QuantumCircuit]:
+    """The circuits that `operation` is made of. There are none if it cannot be opened."""
+    if isinstance(operation, ControlFlowOp):
+        return [*operation.blocks]
+    # Some gates have no definition until their parameters are bound.
+    with suppress(QiskitError, TypeError):
+        if (definition := getattr(operation, "definition", None)) is not None:
+            return [definition]
+    return []
 
 
 def _as_linear(angle: ParameterExpression) -> tuple[float, list[tuple[float, Angle]]]:

@@ -4,9 +4,10 @@ from itertools import combinations
 
 import numpy as np
 import pytest
-from pytket.circuit import Bit, CircBox, Circuit, OpType, Qubit
+from pytket.circuit import Bit, CircBox, Circuit, OpType, PauliExpBox, Qubit
 from pytket.circuit.logic_exp import if_bit
 from pytket.passes import DecomposeBoxes, SequencePass
+from pytket.pauli import Pauli
 from sympy import Symbol, sin
 
 from regraft import RegraftError
@@ -170,3 +171,14 @@ def test_conditioned_gates_are_held_to_a_list_of_pairs(is_boxed: bool) -> None:
     result = circuit.copy()
     RegraftPass(tries=100, coupling=[(0, 1), (2, 0)]).apply(result)
     assert result == circuit
+
+
+def test_rotations_of_several_qubits_need_no_pair() -> None:
+    circuit = Circuit(3).add_gate(OpType.NPhasedX, [0.1, 0.2], [0, 1, 2])
+    circuit.add_gate(OpType.TwinPhasedX, [0.1, 0.2], [0, 2])
+    circuit.add_pauliexpbox(PauliExpBox([Pauli.Z, Pauli.I], 0.3), [0, 2])
+    run, result = RegraftPass(tries=100, coupling=[(0, 1), (1, 2)]), circuit.copy()
+    run.apply(result)
+    assert result == circuit
+    with pytest.raises(RegraftError, match="qubits 0 and 2 share a gate"):
+        run.apply(Circuit(3).add_pauliexpbox(PauliExpBox([Pauli.Z, Pauli.Z], 0.3), [0, 2]))

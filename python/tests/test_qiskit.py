@@ -5,7 +5,13 @@ import pytest
 from qiskit import ClassicalRegister, QuantumCircuit, QuantumRegister
 from qiskit.circuit import Gate, Parameter, ParameterVector
 from qiskit.circuit.classical import expr
-from qiskit.circuit.library import C3XGate, CXGate, UnitaryGate, get_standard_gate_name_mapping
+from qiskit.circuit.library import (
+    C3XGate,
+    CXGate,
+    HamiltonianGate,
+    UnitaryGate,
+    get_standard_gate_name_mapping,
+)
 from qiskit.circuit.random import random_circuit
 from qiskit.quantum_info import Operator, random_unitary
 from qiskit.synthesis import synth_qft_full
@@ -171,3 +177,41 @@ def test_gates_in_control_flow_are_held_to_a_list_of_pairs() -> None:
     result = RegraftPass(tries=TRIES, coupling=CouplingMap.from_full(3))(circuit)
     assert [each.qubits for each in result if each.name == "cx"] == [tuple(result.qubits[::-2])]
     assert result[-1] == circuit[-1]
+
+
+@pytest.mark.parametrize("jump", ["break_loop", "continue_loop"])
+def test_a_jump_couples_no_qubits(jump: str) -> None:
+    circuit = QuantumCircuit(3, 1)
+    with circuit.for_loop(range(3)):
+        circuit.cx(0, 1)
+        circuit.cx(1, 2)
+        with circuit.if_test((0, 1)):
+            getattr(circuit, jump)()
+    assert RegraftPass(tries=100, coupling=CouplingMap.from_line(3))(circuit) == circuit
+
+
+@pytest.mark.parametrize("is_coupled", [False, True])
+def test_an_operation_needs_a_pair_only_if_it_couples_it(is_coupled: bool) -> None:
+    body = QuantumCircuit(2)
+    body.pauli("XZ", [0, 1])
+    if is_coupled:
+        body.cx(0, 1)
+    run = RegraftPass(tries=100, coupling=CouplingMap.from_line(3))
+    for operation in [body.to_gate(), body.to_gate().inverse(annotated=True)]:
+        circuit = QuantumCircuit(3)
+        circuit.append(operation, [0, 2])
+        if is_coupled:
+            with pytest.raises(RegraftError, match="qubits 0 and 2 share a gate"):
+                run(circuit)
+        else:
+            assert run(circuit) == circuit
+
+
+def test_a_gate_that_cannot_be_opened_yet_needs_its_pairs() -> None:
+    for qubits in [2, 3]:
+        circuit = QuantumCircuit(qubits)
+        circuit.append(
+            HamiltonianGate(Operator.from_label("X" * qubits), Parameter("t")), circuit.qubits
+        )
+        result = RegraftPass(tries=100, coupling=CouplingMap.from_full(3))(circuit)
+        assert result.count_ops() == circuit.count_ops()
