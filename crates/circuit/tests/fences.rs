@@ -272,3 +272,18 @@ fn a_barrier_of_pytkets_may_hold_bits() {
     let program = read(&format!("{HEADER_2}barrier q[1],c[0];")).unwrap();
     assert_eq!(program.circuit.gates[0].wires, [1, 4]);
 }
+
+#[test]
+fn the_order_of_independent_fences_does_not_change_the_frame() {
+    let frame = |body: &str, fences: [&str; 2]| {
+        let gates = format!("gate mix a {{ h a; t a; }} gate bar a {{ {body} }}");
+        let fences = fences.join(" ");
+        let source = format!("{HEADER_3}{gates} for int i in [0:1] {{ mix q[0]; }} {fences}");
+        read(&source).unwrap().frame
+    };
+    let [root, inverse] = ["pow(0.5) @ bar q[2];", "if (c == 1) { inv @ bar q[1]; }"];
+    let input = frame("s a; h a;", [root, inverse]);
+    let result = frame("s a; h a;", [inverse, root]);
+    assert!(input.matches(&result) && input.is_written_like(&result));
+    assert!(!input.matches(&frame("t a; h a;", [inverse, root])));
+}

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::Version;
+use super::alike::declare_alike;
 use super::dialect::Dialect;
 use super::pairs::Pairs;
 use super::registers::{Form, Holds, Register};
@@ -50,6 +51,13 @@ pub(super) struct Texts {
     pub declarations: Vec<String>,
     /// Distinct, and in the order of their standard wording.
     pub statements: Vec<String>,
+}
+
+impl Texts {
+    fn agree_with(&self, other: &Texts) -> bool {
+        self.statements == other.statements
+            && declare_alike(&self.declarations, &other.declarations)
+    }
 }
 
 /// What else reading has found out about a file.
@@ -151,7 +159,8 @@ impl Frame {
                 .iter()
                 .all(|&holds| self.holding(holds).eq(result.holding(holds)))
             && annotations(self) == annotations(result)
-            && (self.texts == result.texts || self.standard_texts() == result.standard_texts())
+            && (self.texts.agree_with(&result.texts)
+                || self.standard_texts().agree_with(result.standard_texts()))
     }
 
     /// Whether a `result` that [matches](Frame::matches) is also written as a new one would be, so that
@@ -159,13 +168,13 @@ impl Frame {
     pub fn is_written_like(&self, result: &Frame) -> bool {
         self.manner.dialect == result.manner.dialect
             && self.manner.busy == result.manner.busy
-            && self.texts == result.texts
+            && self.texts.agree_with(&result.texts)
     }
 
     /// Whether the kept statements of a `result` that [matches](Frame::matches) have the phases of this
     /// file's. If not, the two are equal up to a phase that depends on how often those statements run.
     pub fn has_phases_of(&self, result: &Frame) -> bool {
-        self.texts.declarations == result.texts.declarations
+        declare_alike(&self.texts.declarations, &result.texts.declarations)
             || !(self.findings.has_own_phases || result.findings.has_own_phases)
     }
 

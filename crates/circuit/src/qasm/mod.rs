@@ -6,6 +6,7 @@
 //! frame and circuit together again, in the input's `dialect`. The `namespace` says what a name stands
 //! for, and `clashes` whether a result can keep it.
 
+mod alike;
 mod clashes;
 mod declarations;
 mod definition;
