@@ -9,7 +9,7 @@ client whose summary went to one.
 
 **Fix.** Log lines, notes, panics and the progress line go through a queue to one thread (`outlet.rs`). Past 4 MiB, log lines are dropped and counted.
 At the end the program waits while the reader takes something every 2 s. The summary waits until `--time` or a signal; after that, a reader that
-has taken nothing for 0.5 s counts as gone (exit 141). `poll` tells a full pipe from a writer that waits for a core.
+[has stalled](bug-slow-reader-cut-off.md) counts as gone (exit 141). `poll` tells a full pipe from a writer that waits for a core.
 
 **Cost.** A thread. A reader that pauses for over 2 s at the end, with a full pipe, loses the last lines. A kill can lose lines that are queued.
 

@@ -3,10 +3,12 @@
 
 use std::collections::VecDeque;
 use std::io::{self, Write};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
+use nix::libc;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 
 /// How much of the log may wait. Later lines are dropped, and counted. Notes have as much again.
@@ -17,9 +19,12 @@ const PIECE_BYTES: usize = 4096;
 const NOTE_PATIENCE: Duration = Duration::from_millis(100);
 /// How long the reader of standard error may take nothing before the program ends without it.
 const ERROR_PATIENCE: Duration = Duration::from_secs(2);
-/// The same for either reader once the program is overdue, and the most that a slow one then gets.
-const OVERDUE_PATIENCE: Duration = Duration::from_millis(500);
-const MOST_OVERDUE: Duration = Duration::from_secs(3);
+/// The same for standard output, once the program is overdue.
+const OUTPUT_PATIENCE: Duration = Duration::from_secs(10);
+/// The same for a reader that has never read by then, and for any that a signal hurries.
+const SHORT_PATIENCE: Duration = Duration::from_millis(500);
+/// The most that a slow reader gets once a signal hurries it.
+const MOST_HURRIED: Duration = Duration::from_secs(3);
 const GLANCE: Duration = Duration::from_millis(10);
 /// A reader counts as stalled after so many looks, since it may have been paused with this process.
 const LEAST_GLANCES: u32 = 5;
@@ -28,6 +33,8 @@ static ERRORS: Outlet = Outlet::new(Stream::Errors);
 static OUTPUT: Outlet = Outlet::new(Stream::Output);
 /// When the program should have ended.
 static DUE: Mutex<Option<Instant>> = Mutex::new(None);
+/// How many signals have asked the program to stop.
+static SIGNALS: AtomicU64 = AtomicU64::new(0);
 
 #[derive(Clone, Copy)]
 enum Stream {
@@ -54,6 +61,8 @@ struct Queue {
     taken: u64,
     written: u64,
     dropped: u64,
+    /// How many bytes of text the stream has taken.
+    passed: usize,
     /// Since when the reader has been offered something, and has taken nothing.
     offered: Option<Instant>,
     error: Option<io::Error>,
@@ -68,15 +77,27 @@ impl Stream {
         }
     }
 
+    fn with_file<T>(self, look: impl FnOnce(BorrowedFd<'_>) -> T) -> T {
+        match self {
+            Self::Errors => look(io::stderr().as_fd()),
+            Self::Output => look(io::stdout().as_fd()),
+        }
+    }
+
     /// Tells a reader that is behind from a writer that waits for a core.
     fn is_full(self) -> bool {
-        let (errors, output) = (io::stderr(), io::stdout());
-        let file = match self {
-            Self::Errors => errors.as_fd(),
-            Self::Output => output.as_fd(),
-        };
-        let mut files = [PollFd::new(file, PollFlags::POLLOUT)];
-        poll(&mut files, PollTimeout::ZERO) == Ok(0)
+        self.with_file(|file| {
+            let mut files = [PollFd::new(file, PollFlags::POLLOUT)];
+            poll(&mut files, PollTimeout::ZERO) == Ok(0)
+        })
+    }
+
+    /// The bytes that wait in it, if it is a pipe. They show reads too small to make room for a piece.
+    fn unread(self) -> usize {
+        let mut bytes: libc::c_int = 0;
+        // SAFETY: the file is open, and this request writes one `int` at most.
+        self.with_file(|file| unsafe { libc::ioctl(file.as_raw_fd(), libc::FIONREAD, &mut bytes) });
+        usize::try_from(bytes).unwrap_or(0)
     }
 }
 
@@ -88,6 +109,7 @@ impl Outlet {
             taken: 0,
             written: 0,
             dropped: 0,
+            passed: 0,
             offered: None,
             error: None,
             has_thread: false,
@@ -151,7 +173,7 @@ impl Outlet {
         let outcome = match item {
             Item::Text(text) => text.chunks(PIECE_BYTES).try_for_each(|piece| {
                 offer();
-                self.stream.write(piece)
+                (self.stream.write(piece)).map(|()| self.lock().passed += piece.len())
             }),
             Item::Drawing(draw) => {
                 offer();
@@ -170,29 +192,37 @@ impl Outlet {
         waited.expect("no holder panics").0.written >= count
     }
 
-    /// Waits for all that has been sent. False if the reader takes nothing for `patience`, or is too slow
-    /// for a program that is overdue.
-    fn drain(&self, patience: Duration) -> bool {
-        let (count, mut glances, mut overdue) = (self.lock().taken, 0, Duration::ZERO);
+    /// Waits for all that has been sent. False if the reader has stalled, or is too slow once there have been
+    /// more than so many `signals`.
+    fn drain(&self, signals: u64) -> bool {
+        let (count, mut glances, mut hurried) = (self.lock().taken, 0, Duration::ZERO);
+        let (mut unread, mut has_read) = (self.stream.unread(), false);
         while !self.has_written(count, GLANCE) {
+            let passed = self.lock().passed;
+            let before = std::mem::replace(&mut unread, self.stream.unread());
+            has_read |= unread < before.max(passed);
+            let is_hurried = SIGNALS.load(Relaxed) > signals;
             let due = *DUE.lock().expect("no holder panics");
             let is_overdue = due.is_some_and(|due| due <= Instant::now());
-            let patience = if is_overdue {
-                OVERDUE_PATIENCE
-            } else {
-                patience
+            let patience = match self.stream {
+                _ if is_hurried || is_overdue && !has_read => SHORT_PATIENCE,
+                Stream::Errors => ERROR_PATIENCE,
+                Stream::Output if is_overdue => OUTPUT_PATIENCE,
+                Stream::Output => Duration::MAX,
             };
-            let is_stalled = self
-                .lock()
-                .offered
-                .is_some_and(|it| it.elapsed() >= patience);
+            let is_stalled = self.lock().offered.as_mut().is_some_and(|since| {
+                if unread < before {
+                    *since = Instant::now();
+                }
+                since.elapsed() >= patience
+            });
             glances = if is_stalled && self.stream.is_full() {
                 glances + 1
             } else {
                 0
             };
-            overdue += GLANCE * u32::from(is_overdue);
-            if glances >= LEAST_GLANCES || overdue >= MOST_OVERDUE {
+            hurried += GLANCE * u32::from(is_hurried);
+            if glances >= LEAST_GLANCES || hurried >= MOST_HURRIED {
                 return false;
             }
         }
@@ -245,21 +275,29 @@ pub fn is_idle() -> bool {
 
 /// Waits for standard error, for as long as it is being read.
 pub fn flush() {
-    ERRORS.drain(ERROR_PATIENCE);
+    ERRORS.drain(0);
 }
 
 /// Prints on standard output. A reader that has stalled when the program is overdue counts as gone.
+/// A slow one is hurried only by a signal that comes meanwhile, since an earlier one was meant for the job.
 pub fn print(text: String) -> io::Result<()> {
+    let signals = SIGNALS.load(Relaxed);
     flush();
     OUTPUT.send(Item::Text(text.into()), usize::MAX);
-    match OUTPUT.drain(Duration::MAX) {
+    match OUTPUT.drain(signals) {
         true => OUTPUT.lock().error.take().map_or(Ok(()), Err),
         false => Err(io::ErrorKind::BrokenPipe.into()),
     }
 }
 
-/// Says that the program should have ended by this `moment`, whatever its readers do.
+/// Says that the program should have ended by this `moment`, unless its output is still being read.
 pub fn end_by(moment: Instant) {
     let mut due = DUE.lock().expect("no holder panics");
     *due = Some(due.map_or(moment, |due| due.min(moment)));
+}
+
+/// Says that a signal has asked the program to stop.
+pub fn hurry() {
+    SIGNALS.fetch_add(1, Relaxed);
+    end_by(Instant::now());
 }

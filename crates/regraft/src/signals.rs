@@ -1,7 +1,5 @@
 //! The signals that ask a client to stop.
 
-use std::time::Instant;
-
 use nix::sys::signal::SIGHUP;
 use nix::sys::signal::SigHandler::SigIgn;
 use tokio::signal::unix::{SignalKind, signal};
@@ -19,13 +17,22 @@ pub fn interruption() -> std::io::Result<impl Future<Output = ()>> {
     let inherited = unsafe { nix::sys::signal::signal(SIGHUP, SigIgn) }?;
     // Whoever ignores it, as `nohup` does, wants the job to go on.
     let hangup = (!matches!(inherited, SigIgn)).then(|| signal(SignalKind::hangup()));
-    let hangup = hangup.transpose()?;
-    Ok(async move {
+    let mut hangup = hangup.transpose()?;
+    let mut next = async move || {
         tokio::select! {
-            Some(()) = async { hangup?.recv().await } => {}
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
+            Some(()) = async { hangup.as_mut()?.recv().await } => {}
+            Some(()) = interrupt.recv() => {}
+            Some(()) = terminate.recv() => {}
+            else => std::future::pending().await,
         }
-        crate::outlet::end_by(Instant::now());
+        crate::outlet::hurry();
+    };
+    Ok(async move {
+        next().await;
+        tokio::spawn(async move {
+            loop {
+                next().await;
+            }
+        });
     })
 }

@@ -1,4 +1,4 @@
-//! Readers of standard output and standard error that stay, and take nothing.
+//! Readers of standard output and standard error that stay, and take little or nothing.
 
 use std::io::{PipeReader, Read, Write};
 use std::os::fd::AsFd;
@@ -81,4 +81,27 @@ fn a_summary_waits_for_a_late_reader_while_there_is_time() {
     let mut printed = String::new();
     reader.read_to_string(&mut printed).unwrap();
     assert!(end_of(run.unwrap()).status.success() && printed.contains("proofs are in out"));
+}
+
+#[test]
+fn a_slow_reader_gets_the_whole_summary_after_the_time() {
+    let (desk, (output, mut reader)) = (desk(), full_pipe());
+    let run = (desk
+        .command("optimize in --out out --threads 2 --time 2s --json")
+        .stdout(output))
+    .spawn();
+    let mut run = run.unwrap();
+    // These reads make no room in the pipe.
+    let mut reads_left = 100;
+    for _ in 0..4000 {
+        reader.read_exact(&mut [0]).unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(60));
+        reads_left -= u32::from(desk.path("out/report.html").exists());
+        if reads_left == 0 || run.try_wait().unwrap().is_some() {
+            break;
+        }
+    }
+    let printed: Result<serde_json::Value, _> = serde_json::from_reader(reader);
+    assert!(printed.unwrap()["totals"].is_object());
+    assert_ne!(end_of(run).status.code(), Some(141));
 }
