@@ -10,5 +10,6 @@
 
 **Cost.** A run waits up to 3 s for the lock, but only 0.2 s once `--time` is nearly up or a second after a signal
 (`a_run_that_is_out_of_time_does_not_wait_for_the_file`). If the holder is stopped, the run writes `FILE.unmerged-1` and says so.
+Of 16 runs on a full file, the last ended 2 s late with the long wait, and at most 0.2 s late with the short one; 12 then wrote beside the file.
 
 **Tests.** `runs_that_share_a_file_keep_what_each_other_learned` and `a_run_saves_beside_a_file_that_a_stopped_process_holds`, seen to fail.
