@@ -77,6 +77,13 @@ impl Coupling {
         self.pairs == other.pairs
     }
 
+    /// The same pairs, with the directions that a result for `input` must keep to on them.
+    pub fn directed_for(&self, input: &Program) -> Coupling {
+        let directions = Directions::on_map(&input.circuit, &input.frame, self);
+        let both_ways = self.pairs.iter().flat_map(|&(a, b)| [[a, b], [b, a]]);
+        Coupling::listing(both_ways.filter(|&pair| !directions.lacks(pair)).collect())
+    }
+
     /// The map that lists each control with its target.
     pub(crate) fn listing(listed: FxHashSet<[u32; 2]>) -> Coupling {
         Coupling {

@@ -87,16 +87,26 @@ pub enum CouplingChoice {
 }
 
 impl CouplingChoice {
-    /// The pairs for one input, unless any will do.
-    pub fn for_input(&self, input: &Program) -> Option<Arc<Coupling>> {
+    /// The pairs for one input, unless any will do. If its library [hides directions](Library::hides_directions),
+    /// a map's are compared with those of the input `as_written`.
+    pub fn for_input(
+        &self,
+        input: &Program,
+        as_written: Option<&Program>,
+    ) -> Option<Arc<Coupling>> {
         match self {
             Self::Auto => Coupling::if_routed(input).map(Arc::new),
             Self::All => None,
             Self::Input => Some(Arc::new(Coupling::of_circuit(&input.circuit))),
-            Self::Fixed(map) => Some(match map.directions().first_against(&input.circuit) {
-                Some(_) => Arc::new(map.undirected()),
-                None => map.clone(),
-            }),
+            Self::Fixed(map) => Some(
+                match map
+                    .directions()
+                    .first_against(&as_written.unwrap_or(input).circuit)
+                {
+                    Some(_) => Arc::new(map.undirected()),
+                    None => map.clone(),
+                },
+            ),
         }
     }
 }

@@ -185,6 +185,25 @@ impl Header {
             .map_err(|error| error.to_string())
     }
 
+    /// Whether a definition has a gate that goes against the one it defines. Swaps have no direction.
+    pub fn reverses_a_gate(&self) -> bool {
+        let directed = self
+            .definitions
+            .iter()
+            .filter(|it| !matches!(it.name(), "swap" | "iswap"));
+        directed
+            .flat_map(|it| &it.body)
+            .any(|gate| gate.wires() == [1, 0])
+    }
+
+    /// The declared gates and the [`SEARCH_GATES`], with the standard definitions of all others.
+    pub fn gates_without_definitions(&self) -> GateSet {
+        let declared = self.meanings[..self.costs.len()].iter().map(|it| it.name);
+        let names = std::collections::BTreeSet::from_iter(declared.chain(SEARCH_GATES));
+        let gates = Vec::from_iter(names.into_iter().map(|name| (name, 0)));
+        GateSet::new(&gates, "").expect("they are distinct library gates")
+    }
+
     fn write_qasm_definitions(&self, out: &mut impl Write) -> fmt::Result {
         for definition in &self.definitions {
             let qubits = ["q0", "q0,q1"][definition.meaning.arity - 1];

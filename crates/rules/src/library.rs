@@ -253,6 +253,16 @@ impl Library {
         &self.result_gates
     }
 
+    /// Whether lowering may turn a gate round, so that a lowered input does not show its own directions.
+    pub fn hides_directions(&self) -> bool {
+        !self.is_lowered_for_search() && self.header.reverses_a_gate()
+    }
+
+    /// If it [hides directions](Library::hides_directions), a gate set that shows them.
+    pub fn gates_for_directions(&self) -> Option<GateSet> {
+        (self.hides_directions()).then(|| self.header.gates_without_definitions())
+    }
+
     /// The library's own definitions of gates outside its gate set.
     pub fn definitions(&self) -> &[Definition] {
         &self.header.definitions

@@ -180,10 +180,13 @@ impl Draft {
         let gates = written.library.gate_set();
         let is_input = gates.cost_of(&spelt.circuit) > input_cost
             || directions.first_against(&spelt.circuit).is_some();
-        if is_input && !is_lowered {
-            return as_it_is(Arc::unwrap_or_clone(input()), true);
-        } else if is_input {
-            spelt = spell(checker, &input(), directions)?;
+        if is_input {
+            let input = input();
+            // A definition may have reversed the input's own gates.
+            if !is_lowered && directions.first_against(&input).is_none() {
+                return as_it_is(Arc::unwrap_or_clone(input), true);
+            }
+            spelt = spell(checker, &input, directions)?;
         }
         written.rewrites(&[], &mut out)?;
         written.emit(&spelt.blocks, &mut out)?;

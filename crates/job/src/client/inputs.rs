@@ -140,15 +140,23 @@ impl InputFile {
     /// Lowers the file's `text` into the library's gates. Also returns how long that took.
     pub fn lower(&self, text: Vec<u8>, session: &Session) -> anyhow::Result<(Subject, Duration)> {
         let (path, began) = (self.path.display(), Instant::now());
-        let program = read_input(&text, session.options.library.gate_set());
-        let program = program.map_err(|error| anyhow!("{path}: {error}"))?;
-        drop(text);
         let library = &session.options.library;
+        let read = |gates: &_| read_input(&text, gates).map_err(|error| anyhow!("{path}: {error}"));
+        let program = read(library.gate_set())?;
+        let as_written = library
+            .gates_for_directions()
+            .as_ref()
+            .map(read)
+            .transpose()?;
+        drop(text);
         ensure!(
             fits_once_spelt(&program.circuit, library, session.growth, MAX_GATES),
             "{path}: in the library's gates, the circuit is over the limit of {MAX_GATES} gates"
         );
-        let coupling = session.options.coupling.for_input(&program);
+        let mut coupling = (session.options.coupling).for_input(&program, as_written.as_ref());
+        if let Some(input) = as_written {
+            coupling = coupling.map(|pairs| pairs.directed_for(&input).into());
+        }
         if let CouplingChoice::Fixed(coupling) = &session.options.coupling {
             let pairs = Coupling::of_circuit(&program.circuit).pairs();
             if let Some((a, b)) = pairs.into_iter().find(|&(a, b)| !coupling.allows(a, b)) {

@@ -60,6 +60,8 @@ impl Original {
     /// The directions that its result must not have. There are none unless it keeps to some pairs.
     pub fn directions(&self) -> &Directions {
         self.directions.get_or_init(|| match &self.coupling {
+            // The map was given the input's directions when that was read.
+            Some(map) if self.checker.library().hides_directions() => map.directions().clone(),
             Some(map) => Directions::on_map(&self.circuit(), &self.frame, map),
             None => Directions::default(),
         })

@@ -56,9 +56,12 @@ pub fn verdict(
     let (file, text) = (read_file(proof)?, read_file(input)?);
     let read_input = |lowering: &Library| {
         let (program, phase) = lower(input, &text, lowering.gate_set())?;
+        let is_on_a_map = matches!(coupling, CouplingChoice::Fixed(_));
+        let gates = lowering.gates_for_directions().filter(|_| is_on_a_map);
+        let as_written = gates.map(|it| lower(input, &text, &it)).transpose()?;
         Ok(Lowered {
-            coupling: coupling.for_input(&program),
-            is_on_a_map: matches!(coupling, CouplingChoice::Fixed(_)),
+            coupling: coupling.for_input(&program, as_written.as_ref().map(|it| &it.0)),
+            is_on_a_map,
             program,
             phase,
         })

@@ -113,18 +113,34 @@ fn a_pair_that_only_a_fence_uses_keeps_its_direction() {
 }
 
 #[test]
-#[should_panic(expected = "against the map")]
-fn known_issue_a_small_library_that_defines_cx_in_reverse_ignores_the_maps_directions() {
-    let desk = Desk::new();
-    desk.write("a.qasm", "OPENQASM 2.0; qreg q[2]; cx q[0],q[1];");
-    desk.write("map", "0 1\n");
-    desk.write(
-        "own",
-        "regraft-rules 1\ngate h cost 0\ngate x cost 0\ngate rz cost 0\ngate ecr cost 1\n\
+fn a_small_library_that_defines_cx_in_reverse_keeps_the_directions_or_refuses() {
+    let rules = "regraft-rules 1\ngate h cost 0\ngate x cost 0\ngate rz cost 0\ngate ecr cost 1\n\
          define cx = h 0; h 1; rz(-pi/2) 1; h 0; rz(-pi/2) 0; h 0; ecr 1 0; x 1; h 0; h 1\n\
-         ecr 0 1; ecr 0 1 -> nothing\n",
+         ecr 0 1; ecr 0 1 -> nothing\n";
+    let turn = "ecr 0 1 -> h 0; h 1; ecr 1 0; h 0; x 0; x 1; h 1\n";
+    let desk = Desk::new();
+    desk.write(
+        "a.qasm",
+        "OPENQASM 2.0; qreg q[3]; cx q[0],q[1]; ecr q[1],q[2];",
     );
-    let run = desk.run("optimize a.qasm --out out --tries 100 --coupling map --rules own");
-    let is_reversed = run.status.success() && two_qubit_gates(&desk, "out") == ["ecr q[1],q[0];"];
-    assert!(!is_reversed, "the result goes against the map");
+    desk.write("map", "0 1\n1 2\n");
+    desk.write("bare", rules);
+    desk.write("turning", &format!("{rules}{turn}"));
+    for coupling in ["map", "input", "auto"] {
+        let out = format!("out-{coupling}");
+        let optimize = format!("optimize a.qasm --out {out} --tries 100 --coupling {coupling}");
+        let refused = desk.run(&format!("{optimize} --rules bare"));
+        assert!(stderr(&refused).contains("no rule that turns it round"));
+        desk.succeed(&format!("{optimize} --rules turning"));
+        assert_eq!(
+            two_qubit_gates(&desk, &out),
+            ["ecr q[0],q[1];", "ecr q[1],q[2];"]
+        );
+        desk.succeed(&format!(
+            "verify a.qasm {out}/a.qasm {out}/a.proof --coupling map --rules turning"
+        ));
+    }
+    desk.succeed("optimize a.qasm --out free --tries 100 --coupling all --rules bare");
+    let refused = desk.run("verify a.qasm free/a.qasm free/a.proof --coupling map --rules bare");
+    assert!(stderr(&refused).contains("the map lists only `0 1`"));
 }
