@@ -14,7 +14,10 @@ does not know never counts as caught up.
 
 **Cost.** Clients need the new file. Until the new nodes run, an old one that restarts waits for them, and a catalogue of one or two
 machines does not save. The model check does not cover a change of size; `crates/sim/tests/scenarios/widening.rs` does, under seeded faults.
-A catalogue of one whose node restarts with the outdated file still answers as fresh, if four added nodes with older data folders have gone on without it.
 
-**Tests.** `operator::growing`, `added_machines_widen_a_small_catalogue_and_move_no_seat`,
+**A catalogue of one.** Four added nodes with older data folders went on without it, and with the outdated file it then answered as fresh.
+A file in the catalogue's folder now marks an added seat as a new disk until it has caught up, which for these four takes word from the first node.
+So added seats wait for an old one that is down, as those on new nodes do.
+
+**Tests.** `operator::growing` (with `running_nodes_that_join_a_catalogue_of_one_do_not_go_on_without_it`), `added_machines_widen_a_small_catalogue_and_move_no_seat`,
 `a_replica_does_not_catch_up_while_its_group_has_seats_that_it_does_not_know`.

@@ -34,6 +34,8 @@ const LIBRARIES_FOLDER: &str = "libraries";
 const LOG_FILE: &str = "log";
 /// Stands in the folder of a replica that has caught up while others are still copying.
 const COPIED_FILE: &str = "copied";
+/// In the catalogue's folder, if an older node has gained that seat and is yet to catch up in it.
+const ADDED_FILE: &str = "added";
 
 pub(super) struct DataFolder {
     path: PathBuf,
@@ -195,13 +197,17 @@ impl DataFolder {
         self.is_copying.load(Relaxed)
     }
 
-    /// Whether that holds of the replica of `group`.
+    /// Whether that holds of the replica of `group`. It does of a seat that the catalogue has gained.
     pub fn is_new_to(&self, group: GroupId) -> bool {
-        self.is_copying() && !self.path_of(group).join(COPIED_FILE).exists()
+        let has = |file| self.path_of(group).join(file).exists();
+        (self.is_copying() && !has(COPIED_FILE)) || (group == GroupId::CATALOGUE && has(ADDED_FILE))
     }
 
     /// Notes that the replica of `group` has caught up. A note that is lost only costs a wait.
     pub fn note_copied(&self, group: GroupId) {
+        if group == GroupId::CATALOGUE {
+            let _mostly_absent = fs::remove_file(self.path_of(group).join(ADDED_FILE));
+        }
         if self.is_copying()
             && let Err(cause) = private_file(&self.path_of(group).join(COPIED_FILE))
         {
@@ -251,6 +257,10 @@ impl DataFolder {
         let path = self.path_of(listing.spec.id);
         let folder = Folder::open(&path)?;
         if listing::read(&path, self.cluster).is_none() {
+            let id = listing.spec.id;
+            if id == GroupId::CATALOGUE && !self.is_copying() && !self.has_log(id) {
+                private_file(&path.join(ADDED_FILE))?;
+            }
             listing::write(&path, listing, self.cluster)?;
         }
         Ok(folder)

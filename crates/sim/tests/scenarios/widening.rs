@@ -162,7 +162,7 @@ impl World {
 fn run(seed: u64) -> usize {
     let (mut world, size) = (World::default(), 1 + seed as usize % (SEATS - 1));
     world.random.seed(seed);
-    // The seats that are added may be on nodes that have run before.
+    // A node opens an added seat as a new disk. Only a catalogue of one depends on that.
     let are_new = size == 1 || world.random.bool();
     for node in &mut world.nodes {
         (node.is_new, node.backup.1) = (are_new, are_new);

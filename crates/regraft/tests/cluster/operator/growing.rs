@@ -137,6 +137,36 @@ fn a_catalogue_that_an_earlier_release_left_small_is_widened_onto_running_nodes(
 }
 
 #[test]
+fn running_nodes_that_join_a_catalogue_of_one_do_not_go_on_without_it() {
+    let cluster = Cluster::new(5);
+    expect_success(cluster.down());
+    let text = std::fs::read_to_string(cluster.path("cluster.toml")).unwrap();
+    let seats = text.lines().find(|line| line.starts_with("catalogue"));
+    let text = text.replace(seats.unwrap(), r#"catalogue = ["node0"]"#);
+    std::fs::write(cluster.path("cluster.toml"), text).unwrap();
+    let names = ["node0", "node1", "node2", "node3", "node4"];
+    for name in names {
+        std::fs::remove_dir_all(cluster.path(name)).unwrap();
+    }
+    let mut nodes = Vec::from(names.map(|name| cluster.run(name)));
+    expect_success(wait(&cluster, "1m"));
+
+    // It would know nothing of what they saved, and with its old file would answer as fresh.
+    nodes.remove(0);
+    expect_success(init(&cluster, |_| ()));
+    assert!(!wait(&cluster, "8s").status.success());
+    let status = cluster.status();
+    let has_gone_on = |node: &serde_json::Value| node["state"] == "stale";
+    assert!(!items(&status["nodes"]).iter().any(has_gone_on), "{status}");
+
+    nodes.push(cluster.run("node0"));
+    expect_success(wait(&cluster, "1m"));
+    nodes.pop();
+    cluster.create_pairs(1);
+    assert_eq!(items(&cluster.status()["circuits"]).len(), 1);
+}
+
+#[test]
 fn groups_on_two_machines_save_again_once_the_node_that_status_names_has_moved() {
     let cluster = Cluster::new(3);
     let group = cluster.create_pairs(4);
