@@ -7,7 +7,12 @@ and every `fetch` gave 4,767 as stale.
 
 **Fix.** A round does not count if a caught-up majority lacks one of its roots or picks, and no spare has that. Neither do the rounds after it. An answer needs no word
 from their groups to be fresh. If the input itself is gone, it stays stale. A watch that has shown such a round repeats it as stale.
+`status` applies the same rule to its samples of the nodes.
 
-**Cost.** One more round trip for an open group that has no selection. `status` still takes a round's cost from its note.
+**Cost.** One more round trip for an open group that has no selection.
 
-**Tests.** `a_round_whose_root_is_lost_is_not_the_best` and `a_round_whose_pick_is_lost_is_not_the_best` (job).
+**Open.** If a later round's group loses all of its logs, which is more than the two that are promised, the earlier round is given as fresh. Its replicas catch up
+with each other and are then as empty as restored ones. Calling every missing root stale would leave such a restore stale for good again. Telling the two apart
+needs a lasting record, outside the group, that a node has held it.
+
+**Tests.** `a_round_whose_root_is_lost_is_not_the_best` and `a_round_whose_pick_is_lost_is_not_the_best` (job); `known_issue_a_round_that_loses_every_log_leaves_no_mark`.

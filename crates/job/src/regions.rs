@@ -21,7 +21,7 @@ mod spare;
 mod weighing;
 
 pub(crate) use best::{Atlas, Lineage, Sources};
-pub use best::{BestReader, CircuitBest, Freshness, UNSEARCHED_JOB};
+pub use best::{BestReader, CircuitBest, Freshness, UNSEARCHED_JOB, provable_rounds};
 #[cfg(test)]
 pub(crate) use coordinator::{Coordinator, Errand, Report};
 pub(crate) use errands::{Site, coordinate, insist};

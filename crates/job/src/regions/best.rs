@@ -13,7 +13,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use regraft_circuit::Cost;
 use regraft_diff::Rank;
-use regraft_node::{Client, Error, GroupSpec, Listing};
+use regraft_node::{Catalogue, Client, Error, GroupSpec, GroupStatus, Listing};
 use regraft_store::{GroupId, better};
 
 use super::weighing::{Shown, read_weighed_best};
@@ -111,15 +111,17 @@ pub(crate) struct Atlas {
 impl Atlas {
     pub async fn read(client: &Client) -> Self {
         let gap = client.read_catalogue().await.err();
-        let catalogue = client.catalogue();
-        let catalogue = catalogue.borrow();
+        Self::of(&client.catalogue().borrow(), gap)
+    }
+
+    fn of(catalogue: &Catalogue, gap: Option<Error>) -> Self {
         let notes = catalogue.jobs().values().flat_map(Announcement::of);
         let spare = |note| match note {
             Announcement::Spare(spare) => Some(spare),
             _ => None,
         };
         Self {
-            rounds: Rounds::of_all(&catalogue),
+            rounds: Rounds::of_all(catalogue),
             spares: notes.filter_map(spare).collect(),
             gap,
         }
@@ -134,6 +136,25 @@ impl Atlas {
             home,
         }
     }
+}
+
+/// The rounds that count for the best of each circuit that has had any, by its own group.
+/// `statuses` gives those of a group's replicas that have answered.
+pub fn provable_rounds(
+    catalogue: &Catalogue,
+    statuses: impl Fn(&GroupSpec) -> Vec<GroupStatus>,
+) -> HashMap<GroupId, Rounds> {
+    let mut atlas = Atlas::of(catalogue, None);
+    let home = |rounds: &Rounds| Some(rounds.current()?.home.spec.clone());
+    let homes = Vec::from_iter(atlas.rounds.values().filter_map(home));
+    let sift = |home: GroupSpec| {
+        let lineage = atlas.lineage(home);
+        let groups = lineage.rounds.groups(&lineage.home).into_iter();
+        let shown = groups.map(|group| (group.id, Shown::by(group, &statuses(group))));
+        let provable = lineage.provable(&shown.collect());
+        (lineage.home.id, provable.unwrap_or(lineage.rounds))
+    };
+    homes.into_iter().map(sift).collect()
 }
 
 /// The groups that can hold gain for one circuit.

@@ -11,8 +11,8 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use regraft_diff::Rank;
-use regraft_node::{Client, Error, GroupSpec};
-use regraft_store::{Best, quorum};
+use regraft_node::{Client, Error, GroupSpec, GroupStatus};
+use regraft_store::{Best, better, quorum};
 use tokio::time::{sleep, timeout};
 
 use crate::link::ask_node;
@@ -123,10 +123,14 @@ async fn lacks_root(client: &Client, group: &GroupSpec) -> bool {
     let statuses: FuturesUnordered<_> = group.replicas.iter().map(ask).collect();
     let answers = statuses.filter_map(|status| ready(status.ok()));
     let rootless = answers.take_while(|status| ready(status.input_cost.is_none()));
-    let empty =
-        rootless.filter(|status| ready(status.is_caught_up() && status.stats.unsaved_bytes == 0));
+    let empty = rootless.filter(|status| ready(is_settled(status)));
     let needed = quorum(group.replicas.len());
     empty.take(needed).count().await == needed
+}
+
+/// Whether a replica has caught up, and shows all that it holds.
+fn is_settled(status: &GroupStatus) -> bool {
+    status.is_caught_up() && status.stats.unsaved_bytes == 0
 }
 
 /// What a group has shown.
@@ -134,6 +138,19 @@ async fn lacks_root(client: &Client, group: &GroupSpec) -> bool {
 pub(super) struct Shown {
     pub best: Best,
     pub is_rootless: bool,
+}
+
+impl Shown {
+    /// What the `statuses` of some of its replicas show, with no further question.
+    pub fn by(group: &GroupSpec, statuses: &[GroupStatus]) -> Self {
+        let settled = statuses.iter().filter(|it| is_settled(it)).count();
+        let stale = settled < quorum(group.replicas.len());
+        let rank = statuses.iter().map(|it| it.best).fold(None, better);
+        Self {
+            best: Best { rank, stale },
+            is_rootless: !stale && statuses.iter().all(|it| it.input_cost.is_none()),
+        }
+    }
 }
 
 /// Does [`Client::read_best`], but the result is fresh only if it reflects the saved diffs. Extraction

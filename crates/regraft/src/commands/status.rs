@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail};
 use futures_util::future::join_all;
 use regraft_circuit::Cost;
-use regraft_job::regions::{Rounds, is_region};
+use regraft_job::regions::{Rounds, is_region, provable_rounds};
 use regraft_node::{
     Catalogue, Client, Cluster, Error, GroupSpec, GroupStatus, Listing, Member, NodeName,
     NodeStatus,
@@ -319,12 +319,16 @@ fn circuit_rows(catalogue: &Catalogue, nodes: &HashMap<&NodeName, &Samples>) -> 
     let (regions, circuits): (Vec<_>, Vec<_>) = catalogue.circuits().partition(|it| is_region(it));
     let regions: HashMap<_, _> = regions.into_iter().map(row).collect();
     let cut = Rounds::of_all(catalogue);
+    let provable = provable_rounds(catalogue, |group| {
+        let replica = |name| nodes.get(name)?.after.group(group.id).copied();
+        group.replicas.iter().filter_map(replica).collect()
+    });
     let sum_up = |(id, mut row): (GroupId, CircuitRow)| {
         if let Some(rounds) = cut.get(&id)
             && let Some(current) = rounds.current()
         {
-            let best = rounds.best(|spec| regions.get(&spec.id)?.best_cost);
-            let at_home = row.best_cost.filter(|_| row.diffs_saved > 0);
+            let best = provable[&id].best(|spec| regions.get(&spec.id)?.best_cost);
+            let at_home = (row.best_cost).filter(|_| row.diffs_saved > 0 || best.is_none());
             row.best_cost = best.map(|(_, cost)| cost).into_iter().chain(at_home).min();
             (row.input_cost, row.round) = (Some(current.input_cost()), current.number());
             let all = rounds.iter().flat_map(|round| round.regions());
