@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use rand::seq::{IndexedRandom, IteratorRandom};
 use regraft_circuit::Cost;
+use regraft_node::Client;
 use tokio::time::{sleep, timeout};
 
 pub(super) use self::asks::Asks;
@@ -58,6 +59,8 @@ pub(super) struct Asker {
     pub core_share: Option<f32>,
     /// Whether one steward can be stuck while others are not. In one process they share their threads.
     pub has_peers: bool,
+    /// Whether long answers are arriving at its node.
+    pub is_downloading: fn(&Client) -> bool,
     pub asks: Arc<tokio::sync::Mutex<Asks>>,
 }
 
@@ -161,7 +164,10 @@ impl WorkerPool {
                     .find_map(|others| self.pick(worker, others, current, refusals))
             };
             let mut patience = IDLE;
-            if let Some((circuit, would_wait)) = home.clone().map(|it| (it, true)).or_else(pick) {
+            // An overdue answer may be on its way, and more would only slow it.
+            let may_ask = !(asks.are_waited_for() && (asker.is_downloading)(&self.client));
+            let choice = may_ask.then(|| home.clone().map(|it| (it, true)).or_else(pick));
+            if let Some((circuit, would_wait)) = choice.flatten() {
                 let is_staying = current.is_some_and(|it| Arc::ptr_eq(it, &circuit));
                 if let Some(published) = published.take_if(|_| is_staying) {
                     let _late = timeout(SAVING_PATIENCE, published).await;

@@ -100,6 +100,7 @@ impl Worker {
             only: self.relief.as_ref().map(|relief| relief.job.clone()),
             core_share: self.core_share.measured(),
             has_peers: self.pool.client.cluster().is_some(),
+            is_downloading: regraft_node::Client::is_downloading,
             asks: self.asks.clone(),
         }
     }

@@ -117,6 +117,11 @@ impl Client {
             .map(|network| network.cluster())
     }
 
+    /// Whether long answers are arriving. Another request may then only share a slow link with them.
+    pub fn is_downloading(&self) -> bool {
+        (self.shared.network.as_ref()).is_some_and(|network| network.traffic.is_downloading())
+    }
+
     /// Saves every record of `batch`. [`Refusal::Invalid`] comes back at once, and
     /// [`Refusal::Missing`] when a majority has waited for the missing record in vain.
     pub async fn save(&self, group: &GroupSpec, batch: Batch) -> Result<Receipt, Error> {

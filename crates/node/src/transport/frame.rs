@@ -6,6 +6,7 @@
 use std::collections::HashMap;
 use std::io;
 use std::sync::atomic::Ordering;
+use std::time::Instant;
 
 use bytes::{Buf, BufMut, Bytes};
 use tokio::io::{AsyncRead, AsyncReadExt, BufReader};
@@ -14,6 +15,8 @@ use super::outbox::LARGE_QUEUE_BYTES;
 use super::{MAX_MESSAGE_BYTES, Traffic};
 
 pub(super) const CHUNK_BYTES: usize = 64 << 10;
+/// An answer of this size is no longer a matter of one round trip on a slow link.
+const DOWNLOAD_BYTES: usize = 16 << 10;
 const HEADER_BYTES: usize = 14;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -112,6 +115,9 @@ impl<'a, R: AsyncRead + Unpin> FrameReader<'a, R> {
         }
         if self.partial_bytes > MAX_MESSAGE_BYTES.max(LARGE_QUEUE_BYTES) {
             return Err(invalid("a message is too large"));
+        }
+        if kind == Kind::Reply && length >= DOWNLOAD_BYTES {
+            *self.traffic.last_download.lock() = Some(Instant::now());
         }
         let mut body = self.partial.remove(&lane).unwrap_or_default();
         let start = body.len();

@@ -14,6 +14,9 @@ mod server;
 mod tests;
 
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
 
 pub(crate) use link::{Health, Link, LinkError};
 pub(crate) use server::{Handler, accept_all, serve};
@@ -21,15 +24,25 @@ pub(crate) use server::{Handler, accept_all, serve};
 /// The largest call, reply or one-way message.
 pub const MAX_MESSAGE_BYTES: usize = 256 << 20;
 
+/// A chunk takes less than this on a link of 25 kB/s.
+const DOWNLOAD_GAP: Duration = Duration::from_secs(3);
+
 /// Running totals over all of a process's connections.
 #[derive(Debug, Default)]
 pub(crate) struct Traffic {
     pub sent_bytes: AtomicU64,
     pub received_bytes: AtomicU64,
     pub open_connections: AtomicU64,
+    /// When a long part of an answer last arrived.
+    last_download: Mutex<Option<Instant>>,
 }
 
 impl Traffic {
+    /// Whether long answers are arriving, on any connection.
+    pub fn is_downloading(&self) -> bool {
+        (self.last_download.lock()).is_some_and(|last| last.elapsed() < DOWNLOAD_GAP)
+    }
+
     /// Counts a connection as open until the result is dropped.
     fn opened(&self) -> impl Drop {
         struct Open<'a>(&'a AtomicU64);

@@ -120,6 +120,24 @@ async fn concurrent_calls_of_any_size_get_their_own_answers() {
 }
 
 #[tokio::test]
+async fn only_a_long_answer_counts_as_a_download() {
+    let cases = [
+        (Kind::Reply, 100),
+        (Kind::Tell, 1 << 20),
+        (Kind::Reply, 1 << 20),
+    ];
+    for (number, (kind, size)) in cases.into_iter().enumerate() {
+        let (traffic, mut bytes) = (Traffic::default(), Vec::new());
+        let mut frame = Frame::signal(kind, 1);
+        frame.body = vec![0; size].into();
+        frame.write_chunk(&mut bytes);
+        let mut reader = FrameReader::new(&bytes[..], &traffic);
+        reader.read_chunk().await.unwrap();
+        assert_eq!(traffic.is_downloading(), number == 2);
+    }
+}
+
+#[tokio::test]
 async fn a_small_message_passes_a_large_one_but_not_in_its_own_lane() {
     let outbox = Outbox::new();
     for (lane, size) in [(1, 20 << 20), (1, 1), (2, 2)] {

@@ -92,6 +92,7 @@ async fn stuck_stewards_keep_no_worker_idle_for_ten_seconds_and_their_late_first
             only: None,
             core_share: None,
             has_peers: true,
+            is_downloading: |_| false,
             asks: Arc::clone(&asks),
         };
         let leased = pool.next_lease(asker, Standpoint::Idle);
@@ -110,4 +111,23 @@ async fn stuck_stewards_keep_no_worker_idle_for_ten_seconds_and_their_late_first
     }
     late.sort();
     assert_eq!(late, ["2", "3", "4"]);
+}
+
+#[tokio::test]
+async fn a_worker_behind_a_slow_link_asks_for_one_first_pass_at_a_time() {
+    let (host, (_flag, is_free)) = (Host::in_process(), watch::channel(false));
+    host.set_service(Arc::new(Stuck(is_free)));
+    let pool = pool(&host).await;
+    let asker = Asker {
+        worker: 0,
+        only: None,
+        core_share: None,
+        has_peers: true,
+        is_downloading: |_| true,
+        asks: Arc::default(),
+    };
+    let leased = pool.next_lease(asker, Standpoint::Idle);
+    assert!(timeout(Duration::from_secs(6), leased).await.is_err());
+    let circuits = pool.circuits();
+    assert_eq!(circuits.iter().filter(|it| it.has_arrivals()).count(), 1);
 }
