@@ -17,7 +17,7 @@ use super::Session;
 use super::checkpoints::keep_writing;
 use super::closing::{Closing, STAYING, Ticket};
 use super::counters::last_counts;
-use super::faults::{Inquest, excuse_lost_first_passes, is_ample, overload};
+use super::faults::{Inquest, excuse_lost_first_passes, overload};
 use super::inputs::InputFile;
 use super::outcome::{Finished, Outcome, failure};
 use super::presence::{follow_job, tell_time};
@@ -73,8 +73,6 @@ struct Job {
     /// Set once the catalogue knows the job.
     is_open: SetOnce<()>,
     inquest: Inquest,
-    /// Whether it is on a cluster, and has time to search every circuit.
-    has_ample_time: bool,
     /// How many search threads there are.
     workers: OnceCell<usize>,
     /// Why the last note could not be announced, until one is.
@@ -145,7 +143,6 @@ pub(super) async fn run(
         },
         is_open: SetOnce::new(),
         inquest: Inquest::default(),
-        has_ample_time: clustered && is_ample(time, inputs.len(), gates),
         workers: OnceCell::new(),
         unannounced: Mutex::default(),
         readers: Readers::new(session.options.threads),
@@ -349,7 +346,8 @@ impl Job {
                 let (inquest, circuit) = (&self.inquest, (&groups[..], &tallies[..]));
                 let cause = inquest.cause(&self.client, self.spare_time(), circuit, symptom);
                 let is_sent = !groups.is_empty();
-                (cause.await).or_else(|| self.has_ample_time.then(|| overload(is_sent)))
+                let had_time = self.client.cluster().is_some() && self.timetable.is_ample();
+                (cause.await).or_else(|| had_time.then(|| overload(is_sent)))
             }
             _ => None,
         };

@@ -11,6 +11,7 @@ use tokio::sync::OnceCell;
 use tokio::time::sleep_until;
 
 use super::closing::Ticket;
+use super::faults::is_ample;
 use super::inputs::InputFile;
 use crate::files::Disk;
 
@@ -70,6 +71,10 @@ const SETTLING_TRIPS: f64 = 3.0;
 const CLOSING_TRIPS: f64 = 10.0;
 const REPORT_TRIPS: f64 = 2.0;
 const MOST_TRIPS_SHARE: f64 = 0.4;
+/// The round trips of a job's start, first turn and end.
+const JOB_TRIPS: u32 = 40;
+/// What a node takes to load the lemmas of a library whose results are spelt.
+const LEMMAS_TIME: Duration = Duration::from_secs(2);
 /// The share of the other time after the search that the last diffs have, before their groups are closed.
 const SETTLING_SHARE: f64 = 0.5;
 /// How often a wait for the cutoff looks whether that has moved.
@@ -198,6 +203,16 @@ impl Timetable {
     /// Takes note of how far away the cluster is.
     pub fn note_round_trip(&self, took: Duration) {
         self.round_trip.get_or_init(|| took);
+    }
+
+    /// Whether lack of time cannot be why a circuit has no search, by all that is known of the job now.
+    pub fn is_ample(&self) -> bool {
+        let [read, _] = *self.read.lock();
+        let gates = read.gates.total + (self.guessed.total - read.guessed).max(0.0);
+        let trips = (self.round_trip.get()).map_or(Duration::ZERO, |&trip| trip * JOB_TRIPS);
+        let lemmas = LEMMAS_TIME * u32::from(self.spelling > 1.0);
+        let time = self.time.saturating_sub(trips + lemmas);
+        is_ample(time, self.circuits as usize, gates as u64)
     }
 
     /// What is kept back for each round trip.
@@ -330,6 +345,17 @@ mod tests {
     fn input(gates: u64) -> InputFile {
         let (path, name) = ("a".into(), "a".into());
         InputFile { path, name, gates }
+    }
+
+    #[test]
+    fn time_is_not_ample_for_a_file_that_expands_a_far_cluster_or_lemmas() {
+        let time = Duration::from_secs(3);
+        let table = || Timetable::new(Instant::now(), time, &[input(10)], 1, true, false);
+        assert!(table().is_ample());
+        let (expands, far) = (table(), table());
+        expands.note_read(10, 2_000_000, Duration::ZERO, false);
+        far.note_round_trip(Duration::from_millis(150));
+        assert!(!expands.is_ample() && !far.is_ample() && !table().with_spelling(true).is_ample());
     }
 
     #[test]
