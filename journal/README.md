@@ -146,6 +146,8 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 One entry for each: who found it, how it showed, its cause, the fix, its cost and its test.
 
 - [`status` gave no advice when ready replicas shared a machine](bug-advice-counts-replicas.md)
+- [A healthy job that lacked time got a `fault`](bug-ample-time-misjudged.md)
+- [A worker on a slow link asked for ever more first passes, and got none](bug-asks-flooded-a-slow-link.md)
 - [A group that began asleep never extracted its last diffs](bug-asleep-never-extracts.md)
 - [`barrier;` held only the qubits named before it](bug-bare-barrier.md)
 - [A small file that expands ended a long job at once](bug-batch-ends-at-once.md)
@@ -173,6 +175,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [The CZ stage planned with rules that its library lacked](bug-cz-stage-without-its-rules.md)
 - [Other users could read the data folder](bug-data-folder-readable.md)
 - [A result held a gate that the library only defines](bug-defined-gate-in-result.md)
+- [A gate under two modifiers got no result](bug-definitions-reordered.md)
 - [The client of a deleted job founded groups until its deadline](bug-deleted-job-goes-on.md)
 - [`cluster down` killed an unrelated process](bug-down-kills-a-stranger.md)
 - [Four intact replicas never saved, and a wiped one counted at its second start](bug-empty-disk-misjudged.md)
@@ -279,6 +282,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A result did not load in its input's tool](bug-result-names-clash.md)
 - [A result that did not verify was reported as checked](bug-result-not-read-back.md)
 - [Retiring nodes destroyed a job that had been cut](bug-retiring-loses-rounds.md)
+- [A library that defines `cx` in reverse gave results against the map](bug-reversed-definition-off-map.md)
 - [A better rival of an old diff was not chosen, even by a review](bug-review-freezes-too.md)
 - [A file of rewrites was replaced without a copy](bug-rewrites-file-replaced.md)
 - [A full file of rewrites overran `--time`](bug-rewrites-overrun-time.md)
@@ -289,6 +293,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A job was searched again after its deadline](bug-searched-after-deadline.md)
 - [A saved selection raised the T count of the best](bug-selection-raised-t-count.md)
 - [Of two runs with one `--rewrites` file, the last erased what the other learned](bug-shared-rewrites-lost.md)
+- [A slow reader got half of the report](bug-slow-reader-cut-off.md)
 - [A slow disk overran `--time`](bug-slow-sync.md)
 - [Under a crowd, a new best came over 5 s after the extractor was lost](bug-slow-takeover.md)
 - [The Slurm example gave no result if a machine never started](bug-slurm-first-start.md)
@@ -311,6 +316,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Some tests were weaker than they looked](bug-tests-weaker-than-they-looked.md)
 - [On five to seven machines, losing three can stop a group and the catalogue together](bug-three-of-seven-machines.md)
 - [Two empty disks waited for each other, circuit by circuit](bug-two-empty-disks-waited.md)
+- [The passes refused operations that span qubits without coupling them](bug-uncoupled-operations-refused.md)
 - [A cheaper result that could not be judged was replaced](bug-unjudged-result-replaced.md)
 - [A circuit that was out of reach held up workers](bug-unreachable-circuit-holds-workers.md)
 - [A reader that never read blocked the program](bug-unread-log-blocked.md)
