@@ -11,6 +11,8 @@ INTERRUPTED = 130
 LEAST_SHARE = 0.95
 WRITING_SECONDS = 0.5
 """A fault this close to a client's exit may have come after its last read."""
+TAKEOVER_SECONDS = 1.5
+"""A steward that has been silent for less than this has no successor yet."""
 IDLE_SECONDS = 10
 """A worker that makes no try for this long has stopped searching."""
 
@@ -109,10 +111,40 @@ def only_lost_circuits_are_stale(record: Evidence) -> Iterator[Finding]:
                         yield Violation("stale", "it is the bare input, not the last best", graph)
             elif record.timed:
                 early = min((cost(r) for r in reads if within(r, window)), default=cost(graph))
-                if graph["stale"] or cost(graph) > early:
+                is_excused = graph["stale"] and _had_no_steward(record, circuit, window, result)
+                if is_excused:
+                    yield from _fetch_makes_up_for(record, graph, window)
+                if (graph["stale"] and not is_excused) or cost(graph) > early:
                     yield Violation("stale", "a circuit with a majority was affected", graph)
                 if cost(graph) < early:
                     yield f"{circuit} kept its majority, and gained {early[0] - cost(graph)[0]}"
+
+
+def _had_no_steward(record: Evidence, circuit: str, window: Json, result: Json) -> bool:
+    """Whether `optimize` had to end with nobody to say that the saved diffs were weighed.
+
+    The steward is taken to be the first replica's, since no fault comes before the window.
+    """
+    is_silent = not any(record.replicas[circuit][0] in side for side in window["sides"])
+    is_late = result["end"] - window["start"] < TAKEOVER_SECONDS
+    return is_silent and is_late and result["command"] == "optimize"
+
+
+def _fetch_makes_up_for(record: Evidence, stale: Json, window: Json) -> Iterator[Finding]:
+    """A result that lost only its steward is still a best, and is made good after the window."""
+    circuit = stale["circuit"]
+    fetches = [each for each in record("graph", circuit=circuit) if each["start"] > window["end"]]
+    if not fetches:
+        yield Violation("stale", "it lost its steward, and was never fetched", stale)
+    if stale["verify"].get("after") == stale["verify"].get("before"):
+        yield Violation("stale", "it lost its steward, and is the bare input", stale)
+    for fetched in fetches:
+        what = f"lost its steward: stale at {cost(stale)}, then fetched at {cost(fetched)}"
+        yield f"{circuit} {what}"
+        if fetched["stale"]:
+            yield Violation("stale", "it is still stale with its steward back", fetched)
+        if cost(fetched) > cost(stale):
+            yield Violation("stale", f"it {what}", fetched)
 
 
 def cut_off_workers_keep_searching(record: Evidence) -> Iterator[Finding]:

@@ -18,5 +18,9 @@ is dead, so the other replicas pass on what their probes have been told.
 
 **Cost.** One more round trip for each group at the end. A result is stale if the steward of a busy group is lost in the search's last 1.5 s or so.
 
+The promise check's `unreachable-late` pauses three nodes in that stretch, and demanded a fresh result of every circuit with a majority. It failed on the two
+whose steward was paused; a later `fetch` took one of them from 17,221 gates to 15,041. The judge now excuses that case alone, and demands the `fetch`
+(`checks/test_judge_late.py`).
+
 **Tests.** `a_diff_that_no_extractor_has_weighed_keeps_its_group_open_until_one_has` and `only_time_with_a_steward_counts_for_late_workers` (job);
 `a_job_whose_extractor_is_paused_at_its_end_loses_no_saved_gain` (regraft).
