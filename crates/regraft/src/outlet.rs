@@ -92,11 +92,18 @@ impl Stream {
         })
     }
 
-    /// The bytes that wait in it, if it is a pipe. They show reads too small to make room for a piece.
+    /// The bytes that wait in it, if it is a pipe or a socket. They show reads too small to make room for a piece.
     fn unread(self) -> usize {
         let mut bytes: libc::c_int = 0;
-        // SAFETY: the file is open, and this request writes one `int` at most.
-        self.with_file(|file| unsafe { libc::ioctl(file.as_raw_fd(), libc::FIONREAD, &mut bytes) });
+        // A pipe refuses the first. On anything else the second would count what comes in.
+        for request in [libc::TIOCOUTQ, libc::FIONREAD] {
+            // SAFETY: the file is open, and these requests write one `int` at most.
+            if self.with_file(|file| unsafe { libc::ioctl(file.as_raw_fd(), request, &mut bytes) })
+                == 0
+            {
+                break;
+            }
+        }
         usize::try_from(bytes).unwrap_or(0)
     }
 }

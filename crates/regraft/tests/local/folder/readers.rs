@@ -1,7 +1,8 @@
 //! Readers of standard output and standard error that stay, and take little or nothing.
 
 use std::io::{PipeReader, Read, Write};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::UnixStream;
 use std::process::Stdio;
 
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
@@ -85,7 +86,24 @@ fn a_summary_waits_for_a_late_reader_while_there_is_time() {
 
 #[test]
 fn a_slow_reader_gets_the_whole_summary_after_the_time() {
-    let (desk, (output, mut reader)) = (desk(), full_pipe());
+    let (output, reader) = full_pipe();
+    read_slowly(output, reader);
+}
+
+#[test]
+fn a_slow_reader_on_a_socket_gets_the_whole_summary() {
+    let (mut reader, mut writer) = UnixStream::pair().unwrap();
+    writer.set_nonblocking(true).unwrap();
+    while writer.write(b" ").is_ok() {}
+    // Any room admits a whole message, so that the first reads make none for the summary.
+    reader.read_exact(&mut [0]).unwrap();
+    let _any_part = writer.write(&[b' '; 32 << 10]);
+    writer.set_nonblocking(false).unwrap();
+    read_slowly(OwnedFd::from(writer).into(), reader);
+}
+
+fn read_slowly(output: Stdio, mut reader: impl Read) {
+    let desk = desk();
     let run = (desk
         .command("optimize in --out out --threads 2 --time 2s --json")
         .stdout(output))

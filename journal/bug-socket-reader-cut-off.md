@@ -1,0 +1,11 @@
+# A slow reader on a socket got half of the report
+
+**Found by** a tester of the fix for [slow readers](bug-slow-reader-cut-off.md).
+
+**How it showed.** With a socket pair as standard output, as Node gives a child, a steady 8 kB/s reader got cut JSON and exit 141.
+
+**Cause.** Progress was seen in the count of unread bytes, but on a socket that request counts the bytes coming in.
+
+**Fix.** A socket is asked for its outgoing bytes. It costs nothing. A pseudo-terminal tells neither, so one that is never read still holds the program for 10 s.
+
+**Test.** `a_slow_reader_on_a_socket_gets_the_whole_summary`, seen to fail.
