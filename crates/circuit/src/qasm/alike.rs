@@ -18,7 +18,7 @@ fn unordered(declarations: &[String]) -> Option<(BTreeMap<&str, Placed<'_>>, Vec
         let words = || text.split(is_gap).filter(|word| !word.is_empty());
         let earlier = words().filter(|word| gates.contains_key(word));
         let placed = (text.as_str(), earlier.collect());
-        if !matches!(words().next(), Some("gate" | "opaque")) {
+        if !(text.starts_with("gate ") || text.starts_with("opaque ")) {
             others.push(placed);
         } else if gates.insert(words().nth(1)?, placed).is_some() {
             return None;
@@ -39,6 +39,10 @@ mod tests {
         assert!(!swap_alike("gate a q { h q; }", "gate h q { x q; }"));
         assert!(!swap_alike("gate a q { h q; }", "gate a q { x q; }"));
         assert!(!swap_alike("input float a;", "input float b;"));
+        assert!(!swap_alike(
+            "@gate.a\ninput float a;",
+            "@gate.b\ninput float b;"
+        ));
         assert!(!declare_alike(
             &["gate a q { h q; }".into()],
             &["gate a q { x q; }".into()]

@@ -104,3 +104,17 @@ fn a_trivial_circuit_does_not_wait_for_its_deadline() {
     );
     assert_eq!(report["totals"]["two_qubit_after"], 0);
 }
+
+#[test]
+#[should_panic(expected = "would not verify")]
+fn known_issue_a_parameter_with_a_gates_name_can_cost_the_result() {
+    let desk = Desk::new();
+    desk.write(
+        "a.qasm",
+        "OPENQASM 3.0; include \"stdgates.inc\"; qubit[5] q; bit c; \
+         gate mix(bar) a { pow(bar) @ x a; } gate bar a { s a; h a; } cx q[3],q[2]; \
+         for int i in [0:1] { mix(0.3) q[0]; } pow(0.5) @ bar q[2]; if (c) { inv @ bar q[1]; }",
+    );
+    let run = desk.run("optimize a.qasm --out out --tries 100");
+    assert!(run.status.success(), "{}", crate::harness::stderr(&run));
+}

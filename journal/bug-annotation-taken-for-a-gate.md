@@ -1,0 +1,13 @@
+# `verify` accepted two inputs in another order
+
+**Found by** a tester of the fix for [reordered definitions](bug-definitions-reordered.md).
+
+**How it showed.** Two `input` declarations could be swapped in a result if their annotations began with `@gate`.
+
+**Cause.** A declaration was told by its first word, after the `@` had been dropped.
+
+**Fix.** A gate's text begins with `gate ` or `opaque `. It costs nothing.
+
+**Still open.** The same comparison takes a parameter's name for a gate's, and so refuses a rare right result: `known_issue_a_parameter_with_a_gates_name_can_cost_the_result`.
+
+**Test.** `order_counts_where_it_changes_a_meaning`, seen to fail.
