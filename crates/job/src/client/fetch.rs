@@ -9,7 +9,7 @@ use anyhow::{Context, bail, ensure};
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
 use regraft_circuit::codec::Reader;
-use regraft_circuit::{Cost, Frame, Program};
+use regraft_circuit::{Cost, Coupling, Frame, Program};
 use regraft_node::{Client, GroupSpec, Listing};
 use regraft_rules::Library;
 use regraft_store::{Libraries, Root};
@@ -196,6 +196,20 @@ fn is_of_an_earlier_release(job: &str) -> bool {
     })
 }
 
+/// The `stored` pairs of `input`. Under a library that hides directions they must carry those, and an
+/// earlier release's do not.
+pub(super) fn with_directions(
+    stored: Coupling,
+    input: &Program,
+    library: &Library,
+    is_earlier: impl FnOnce() -> bool,
+) -> Coupling {
+    match library.hides_directions() && is_earlier() {
+        true => stored.directed_for(input),
+        false => stored,
+    }
+}
+
 /// Reads a circuit's input. That of one which was cut at once is joined from its first round, whose
 /// roots are left in `known`.
 async fn subject_of(
@@ -230,17 +244,23 @@ async fn subject_of(
         block_in_place(|| rejoin(&mut rest, &roots))?
     };
     let program = Program { circuit, frame };
+    let is_earlier = || {
+        let is_it = |it: &Listing| it.spec.id == home && is_of_an_earlier_release(&it.job);
+        client.catalogue().borrow().circuits().any(is_it)
+    };
     block_in_place(|| {
         if let Some(part) = program.once_misread().filter(|_| !desk.force) {
-            let is_earlier = |it: &Listing| it.spec.id == home && is_of_an_earlier_release(&it.job);
             ensure!(
-                !client.catalogue().borrow().circuits().any(is_earlier),
+                !is_earlier(),
                 "an earlier release read its input, and may have misread {part}: optimise it again, \
                  or fetch it with --force and verify it against the input"
             );
         }
         let checker = libraries.checker(&library).map_err(anyhow::Error::msg)?;
-        let coupling = Root::decode_coupling(&coupling)?.map(Arc::new);
+        let directed = |pairs| with_directions(pairs, &program, checker.library(), is_earlier);
+        let coupling = Root::decode_coupling(&coupling)?
+            .map(directed)
+            .map(Arc::new);
         Subject::new(name, program, checker, coupling, desk)
     })
 }

@@ -1,10 +1,12 @@
 //! Jobs whose inputs an earlier release has read.
 
-use regraft_circuit::read_qasm;
+use regraft_circuit::{Coupling, read_qasm};
 use regraft_node::Host;
+use regraft_rules::Library;
 use regraft_store::Input;
 
 use super::{fetch, stand_in};
+use crate::client::fetch::with_directions;
 
 /// The failures of a fetch of `job`, whose one circuit has this `body`.
 async fn failures(job: &str, body: &str, force: bool) -> Vec<String> {
@@ -75,4 +77,16 @@ async fn known_issue_a_misreading_that_left_no_mark_is_returned() {
     let body = "qubit[2] a; qubit[2] b; h a; barrier a; x b;";
     let refused = failures("2026-01-02T030405-ab12", body, false).await;
     assert!(!refused.is_empty(), "it is returned");
+}
+
+#[test]
+fn an_earlier_jobs_pairs_get_the_directions_of_its_input() {
+    let rules = "regraft-rules 1\ngate h cost 0\ngate x cost 0\ngate rz cost 0\ngate cx cost 1\n\
+                 define cz = h 0; cx 1 0; h 0\n";
+    let library = Library::parse(rules).unwrap();
+    let text = b"OPENQASM 2.0; qreg q[2]; cx q[0],q[1];";
+    let program = read_qasm(text, library.gate_set()).unwrap();
+    let stored = Coupling::of_circuit(&program.circuit);
+    let coupling = with_directions(stored, &program, &library, || true);
+    assert!(coupling.directions().lacks([1, 0]));
 }
