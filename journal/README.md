@@ -147,6 +147,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 
 - [`status` gave no advice when ready replicas shared a machine](bug-advice-counts-replicas.md)
 - [A healthy job that lacked time got a `fault`](bug-ample-time-misjudged.md)
+- [`verify` accepted two inputs in another order](bug-annotation-taken-for-a-gate.md)
 - [A worker on a slow link asked for ever more first passes, and got none](bug-asks-flooded-a-slow-link.md)
 - [A group that began asleep never extracted its last diffs](bug-asleep-never-extracts.md)
 - [`barrier;` held only the qubits named before it](bug-bare-barrier.md)
@@ -249,6 +250,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A new disk held every circuit in memory, and libraries stayed for good](bug-node-growth.md)
 - [A move by a node saved no spare](bug-node-saved-no-spare.md)
 - [A catalogue with some history made every result stale](bug-old-catalogue-makes-stale.md)
+- [`fetch` of an earlier release's job went against its input's directions](bug-old-job-lost-directions.md)
 - [`fetch` returned an earlier release's job that was not equal to its input](bug-old-job-misread.md)
 - [An old `owner` file was believed too much and too little](bug-old-owner-file-misread.md)
 - [A circuit with no client was never moved if its three watchers were dead](bug-orphan-never-moved.md)
@@ -297,6 +299,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A slow disk overran `--time`](bug-slow-sync.md)
 - [Under a crowd, a new best came over 5 s after the extractor was lost](bug-slow-takeover.md)
 - [The Slurm example gave no result if a machine never started](bug-slurm-first-start.md)
+- [A slow reader on a socket got half of the report](bug-socket-reader-cut-off.md)
 - [A batch of thousands was not read in time under a hardware library](bug-speller-for-each-input.md)
 - [Spelling many parameters took quadratic time](bug-spelling-overruns-time.md)
 - [A disk that stalled outside a sync was not noticed](bug-stall-outside-a-sync.md)
