@@ -419,8 +419,3 @@ No result was wrong, and nothing saved was lost.
 | A new best after the extractor is lost | 5 s | **7.05 s**; 2.60 s outside those two crowds |
 | Time without a try, in a crowd or a minority | 10 s | 6.0 s |
 | Share removed with two nodes dead, or the opener lost | 95% | 98.9% |
-
-## On `433200c`
-
-90 of 92 scenarios held. In `crowd-regions-cut-off` a new best came after 5.66 s, where 5 s are allowed ([cause](bug-slow-takeover.md)). In `orphan-midway` the
-recorder crashed on a half-written line.

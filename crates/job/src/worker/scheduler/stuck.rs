@@ -113,8 +113,9 @@ async fn stuck_stewards_keep_no_worker_idle_for_ten_seconds_and_their_late_first
     assert_eq!(late, ["2", "3", "4"]);
 }
 
-#[tokio::test]
-async fn a_worker_behind_a_slow_link_asks_for_one_first_pass_at_a_time() {
+/// How many stewards a worker has asked after so many `seconds` on a node that keeps receiving long answers,
+/// or `None` if it has a tile by then.
+async fn asked_while_downloading(seconds: u64) -> Option<usize> {
     let (host, (_flag, is_free)) = (Host::in_process(), watch::channel(false));
     host.set_service(Arc::new(Stuck(is_free)));
     let pool = pool(&host).await;
@@ -127,7 +128,18 @@ async fn a_worker_behind_a_slow_link_asks_for_one_first_pass_at_a_time() {
         asks: Arc::default(),
     };
     let leased = pool.next_lease(asker, Standpoint::Idle);
-    assert!(timeout(Duration::from_secs(6), leased).await.is_err());
+    timeout(Duration::from_secs(seconds), leased).await.err()?;
     let circuits = pool.circuits();
-    assert_eq!(circuits.iter().filter(|it| it.has_arrivals()).count(), 1);
+    Some(circuits.iter().filter(|it| it.has_arrivals()).count())
+}
+
+#[tokio::test]
+async fn a_worker_behind_a_slow_link_asks_for_one_first_pass_at_a_time() {
+    assert_eq!(asked_while_downloading(6).await, Some(1));
+}
+
+#[tokio::test]
+#[should_panic(expected = "the worker idles")]
+async fn known_issue_a_stuck_steward_holds_a_worker_whose_node_is_downloading() {
+    assert_eq!(asked_while_downloading(10).await, None, "the worker idles");
 }
