@@ -1,5 +1,7 @@
 //! A job with a deadline, on a cluster or in this process.
 
+mod chores;
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant, SystemTime};
@@ -7,11 +9,11 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::Context;
 use futures_util::future::join_all;
 use parking_lot::Mutex;
-use regraft_node::{Client, Error};
+use regraft_node::Client;
 use regraft_store::{Libraries, Wire};
 use tokio::sync::{OnceCell, Semaphore, SetOnce, mpsc};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::Session;
 use super::checkpoints::keep_writing;
@@ -20,7 +22,6 @@ use super::counters::last_counts;
 use super::faults::{Inquest, excuse_lost_first_passes, overload};
 use super::inputs::InputFile;
 use super::outcome::{Finished, Outcome, failure};
-use super::presence::{follow_job, tell_time};
 use super::pursuit::{Ending, KnownRoots, LAST_LOOK, Pursuit};
 use super::readers::Readers;
 use super::subject::Subject;
@@ -45,17 +46,12 @@ const UPLOADS: usize = 32;
 const REWRITE_HOLDERS: usize = 8;
 /// A job of so many gates may have groups on most nodes.
 const LARGE_JOB_GATES: u64 = 500_000;
-const MAX_PART_CIRCUITS: usize = 256;
 /// So many file names of the greatest length fit into one note.
 const MAX_NOTE_NAMES: usize = 1024;
 /// Each note makes every node go over all open circuits, so a huge batch has few.
 const NOTE_GAP_PER_CIRCUIT: Duration = Duration::from_micros(20);
 /// Results wait for the notes that end their circuits.
 const MAX_END_GAP: Duration = Duration::from_millis(50);
-const RETRY: Duration = Duration::from_millis(250);
-/// How often to look whether circuits must end early, and how long the announcing of that may take.
-const CLOSING_GAP: Duration = Duration::from_millis(50);
-const CLOSING_PATIENCE: Duration = Duration::from_secs(2);
 const TIMELINE_SAMPLES: u32 = 400;
 
 struct Job {
@@ -114,7 +110,6 @@ pub(super) async fn run(
     let gap = move || MAX_END_GAP.min(NOTE_GAP_PER_CIRCUIT * counted.circuits().1 as u32);
     let feed = JobFeed::new(&client, &id);
     let (ender, ending) = Ender::new(client.clone(), (id.clone(), feed.clone()), gap);
-    let gates = inputs.iter().map(|input| input.gates).sum();
     let job = Arc::new(Job {
         session: session.clone(),
         client,
@@ -138,7 +133,7 @@ pub(super) async fn run(
             until_ms: 0,
             seed: session.options.seed,
             job_circuits: inputs.len() as u32,
-            job_gates: gates,
+            job_gates: inputs.iter().map(|input| input.gates).sum(),
             circuits: Vec::new(),
         },
         is_open: SetOnce::new(),
@@ -492,79 +487,6 @@ impl Job {
         })
     }
 
-    /// Tells the nodes of saved circuits, as many in one note as are waiting.
-    async fn announce(self: Arc<Self>, mut saved: mpsc::UnboundedReceiver<(Entry, Instant)>) {
-        let mut waiting = Vec::new();
-        while saved.recv_many(&mut waiting, MAX_PART_CIRCUITS).await > 0 {
-            let (circuits, ends): (Vec<Entry>, Vec<Instant>) = waiting.drain(..).unzip();
-            let (started, end) = (self.session.standing.started(), ends.into_iter().min());
-            let until_ms = (end.unwrap_or(started) - started).as_millis() as u64;
-            let note = Announcement::Open(Part {
-                until_ms,
-                circuits,
-                ..self.part.clone()
-            })
-            .to_bytes();
-            while let Err(cause) = self.client.announce(&self.id, note.clone().into()).await {
-                tracing::warn!(%cause, "cannot announce the job yet");
-                *self.unannounced.lock() = Some(format!("it could not be announced: {cause}"));
-                if cause.is_permanent() {
-                    return self.session.standing.halt(cause.to_string());
-                }
-                sleep(RETRY).await;
-            }
-            *self.unannounced.lock() = None;
-            sleep(NOTE_GAP_PER_CIRCUIT * self.session.standing.circuits().1 as u32).await;
-        }
-    }
-
-    /// Carries out the [closing](super::closing).
-    async fn end_some_early(self: Arc<Self>) {
-        let left =
-            || (self.timetable.moments().search_end).saturating_duration_since(Instant::now());
-        while let Some(due) = self.closing.due(self.session.standing.elapsed(), left()) {
-            let (sent, unsent): (Vec<_>, Vec<_>) =
-                due.into_iter().partition(|it| it.group.get().is_some());
-            self.closing.dismiss(&unsent, false);
-            let groups = Vec::from_iter(sent.iter().filter_map(|it| it.group.get().copied()));
-            if !groups.is_empty() {
-                let note = Announcement::Ended(groups).to_bytes().into();
-                let patient = self
-                    .client
-                    .with_patience(CLOSING_PATIENCE.min(left() / 4) + RETRY);
-                let is_announced = patient.announce(&self.id, note).await.is_ok();
-                self.closing.dismiss(&sent, is_announced);
-            }
-            sleep(CLOSING_GAP).await;
-        }
-    }
-
-    async fn prepare_inquest(self: Arc<Self>, time: Duration) {
-        let survey = async {
-            let is_waiting = |rank| !self.closing.ticket(rank).is_searched.load(Relaxed);
-            for thirds in [1, 2] {
-                sleep((time * thirds / 3).saturating_sub(self.session.standing.elapsed())).await;
-                if (0..self.part.job_circuits as usize).any(is_waiting) {
-                    self.inquest.prepare(&self.client).await;
-                }
-            }
-        };
-        tokio::join!(survey, self.inquest.watch_threads());
-    }
-
-    /// Ends the job if it is deleted.
-    async fn keep_in_touch(self: Arc<Self>, time: Duration) {
-        self.is_open.wait().await;
-        if self.is_unknown() {
-            return;
-        }
-        let (client, standing) = (&self.client, &self.session.standing);
-        tokio::select! {
-            () = tell_time(client, &self.id, standing.started(), time) => {}
-            () = follow_job(client, &self.id) => standing.halt(Error::Deleted.to_string()),
-        }
-    }
-
     /// Whether the job was interrupted before its cluster had answered.
     fn is_unknown(&self) -> bool {
         self.local.is_none() && self.session.standing.job().is_none()
@@ -581,24 +503,6 @@ impl Job {
             .announce(&self.id, Announcement::Closed.to_bytes().into());
         if !matches!(timeout(self.spare_time(), closing).await, Ok(Ok(()))) {
             tracing::debug!("the job could not be closed");
-        }
-    }
-
-    /// Notes the seconds and the two-qubit gates removed, whenever those have changed.
-    async fn record(&self, timeline: &mut Vec<(f64, i64)>, longest_gap: Duration) {
-        let standing = &self.session.standing;
-        timeline.push((0.0, 0));
-        loop {
-            sleep(
-                (standing.elapsed() / 20)
-                    .min(longest_gap)
-                    .max(Duration::from_millis(20)),
-            )
-            .await;
-            let removed = standing.removed.load(Relaxed);
-            if timeline.last().is_some_and(|&(_, last)| last != removed) {
-                timeline.push((standing.elapsed().as_secs_f64(), removed));
-            }
         }
     }
 }
