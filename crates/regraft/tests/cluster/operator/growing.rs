@@ -4,7 +4,7 @@ use serde_json::json;
 use tokio::net::TcpSocket;
 
 use super::{expect_failure, expect_success, file_of, init, items, wait};
-use crate::harness::{Cluster, regraft, succeed};
+use crate::harness::{Cluster, Node, regraft, succeed};
 
 /// Adds the nodes `new0` and so on, each on a machine of its own. The sockets keep their ports for
 /// them, and do not listen.
@@ -111,20 +111,26 @@ fn a_cluster_of_one_that_gains_machines_keeps_its_list_of_jobs_on_them() {
     assert_eq!(items(&cluster.status()["circuits"]).len(), 2);
 }
 
-#[test]
-fn a_catalogue_that_an_earlier_release_left_small_is_widened_onto_running_nodes() {
-    let cluster = Cluster::new(5);
+/// Starts the five nodes again on empty folders, with only these seats in the `catalogue`.
+fn begin_anew(cluster: &Cluster, catalogue: &str) -> Vec<Node> {
     expect_success(cluster.down());
     let text = std::fs::read_to_string(cluster.path("cluster.toml")).unwrap();
     let seats = text.lines().find(|line| line.starts_with("catalogue"));
-    let text = text.replace(seats.unwrap(), r#"catalogue = ["node0", "node1", "node2"]"#);
+    let text = text.replace(seats.unwrap(), &format!("catalogue = {catalogue}"));
     std::fs::write(cluster.path("cluster.toml"), text).unwrap();
     let names = ["node0", "node1", "node2", "node3", "node4"];
     for name in names {
         std::fs::remove_dir_all(cluster.path(name)).unwrap();
     }
-    let mut nodes = Vec::from(names.map(|name| cluster.run(name)));
-    expect_success(wait(&cluster, "1m"));
+    let nodes = Vec::from(names.map(|name| cluster.run(name)));
+    expect_success(wait(cluster, "1m"));
+    nodes
+}
+
+#[test]
+fn a_catalogue_that_an_earlier_release_left_small_is_widened_onto_running_nodes() {
+    let cluster = Cluster::new(5);
+    let mut nodes = begin_anew(&cluster, r#"["node0", "node1", "node2"]"#);
     cluster.create_pairs(1);
     let advice = cluster.status()["advice"].to_string();
     assert!(advice.contains("run `cluster init` again"), "{advice}");
@@ -139,17 +145,7 @@ fn a_catalogue_that_an_earlier_release_left_small_is_widened_onto_running_nodes(
 #[test]
 fn running_nodes_that_join_a_catalogue_of_one_do_not_go_on_without_it() {
     let cluster = Cluster::new(5);
-    expect_success(cluster.down());
-    let text = std::fs::read_to_string(cluster.path("cluster.toml")).unwrap();
-    let seats = text.lines().find(|line| line.starts_with("catalogue"));
-    let text = text.replace(seats.unwrap(), r#"catalogue = ["node0"]"#);
-    std::fs::write(cluster.path("cluster.toml"), text).unwrap();
-    let names = ["node0", "node1", "node2", "node3", "node4"];
-    for name in names {
-        std::fs::remove_dir_all(cluster.path(name)).unwrap();
-    }
-    let mut nodes = Vec::from(names.map(|name| cluster.run(name)));
-    expect_success(wait(&cluster, "1m"));
+    let mut nodes = begin_anew(&cluster, r#"["node0"]"#);
 
     // It would know nothing of what they saved, and with its old file would answer as fresh.
     nodes.remove(0);
