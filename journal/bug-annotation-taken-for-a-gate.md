@@ -8,6 +8,4 @@
 
 **Fix.** A gate's text begins with `gate ` or `opaque `. It costs nothing.
 
-**Still open.** The same comparison takes a parameter's name for a gate's, and so refuses a rare right result: `known_issue_a_parameter_with_a_gates_name_can_cost_the_result`.
-
 **Test.** `order_counts_where_it_changes_a_meaning`, seen to fail.

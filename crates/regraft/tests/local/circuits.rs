@@ -106,8 +106,7 @@ fn a_trivial_circuit_does_not_wait_for_its_deadline() {
 }
 
 #[test]
-#[should_panic(expected = "would not verify")]
-fn known_issue_a_parameter_with_a_gates_name_can_cost_the_result() {
+fn a_parameter_may_have_the_name_of_a_gate() {
     let desk = Desk::new();
     desk.write(
         "a.qasm",
