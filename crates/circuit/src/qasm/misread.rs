@@ -1,11 +1,15 @@
 //! The marks that a program bears if releases up to `e74ece1` may have misread its file.
 
+use rustc_hash::FxHashSet;
+
+use super::alike::defined_gate;
 use super::declarations::OWN_SUFFIX;
 use super::dialect::Dialect;
 use super::fences::statement_number;
 use super::frame::Program;
-use super::standard::STANDARD;
+use super::registers::Holds;
 use super::verbatim::is_built_in;
+use crate::Gate;
 
 impl Program {
     /// What such a release may have taken for something else, if it made this program.
@@ -15,36 +19,76 @@ impl Program {
         if let Some(name) = all.find_map(|text| hiding_subroutine(text)) {
             return Some(format!("the subroutine `{name}`"));
         }
-        let mut named = texts.statements.iter().flat_map(|text| words(text));
-        if let Some(name) = named.find(|word| word.ends_with(OWN_SUFFIX)) {
+        if let Some(name) = self.gate_that_may_be_two() {
             return Some(format!("the gate `{name}`"));
         }
         let pause = || "a `barrier` or `delay` with no qubits".to_owned();
         self.may_have_a_bare_pause().then(pause)
     }
 
-    /// Whether a pause holds just the hardware qubits up to the highest so far, and a higher one follows.
-    fn may_have_a_bare_pause(&self) -> bool {
-        let (qubits, mut seen) = (self.frame.qubits(), 0);
-        let statements = &self.frame.texts.statements;
-        self.frame.has_hardware_qubits()
-            && self.circuit.gates.iter().any(|gate| {
-                let wires = gate.wires().iter().filter(|&&wire| wire < qubits);
-                seen = wires.fold(seen, |seen, wire| seen.max(wire + 1));
-                let number = (!gate.op.kind.is_gate()).then(|| statement_number(&gate.op));
-                let text = number.flatten().and_then(|number| statements.get(number));
-                seen < qubits && text.is_some_and(|text| pauses_the_first(seen, text))
+    /// The statement that is written at `gate`, with its number.
+    fn statement_at(&self, gate: &Gate) -> Option<(usize, &str)> {
+        let number = (!gate.op.kind.is_gate()).then(|| statement_number(&gate.op))??;
+        Some((number, self.frame.texts.statements.get(number)?))
+    }
+
+    /// Kept statements of one text all got the gates of the first. Two gates had one name there if one
+    /// was renamed, or if the file defined a built-in one between the two.
+    fn gate_that_may_be_two(&self) -> Option<&str> {
+        let texts = &self.frame.texts;
+        let defined =
+            FxHashSet::from_iter(texts.declarations.iter().flat_map(|it| defined_gate(it)));
+        let called = |text| words(text).filter(|word| defined.contains(word));
+        let mut all = texts.statements.iter().flat_map(|text| called(text));
+        all.find(|name| name.ends_with(OWN_SUFFIX)).or_else(|| {
+            let mut uses = vec![0u32; texts.statements.len()];
+            let mut kept = (self.circuit.gates.iter()).filter_map(|gate| self.statement_at(gate));
+            kept.find_map(|(number, text)| {
+                uses[number] += 1;
+                (uses[number] == 2).then(|| called(text).find(|name| is_built_in_gate(name)))?
             })
+        })
+    }
+
+    /// Whether a pause lists just the qubits that a file may have had so far, and the file has more.
+    fn may_have_a_bare_pause(&self) -> bool {
+        let (frame, mut seen) = (&self.frame, 0);
+        let (qubits, is_hardware) = (frame.qubits(), frame.has_hardware_qubits());
+        let registers = || frame.holding(Holds::Qubits);
+        let ends = FxHashSet::from_iter(registers().scan(0, |end, register| {
+            *end += register.size;
+            Some(*end)
+        }));
+        self.circuit.gates.iter().any(|gate| {
+            let wires = gate.wires().iter().filter(|&&wire| wire < qubits);
+            seen = wires.fold(seen, |seen, wire| seen.max(wire + 1));
+            let is_all_so_far = |list: &str| {
+                let names =
+                    registers().flat_map(|it| (0..it.size).map(|n| it.wire_name(n).to_string()));
+                list.split(',').eq(names.take(seen as usize))
+            };
+            self.statement_at(gate).is_some_and(|(_, text)| {
+                seen < qubits
+                    && (is_hardware || ends.contains(&seen))
+                    && paused_qubits(text, is_hardware).any(is_all_so_far)
+            })
+        })
     }
 }
 
-/// Whether `text` has a pause on the first `count` hardware qubits. Schedulers write a `delay` for each qubit
-/// alone, so one on `$0` is no mark.
-fn pauses_the_first(count: u32, text: &str) -> bool {
-    let is_pause = |it: &str| it.starts_with("barrier ") || it.starts_with("delay[") && count > 1;
-    let statements = text.split([';', '{', '}']).map(str::trim);
-    let mut operands = statements.filter_map(|it| it.rsplit_once(' ').filter(|_| is_pause(it)));
-    operands.any(|(_, qubits)| qubits.split(',').eq((0..count).map(|n| format!("${n}"))))
+/// The qubits of each pause in `text`. Schedulers write a `delay` for each hardware qubit alone, so that is no mark.
+fn paused_qubits(text: &str, is_hardware: bool) -> impl Iterator<Item = &str> {
+    text.split([';', '{', '}']).filter_map(move |statement| {
+        let (head, qubits) = statement.trim().rsplit_once(' ')?;
+        let is_barrier = words(head).last() == Some("barrier");
+        (is_barrier || head.contains("delay[") && (!is_hardware || qubits.contains(',')))
+            .then_some(qubits)
+    })
+}
+
+fn is_built_in_gate(name: &str) -> bool {
+    let mut scopes = Dialect::ALL.into_iter().map(Dialect::gates);
+    scopes.any(|gates| gates.get(name).is_some())
 }
 
 fn words(text: &str) -> impl Iterator<Item = &str> {
@@ -54,12 +98,8 @@ fn words(text: &str) -> impl Iterator<Item = &str> {
 
 /// The first subroutine that `text` declares with the name of a built-in gate or function.
 fn hiding_subroutine(text: &str) -> Option<&str> {
-    let is_gate = |name: &str| {
-        let mut scopes = Dialect::ALL.into_iter().map(Dialect::gates);
-        STANDARD.get(name).is_some() || scopes.any(|gates| gates.get(name).is_some())
-    };
     let pairs = words(text).zip(words(text).skip(1));
     let mut names =
         pairs.filter_map(|(word, name)| matches!(word, "def" | "extern").then_some(name));
-    names.find(|name| is_gate(name) || is_built_in(name))
+    names.find(|name| is_built_in_gate(name) || is_built_in(name))
 }

@@ -115,6 +115,7 @@ async fn fetch_within(
 }
 
 /// Writes the best that `reader` finds into `out`, under this `name`, and returns what it has written.
+/// As with `--force`, the caller must verify that against the input.
 pub async fn fetch_circuit(
     client: &Client,
     reader: &mut BestReader,
@@ -125,7 +126,7 @@ pub async fn fetch_circuit(
         1,
         rayon::current_num_threads(),
         false,
-        false,
+        true,
     )?);
     let (libraries, lineage) = (Libraries::default(), reader.survey().await);
     let fetched = fetch_one(client, &libraries, (None, name), lineage, &desk).await;
@@ -189,10 +190,12 @@ fn groups_of(
     Ok((groups, failures))
 }
 
-/// Whether `job` has the short ID of the releases up to `e74ece1`: a second and four hex digits.
+/// Whether `job` has the short ID of the releases up to `e74ece1`: a second and four hex digits, or
+/// twelve from `store create`.
 fn is_of_an_earlier_release(job: &str) -> bool {
-    job.rsplit_once('-').is_some_and(|(second, random)| {
-        second.len() == "2026-01-01T000000".len() && random.len() == 4
+    job.rsplit_once('-').is_some_and(|parts| match parts {
+        ("store", group) => group.len() == 12,
+        (second, random) => second.len() == "2026-01-01T000000".len() && random.len() == 4,
     })
 }
 

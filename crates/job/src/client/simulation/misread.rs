@@ -1,17 +1,19 @@
 //! Jobs whose inputs an earlier release has read.
 
+use std::time::Duration;
+
 use regraft_circuit::{Coupling, read_qasm};
-use regraft_node::Host;
+use regraft_node::{Client, GroupSpec, Host};
 use regraft_rules::Library;
 use regraft_store::Input;
 
 use super::{fetch, stand_in};
-use crate::client::fetch::with_directions;
+use crate::client::fetch::{fetch_circuit, with_directions};
+use crate::regions::BestReader;
 
-/// The failures of a fetch of `job`, whose one circuit has this `body`.
-async fn failures(job: &str, body: &str, force: bool) -> Vec<String> {
-    let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
-    stand_in::serve(&host);
+/// Saves a `job` whose one circuit has this `body`.
+async fn save(host: &Host, job: &str, body: &str) -> (Client, GroupSpec) {
+    stand_in::serve(host);
     let (client, library) = (host.client(), regraft_rules::sample::library(""));
     let text = format!("OPENQASM 3.0; include \"stdgates.inc\"; {body}");
     let program = read_qasm(text.as_bytes(), library.gate_set()).unwrap();
@@ -26,6 +28,13 @@ async fn failures(job: &str, body: &str, force: bool) -> Vec<String> {
     let (id, batches) = input.pack([0; 16]);
     let spec = client.found(job, "a.qasm", id).await.unwrap();
     client.save_input(&spec, batches).await.unwrap();
+    (client, spec)
+}
+
+/// The failures of a fetch of such a job.
+async fn failures(job: &str, body: &str, force: bool) -> Vec<String> {
+    let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
+    let (client, _) = save(&host, job, body).await;
     let report = fetch(&client, job, folder.path(), force).await.unwrap();
     let is_written = folder.path().join("a.qasm").exists();
     assert_eq!(is_written, report.failures.is_empty());
@@ -46,6 +55,19 @@ async fn what_an_earlier_release_may_have_misread_is_not_returned() {
         ("extern ms(float); qubit q; h q;", "`ms`"),
         ("h $1; barrier $0,$1; x $2;", "`barrier`"),
         ("h $1; delay[8dt] $0,$1; x $2;", "`delay`"),
+        ("qubit a; qubit b; delay[8dt] a; x b;", "`delay`"),
+        (
+            "qubit[2] a; qubit[2] b; h a; barrier a[0],a[1]; x b;",
+            "`barrier`",
+        ),
+        (
+            "qubit a; qubit[2] b; qubit c; bit d; if (d) delay[8dt] a,b[0],b[1]; x c;",
+            "`delay`",
+        ),
+        (
+            "qubit[2] q; bit c; if (c) iswap q[0],q[1]; h q; if (c) iswap q[0],q[1];",
+            "`iswap`",
+        ),
         (
             "gate h_custom a { y a; } qubit q; bit c; if (c) h_custom q;",
             "`h_custom`",
@@ -56,6 +78,7 @@ async fn what_an_earlier_release_may_have_misread_is_not_returned() {
             refused.len() == 1 && refused[0].contains(part),
             "{refused:?}"
         );
+        assert_eq!(failures("store-0123456789ab", body, false).await, refused);
         assert_eq!(failures(earlier, body, true).await, [""; 0], "{body}");
         assert_eq!(failures(later, body, false).await, [""; 0], "{body}");
     }
@@ -65,16 +88,31 @@ async fn what_an_earlier_release_may_have_misread_is_not_returned() {
         "qubit[2] q; barrier q[0];",
         "h $0; delay[8dt] $0; x $2;",
         "cx $2,$1; barrier $0,$1; x $2;",
+        "qubit[2] a; qubit[2] b; h a; barrier a; x b;",
+        "qubit[2] a; qubit[2] b; x b; barrier a[0],a[1]; barrier a[0],a[1],b[0],b[1];",
+        "qubit[2] q; bit c; if (c) iswap q[0],q[1]; if (c) iswap q[1],q[0];",
+        "qubit q; bit c; gate own a { y a; } if (c) { x q; own q; } if (c) { x q; own q; }",
+        "qubit q_custom; bit c; c = measure q_custom;",
     ] {
         assert_eq!(failures(earlier, body, false).await, [""; 0], "{body}");
     }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_export_leaves_a_mark_for_its_input_to_judge() {
+    let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
+    let body = "h $1; barrier $0,$1; x $2;";
+    let (client, spec) = save(&host, "2026-01-02T030405-ab12", body).await;
+    let mut reader = BestReader::new(&client, &spec, Duration::from_secs(60));
+    let fetched = fetch_circuit(&client, &mut reader, (folder.path(), "a.qasm")).await;
+    fetched.map(drop).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "it is returned")]
 async fn known_issue_a_misreading_that_left_no_mark_is_returned() {
-    // What an earlier release made of `qubit[2] a; h a; barrier; qubit[2] b; x b;`.
-    let body = "qubit[2] a; qubit[2] b; h a; barrier a; x b;";
+    // What an earlier release made of `delay[8dt]; qubit q; x q;`.
+    let body = "qubit q; x q;";
     let refused = failures("2026-01-02T030405-ab12", body, false).await;
     assert!(!refused.is_empty(), "it is returned");
 }
