@@ -6,7 +6,7 @@ use std::ops::{Add, AddAssign, Neg, Sub, SubAssign};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Circuit, GateSet, Op};
+use crate::{Circuit, GateSet, Op, Part};
 
 /// A cost, or a difference of costs. Two-qubit cost decides; the number of gates breaks ties.
 #[derive(
@@ -84,8 +84,17 @@ pub struct NonClifford {
 }
 
 impl NonClifford {
-    /// The rotations of one gate. A controlled phase is three, each by half its angle.
+    /// The rotations of one gate. A controlled phase is three, each by half its angle. A gate that a
+    /// result spells in others has theirs.
     pub fn of_op(op: &Op, gate_set: &GateSet) -> Self {
+        let Some(parts) = gate_set.spelling(op.kind) else {
+            return Self::of_unspelt(op, gate_set);
+        };
+        let count = |part: &Part| Self::of_unspelt(&part.in_spelling_of(op), gate_set);
+        parts.iter().map(count).fold(Self::default(), Add::add)
+    }
+
+    fn of_unspelt(op: &Op, gate_set: &GateSet) -> Self {
         const EIGHTH_TURN: u64 = 1 << 61;
         let (count, turns) = match gate_set.name(op.kind) {
             _ if !op.kind.is_gate() => return Self::default(),

@@ -2,7 +2,7 @@
 
 use crate::matrix::Shape;
 use crate::qasm::{Routes, standard_signature};
-use crate::{Circuit, Cost, Gate, Kind, QasmError};
+use crate::{Angle, Circuit, Cost, Gate, Kind, NonClifford, Op, QasmError};
 
 /// Why a gate set cannot be built.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -21,6 +21,24 @@ pub enum GateSetError {
     Definition(#[from] QasmError),
 }
 
+/// One gate of those that another is spelt in, without its wires.
+#[derive(Debug, Clone, Copy)]
+pub struct Part {
+    /// What it is.
+    pub kind: Kind,
+    /// The constant in its angle.
+    pub turns: u64,
+    /// How often the other gate's angle is added to that.
+    pub times: i64,
+}
+
+impl Part {
+    pub(crate) fn in_spelling_of(&self, op: &Op) -> Op {
+        let angle = &Angle::from_turns(self.turns) + &op.angle.times(self.times);
+        Op::new(self.kind, angle)
+    }
+}
+
 #[derive(Debug, Clone)]
 struct Member {
     name: String,
@@ -28,6 +46,8 @@ struct Member {
     has_angle: bool,
     cost: i64,
     shape: Shape,
+    /// See [`GateSet::spell`].
+    spelling: Option<Vec<Part>>,
 }
 
 /// The gates of a rule library, with their costs. A [`Kind`] is a position in this list.
@@ -57,6 +77,7 @@ impl GateSet {
                 has_angle: angles == 1,
                 cost: cost.into(),
                 shape,
+                spelling: None,
             })
         });
         let members = members.collect::<Result<_, _>>()?;
@@ -78,6 +99,21 @@ impl GateSet {
             routes: Routes::new(&names, definitions)?,
             ..self
         })
+    }
+
+    /// Says that results have these `parts` for each gate of `kind`, so that it counts as their rotations.
+    pub fn spell(&mut self, kind: Kind, parts: impl Iterator<Item = Part>) {
+        let may_count = |part: &Part| {
+            let constant = Op::new(part.kind, Angle::from_turns(part.turns));
+            part.times != 0 || NonClifford::of_op(&constant, self) != NonClifford::default()
+        };
+        let parts = parts.filter(may_count).collect();
+        self.members[usize::from(kind.0)].spelling = Some(parts);
+    }
+
+    /// If a gate of `kind` is spelt in others, those that may not be Clifford gates.
+    pub(crate) fn spelling(&self, kind: Kind) -> Option<&[Part]> {
+        self.member(kind)?.spelling.as_deref()
     }
 
     /// The set `h`, `x`, `rz`, `cx`, in that order, in which only `cx` has a cost.

@@ -20,7 +20,7 @@ pub use cost::{Cost, NonClifford};
 pub use coupling::{Coupling, CouplingError, OffMap};
 pub use dense_wires::DenseWires;
 pub use directions::Directions;
-pub use gate_set::{GateSet, GateSetError};
+pub use gate_set::{GateSet, GateSetError, Part};
 pub use list::list_items;
 pub use qasm::{
     Frame, Program, QasmError, Version, WrittenCounts, limits, read_input, read_qasm,

@@ -227,11 +227,10 @@ impl Counts {
 
     /// Counts a lowered input as a result would be spelt, but with every rotation that it came with.
     pub(crate) fn of_input(circuit: &Circuit, library: &Library) -> Self {
-        let mut counts = Self::of(&library.spelt(circuit), library.gate_set());
-        if library.is_lowered_for_search() {
-            counts.non_clifford = library.unmerged_rotations(circuit);
+        Self {
+            non_clifford: NonClifford::of(circuit, library.gate_set()),
+            ..Self::of(&library.spelt(circuit), library.gate_set())
         }
-        counts
     }
 }
 

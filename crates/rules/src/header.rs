@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Write};
 
-use regraft_circuit::{GateSet, Kind};
+use regraft_circuit::{GateSet, Kind, Part};
 
 use crate::meaning::Meaning;
 use crate::rule::display_side;
@@ -169,7 +169,7 @@ impl Header {
     }
 
     /// The gate set. Files are lowered into its declared gates or, `for_search`, into
-    /// [`SEARCH_GATES`]. A defined gate costs what its body does.
+    /// [`SEARCH_GATES`]. A defined gate costs what its body does, and has its rotations.
     pub fn gate_set(&self, for_search: bool) -> Result<GateSet, String> {
         let names: Vec<_> = self.meanings.iter().map(|meaning| meaning.name).collect();
         let cost = |gate: &Pattern| self.costs[usize::from(gate.kind.0)];
@@ -177,12 +177,21 @@ impl Header {
         let costs = self.costs.iter().copied().chain(defined);
         let gates: Vec<_> = names.iter().copied().zip(costs).collect();
         let definitions = fmt::from_fn(|f| self.write_qasm_definitions(f)).to_string();
-        GateSet::new(&gates, "")
+        let mut set = GateSet::new(&gates, "")
             .and_then(|set| match for_search {
                 true => set.lowering_into(&SEARCH_GATES, ""),
                 false => set.lowering_into(&names[..self.costs.len()], &definitions),
             })
-            .map_err(|error| error.to_string())
+            .map_err(|error| error.to_string())?;
+        let part = |gate: &Pattern| Part {
+            kind: gate.kind,
+            turns: gate.angle.constant,
+            times: gate.angle.coefficients[0].into(),
+        };
+        for rule in self.unfoldings() {
+            set.spell(rule.left[0].kind, rule.right.iter().map(part));
+        }
+        Ok(set)
     }
 
     /// Whether a definition has a gate that goes against the one it defines. Swaps have no direction.

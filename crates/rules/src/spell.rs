@@ -159,14 +159,25 @@ impl Library {
         })
     }
 
-    /// For each kind of gate, the shortest rule or lemma that turns it round with one-qubit gates.
+    /// For each kind of gate, the shortest rule or lemma that turns it round with one-qubit gates,
+    /// and adds no non-Clifford rotation.
     pub fn reversals(&self) -> impl Iterator<Item = RuleIx> {
-        let turns = |rule: &Rule, kind: Kind| {
+        let is_clifford = |gate: &Pattern| {
+            gate.angle.as_constant().is_some_and(|turns| {
+                let op = Op::new(gate.kind, Angle::from_turns(turns));
+                NonClifford::of_op(&op, self.gate_set()) == NonClifford::default()
+            })
+        };
+        let turns = move |rule: &Rule, kind: Kind| {
             let mut wide = rule.right.iter().filter(|gate| gate.arity() == 2);
             matches!((&rule.left[..], wide.next(), wide.next()), ([old], Some(new), None)
                 if old.kind == kind && new.kind == kind && new.wires == [old.wires[1], old.wires[0]])
                 && (!self.gate_set().has_angle(kind) || rule.left[0].angle.as_variable().is_some())
                 && rule.right.iter().all(|gate| self.may_hold(gate.kind))
+                && rule
+                    .right
+                    .iter()
+                    .all(|gate| gate.arity() == 2 || is_clifford(gate))
         };
         let gates = self.gate_set();
         let kinds = gates.kinds().filter(|&it| gates.arity(it) == 2);
@@ -198,26 +209,6 @@ impl Library {
             true => Cow::Owned(self.spell(circuit, &Directions::default(), |_, _| {})),
             false => Cow::Borrowed(circuit),
         }
-    }
-
-    /// The rotations of a lowered circuit if each gate is spelt by itself, so that none merge.
-    pub fn unmerged_rotations(&self, circuit: &Circuit) -> NonClifford {
-        let gates = self.gate_set();
-        let added_by_definition = |kind| {
-            let gate = match gates.arity(kind) {
-                1 => Gate::one(Op::plain(kind), 0),
-                _ => Gate::two(Op::plain(kind), 0, 1),
-            };
-            let alone = Circuit {
-                wires: 2,
-                gates: vec![gate],
-            };
-            NonClifford::of(&self.spelt(&alone), gates) - NonClifford::of(&alone, gates)
-        };
-        let added = Vec::from_iter(gates.kinds().map(added_by_definition));
-        (circuit.gates.iter())
-            .filter_map(|gate| added.get(usize::from(gate.op.kind.0)))
-            .fold(NonClifford::of(circuit, gates), |sum, &more| sum + more)
     }
 
     /// The rules and lemmas that [`Library::spell`] may use. With fewer it would leave more gates.

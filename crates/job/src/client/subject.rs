@@ -230,7 +230,8 @@ impl Subject {
         if let Some([a, b]) = self.original().directions().first_against(&circuit) {
             anyhow::bail!(
                 "the result has a gate from qubit {a} to {b}, a direction that the device may lack, \
-                 and the library has no rule that turns it round; add one, or give --coupling all"
+                 and the library has no rule that turns it round with Clifford gates; add one, or give \
+                 --coupling all"
             );
         }
         written.map(|()| (file, after, pairs.into_iter().filter(is_new).count() as u64))

@@ -225,19 +225,37 @@ fn the_t_gates_of_a_definition_count_before_as_well_as_after() {
 }
 
 #[test]
-#[should_panic(expected = "the T count rose")]
-fn known_issue_an_h_that_is_defined_with_t_gates_raises_the_t_count() {
-    let desk = Desk::new();
-    let rules = "regraft-rules 1\ngate ry cost 0\ngate x cost 0\ngate rz cost 0\ngate cx cost 1\n\
-        define h = ry(-pi/4) 0; rz(pi) 0; ry(pi/4) 0\n";
-    desk.write("bare.rules", rules);
-    desk.succeed("rules complete bare.rules --out own.rules");
+fn a_gate_that_is_defined_with_rotations_does_not_raise_their_count() {
     let bridge = "cx q[0],q[1]; cx q[1],q[2]; ".repeat(2);
-    desk.write("a.qasm", &format!("OPENQASM 2.0; qreg q[3]; {bridge}"));
-    desk.write("map", "0 1\n1 2\n2 0\n");
-    desk.succeed("optimize a.qasm --out out --tries 100k --rules own.rules --coupling map");
-    let report = &desk.report("out")["circuits"][0];
-    assert_eq!(report["after"]["t"], 0, "the T count rose");
+    let toffolis = "x q[0]; ccx q[0],q[1],q[2]; cx q[1],q[0]; ccx q[0],q[1],q[2]; cz q[0],q[2];";
+    for gates in [
+        "gate ry cost 0\ngate x cost 0\ndefine h = ry(-pi/4) 0; rz(pi) 0; ry(pi/4) 0",
+        "gate ry cost 0\ngate x cost 0\ndefine h = ry(-pi/8) 0; rz(pi) 0; ry(3*pi/8) 0",
+        "gate h cost 0\ngate t cost 0\ndefine x = h 0; t 0; t 0; t 0; t 0; h 0",
+    ] {
+        let desk = Desk::new();
+        let rules = format!("regraft-rules 1\ngate rz cost 0\ngate cx cost 1\n{gates}\n");
+        desk.write("bare.rules", &rules);
+        desk.succeed("rules complete bare.rules --out own.rules");
+        for (name, body) in [("a", &bridge[..]), ("b", toffolis)] {
+            let text = format!("OPENQASM 2.0; qreg q[3]; {body}");
+            desk.write(&format!("in/{name}.qasm"), &text);
+        }
+        desk.write("map", "0 1\n1 2\n2 0\n");
+        for coupling in ["map", "all"] {
+            desk.succeed(&format!(
+                "optimize in --out out --force --tries 100k --rules own.rules --coupling {coupling}"
+            ));
+            for report in desk.report("out")["circuits"].as_array().unwrap() {
+                let count = |side: &str, what: &str| report[side][what].as_u64().unwrap();
+                for what in ["t", "other_rotations"] {
+                    assert!(count("after", what) <= count("before", what), "{report}");
+                }
+            }
+        }
+        let cut = &desk.report("out")["totals"];
+        assert!(cut["two_qubit_after"].as_u64() < cut["two_qubit_before"].as_u64());
+    }
 }
 
 /// Optimises and verifies circuits in which gates that `library` may only define could arise.
