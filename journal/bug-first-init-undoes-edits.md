@@ -10,7 +10,7 @@
 each change of `store`, `search` or `threads`.
 
 **What failed.** Keeping those three too. A line that has lost its `store=no` looks the same as one that never had it, and e74ece1 obeyed the line. So the
-changelog says to copy such edits into the hosts file.
+changelog said to copy such edits into the hosts file, until [a later fix](bug-first-init-undoes-settings.md).
 
 **Cost.** That once, a running node must be stopped before it is moved. While all nodes are stopped the hosts file still wins, with a note.
 

@@ -73,6 +73,30 @@ fn the_first_init_of_an_earlier_releases_cluster_undoes_no_edit() {
 }
 
 #[test]
+fn an_init_with_no_record_keeps_the_files_settings_and_takes_the_lines_new_ones() {
+    let cluster = Cluster::unstarted();
+    let init = |hosts: &str| {
+        std::fs::write(cluster.path("hosts"), hosts).unwrap();
+        let words = ["cluster", "init", "--hosts", "hosts", "--dir", "."];
+        succeed(regraft().current_dir(cluster.path("")).args(words));
+        let file = file_of(&cluster);
+        let settings = |it: &regraft_node::Member| (it.store, it.search, it.threads);
+        [0, 1].map(|place| settings(&file.members()[place]))
+    };
+    let others = "c.invalid\nd.invalid\ne.invalid";
+    init(&format!(
+        "a.invalid store=no search=no threads=2\nb.invalid\n{others}"
+    ));
+    std::fs::remove_file(cluster.path("last-hosts")).unwrap();
+
+    let hosts = format!("a.invalid threads=30\nb.invalid store=no search=no threads=4\n{others}");
+    let expected = [(false, false, Some(2)), (false, false, Some(4))];
+    assert_eq!(init(&hosts), expected);
+    assert_eq!(init(&hosts), expected);
+    assert_eq!(init(&hosts.replace("=30", "=8"))[0].2, Some(8));
+}
+
+#[test]
 fn a_cluster_of_three_that_gains_machines_outlives_two_of_the_three() {
     let cluster = Cluster::new(3);
     let group = cluster.create_pairs(5);

@@ -39,9 +39,10 @@ pub fn keep(dir: &Path, old: &Cluster, members: &mut [Member]) -> anyhow::Result
         let (name, listed) = (&edited.name, new.clone());
         match last.get(name) {
             Some(last) => merge(new, last, edited),
-            None if address(new) != address(edited) => in_doubt.push(edited),
-            // Without it, two nodes of one machine would count as two machines.
-            None => new.machine = new.machine.take().or_else(|| edited.machine.clone()),
+            None => {
+                in_doubt.extend((address(new) != address(edited)).then_some(edited));
+                merge_unrecorded(new, edited);
+            }
         }
         if settings(new) != settings(edited) {
             let (was, is) = (settings(edited), settings(new));
@@ -49,8 +50,10 @@ pub fn keep(dir: &Path, old: &Cluster, members: &mut [Member]) -> anyhow::Result
         }
         if *new != listed {
             note(format_args!(
-                "note: {name} stays as it was edited in {}, since its line has not changed",
-                old.path().display()
+                "note: {name} stays as {} has it, with {}, since its line is not known to have \
+                 changed. To change that, edit that file",
+                old.path().display(),
+                settings(new)
             ));
         }
         if address(new) != address(edited) {
@@ -108,4 +111,16 @@ fn merge(new: &mut Member, last: &Member, edited: &Member) {
     new.store = pick(versions, |it| it.store);
     new.search = pick(versions, |it| it.search);
     new.threads = pick(versions, |it| it.threads);
+}
+
+/// With no record, nothing says which side has changed. So the cluster file keeps each setting that
+/// is not the default, and the line gives the others.
+fn merge_unrecorded(new: &mut Member, edited: &Member) {
+    new.store &= edited.store;
+    new.search &= edited.search;
+    new.threads = edited.threads.or(new.threads);
+    if address(new) == address(edited) {
+        // Without it, two nodes of one machine would count as two machines.
+        new.machine = new.machine.take().or_else(|| edited.machine.clone());
+    }
 }
