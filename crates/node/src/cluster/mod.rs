@@ -1,5 +1,6 @@
 //! The cluster file: which nodes there are, where they listen and what they do.
 
+mod earlier;
 mod hosts;
 mod keys;
 mod placement;
@@ -356,24 +357,6 @@ pub fn storing_machines(members: &[Member]) -> usize {
 }
 
 impl Contents {
-    /// Whether a file of version 2, which does not say so, can only have been made with
-    /// `--allow-few-hosts`. Three or more nodes on two machines may also come of an edited address,
-    /// unless their names still spell their
-    /// addresses, and a small catalogue among more machines of version 1.
-    fn implies_few_hosts(&self) -> bool {
-        let machines = storing_machines(&self.members);
-        let is_unedited = |it: &Member| {
-            let names = [it.host.clone(), format!("{}-{}", it.host, it.port)];
-            it.store && it.machine.is_none() && names.contains(&it.name.to_string())
-        };
-        let began_so = self.catalogue.len() < SAVED_COPIES
-            || (self.catalogue.iter()).all(|name| {
-                (self.members.iter()).any(|member| member.name == *name && is_unedited(member))
-            });
-        let is_small = machines == 1 || (machines == 2 && began_so);
-        self.version == 2 && is_small
-    }
-
     fn validate(&self) -> Result<(), String> {
         if !(1..=FORMAT_VERSION).contains(&self.version) {
             return Err(format!("version {} is not supported", self.version));

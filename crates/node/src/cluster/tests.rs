@@ -170,16 +170,35 @@ fn a_file_that_would_stay_the_same_is_not_written() {
     assert_ne!(inode(4), first);
 }
 
-/// A cluster of four machines whose addresses were edited has the very same file.
-#[test]
-#[should_panic(expected = "the flag must be given again")]
-fn known_issue_an_old_file_with_named_nodes_on_two_machines_forgets_its_flag() {
-    let mut text = "version=2\nid='0'\ncatalogue=['n1','n2','n3','n4']\n".to_owned();
-    for (port, host) in (1..).zip("xyxy".chars()) {
-        text += &format!("[[node]]\nname='n{port}'\nhost='{host}'\nport={port}\n");
+/// Whether a file of version 2 allows few hosts. The names of its nodes are `prefix` and a number
+/// from 1, and `seats` has the numbers of the catalogue's.
+fn named_nodes_allow_few_hosts(prefix: char, hosts: &str, seats: &str) -> bool {
+    let seats = Vec::from_iter(seats.chars().map(|number| format!("{prefix}{number}")));
+    let mut text = format!("version=2\nid='0'\ncatalogue={seats:?}\n");
+    for (port, host) in (1..).zip(hosts.chars()) {
+        text += &format!("[[node]]\nname='{prefix}{port}'\nhost='{host}'\nport={port}\n");
     }
     let dir = tempfile::tempdir().unwrap();
     std::fs::write(Cluster::file_in(dir.path()), text).unwrap();
     let cluster = Cluster::in_folder(dir.path()).unwrap().unwrap();
-    assert!(cluster.allows_few_hosts(), "the flag must be given again");
+    cluster.allows_few_hosts()
+}
+
+/// The seats are those that the earlier release gives on these hosts, and then on four.
+#[test]
+fn an_old_file_on_two_machines_allows_few_hosts_if_its_seats_show_that_it_began_so() {
+    for (prefix, on_two, on_four) in [('a', "1423", "1243"), ('c', "1324", "1234")] {
+        assert!(named_nodes_allow_few_hosts(prefix, "xxyy", on_two));
+        for edited in ["xxyy", "xyxy", "xyyx", "xxxy", "xyyy"] {
+            assert!(!named_nodes_allow_few_hosts(prefix, edited, on_four));
+        }
+    }
+}
+
+/// A cluster of four machines whose addresses were edited has the very same file, and must not save.
+#[test]
+#[should_panic(expected = "the flag must be given again")]
+fn known_issue_an_old_file_with_named_nodes_on_two_machines_forgets_its_flag() {
+    let is_allowed = named_nodes_allow_few_hosts('n', "xyxy", "1432");
+    assert!(is_allowed, "the flag must be given again");
 }
