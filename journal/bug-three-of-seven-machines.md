@@ -12,4 +12,5 @@ that holds no circuit. That changes the store's quorums, its catching up and its
 
 So it is a limit: a circuit outlives the loss of most of its group only on eight or more storing machines.
 
-**Tests.** `a_group_shares_as_few_machines_with_the_catalogue_as_it_must`, and `known_issue_on_five_to_seven_machines_a_group_is_lost_with_the_catalogue`.
+**Tests.** `no_five_machines_are_lost_with_the_catalogue_in_fewer_ways_than_the_chosen` tries every group against every loss of three, and finds that placement always reaches the least.
+Also `a_group_shares_as_few_machines_with_the_catalogue_as_it_must`, and `known_issue_on_five_to_seven_machines_a_group_is_lost_with_the_catalogue`.

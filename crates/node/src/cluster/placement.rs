@@ -174,6 +174,32 @@ mod tests {
     }
 
     #[test]
+    fn no_five_machines_are_lost_with_the_catalogue_in_fewer_ways_than_the_chosen() {
+        for (hosts, fewest) in [(5, 10), (6, 4), (7, 1), (8, 0)] {
+            let members = members(hosts, 1);
+            // A set of machines has a bit for each.
+            let sets = |size| (0..1_u32 << hosts).filter(move |set| set.count_ones() == size);
+            let set_of = |nodes: &[NodeName]| {
+                let bits = members.iter().zip(0..);
+                let bits = bits.map(|(it, bit)| u32::from(nodes.contains(&it.name)) << bit);
+                bits.sum::<u32>()
+            };
+            let catalogue = choose_replicas(&members, b"catalogue", &[], |_| Fitness::Prompt);
+            let ways = |group: u32| {
+                let stops = |set: u32, lost: u32| (set & !lost).count_ones() < SAVED_COPIES as u32;
+                let stops_both =
+                    |&lost: &u32| stops(group, lost) && stops(set_of(&catalogue), lost);
+                sets(3).filter(stops_both).count()
+            };
+            assert_eq!(sets(5).map(ways).min(), Some(fewest));
+            for key in 0..=u8::MAX {
+                let chosen = choose_replicas(&members, &[key], &catalogue, |_| Fitness::Prompt);
+                assert_eq!(ways(set_of(&chosen)), fewest, "{hosts} hosts");
+            }
+        }
+    }
+
+    #[test]
     #[should_panic(expected = "three lost machines stop a group and the catalogue")]
     fn known_issue_on_five_to_seven_machines_a_group_is_lost_with_the_catalogue() {
         let is_safe = |hosts| {
