@@ -1,5 +1,7 @@
-//! Disks that are really full. Each test mounts a small one, and does nothing where a user may not.
+//! Disks that are really full. Each test mounts a small one, and says that it is skipped where a user
+//! may not. A limit on file size is no substitute: nodes go by the room that their file system reports.
 
+use std::io::Write;
 use std::process::Command;
 
 use super::expect_success;
@@ -16,9 +18,17 @@ fn run(script: &str) {
         command.args(["-Urm", "sh", "-ec", script, env!("CARGO_BIN_EXE_regraft")]);
         command.current_dir(&dir).output()
     };
-    if shell(MOUNT).is_ok_and(|output| output.status.success()) {
-        expect_success(shell(&format!("{MOUNT}\n{script}")).unwrap());
-    }
+    let cause = match shell(MOUNT) {
+        Ok(output) if output.status.success() => {
+            return expect_success(shell(&format!("{MOUNT}\n{script}")).unwrap());
+        }
+        Ok(output) => String::from_utf8_lossy(&output.stderr).trim().to_owned(),
+        Err(cause) => cause.to_string(),
+    };
+    let test = std::thread::current().name().unwrap_or("a test").to_owned();
+    // The harness hides what `eprintln!` says in a test that passes.
+    let line = format!("SKIPPED {test}: `unshare -Urm` cannot mount a disk here: {cause}\n");
+    std::io::stderr().write_all(line.as_bytes()).unwrap();
 }
 
 #[test]
