@@ -33,6 +33,12 @@ impl Depot {
         used.into_iter().map(file_name).collect()
     }
 
+    /// The names of the files that `group` has asked for or brought.
+    pub fn files_of(&self, group: GroupId) -> Vec<String> {
+        let own = self.users.iter().filter(|(_, user)| *user == Some(group));
+        own.map(|&(id, _)| file_name(id)).collect()
+    }
+
     /// The blob `id`, if it is on disk and no more than one bit of it is damaged. It is kept
     /// for as long as `user` lives.
     pub fn get(&mut self, id: BlobId, user: Option<GroupId>) -> io::Result<Option<Arc<[u8]>>> {

@@ -90,17 +90,22 @@ impl Libraries {
         (self.depot.try_lock()).map_or(Ok(()), |mut depot| depot.restore())
     }
 
-    /// Forgets the libraries of deleted groups, and lets `remove` have the names of their files while
-    /// no replica can take one up. Every group that lives must have read its root since the start. A
-    /// file that no group has asked for stays, since the folder of its group may only be away.
+    /// The names of the files that `group` has asked for since the start.
+    pub fn files_of(&self, group: GroupId) -> Vec<String> {
+        self.depot().files_of(group)
+    }
+
+    /// Forgets the libraries of deleted groups. While no replica can take one up, `remove` has the names
+    /// of the files that were in use, and of those that still are. Every group that lives must have
+    /// read its root since the start.
     pub fn prune(
         &self,
         is_deleted: impl Fn(GroupId) -> bool,
-        remove: impl FnOnce(&HashSet<String>) -> io::Result<()>,
+        remove: impl FnOnce(&HashSet<String>, &HashSet<String>) -> io::Result<()>,
     ) -> io::Result<()> {
         let mut depot = self.depot();
         let used = depot.forget_unused(|_| false);
-        remove(&(&used - &depot.forget_unused(is_deleted)))
+        remove(&used, &depot.forget_unused(is_deleted))
     }
 
     /// A turn to ask peers for `blobs`, unless enough of this node's replicas have one.

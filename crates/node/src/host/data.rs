@@ -1,10 +1,10 @@
 //! A node's data folder: a lock, the name of its owner, the libraries, and a folder for each replica.
 
+mod libraries;
 mod listing;
 mod reserve;
 
 use std::cmp::Reverse;
-use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
@@ -320,40 +320,15 @@ impl DataFolder {
 
     /// Removes a deleted group's folder, if it is there.
     pub fn remove(&self, group: GroupId) {
+        if self.path_of(group).exists() {
+            self.release_library(group);
+        }
         match fs::remove_dir_all(self.path_of(group)) {
             Err(cause) if cause.kind() != io::ErrorKind::NotFound => {
                 tracing::warn!(%group, %cause, "cannot remove a deleted group's folder");
             }
             _ => {}
         }
-    }
-
-    /// Removes the libraries that only `deleted` groups have used, if all other folders are those of
-    /// replicas that are `caught_up`. Any other might need a library that it has not asked for yet.
-    pub fn prune_libraries(
-        &self,
-        deleted: &HashSet<GroupId>,
-        caught_up: &[GroupId],
-    ) -> io::Result<()> {
-        let known: HashSet<_> = caught_up.iter().map(|&group| self.path_of(group)).collect();
-        for entry in fs::read_dir(&self.groups)? {
-            let entry = entry?;
-            if entry.path().is_dir() && !known.contains(&entry.path()) {
-                return Ok(());
-            }
-        }
-        let remove = |unused: &HashSet<String>| {
-            for entry in fs::read_dir(self.path.join(LIBRARIES_FOLDER))? {
-                let entry = entry?;
-                let name = entry.file_name().to_string_lossy().into_owned();
-                if unused.contains(&name) {
-                    fs::remove_file(entry.path())?;
-                }
-            }
-            Ok(())
-        };
-        self.libraries
-            .prune(|group| deleted.contains(&group), remove)
     }
 
     fn path_of(&self, group: GroupId) -> PathBuf {

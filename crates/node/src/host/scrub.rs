@@ -18,13 +18,14 @@ const LEAST_REST: Duration = Duration::from_millis(if cfg!(test) { 100 } else { 
 
 impl Host {
     /// Removes the libraries that no job has, once every replica has shown which it needs.
-    fn prune_libraries(&self) -> io::Result<()> {
+    pub(super) fn prune_libraries(&self) -> io::Result<()> {
         let Some(data) = self.0.data.as_ref().filter(|_| self.has_joined()) else {
             return Ok(());
         };
         let groups = self.0.groups.lock();
-        let is_caught_up = |group: &GroupHandle| group.status().is_caught_up();
-        if !groups.stopped.is_empty() || !groups.open.values().all(is_caught_up) {
+        let has_shown =
+            |group: &GroupHandle| group.status().is_caught_up() && !group.may_have_lost_input();
+        if !groups.stopped.is_empty() || !groups.open.values().all(has_shown) {
             return Ok(());
         }
         let (deleted, open) = (

@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use regraft_store::{Batch, Record};
 
+use super::upkeep::is_ready;
 use super::*;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -141,19 +142,56 @@ async fn a_replica_that_only_waits_for_its_peers_gives_up_its_turn_at_once() {
     until(|| started.load(SeqCst) == count).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a library has outlived its last job")]
-async fn known_issue_a_restart_right_after_a_deletion_keeps_its_library() {
-    let dir = tempfile::tempdir().unwrap();
-    let host = start(dir.path());
-    let id = fill(&host, 0).await.id;
-    let (cluster, copy) = (host.client().cluster().unwrap(), dir.path().join("copy"));
+/// Stops `host`, whose files are in `old`, and starts a node on them in `new`.
+fn restart(host: Host, old: &Path, new: &Path) -> Host {
     host.shut_down();
-    // The folder as it is once the job has gone, and before the next scrub.
-    fs::create_dir(&copy).unwrap();
-    fs::rename(dir.path().join("data/libraries"), copy.join("libraries")).unwrap();
-    let data = DataFolder::open(&copy, &cluster, host.name()).unwrap();
-    data.prune_libraries(&HashSet::from([id]), &[]).unwrap();
-    let files = fs::read_dir(copy.join("libraries")).unwrap().count();
-    assert_eq!(files, 0, "a library has outlived its last job");
+    fs::create_dir_all(new.join("data")).unwrap();
+    for name in ["cluster.toml", "keys", "data/groups", "data/libraries"] {
+        fs::rename(old.join(name), new.join(name)).unwrap();
+    }
+    start(new)
+}
+
+fn library_files(dir: &Path) -> usize {
+    fs::read_dir(dir.join("data/libraries")).unwrap().count()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_library_goes_though_its_node_restarts_right_after_the_deletion() {
+    let (dir, copy) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let (host, groups) = (start(dir.path()), dir.path().join("data/groups"));
+    let id = fill(&host, 0).await.id;
+    // It keeps the first start from pruning.
+    fs::create_dir(groups.join("unread")).unwrap();
+    host.client().delete_job("job").await.unwrap();
+    until(|| !groups.join(id.to_string()).exists()).await;
+    assert!(library_files(dir.path()) > 0);
+
+    let _host = restart(host, dir.path(), copy.path());
+    fs::remove_dir(copy.path().join("data/groups/unread")).unwrap();
+    until(|| library_files(copy.path()) == 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deletion_leaves_the_library_of_a_circuit_whose_log_is_away() {
+    let (dir, copy) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let host = start(dir.path());
+    let away = fill(&host, 0).await.id;
+    let (id, batches) = load().pack([1; 16]);
+    let other = host.client().found("other", "load", id).await.unwrap();
+    for batch in batches {
+        host.client().save(&other, batch).await.unwrap();
+    }
+    host.shut_down();
+    fs::remove_file(dir.path().join(format!("data/groups/{away}/log"))).unwrap();
+
+    let host = restart(host, dir.path(), copy.path());
+    until(|| is_ready(&host, away) && is_ready(&host, id)).await;
+    host.client().delete_job("other").await.unwrap();
+    until(|| !copy.path().join(format!("data/groups/{id}")).exists()).await;
+    host.prune_libraries().unwrap();
+    assert!(!host.libraries().at_hand().is_empty());
+
+    host.client().delete_job("job").await.unwrap();
+    until(|| library_files(copy.path()) == 0).await;
 }

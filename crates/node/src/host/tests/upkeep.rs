@@ -3,7 +3,7 @@
 use super::*;
 use crate::Client;
 
-fn is_ready(host: &Host, group: GroupId) -> bool {
+pub(super) fn is_ready(host: &Host, group: GroupId) -> bool {
     host.status().group(group).is_some_and(|group| group.ready)
 }
 
