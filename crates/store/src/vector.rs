@@ -90,6 +90,13 @@ impl Vector {
         }
     }
 
+    /// Becomes equal to `other`. It writes only if they differ, and allocates only to grow.
+    pub fn copy_from(&mut self, other: &Self) {
+        if self != other {
+            self.0.clone_from(&other.0);
+        }
+    }
+
     /// Adds all of `other`.
     pub fn join(&mut self, other: &Self) {
         other.heads().for_each(|head| self.raise(head));

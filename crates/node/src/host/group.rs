@@ -136,12 +136,12 @@ impl GroupHandle {
         status
     }
 
-    /// Whether a call has stalled on the replica's files, or on those that the node's replicas share.
     /// The replica's entries after its last round. It never waits.
     pub fn holdings(&self) -> Holdings {
         self.0.holdings.lock().clone()
     }
 
+    /// Whether a call has stalled on the replica's files, or on those that the node's replicas share.
     pub(super) fn has_stalled(&self) -> bool {
         let shared = self.host().0.data.as_ref();
         self.0.stopwatch.has_stalled() || shared.is_some_and(|data| data.stopwatch.has_stalled())
@@ -497,11 +497,11 @@ impl Driver {
     }
 
     fn publish_status(&self, replica: &Replica) -> GroupStatus {
-        *self.group.0.holdings.lock() = Holdings {
-            held: replica.held_entries().clone(),
-            saved: replica.saved_entries().clone(),
-            saved_diffs: replica.saved_diffs().into(),
-        };
+        let mut holdings = self.group.0.holdings.lock();
+        holdings.held.copy_from(replica.held_entries());
+        holdings.saved.copy_from(replica.saved_entries());
+        holdings.saved_diffs = replica.saved_diffs().into();
+        drop(holdings);
         let old = *self.status.borrow();
         let mut stats = replica.stats();
         stats.pushed_back += self.group.inbox().pushed_back();
