@@ -10,6 +10,6 @@
 
 **Cost.** A start takes about twice as long: 3.0 s of processor time against 1.5 s, for a log of 39 MB from a million gates.
 
-**Not fixed.** The diffs in the `index` of a log over 8 MiB are still trusted where the checksums fit. Checking them makes a start ten times slower ([history on disk](history-on-disk.md#restart)).
+The `index` has [a fix of its own](bug-forged-index-passed-a-start.md).
 
-**Tests.** `a_start_refuses_a_false_cost_in_a_log_with_forged_checksums`, and `known_issue_an_index_with_forged_checksums_passes_a_start` for the rest.
+**Test.** `a_start_refuses_a_false_cost_in_a_log_with_forged_checksums`.

@@ -138,6 +138,7 @@ pub fn config(seat: u8, seats: u8, start: StartId) -> Config {
         seat: Seat(seat),
         machines: regraft_store::Machines::apart(seats.into()),
         cluster: regraft_store::ClusterTag::default(),
+        secret: [1; 16],
         is_disk_new: true,
         start,
         libraries: LIBRARIES.clone(),

@@ -37,6 +37,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             seat: Seat(0),
             machines: regraft_store::Machines::apart(1),
             cluster: regraft_store::ClusterTag::default(),
+            secret: [1; 16],
             is_disk_new: true,
             start,
             libraries,

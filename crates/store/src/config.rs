@@ -15,6 +15,9 @@ pub struct Config {
     pub machines: Machines,
     /// What tells this cluster's catalogue from another's, since they have one group ID.
     pub cluster: ClusterTag,
+    /// What seals its index. It must not be kept on the replica's disk. With another than last
+    /// time, a start makes the index anew.
+    pub secret: [u8; 16],
     /// Whether its disk is empty, or was so and has yet to be filled from the peers. It then never
     /// goes on without one of them.
     pub is_disk_new: bool,

@@ -5,6 +5,8 @@
 
 use std::io;
 
+use regraft_diff::content_hash;
+
 use crate::{File, MAX_BATCH_WEIGHT};
 
 pub(crate) const HEADER_BYTES: usize = 8;
@@ -19,13 +21,18 @@ fn checksum(offset: u64, payload: &[u8]) -> u32 {
     hasher.finalize()
 }
 
-/// Appends the frame that will stand at `offset`. Returns its checksum.
-pub(crate) fn put(out: &mut Vec<u8>, offset: u64, payload: &[u8]) -> u32 {
-    let sum = checksum(offset, payload);
+/// Appends the frame that will stand at `offset`.
+pub(crate) fn put(out: &mut Vec<u8>, offset: u64, payload: &[u8]) {
     out.extend((payload.len() as u32).to_le_bytes());
-    out.extend(sum.to_le_bytes());
+    out.extend(checksum(offset, payload).to_le_bytes());
     out.extend_from_slice(payload);
-    sum
+}
+
+/// The hash of a run of payloads, from that of all but the last. Unlike a checksum, it cannot be
+/// made to fit other bytes.
+pub(crate) fn chain(earlier: [u8; 16], payload: &[u8]) -> [u8; 16] {
+    const TAG: u8 = b'f';
+    content_hash(TAG, [earlier, content_hash(TAG, payload)].as_flattened())
 }
 
 /// The payload of the frame that was read at `offset`, unless it is damaged.
@@ -132,10 +139,6 @@ impl Frame {
         let mut bytes = vec![0; HEADER_BYTES + length as usize];
         file.read(*offset, &mut bytes)?;
         Ok(Self::check(*offset, bytes).inspect(|frame| *offset += frame.0.len() as u64))
-    }
-
-    pub fn checksum(&self) -> u32 {
-        stored_checksum(&self.0)
     }
 
     pub fn payload(&self) -> &[u8] {

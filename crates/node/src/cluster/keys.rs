@@ -108,6 +108,8 @@ fn key_files() -> Result<Vec<(&'static str, String)>, rcgen::Error> {
 /// One role's key, ready for mutual TLS in either direction.
 #[derive(Clone)]
 pub(crate) struct Keys {
+    /// Only a holder of the key can know it.
+    pub secret: [u8; 16],
     certificate: CertificateDer<'static>,
     connector: TlsConnector,
     acceptor: TlsAcceptor,
@@ -138,6 +140,7 @@ impl Keys {
     ) -> Result<Self, Box<dyn std::error::Error>> {
         let certificate = CertificateDer::from_pem_file(path)?;
         let key = PrivateKeyDer::from_pem_file(path)?;
+        let secret = blake3::derive_key("regraft index seal", key.secret_der());
         #[allow(
             deprecated,
             reason = "ring lacks post-quantum key exchange, but builds in seconds"
@@ -158,6 +161,7 @@ impl Keys {
         server.alpn_protocols = vec![PROTOCOL.to_vec(), b"http/1.1".to_vec()];
         server.send_tls13_tickets = 0;
         Ok(Self {
+            secret: *secret.first_chunk().expect("a hash has 32 bytes"),
             certificate,
             connector: Arc::new(client).into(),
             acceptor: Arc::new(server).into(),

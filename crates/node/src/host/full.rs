@@ -25,12 +25,16 @@ impl Host {
 
     /// Opens the replica once the others need it, since a tombstone may still fit.
     pub(super) async fn stand_by_for_catalogue(self) {
+        self.0.catalogue_stop.notified().await;
         let mut failures = 0;
         while failures < FAILED_ROLLS {
             sleep(ROLL_GAP).await;
             let is_stopped = (self.0.groups.lock().stopped).contains_key(&GroupId::CATALOGUE);
             let is_missed = is_stopped && !self.has_catalogue_majority().await;
             failures = if is_missed { failures + 1 } else { 0 };
+            if !is_stopped {
+                self.0.catalogue_stop.notified().await;
+            }
         }
         self.0.is_catalogue_needed.store(true, Relaxed);
         self.open_catalogue(Opening::Again(Duration::ZERO));

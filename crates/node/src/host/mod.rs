@@ -27,7 +27,7 @@ use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use regraft_store::protocol::Vector;
 use regraft_store::{BestAnswer, Digest, GroupId, Libraries, Refusal, Request, Response, StartId};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 
 pub use group::GroupHandle;
 pub use serve::StartError;
@@ -75,6 +75,8 @@ struct Shared {
     plug: Mutex<Plug>,
     copying_turns: Arc<Semaphore>,
     is_catalogue_needed: AtomicBool,
+    /// Notified whenever the catalogue's replica stops.
+    catalogue_stop: Notify,
     /// Whether it has read the catalogue.
     joined: watch::Sender<bool>,
     /// Why the node has stopped, once it has.
@@ -125,6 +127,7 @@ impl Host {
             plug: Mutex::default(),
             copying_turns: Arc::new(Semaphore::new(copying::AT_ONCE)),
             is_catalogue_needed: AtomicBool::new(false),
+            catalogue_stop: Notify::new(),
             joined: watch::Sender::new(false),
             stopped: watch::Sender::new(None),
         }));

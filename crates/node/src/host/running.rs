@@ -51,7 +51,8 @@ impl Host {
         machines: Option<Machines>,
     ) -> Result<Replica, Stop> {
         let libraries = self.0.libraries.clone();
-        let Some((data, machines)) = self.0.data.as_ref().zip(machines) else {
+        let (Some(data), Some(network), Some(machines)) = (&self.0.data, self.network(), machines)
+        else {
             return Ok(Replica::in_memory(group.id(), libraries));
         };
         if group.id() == GroupId::CATALOGUE && !self.is_catalogue_needed() {
@@ -63,6 +64,7 @@ impl Host {
             seat: group.seat(),
             machines,
             cluster: data.cluster,
+            secret: network.keys.secret,
             is_disk_new: data.is_new_to(group.id()),
             start: group.start(),
             libraries,
@@ -122,6 +124,9 @@ impl Host {
         }
         drop((groups, driver));
         self.withdraw(id);
+        if id == GroupId::CATALOGUE {
+            self.0.catalogue_stop.notify_one();
+        }
         if self.0.data.is_some() {
             let (host, wait) = (self.clone(), (2 * waited).clamp(FIRST_RETRY, LAST_RETRY));
             pool::set_alarm(Instant::now() + wait, move || {

@@ -30,6 +30,7 @@ pub fn config(group: GroupId, seat: usize, size: usize, start: u64, limits: &Lim
         seat,
         machines: regraft_store::Machines::apart(size),
         cluster: regraft_store::ClusterTag::default(),
+        secret: [1; 16],
         is_disk_new: true,
         start,
         libraries: LIBRARIES.clone(),

@@ -3,12 +3,13 @@
 use fastrand::Rng;
 use regraft_circuit::Cost;
 use regraft_diff::Selection;
-use regraft_sim::simulation::Workload;
+use regraft_sim::simulation::{Workload, config, open};
 use regraft_store::{
-    Batch, Follow, Limits, Message, Output, Record, Request, Response, Token, Wire,
+    Batch, Digest, Disk, Follow, Limits, Message, Output, Record, Request, Response, Token, Wire,
 };
 
 use crate::Group;
+use crate::damage::frames;
 use crate::saving::{batch, select};
 
 /// Set `REGRAFT_FUZZ_ROUNDS` for a longer search.
@@ -127,11 +128,16 @@ fn mutated_messages_of_one_peer_do_not_stop_the_replica() {
 fn forge(log: &mut [u8], old: &[u8], new: &[u8]) {
     let place = log.windows(old.len()).position(|it| it == old).unwrap();
     log[place..][..old.len()].copy_from_slice(new);
+    fit_checksum(log, place);
+}
+
+/// Makes the checksum fit of the frame that holds the byte at `place`.
+fn fit_checksum(log: &mut [u8], place: usize) {
     let end_of = |frame: usize| {
         frame + 8 + u32::from_le_bytes(*log[frame..].first_chunk().unwrap()) as usize
     };
-    let mut frames = std::iter::successors(Some(0), |&frame| Some(end_of(frame)));
-    let frame = frames.find(|&frame| end_of(frame) > place).unwrap();
+    let mut starts = std::iter::successors(Some(0), |&frame| Some(end_of(frame)));
+    let frame = starts.find(|&frame| end_of(frame) > place).unwrap();
     let covered = [
         &(frame as u64).to_le_bytes(),
         &log[frame + 8..end_of(frame)],
@@ -167,32 +173,86 @@ fn a_start_refuses_a_false_cost_in_a_log_with_forged_checksums() {
     assert_eq!(group.agreed().diffs, diffs.len() as u64);
 }
 
-#[test]
-#[should_panic(expected = "a start has taken its digest from a forged index")]
-fn known_issue_an_index_with_forged_checksums_passes_a_start() {
+/// A lone replica that has been stopped with 2,000 diffs, most of them in its index.
+fn indexed(writer: u32) -> Group {
     let load = crate::load();
     let limits = Limits {
         cache_bytes: 8 << 10,
         ..Limits::default()
     };
     let mut group = Group::running(load.pack([0; 16]), 1, limits);
-    let mut writer = load.writer(0);
+    let mut writer = load.writer(writer);
     (0..100).for_each(|_| drop(group.save(0, writer.batch(20)).unwrap()));
-    let honest = group.agreed();
     group.replicas[0] = None;
-    group.disks[0].edit("index", |index| {
-        // The sum of the diffs' IDs comes a few bytes before the end of a checkpoint.
-        let is_checkpoint = |frame: &[u8]| frame.windows(13).any(|it| it == b"regraft index");
-        let mut frames = crate::damage::frames(index).into_iter();
-        let last = frames
-            .rfind(|at| is_checkpoint(&index[at.clone()]))
-            .unwrap();
-        let old = index[last.end - 16..last.end - 8].to_vec();
-        forge(index, &old, &[&[old[0] ^ 1], &old[1..]].concat());
+    group
+}
+
+fn index_of(group: &Group) -> Vec<u8> {
+    let mut index = Vec::new();
+    group.disks[0].edit("index", |bytes| index = bytes.to_vec());
+    assert!(!index.is_empty());
+    index
+}
+
+/// What the replica shows when it is started on that disk, with `index` in place of its own.
+fn shown_with(group: &Group, index: &[u8]) -> (Digest, String) {
+    let mut copy = Group::new(group.id, 1, group.limits.clone());
+    let mut image = group.disks[0].image();
+    image.insert("index".into(), index.to_vec());
+    for (name, bytes) in image {
+        copy.disks[0].open(&name).unwrap().append(&bytes).unwrap();
+    }
+    // The log knows the first start ID already.
+    let config = config(group.id, 0, 1, 99, &group.limits);
+    copy.replicas[0] = Some(open(config, &copy.disks[0]).unwrap());
+    copy.wait(100);
+    (copy.agreed(), format!("{:?}", copy.ask(0, Request::Merges)))
+}
+
+#[test]
+fn a_start_takes_nothing_from_an_index_with_forged_checksums() {
+    let (group, mut random) = (indexed(0), Rng::with_seed(0));
+    let index = index_of(&group);
+    let honest = shown_with(&group, &[]);
+    assert!(shown_with(&group, &index) == honest);
+    let is_checkpoint = |frame: &[u8]| frame.windows(13).any(|it| it == b"regraft index");
+    let frames = frames(&index);
+    let checkpoint = frames.iter().rfind(|&at| is_checkpoint(&index[at.clone()]));
+    // The sum of the diffs' IDs comes a few bytes before the end of a checkpoint.
+    let sum = checkpoint.unwrap().end - 16;
+    let others = frames.iter().take(40).flat_map(|at| {
+        let (first_key, count) = (at.start + 8, at.end - 1);
+        [first_key, count, random.usize(first_key..at.end)]
     });
-    group.start(0);
-    assert!(
-        group.agreed() == honest,
-        "a start has taken its digest from a forged index"
-    );
+    for place in [sum].into_iter().chain(others) {
+        let mut forged = index.clone();
+        forged[place] ^= 0x11;
+        fit_checksum(&mut forged, place);
+        assert!(shown_with(&group, &forged) == honest, "at {place}");
+    }
+}
+
+#[test]
+fn a_start_takes_nothing_false_from_an_index_that_is_partly_or_wholly_another_logs() {
+    let (group, other) = (indexed(0), indexed(1));
+    let [own, foreign] = [&group, &other].map(index_of);
+    let honest = shown_with(&group, &[]);
+    assert!(honest.0 != shown_with(&other, &[]).0);
+    assert!(shown_with(&group, &foreign) == honest);
+    for end in frames(&own).iter().take(10).map(|at| at.end) {
+        assert!(shown_with(&group, &own[..end]) == honest);
+        assert!(shown_with(&group, &[&foreign[..end], &own[end..]].concat()) == honest);
+    }
+}
+
+#[test]
+fn an_index_is_taken_only_with_the_secret_that_sealed_it() {
+    let group = indexed(0);
+    let resumed = |change: u8| {
+        let mut config = config(group.id, 0, 1, 99 + u64::from(change), &group.limits);
+        config.secret[0] ^= change;
+        open(config, &group.disks[0]).unwrap().stats().resumed
+    };
+    assert!(resumed(0) > 1_000);
+    assert_eq!(resumed(1), 0);
 }

@@ -1,8 +1,8 @@
 //! Checkpoints: they let a start take the diffs' index as it is, and not check each diff again.
 //!
 //! The index is never synced, so it is verified and not trusted. A checkpoint is used only if every
-//! frame before it passes its checksum, and the log still begins with the very frames that the index
-//! was made from. All else is built again from the log.
+//! frame before it is under the node's seal, and the log still begins with the very frames that the
+//! index was made from. All else is built again from the log.
 
 use std::io;
 
@@ -13,7 +13,7 @@ use crate::Wire;
 use crate::log::{Log, Position};
 
 /// The index holds the checker's own entries, which another build may spell otherwise.
-const FORMAT: &str = concat!("regraft index 2 ", env!("CARGO_PKG_VERSION"));
+const FORMAT: &str = concat!("regraft index 3 ", env!("CARGO_PKG_VERSION"));
 
 /// About the least that a diff takes in a log.
 const LEAST_DIFF_BYTES: u64 = 32;

@@ -150,7 +150,11 @@ impl History {
             blobs: stack(),
             notes: stack(),
             closures: Vec::new(),
-            diffs: Some(Stack::lasting(&scratch, config.limits.cache_bytes)),
+            diffs: Some(Stack::lasting(
+                &scratch,
+                config.limits.cache_bytes,
+                config.secret,
+            )),
             checkpoint_offset: 0,
             checkpoint_diffs: 0,
             rooted: None,

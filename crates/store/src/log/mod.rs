@@ -61,21 +61,20 @@ impl Event {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Position {
     pub offset: u64,
-    fingerprint: u64,
+    fingerprint: [u8; 16],
 }
 
 impl Position {
     fn at(offset: u64) -> Self {
         Self {
             offset,
-            fingerprint: 0,
+            ..Self::default()
         }
     }
 
-    fn pass(&mut self, payload_bytes: usize, checksum: u32) {
-        self.offset += (frame::HEADER_BYTES + payload_bytes) as u64;
-        let mixed = self.fingerprint.rotate_left(29) ^ u64::from(checksum);
-        self.fingerprint = mixed.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    fn pass(&mut self, payload: &[u8]) {
+        self.offset += (frame::HEADER_BYTES + payload.len()) as u64;
+        self.fingerprint = frame::chain(self.fingerprint, payload);
     }
 }
 
@@ -100,7 +99,7 @@ pub(crate) struct Log {
     /// The places of some events, the first among them, each with what the log holds before it.
     signposts: Vec<(Position, Vector)>,
     /// The end of each gap, by its start.
-    gaps: BTreeMap<u64, u64>,
+    gaps: BTreeMap<u64, Position>,
     stranded: Stranded,
     /// Where the intact frames are of entries that were stranded and are not held yet.
     originals: BTreeMap<EntryId, u64>,
@@ -235,8 +234,8 @@ impl Log {
         };
         let is_usable = !self.unusable.contains(&place);
         match entry {
-            None if place != offset => self.step_over(after.offset),
-            Some(entry) if self.held.holds(entry.id) => self.step_over(after.offset),
+            None if place != offset => self.set_aside(after),
+            Some(entry) if self.held.holds(entry.id) => self.set_aside(after),
             Some(entry) if !is_usable || entry.lacks(&self.held).is_some() => {
                 self.harm.damaged_bytes += u64::from(!is_usable) * (after.offset - offset);
                 self.stranded.add(&entry, place, is_usable);
@@ -244,7 +243,7 @@ impl Log {
                     .extend((place != offset).then_some((place, offset)));
                 self.originals
                     .extend(is_usable.then_some((entry.id, place)));
-                self.step_over(after.offset);
+                self.set_aside(after);
             }
             _ => {
                 self.index(&event);
@@ -263,12 +262,19 @@ impl Log {
         })
     }
 
+    /// Makes a gap of the intact frame between the end and `after`. The fingerprint covers it, since
+    /// a later event may point back to it, and also that it was set aside.
+    fn set_aside(&mut self, after: Position) {
+        self.end.fingerprint = frame::chain(after.fingerprint, &[]);
+        self.step_over(after.offset);
+    }
+
     /// Makes a gap from the end to `offset`.
     fn step_over(&mut self, offset: u64) {
         let start = std::mem::replace(&mut self.end.offset, offset);
         match self.gaps.last_entry() {
-            Some(mut last) if *last.get() == start => *last.get_mut() = offset,
-            _ => _ = self.gaps.insert(start, offset),
+            Some(mut last) if last.get().offset == start => *last.get_mut() = self.end,
+            _ => _ = self.gaps.insert(start, self.end),
         }
     }
 
@@ -487,8 +493,8 @@ impl Log {
     }
 
     fn put(&mut self, payload: &[u8]) {
-        let checksum = frame::put(&mut self.pending, self.end.offset, payload);
-        self.end.pass(payload.len(), checksum);
+        frame::put(&mut self.pending, self.end.offset, payload);
+        self.end.pass(payload);
     }
 
     /// Puts all events in the file, without a sync.
@@ -512,7 +518,7 @@ impl Log {
 
     fn frame(&self, at: &mut Position) -> io::Result<Option<Frame>> {
         let frame = Frame::read(&*self.file, &mut at.offset.clone())?;
-        Ok(frame.inspect(|frame| at.pass(frame.payload().len(), frame.checksum())))
+        Ok(frame.inspect(|frame| at.pass(frame.payload())))
     }
 
     /// The frame that must be at `at`, corrected if that is sure to be right.
@@ -530,7 +536,7 @@ impl Log {
     /// Moves `at` over a gap that begins there, and tells whether one does.
     fn skip_gap(&self, at: &mut Position) -> bool {
         let end = self.gaps.get(&at.offset);
-        end.map(|&end| at.offset = end).is_some()
+        end.map(|&end| *at = end).is_some()
     }
 }
 

@@ -201,6 +201,7 @@ impl Replica {
             seat: Seat(0),
             machines: Machines::apart(1),
             cluster: ClusterTag::default(),
+            secret: [0; 16],
             is_disk_new: true,
             start: StartId(0),
             libraries,

@@ -1,7 +1,8 @@
 //! A stack's entries, packed into blocks of a few kilobytes.
 //!
 //! A closed block is its entries (each a key, then its bytes), the start of each in two bytes, and
-//! their count in two more. A block with no entries is a bookmark, and holds its owner's bytes.
+//! their count in two more. A block with no entries is a bookmark, and holds its owner's bytes. In a
+//! lasting file, a [stamp](Seal::stamp) stands before them.
 
 use std::collections::VecDeque;
 use std::io;
@@ -11,6 +12,7 @@ use std::sync::Arc;
 use regraft_check::Key;
 
 use super::directory::Directory;
+use super::seal::Seal;
 use super::spill::{Reread, Scratch, Spill};
 use crate::File;
 use crate::frame::Frame;
@@ -59,6 +61,8 @@ const TO_THE_END: u16 = u16::MAX;
 
 pub struct Blocks {
     spill: Spill,
+    /// Of the blocks on disk, if their file outlives the process.
+    seal: Option<Seal>,
     directory: Directory,
     reread: Reread,
     /// How many entries and, with wrapping, how many blocks are on disk.
@@ -74,10 +78,16 @@ pub struct Blocks {
 }
 
 impl Blocks {
-    /// An empty list. With a `name`, its file outlives the process.
-    pub fn new(scratch: &Scratch, name: Option<&'static str>, cache_bytes: usize) -> Self {
+    /// An empty list. With a name and a seal, its file outlives the process.
+    pub fn new(
+        scratch: &Scratch,
+        lasting: Option<(&'static str, Seal)>,
+        cache_bytes: usize,
+    ) -> Self {
+        let (name, seal) = lasting.unzip();
         Self {
             spill: Spill::new(scratch.clone(), name),
+            seal,
             directory: Directory::new(scratch.clone()),
             reread: Reread::new(REREAD_BLOCKS),
             spilled: (0, 0),
@@ -117,7 +127,11 @@ impl Blocks {
                 .pop_front()
                 .expect("the bytes are in some block");
             self.recent_bytes -= bytes.len();
-            self.spill.push(&bytes)?;
+            self.seal.iter_mut().for_each(|seal| seal.pass(&bytes));
+            match self.seal.filter(|_| count == 0) {
+                Some(seal) => self.spill.push(&[&seal.stamp(), &bytes[..]].concat())?,
+                None => self.spill.push(&bytes)?,
+            }
             self.spots.drain(..usize::from(count));
             self.note_spilled(self.spilled.0 + u32::from(count), self.spill.size())?;
         }
@@ -133,8 +147,8 @@ impl Blocks {
         self.close();
     }
 
-    /// Fills an empty list from `file`, up to the last of the bookmarks that `accept` takes one after
-    /// another. Each entry's key and number go to `index`.
+    /// Fills an empty list from `file`, up to the last of the bookmarks that bear its seal and that
+    /// `accept` takes one after another. Each entry's key and number go to `index`.
     pub fn resume(
         &mut self,
         file: Box<dyn File>,
@@ -144,14 +158,22 @@ impl Blocks {
         // The keys since the last bookmark; and for each block since, its end in those and in the file.
         let (mut keys, mut ends, mut offset) = (Vec::new(), Vec::new(), 0);
         let mut accepted = 0;
+        let mut seal = self.seal.expect("only a lasting list is resumed");
         while let Some(frame) = Frame::read(&*file, &mut offset)? {
-            let (block, count) = (frame.payload(), count(frame.payload()));
-            keys.extend((0..count).map(|place| split(&block[locate(block, place)]).0));
+            let block = frame.payload();
+            let Some(count) = read_keys(block, &mut keys) else {
+                break;
+            };
             ends.push((keys.len() as u32, offset));
             if count > 0 {
+                seal.pass(block);
                 continue;
             }
-            if !accept(&block[..block.len() - 2])? {
+            let Some((stamp, bookmark)) = block.split_first_chunk() else {
+                break;
+            };
+            seal.pass(bookmark);
+            if *stamp != seal.stamp() || !accept(&bookmark[..bookmark.len() - 2])? {
                 break;
             }
             let first = self.count();
@@ -161,7 +183,7 @@ impl Blocks {
             for (keys, end) in ends.drain(..) {
                 self.note_spilled(first + keys, end)?;
             }
-            accepted = offset;
+            (accepted, self.seal) = (offset, Some(seal));
         }
         self.spill.resume(file, accepted);
         Ok(())
@@ -239,6 +261,18 @@ fn short(block: &[u8], at: usize) -> usize {
 /// How many entries a closed block holds.
 fn count(block: &[u8]) -> usize {
     short(block, block.len() - 2)
+}
+
+/// Adds the keys of `block` to `keys`, and tells how many they are. It may be any bytes at all.
+fn read_keys(block: &[u8], keys: &mut Vec<Key>) -> Option<usize> {
+    let (rest, &count) = block.split_last_chunk()?;
+    let count = usize::from(u16::from_le_bytes(count));
+    let (entries, starts) = rest.split_at(rest.len().checked_sub(2 * count)?);
+    for &start in starts.as_chunks().0 {
+        let entry = entries.get(u16::from_le_bytes(start).into()..)?;
+        keys.push(*entry.first_chunk()?);
+    }
+    Some(count)
 }
 
 /// Where a closed block holds the entry at `place`.

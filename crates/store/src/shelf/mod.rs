@@ -8,6 +8,7 @@ mod directory;
 mod index;
 mod lately;
 mod run;
+mod seal;
 mod spill;
 
 use std::io;
@@ -18,6 +19,7 @@ use regraft_check::{Key, Shelf, Table};
 use blocks::Blocks;
 use blocks::Bytes;
 use index::Index;
+use seal::Seal;
 pub(crate) use spill::Scratch;
 
 /// The file that keeps the diffs from one start to the next.
@@ -35,14 +37,14 @@ impl Stack {
         Self::on(scratch, None, cache_bytes)
     }
 
-    /// The same, in the one file that the next start can [resume](Stack::resume).
-    pub fn lasting(scratch: &Scratch, cache_bytes: usize) -> Self {
-        Self::on(scratch, Some(DIFFS_FILE), cache_bytes)
+    /// The same, in the one file that the next start can [resume](Stack::resume), if it has this `secret`.
+    pub fn lasting(scratch: &Scratch, cache_bytes: usize, secret: [u8; 16]) -> Self {
+        Self::on(scratch, Some((DIFFS_FILE, Seal::new(secret))), cache_bytes)
     }
 
-    fn on(scratch: &Scratch, name: Option<&'static str>, cache_bytes: usize) -> Self {
+    fn on(scratch: &Scratch, lasting: Option<(&'static str, Seal)>, cache_bytes: usize) -> Self {
         Self {
-            blocks: Blocks::new(scratch, name, cache_bytes),
+            blocks: Blocks::new(scratch, lasting, cache_bytes),
             index: Index::new(scratch.clone(), cache_bytes / 4),
         }
     }
