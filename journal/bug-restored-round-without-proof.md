@@ -11,8 +11,6 @@ from their groups to be fresh. If the input itself is gone, it stays stale. A wa
 
 **Cost.** One more round trip for an open group that has no selection.
 
-**Open.** If a later round's group loses all of its logs, which is more than the two that are promised, the earlier round is given as fresh. Its replicas catch up
-with each other and are then as empty as restored ones. Calling every missing root stale would leave such a restore stale for good again. Telling the two apart
-needs a lasting record, outside the group, that a node has held it.
+A group that has lost all of its logs [looked the same](bug-lost-round-looks-restored.md).
 
-**Tests.** `a_round_whose_root_is_lost_is_not_the_best` and `a_round_whose_pick_is_lost_is_not_the_best` (job); `known_issue_a_round_that_loses_every_log_leaves_no_mark`.
+**Tests.** `a_round_whose_root_is_lost_is_not_the_best` and `a_round_whose_pick_is_lost_is_not_the_best` (job).

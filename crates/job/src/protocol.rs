@@ -72,6 +72,8 @@ pub struct Weighing {
     pub diffs: u64,
     /// How many of the first, in its own order, a steward has weighed, with all that came of them saved.
     pub weighed: u64,
+    /// Likewise, with no review of them to come.
+    pub reviewed: u64,
     /// Whether the replica's steward is in office.
     pub leads: bool,
     /// Whether that may make more of those diffs yet, by weighing them afresh.
@@ -228,6 +230,8 @@ pub enum Answer {
     Unclaimed(LeaseName),
     /// About as many bytes as a small tile, to try the link.
     Ballast(Bytes),
+    /// Takes its place for a [probe](Call::Probe) whose diffs are yet to be reviewed.
+    Unreviewed(Bytes),
     /// The share of a core that the node has just spent on all but search.
     Vitals(f32),
     /// The nodes that this one has tried to reach, and cannot.
@@ -237,6 +241,8 @@ pub enum Answer {
     /// How far extraction has come.
     Weighing(Weighing),
 }
+
+const BALLAST: Bytes = Bytes::from_static(&[0; 48 << 10]);
 
 impl Answer {
     /// Whether it shows a steward that [is cut off](Quote::is_cut_off).
@@ -249,7 +255,14 @@ impl Answer {
     }
 
     pub(crate) fn ballast() -> Self {
-        Self::Ballast(Bytes::from_static(&[0; 48 << 10]))
+        Self::Ballast(BALLAST)
+    }
+
+    pub(crate) fn to_probe(is_reviewed: bool) -> Self {
+        match is_reviewed {
+            true => Self::Ballast(BALLAST),
+            false => Self::Unreviewed(BALLAST),
+        }
     }
 }
 

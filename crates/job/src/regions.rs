@@ -35,4 +35,4 @@ pub use round::{Round, Rounds, is_region};
 pub(crate) use round::{RoundId, Span};
 pub(crate) use service::RegionService;
 pub(crate) use spare::NewSpare;
-pub(crate) use weighing::weighed;
+pub(crate) use weighing::drain;

@@ -32,7 +32,7 @@ use self::payoff::Payoff;
 pub(crate) use self::payoff::untouched_rate;
 pub use self::requests::Reply;
 use self::requests::Requests;
-use self::review::{QUIET_MS, Review};
+use self::review::{Finish, QUIET_MS, Review};
 pub use self::succession::{Finding, Probe, Succession};
 use self::terms::{MIN_TILE_GATES, Terms, Wants, feed_bytes};
 use crate::pace::turn_ms;
@@ -44,6 +44,8 @@ use crate::protocol::{
 const IDLE_MS: u64 = 60_000;
 /// How often open leases are looked at, with nothing else to do.
 const LOOK_MS: u64 = 250;
+/// How often a review that a job's end waits for looks whether the last selection is saved.
+const HURRY_MS: u64 = 5;
 /// For how many turns room is kept for the workers that are expected.
 const GATHERING_TURNS: u64 = 2;
 
@@ -74,6 +76,7 @@ pub struct Steward {
     extraction: Option<Extraction>,
     review: Option<Review>,
     review_due_ms: Option<u64>,
+    finish: Option<Finish>,
     read_diffs: u32,
     /// How many diffs had been read when the last saved selection was made, and the one after it.
     selected_diffs: (u32, u32),
@@ -93,6 +96,7 @@ pub struct Steward {
     exhaustion: Exhaustion,
     is_searched: bool,
     is_cut_off: bool,
+    is_halted: bool,
     /// The reports that no tally has yet.
     reports: Vec<Progress>,
     /// The gain of the diffs that have been read.
@@ -119,6 +123,13 @@ impl Steward {
     /// workers may have nobody else.
     pub fn note_reach(&mut self, is_cut_off: bool) {
         self.is_cut_off = is_cut_off;
+    }
+
+    /// Notes that its group takes no more diffs. It then grants no lease, and reviews at once.
+    pub fn halt(&mut self) {
+        if !std::mem::replace(&mut self.is_halted, true) {
+            self.review_due_ms = Some(0);
+        }
     }
 
     /// Whether any worker holds a lease.
@@ -214,17 +225,27 @@ impl Steward {
         selection
     }
 
-    /// Takes a review one step further, if one is called for and no worker is about.
+    /// Takes a review one step further, if one is called for and no worker is about. One that the end
+    /// of the search would have to wait for begins before that, and then keeps up with the new diffs.
     pub fn review<L: Lender>(&mut self, lender: &mut L, now_ms: u64) -> Result<(), L::Error> {
-        let (review, is_leased) = (self.review.take(), !self.leases.is_empty());
-        let extraction = (self.extraction.as_mut()).filter(|it| it.needs_review() && !is_leased);
+        let review = self.review.take();
         self.review_due_ms = None;
-        let Some(extraction) = extraction else {
+        let Some(extraction) = &mut self.extraction else {
             return Ok(());
         };
-        let quiet_ms = self.last_needed_ms + QUIET_MS;
-        if now_ms < quiet_ms || extraction.saving || extraction.next_selection_ms().is_some() {
-            self.review_due_ms = Some(quiet_ms.max(now_ms + LOOK_MS));
+        let (quiet_ms, look_ms) = match (self.is_halted, self.leases.is_empty()) {
+            (true, _) => (Some(0), HURRY_MS),
+            (false, is_left) => (is_left.then_some(self.last_needed_ms + QUIET_MS), LOOK_MS),
+        };
+        let is_quiet = quiet_ms.is_some_and(|quiet_ms| quiet_ms <= now_ms);
+        let size = (self.read_diffs, extraction.extractor.gate_count());
+        let is_early = !is_quiet && self.finish.is_some_and(|it| it.is_near(size, now_ms));
+        let may_be_owed = is_early && self.finish.is_some_and(|it| it.is_too_short(size.0));
+        if !extraction.needs_review() && !may_be_owed {
+            return Ok(());
+        }
+        self.review_due_ms = quiet_ms.map(|quiet_ms| quiet_ms.max(now_ms + look_ms));
+        if !is_quiet && !is_early {
             return Ok(());
         }
         let review = match review {
@@ -236,11 +257,19 @@ impl Steward {
         };
         if !review.advance(lender, self.read_diffs)? {
             // Counts as a use, so that no rest cuts a long review short.
-            self.last_needed_ms = now_ms - QUIET_MS;
+            self.last_needed_ms = (self.last_needed_ms).max(now_ms.saturating_sub(QUIET_MS));
             (self.review, self.review_due_ms) = (Some(review), Some(now_ms));
-        } else if extraction.conclude_review(review.extractor) {
-            // Its counts are of all the diffs.
-            self.earlier_undone = 0;
+        } else if !is_quiet || extraction.saving || extraction.next_selection_ms().is_some() {
+            self.review = Some(review);
+        } else {
+            self.review_due_ms = None;
+            if extraction.conclude_review(review.extractor) {
+                // Its counts are of all the diffs, and it has cut no tile.
+                self.earlier_undone = 0;
+                if self.is_halted {
+                    self.leases = Leases::default();
+                }
+            }
         }
         Ok(())
     }
@@ -294,13 +323,22 @@ impl Steward {
         })
     }
 
+    /// Likewise, if no review of them is to come.
+    pub fn reviewed_diffs(&self) -> u64 {
+        let is_owed = self
+            .extraction
+            .as_ref()
+            .is_some_and(Extraction::needs_review);
+        u64::from(self.read_diffs) * u64::from(!is_owed && !self.is_ahead())
+    }
+
     fn is_ahead(&self) -> bool {
         (self.extraction.as_ref()).is_some_and(|it| it.saving || it.next_selection_ms().is_some())
     }
 
     /// Whether a better selection may come though no further diff does.
     pub fn is_refining(&self) -> bool {
-        self.is_ahead() || self.review_due_ms.is_some()
+        self.is_ahead() || (self.review_due_ms.is_some() && (self.is_halted || !self.has_workers()))
     }
 
     /// Whether the steward holds an extractor.
@@ -323,9 +361,11 @@ impl Steward {
         (self.flow, self.requests, self.read_diffs) = Default::default();
     }
 
-    /// What to tell a worker now, unless there is no extractor.
+    /// What to tell a worker now, unless there is no extractor or the group has halted.
     pub fn lease(&mut self, ask: &LeaseAsk, now_ms: u64) -> Option<Offer> {
-        let (payoff, extraction) = (self.payoff.as_mut()?, self.extraction.as_mut()?);
+        let payoff = self.payoff.as_mut().filter(|_| !self.is_halted)?;
+        let extraction = self.extraction.as_mut()?;
+        self.finish = Some(Finish::of(ask, now_ms));
         if let Some(experience) = ask.experience.as_ref().filter(|_| payoff.spent_s() == 0.0) {
             payoff.inherit(experience.seconds_a_gate * self.cost.gates as f64);
             self.effort = experience.effort.clone();

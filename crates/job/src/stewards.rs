@@ -178,6 +178,7 @@ impl Mailbox {
             holdings: self.group.holdings(),
             diffs: status.stats.held,
             weighed: notices.weighed,
+            reviewed: notices.reviewed,
             leads: notices.leads,
             is_refining: notices.is_refining,
             is_closing: status.stats.is_closing,

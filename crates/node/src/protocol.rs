@@ -58,7 +58,9 @@ impl Error {
     pub fn is_permanent(&self) -> bool {
         matches!(
             self,
-            Self::Refused(Refusal::Invalid(_)) | Self::Deleted | Self::Protocol(_)
+            Self::Refused(Refusal::Invalid(_) | Refusal::Halted)
+                | Self::Deleted
+                | Self::Protocol(_)
         )
     }
 

@@ -81,6 +81,8 @@ pub struct Holdings {
     pub saved: Vector,
     /// How many diffs those have. They are the first in its own order.
     pub saved_diffs: u64,
+    /// Whether those that it holds have a [halt](regraft_store::Halt) or a closure.
+    pub is_halted: bool,
 }
 
 /// One replica at one moment.
@@ -96,6 +98,8 @@ pub struct GroupStatus {
     pub version: u64,
     /// The cost of the input, once that is saved.
     pub input_cost: Option<Cost>,
+    /// Whether the node's disk has certainly never held the input, as a copy that is older than it.
+    pub predates_input: bool,
     /// The best selection that it knows to be saved.
     pub best: Option<Rank>,
     /// Its counters.
@@ -110,6 +114,7 @@ impl GroupStatus {
             stale: false,
             version: 0,
             input_cost: None,
+            predates_input: false,
             best: None,
             stats: Stats::default(),
         }

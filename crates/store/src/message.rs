@@ -48,6 +48,8 @@ pub(crate) enum Body {
         answer_wanted: bool,
         /// Whether the sender holds a closure.
         is_closed: bool,
+        /// Whether it holds that or a halt.
+        is_halted: bool,
         /// The seats that the sender takes to be on its machine.
         neighbours: Neighbours,
     },

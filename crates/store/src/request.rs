@@ -111,6 +111,9 @@ pub enum Refusal {
     /// A record failed its check, and always will.
     #[error("invalid record: {0}")]
     Invalid(String),
+    /// The group has [halted](crate::Halt), so no diff is confirmed any more, not even one that it holds.
+    #[error("the group's search has ended, and it confirms no more diffs")]
+    Halted,
 }
 
 /// Says that a batch is saved.

@@ -16,7 +16,7 @@ use regraft_diff::Rank;
 use regraft_node::{Catalogue, Client, Error, GroupSpec, GroupStatus, Listing};
 use regraft_store::{GroupId, better};
 
-use super::weighing::{Shown, read_weighed_best};
+use super::weighing::{Root, Shown, read_weighed_best, shows_root};
 use super::{Round, Rounds, is_region};
 use crate::announcement::{Announcement, Spare};
 
@@ -188,8 +188,11 @@ impl Sources {
             let spare = spares.max_by_key(|it| (is_picked(it), it.best.map(Reverse)));
             sources.extend(spare.map(|spare| async move {
                 let shown = client.read_best(group, None).await;
-                let is_shown =
-                    shown.is_ok_and(|shown| better(shown.rank, spare.best) == shown.rank);
+                let is_shown = match shown.map(|shown| shown.rank) {
+                    // Replicas that have lost the root show no selection either.
+                    Ok(None) => spare.best.is_none() && shows_root(client, group).await,
+                    shown => shown.is_ok_and(|rank| better(rank, spare.best) == rank),
+                };
                 (!is_shown).then(|| (group.id, spare.spec.clone()))
             }));
         }
@@ -218,7 +221,9 @@ impl Lineage {
         let is_lost = |group, pick| {
             let has_pick = |best| better(best, pick) == best;
             let is_spared = || (self.spares.iter()).any(|it| it.of == group && has_pick(it.best));
-            let lacks = |it: &Shown| it.is_rootless || !(it.best.stale || has_pick(it.best.rank));
+            let lacks = |it: &Shown| {
+                it.root != Root::Presumed || !(it.best.stale || has_pick(it.best.rank))
+            };
             shown.get(&group).is_some_and(lacks) && !is_spared()
         };
         let rounds = self.rounds.provable(is_lost);
@@ -250,7 +255,10 @@ impl Lineage {
         let rounds = provable.as_ref().unwrap_or(&self.rounds);
         let is_vouched = |it: &&GroupSpec| shown.get(&it.id).is_some_and(|it| !it.best.stale);
         let is_vouched = provable.is_some() && rounds.groups(&self.home).iter().all(is_vouched);
-        let freshness = Freshness::of(self.is_complete && is_vouched);
+        // A round that is passed over may have been the best, unless a restore has undone it.
+        let is_whole = |it: &&GroupSpec| shown.get(&it.id).is_none_or(|it| it.root != Root::Lost);
+        let freshness =
+            Freshness::of(self.is_complete && is_vouched && groups.iter().all(is_whole));
         let errors: Option<Vec<Error>> = reads.into_iter().map(Result::err).collect();
         CircuitBest {
             silence: errors.and_then(|mut errors| errors.pop()),

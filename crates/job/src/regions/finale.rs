@@ -2,8 +2,8 @@
 //!
 //! The job's client saves the circuit's end in the catalogue, and then reads a majority. Whoever
 //! makes a round [names its groups and then reads likewise](super::Site::propose). So either the
-//! round is never announced, or the client knows its groups. It then closes every group
-//! whose diffs have been [weighed](super::weighing).
+//! round is never announced, or the client knows its groups. It then halts every group,
+//! and closes those whose diffs have been [weighed](super::weighing).
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -17,7 +17,7 @@ use regraft_store::{GroupId, Wire};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
 
-use super::{CircuitBest, Course, Freshness, JobFeed, Rounds, weighed};
+use super::{CircuitBest, Course, Freshness, JobFeed, Rounds, drain};
 use crate::announcement::Announcement;
 
 /// The most circuits that one note ends.
@@ -110,12 +110,12 @@ impl Finale {
     /// their gain can be fetched later.
     async fn close(&self, client: &Client, group: &GroupSpec) {
         if !self.0.lock().contains_key(&group.id) {
-            weighed(client, group).await;
+            drain(client, group).await;
             self.close_weighed(client, group).await;
         }
     }
 
-    /// Closes `group`, whose diffs are [`weighed`], and returns its final best. Only the first call
+    /// Closes `group`, which is [drained](drain), and returns its final best. Only the first call
     /// for a group tries.
     pub async fn close_weighed(&self, client: &Client, group: &GroupSpec) -> Option<Option<Rank>> {
         if let Some(&known) = self.0.lock().get(&group.id) {

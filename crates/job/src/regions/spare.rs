@@ -80,7 +80,7 @@ impl Site {
     }
 
     /// Copies the way to `pick` from whichever replicas of `lost` answer. The spare checks it.
-    pub(super) async fn copy_to_spare(
+    pub async fn copy_to_spare(
         &self,
         name: &str,
         lost: &GroupSpec,

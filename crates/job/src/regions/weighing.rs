@@ -3,16 +3,16 @@
 //! Until it has, the group's best may lack saved gain. So no read is fresh before that, and nobody
 //! closes the group. Every saved diff is held by one of any majority. So it is enough that some
 //! replica has saved the entries that a majority held when first asked, and that a steward has weighed
-//! all the diffs which that replica had by then.
+//! all the diffs which that replica had by then. Before a closure that majority must have [halted](Halt),
+//! so that those are all the diffs that will ever be confirmed.
 
-use std::future::ready;
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use regraft_diff::Rank;
 use regraft_node::{Client, Error, GroupSpec, GroupStatus};
-use regraft_store::{Best, better, quorum};
+use regraft_store::{Best, Halt, Record, better, quorum};
 use tokio::time::{sleep, timeout};
 
 use crate::link::ask_node;
@@ -32,28 +32,39 @@ struct Witness {
     needed: Option<u64>,
 }
 
+impl Witness {
+    fn has(&self, diffs: u64) -> bool {
+        self.needed.is_some_and(|needed| needed <= diffs)
+    }
+
+    /// Whether it has had no diff since its first answer.
+    fn is_quiet(&self) -> bool {
+        self.first.diffs == self.last.diffs
+    }
+}
+
 /// What the replicas of one group have said, by seat.
 struct Poll {
     seats: Vec<Option<Witness>>,
-    /// Whether a steward must also have done all that it can with those diffs. A job's end has no
-    /// time for that.
-    is_thorough: bool,
+    /// Whether it is for a closure. Otherwise a review is not waited for while the search goes on.
+    is_final: bool,
 }
 
 impl Poll {
-    fn new(seats: usize, is_thorough: bool) -> Self {
+    fn new(seats: usize, is_final: bool) -> Self {
         let seats = vec![None; seats];
-        Self { seats, is_thorough }
+        Self { seats, is_final }
     }
 
-    /// Takes an answer, and tells whether that replica has had no diff since its first.
-    fn hear(&mut self, seat: usize, answer: Weighing) -> bool {
+    fn hear(&mut self, seat: usize, answer: Weighing) {
+        if self.is_final && !answer.holdings.is_halted {
+            return;
+        }
         let witness = self.seats[seat].get_or_insert_with(|| Witness {
             first: answer.clone(),
             last: Weighing::default(),
             needed: None,
         });
-        let is_quiet = witness.first.diffs == answer.diffs;
         witness.last = answer;
         let witnesses = self.seats.iter().flatten();
         let asked = Vec::from_iter(witnesses.map(|it| it.first.holdings.held.clone()));
@@ -64,12 +75,16 @@ impl Poll {
                 .filter(|held| last.holdings.saved.holds_all(held));
             *needed = needed.or((covered.count() >= majority).then_some(last.holdings.saved_diffs));
         }
-        is_quiet
     }
 
-    fn is_met(&self) -> bool {
-        let vouches = |it: &Witness| it.needed.is_some_and(|needed| needed <= it.last.weighed);
-        self.seats.iter().flatten().any(vouches)
+    /// The seat of the `steward` is given if that has just answered.
+    fn is_met(&self, steward: Option<usize>) -> bool {
+        let steward = steward.and_then(|seat| self.seats[seat].as_ref());
+        let is_idle = steward.is_some_and(|it| !it.last.is_refining);
+        self.seats.iter().flatten().any(|it| {
+            let will_do = !self.is_final && (is_idle || !it.is_quiet());
+            it.has(it.last.reviewed) || (will_do && it.has(it.last.weighed))
+        })
     }
 
     /// Takes one round of answers, and tells whether they end the wait.
@@ -78,8 +93,8 @@ impl Poll {
             (seat, ask_node(client, node, group.id, &Ask::Weighing).await)
         };
         let mut answers: FuturesUnordered<_> = group.replicas.iter().enumerate().map(ask).collect();
-        let (mut heard, mut is_steward_heard, mut is_refining) = (0, false, false);
-        while !(self.is_met() && (is_steward_heard || !self.is_thorough)) {
+        let (mut heard, mut steward) = (0, None);
+        while !self.is_met(steward) {
             let next = match heard < quorum(self.seats.len()) {
                 true => answers.next().await,
                 false => timeout(STRAGGLING, answers.next()).await.ok().flatten(),
@@ -89,20 +104,19 @@ impl Poll {
                     return true;
                 }
                 Some((seat, Ok(Answer::Weighing(answer)))) => {
-                    is_steward_heard |= answer.leads;
-                    let may_gain = answer.is_refining;
-                    is_refining |= self.hear(seat, answer) && may_gain;
+                    steward = answer.leads.then_some(seat).or(steward);
+                    self.hear(seat, answer);
                     heard += 1;
                 }
                 Some(_) => {}
-                None => break,
+                None => return false,
             }
         }
-        self.is_met() && !(self.is_thorough && is_refining)
+        true
     }
 
-    async fn run(client: &Client, group: &GroupSpec, is_thorough: bool) {
-        let mut poll = Self::new(group.replicas.len(), is_thorough);
+    async fn run(client: &Client, group: &GroupSpec, is_final: bool) {
+        let mut poll = Self::new(group.replicas.len(), is_final);
         let mut pause = PAUSES.0;
         while !poll.round(client, group).await {
             sleep(pause).await;
@@ -111,21 +125,33 @@ impl Poll {
     }
 }
 
-/// Returns once the diffs that `group` has saved by now are weighed, and what came of them is saved.
-pub(crate) async fn weighed(client: &Client, group: &GroupSpec) {
-    Poll::run(client, group, false).await;
+/// Halts `group`, and returns once extraction has done all that it can with its diffs.
+pub(crate) async fn drain(client: &Client, group: &GroupSpec) {
+    while client.save(group, Record::from(Halt).into()).await.is_err() {
+        sleep(PAUSES.1).await;
+    }
+    Poll::run(client, group, true).await;
 }
 
-/// Whether a majority that has caught up lacks the group's root, as after a restore from copies that
-/// are older than the group. It has no steward then.
-async fn lacks_root(client: &Client, group: &GroupSpec) -> bool {
+/// Whether any replica of `group` can give its root.
+pub(super) async fn shows_root(client: &Client, group: &GroupSpec) -> bool {
+    (ask_for_root(client, group).await.iter()).any(GroupStatus::is_serving)
+}
+
+/// Asks the replicas of `group` until it is clear what has become of its root.
+async fn ask_for_root(client: &Client, group: &GroupSpec) -> Vec<GroupStatus> {
     let ask = |node| client.group_status(node, group.id);
-    let statuses: FuturesUnordered<_> = group.replicas.iter().map(ask).collect();
-    let answers = statuses.filter_map(|status| ready(status.ok()));
-    let rootless = answers.take_while(|status| ready(status.input_cost.is_none()));
-    let empty = rootless.filter(|status| ready(is_settled(status)));
-    let needed = quorum(group.replicas.len());
-    empty.take(needed).count().await == needed
+    let mut answers: FuturesUnordered<_> = group.replicas.iter().map(ask).collect();
+    let mut statuses = Vec::new();
+    while let Some(answer) = answers.next().await {
+        statuses.extend(answer);
+        if statuses.iter().any(GroupStatus::is_serving)
+            || Root::by(group, &statuses) == Root::Undone
+        {
+            break;
+        }
+    }
+    statuses
 }
 
 /// Whether a replica has caught up, and shows all that it holds.
@@ -133,11 +159,40 @@ fn is_settled(status: &GroupStatus) -> bool {
     status.is_caught_up() && status.stats.unsaved_bytes == 0
 }
 
+/// What has become of a group's root. Without one it has no steward.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Root {
+    /// No majority that has caught up is known to lack it.
+    Presumed,
+    /// A restore has brought back disks that are older. Any majority that had saved it has one of those.
+    Undone,
+    /// It is gone, and nothing shows that a restore is why.
+    Lost,
+}
+
+impl Root {
+    fn by(group: &GroupSpec, statuses: &[GroupStatus]) -> Self {
+        let (size, settled) = (
+            group.replicas.len(),
+            statuses.iter().filter(|it| is_settled(it)),
+        );
+        if settled.clone().count() < quorum(size)
+            || statuses.iter().any(|it| it.input_cost.is_some())
+        {
+            Self::Presumed
+        } else if settled.filter(|it| it.predates_input).count() > size - quorum(size) {
+            Self::Undone
+        } else {
+            Self::Lost
+        }
+    }
+}
+
 /// What a group has shown.
 #[derive(Clone, Copy)]
 pub(super) struct Shown {
     pub best: Best,
-    pub is_rootless: bool,
+    pub root: Root,
 }
 
 impl Shown {
@@ -148,7 +203,7 @@ impl Shown {
         let rank = statuses.iter().map(|it| it.best).fold(None, better);
         Self {
             best: Best { rank, stale },
-            is_rootless: !stale && statuses.iter().all(|it| it.input_cost.is_none()),
+            root: Root::by(group, statuses),
         }
     }
 }
@@ -163,9 +218,12 @@ pub(super) async fn read_weighed_best(
     let first = client.read_best_in_full(group, seen).await?;
     let mut best = first.best();
     let is_bare = best.rank.is_none() && first.closed() == 0;
-    let is_rootless = is_bare && lacks_root(client, group).await;
-    if !best.stale && first.closed() == 0 && !is_rootless {
-        let is_late = (timeout(patience, Poll::run(client, group, true)).await).is_err();
+    let root = match is_bare {
+        true => Root::by(group, &ask_for_root(client, group).await),
+        false => Root::Presumed,
+    };
+    if !best.stale && first.closed() == 0 && root == Root::Presumed {
+        let is_late = (timeout(patience, Poll::run(client, group, false)).await).is_err();
         let last = client.read_best(group, best.rank).await;
         best = last.unwrap_or(Best {
             stale: true,
@@ -173,7 +231,7 @@ pub(super) async fn read_weighed_best(
         });
         best.stale |= is_late;
     }
-    Ok(Shown { best, is_rootless })
+    Ok(Shown { best, root })
 }
 
 #[cfg(test)]
@@ -197,21 +255,51 @@ mod tests {
                 held,
                 saved,
                 saved_diffs,
+                is_halted: true,
             },
             weighed,
+            reviewed: weighed,
             ..Weighing::default()
         }
     }
 
     #[test]
     fn later_diffs_do_not_stand_in_for_one_that_the_steward_lacks() {
-        let mut poll = Poll::new(5, false);
-        (1..5).for_each(|seat| _ = poll.hear(seat, answer([3, 1], 0)));
+        let mut poll = Poll::new(5, true);
+        (1..5).for_each(|seat| poll.hear(seat, answer([3, 1], 0)));
         poll.hear(0, answer([9, 0], 9));
-        assert!(!poll.is_met());
+        assert!(!poll.is_met(None));
         poll.hear(0, answer([10, 1], 10));
-        assert!(!poll.is_met());
+        assert!(!poll.is_met(None));
         poll.hear(0, answer([20, 1], 11));
-        assert!(poll.is_met());
+        assert!(poll.is_met(None));
+    }
+
+    #[test]
+    fn a_replica_that_has_not_halted_is_no_witness_for_a_closure() {
+        let (mut poll, mut open) = (Poll::new(5, true), answer([3, 1], 4));
+        open.holdings.is_halted = false;
+        (0..2).for_each(|seat| poll.hear(seat, answer([3, 1], 4)));
+        poll.hear(2, open);
+        assert!(!poll.is_met(None));
+        poll.hear(2, answer([3, 1], 4));
+        assert!(poll.is_met(None));
+    }
+
+    #[test]
+    fn a_quiet_group_whose_silent_steward_owes_a_review_is_waited_for() {
+        for is_final in [false, true] {
+            let (mut poll, reviewed) = (Poll::new(5, is_final), 0);
+            (1..5).for_each(|seat| {
+                poll.hear(
+                    seat,
+                    Weighing {
+                        reviewed,
+                        ..answer([3, 1], 4)
+                    },
+                )
+            });
+            assert!(!poll.is_met(None));
+        }
     }
 }

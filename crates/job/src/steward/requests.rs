@@ -123,12 +123,14 @@ impl Steward {
             if let Some(quick) = self.quick_answer(now_ms) {
                 return Some(quick);
             }
+            let reviewed = self.reviewed_diffs();
             let (selected, requests) = (self.selected_diffs(), &mut self.requests);
             let is_over = |&mut (_, diffs, until_ms): &mut (Ticket, u64, u64)| {
                 diffs <= selected || until_ms <= now_ms
             };
             if let Some((ticket, diffs, _)) = requests.probes.extract_if(.., is_over).next() {
-                return Some((ticket, (diffs <= selected).then(Answer::ballast)));
+                let answer = Answer::to_probe(diffs <= reviewed);
+                return Some((ticket, (diffs <= selected).then_some(answer)));
             }
             let is_due =
                 |(.., until_ms): &mut (_, _, u64)| requests.may_have_room || *until_ms <= now_ms;

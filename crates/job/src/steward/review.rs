@@ -17,6 +17,7 @@ use regraft_extract::Extractor;
 use regraft_rules::Library;
 
 use super::news::{Lender, old_diffs};
+use crate::protocol::LeaseAsk;
 
 /// How long a circuit has had no diff and no worker before a review begins.
 pub(super) const QUIET_MS: u64 = 1_000;
@@ -28,6 +29,44 @@ const MAX_ANCESTORS: usize = 4_096;
 const MAX_PUT_OFF: usize = 3_500_000;
 /// The most gates that are remembered for the diffs that were turned away.
 const MAX_WANTED_GATES: usize = 1_000_000;
+
+/// What one lap takes on a busy machine, for each diff and for each gate.
+const LAP_NS: (u64, u64) = (20_000, 300);
+/// A review begins so many laps before the search ends.
+const HEAD_START_LAPS: u64 = 4;
+/// A job's end has time for a lap of one part in so many of the job's, or of this long.
+const ENDING: (u64, u64) = (100, 500);
+
+/// How long a lap takes over so many diffs and gates.
+fn lap_ms((diffs, gates): (u32, usize)) -> u64 {
+    (LAP_NS.0 * u64::from(diffs) + LAP_NS.1 * gates as u64) / 1_000_000
+}
+
+/// The end of the search, as a worker has told it.
+#[derive(Clone, Copy)]
+pub(super) struct Finish {
+    at_ms: u64,
+    job_ms: u64,
+}
+
+impl Finish {
+    pub fn of(ask: &LeaseAsk, now_ms: u64) -> Self {
+        Self {
+            at_ms: now_ms.saturating_add(ask.left_ms),
+            job_ms: ask.job_ms,
+        }
+    }
+
+    /// Whether a review of this `size` must begin, to be done by then.
+    pub fn is_near(self, size: (u32, usize), now_ms: u64) -> bool {
+        self.at_ms <= now_ms + HEAD_START_LAPS * lap_ms(size)
+    }
+
+    /// Whether there would be no time for it, if only the last diffs called for it.
+    pub fn is_too_short(self, diffs: u32) -> bool {
+        lap_ms((diffs, 0)) > (self.job_ms / ENDING.0).max(ENDING.1)
+    }
+}
 
 /// How many diffs `extractor` has left unweighed, as out of its reach.
 pub(super) fn turned_away(extractor: &Extractor) -> u64 {
@@ -81,6 +120,7 @@ impl Review {
         }
         self.extractor.solve();
         self.read = end;
+        tracing::trace!(read = end, saved, self.is_second_lap, "a review goes on");
         if end == saved
             && !self.is_second_lap
             && !self.wanted.is_empty()

@@ -2,8 +2,8 @@
 //!
 //! A steward keeps its office until a later [`Term`] is saved, and never takes it back unasked. The
 //! other replicas look at it only while work waits for it: saved diffs with no selection after
-//! them, or a worker with no answer. One that is late because its machine is hard at work is left
-//! alone, since the next would be as late.
+//! them, a review, or a worker with no answer. One that is late because its machine is hard at work is
+//! left alone, since the next would be as late.
 
 use crate::protocol::Term;
 
@@ -18,6 +18,8 @@ const BUSY_FACTOR: u64 = 12;
 const UNFIT_MS: u64 = 30_000;
 /// The head start that each replica has on the next in line.
 const HEAD_START_MS: u64 = 400;
+/// How often a steward that owes a review is looked at.
+const REVIEW_MS: u64 = 3_000;
 const RETRY_MS: u64 = 100;
 
 /// An order to find out how a steward is doing.
@@ -36,6 +38,8 @@ pub struct Probe {
 pub enum Finding {
     /// It answered in time.
     Serving,
+    /// Likewise, but it has yet to review those diffs.
+    Unreviewed,
     /// It did not, but its node is hard at work.
     Busy,
     /// It did not, and its node does little: it is starved, or its link or disk is slow.
@@ -58,6 +62,8 @@ pub enum Finding {
 enum State {
     /// No work is known to wait.
     Calm,
+    /// Only a review waits. A probe is due then.
+    Reminding(u64),
     /// Saved diffs wait for a selection. A probe is due then, unless one comes first.
     Expecting(u64),
     /// A probe is due then.
@@ -80,6 +86,8 @@ pub struct Succession {
     counts: (u64, u64),
     /// How many diffs the steward is known to have dealt with.
     vouched: u64,
+    /// Likewise, with no review of them to come.
+    reviewed: u64,
     /// Since when work has waited with no selection saved.
     stalled_ms: u64,
     /// No complaint leads to a probe before this.
@@ -101,6 +109,7 @@ impl Succession {
             state: State::Calm,
             counts: (0, 0),
             vouched: 0,
+            reviewed: 0,
             stalled_ms: 0,
             trusted_until_ms: 0,
             has_yielded: false,
@@ -122,6 +131,11 @@ impl Succession {
         self.vouched
     }
 
+    /// Likewise, with no review of them to come.
+    pub fn reviewed(&self) -> u64 {
+        self.reviewed
+    }
+
     /// Takes a saved term, and tells whether it is a later one. Any probe under way is then void.
     pub fn learn(&mut self, term: Term, now_ms: u64) -> bool {
         let is_later = term > self.term;
@@ -139,9 +153,12 @@ impl Succession {
             self.stalled_ms = now_ms;
         }
         let is_reset = has_selected && matches!(self.state, State::Expecting(_));
-        if is_reset || (self.state == State::Calm && diffs > self.vouched) {
+        let is_calm = matches!(self.state, State::Calm | State::Reminding(_));
+        if is_reset || (is_calm && diffs > self.vouched) {
             self.stalled_ms = now_ms;
             self.state = State::Expecting(now_ms + self.patience_ms() * (1 + self.place()));
+        } else if self.state == State::Calm && diffs > self.reviewed {
+            self.state = State::Reminding(now_ms + REVIEW_MS + HEAD_START_MS * self.place());
         }
     }
 
@@ -150,7 +167,9 @@ impl Succession {
         let due_ms = now_ms.max(self.trusted_until_ms) + HEAD_START_MS * self.place();
         match self.state {
             _ if term != self.term || self.leads() => {}
-            State::Calm => (self.state, self.stalled_ms) = (State::Doubting(due_ms), now_ms),
+            State::Calm | State::Reminding(_) => {
+                (self.state, self.stalled_ms) = (State::Doubting(due_ms), now_ms)
+            }
             State::Expecting(sooner_ms) => self.state = State::Doubting(due_ms.min(sooner_ms)),
             _ => {}
         }
@@ -159,7 +178,9 @@ impl Succession {
     /// When [`Succession::probe`] will have an order.
     pub fn due_ms(&self) -> Option<u64> {
         match self.state {
-            State::Expecting(due_ms) | State::Doubting(due_ms) => Some(due_ms),
+            State::Expecting(due_ms) | State::Doubting(due_ms) | State::Reminding(due_ms) => {
+                Some(due_ms)
+            }
             _ => None,
         }
     }
@@ -167,6 +188,9 @@ impl Succession {
     /// The probe to make now, if any. Pass its finding to [`Succession::conclude`].
     pub fn probe(&mut self, now_ms: u64) -> Option<Probe> {
         self.due_ms().filter(|&due_ms| due_ms <= now_ms)?;
+        if matches!(self.state, State::Reminding(_)) {
+            self.stalled_ms = now_ms;
+        }
         self.state = State::Probing(self.counts.0);
         Some(Probe {
             term: self.term,
@@ -184,7 +208,10 @@ impl Succession {
         let (patience_ms, head_start_ms) = (self.patience_ms(), HEAD_START_MS * self.place());
         let silence_ms = patience_ms.max(LEAST_SILENCE_MS) + self.grace_ms + head_start_ms;
         let (allowed_ms, retry_ms) = match finding {
-            Finding::Serving => {
+            Finding::Serving | Finding::Unreviewed => {
+                if finding == Finding::Serving {
+                    self.reviewed = diffs;
+                }
                 (self.state, self.vouched) = (State::Calm, diffs);
                 self.trusted_until_ms = now_ms + patience_ms;
                 return None;
@@ -267,6 +294,22 @@ mod tests {
         let silent = Finding::Silent { is_fit: true };
         assert!(takeover_ms_among(400, 1, silent).unwrap() > 5_000);
         assert_eq!(takeover_ms_among(400, 1, Finding::Dead), Some(0));
+    }
+
+    #[test]
+    fn a_steward_that_dies_before_its_review_is_replaced() {
+        for (last_word, is_replaced) in [(Finding::Serving, false), (Finding::Unreviewed, true)] {
+            let mut succession = Succession::new(1, 5, 1_000, 0);
+            let mut findings = [last_word].into_iter();
+            let takeover_ms = (0..60_000).find(|&now_ms| {
+                succession.observe(7, 1, now_ms);
+                let finding = |_| findings.next().unwrap_or(Finding::Dead);
+                let finding = succession.probe(now_ms).map(finding);
+                finding.is_some_and(|it| succession.conclude(it, now_ms).is_some())
+            });
+            assert_eq!(takeover_ms.is_some(), is_replaced);
+            assert_eq!(succession.reviewed(), if is_replaced { 0 } else { 7 });
+        }
     }
 
     #[test]

@@ -60,6 +60,7 @@ pub(super) struct Notices {
     pub tally: Tally,
     /// As in [`Weighing`](crate::protocol::Weighing).
     pub weighed: u64,
+    pub reviewed: u64,
     pub is_refining: bool,
 }
 
@@ -170,6 +171,9 @@ impl StewardHost {
                 self.calls.clear();
                 None
             } else if self.succession.leads() {
+                if stats.is_halting {
+                    self.steward.halt();
+                }
                 if self.has_work() {
                     self = self.on_thread(Self::turn).await?;
                 }
@@ -378,8 +382,10 @@ impl StewardHost {
 
     fn post_weighing(&self) {
         let weighed = (self.steward.selected_diffs()).max(self.succession.vouched());
+        let reviewed = (self.steward.reviewed_diffs()).max(self.succession.reviewed());
         let mut notices = self.notices.lock();
         notices.weighed = notices.weighed.max(weighed);
+        notices.reviewed = notices.reviewed.max(reviewed);
         notices.is_refining = self.steward.is_refining();
     }
 

@@ -46,6 +46,7 @@ pub(super) async fn probe(client: Client, group: GroupHandle, probe: Probe) -> F
     let outcome = ask(call, Duration::from_millis(probe.patience_ms)).await;
     match &outcome {
         Ok(Answer::Ballast(_)) => return Finding::Serving,
+        Ok(Answer::Unreviewed(_)) => return Finding::Unreviewed,
         Err(Error::Unreachable { cause, .. }) if cause.contains("refused") => return Finding::Dead,
         _ => {}
     }

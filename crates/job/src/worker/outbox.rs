@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use regraft_diff::{GateId, Placed, RewriteId};
 use regraft_node::Error;
-use regraft_store::{Batch, GroupId, Record};
+use regraft_store::{Batch, GroupId, Record, Refusal};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
@@ -151,7 +151,7 @@ impl Courier {
             let (circuit, Outbox { pool, worker, .. }) = (&self.circuit, &self.outbox);
             if let Err(cause) = outcome
                 && !circuit.is_over(Duration::ZERO)
-                && !matches!(cause, Error::Deleted)
+                && !matches!(cause, Error::Deleted | Error::Refused(Refusal::Halted))
             {
                 tracing::warn!(%cause, circuit = circuit.entry.name, "a harvest was dropped");
                 pool.report_fault(circuit, &format!("its diffs were refused: {cause}"));

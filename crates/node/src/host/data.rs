@@ -1,5 +1,6 @@
 //! A node's data folder: a lock, the name of its owner, the libraries, and a folder for each replica.
 
+mod inputs;
 mod libraries;
 mod listing;
 mod reserve;
@@ -19,6 +20,7 @@ use regraft_store::{
     is_unmarked_catalogue,
 };
 
+use self::inputs::Inputs;
 use super::owner;
 use super::stall::{self, Stopwatch};
 use crate::cluster::write_private;
@@ -44,6 +46,7 @@ pub(super) struct DataFolder {
     owner: String,
     pub cluster: ClusterTag,
     pub libraries: Arc<Libraries>,
+    pub inputs: Inputs,
     /// It times the calls that all replicas depend on.
     pub stopwatch: Stopwatch,
     is_copying: AtomicBool,
@@ -62,6 +65,7 @@ impl DataFolder {
             owner: owner::contents(name, cluster),
             cluster: ClusterTag::of(cluster.id()),
             libraries: Arc::default(),
+            inputs: Inputs::read(path),
             stopwatch: Stopwatch::default(),
             is_copying: AtomicBool::new(path.join(COPYING_FILE).exists()),
             lock: Mutex::new(lock),
@@ -168,6 +172,7 @@ impl DataFolder {
             OWNER_FILE,
             COPYING_FILE,
             reserve::FILE,
+            inputs::FILE,
             GROUPS_FOLDER,
             LIBRARIES_FOLDER,
         ];

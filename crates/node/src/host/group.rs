@@ -12,6 +12,7 @@ use regraft_store::{
 };
 use tokio::sync::{oneshot, watch};
 
+use super::data::DataFolder;
 use super::inbox::{Inbox, Input};
 use super::pool::{self, Alarm};
 use super::running::Opening;
@@ -501,16 +502,20 @@ impl Driver {
         holdings.held.copy_from(replica.held_entries());
         holdings.saved.copy_from(replica.saved_entries());
         holdings.saved_diffs = replica.saved_diffs().into();
+        holdings.is_halted = replica.is_halted();
         drop(holdings);
         let old = *self.status.borrow();
         let mut stats = replica.stats();
         stats.pushed_back += self.group.inbox().pushed_back();
+        let never_had = |data: &DataFolder| data.inputs.never_had(old.id);
+        let data = self.group.host().0.data.as_ref();
         let new = GroupStatus {
             id: old.id,
             ready: replica.is_ready(),
             stale: replica.is_stale(),
             version: replica.version(),
             input_cost: replica.input_cost(),
+            predates_input: replica.input_cost().is_none() && data.is_none_or(never_had),
             best: replica.best(),
             stats,
         };
@@ -527,6 +532,11 @@ impl Driver {
             let note =
                 || (self.group.host().0.data.iter()).for_each(|data| data.note_copied(group));
             self.group.stopwatch().time(note);
+        }
+        if let (None, Some(_), Some(data)) =
+            (old.input_cost, new.input_cost, &self.group.host().0.data)
+        {
+            self.group.stopwatch().time(|| data.inputs.note(group));
         }
         if new.stats.lost_records > old.stats.lost_records {
             let records = new.stats.lost_records;

@@ -270,6 +270,7 @@ fn failure(error: &regraft_node::Error) -> Value {
         | Stopped { .. }
         | Absent { .. }
         | TimedOut => "unknown",
+        Refused(Refusal::Halted) => "ended",
         Deleted => "deleted",
     };
     json!({"status": status, "error": error.to_string()})

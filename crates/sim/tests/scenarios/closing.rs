@@ -1,7 +1,7 @@
 //! Closing a group: its best becomes final, and nothing that was shown is taken back.
 
 use regraft_diff::{Rank, Selection};
-use regraft_store::{BestRead, Closure, Limits, Record, Refusal, Request, Seat};
+use regraft_store::{BestRead, Closure, Halt, Limits, Record, Refusal, Request, Seat};
 
 use crate::Group;
 use crate::saving::{batch, searched, select};
@@ -90,6 +90,32 @@ fn what_a_majority_held_before_a_closure_counts_though_no_replica_remembers_show
     assert_eq!(read(&mut group, &[0, 1, 2, 3, 4]), (best, true, true));
     let (rank, is_fresh, _) = read(&mut group, &[0, 1, 2]);
     assert!(rank == best || !is_fresh);
+}
+
+#[test]
+fn a_halted_group_confirms_no_diff_but_still_selects() {
+    let (workload, mut group, diffs) = searched(Limits::default());
+    group.save(0, batch(&diffs[..10])).unwrap();
+    group.save(1, Record::from(Halt).into()).unwrap();
+    restart(&mut group);
+    for seat in 0..5 {
+        assert_eq!(group.save(seat, batch(&diffs)), Err(Refusal::Halted));
+    }
+    let selection = select(&workload, None, &diffs[..10]);
+    let best = Some(selection.rank());
+    group.save(0, Record::from(selection).into()).unwrap();
+    assert_eq!(read(&mut group, &[0, 1, 2]), (best, true, false));
+    assert_eq!(group.agreed().diffs, 10);
+}
+
+#[test]
+fn a_replica_that_has_missed_the_halt_confirms_no_diff() {
+    let (_, mut group, diffs) = searched(Limits::default());
+    group.cut_off = vec![0, 1];
+    group.save(2, Record::from(Halt).into()).unwrap();
+    group.cut_off.clear();
+    assert!(!group.replica(0).stats().is_halting);
+    assert_eq!(group.save(0, batch(&diffs)), Err(Refusal::Halted));
 }
 
 #[test]

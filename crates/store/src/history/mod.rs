@@ -22,8 +22,8 @@ pub(crate) use selections::Selections;
 
 use crate::shelf::{DiskShelf, Scratch, Stack};
 use crate::{
-    Batch, BlobId, Closure, Config, Digest, Disk, MAX_BLOB_BYTES, Prover, Record, RecordId, Root,
-    better,
+    Batch, BlobId, Closure, Config, Digest, Disk, Halt, MAX_BLOB_BYTES, Prover, Record, RecordId,
+    Root, better,
 };
 
 /// The most blobs that one root names.
@@ -62,6 +62,8 @@ pub(crate) struct Mark {
     pub best: Option<Rank>,
     /// What the closures say together.
     pub closure: Option<Closure>,
+    /// Whether there is a closure or a [`Halt`].
+    pub is_halted: bool,
 }
 
 impl Mark {
@@ -125,6 +127,7 @@ pub(crate) struct History {
     pub notes: Stack,
     /// They are kept apart from the notes, which mean nothing to the store.
     closures: Vec<Closure>,
+    has_halt: bool,
     /// The diffs' table, until the root comes and the ledger takes it.
     diffs: Option<Stack>,
     /// Where the log ended at the last checkpoint.
@@ -150,6 +153,7 @@ impl History {
             blobs: stack(),
             notes: stack(),
             closures: Vec::new(),
+            has_halt: false,
             diffs: Some(Stack::lasting(
                 &scratch,
                 config.limits.cache_bytes,
@@ -201,6 +205,7 @@ impl History {
                 Some(id) => Outcome::New(Some(RecordId::Blob(id))),
                 None => Outcome::Duplicate,
             },
+            Record::Note(bytes) if Halt::is_note(bytes) => self.add_halt()?,
             Record::Note(bytes) => match Closure::from_note(bytes) {
                 Some(closure) => self.add_closure(closure)?,
                 None => add_bytes(&mut self.notes, bytes)?
@@ -413,6 +418,15 @@ impl History {
         Ok(Outcome::New(Some(RecordId::Diff(id))))
     }
 
+    fn add_halt(&mut self) -> Result<Outcome, Fault> {
+        self.rooted()?;
+        self.mark.is_halted = true;
+        Ok(match std::mem::replace(&mut self.has_halt, true) {
+            true => Outcome::Duplicate,
+            false => Outcome::New(None),
+        })
+    }
+
     fn add_closure(&mut self, closure: Closure) -> Result<Outcome, Fault> {
         if self.closures.contains(&closure) {
             return Ok(Outcome::Duplicate);
@@ -427,7 +441,7 @@ impl History {
         }
         self.closures.push(closure);
         let all = (self.mark.closure).map_or(closure, |earlier| earlier.join(closure));
-        self.mark.closure = Some(all);
+        (self.mark.closure, self.mark.is_halted) = (Some(all), true);
         self.mark.best = better(self.mark.best.filter(|_| !all.is_confirmed), all.best);
         Ok(Outcome::New(None))
     }

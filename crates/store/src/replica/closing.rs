@@ -1,4 +1,4 @@
-//! What a replica shows of a group that is being [closed](crate::Closure).
+//! What a replica shows of a group that is being [halted](crate::Halt) and [closed](crate::Closure).
 
 use regraft_diff::Rank;
 
@@ -11,23 +11,46 @@ use crate::{BestAnswer, Closure, Record, Response, better};
 pub(super) struct Closing {
     /// The starts of peers that have said that they hold a closure.
     closed_peers: Vec<Stream>,
+    /// Likewise for a closure or a halt.
+    halted_peers: Vec<Stream>,
     /// The ceiling, as far as it is saved.
     pub ceiling: Option<Rank>,
+}
+
+impl Closing {
+    /// Call it before the status that says so is taken in.
+    pub fn hear(&mut self, peer: Stream, is_halted: bool, is_closed: bool) {
+        for (peers, is_one) in [
+            (&mut self.halted_peers, is_halted),
+            (&mut self.closed_peers, is_closed),
+        ] {
+            if is_one && !peers.contains(&peer) {
+                peers.push(peer);
+            }
+        }
+    }
 }
 
 impl Replica {
     /// Whether this replica or a peer holds a closure. Acknowledgements may then be from after it.
     pub(super) fn is_closing(&self) -> bool {
-        let is_running =
-            |peer: &Stream| (self.roster.heard(peer.seat)).is_some_and(|heard| heard.from == *peer);
-        self.history.mark.closure.is_some() || self.closing.closed_peers.iter().any(is_running)
+        self.history.mark.closure.is_some() || self.is_any_running(&self.closing.closed_peers)
     }
 
-    /// Call it before the status that says so is taken in.
-    pub(super) fn hear_of_closure(&mut self, peer: Stream) {
-        if !self.closing.closed_peers.contains(&peer) {
-            self.closing.closed_peers.push(peer);
-        }
+    /// Likewise for a closure or a halt.
+    pub(super) fn is_halting(&self) -> bool {
+        self.is_halted() || self.is_any_running(&self.closing.halted_peers)
+    }
+
+    /// Whether this replica holds a closure or a halt. No diff that it takes in later counts on it.
+    pub fn is_halted(&self) -> bool {
+        self.history.mark.is_halted
+    }
+
+    fn is_any_running(&self, peers: &[Stream]) -> bool {
+        let is_running =
+            |peer: &Stream| (self.roster.heard(peer.seat)).is_some_and(|heard| heard.from == *peer);
+        peers.iter().any(is_running)
     }
 
     /// Shows what is within `mark`, which is saved.

@@ -110,6 +110,8 @@ impl Replica {
             Some(Refusal::Unknown)
         } else if !self.roster.machines().can_save() {
             Some(Refusal::NoQuorum)
+        } else if self.is_halting() && batch.records.iter().any(|it| it.as_diff().is_some()) {
+            Some(Refusal::Halted)
         } else if self.unsaved_bytes() >= self.limits.unsaved_bytes * lanes as u64
             || self.saving.waiting() >= self.limits.waiting_requests * lanes
         {

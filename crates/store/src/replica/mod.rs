@@ -30,8 +30,8 @@ use crate::planted::Bug;
 use crate::roster::Roster;
 use crate::vector::{EntryId, Stream, Vector};
 use crate::{
-    Batch, ClusterTag, Config, Disk, GroupId, Libraries, Limits, Machines, MemoryDisk, Message,
-    Prover, RecordId, Refusal, Request, Response, Seat, StartId, Token,
+    Batch, ClusterTag, Config, Disk, GroupId, Halt, Libraries, Limits, Machines, MemoryDisk,
+    Message, Prover, RecordId, Refusal, Request, Response, Seat, StartId, Token,
 };
 
 /// Something for the caller to send.
@@ -109,6 +109,8 @@ pub struct Stats {
     pub notes: u64,
     /// Whether the replica knows of a [`Closure`](crate::Closure).
     pub is_closing: bool,
+    /// Whether it knows of that or a [`Halt`].
+    pub is_halting: bool,
     /// Batches found invalid since this start.
     pub invalid: u64,
     /// Batches pushed back since this start.
@@ -259,7 +261,10 @@ impl Replica {
 
     /// Takes a client's request.
     pub fn request(&mut self, token: Token, request: Request) {
-        if !matches!(request, Request::Found(_) | Request::Best | Request::Digest) {
+        // A group that a round has left is halted again at the job's end, which has no time to wake it.
+        let is_idle =
+            matches!(&request, Request::Save(it) if self.is_halted() && Halt::is_all_of(it));
+        if !is_idle && !matches!(request, Request::Found(_) | Request::Best | Request::Digest) {
             self.attempt(Self::rouse);
         }
         self.attempt(|replica| match request {
@@ -267,6 +272,7 @@ impl Replica {
                 replica.found(token, &starts);
                 Ok(())
             }
+            Request::Save(_) if is_idle => replica.admit(token, Batch::default()),
             Request::Save(batch) => replica.admit(token, batch),
             read => replica.read(token, read),
         });
@@ -395,6 +401,7 @@ impl Replica {
             selections: self.saved.digest.selections,
             notes: self.saved.notes.into(),
             is_closing: self.is_closing(),
+            is_halting: self.is_halting(),
             waiting_bytes: (self.intake.room.weight() + self.peers.room.weight()) as u64,
             unsaved_bytes: self.unsaved_bytes(),
             disk_bytes: self.log_size() + self.history.disk_bytes(),

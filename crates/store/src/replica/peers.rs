@@ -118,6 +118,7 @@ impl Replica {
                         neighbours: self.roster.own_neighbours(),
                         answer_wanted,
                         is_closed: self.history.mark.closure.is_some(),
+                        is_halted: self.history.mark.is_halted,
                     },
                 );
             }
@@ -139,14 +140,13 @@ impl Replica {
                 neighbours,
                 answer_wanted,
                 is_closed,
+                is_halted,
             } => {
                 if !(self.peers.abridging).restore(from, abridgement, &mut status.synced) {
                     self.nudge(from.seat);
                     return Ok(());
                 }
-                if is_closed {
-                    self.hear_of_closure(from);
-                }
+                self.closing.hear(from, is_halted, is_closed);
                 if answer_wanted {
                     self.peers.list[from.seat.index()].owed.get_or_insert(false);
                 }

@@ -168,6 +168,9 @@ impl Replica {
                 Promise::Save(_) if !self.roster.machines().can_save() => {
                     Response::Refused(Refusal::NoQuorum)
                 }
+                Promise::Save(it) if it.new_diffs + it.duplicate_diffs > 0 && self.is_halting() => {
+                    Response::Refused(Refusal::Halted)
+                }
                 Promise::Save(receipt) => Response::Saved(Receipt {
                     holders: self.saving.holders.clone(),
                     ..receipt

@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 
 use super::KnownRoots;
 use crate::client::track::{Following, Track};
-use crate::regions::{CircuitBest, End, Finale, Freshness, Rounds, Site, weighed};
+use crate::regions::{CircuitBest, End, Finale, Freshness, Rounds, Site, drain};
 
 /// A group that a round has left is closed after one or two of these. Its workers may save for so long.
 const LEAVING: Duration = Duration::from_secs(30);
@@ -53,7 +53,7 @@ impl Following {
             followed.push(async {
                 let mut track = Track::new(self.clone(), region.clone());
                 tokio::select! {
-                    () = self.desk.ask(weighed(client, region.spec())) => {}
+                    () = self.desk.ask(drain(client, region.spec())) => {}
                     () = track.keep_up() => {}
                 }
                 let closing = finale.close_weighed(client, region.spec());
@@ -89,7 +89,7 @@ pub(super) async fn close_left_groups(Site { client, feed, .. }: Site, home: Gro
         let mut groups = rounds.groups(&home);
         groups.retain(|group| before.contains(&group.id) && left.contains(&group.id));
         let close = async |group| {
-            timeout(LEAVING, weighed(&client, group)).await.ok()?;
+            timeout(LEAVING, drain(&client, group)).await.ok()?;
             client.begin_closing(group).await.ok()
         };
         join_all(Vec::from_iter(groups.into_iter().map(close))).await;

@@ -1,4 +1,8 @@
-//! Rounds that a restore has brought back without all that they were made from.
+//! Rounds that a restore has brought back without all that they were made from, or whose logs are lost.
+
+use std::fs;
+
+use regraft_node::{Cluster, parse_hosts};
 
 use super::*;
 use crate::regions::{Recut, provable_rounds};
@@ -76,11 +80,117 @@ async fn a_round_whose_pick_is_lost_is_not_the_best() {
     assert!(!pass_over_a_round(false).await);
 }
 
-/// Replicas that have all lost their logs catch up with each other, and are then as empty as those
-/// that were restored from before their group was founded.
+/// Starts the only node of the cluster in `dir`, on a new port, with the folder `data` there.
+async fn start(dir: &Path, data: &str) -> Host {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let hosts = parse_hosts(&format!("{} name=node0", listener.local_addr().unwrap()));
+    drop(listener);
+    let cluster = Cluster::init(dir, hosts.unwrap()).unwrap();
+    let host = Host::start(&cluster, &"node0".parse().unwrap(), &dir.join(data)).unwrap();
+    stand_in::serve(&host);
+    while !(host.status().is_ready() && dir.join(data).join("inputs").exists()) {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    host
+}
+
+fn copy(from: &Path, to: &Path) {
+    if from.is_dir() {
+        fs::create_dir_all(to).unwrap();
+        for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
+            copy(&entry.path(), &to.join(entry.file_name()));
+        }
+    } else {
+        fs::copy(from, to).unwrap();
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the best went back without a mark")]
-async fn known_issue_a_round_that_loses_every_log_leaves_no_mark() {
-    let is_stale = pass_over_a_round(true).await;
-    assert!(is_stale, "the best went back without a mark");
+async fn a_group_that_has_lost_its_root_does_not_hide_its_spare() {
+    let (folder, out) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let (dir, host) = (folder.path(), start(folder.path(), "data").await);
+    let (mut world, ..) = begin(0, &host, out.path()).await;
+    world.search().await;
+    (world.site.copy_to_spare("a.qasm", &world.home, None).await).unwrap();
+    host.shut_down();
+    copy(&dir.join("data"), &dir.join("wiped"));
+    fs::remove_dir_all(dir.join(format!("wiped/groups/{}", world.home.id))).unwrap();
+    let host = start(dir, "wiped").await;
+    let fetched = fetch(&host.client(), "job", out.path(), true)
+        .await
+        .unwrap();
+    host.shut_down();
+    assert!(fetched.failures.is_empty(), "{:?}", fetched.failures);
+    let fetched = &fetched.circuits[0];
+    assert!(fetched.stale && fetched.after.two_qubit < fetched.before.two_qubit);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_round_that_loses_every_log_leaves_a_mark_and_a_restore_does_not() {
+    let (folder, out) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let (dir, path) = (folder.path(), |name: &str| folder.path().join(name));
+    let host = start(dir, "data").await;
+    let (mut world, ..) = begin(0, &host, out.path()).await;
+    for _ in 0..5 {
+        world.search().await;
+    }
+    let (home, first) = (
+        world.home.clone(),
+        world.rounds().current().unwrap().clone(),
+    );
+    let read = async |host: &Host| {
+        let best = BestReader::new(&host.client(), &home, Duration::MAX)
+            .read()
+            .await;
+        (best.cost.unwrap(), best.freshness().is_stale())
+    };
+    let (earlier, _) = read(&host).await;
+    copy(&path("data"), &path("restored"));
+
+    let outcome = |(spec, _): (&GroupSpec, _)| Some(world.outcome(spec.id, true));
+    let (outcomes, site) = (
+        Vec::from_iter(first.regions().map(outcome)),
+        world.site.clone(),
+    );
+    let Recut {
+        mut round, roots, ..
+    } = Recut::new(
+        Base::Round(first),
+        outcomes,
+        site.library.gate_set(),
+        (1, END_MS),
+    );
+    world.groups.clear();
+    for (place, root) in roots {
+        let entry = &mut round.part.circuits[place];
+        entry.spec = site.found(&entry.name, &root, &[]).await.unwrap();
+        world.add(entry.name.clone(), entry.spec.clone(), root);
+    }
+    let lost = format!("groups/{}", round.part.circuits[0].spec.id);
+    site.announce(round).await.unwrap();
+    world.search().await;
+    assert!(read(&host).await.0 < earlier);
+    host.shut_down();
+
+    let catalogue = format!("groups/{}", GroupId::CATALOGUE);
+    copy(
+        &path("data").join(&catalogue),
+        &path("restored").join(&catalogue),
+    );
+    for name in ["wiped", "replaced"] {
+        copy(&path("data"), &path(name));
+        fs::remove_dir_all(path(name).join(&lost)).unwrap();
+    }
+    fs::remove_file(path("replaced/inputs")).unwrap();
+    for (name, is_stale) in [("restored", false), ("wiped", true), ("replaced", true)] {
+        let again = format!("{name} again");
+        for data in [name, &again] {
+            let host = start(dir, data).await;
+            assert_eq!(read(&host).await, (earlier, is_stale), "{data}");
+            host.shut_down();
+            if data == name {
+                copy(&path(name), &path(&again));
+            }
+        }
+    }
 }

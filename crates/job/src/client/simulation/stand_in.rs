@@ -36,6 +36,7 @@ impl Service for StandIn {
                 holdings,
                 diffs: stats.held,
                 weighed: stats.selections,
+                reviewed: stats.selections * u64::from(!self.1),
                 leads: true,
                 is_refining: self.1,
                 is_closing: stats.is_closing,

@@ -92,8 +92,7 @@ async fn a_selection_in_the_empty_group_of_a_cut_circuit_is_not_its_best() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a saved diff is never chosen")]
-async fn known_issue_a_diff_that_is_saved_after_its_group_has_closed_is_never_chosen() {
+async fn a_diff_that_comes_after_its_group_has_closed_is_not_saved() {
     let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
     let (mut world, following, _) = begin(0, &host, folder.path()).await;
     let _extractors = crate::serve(&host, 0).unwrap();
@@ -111,13 +110,15 @@ async fn known_issue_a_diff_that_is_saved_after_its_group_has_closed_is_never_ch
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a result is final before its review")]
-async fn known_issue_a_jobs_end_does_not_wait_for_a_review() {
+async fn a_jobs_end_waits_for_a_review() {
     let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
     let (mut world, following, _) = begin(0, &host, folder.path()).await;
     stand_in::serve_refining(&host);
     world.search().await;
+    let freshness = conclude(&world, &following, Duration::from_secs(1)).await;
+    assert!(freshness.is_stale(), "a result is final before its review");
+    stand_in::serve(&host);
     let freshness = conclude(&world, &following, Duration::from_secs(60)).await;
     host.shut_down();
-    assert!(freshness.is_stale(), "a result is final before its review");
+    assert!(!freshness.is_stale());
 }

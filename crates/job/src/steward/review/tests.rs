@@ -1,9 +1,10 @@
 use regraft_circuit::{Angle, Circuit, Gate, Op};
 use regraft_diff::{Rewrite, Step};
 use regraft_rules::{RuleIx, sample};
-use regraft_store::{Batch, Input, Replica, Request, Token};
+use regraft_store::{Batch, Input, Record, Replica, Request, Token};
 
 use super::*;
+use crate::steward::Steward;
 
 const RULES: &str = "\
 cx 0 1; cx 0 2 -> cx 0 2; cx 0 1
@@ -103,6 +104,21 @@ fn save(replica: &mut Replica, batches: Vec<Batch>) {
     }
 }
 
+/// One turn of `steward`, whose selection is saved at once.
+fn work(steward: &mut Steward, row: &mut Row, now_ms: u64) {
+    if let Some(news) = steward.reading(false).news(&mut row.replica).unwrap() {
+        steward.absorb(news, now_ms);
+    }
+    steward.review(&mut row.replica, now_ms).unwrap();
+    if let Some(selection) = steward.propose(now_ms) {
+        save(
+            &mut row.replica,
+            vec![Record::from(selection.clone()).into()],
+        );
+        steward.settle(selection.id(), true);
+    }
+}
+
 #[test]
 fn a_gain_is_chosen_however_many_diffs_come_between_it_and_its_ancestors() {
     let mut row = Row::new(6, &[1, 2, 3, 1, 4, 5].map(|target| [0, target]));
@@ -113,6 +129,53 @@ fn a_gain_is_chosen_however_many_diffs_come_between_it_and_its_ancestors() {
         .for_each(|at| row.swap(at));
     row.apply(1, 2, &[[0, 1]; 2], &[]);
     assert_eq!(row.reviewed(203), 4);
+}
+
+#[test]
+fn a_halted_steward_reviews_at_once_and_vouches_only_then() {
+    let mut row = Row::new(2, &[[0, 1]; 4]);
+    row.apply(1, 0, &[[0, 1]; 2], &[]);
+    work(&mut Steward::new(1), &mut row, 0);
+    row.apply(2, 0, &[[0, 1]; 4], &[]);
+    let mut successor = Steward::new(2);
+    (0..100).for_each(|now_ms| work(&mut successor, &mut row, now_ms));
+    assert_eq!(
+        (successor.selected_diffs(), successor.reviewed_diffs()),
+        (2, 0)
+    );
+    successor.halt();
+    let is_reviewed = |now_ms| {
+        work(&mut successor, &mut row, now_ms);
+        successor.reviewed_diffs() == 2
+    };
+    assert!((100..QUIET_MS).any(is_reviewed));
+    assert_eq!(row.replica.best().unwrap().cost, Cost::ZERO);
+}
+
+#[test]
+fn a_long_review_is_done_by_the_end_of_the_search() {
+    const PAIRS: usize = 3 * DIFFS_A_TURN as usize;
+    let mut row = Row::new(2, &[[0, 1]; 2 * PAIRS]);
+    (0..PAIRS).for_each(|pair| _ = row.apply(1, 2 * pair, &[[0, 1]; 2], &[]));
+    work(&mut Steward::new(1), &mut row, 0);
+    row.apply(2, 0, &[[0, 1]; 4], &[]);
+    let (mut successor, end_ms) = (Steward::new(2), 5_000);
+    for now_ms in (0..end_ms).step_by(50) {
+        work(&mut successor, &mut row, now_ms);
+        let left_ms = end_ms - now_ms;
+        successor.lease(
+            &LeaseAsk {
+                left_ms,
+                ..LeaseAsk::default()
+            },
+            now_ms,
+        );
+        assert!(successor.review.is_none() || now_ms > end_ms / 2);
+    }
+    assert_eq!(successor.reviewed_diffs(), 0);
+    successor.halt();
+    work(&mut successor, &mut row, end_ms);
+    assert_eq!(successor.reviewed_diffs(), PAIRS as u64 + 1);
 }
 
 #[test]

@@ -42,12 +42,32 @@ impl Host {
             }
             sleep(MIN_POLL).await;
         }
+        self.begin_inputs();
         self.joined();
         for listing in stored {
             while self.is_unlisted(&listing) && client.list(listing.clone()).await.is_err() {
                 sleep(MIN_COMPARISON_GAP).await;
             }
         }
+    }
+
+    /// An earlier disk of this node may have held any group that is listed by now.
+    fn begin_inputs(&self) {
+        let (host, catalogue) = (self.clone(), self.client().catalogue());
+        let is_own = |it: &&Listing| it.spec.replicas.contains(self.name());
+        let older = Vec::from_iter(
+            catalogue
+                .borrow()
+                .circuits()
+                .filter(is_own)
+                .map(|it| it.spec.id),
+        );
+        let begin = move || {
+            if let Some(data) = host.0.data.as_ref().filter(|data| data.check().is_ok()) {
+                data.inputs.begin(older);
+            }
+        };
+        tokio::task::spawn_blocking(begin);
     }
 
     /// Whether a replica runs here that the catalogue does not know, as after a restore from copies of

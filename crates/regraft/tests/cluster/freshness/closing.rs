@@ -28,6 +28,21 @@ fn a_job_whose_extractor_is_paused_at_its_end_loses_no_saved_gain() {
 }
 
 #[test]
+fn a_diff_that_comes_after_its_jobs_end_is_not_confirmed() {
+    let cluster = Cluster::new(5);
+    let (mut job, circuit, diff) = Job::on_one_pair(&cluster);
+    job.interrupt();
+    let result = job.verified();
+    let mut save = cluster.command(&["store", "save", circuit["group"].as_str().unwrap()]);
+    let outcome = exchange(&mut save, &[diff]).remove(0);
+    let fetched = job.fetch(&circuit, "1m");
+    match outcome["status"].as_str().unwrap() {
+        "saved" => assert!(result["stale"] == true && fetched["after"]["gates"] == 0),
+        status => assert_eq!(status, "ended"),
+    }
+}
+
+#[test]
 fn a_final_best_is_confirmed_though_its_client_ends_at_once() {
     let cluster = Cluster::new(5);
     let group = cluster.create_pairs(1);
