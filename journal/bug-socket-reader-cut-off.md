@@ -6,6 +6,6 @@
 
 **Cause.** Progress was seen in the count of unread bytes, but on a socket that request counts the bytes coming in.
 
-**Fix.** A socket is asked for its outgoing bytes. It costs nothing. A pseudo-terminal tells neither, so one that is never read still holds the program for 10 s.
+**Fix.** A socket is asked for its outgoing bytes. It costs nothing.
 
 **Test.** `a_slow_reader_on_a_socket_gets_the_whole_summary`, seen to fail.

@@ -2,7 +2,7 @@
 //! stopped reading holds up no work, no deadline and no signal.
 
 use std::collections::VecDeque;
-use std::io::{self, Write};
+use std::io::{self, IsTerminal, Write};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Condvar, Mutex, MutexGuard};
@@ -23,6 +23,10 @@ const ERROR_PATIENCE: Duration = Duration::from_secs(2);
 const OUTPUT_PATIENCE: Duration = Duration::from_secs(10);
 /// The same for a reader that has never read by then, and for any that a signal hurries.
 const SHORT_PATIENCE: Duration = Duration::from_millis(500);
+/// The same for a terminal, which shows reads only once they have made room for a piece.
+const TERMINAL_PATIENCE: Duration = Duration::from_secs(2);
+/// How long the log may wait for a slow reader once the program is overdue.
+const MOST_LATE_LOG: Duration = Duration::from_millis(500);
 /// The most that a slow reader gets once a signal hurries it.
 const MOST_HURRIED: Duration = Duration::from_secs(3);
 const GLANCE: Duration = Duration::from_millis(10);
@@ -44,6 +48,8 @@ enum Stream {
 
 enum Item {
     Text(Vec<u8>),
+    /// A line of the log, which may be dropped.
+    Line(Vec<u8>),
     /// Writes on the stream by itself.
     Drawing(Box<dyn FnOnce() + Send>),
 }
@@ -61,6 +67,10 @@ struct Queue {
     taken: u64,
     written: u64,
     dropped: u64,
+    /// How many had come with the last that was no line of the log.
+    needed: u64,
+    /// Whether the log has been given up.
+    sheds: bool,
     /// How many bytes of text the stream has taken.
     passed: usize,
     /// Since when the reader has been offered something, and has taken nothing.
@@ -116,6 +126,8 @@ impl Outlet {
             taken: 0,
             written: 0,
             dropped: 0,
+            needed: 0,
+            sheds: false,
             passed: 0,
             offered: None,
             error: None,
@@ -140,7 +152,7 @@ impl Outlet {
     /// Drops `item` if `most_bytes` are waiting. Writes it here if no thread can be had.
     fn send(&'static self, item: Item, most_bytes: usize) {
         let mut queue = self.lock();
-        if queue.bytes >= most_bytes {
+        if queue.bytes >= most_bytes || queue.sheds && item.is_line() {
             return queue.dropped += 1;
         }
         if !queue.has_thread {
@@ -152,9 +164,15 @@ impl Outlet {
         }
         let dropped = std::mem::take(&mut queue.dropped);
         let gap = || format!("warning: {dropped} lines were dropped, since none were being read\n");
-        let gap = (dropped > 0).then(|| Item::Text(gap().into()));
+        let gap = (dropped > 0).then(|| match item.is_line() {
+            true => Item::Line(gap().into()),
+            false => Item::Text(gap().into()),
+        });
         for item in gap.into_iter().chain([item]) {
             (queue.bytes, queue.taken) = (queue.bytes + item.bytes(), queue.taken + 1);
+            if !item.is_line() {
+                queue.needed = queue.taken;
+            }
             queue.items.push_back(item);
         }
         self.changed.notify_all();
@@ -178,7 +196,8 @@ impl Outlet {
     fn write(&self, item: Item) {
         let offer = || self.lock().offered = Some(Instant::now());
         let outcome = match item {
-            Item::Text(text) => text.chunks(PIECE_BYTES).try_for_each(|piece| {
+            Item::Line(_) if self.lock().sheds => Ok(()),
+            Item::Text(text) | Item::Line(text) => text.chunks(PIECE_BYTES).try_for_each(|piece| {
                 offer();
                 (self.stream.write(piece)).map(|()| self.lock().passed += piece.len())
             }),
@@ -199,20 +218,38 @@ impl Outlet {
         waited.expect("no holder panics").0.written >= count
     }
 
-    /// Waits for all that has been sent. False if the reader has stalled, or is too slow once there have been
+    /// Waits for all that has been sent, but for a log that is late. False if the reader has stalled, or is too slow once there have been
     /// more than so many `signals`.
     fn drain(&self, signals: u64) -> bool {
-        let (count, mut glances, mut hurried) = (self.lock().taken, 0, Duration::ZERO);
+        let (taken, mut glances) = (self.lock().taken, 0);
+        let count = || {
+            let queue = self.lock();
+            if queue.sheds {
+                queue.needed.min(taken)
+            } else {
+                taken
+            }
+        };
+        let (mut hurried, mut late) = (Duration::ZERO, Duration::ZERO);
         let (mut unread, mut has_read) = (self.stream.unread(), false);
-        while !self.has_written(count, GLANCE) {
-            let passed = self.lock().passed;
+        let is_terminal = self.stream.with_file(|file| file.is_terminal());
+        let mut passed_when_full = None;
+        while !self.has_written(count(), GLANCE) {
+            let (passed, is_full) = (self.lock().passed, self.stream.is_full());
             let before = std::mem::replace(&mut unread, self.stream.unread());
-            has_read |= unread < before.max(passed);
+            passed_when_full = passed_when_full.or(is_full.then_some(passed));
+            has_read |= match is_terminal {
+                // It may not count its unread bytes. The piece that filled it shows no read.
+                true => passed_when_full.is_some_and(|then| passed > then + PIECE_BYTES),
+                false => unread < before.max(passed),
+            };
             let is_hurried = SIGNALS.load(Relaxed) > signals;
             let due = *DUE.lock().expect("no holder panics");
             let is_overdue = due.is_some_and(|due| due <= Instant::now());
             let patience = match self.stream {
-                _ if is_hurried || is_overdue && !has_read => SHORT_PATIENCE,
+                _ if is_hurried => SHORT_PATIENCE,
+                _ if is_overdue && !has_read && is_terminal && passed > 0 => TERMINAL_PATIENCE,
+                _ if is_overdue && !has_read => SHORT_PATIENCE,
                 Stream::Errors => ERROR_PATIENCE,
                 Stream::Output if is_overdue => OUTPUT_PATIENCE,
                 Stream::Output => Duration::MAX,
@@ -223,11 +260,13 @@ impl Outlet {
                 }
                 since.elapsed() >= patience
             });
-            glances = if is_stalled && self.stream.is_full() {
+            glances = if is_stalled && is_full {
                 glances + 1
             } else {
                 0
             };
+            late += GLANCE * u32::from(is_overdue && is_full);
+            self.lock().sheds |= late >= MOST_LATE_LOG;
             hurried += GLANCE * u32::from(is_hurried);
             if glances >= LEAST_GLANCES || hurried >= MOST_HURRIED {
                 return false;
@@ -240,9 +279,13 @@ impl Outlet {
 impl Item {
     fn bytes(&self) -> usize {
         match self {
-            Self::Text(text) => text.len(),
+            Self::Text(text) | Self::Line(text) => text.len(),
             Self::Drawing(_) => 0,
         }
+    }
+
+    fn is_line(&self) -> bool {
+        matches!(self, Self::Line(_))
     }
 }
 
@@ -251,7 +294,7 @@ pub struct Log;
 
 impl Write for Log {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
-        ERRORS.send(Item::Text(line.into()), MOST_LOG_BYTES);
+        ERRORS.send(Item::Line(line.into()), MOST_LOG_BYTES);
         Ok(line.len())
     }
 

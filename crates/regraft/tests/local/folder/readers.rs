@@ -3,12 +3,14 @@
 use std::io::{PipeReader, Read, Write};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
-use std::process::Stdio;
+use std::process::{Child, Stdio};
+use std::time::{Duration, Instant};
 
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 
 use super::desk;
 use super::waits::{end_of, stall, terminate, terminate_at};
+use crate::harness::Desk;
 
 /// A pipe with no room left, and its reader.
 fn full_pipe() -> (Stdio, PipeReader) {
@@ -59,7 +61,7 @@ fn an_unread_summary_ends_with_the_time_or_a_signal() {
         let mut command = desk.command(&format!("optimize in --out out --threads 2 {limit}"));
         let mut run = command.stdout(output).spawn().unwrap();
         while !desk.path("out/report.html").exists() && run.try_wait().unwrap().is_none() {
-            std::thread::sleep(std::time::Duration::from_millis(20));
+            std::thread::sleep(Duration::from_millis(20));
         }
         let end = if limit == "--tries 1" {
             terminate
@@ -78,7 +80,7 @@ fn a_summary_waits_for_a_late_reader_while_there_is_time() {
         .command("optimize in --out out --tries 1")
         .stdout(output))
     .spawn();
-    std::thread::sleep(std::time::Duration::from_secs(4));
+    std::thread::sleep(Duration::from_secs(4));
     let mut printed = String::new();
     reader.read_to_string(&mut printed).unwrap();
     assert!(end_of(run.unwrap()).status.success() && printed.contains("proofs are in out"));
@@ -113,7 +115,7 @@ fn read_slowly(output: Stdio, mut reader: impl Read) {
     let mut reads_left = 100;
     for _ in 0..4000 {
         reader.read_exact(&mut [0]).unwrap();
-        std::thread::sleep(std::time::Duration::from_millis(60));
+        std::thread::sleep(Duration::from_millis(60));
         reads_left -= u32::from(desk.path("out/report.html").exists());
         if reads_left == 0 || run.try_wait().unwrap().is_some() {
             break;
@@ -122,4 +124,46 @@ fn read_slowly(output: Stdio, mut reader: impl Read) {
     let printed: Result<serde_json::Value, _> = serde_json::from_reader(reader);
     assert!(printed.unwrap()["totals"].is_object());
     assert_ne!(end_of(run).status.code(), Some(141));
+}
+
+/// Starts a job with a long summary and a long log, and waits for its report.
+fn run_to_the_report(desk: &Desk, output: Stdio, errors: Stdio) -> Child {
+    (0..100).for_each(|n| desk.write(&format!("in/{n}.qasm"), &desk.read("in/a.qasm")));
+    let mut command = desk.command("optimize in --out out --threads 2 --time 2s --json");
+    command.env("REGRAFT_LOG", "debug");
+    let mut run = command.stdout(output).stderr(errors).spawn().unwrap();
+    while !desk.path("out/report.html").exists() && run.try_wait().unwrap().is_none() {
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    run
+}
+
+#[test]
+fn a_terminal_that_is_never_read_does_not_pass_for_a_slow_reader() {
+    let (desk, terminal) = (desk(), nix::pty::openpty(None, None).unwrap());
+    let run = run_to_the_report(&desk, terminal.slave.into(), Stdio::null());
+    let done = Instant::now();
+    assert_eq!(end_of(run).status.code(), Some(141));
+    assert!(done.elapsed() < Duration::from_secs(9));
+}
+
+#[test]
+fn a_slow_reader_of_the_log_gets_the_errors_but_not_the_rest_after_the_time() {
+    let (desk, (errors, mut reader)) = (desk(), full_pipe());
+    desk.write("in/bad.qasm", "nonsense");
+    let run = run_to_the_report(&desk, Stdio::null(), errors);
+    let (mut said, mut piece) = (Vec::new(), [0; 16]);
+    // Eight seconds of reads that make no room in the pipe.
+    for _ in 0..160 {
+        reader.read_exact(&mut piece).unwrap();
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    reader.read_to_end(&mut said).unwrap();
+    let said = String::from_utf8_lossy(&said);
+    assert!(said.contains("error: "), "{}", said.trim());
+    assert!(
+        said.matches("DEBUG").count() < 100,
+        "the log was waited for"
+    );
+    assert_eq!(end_of(run).status.code(), Some(1));
 }
