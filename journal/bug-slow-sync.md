@@ -28,7 +28,8 @@ an ordinary batch (`nothing_better_is_saved_after_a_fresh_result_of_a_huge_batch
 batch of 3,000, so the threads are kept.
 
 **Still open.** A result that is late for want of a core, or of a quicker disk, is still written, since giving those up
-[threw whole runs away](bug-pause-discarded-batch.md): `known_issue_a_busy_machine_overruns_the_time`. A stall that begins in the last moments is waited for
+[threw whole runs away](bug-pause-discarded-batch.md): `known_issue_a_busy_machine_overruns_the_time`. With 4 and 12 busy loops started on its two cores a third of the way in, a run took 14.0 and 15.5 s of 15.
+A cutoff that follows the load was not built: the workers have their end by then, so each burst would make results stale. A stall that begins in the last moments is waited for
 up to 5 s. A `--rewrites` file in another folder is always synced.
 
 **Tests.** `a_disk_that_stays_stalled_is_not_waited_for_and_the_old_pair_stays`,

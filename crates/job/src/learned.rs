@@ -36,6 +36,8 @@ const MAX_READ_BYTES: u64 = 64 << 20;
 const LOCK_WAIT: Duration = Duration::from_secs(3);
 /// Even a run that is out of time waits so long, since runs that share a file often end together.
 const LEAST_LOCK_WAIT: Duration = Duration::from_millis(200);
+/// Reading and merging a full file, which another run may leave there at any moment.
+const MERGING_TIME: Duration = Duration::from_millis(300);
 const DAMAGED: &str = "is damaged";
 const UNUSABLE: &str = "has rewrites that do not hold";
 /// One long proof must not crowd out hundreds of short ones.
@@ -247,9 +249,10 @@ impl Learned {
         held
     }
 
-    /// What to keep back for [`Learned::save`], which goes over the same rewrites as reading did.
+    /// What to keep back for [`Learned::save`], which goes over the same rewrites as reading did, and
+    /// over those that other runs save meanwhile.
     pub fn saving_time(&self) -> Duration {
-        self.took
+        self.took + self.took.max(MERGING_TIME)
     }
 
     /// Writes those that earned most, then those that other runs have saved meanwhile, and then as many
@@ -462,6 +465,13 @@ mod tests {
             assert!(saved.iter().any(|it| it.id() == id), "{rule:?} is lost");
         }
         assert_eq!(folder.path().read_dir().unwrap().count(), 1);
+    }
+
+    #[test]
+    fn a_run_that_starts_from_nothing_keeps_time_back_for_what_others_save() {
+        let folder = tempfile::tempdir().unwrap();
+        let learned = Learned::load(&folder.path().join("rewrites"), &Library::builtin());
+        assert!(learned.unwrap().saving_time() >= MERGING_TIME);
     }
 
     #[test]
