@@ -13,6 +13,7 @@ mod inputs;
 mod line;
 mod lockstep;
 mod manuscript;
+mod memory;
 mod original;
 mod outcome;
 mod own_reports;
@@ -45,6 +46,7 @@ use self::deadline::{Deadline, Task};
 use self::desk::Desk;
 pub use self::fetch::{fetch, fetch_circuit};
 use self::inputs::InputFile;
+use self::memory::Memory;
 use self::readers::Readers;
 pub use self::standing::Standing;
 use self::subject::Subject;
@@ -143,6 +145,8 @@ struct Session {
     checker: Arc<Checker>,
     /// The library's [`inputs::growth`].
     growth: usize,
+    /// What bounds a batch that is held all at once.
+    memory: Option<Memory>,
     /// What [`Options::rewrites`] held.
     rewrites: Vec<Arc<Rewrite>>,
     standing: Arc<Standing>,
@@ -197,7 +201,14 @@ impl Session {
             options.force,
         )?;
         desk.sources = inputs.iter().map(source).collect();
+        let search_threads = match options.place {
+            Place::Here => options.threads,
+            Place::Cluster(_) => 0,
+        };
+        // A lone input endangers no other, so it is tried whatever its size.
+        let is_held_at_once = time.is_some() && circuits > 1;
         let session = Self {
+            memory: Memory::of_process(search_threads).filter(|_| is_held_at_once),
             desk: Arc::new(desk),
             growth: inputs::growth(&options.library),
             options,

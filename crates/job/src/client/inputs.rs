@@ -166,13 +166,16 @@ impl InputFile {
             }
             (coupling.check_fences(&program.frame)).map_err(|error| anyhow!("{path}: {error}"))?;
         }
-        let subject = Subject::new(
+        let share = (session.memory.as_ref()).map(|it| it.take(program.circuit.gates.len()));
+        let share = share.transpose().with_context(|| path.to_string())?;
+        let mut subject = Subject::new(
             self.name.clone(),
             program,
             session.checker.clone(),
             coupling,
             &session.desk,
         )?;
+        subject.memory = share;
         session
             .standing
             .before

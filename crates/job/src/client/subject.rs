@@ -12,6 +12,7 @@ use super::desk::Desk;
 use super::destination::{Destination, Figures, Pair};
 use super::line::{Line, Region};
 use super::manuscript::Manuscript;
+use super::memory::Share;
 use super::original::Original;
 use super::outcome::Account;
 use super::readback::stage_checked;
@@ -47,6 +48,8 @@ pub(super) struct Subject {
     lines: Mutex<Lines>,
     /// What has been counted of its regions.
     pub account: Mutex<Account>,
+    /// What has been set aside for it.
+    pub memory: Option<Share>,
 }
 
 /// What the report compares a result with.
@@ -103,6 +106,7 @@ impl Subject {
             survey: OnceLock::new(),
             lines: Mutex::new(lines),
             account: Mutex::default(),
+            memory: None,
         }
     }
 

@@ -93,3 +93,31 @@ fn no_other_command_panics_if_no_thread_can_start() {
         run_short_of_threads(&desk, 1, line);
     }
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn circuits_that_would_not_fit_in_memory_fail_and_the_rest_are_written() {
+    let desk = Desk::new();
+    let large = format!("OPENQASM 2.0; qreg q[1000]; {}", "h q;".repeat(3000));
+    (0..12).for_each(|number| desk.write(&format!("in/{number}.qasm"), &large));
+    desk.write(
+        "in/small.qasm",
+        &format!("{HEADER}cx q[0],q[1]; cx q[0],q[1];\n"),
+    );
+    let mut command = Command::new("prlimit");
+    command.args([
+        "--data=2000000000",
+        "--core=0",
+        env!("CARGO_BIN_EXE_regraft"),
+    ]);
+    command.args("optimize in --out out --time 1h --threads 2".split(' '));
+    let output = command.current_dir(desk.path("")).output().unwrap();
+    let said = stderr(&output);
+    assert_eq!(output.status.code(), Some(1), "{said}");
+    assert_eq!(
+        said.matches("would not fit in memory").count(),
+        12,
+        "{said}"
+    );
+    desk.succeed("verify in/small.qasm out/small.qasm out/small.proof");
+}

@@ -1,0 +1,150 @@
+//! How much of a batch the client can hold. It holds each circuit from its reading to its writing, and a
+//! process that runs out of memory loses them all.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use anyhow::ensure;
+use rustix::process::{Resource, getrlimit};
+
+/// The peak for each gate of a night's batch, on a cluster and without one. See `journal/client-memory.md`.
+const CLIENT_BYTES_PER_GATE: u64 = 180;
+const LOCAL_BYTES_PER_GATE: u64 = 400;
+/// An empty circuit takes as much as so many gates.
+const GATES_PER_CIRCUIT: u64 = 250;
+/// What any job takes besides, and what each of its search threads does.
+const BUFFER_BYTES: u64 = 512 << 20;
+const SEARCH_BYTES: u64 = 128 << 20;
+/// A process's own limits also count what is mapped and never touched.
+const MAPPED_PER_USED: u64 = 2;
+
+/// The memory for a batch's circuits.
+pub(super) struct Memory {
+    limit_bytes: u64,
+    bytes_per_gate: u64,
+    free_bytes: Arc<AtomicU64>,
+}
+
+/// One circuit's part, until it is dropped.
+pub(super) struct Share {
+    bytes: u64,
+    free_bytes: Arc<AtomicU64>,
+}
+
+impl Drop for Share {
+    fn drop(&mut self) {
+        self.free_bytes.fetch_add(self.bytes, Relaxed);
+    }
+}
+
+impl Memory {
+    /// For this process, which has so many `search_threads`, if its limit can be known.
+    pub fn of_process(search_threads: usize) -> Option<Self> {
+        let own = [Resource::Data, Resource::As].map(|it| getrlimit(it).current);
+        let own = own
+            .into_iter()
+            .flatten()
+            .map(|bytes| bytes / MAPPED_PER_USED);
+        let limits = own.chain(system_limit(Path::new("/")));
+        Some(Self::within(limits.min()?, search_threads))
+    }
+
+    fn within(limit_bytes: u64, search_threads: usize) -> Self {
+        let fixed_bytes = BUFFER_BYTES + SEARCH_BYTES * search_threads as u64;
+        Self {
+            limit_bytes,
+            bytes_per_gate: match search_threads {
+                0 => CLIENT_BYTES_PER_GATE,
+                _ => LOCAL_BYTES_PER_GATE,
+            },
+            free_bytes: Arc::new((limit_bytes - fixed_bytes.min(limit_bytes / 4 * 3)).into()),
+        }
+    }
+
+    /// Sets aside what a circuit of so many `gates` will need.
+    pub fn take(&self, gates: usize) -> anyhow::Result<Share> {
+        let bytes = (gates as u64 + GATES_PER_CIRCUIT) * self.bytes_per_gate;
+        let taken = (self.free_bytes).fetch_update(Relaxed, Relaxed, |it| it.checked_sub(bytes));
+        ensure!(
+            taken.is_ok(),
+            "it would not fit in memory beside the rest of the batch: it needs about {} MiB, and this \
+             process can count on {} MiB in all; give it a run of its own",
+            bytes.div_ceil(1 << 20),
+            self.limit_bytes >> 20
+        );
+        let free_bytes = self.free_bytes.clone();
+        Ok(Share { bytes, free_bytes })
+    }
+}
+
+/// The least of the machine's memory with its swap, and of the limits of this process's control groups,
+/// as Linux shows them under `root`.
+fn system_limit(root: &Path) -> Option<u64> {
+    let read = |path: &Path| std::fs::read_to_string(root.join(path)).unwrap_or_default();
+    let (info, groups) = (
+        read("proc/meminfo".as_ref()),
+        read("proc/self/cgroup".as_ref()),
+    );
+    let kib = |key| {
+        info.split_once(key)?
+            .1
+            .split_whitespace()
+            .next()?
+            .parse::<u64>()
+            .ok()
+    };
+    let machine = kib("MemTotal:").map(|total| (total + kib("SwapTotal:").unwrap_or(0)) << 10);
+    let of_group = |line: &str| {
+        let (mount, file, group) = match line.split_once(':')?.1.split_once(":/")? {
+            ("", group) => ("sys/fs/cgroup", "memory.max", group),
+            ("memory", group) => ("sys/fs/cgroup/memory", "memory.limit_in_bytes", group),
+            _ => return None,
+        };
+        let limit = |group| {
+            read(&Path::new(mount).join(group).join(file))
+                .trim()
+                .parse()
+                .ok()
+        };
+        Path::new(group).ancestors().filter_map(limit).min()
+    };
+    groups.lines().filter_map(of_group).chain(machine).min()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_circuit_gets_what_the_others_leave() {
+        let memory = Memory::within(8 << 30, 0);
+        let night = memory.take(30_000_000).unwrap();
+        assert!(memory.take(20_000_000).is_err());
+        let _small = memory.take(1_000_000).unwrap();
+        drop(night);
+        assert!(memory.take(20_000_000).is_ok());
+    }
+
+    #[test]
+    fn the_limit_is_the_least_of_the_machine_and_the_control_groups() {
+        let root = tempfile::tempdir().unwrap();
+        assert_eq!(system_limit(root.path()), None);
+        for (path, text, limit) in [
+            ("proc/meminfo", "MemTotal:  8 kB\nSwapTotal: 2 kB\n", 10_240),
+            (
+                "proc/self/cgroup",
+                "4:memory:/c\n3:cpu:/\n0::/a/b\n",
+                10_240,
+            ),
+            ("sys/fs/cgroup/a/b/memory.max", "max\n", 10_240),
+            ("sys/fs/cgroup/a/memory.max", "9000\n", 9000),
+            ("sys/fs/cgroup/memory/memory.limit_in_bytes", "7000\n", 7000),
+        ] {
+            let path = root.path().join(path);
+            std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+            std::fs::write(path, text).unwrap();
+            assert_eq!(system_limit(root.path()), Some(limit));
+        }
+    }
+}
