@@ -105,6 +105,13 @@ fn unwritten(cause: io::Error) -> io::Error {
     io::Error::other(cause)
 }
 
+/// Whether `error` says that a disk or a quota is full.
+pub(crate) fn is_full(error: &io::Error) -> bool {
+    use io::ErrorKind::{QuotaExceeded, StorageFull};
+
+    matches!(error.kind(), StorageFull | QuotaExceeded)
+}
+
 fn identity(file: &fs::Metadata) -> (u64, u64) {
     (file.dev(), file.ino())
 }
@@ -186,7 +193,15 @@ impl FolderFile {
         if self.path.is_some() && self.flushed == self.size {
             self.recognise(&file.metadata()?)?;
         }
-        file.write_all_at(bytes, offset).map_err(unwritten)
+        // A write that finds no room has only been cut short, as by a crash.
+        let classify = |cause| {
+            if is_full(&cause) {
+                cause
+            } else {
+                unwritten(cause)
+            }
+        };
+        file.write_all_at(bytes, offset).map_err(classify)
     }
 
     fn file(&self) -> io::Result<&Arc<fs::File>> {
@@ -223,6 +238,13 @@ impl FolderFile {
     /// Writes zeros ahead of the contents. A sync that only overwrites them changes no size and
     /// allocates no block, so it need not wait for the file system's journal.
     fn pad(&mut self) -> io::Result<()> {
+        // The last of a disk is kept for contents.
+        let is_tight = |disk: rustix::fs::StatVfs| {
+            disk.f_blocks > 0 && disk.f_bavail.saturating_mul(disk.f_frsize) < 2 * MAX_PADDING_BYTES
+        };
+        if rustix::fs::fstatvfs(self.file()?).is_ok_and(is_tight) {
+            return Ok(());
+        }
         let end = (self.size + self.size / 8).next_multiple_of(SECTOR_BYTES);
         let zeros = vec![0; MAX_PADDING_BYTES.min(end - self.size) as usize];
         self.write_at(&zeros, self.size)?;

@@ -21,6 +21,7 @@ use regraft_store::{
 };
 
 use self::inputs::Inputs;
+pub(super) use self::reserve::no_room;
 use super::owner;
 use super::stall::{self, Stopwatch};
 use crate::cluster::write_private;
@@ -318,9 +319,15 @@ impl DataFolder {
         reserve::keep(&self.path, reserve::free_bytes(&self.path))
     }
 
-    /// Fails if not even the catalogue has room.
-    pub fn check_spent(&self) -> io::Result<()> {
-        reserve::check_spent(reserve::free_bytes(&self.path))
+    /// Whether its disk is not nearly full.
+    pub fn has_room(&self) -> bool {
+        let free_bytes = || reserve::free_bytes(&self.path);
+        !self.stopwatch.has_stalled() && reserve::is_ample(self.stopwatch.time(free_bytes))
+    }
+
+    /// Gives up the room that is kept back, and tells whether there was any.
+    pub fn release_reserve(&self) -> bool {
+        fs::remove_file(self.path.join(reserve::FILE)).is_ok()
     }
 
     /// Removes a deleted group's folder, if it is there.
@@ -346,7 +353,7 @@ fn take_lock(folder: &Path) -> io::Result<File> {
     match lock.try_lock() {
         Ok(()) => Ok(lock),
         Err(fs::TryLockError::WouldBlock) => Err(io::Error::new(
-            io::ErrorKind::WouldBlock,
+            io::ErrorKind::ResourceBusy,
             "another node is running in it",
         )),
         Err(fs::TryLockError::Error(cause)) => Err(cause),

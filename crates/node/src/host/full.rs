@@ -1,51 +1,45 @@
-//! A replica of the catalogue on a disk with no room left.
+//! A disk with no room left.
 //!
-//! Its first write may end the node, before that has learnt which jobs to remove. So it stays stopped
-//! for as long as the other replicas can do without it.
+//! A node that has run with room exits when its disk fills. No start does: until all of its replicas
+//! have caught up with room to spare, lack of room stops only the replica that meets it. The catalogue's
+//! is given the reserve, so that jobs can be deleted.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
-use futures_util::future::join_all;
-use regraft_store::{GroupId, quorum};
-use tokio::time::sleep;
+use regraft_store::{GroupId, Stop};
 
-use super::Host;
-use super::running::Opening;
-
-const ROLL_GAP: Duration = Duration::from_secs(1);
-/// How many roll calls in a row must find too few of the others caught up.
-const FAILED_ROLLS: usize = 3;
+use super::data::no_room;
+use super::{GroupHandle, Host};
 
 impl Host {
-    /// Whether the replica is to run however little room it has.
-    pub(super) fn is_catalogue_needed(&self) -> bool {
-        self.0.is_catalogue_needed.load(Relaxed)
-    }
-
-    /// Opens the replica once the others need it, since a tombstone may still fit.
-    pub(super) async fn stand_by_for_catalogue(self) {
-        self.0.catalogue_stop.notified().await;
-        let mut failures = 0;
-        while failures < FAILED_ROLLS {
-            sleep(ROLL_GAP).await;
-            let is_stopped = (self.0.groups.lock().stopped).contains_key(&GroupId::CATALOGUE);
-            let is_missed = is_stopped && !self.has_catalogue_majority().await;
-            failures = if is_missed { failures + 1 } else { 0 };
-            if !is_stopped {
-                self.0.catalogue_stop.notified().await;
-            }
+    /// Notes if the node has come to run with room.
+    pub(super) fn note_room(&self) {
+        if self.0.has_had_room.load(Relaxed) || !self.has_joined() {
+            return;
         }
-        self.0.is_catalogue_needed.store(true, Relaxed);
-        self.open_catalogue(Opening::Again(Duration::ZERO));
+        let groups = self.0.groups.lock();
+        let is_caught_up = |group: &GroupHandle| group.status().is_caught_up();
+        let is_whole = groups.stopped.is_empty() && groups.open.values().all(is_caught_up);
+        drop(groups);
+        if is_whole && self.0.data.as_ref().is_some_and(|data| data.has_room()) {
+            self.0.has_had_room.store(true, Relaxed);
+        }
     }
 
-    async fn has_catalogue_majority(&self) -> bool {
-        let client = self.client().with_patience(ROLL_GAP);
-        let seats = client.catalogue_spec().replicas;
-        let ask = |node| client.group_status(node, GroupId::CATALOGUE);
-        let answers = join_all(seats.iter().map(ask)).await;
-        let caught_up = answers.iter().flatten().filter(|it| it.is_caught_up());
-        caught_up.count() >= quorum(seats.len())
+    /// Whether the node must exit for `stop`.
+    pub(super) fn is_fatal(&self, stop: &Stop) -> bool {
+        !stop.calls_for_a_restart() && (!stop.lacks_room() || self.0.has_had_room.load(Relaxed))
+    }
+
+    /// Gives up the reserve, and stops the circuits' replicas, which would use it up. They stay
+    /// stopped until it can be set aside again.
+    pub(super) fn make_room_for_catalogue(&self) {
+        if self.0.data.as_ref().is_some_and(|at| at.release_reserve()) {
+            let groups = self.0.groups.lock();
+            let circuits = (groups.open.values()).filter(|it| it.id() != GroupId::CATALOGUE);
+            let circuits = Vec::from_iter(circuits.cloned());
+            drop(groups);
+            circuits.iter().for_each(|it| it.fail(no_room().into()));
+        }
     }
 }

@@ -175,7 +175,8 @@ impl GroupHandle {
         })
     }
 
-    fn fail(&self, stop: Stop) {
+    /// Stops the replica before its next round.
+    pub(super) fn fail(&self, stop: Stop) {
         self.0.failure.get_or_init(|| stop);
         let _ = self.inbox().push(Input::Woken);
     }

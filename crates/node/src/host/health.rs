@@ -47,6 +47,7 @@ impl Host {
         }
         status.groups.sort_by_key(|group| group.id);
         self.end_copying_if_done();
+        self.note_room();
         status.readings = self
             .service()
             .map(|service| service.readings())
@@ -66,7 +67,7 @@ impl Host {
         };
         let outcome = data.check().and_then(|()| work());
         outcome.map_err(Stop::from).inspect_err(|stop| {
-            if !stop.calls_for_a_restart() {
+            if self.is_fatal(stop) {
                 self.stop(format!("the rule libraries: {stop}"));
             }
         })

@@ -27,7 +27,7 @@ use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use regraft_store::protocol::Vector;
 use regraft_store::{BestAnswer, Digest, GroupId, Libraries, Refusal, Request, Response, StartId};
-use tokio::sync::{Notify, Semaphore, watch};
+use tokio::sync::{Semaphore, watch};
 
 pub use group::GroupHandle;
 pub use serve::StartError;
@@ -74,9 +74,8 @@ struct Shared {
     groups: Mutex<Groups>,
     plug: Mutex<Plug>,
     copying_turns: Arc<Semaphore>,
-    is_catalogue_needed: AtomicBool,
-    /// Notified whenever the catalogue's replica stops.
-    catalogue_stop: Notify,
+    /// Whether all of its replicas have been caught up at once, with room to spare on its disk.
+    has_had_room: AtomicBool,
     /// Whether it has read the catalogue.
     joined: watch::Sender<bool>,
     /// Why the node has stopped, once it has.
@@ -126,8 +125,7 @@ impl Host {
             groups: Mutex::default(),
             plug: Mutex::default(),
             copying_turns: Arc::new(Semaphore::new(copying::AT_ONCE)),
-            is_catalogue_needed: AtomicBool::new(false),
-            catalogue_stop: Notify::new(),
+            has_had_room: AtomicBool::new(false),
             joined: watch::Sender::new(false),
             stopped: watch::Sender::new(None),
         }));

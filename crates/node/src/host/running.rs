@@ -1,11 +1,11 @@
 //! A replica's life on its node: opened, driven whenever it has input, and opened again after damage.
 
-use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::{Duration, Instant};
 
 use regraft_store::{Config, GroupId, Limits, Machines, Replica, StartId, Stop};
 
+use super::data::no_room;
 use super::group::{Driver, Pause};
 use super::{GroupHandle, Host, pool};
 
@@ -55,9 +55,6 @@ impl Host {
         else {
             return Ok(Replica::in_memory(group.id(), libraries));
         };
-        if group.id() == GroupId::CATALOGUE && !self.is_catalogue_needed() {
-            group.stopwatch().time(|| data.check_spent())?;
-        }
         let folder = group.stopwatch().time(|| data.folder(group.listing()))?;
         let config = Config {
             group: group.id(),
@@ -100,19 +97,19 @@ impl Host {
     }
 
     /// Deals with a replica that has stopped, or panicked if there is no `stop`. Only a failed write
-    /// stops the node: all else is one group's trouble, and is tried again.
+    /// can stop the node: all else is one group's trouble, and is tried again.
     fn fail(&self, driver: Driver, stop: Option<Stop>) {
         let (listing, id) = (driver.group().listing().clone(), driver.group().id());
         let waited = match driver.opening() {
             Opening::Again(waited) if driver.age() < LAST_RETRY => waited,
             _ => Duration::ZERO,
         };
-        let cause = stop.as_ref().map_or("it panicked".into(), Stop::to_string);
-        let lacks_room =
-            matches!(&stop, Some(Stop::Disk(it)) if it.kind() == io::ErrorKind::WouldBlock);
-        if stop.is_some_and(|stop| !stop.calls_for_a_restart()) {
-            return self.stop(format!("replica of {id}: {cause}"));
+        if let Some(stop) = stop.as_ref().filter(|stop| self.is_fatal(stop)) {
+            return self.stop(format!("replica of {id}: {stop}"));
         }
+        let lacks_room = stop.as_ref().is_some_and(Stop::lacks_room);
+        let stop = stop.map(|stop| if lacks_room { no_room().into() } else { stop });
+        let cause = stop.as_ref().map_or("it panicked".into(), Stop::to_string);
         let saved = driver.group().saved_entries();
         let mut groups = self.0.groups.lock();
         // The lines could fill the very disk that is short of room.
@@ -124,8 +121,8 @@ impl Host {
         }
         drop((groups, driver));
         self.withdraw(id);
-        if id == GroupId::CATALOGUE {
-            self.0.catalogue_stop.notify_one();
+        if lacks_room && id == GroupId::CATALOGUE {
+            self.make_room_for_catalogue();
         }
         if self.0.data.is_some() {
             let (host, wait) = (self.clone(), (2 * waited).clamp(FIRST_RETRY, LAST_RETRY));

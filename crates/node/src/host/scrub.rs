@@ -43,6 +43,7 @@ impl Host {
             let began = Instant::now();
             let host = self.clone();
             pool::run_in_background(move || {
+                host.note_room();
                 if let Err(cause) = host.tend_libraries(|| host.libraries().scrub()) {
                     tracing::warn!(%cause, "cannot scrub the rule libraries");
                 }

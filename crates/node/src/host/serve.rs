@@ -79,7 +79,6 @@ impl Host {
         host.spawn(host.clone().poll_catalogue(network));
         host.spawn(host.clone().join(listings));
         host.spawn(host.clone().scrub());
-        host.spawn(host.clone().stand_by_for_catalogue());
         Ok(host)
     }
 

@@ -3,11 +3,21 @@
 //! Sleep is no new start: the replica keeps its roster and its marks, and goes on acknowledging.
 //! Marks are taken at the ends of entries, so the same marks hold in the log's order.
 
+use std::io;
+
 use super::{Replica, Stop, apply, decode};
 use crate::Record;
+use crate::disk::is_full;
 use crate::frame::invalid;
 use crate::history::History;
 use crate::log::Log;
+
+impl Stop {
+    /// Whether it is for want of room on the disk. Nothing that has been synced is then in doubt.
+    pub fn lacks_room(&self) -> bool {
+        matches!(self, Self::Disk(error) if is_full(error) || error.kind() == io::ErrorKind::WouldBlock)
+    }
+}
 
 /// Fills an empty `history` from `log`. Returns how many diffs were proposed in all, and how many
 /// were taken from the index without a check. `last` is left at the offset of the last entry tried.
@@ -78,7 +88,11 @@ impl Replica {
         self.history.clear();
         self.wakes += 1;
         log.write()?;
-        replay(&mut self.history, log, true, &mut 0)?;
+        // The room that this takes is free again after an exit, so the next start would do the same.
+        replay(&mut self.history, log, true, &mut 0).map_err(|stop| match stop.lacks_room() {
+            true => io::Error::new(io::ErrorKind::WouldBlock, stop).into(),
+            false => stop,
+        })?;
         let after = self.history.mark;
         if (after.records, after.digest) != (before.records, before.digest) {
             return Err(invalid("the log has changed while its replica slept").into());

@@ -11,8 +11,6 @@ pub(super) const FILE: &str = "reserve";
 const BYTES: u64 = 1 << 20;
 /// What must be free to set it aside: enough that the next start does not give it up at once.
 const LEAST_FREE_BYTES: u64 = 3 * BYTES;
-/// With less than this free, the catalogue may well fill the disk at once.
-const CATALOGUE_BYTES: u64 = BYTES / 4;
 /// Enough for the files of the replicas that a node opens at once.
 const LEAST_INODES: nix::libc::fsfilcnt_t = 256;
 
@@ -33,16 +31,18 @@ pub(super) fn release_if_full(folder: &Path, free_bytes: Option<u64>) -> io::Res
 
 /// Sets the room aside, unless it is. The error for a full disk stops one replica and not its node.
 pub(super) fn keep(folder: &Path, free_bytes: Option<u64>) -> io::Result<()> {
-    match free_bytes {
-        _ if folder.join(FILE).exists() => Ok(()),
-        Some(..LEAST_FREE_BYTES) => Err(no_room()),
-        _ => {
-            // Zeros would take no room on a disk that compresses.
-            let mut bytes = vec![0; BYTES as usize];
-            rand::fill(&mut bytes[..]);
-            super::private_file(&folder.join(FILE))?.write_all(&bytes)
-        }
+    let path = folder.join(FILE);
+    if path.exists() {
+        return Ok(());
     }
+    if !is_ample(free_bytes) {
+        return Err(no_room());
+    }
+    // Zeros would take no room on a disk that compresses.
+    let mut bytes = vec![0; BYTES as usize];
+    rand::fill(&mut bytes[..]);
+    let written = super::private_file(&path)?.write_all(&bytes);
+    written.inspect_err(|_| _ = fs::remove_file(&path))
 }
 
 /// Fails likewise if the disk of `folder` has hardly an inode left, whatever its free bytes.
@@ -53,15 +53,13 @@ pub(super) fn check_inodes(folder: &Path) -> io::Result<()> {
     }
 }
 
-/// Fails likewise if the room has been given up and used.
-pub(super) fn check_spent(free_bytes: Option<u64>) -> io::Result<()> {
-    match free_bytes {
-        Some(..CATALOGUE_BYTES) => Err(no_room()),
-        _ => Ok(()),
-    }
+/// Whether the room could be set aside with so much free.
+pub(super) fn is_ample(free_bytes: Option<u64>) -> bool {
+    free_bytes.is_none_or(|bytes| bytes >= LEAST_FREE_BYTES)
 }
 
-fn no_room() -> io::Error {
+/// The cause of a replica's stop on a full disk.
+pub(in crate::host) fn no_room() -> io::Error {
     let cause = "no space is left on it; delete a job, or make room";
     io::Error::new(io::ErrorKind::WouldBlock, cause)
 }

@@ -102,13 +102,13 @@ fn a_full_disk_of_an_earlier_release_is_upgraded() {
 
         "$0" node --name node0 --threads 0 --cluster D/cluster.toml --data small &
         trap 'kill $! || true; "$0" cluster down --dir D' EXIT
-        until "$0" status --json --cluster D/cluster.toml | grep -q 'no space'; do kill -0 $!; done
+        "$0" status --wait 2m --cluster D/cluster.toml
         grep 'format 3' small/owner
     "#);
 }
 
 #[test]
-fn nearly_full_nodes_that_have_stood_aside_come_back_when_the_catalogue_needs_them() {
+fn a_node_catches_up_though_two_of_its_peers_are_nearly_full() {
     run(r#"
         trap '"$0" cluster down --dir D' EXIT
         for node in node0 node1; do
@@ -125,5 +125,41 @@ fn nearly_full_nodes_that_have_stood_aside_come_back_when_the_catalogue_needs_th
         kill -9 "$(cat D/node2/pid)" && flock D/node2/pid true
         "$0" cluster up --nodes 5 --threads 0 --dir D || true
         "$0" status --wait 1m --cluster D/cluster.toml
+    "#);
+}
+
+#[test]
+fn a_job_is_deleted_though_one_of_three_machines_is_nearly_full() {
+    run(r#"
+        trap '"$0" cluster down --dir D' EXIT
+        mkdir -p D/node0 && ln -s ../../small D/node0/data
+        "$0" cluster up --nodes 3 --threads 0 --dir D
+        job=$("$0" store create in.qasm --cluster D/cluster.toml | grep -o 'store-[0-9a-f]*')
+        kill -9 "$(cat D/node0/pid)" && flock D/node0/pid rm small/reserve
+        cat /dev/zero > small/filler || true
+        truncate -s -100K small/filler
+        "$0" cluster up --nodes 3 --threads 0 --dir D || true
+        "$0" cluster delete "$job" --cluster D/cluster.toml --timeout 1m
+    "#);
+}
+
+/// The node has room to open its replica, and then copies more than fits.
+#[test]
+fn a_start_that_fills_the_disk_stays_up_and_its_job_can_be_deleted() {
+    run(r#"
+        trap '"$0" cluster down --dir D' EXIT
+        mkdir -p D/node0 && ln -s ../../small D/node0/data
+        "$0" generate --gates 2M --shape non-repeating --out large.qasm
+        "$0" cluster up --nodes 3 --threads 0 --dir D
+        job=$("$0" store create large.qasm --cluster D/cluster.toml --timeout 2m | grep -o 'store-[0-9a-f]*')
+        kill -9 "$(cat D/node0/pid)" && flock D/node0/pid rm "$(ls -d small/groups/* | tail -n 1)/log"
+        cat /dev/zero > small/filler || true
+        truncate -s -1200K small/filler
+
+        "$0" node --name node0 --threads 0 --cluster D/cluster.toml --data small &
+        trap 'kill $! || true; "$0" cluster down --dir D' EXIT
+        until "$0" status --json --cluster D/cluster.toml | grep -q 'no space'; do kill -0 $!; done
+        "$0" cluster delete "$job" --cluster D/cluster.toml --timeout 1m
+        "$0" status --wait 2m --cluster D/cluster.toml
     "#);
 }
