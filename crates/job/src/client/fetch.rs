@@ -20,11 +20,13 @@ use super::counters::last_counts;
 use super::deadline::{Deadline, Task};
 use super::desk::Desk;
 use super::outcome::{Finished, conclude, failure};
-use super::pursuit::{KnownRoots, fetch_root};
+use super::pursuit::KnownRoots;
 use super::subject::Subject;
 use super::track::Following;
 use crate::announcement::Announcement;
-use crate::regions::{Atlas, BestReader, CircuitBest, Lineage, Rounds, Sources, is_region, rejoin};
+use crate::regions::{
+    Atlas, BestReader, CircuitBest, Lineage, Rounds, Sources, fetch_root, is_region, rejoin,
+};
 use crate::report::{Failure, Report, StopReason};
 
 /// How many circuits are fetched, and held in memory, at once.

@@ -12,10 +12,10 @@ use anyhow::Context;
 use futures_util::future::try_join_all;
 use regraft_circuit::Circuit;
 use regraft_diff::Rank;
-use regraft_node::{Client, Error, GroupSpec};
-use regraft_store::{GroupId, Root};
+use regraft_node::{Error, GroupSpec};
+use regraft_store::GroupId;
 use tokio::sync::watch;
-use tokio::task::{JoinSet, block_in_place, spawn_blocking};
+use tokio::task::{JoinSet, block_in_place};
 use tokio::time::{sleep, timeout, timeout_at};
 
 use self::conclusion::close_left_groups;
@@ -28,7 +28,7 @@ use super::track::{Following, Track};
 use crate::blocking::in_background;
 use crate::regions::{
     Base, Course, Ender, Freshness, Outcome, ROLL_CALL_GAP, Recut, Round, RoundId, Site, Sources,
-    coordinate,
+    coordinate, fetch_root,
 };
 
 /// What an interrupted job still spends on the latest selection.
@@ -43,16 +43,6 @@ const MOVING: Duration = Duration::from_secs(15);
 
 /// The roots that need not be fetched, because this client saved them.
 pub(super) type KnownRoots = HashMap<GroupId, Arc<Circuit>>;
-
-/// The root of a group.
-pub(super) async fn fetch_root(client: Client, spec: GroupSpec) -> anyhow::Result<Arc<Circuit>> {
-    let bytes = client
-        .blobs(&spec, &client.root(&spec).await?.circuit)
-        .await?;
-    Ok(Arc::new(
-        spawn_blocking(move || Root::decode_circuit(&bytes)).await??,
-    ))
-}
 
 impl Following {
     /// Brings the subject to the last round of `path`, or as far as it can.

@@ -10,12 +10,13 @@ use regraft_circuit::{Circuit, Cost, Coupling};
 use regraft_diff::Rank;
 use regraft_node::{Bytes, Client, Error, GroupSpec, NodeName};
 use regraft_rules::Library;
-use regraft_store::{Input, Libraries, Wire, better};
+use regraft_store::{Input, Libraries, Root, Wire, better};
 use tokio::sync::Semaphore;
-use tokio::task::{JoinSet, block_in_place};
+use tokio::task::{JoinSet, block_in_place, spawn_blocking};
 use tokio::time::{sleep, timeout, timeout_at};
 
 use super::coordinator::{Coordinator, Errand, Report};
+use super::late::Carrier;
 use super::service::ask_outcome;
 use super::{JobFeed, Outcome, Round};
 use crate::announcement::{Announcement, Entry};
@@ -161,7 +162,10 @@ impl Site {
             }
             Errand::Announce(round, cutting) => {
                 // The news of the round ends this errand, perhaps before its saving has returned.
-                tokio::spawn(self.clone().carry_late_gain(Round::clone(&round), cutting));
+                tokio::spawn(
+                    self.clone()
+                        .carry_late_gain(Round::clone(&round), Carrier::Maker(cutting)),
+                );
                 self.propose(*round).await.ok().and(None)
             }
         }
@@ -231,12 +235,22 @@ impl Site {
     }
 
     /// One that is slow to answer may well be busy cutting.
-    async fn count_alive(&self, nodes: &[NodeName], home: &GroupSpec) -> usize {
+    pub(super) async fn count_alive(&self, nodes: &[NodeName], home: &GroupSpec) -> usize {
         let client = self.client.with_patience(PROBE);
         let answers = join_all(nodes.iter().map(|node| client.group_status(node, home.id))).await;
         let is_dead = |answer: &&Result<_, _>| matches!(answer, Err(Error::Unreachable { .. }));
         nodes.len() - answers.iter().filter(is_dead).count()
     }
+}
+
+/// The root of a group.
+pub(crate) async fn fetch_root(client: Client, spec: GroupSpec) -> anyhow::Result<Arc<Circuit>> {
+    let bytes = client
+        .blobs(&spec, &client.root(&spec).await?.circuit)
+        .await?;
+    Ok(Arc::new(
+        spawn_blocking(move || Root::decode_circuit(&bytes)).await??,
+    ))
 }
 
 /// Repeats `attempt` until it succeeds or fails for good. `what` it does goes into the log.
@@ -265,11 +279,16 @@ async fn experience(link: &StewardLink) -> Option<Experience> {
 pub(crate) async fn coordinate(site: Site, home: GroupSpec, seniors: usize) {
     let (feed, mut errands) = (&site.feed, JoinSet::new());
     let mut news = feed.watch(home.id);
-    let mut coordinator = Coordinator::new(site.library.clone());
+    let (mut coordinator, mut made) = (Coordinator::new(site.library.clone()), None);
     loop {
         let course = news.borrow_and_update().clone();
         if coordinator.hear(&course.rounds) {
             errands = JoinSet::new();
+            let is_anothers = |it: &&Arc<Round>| made != Some(it.id()) && it.may_leave_gain();
+            if let Some(round) = course.rounds.current().filter(is_anothers) {
+                let carrier = Carrier::After(seniors);
+                tokio::spawn(site.clone().carry_late_gain(Round::clone(round), carrier));
+            }
         }
         let is_over =
             |round: &Arc<Round>| round.is_last() || feed.clock.now_ms() >= round.plan.end_ms();
@@ -283,6 +302,9 @@ pub(crate) async fn coordinate(site: Site, home: GroupSpec, seniors: usize) {
             _ => seniors,
         };
         for errand in block_in_place(|| coordinator.poll(feed.clock.now_ms(), alive)) {
+            if let Errand::Announce(round, _) = &errand {
+                made = Some(round.id());
+            }
             errands.spawn(site.clone().run(errand));
         }
         let due_ms = coordinator.due_ms(0).unwrap_or(0);

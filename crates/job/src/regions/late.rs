@@ -3,23 +3,28 @@
 //! The new regions have the gates of the picks under other IDs. But on each wire they keep their order,
 //! so a gate is known on both sides by its first wire and its number among such gates. A late diff
 //! whose gates all went to one new region is placed there again, and weighed like any other.
+//!
+//! The coordinator that made the round does this with what it has at hand. So does the first one that is
+//! alive, from the groups alone, in case the maker has died or has moved the circuit.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::{StreamExt, stream};
+use anyhow::bail;
+use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use regraft_circuit::{Circuit, Gate, Kind};
 use regraft_diff::{DiffId, GateId, Placed, Rank, root_id};
-use regraft_node::{Error, GroupHandle, GroupSpec};
+use regraft_node::{GroupHandle, GroupSpec};
 use regraft_rules::Library;
 use regraft_store::{Batch, Record, Wire, better};
 use serde::{Deserialize, Serialize};
+use tokio::sync::OnceCell;
 use tokio::task::block_in_place;
 use tokio::time::sleep;
 
 use super::service::ask_late_gain;
-use super::{Outcome, Round, Site};
+use super::{Outcome, Round, Site, fetch_root};
 
 /// The old regions are looked at after each of these pauses. Workers save for 30 s after a round.
 const PAUSES_MS: [u64; 10] = [50, 200, 250, 500, 1_000, 2_000, 4_000, 8_000, 8_000, 8_000];
@@ -32,6 +37,16 @@ const PATIENCE: Duration = Duration::from_secs(10);
 /// A gate's first wire, and how many gates before it have the same.
 type Spot = (u32, u32);
 
+/// For each wire that is the first of some gates: how many those are.
+type Counts = Vec<(u32, u32)>;
+
+fn counts_of(circuit: &Circuit) -> Counts {
+    let mut counts = vec![0; circuit.wires as usize];
+    let gates = (circuit.gates.iter()).filter(|gate| gate.op.kind != Kind::PLACEHOLDER);
+    gates.for_each(|gate| counts[wire_of(gate) as usize] += 1);
+    (0..).zip(counts).filter(|&(_, count)| count > 0).collect()
+}
+
 fn wire_of(gate: &Gate) -> u32 {
     gate.wires()[0]
 }
@@ -40,6 +55,8 @@ fn wire_of(gate: &Gate) -> u32 {
 #[derive(Serialize, Deserialize)]
 pub(super) struct LateGain {
     best: Option<Rank>,
+    /// Those of the pick.
+    counts: Counts,
     /// The gates of the pick that the diffs consume. A placeholder has no spot.
     spots: Vec<(GateId, Option<Spot>)>,
     /// The diffs, parents first, after their rewrites.
@@ -70,6 +87,7 @@ impl LateGain {
         });
         Some(Self {
             best,
+            counts: counts_of(&picked.circuit),
             spots,
             batches,
         })
@@ -88,20 +106,20 @@ pub(crate) struct Cutting {
 impl Cutting {
     /// It has no roots yet.
     pub fn of(outcomes: &[Option<Outcome>]) -> Self {
-        let wires = outcomes.iter().flatten().map(|it| it.circuit.wires).max();
-        // The count of each wire, and the region that has it last.
-        let mut counts = vec![(0, usize::MAX); wires.unwrap_or(0) as usize];
-        let offsets = outcomes.iter().enumerate().map(|(place, outcome)| {
-            let mut offsets = HashMap::new();
-            for wire in outcome.as_ref()?.circuit.gates.iter().map(wire_of) {
-                let (count, last) = &mut counts[wire as usize];
-                if std::mem::replace(last, place) != place {
-                    offsets.insert(wire, *count);
-                }
-                *count += 1;
-            }
-            Some(offsets)
-        });
+        Self::of_counts(
+            outcomes
+                .iter()
+                .map(|it| Some(counts_of(&it.as_ref()?.circuit))),
+        )
+    }
+
+    fn of_counts(regions: impl Iterator<Item = Option<Counts>>) -> Self {
+        let mut totals = HashMap::<u32, u32>::new();
+        let mut offset = |(wire, count)| {
+            let total = totals.entry(wire).or_default();
+            (wire, std::mem::replace(total, total.saturating_add(count)))
+        };
+        let offsets = regions.map(|counts| Some(counts?.into_iter().map(&mut offset).collect()));
         Self {
             offsets: offsets.collect(),
             roots: Vec::new(),
@@ -188,6 +206,14 @@ impl Whereabouts {
     }
 }
 
+/// Who carries late gain.
+pub(super) enum Carrier {
+    /// The coordinator that made the round.
+    Maker(Cutting),
+    /// Another, which does so only while so many coordinators before it are all dead.
+    After(usize),
+}
+
 /// A region that a round has left.
 struct Left {
     place: usize,
@@ -200,23 +226,30 @@ struct Left {
 
 impl Site {
     /// Carries late gain into `round` for a while, unless that is no longer the one that is searched.
-    pub(super) async fn carry_late_gain(self, round: Round, cutting: Cutting) {
+    pub(super) async fn carry_late_gain(self, round: Round, carrier: Carrier) {
         let (client, home) = (self.client.with_patience(PATIENCE), round.home.spec.id);
         let (site, id) = (Self { client, ..self }, round.id());
-        let rounds = site.feed.course(home).rounds;
-        let Some(parent) = rounds.iter().find(|it| Some(it.id()) == round.parent) else {
+        let Some(old) = site.feed.course(home).rounds.before(&round) else {
             return;
         };
-        let old = parent.regions().zip(&round.picks).enumerate();
-        let old = old.filter(|&(place, _)| cutting.offsets[place].is_some());
-        let mut regions = Vec::from_iter(old.map(|(place, ((spec, _), &pick))| Left {
+        let is_left = |spec: &GroupSpec| round.regions().all(|(new, _)| new.id != spec.id);
+        let left = old.iter().zip(&round.picks).enumerate();
+        let left = left.filter(|(_, (spec, _))| is_left(spec));
+        let mut regions = Vec::from_iter(left.map(|(place, (spec, &pick))| Left {
             place,
             spec: spec.clone(),
             pick,
             carried: pick,
             sent: HashSet::new(),
         }));
-        let whereabouts = block_in_place(|| Whereabouts::new(cutting, &site.library));
+        let locate = |cutting| block_in_place(|| Whereabouts::new(cutting, &site.library));
+        let (whereabouts, seniors) = match carrier {
+            Carrier::Maker(cutting) => (OnceCell::from(locate(cutting)), 0),
+            Carrier::After(seniors) => (OnceCell::new(), seniors),
+        };
+        let retrace = async || anyhow::Ok(locate(site.retrace(&old, &round).await?));
+        let whereabouts = || whereabouts.get_or_try_init(&retrace);
+        let seniors = &round.home.spec.replicas[..seniors];
         for pause_ms in PAUSES_MS {
             sleep(Duration::from_millis(pause_ms)).await;
             let course = site.feed.course(home);
@@ -226,9 +259,11 @@ impl Site {
             } else if current != Some(id) {
                 // Gain in a round that is never announced would make the job's result stale.
                 continue;
+            } else if site.count_alive(seniors, &round.home.spec).await > 0 {
+                continue;
             }
             let carrying = stream::iter(&mut regions).for_each_concurrent(REGIONS_AT_ONCE, async |left| {
-                if let Err(cause) = site.carry(left, &round, &whereabouts).await {
+                if let Err(cause) = site.carry(left, &round, whereabouts()).await {
                     tracing::debug!(%cause, "cannot carry the late gain of {} yet", left.spec.id);
                 }
             });
@@ -236,13 +271,52 @@ impl Site {
         }
     }
 
+    /// Reads what went into the cut of the `old` regions, and what came out as `round`.
+    async fn retrace(&self, old: &[GroupSpec], round: &Round) -> anyhow::Result<Cutting> {
+        let counts = Vec::from_iter(
+            old.iter()
+                .zip(&round.picks)
+                .map(|(spec, &pick)| async move {
+                    if round.regions().any(|(new, _)| new.id == spec.id) {
+                        return Ok(None);
+                    }
+                    for node in &spec.replicas {
+                        if let Some(late) = ask_late_gain(&self.client, node, spec.id, pick).await {
+                            return Ok(Some(late.counts));
+                        }
+                    }
+                    bail!("no replica of {} has its pick", spec.id)
+                }),
+        );
+        let counts: Vec<_> = stream::iter(counts)
+            .buffered(REGIONS_AT_ONCE)
+            .try_collect()
+            .await?;
+        let new = round.regions().map(|(spec, _)| spec.clone()).enumerate();
+        let roots = Vec::from_iter(new.filter(|(_, spec)| !old.contains(spec)).map(
+            |(place, spec)| fetch_root(self.client.clone(), spec).map_ok(move |root| (place, root)),
+        ));
+        Ok(Cutting {
+            roots: stream::iter(roots)
+                .buffered(REGIONS_AT_ONCE)
+                .try_collect()
+                .await?,
+            ..Cutting::of_counts(counts.into_iter())
+        })
+    }
+
+    /// The `whereabouts` are waited for only if there is something to carry.
     async fn carry(
         &self,
         left: &mut Left,
         round: &Round,
-        whereabouts: &Whereabouts,
-    ) -> Result<(), Error> {
+        whereabouts: impl Future<Output = anyhow::Result<&Whereabouts>>,
+    ) -> anyhow::Result<()> {
         let best = self.client.read_best(&left.spec, left.carried).await?.rank;
+        if best == left.carried {
+            return Ok(());
+        }
+        let whereabouts = whereabouts.await?;
         for node in left.spec.replicas.iter() {
             if better(best, left.carried) == left.carried {
                 break;
@@ -252,6 +326,7 @@ impl Site {
                 continue;
             };
             let shown = late.best;
+            tracing::debug!(from = left.place, pick = ?left.pick.map(|it| it.cost), best = ?shown.map(|it| it.cost), "a region has late gain");
             for (place, mut diffs) in block_in_place(|| whereabouts.transplant(left.place, late)) {
                 diffs.retain(|placed| !left.sent.contains(&placed.id));
                 let spec = &round.part.circuits[place as usize].spec;

@@ -71,6 +71,11 @@ impl Round {
         (self.part.circuits.iter()).map(|entry| (&entry.spec, entry.cost))
     }
 
+    /// Whether it follows groups that were searched, as the first round of a cut circuit does not.
+    pub(crate) fn may_leave_gain(&self) -> bool {
+        self.parent.is_some() || self.plan.is_whole()
+    }
+
     pub(crate) fn is_last(&self) -> bool {
         self.part.end_ms() >= self.plan.end_ms()
     }
@@ -163,20 +168,27 @@ impl Rounds {
         Some((&self.0[&id], cost))
     }
 
+    /// The groups that `round` has a pick for, in their order, if its parent has been heard of.
+    pub(crate) fn before(&self, round: &Round) -> Option<Vec<GroupSpec>> {
+        let old = match round.parent {
+            Some(parent) => &self.0.get(&parent)?.part.circuits,
+            None => std::slice::from_ref(&round.home),
+        };
+        Some(old.iter().map(|entry| entry.spec.clone()).collect())
+    }
+
     /// The groups that the way to the current round leads through, each with the selection at which it
     /// was left.
     pub(crate) fn left_groups(&self) -> Vec<(GroupSpec, Option<Rank>)> {
         let path = self.current_id().and_then(|current| self.path(current));
-        let (mut left, mut parent) = (Vec::new(), None::<Arc<Round>>);
+        let mut left = Vec::new();
         for (_, round) in path.into_iter().flatten() {
-            let home = std::slice::from_ref(&round.home);
-            let old = parent.as_ref().map_or(home, |it| &it.part.circuits);
-            let picked = old
-                .iter()
-                .map(|it| it.spec.clone())
+            let picked = self
+                .before(&round)
+                .into_iter()
+                .flatten()
                 .zip(round.picks.clone());
             left.extend(picked.filter(|(old, _)| round.regions().all(|(new, _)| new.id != old.id)));
-            parent = Some(round);
         }
         left
     }

@@ -114,7 +114,7 @@ async fn watch_for_rounds(host: Host) {
             for bytes in job.announcements.iter().skip(unread.unwrap_or(0)) {
                 if let Ok(Announcement::Round(round)) = Announcement::from_bytes(bytes)
                     && let Some(seat) = round.home.spec.seat_of(host.name())
-                    && !round.is_last()
+                    && (!round.is_last() || round.may_leave_gain())
                     && started.insert(round.home.spec.id)
                 {
                     let kept = feeds.entry(id.clone()).or_default();

@@ -3,8 +3,8 @@
 use super::*;
 
 /// The costs of the first round in the end, and of the second at its start and once it is as cheap,
-/// which is waited for with so much `patience`.
-async fn costs(seed: u64, patience: Duration) -> [Cost; 3] {
+/// which is waited for with so much `patience`. A maker that `dies` does so once it has saved the round.
+async fn costs(seed: u64, patience: Duration, dies: bool) -> [Cost; 3] {
     let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
     let (mut world, Following { client, .. }, _) = begin(seed, &host, folder.path()).await;
     for _ in 0..3 {
@@ -35,7 +35,10 @@ async fn costs(seed: u64, patience: Duration) -> [Cost; 3] {
     }
     let mut reader = BestReader::new(&client, &world.home, Duration::MAX);
     let late = reader.read().await.cost.unwrap();
-    world.site.clone().run(announce).await;
+    match announce {
+        Errand::Announce(round, _) if dies => world.site.propose(*round).await.unwrap(),
+        announce => _ = world.site.clone().run(announce).await,
+    }
     let second = world.rounds().current().unwrap().clone();
     let (began, mut now) = (Instant::now(), None);
     while now.is_none_or(|now| now > late) && began.elapsed() < patience {
@@ -59,7 +62,15 @@ async fn costs(seed: u64, patience: Duration) -> [Cost; 3] {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn gain_saved_after_a_rounds_pick_is_carried_on() {
     for seed in 1..5 {
-        let [late, start, now] = costs(seed, Duration::from_secs(60)).await;
+        let [late, start, now] = costs(seed, Duration::from_secs(60), false).await;
+        assert!(late < start && now <= late, "seed {seed}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn late_gain_is_carried_on_though_the_rounds_maker_has_died() {
+    for seed in 1..5 {
+        let [late, start, now] = costs(seed, Duration::from_secs(60), true).await;
         assert!(late < start && now <= late, "seed {seed}");
     }
 }
@@ -67,6 +78,6 @@ async fn gain_saved_after_a_rounds_pick_is_carried_on() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "the next round lacks a late diff")]
 async fn known_issue_a_late_diff_across_a_new_seam_is_not_carried_on() {
-    let [late, _, now] = costs(0, Duration::from_secs(2)).await;
+    let [late, _, now] = costs(0, Duration::from_secs(2), false).await;
     assert!(now <= late, "the next round lacks a late diff");
 }
