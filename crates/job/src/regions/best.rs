@@ -150,6 +150,7 @@ pub fn provable_rounds(
     let sift = |home: GroupSpec| {
         let lineage = atlas.lineage(home);
         let groups = lineage.rounds.groups(&lineage.home).into_iter();
+        let groups = groups.chain(lineage.own_spares().map(|spare| &spare.spec));
         let shown = groups.map(|group| (group.id, Shown::by(group, &statuses(group))));
         let provable = lineage.provable(&shown.collect());
         (lineage.home.id, provable.unwrap_or(lineage.rounds))
@@ -171,6 +172,31 @@ pub(crate) struct Lineage {
 #[derive(Default)]
 pub(crate) struct Sources(HashMap<GroupId, GroupSpec>);
 
+/// The best selection that any replica of `group` shows, if one has its root.
+async fn reach(client: &Client, group: &GroupSpec) -> Option<Option<Rank>> {
+    let rank = client.read_best(group, None).await.ok()?.rank;
+    (rank.is_some() || shows_root(client, group).await).then_some(rank)
+}
+
+/// The first of `spares` that shows what its note says, unless `group` shows as much. A restore can
+/// bring back a note without its spare.
+async fn stand_in(client: &Client, group: &GroupSpec, spares: Vec<&Spare>) -> Option<GroupSpec> {
+    let first = *spares.first()?;
+    let own = reach(client, group).await;
+    for spare in spares
+        .iter()
+        .take_while(|_| own.is_some() || spares.len() > 1)
+    {
+        let is_enough = |shown| better(shown, spare.best) == shown;
+        if own.is_some_and(is_enough) {
+            return None;
+        } else if reach(client, &spare.spec).await.is_some_and(is_enough) {
+            return Some(spare.spec.clone());
+        }
+    }
+    own.is_none().then(|| first.spec.clone())
+}
+
 impl Sources {
     /// Those of `spares` that stand in for a group of this circuit which does not show as much itself.
     pub async fn find(
@@ -184,17 +210,9 @@ impl Sources {
             |it: &Spare| (left.iter()).any(|(of, pick)| (of.id, *pick) == (it.of, it.best));
         let mut sources = Vec::new();
         for group in rounds.groups(home) {
-            let spares = spares.iter().filter(|spare| spare.of == group.id);
-            let spare = spares.max_by_key(|it| (is_picked(it), it.best.map(Reverse)));
-            sources.extend(spare.map(|spare| async move {
-                let shown = client.read_best(group, None).await;
-                let is_shown = match shown.map(|shown| shown.rank) {
-                    // Replicas that have lost the root show no selection either.
-                    Ok(None) => spare.best.is_none() && shows_root(client, group).await,
-                    shown => shown.is_ok_and(|rank| better(rank, spare.best) == rank),
-                };
-                (!is_shown).then(|| (group.id, spare.spec.clone()))
-            }));
+            let mut spares = Vec::from_iter(spares.iter().filter(|spare| spare.of == group.id));
+            spares.sort_by_key(|it| Reverse((is_picked(it), it.best.map(Reverse))));
+            sources.push(async move { Some((group.id, stand_in(client, group, spares).await?)) });
         }
         Self(join_all(sources).await.into_iter().flatten().collect())
     }
@@ -215,15 +233,23 @@ impl Lineage {
         self.is_complete
     }
 
+    fn own_spares(&self) -> impl Iterator<Item = &Spare> {
+        let groups = self.rounds.groups(&self.home);
+        (self.spares.iter()).filter(move |spare| groups.iter().any(|it| it.id == spare.of))
+    }
+
     /// The rounds that are left, or `None` if the input itself is gone. A restore can bring a round back
-    /// without all that it was made from.
+    /// without all that it was made from. A spare counts only if it is among the groups that have `shown`.
     fn provable(&self, shown: &HashMap<GroupId, Shown>) -> Option<Rounds> {
         let is_lost = |group, pick| {
             let has_pick = |best| better(best, pick) == best;
-            let is_spared = || (self.spares.iter()).any(|it| it.of == group && has_pick(it.best));
             let lacks = |it: &Shown| {
                 it.root != Root::Presumed || !(it.best.stale || has_pick(it.best.rank))
             };
+            let may_have = |it: &Spare| {
+                has_pick(it.best) && shown.get(&it.spec.id).is_some_and(|it| !lacks(it))
+            };
+            let is_spared = || self.spares.iter().any(|it| it.of == group && may_have(it));
             shown.get(&group).is_some_and(lacks) && !is_spared()
         };
         let rounds = self.rounds.provable(is_lost);
@@ -251,14 +277,31 @@ impl Lineage {
             seen.extend(read.iter().filter_map(|it| Some((spec.id, it.best.rank?))));
             shown.extend(read.iter().map(|&it| (spec.id, it)));
         }
-        let provable = self.provable(&shown);
+        let mut provable = self.provable(&shown);
+        let mut are_spares_known = true;
+        if provable.as_ref().map(|it| it.iter().count()) != Some(self.rounds.iter().count()) {
+            let spares = Vec::from_iter(self.own_spares().map(|spare| &spare.spec));
+            let read = |spec: &&GroupSpec| {
+                let spec = GroupSpec::clone(spec);
+                async move { read_weighed_best(client, &spec, (None, patience)).await }
+            };
+            for (spec, read) in spares
+                .iter()
+                .zip(join_all(Vec::from_iter(spares.iter().map(read))).await)
+            {
+                are_spares_known &= read.as_ref().is_ok_and(Shown::is_certain);
+                shown.extend(read.map(|it| (spec.id, it)));
+            }
+            provable = self.provable(&shown);
+        }
         let rounds = provable.as_ref().unwrap_or(&self.rounds);
         let is_vouched = |it: &&GroupSpec| shown.get(&it.id).is_some_and(|it| !it.best.stale);
         let is_vouched = provable.is_some() && rounds.groups(&self.home).iter().all(is_vouched);
         // A round that is passed over may have been the best, unless a restore has undone it.
         let is_whole = |it: &&GroupSpec| shown.get(&it.id).is_none_or(|it| it.root != Root::Lost);
-        let freshness =
-            Freshness::of(self.is_complete && is_vouched && groups.iter().all(is_whole));
+        let freshness = Freshness::of(
+            self.is_complete && is_vouched && are_spares_known && groups.iter().all(is_whole),
+        );
         let errors: Option<Vec<Error>> = reads.into_iter().map(Result::err).collect();
         CircuitBest {
             silence: errors.and_then(|mut errors| errors.pop()),

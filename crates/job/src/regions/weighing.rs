@@ -196,6 +196,14 @@ pub(super) struct Shown {
 }
 
 impl Shown {
+    /// Whether the group has all that it ever showed, or else a restore has undone it.
+    pub fn is_certain(&self) -> bool {
+        match self.root {
+            Root::Presumed => !self.best.stale,
+            root => root == Root::Undone,
+        }
+    }
+
     /// What the `statuses` of some of its replicas show, with no further question.
     pub fn by(group: &GroupSpec, statuses: &[GroupStatus]) -> Self {
         let settled = statuses.iter().filter(|it| is_settled(it)).count();

@@ -3,13 +3,16 @@
 use std::fs;
 
 use regraft_node::{Cluster, parse_hosts};
+use regraft_store::Wire;
 
 use super::*;
+use crate::announcement::{Announcement, Spare};
 use crate::regions::{Recut, provable_rounds};
 
 /// Announces a second round that is cheaper than the first, and lacks a root or else a pick.
+/// A note may say that a spare has that pick.
 /// Checks that all readers give the first, and tells whether they mark it stale.
-async fn pass_over_a_round(lacks_root: bool) -> bool {
+async fn pass_over_a_round(lacks_root: bool, has_empty_spare: bool) -> bool {
     let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
     let (mut world, Following { client, .. }, _) = begin(0, &host, folder.path()).await;
     for _ in 0..5 {
@@ -27,7 +30,7 @@ async fn pass_over_a_round(lacks_root: bool) -> bool {
         mut roots,
         ..
     } = Recut::new(
-        Base::Round(first),
+        Base::Round(first.clone()),
         outcomes,
         site.library.gate_set(),
         (1, END_MS),
@@ -46,6 +49,15 @@ async fn pass_over_a_round(lacks_root: bool) -> bool {
     }
     if !lacks_root {
         round.picks[0] = Some(Selection::adding(None, Vec::new(), Cost::ZERO).rank());
+    }
+    if has_empty_spare {
+        let spec = client
+            .found("job", "a.qasm/spare", GroupId([8; 16]))
+            .await
+            .unwrap();
+        let (of, best) = (first.part.circuits[0].spec.id, round.picks[0]);
+        let note = Announcement::Spare(Spare { of, best, spec }).to_bytes();
+        client.announce("job", note.into()).await.unwrap();
     }
     site.announce(round).await.unwrap();
 
@@ -72,12 +84,17 @@ async fn pass_over_a_round(lacks_root: bool) -> bool {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_round_whose_root_is_lost_is_not_the_best() {
-    assert!(!pass_over_a_round(true).await);
+    assert!(!pass_over_a_round(true, false).await);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_round_whose_pick_is_lost_is_not_the_best() {
-    assert!(!pass_over_a_round(false).await);
+    assert!(!pass_over_a_round(false, false).await);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_spare_that_a_restore_has_emptied_stands_in_for_nothing() {
+    assert!(!pass_over_a_round(false, true).await);
 }
 
 /// Starts the only node of the cluster in `dir`, on a new port, with the folder `data` there.
