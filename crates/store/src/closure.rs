@@ -4,6 +4,9 @@
 //! a *ceiling*: the best that it held when the first came, or a better one that a note names. Once a
 //! majority is closed with no ceiling above the best, no replica can ever show a better one,
 //! whatever a late extractor still has on its disk.
+//!
+//! A ceiling is only the order of one log, and a new disk may copy another order. So whoever reports a
+//! selection of a closed group first sees to it that a saved note [names it](crate::BestRead::is_lasting).
 
 use regraft_diff::Rank;
 use serde::{Deserialize, Serialize};

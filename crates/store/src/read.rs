@@ -32,6 +32,8 @@ pub struct BestRead {
     needed: usize,
     settled: Vec<Vote>,
     rank: Option<Rank>,
+    /// The best that a saved closure names, once any replica has told of a closure.
+    named: Option<Option<Rank>>,
 }
 
 /// A settled answer.
@@ -50,6 +52,7 @@ impl BestRead {
             needed: quorum(size),
             settled: Vec::new(),
             rank: seen,
+            named: None,
         }
     }
 
@@ -65,8 +68,11 @@ impl BestRead {
             Response::ClosingBest {
                 answer,
                 ceiling,
-                is_closed,
-            } => self.vote(seat, answer, ceiling, is_closed),
+                closure,
+            } => {
+                self.named = Some(better(self.named.flatten(), closure.and_then(|it| it.best)));
+                self.vote(seat, answer, ceiling, closure.is_some());
+            }
             _ => {}
         }
     }
@@ -97,6 +103,23 @@ impl BestRead {
             rank: self.rank,
             stale: self.level().count() < self.needed,
         }
+    }
+
+    /// Whether the result outlives the disks that have shown it. If not, save a closure that names it
+    /// before it is reported, or else [doubt](BestRead::doubt) it.
+    pub fn is_lasting(&self) -> bool {
+        self.named
+            .is_none_or(|named| better(named, self.rank) == named)
+    }
+
+    /// Whether enough replicas have answered for a closure to be saved.
+    pub fn has_majority(&self) -> bool {
+        self.settled.len() >= self.needed
+    }
+
+    /// Makes the result stale.
+    pub fn doubt(&mut self) {
+        self.settled.clear();
     }
 
     /// How many replicas are closed at the result.

@@ -5,7 +5,7 @@ use regraft_diff::{DiffId, GateId, Rank, SelectionId};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::{Batch, BlobId, RecordId, Root, Seat, StartId};
+use crate::{Batch, BlobId, Closure, RecordId, Root, Seat, StartId};
 
 /// The caller's name for a request. Each request gets exactly one reply, under its token.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -82,14 +82,14 @@ pub enum Response {
     Refused(Refusal),
     /// The digest of a replica that [may lack saved records](crate::Replica::is_stale).
     StaleDigest(Digest),
-    /// Takes the place of [`Response::Best`] once the replica knows of a [`Closure`](crate::Closure).
+    /// Takes the place of [`Response::Best`] once the replica knows of a [`Closure`].
     ClosingBest {
         /// If it is settled, `ceiling` is as good as any selection that the replica held in time.
         answer: BestAnswer,
         /// A saved selection, which counts if a majority's ceilings are as good.
         ceiling: Option<Rank>,
-        /// Whether the closure is saved, so that only another can raise the ceiling.
-        is_closed: bool,
+        /// What the saved closures say, if there is one. Only another can then raise the ceiling.
+        closure: Option<Closure>,
     },
 }
 

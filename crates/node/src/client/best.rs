@@ -30,7 +30,14 @@ impl Client {
         group: &GroupSpec,
         seen: Option<Rank>,
     ) -> Result<BestRead, Error> {
-        self.poll_best(group, seen, |read| !read.best().stale).await
+        let mut read = (self.poll_best(group, seen, |read| !read.best().stale)).await?;
+        if read.has_majority()
+            && !read.is_lasting()
+            && (self.save_closure(group, read.best().rank, false).await).is_err()
+        {
+            read.doubt();
+        }
+        Ok(read)
     }
 
     /// How long it takes to hear from most replicas of the catalogue, once they are connected.
@@ -84,10 +91,11 @@ impl Client {
     }
 
     /// A replica that is away may hold a better selection, which others that lose their disks could
-    /// copy before the closure. So `best` is not final until this has succeeded.
+    /// copy before the closure. They could also copy `best` after it, unless it is named. So `best` is not final until this has succeeded.
     async fn confirm(&self, group: &GroupSpec, best: Option<Rank>) -> Result<(), Error> {
-        let is_unanimous =
-            |read: &BestRead| read.closed() == group.replicas.len() && read.best().rank == best;
+        let is_unanimous = |read: &BestRead| {
+            read.closed() == group.replicas.len() && read.best().rank == best && read.is_lasting()
+        };
         let hasty = self.with_patience(STRAGGLING);
         match hasty.poll_best(group, best, is_unanimous).await {
             Ok(read) if is_unanimous(&read) => Ok(()),

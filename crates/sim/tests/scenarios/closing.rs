@@ -93,6 +93,33 @@ fn what_a_majority_held_before_a_closure_counts_though_no_replica_remembers_show
 }
 
 #[test]
+fn a_best_that_only_ceilings_show_outlives_new_disks_once_it_is_named() {
+    let (mut group, first, later) = selected();
+    let best = Some(later.rank());
+    let is_lasting = |group: &mut Group| {
+        let mut read = BestRead::new(5, None);
+        (0..5).for_each(|seat| {
+            read.take(Seat(seat), &group.ask(seat.into(), Request::Best).unwrap())
+        });
+        assert_eq!(read.best().rank, best);
+        read.is_lasting()
+    };
+    group.cut_off = vec![0];
+    assert!(!close(&mut group, 0, first, false));
+    group.save(2, Record::from(later).into()).unwrap();
+    group.cut_off.clear();
+    restart(&mut group);
+    assert!(!is_lasting(&mut group));
+    assert!(close(&mut group, 1, best, false));
+    for seat in 1..5 {
+        group.destroy(seat);
+        group.start(seat);
+        group.wait(5_000);
+    }
+    assert!(is_lasting(&mut group));
+}
+
+#[test]
 fn a_halted_group_confirms_no_diff_but_still_selects() {
     let (workload, mut group, diffs) = searched(Limits::default());
     group.save(0, batch(&diffs[..10])).unwrap();

@@ -89,7 +89,7 @@ impl Replica {
             true => Response::ClosingBest {
                 answer,
                 ceiling: self.closing.ceiling,
-                is_closed: self.saved.closure.is_some(),
+                closure: self.saved.closure,
             },
         }
     }

@@ -1,6 +1,6 @@
 //! Single orders of events in the world of the simulation.
 
-use regraft_store::{Follow, better};
+use regraft_store::{Closure, Follow, Request, Response, better};
 
 use super::*;
 use crate::announcement::Announcement;
@@ -107,6 +107,28 @@ async fn a_diff_that_comes_after_its_group_has_closed_is_not_saved() {
         !is_saved || best < following.subject.input_cost,
         "a saved diff is never chosen"
     );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_selection_that_a_closure_has_overtaken_is_named_before_it_is_reported() {
+    for is_closer in [false, true] {
+        let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
+        let (world, Following { client, .. }, _) = begin(0, &host, folder.path()).await;
+        let late = Selection::adding(None, Vec::new(), Cost::ZERO);
+        let (rank, best, is_confirmed) = (Some(late.rank()), None, false);
+        let records = vec![late.into(), Closure { best, is_confirmed }.into()];
+        client.save(&world.home, Batch { records }).await.unwrap();
+        let reported = match is_closer {
+            true => client.close(&world.home).await.unwrap(),
+            false => client.read_best(&world.home, None).await.unwrap().rank,
+        };
+        let answer = client.ask(host.name(), world.home.id, Request::Best).await;
+        host.shut_down();
+        let Ok(Response::ClosingBest { closure, .. }) = answer else {
+            panic!("the group is open");
+        };
+        assert_eq!((reported, closure.unwrap().best), (rank, rank));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
