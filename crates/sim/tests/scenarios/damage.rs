@@ -273,3 +273,30 @@ fn salvage_takes_the_entries_of_a_repaired_log_parents_first() {
     group.wait(5_000);
     assert_eq!(group.agreed(), saved);
 }
+
+#[test]
+fn salvage_keeps_diffs_whose_parents_only_other_replicas_salvage() {
+    let load = load();
+    for seed in 0..10 {
+        let (mut group, mut writer) = (five(&load), load.writer(0));
+        let mut random = Rng::with_seed(seed);
+        // No diff needs the note, but every entry stands after it.
+        group.save(0, Record::Note(vec![1]).into()).unwrap();
+        (0..30).for_each(|_| drop(group.save(0, writer.batch(10)).unwrap()));
+        let saved = group.agreed();
+        // Each later entry is left on one replica alone.
+        let keepers = Vec::from_iter((0..30).map(|_| random.usize(..5)));
+        for seat in 0..5 {
+            let frames = frames(&log(&group, seat));
+            let (note, entries) = frames[frames.len() - 31..].split_first().unwrap();
+            let others = std::iter::zip(entries, &keepers).filter(|it| *it.1 != seat);
+            for frame in others.map(|it| it.0).chain([note]) {
+                group.disks[seat].edit("log", |log| log[frame.start + 8..frame.end].fill(0xff));
+            }
+        }
+        (0..5).for_each(|seat| group.start(seat));
+        group.wait(5_000);
+        assert_eq!(group.agreed(), saved);
+        assert!((0..5).all(|seat| group.replica(seat).stats().lost_records == 0));
+    }
+}

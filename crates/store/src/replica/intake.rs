@@ -28,7 +28,7 @@ pub(super) struct Intake {
     admissions: BTreeMap<Party, Admission>,
     parties: Party,
     pub room: Room<RecordId, Record>,
-    /// New records that something in the room may be waiting for.
+    /// New records that something may be waiting for.
     pub arrived: Vec<RecordId>,
     /// The next entry of this replica's stream: its records, their weight, and the diffs offered.
     writer: BatchWriter,
@@ -140,9 +140,8 @@ impl Replica {
                 }
                 let complete = admission.left == 0;
                 if let Outcome::New(id) = outcome {
-                    self.intake
-                        .arrived
-                        .extend(id.filter(|_| !self.intake.room.is_empty()));
+                    let is_awaited = self.awaits_records();
+                    self.intake.arrived.extend(id.filter(|_| is_awaited));
                     self.enter(&record);
                 }
                 if let Outcome::Aside(id) = outcome {
@@ -177,8 +176,14 @@ impl Replica {
         }
     }
 
+    /// Whether anything waits for a record to arrive.
+    pub(super) fn awaits_records(&self) -> bool {
+        !self.intake.room.is_empty() || self.salvage.is_waiting()
+    }
+
     pub(super) fn wake_records(&mut self) -> Result<(), Stop> {
         while let Some(id) = self.intake.arrived.pop() {
+            self.salvage.notice(id);
             while let Some((party, record)) = self.intake.room.wake(id) {
                 self.take(party, record)?;
             }

@@ -13,6 +13,7 @@ mod library;
 mod peers;
 mod reads;
 mod repair;
+mod salvage;
 mod saving;
 mod sleep;
 
@@ -22,6 +23,7 @@ use std::sync::Arc;
 use regraft_check::{CheckError, PREFETCH_DIFFS};
 use serde::{Deserialize, Serialize};
 
+use crate::disk::is_full;
 use crate::frame::invalid;
 use crate::history::{Fault, History, Mark, Outcome};
 use crate::log::{Event, Log};
@@ -69,6 +71,11 @@ impl Stop {
             )
         };
         !matches!(self, Self::Disk(error) if is_fatal(error.kind()))
+    }
+
+    /// Whether it is for want of room on the disk. Nothing that has been synced is then in doubt.
+    pub fn lacks_room(&self) -> bool {
+        matches!(self, Self::Disk(error) if is_full(error) || error.kind() == io::ErrorKind::WouldBlock)
     }
 }
 
@@ -127,7 +134,7 @@ pub struct Stats {
     pub damaged_bytes: u64,
     /// The flipped bits that this start has corrected.
     pub corrected_bits: u64,
-    /// The records that this start has given up, since they descend from one that no replica has.
+    /// The records that this start has given up, since they need one that no replica has sent.
     pub lost_records: u64,
     /// Whether it has nothing left to copy, and only waits for more peers to vouch for that.
     pub awaits_peers: bool,
@@ -150,6 +157,7 @@ pub struct Replica {
     log: Option<Log>,
     roster: Roster,
     intake: intake::Intake,
+    salvage: salvage::Salvage,
     saving: saving::Saving,
     peers: peers::Peers,
     closing: closing::Closing,
@@ -227,6 +235,7 @@ impl Replica {
         }
         Self {
             intake: intake::Intake::new(),
+            salvage: salvage::Salvage::default(),
             saving: saving::Saving::default(),
             peers: peers::Peers::new(config.machines.size(), &config.limits),
             roster,

@@ -259,7 +259,7 @@ impl Replica {
         if self.intake.has_rewrites {
             self.seal();
         }
-        let (awaited, arrived) = (!self.intake.room.is_empty(), &mut self.intake.arrived);
+        let (awaited, arrived) = (self.awaits_records(), &mut self.intake.arrived);
         let mut added = Vec::new();
         let outcome = apply(&mut self.history, &batch, false, |place, id| {
             added.push(place);

@@ -1,9 +1,8 @@
 //! Living with a damaged log: finding the damage, and keeping all that it has not touched.
 
 use super::{Replica, Stop, decode, sleep};
-use crate::history::{Fault, Outcome};
+use crate::Batch;
 use crate::log::{Event, Log};
-use crate::{Batch, RecordId};
 
 impl Replica {
     /// Reads the log into the history and begins this start, unless the library must be fetched
@@ -82,32 +81,5 @@ impl Replica {
 
     pub(super) fn has_stranded(&self) -> bool {
         self.log.as_ref().is_some_and(Log::has_stranded)
-    }
-
-    /// Gives up on what no peer had. The records of the entries that waited for it enter anew,
-    /// except for those that descend from it.
-    pub(super) fn salvage(&mut self) -> Result<(), Stop> {
-        self.rouse()?;
-        self.log.iter_mut().for_each(Log::trust_guesses);
-        self.release_stranded()?;
-        if self.library.is_blocking() {
-            return Ok(());
-        }
-        let offsets = self.log.as_mut().map(Log::abandon_stranded);
-        for offset in offsets.unwrap_or_default() {
-            let log = self.log.as_mut().expect("the entries are in it");
-            for record in Batch::decode_prefix(&log.entry_at(offset)?.batch).0.records {
-                match self.history.add(&record, false) {
-                    Ok(Outcome::New(_)) => self.enter(&record),
-                    Err(Fault::Disk(error)) => return Err(error.into()),
-                    Err(fault) => {
-                        self.counts.lost_records += 1;
-                        self.has_lost_root |= matches!(fault, Fault::Missing(RecordId::Root));
-                    }
-                    Ok(_) => {}
-                }
-            }
-        }
-        Ok(())
     }
 }

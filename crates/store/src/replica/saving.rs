@@ -90,9 +90,13 @@ impl Replica {
         if self.library.is_blocking() {
             return Ok(());
         }
+        if self.salvage.is_due() {
+            self.salvage()?;
+        }
         self.keep_shown()?;
         self.sync_log()?;
         if self.roster.status().caught_up && self.has_stranded() {
+            self.give_up_stranded()?;
             self.salvage()?;
             self.sync_log()?;
         }

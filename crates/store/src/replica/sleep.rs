@@ -7,17 +7,9 @@ use std::io;
 
 use super::{Replica, Stop, apply, decode};
 use crate::Record;
-use crate::disk::is_full;
 use crate::frame::invalid;
 use crate::history::History;
 use crate::log::Log;
-
-impl Stop {
-    /// Whether it is for want of room on the disk. Nothing that has been synced is then in doubt.
-    pub fn lacks_room(&self) -> bool {
-        matches!(self, Self::Disk(error) if is_full(error) || error.kind() == io::ErrorKind::WouldBlock)
-    }
-}
 
 /// Fills an empty `history` from `log`. Returns how many diffs were proposed in all, and how many
 /// were taken from the index without a check. `last` is left at the offset of the last entry tried.
