@@ -23,8 +23,10 @@ impl Host {
             return Ok(());
         };
         let groups = self.0.groups.lock();
-        let has_shown =
-            |group: &GroupHandle| group.status().is_caught_up() && !group.may_have_lost_input();
+        let has_shown = |group: &GroupHandle| {
+            let status = group.status();
+            status.is_caught_up() && (status.predates_input || !group.may_have_lost_input())
+        };
         if !groups.stopped.is_empty() || !groups.open.values().all(has_shown) {
             return Ok(());
         }
