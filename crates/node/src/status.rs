@@ -8,6 +8,8 @@ use regraft_store::protocol::Vector;
 use regraft_store::{BestAnswer, GroupId, Stats};
 use serde::{Deserialize, Serialize};
 
+use crate::NodeName;
+
 /// One node at one moment.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct NodeStatus {
@@ -35,6 +37,8 @@ pub struct NodeStatus {
     pub groups: Vec<GroupStatus>,
     /// Its replicas that have stopped, and why. They are not among `groups`.
     pub stopped: BTreeMap<GroupId, String>,
+    /// For each of its groups that has any, the replicas that its cluster file does not list.
+    pub strangers: BTreeMap<GroupId, Vec<NodeName>>,
     /// What its [`Service`](crate::Service) adds.
     pub readings: Vec<Reading>,
 }

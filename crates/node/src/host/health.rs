@@ -1,12 +1,13 @@
 //! What a node says of its replicas, which must be true of their files at the moment of asking.
 
+use std::collections::{BTreeMap, HashSet};
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 
 use regraft_store::{GroupId, Stop};
 
-use super::{DataFolder, Host, stall};
-use crate::NodeStatus;
+use super::{DataFolder, GroupHandle, Host, stall};
+use crate::{Cluster, NodeName, NodeStatus};
 
 impl Host {
     /// The node's figures now. A replica whose log is gone is not ready, and is opened again.
@@ -53,6 +54,7 @@ impl Host {
             .map(|service| service.readings())
             .unwrap_or_default();
         if let Some(network) = self.network() {
+            status.strangers = strangers(&network.cluster(), &open);
             status.connections = network.traffic.open_connections.load(Relaxed);
             status.sent_bytes = network.traffic.sent_bytes.load(Relaxed);
             status.received_bytes = network.traffic.received_bytes.load(Relaxed);
@@ -85,4 +87,15 @@ impl Host {
             }
         }
     }
+}
+
+/// See [`NodeStatus::strangers`].
+fn strangers(cluster: &Cluster, groups: &[GroupHandle]) -> BTreeMap<GroupId, Vec<NodeName>> {
+    let listed: HashSet<_> = cluster.members().iter().map(|it| &it.name).collect();
+    let of_group = |group: &GroupHandle| {
+        let peers = group.spec().replicas.iter();
+        let unlisted = Vec::from_iter(peers.filter(|peer| !listed.contains(peer)).cloned());
+        (!unlisted.is_empty()).then(|| (group.id(), unlisted))
+    };
+    groups.iter().filter_map(of_group).collect()
 }

@@ -10,6 +10,8 @@ use regraft_store::{GroupId, SAVED_COPIES};
 enum Step<'a> {
     /// Of a node that is not in the cluster file.
     PutBack(&'a NodeName),
+    /// Of a node whose own cluster file lacks a peer.
+    CopyFile(&'a NodeName),
     /// Of a node that shares its machine in a group on too few.
     Move(&'a NodeName),
     /// For a group with too few replicas to be on enough machines.
@@ -47,7 +49,13 @@ pub fn advice(
             None => Some(Step::PutBack(name)),
             Some(_) => (stuck || is_stale).then_some(Step::Start(name)),
         });
-        for step in returns.chain(spreading(cluster, replicas)) {
+        let is_outdated = |name: &&NodeName| {
+            nodes
+                .get(name)
+                .is_some_and(|it| it.strangers.contains_key(id))
+        };
+        let copies = replicas.iter().filter(is_outdated).map(Step::CopyFile);
+        for step in returns.chain(copies).chain(spreading(cluster, replicas)) {
             let harm = harms.entry(step).or_default();
             harm.catalogue |= *id == GroupId::CATALOGUE;
             harm.others += usize::from(*id != GroupId::CATALOGUE);
@@ -92,6 +100,9 @@ fn line((step, harm): (Step, Harm)) -> String {
     match step {
         Step::PutBack(name) => {
             format!("put {name} back in the cluster file and start it: it holds {victims}")
+        }
+        Step::CopyFile(name) => {
+            format!("copy this cluster file to {name}: its own lacks replicas of {victims}")
         }
         Step::Move(name) => format!("move {name} to a machine of its own: {too_few}"),
         Step::AllowFewHosts => format!("run `cluster init` with --allow-few-hosts: {too_few}"),

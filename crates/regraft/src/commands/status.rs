@@ -132,12 +132,12 @@ struct Samples {
 }
 
 impl Samples {
-    async fn take(client: &Client, node: &NodeName) -> Result<Self, Error> {
+    async fn take(client: &Client, cluster: &Cluster, node: &NodeName) -> Result<Self, Error> {
         let before = client.status(node).await?;
         tokio::time::sleep(SAMPLE_GAP).await;
         Ok(Self {
             before,
-            after: client.status(node).await?,
+            after: readiness::discount_outdated(client.status(node).await?, cluster),
         })
     }
 
@@ -244,7 +244,7 @@ async fn survey(client: &Client) -> anyhow::Result<Overview> {
     let sampling = join_all(
         members
             .iter()
-            .map(|member| Samples::take(client, &member.name)),
+            .map(|member| Samples::take(client, &cluster, &member.name)),
     );
     let reader = client.with_patience(CATALOGUE_PATIENCE);
     let (samples, catalogue) = tokio::join!(sampling, reader.read_catalogue());

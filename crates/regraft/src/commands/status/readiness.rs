@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use regraft_node::NodeStatus;
+use regraft_node::{Cluster, NodeStatus};
 use regraft_store::GroupId;
 use serde_with::SerializeDisplay;
 
@@ -26,6 +26,19 @@ impl fmt::Display for State {
     }
 }
 
+/// Takes those of a node's replicas for not ready that cannot reach a peer, since its file lacks
+/// one that `cluster` has. Only those peers stay among its strangers.
+pub fn discount_outdated(mut node: NodeStatus, cluster: &Cluster) -> NodeStatus {
+    node.strangers.retain(|_, peers| {
+        peers.retain(|peer| cluster.member(peer).is_some());
+        !peers.is_empty()
+    });
+    for group in &mut node.groups {
+        group.ready &= !node.strangers.contains_key(&group.id);
+    }
+    node
+}
+
 /// The state of a node that answers, and why unless it is ready. It should hold `groups`, and the
 /// cluster file gives the catalogue `seats` replicas.
 pub fn judge(
@@ -38,6 +51,8 @@ pub fn judge(
         recovering(format!("{} has stopped: {cause}", replica(id)))
     } else if ![0, seats].contains(&node.catalogue_seats) {
         recovering("its cluster file names other replicas of the catalogue than this one".into())
+    } else if let Some(peer) = node.strangers.values().flatten().next() {
+        recovering(format!("its cluster file lacks {peer}"))
     } else if let Some(group) = node.groups.iter().find(|group| !group.ready) {
         recovering(format!("{} is catching up", replica(group.id)))
     } else if let Some(id) = groups.find(|&id| node.group(id).is_none()) {

@@ -4,7 +4,7 @@ use serde_json::json;
 use tokio::net::TcpSocket;
 
 use super::{expect_failure, expect_success, file_of, init, items, wait};
-use crate::harness::{Cluster, Node, regraft, succeed};
+use crate::harness::{Cluster, Node, eventually, regraft, succeed};
 
 /// Adds the nodes `new0` and so on, each on a machine of its own. The sockets keep their ports for
 /// them, and do not listen.
@@ -216,4 +216,33 @@ fn groups_on_two_machines_save_again_once_the_node_that_status_names_has_moved()
     saved.extend(group.save(&group.cancellations(2..4)));
     group.expect_contents(&group.replicas(), &saved);
     cluster.create_pairs(1);
+}
+
+#[test]
+fn a_node_that_has_missed_the_new_file_is_named_until_it_has_it() {
+    let cluster = Cluster::new(5);
+    let (file, own) = (cluster.path("cluster.toml"), cluster.path("own.toml"));
+    std::fs::copy(&file, &own).unwrap();
+    let _ports = add_unstarted(&cluster, 1);
+    let _new = cluster.run("new0");
+    cluster.kill("node0");
+    let mut outdated = regraft();
+    outdated.args(["node", "--threads=0", "--name=node0", "--cluster"]);
+    let data = cluster.path("node0/data");
+    let _outdated = Node::spawn(outdated.arg(&own).arg("--data").arg(data));
+    expect_success(wait(&cluster, "1m"));
+
+    eventually("a circuit is placed on both", || {
+        let group = cluster.create_pairs(1);
+        ["node0", "new0"]
+            .iter()
+            .all(|it| group.replicas().contains(it))
+    });
+    eventually("status names the node", || {
+        let advice = cluster.status()["advice"].to_string();
+        advice.contains("copy this cluster file to node0")
+    });
+    expect_failure(wait(&cluster, "1s"), 1, "its cluster file lacks new0");
+    std::fs::copy(&file, &own).unwrap();
+    expect_success(wait(&cluster, "1m"));
 }
