@@ -2,8 +2,10 @@
 //! stopped reading holds up no work, no deadline and no signal.
 
 use std::collections::VecDeque;
+use std::fs::File;
 use std::io::{self, IsTerminal, Write};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::os::unix::fs::FileTypeExt;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -15,6 +17,8 @@ use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 const MOST_LOG_BYTES: usize = 4 << 20;
 /// A pipe takes so much at once, so each piece shows that the reader is reading.
 const PIECE_BYTES: usize = 4096;
+/// A socket shows reads only once they have taken a whole piece.
+const SOCKET_PIECE_BYTES: usize = 64;
 /// How long a note is waited for, which keeps it in order with standard output.
 const NOTE_PATIENCE: Duration = Duration::from_millis(100);
 /// How long the reader of standard error may take nothing before the program ends without it.
@@ -91,6 +95,20 @@ impl Stream {
         match self {
             Self::Errors => look(io::stderr().as_fd()),
             Self::Output => look(io::stdout().as_fd()),
+        }
+    }
+
+    /// Lines of standard error stay whole, since other programs may write between two pieces.
+    fn piece_bytes(self) -> usize {
+        let is_socket = |file: BorrowedFd<'_>| {
+            let about = file
+                .try_clone_to_owned()
+                .and_then(|it| File::from(it).metadata());
+            about.is_ok_and(|it| it.file_type().is_socket())
+        };
+        match self {
+            Self::Output if self.with_file(is_socket) => SOCKET_PIECE_BYTES,
+            _ => PIECE_BYTES,
         }
     }
 
@@ -197,10 +215,12 @@ impl Outlet {
         let offer = || self.lock().offered = Some(Instant::now());
         let outcome = match item {
             Item::Line(_) if self.lock().sheds => Ok(()),
-            Item::Text(text) | Item::Line(text) => text.chunks(PIECE_BYTES).try_for_each(|piece| {
-                offer();
-                (self.stream.write(piece)).map(|()| self.lock().passed += piece.len())
-            }),
+            Item::Text(text) | Item::Line(text) => text
+                .chunks(self.stream.piece_bytes())
+                .try_for_each(|piece| {
+                    offer();
+                    (self.stream.write(piece)).map(|()| self.lock().passed += piece.len())
+                }),
             Item::Drawing(draw) => {
                 offer();
                 draw();

@@ -167,3 +167,17 @@ fn a_slow_reader_of_the_log_gets_the_errors_but_not_the_rest_after_the_time() {
     );
     assert_eq!(end_of(run).status.code(), Some(1));
 }
+
+#[test]
+fn a_reader_that_takes_small_pieces_from_a_socket_gets_the_whole_summary() {
+    let (desk, (mut reader, writer)) = (desk(), UnixStream::pair().unwrap());
+    let run = run_to_the_report(&desk, OwnedFd::from(writer).into(), Stdio::null());
+    let mut printed = vec![0; 100 * 70];
+    for piece in printed.chunks_mut(70) {
+        reader.read_exact(piece).unwrap();
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    reader.read_to_end(&mut printed).unwrap();
+    serde_json::from_slice::<serde_json::Value>(&printed).unwrap();
+    assert_ne!(end_of(run).status.code(), Some(141));
+}
