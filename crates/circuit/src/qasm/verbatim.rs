@@ -280,8 +280,15 @@ impl<'r, 'a> Copier<'r, 'a> {
         self.rest(cursor)
     }
 
-    /// Finds the mistakes in a call that do not depend on a variable.
+    /// Finds the mistakes in a call that do not depend on a variable, or on a name that hides a register.
     fn check_call(&mut self, mut cursor: Cursor<'a>) -> Result<()> {
+        let mut ahead = cursor.clone();
+        while !matches!(ahead.peek(), Token::Semicolon | Token::End) {
+            let name = ahead.take();
+            if self.namespace.is_local(name) && self.registers.holds(name).is_some() {
+                return Ok(());
+            }
+        }
         let mut reader = StatementReader {
             registers: self.registers,
             scope: self.scope,
