@@ -30,7 +30,7 @@ pub(super) enum Earlier {
     Unproved(String),
     /// A pair on which there is no verdict, for this reason. It may well be valid.
     Unjudged(String),
-    /// A pair that may be right for other pairs of qubits, or by another library.
+    /// A pair that may be right for other pairs of qubits, by another library, or by an earlier reading.
     OfUseIfCheaper(String),
 }
 
@@ -104,7 +104,10 @@ pub(super) fn examine(
                     true => Earlier::OfUseIfCheaper(
                         "is cheaper, but was made with another rule library".into(),
                     ),
-                    false => Earlier::Replaceable,
+                    false if seal::has_voucher(proof) => Earlier::Replaceable,
+                    false => Earlier::OfUseIfCheaper(
+                        "is cheaper, and may be of this input as an earlier release read it".into(),
+                    ),
                 }
             }
             error => Earlier::Unproved(format!("does not verify ({error})")),

@@ -73,6 +73,11 @@ pub(super) fn vouch(original: &Original, pair: [&Path; 2], figures: &Figures) ->
     Ok(setxattr(pair[1], VOUCHER, &value, XattrFlags::empty())?)
 }
 
+/// Whether `proof` was vouched for, for any input. Releases up to `e74ece1` did not do that.
+pub(super) fn has_voucher(proof: &Path) -> bool {
+    getxattr(proof, VOUCHER, &mut [0; 512][..]).is_ok()
+}
+
 /// The figures of `pair`, if it was [vouched](vouch) for and nothing has changed since.
 pub(super) fn vouched(original: &Original, pair: [&Path; 2]) -> Option<Figures> {
     let mut value = [0; 512];

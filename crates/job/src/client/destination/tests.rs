@@ -153,3 +153,23 @@ fn a_job_leaves_no_part_of_work_that_it_gave_up() {
     late.append(|_| Ok(())).unwrap_err();
     assert_eq!(folder.path().read_dir().unwrap().count(), 0);
 }
+
+#[test]
+fn a_cheaper_result_whose_input_an_earlier_release_may_have_lowered_otherwise_is_copied() {
+    for is_released in [false, true] {
+        let folder = folder_with_a_result();
+        let (library, proof) = (Library::builtin(), folder.path().join("a.proof"));
+        if is_released {
+            rustix::fs::removexattr(proof, "user.regraft.checked.1").unwrap();
+        }
+        let desk = Desk::new(folder.path(), 1, 1, false, false).unwrap();
+        let other = read_qasm(format!("{INPUT} x q[0];").as_bytes(), library.gate_set());
+        let checker = Arc::new(Checker::new(library));
+        let subject = Subject::new("a.qasm".into(), other.unwrap(), checker, None, &desk);
+        subject.unwrap().checkpoint().unwrap();
+        assert_eq!(
+            folder.path().join("a.qasm.unproved-1").exists(),
+            is_released
+        );
+    }
+}
