@@ -15,6 +15,8 @@ BUILT_IN = (
     "pi tau euler π τ sin exp sqrt log ln abs asin mod real "
     "h x s t rz rx cx p u r sx rzz ecr swap ccx cnot v i ms xy zz phaseshift U"
 )
+# What a result calls the parameters and qubits of its definitions.
+INVENTED = "qubit_0 qubit_1 angle_0 angle_1 qubit__0 qubit__1 angle__0"
 # Each has a name to fill in. Gates that cancel stand around each use, in case that is misread.
 SNIPPETS = [
     "def #(float w) { ry(w) $0; }\nh $0; #(turn); h $0;",
@@ -73,3 +75,31 @@ def test_a_file_with_built_in_names_is_refused_or_keeps_its_meaning(
         assert np.isclose(abs(np.vdot(before, after)), 1, rtol=0, atol=1e-9), source
         compared += 1
     assert compared > 100
+
+
+def program_with_kept_gates(rng: random.Random) -> str:
+    first, second, count, *own = rng.sample([*INVENTED.split(), *"abcdefg"], 7)
+    angle = rng.choice(["0.5*S", "0.75*S+T", "1.0*S/T", "S*T", "0.1*S+0.25*T", "(1.0*T)**(-S)"])
+    inner = "gate inner(S,T) A,B { ry(#) A; cnot A,B; rx(0.25*T) B; }".replace("#", angle)
+    names = dict(zip("STAB", own, strict=True))
+    called = rng.choice(["inner", "outer"])
+    return f"""OPENQASM 3.0;
+{re.sub("[STAB]", lambda letter: names[letter[0]], inner)}
+gate outer(m,n) k,l {{ inner(n,m) l,k; inner(m,1.5*n) k,l; }}
+qubit {first};
+qubit {second};
+h {first}; t {second};
+for int {count} in [1:2] {{ {called}({count},3) {second},{first}; }}
+#pragma braket result state_vector
+"""
+
+
+def test_a_kept_gate_keeps_its_meaning_whatever_it_is_passed(tmp_path: Path) -> None:
+    rng, folder = random.Random(1), tmp_path / "in"
+    folder.mkdir()
+    for number in range(100):
+        (folder / f"{number}.qasm").write_text(program_with_kept_gates(rng), encoding="utf-8")
+    for result in regraft.optimize(folder, tmp_path / "out", tries=10).circuits:
+        source = (folder / result.output.name).read_text(encoding="utf-8")
+        after = state(result.output.read_text(encoding="utf-8"))
+        assert np.isclose(abs(np.vdot(state(source), after)), 1, rtol=0, atol=1e-9), source

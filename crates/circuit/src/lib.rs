@@ -24,5 +24,5 @@ pub use gate_set::{GateSet, GateSetError, Part};
 pub use list::list_items;
 pub use qasm::{
     Frame, Program, QasmError, Version, WrittenCounts, limits, read_input, read_qasm,
-    read_qasm_with_phase, write_qasm,
+    read_qasm_as_released, read_qasm_with_phase, write_qasm,
 };

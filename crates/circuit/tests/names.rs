@@ -341,3 +341,67 @@ fn the_names_of_a_kept_gates_parameters_sort_in_their_order() {
         assert_eq!(lowered(&file(|n| format!("angle_{n}"))), text);
     }
 }
+
+#[test]
+fn a_blocks_alias_hides_a_register() {
+    for body in [
+        "for int i in [0:1] { let c = q[i]; h c; }",
+        "qubit[2] r; if (c[0]) { let r = q[0:3]; h r[3]; }",
+    ] {
+        assert!(lowered(body).ends_with(body.split_once('{').unwrap().1));
+    }
+}
+
+#[test]
+fn a_kept_definition_has_no_name_that_its_file_has() {
+    for (head, rest) in [
+        (
+            BARE,
+            "qubit qubit_0; qubit qubit_1; box { g(1) qubit_1,qubit_0; }",
+        ),
+        (
+            BARE,
+            "qubit[2] angle_0; bit qubit__1; box { g(1) angle_0[0],angle_0[1]; }",
+        ),
+        (BARE, "for int angle_0 in [0:1] { g(angle_0) $0,$1; }"),
+        (
+            INCLUDING,
+            "input float angle_0; box { g(angle_0) $0,$1; rzz(1) $0,$1; }",
+        ),
+    ] {
+        let program = read(&format!("{head}gate g(t) a,b {{ rx(t) a; y b; }} {rest}")).unwrap();
+        let text = written(&program, &GateSet::nam());
+        for definition in text.lines().filter(|line| line.starts_with("gate ")) {
+            let words = definition.split([' ', ',', ';', '(', ')']);
+            let mut formals = words.filter(|word| word.contains('_'));
+            assert!(formals.all(|name| !rest.contains(name)), "{text}");
+        }
+        assert!(program.frame.is_written_like(&read(&text).unwrap().frame));
+    }
+}
+
+#[test]
+fn a_kept_definition_divides_no_integer_that_braket_passes_it() {
+    let with = |definition: &str| {
+        read(&format!(
+            "{BARE}{definition} for int i in [1:3] {{ g(i,2) $0; }}"
+        ))
+        .unwrap()
+    };
+    let input = with("gate g(a,b) w { rx(0.5*a) w; ry(1.0*a/b) w; rz(2*b) w; }");
+    let text = written(&input, &GateSet::nam());
+    let parts = ["rx(1.0*angle_0/2)", "(1.0*angle_0)/", "rz(2*angle_1)"];
+    assert!(parts.iter().all(|part| text.contains(part)), "{text}");
+    assert!(input.frame.is_written_like(&read(&text).unwrap().frame));
+    let released = read(&text.replace("1.0*", "")).unwrap().frame;
+    assert!(input.frame.matches(&released) && !input.frame.is_written_like(&released));
+}
+
+#[test]
+fn a_released_program_in_which_braket_would_capture_a_register_is_marked() {
+    for (name, is_marked) in [("qubit_0", true), ("wire_0", false)] {
+        let body = format!("gate g qubit_0 {{ v qubit_0; }} qubit {name}; box {{ g {name}; }}");
+        let mark = read(&format!("{BARE}{body}")).unwrap().once_misread();
+        assert_eq!(mark.is_some(), is_marked);
+    }
+}

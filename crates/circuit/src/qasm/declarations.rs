@@ -46,7 +46,10 @@ impl<'a> Reader<'a> {
             Meaning::Number(value) if !value.is_constant() => Meaning::Other,
             meaning => meaning,
         };
-        let (name, definition) = self.scope.definition(cursor, &constant)?;
+        let (name, mut definition) = self.scope.definition(cursor, &constant)?;
+        let source = cursor.taken_since(start);
+        definition.is_plain = source.contains("qubit_0")
+            && (definition.text(version, Wording::Own)).is_ok_and(|text| text == source);
         if self.namespace.is_subroutine(name) {
             return Err(cursor.error_at(start, format!("the name `{name}` is declared twice")));
         }

@@ -2,11 +2,12 @@
 
 use std::sync::{Arc, OnceLock};
 
+use super::formals::Formals;
 use super::modifier::Modifier;
 use super::pairs::Pairs;
 use super::standard::is_included;
 use super::{Version, comma_list};
-use crate::real::{Atom, Real, RealError};
+use crate::real::{Real, RealError};
 
 /// What a gate name stands for.
 #[derive(Debug)]
@@ -29,6 +30,8 @@ pub(super) struct Definition {
     pub depth: u32,
     /// Whether it is, or calls, a standard gate on three qubits or more.
     pub has_wide_gate: bool,
+    /// Whether its file has it just as [`Definition::text`] would write it. It then stays so.
+    pub is_plain: bool,
     pairs: OnceLock<Pairs>,
 }
 
@@ -165,6 +168,7 @@ impl Definition {
             calls,
             depth,
             has_wide_gate,
+            is_plain: false,
             pairs: OnceLock::new(),
         }
     }
@@ -265,33 +269,50 @@ impl Definition {
 
     /// The statement that defines the gate. That of a standard gate uses included gates only.
     pub fn text(&self, version: Version, wording: Wording) -> Result<String, RealError> {
+        self.text_with(Formals::default(), version, wording)
+    }
+
+    /// The same with other names.
+    pub fn text_with(
+        &self,
+        mut formals: Formals,
+        version: Version,
+        wording: Wording,
+    ) -> Result<String, RealError> {
         if let Body::Copied(text, _) = &self.body {
             return Ok(format!("gate {}{text}", self.name));
+        } else if self.is_plain {
+            formals = Formals::default();
         }
         // Qiskit binds parameters in the order of their names, so all have as many digits. The standard
         // wording has no such zeros, like the frames that earlier releases stored.
-        let digits = self.parameters.saturating_sub(1).to_string().len();
-        let parameter = |position| match (wording, digits) {
-            (Wording::Own, 2..) => Atom::Symbol(format!("angle_{position:0digits$}").into()),
-            _ => Atom::Parameter(position),
+        let digits = match wording {
+            Wording::Own => self.parameters.saturating_sub(1).to_string().len(),
+            Wording::Standard => 1,
         };
-        let parameters = (0..self.parameters as u32).map(|position| parameter(position).into());
-        let parameters: Vec<Real> = parameters.collect();
+        let parameters = formals.angles(self.parameters, digits, "");
         let qubits: Vec<u32> = (0..self.qubits as u32).collect();
-        let signature = self.call_text(&parameters, &qubit_names(&qubits), version);
+        let signature = self.call_text(&parameters, &formals.qubits(&qubits), version);
         if let Body::Opaque = self.body {
             return Ok(format!("opaque {signature}"));
         }
+        let floats = (formals.forces_floats && self.origin == Origin::File)
+            .then(|| formals.angles(self.parameters, digits, "1.0*"));
         let mut text = format!("gate {} {{ ", signature.trim_end_matches(';'));
-        self.write_body(&parameters, &qubits, (version, wording), &mut text)?;
+        let (arguments, style) = (
+            (&parameters[..], floats.as_deref()),
+            (version, wording, formals),
+        );
+        self.write_body(arguments, &qubits, style, &mut text)?;
         Ok(text + "}")
     }
 
+    /// A call with a quotient or a power gets the `floats` in place of the `arguments`, if there are any.
     fn write_body(
         &self,
-        arguments: &[Real],
+        (arguments, floats): (&[Real], Option<&[Real]>),
         qubits: &[u32],
-        (version, wording): (Version, Wording),
+        style @ (version, wording, formals): (Version, Wording, Formals),
         text: &mut String,
     ) -> Result<(), RealError> {
         let Body::Calls(calls) = &self.body else {
@@ -302,16 +323,16 @@ impl Definition {
             let arguments = call.bound_arguments(arguments)?;
             let qubits: Vec<u32> = call.bound_qubits(qubits);
             if self.standard().is_some() && !target.is_included(version) {
-                target.write_body(&arguments, &qubits, (version, wording), text)?;
+                target.write_body((&arguments, None), &qubits, style, text)?;
             } else if version == Version::Three || !matches!(target.body, Body::GlobalPhase) {
-                text.push_str(&target.call_text(&arguments, &qubit_names(&qubits), version));
-                text.push(' ');
+                let qubits = formals.qubits(&qubits);
+                let mut line = target.call_text(&arguments, &qubits, version);
+                if let Some(floats) = floats.filter(|_| line.contains('/') || line.contains("**")) {
+                    line = target.call_text(&call.bound_arguments(floats)?, &qubits, version);
+                }
+                text.extend([&line, " "]);
             }
         }
         Ok(())
     }
-}
-
-fn qubit_names(positions: &[u32]) -> String {
-    comma_list(positions.iter().map(|position| format!("qubit_{position}")))
 }

@@ -103,6 +103,12 @@ impl Fences {
         Ok(())
     }
 
+    /// The statements so far, in no order.
+    pub fn texts(&self) -> impl Iterator<Item = &str> {
+        let texts = self.numbers.keys().map(|(text, _)| text);
+        texts.chain(&self.phases).map(String::as_str)
+    }
+
     /// Returns the statements, in their own wording and in the standard one, sorted by the latter.
     /// Renumbers the fences to match, so that numbers do not depend on the order of independent
     /// statements. Puts the bits after the qubits, and the variables last.

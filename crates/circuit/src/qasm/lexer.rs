@@ -117,6 +117,8 @@ pub(super) struct Cursor<'a> {
     /// Whether expressions take `%`, and `/` with a remainder, on whole numbers that are not negative.
     /// A statement that has them is always copied, so this is only for finding its qubits.
     pub divides_whole_numbers: bool,
+    /// Whether a call of a gate that has the name of some bits is copied, as it was up to `e74ece1`.
+    pub copies_namesakes_of_bits: bool,
 }
 
 impl<'a> Cursor<'a> {
@@ -130,6 +132,7 @@ impl<'a> Cursor<'a> {
             is_not_flat: false,
             version: Version::Two,
             divides_whole_numbers: false,
+            copies_namesakes_of_bits: false,
         };
         cursor.take();
         cursor
@@ -187,6 +190,11 @@ impl<'a> Cursor<'a> {
     /// The offset just after the last token taken.
     pub fn taken(&self) -> usize {
         self.taken
+    }
+
+    /// All that has been taken from this `offset` on.
+    pub fn taken_since(&self, offset: usize) -> &'a str {
+        &self.lexer.source()[offset..self.taken]
     }
 
     /// Takes the next token and returns its text.

@@ -6,9 +6,11 @@ use super::alike::defined_gate;
 use super::declarations::OWN_SUFFIX;
 use super::dialect::Dialect;
 use super::fences::statement_number;
+use super::formals::Formals;
 use super::frame::Program;
 use super::registers::Holds;
 use super::verbatim::is_built_in;
+use super::words;
 use crate::Gate;
 
 impl Program {
@@ -22,8 +24,23 @@ impl Program {
         if let Some(name) = self.gate_that_may_be_two() {
             return Some(format!("the gate `{name}`"));
         }
+        if self.has_a_captured_register() {
+            return Some("a register with the name of a definition's qubit or parameter".into());
+        }
         let pause = || "a `barrier` or `delay` with no qubits".to_owned();
         self.may_have_a_bare_pause().then(pause)
+    }
+
+    /// Whether Braket would take a register for what a definition in the result calls so.
+    fn has_a_captured_register(&self) -> bool {
+        let (frame, manner) = (&self.frame, &self.frame.manner);
+        let is_written = |(text, position): (&String, u32)| {
+            defined_gate(text).is_some() && !manner.unwritten.contains(&position)
+        };
+        manner.dialect == Dialect::Braket
+            && Formals::avoiding(frame.holding(Holds::Qubits).map(|it| &*it.name))
+                != Formals::default()
+            && frame.texts.declarations.iter().zip(0..).any(is_written)
     }
 
     /// The statement that is written at `gate`, with its number.
@@ -89,11 +106,6 @@ fn paused_qubits(text: &str, is_hardware: bool) -> impl Iterator<Item = &str> {
 fn is_built_in_gate(name: &str) -> bool {
     let mut scopes = Dialect::ALL.into_iter().map(Dialect::gates);
     scopes.any(|gates| gates.get(name).is_some())
-}
-
-fn words(text: &str) -> impl Iterator<Item = &str> {
-    let words = text.split(|it: char| !it.is_alphanumeric() && it != '_');
-    words.filter(|word| !word.is_empty())
 }
 
 /// The first subroutine that `text` declares with the name of a built-in gate or function.

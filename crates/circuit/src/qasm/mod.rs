@@ -14,6 +14,7 @@ mod dialect;
 mod equivalence;
 mod expression;
 mod fences;
+mod formals;
 mod frame;
 mod lexer;
 pub mod limits;
@@ -35,7 +36,7 @@ mod writer;
 
 pub use frame::{Frame, Program, WrittenCounts};
 pub(crate) use lexer::is_identifier;
-pub use reader::{read_input, read_qasm, read_qasm_with_phase};
+pub use reader::{read_input, read_qasm, read_qasm_as_released, read_qasm_with_phase};
 pub(crate) use routes::Routes;
 pub(crate) use standard::standard_signature;
 pub use writer::write_qasm;
@@ -80,6 +81,12 @@ type Result<T, E = QasmError> = std::result::Result<T, E>;
 /// Whether `word` is one of the `words`, which have spaces between them.
 fn is_among(words: &str, word: &str) -> bool {
     words.split_ascii_whitespace().any(|listed| listed == word)
+}
+
+/// The names and numbers in `text`.
+fn words(text: &str) -> impl Iterator<Item = &str> {
+    let words = text.split(|it: char| !it.is_alphanumeric() && it != '_');
+    words.filter(|word| !word.is_empty())
 }
 
 /// The items, with commas between them.

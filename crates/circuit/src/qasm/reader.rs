@@ -27,13 +27,13 @@ use crate::{Angle, AngleSum, Circuit, Gate, GateSet};
 
 /// Reads OpenQASM 2, or OpenQASM 3, and lowers it to the gates of `gate_set`.
 pub fn read_qasm(source: &[u8], gate_set: &GateSet) -> Result<Program> {
-    Ok(read(source, gate_set, false, usize::MAX)?.program)
+    Ok(read(source, gate_set, Purpose::Circuit)?.program)
 }
 
 /// As [`read_qasm`], for a file that is to get a result. Also refuses the names that the language
 /// forbids, those that would clash in the result, and more long angles than a search can hold.
 pub fn read_input(source: &[u8], gate_set: &GateSet) -> Result<Program> {
-    let reading = read(source, gate_set, false, max_long_angle_bytes(source.len()))?;
+    let reading = read(source, gate_set, Purpose::Input)?;
     reading.clash.map_or(Ok(reading.program), Err)
 }
 
@@ -42,7 +42,22 @@ pub fn read_input(source: &[u8], gate_set: &GateSet) -> Result<Program> {
 /// The gates of the file have the matrices that Qiskit gives them, and those of the circuit have
 /// the matrices of [`simulate`](crate::simulate).
 pub fn read_qasm_with_phase(source: &[u8], gate_set: &GateSet) -> Result<(Program, Angle)> {
-    read(source, gate_set, true, usize::MAX).map(|reading| (reading.program, reading.phase))
+    read(source, gate_set, Purpose::Phase).map(|reading| (reading.program, reading.phase))
+}
+
+/// As [`read_qasm_with_phase`], but into the gates that releases up to `e74ece1` gave where those were
+/// also right: a gate with the name of some bits is a fence, and one such as `h_custom` is the file's own.
+pub fn read_qasm_as_released(source: &[u8], gate_set: &GateSet) -> Result<(Program, Angle)> {
+    read(source, gate_set, Purpose::Released).map(|reading| (reading.program, reading.phase))
+}
+
+/// What a file is read for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Purpose {
+    Circuit,
+    Input,
+    Phase,
+    Released,
 }
 
 /// All that reading a file finds.
@@ -53,21 +68,23 @@ struct Reading {
     clash: Option<QasmError>,
 }
 
-fn read(
-    source: &[u8],
-    gate_set: &GateSet,
-    tracks_phase: bool,
-    most_long_angle_bytes: usize,
-) -> Result<Reading> {
+fn read(source: &[u8], gate_set: &GateSet, purpose: Purpose) -> Result<Reading> {
+    let is_released = purpose == Purpose::Released;
+    let tracks_phase = is_released || purpose == Purpose::Phase;
+    let most_long_angle_bytes = match purpose {
+        Purpose::Input => max_long_angle_bytes(source.len()),
+        _ => usize::MAX,
+    };
     let text = str::from_utf8(source).map_err(|error| {
         QasmError::after(&source[..error.valid_up_to()], "the file is not UTF-8 text")
     })?;
     refuse_ambiguous_comments(text)?;
     let text = text.trim_start_matches('\u{feff}');
     let mut cursor = Cursor::new(text);
+    cursor.copies_namesakes_of_bits = is_released;
     let (stated, minor_version) = header(&mut cursor)?;
     let read_as = |version| {
-        let (mut registers, mut undoes_renaming) = (Registers::default(), true);
+        let (mut registers, mut undoes_renaming) = (Registers::default(), !is_released);
         loop {
             let mut cursor = cursor.clone();
             cursor.version = version;

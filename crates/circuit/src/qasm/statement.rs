@@ -350,10 +350,11 @@ impl StatementReader<'_, '_> {
 pub(super) fn begins_with_bits(cursor: &Cursor, registers: &Registers) -> bool {
     cursor.version == Version::Three
         && registers.holds(cursor.text()) == Some(Holds::Bits)
-        && !matches!(
-            cursor.peek_second(),
-            Token::Name | Token::HardwareQubit | Token::OpenRound
-        )
+        && (cursor.copies_namesakes_of_bits
+            || !matches!(
+                cursor.peek_second(),
+                Token::Name | Token::HardwareQubit | Token::OpenRound
+            ))
 }
 
 /// Checks that each repetition of a call of `gate` has the qubits that it takes.

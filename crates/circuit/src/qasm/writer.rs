@@ -9,6 +9,7 @@ use rustc_hash::FxHashMap;
 use super::Version;
 use super::dialect::Dialect;
 use super::fences::statement_number;
+use super::formals::Formals;
 use super::frame::Frame;
 use super::lexer::{Cursor, Token};
 use super::registers::{Form, Holds, Register};
@@ -130,17 +131,17 @@ fn names(statement: &str, wire: u32) -> bool {
 }
 
 /// Braket has one name for `p` and `u1`, and one for `cp` and `cu1`, which are read as the second.
-/// Where that would not give `gate` back, this is the definition of its own name.
+/// Where that would not give `gate` back, the result defines its own name, as this one of Braket's.
 fn own_definition(frame: &Frame, gate_set: &GateSet, gate: &Gate) -> Option<&'static str> {
     if frame.manner.dialect != Dialect::Braket {
         return None;
     }
-    let (twin, definition) = match gate_set.name(gate.op.kind) {
-        "p" => ("u1", "gate p(a) q0 { phaseshift(a) q0; }"),
-        "cp" => ("cu1", "gate cp(a) q0,q1 { cphaseshift(a) q0,q1; }"),
+    let (twin, brakets) = match gate_set.name(gate.op.kind) {
+        "p" => ("u1", "phaseshift"),
+        "cp" => ("cu1", "cphaseshift"),
         _ => return None,
     };
-    (gate.op.angle.is_zero() || gate_set.routes().has(twin)).then_some(definition)
+    (gate.op.angle.is_zero() || gate_set.routes().has(twin)).then_some(brakets)
 }
 
 /// How a result writes the library gate `name`.
@@ -178,14 +179,24 @@ impl<'a> Writer<'a> {
         }
         let declarations = &self.frame.texts.declarations;
         if manner.dialect == Dialect::Braket {
-            let own = |gate| own_definition(self.frame, self.gate_set, gate);
-            for definition in BTreeSet::from_iter(circuit.gates.iter().filter_map(own)) {
-                let head = definition.split_inclusive('(').next().unwrap_or_default();
+            let formals = Formals::avoiding(self.frame.registers.iter().map(|it| &*it.name));
+            let own = |gate: &Gate| {
+                let brakets = own_definition(self.frame, self.gate_set, gate)?;
+                Some((self.gate_set.name(gate.op.kind), gate.arity(), brakets))
+            };
+            for (name, arity, brakets) in BTreeSet::from_iter(circuit.gates.iter().filter_map(own))
+            {
+                let head = format!("gate {name}(");
                 let written = |(text, position): (&String, u32)| {
-                    text.starts_with(head) && !manner.unwritten.contains(&position)
+                    text.starts_with(&head) && !manner.unwritten.contains(&position)
                 };
                 if !declarations.iter().zip(0..).any(written) {
-                    writeln!(self.text, "{definition}")?;
+                    let rest = format!(
+                        "{}) {}",
+                        formals.angle(0, 1),
+                        formals.qubits(&[0, 1][..arity])
+                    );
+                    writeln!(self.text, "{head}{rest} {{ {brakets}({rest}; }}")?;
                 }
             }
         }

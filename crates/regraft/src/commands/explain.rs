@@ -10,7 +10,7 @@ use regraft_check::{
 use regraft_rules::Library;
 
 use super::verify::{EXIT_INVALID, complain};
-use crate::arguments::{read_file, read_program};
+use crate::arguments::{READINGS, lower, read_file};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -34,12 +34,19 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let file = read_file(&args.proof)?;
     let proof = proofs_in(&file).next().unwrap_or_default();
     let library = edition_for(library, proof);
-    let (input, _) = read_program(&args.input, &lowering_for(&library, proof))?;
-    let wire_name = |wire| input.frame.wire_name(wire).unwrap_or_default();
+    let (source, lowering) = (read_file(&args.input)?, lowering_for(&library, proof));
     let checker = Checker::new(library);
-    let text = match args.lemma {
-        Some(number) => explain_lemma(&checker, &input.circuit, proof, number),
-        None => explain(&checker, &input.circuit, proof, args.diff, wire_name),
+    let explain_by = |read| {
+        let (input, _) = lower(read, &args.input, &source, lowering.gate_set())?;
+        let wire_name = |wire| input.frame.wire_name(wire).unwrap_or_default();
+        anyhow::Ok(match args.lemma {
+            Some(number) => explain_lemma(&checker, &input.circuit, proof, number),
+            None => explain(&checker, &input.circuit, proof, args.diff, wire_name),
+        })
+    };
+    let text = match explain_by(READINGS[0])? {
+        other @ Err(ProofError::OtherInput) => explain_by(READINGS[1]).unwrap_or(other),
+        text => text,
     };
     match text {
         Ok(text) => {

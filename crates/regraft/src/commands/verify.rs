@@ -12,7 +12,7 @@ use regraft_job::CouplingChoice;
 use regraft_rules::Library;
 use serde_json::json;
 
-use crate::arguments::{lower, read_coupling, read_file, read_into};
+use crate::arguments::{READINGS, lower, read_coupling, read_file};
 
 /// The exit code for a proof that does not hold.
 pub const EXIT_INVALID: u8 = 1;
@@ -54,11 +54,11 @@ pub fn verdict(
     coupling: &CouplingChoice,
 ) -> anyhow::Result<Result<(Verified, bool), ProofError>> {
     let (file, text) = (read_file(proof)?, read_file(input)?);
-    let read_input = |lowering: &Library| {
-        let (program, phase) = lower(input, &text, lowering.gate_set())?;
+    let read_input = |read, lowering: &Library| {
+        let (program, phase) = lower(read, input, &text, lowering.gate_set())?;
         let is_on_a_map = matches!(coupling, CouplingChoice::Fixed(_));
         let gates = lowering.gates_for_directions().filter(|_| is_on_a_map);
-        let as_written = gates.map(|it| lower(input, &text, &it)).transpose()?;
+        let as_written = gates.map(|it| lower(read, input, &text, &it)).transpose()?;
         Ok(Lowered {
             coupling: coupling.for_input(&program, as_written.as_ref().map(|it| &it.0)),
             is_on_a_map,
@@ -66,7 +66,18 @@ pub fn verdict(
             phase,
         })
     };
-    let verdict = judge(library, &file, read_input, |gates| read_into(output, gates))?;
+    let result = read_file(output)?;
+    let judge_by = |read| {
+        let read_output = |gates: &_| lower(read, output, &result, gates);
+        judge(library, &file, |it| read_input(read, it), read_output)
+    };
+    let mut verdict = judge_by(READINGS[0])?;
+    if verdict.as_ref().is_err_and(|it| it.is_for_another_input)
+        && let Ok(released) = judge_by(READINGS[1])
+        && !released.as_ref().is_err_and(|it| it.is_for_another_input)
+    {
+        verdict = released;
+    }
     Ok(verdict
         .map(|it| (it.verified, it.has_phase))
         .map_err(|it| it.error))

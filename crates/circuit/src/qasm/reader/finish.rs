@@ -8,6 +8,7 @@ use super::{
 use crate::Circuit;
 use crate::qasm::definition::{Body, Wording};
 use crate::qasm::fences::Fences;
+use crate::qasm::formals::Formals;
 use crate::qasm::frame::{Findings, Frame, Manner, Texts};
 use crate::qasm::limits::MAX_WIRES;
 use crate::qasm::needed::Needed;
@@ -48,12 +49,15 @@ impl Reader<'_> {
 
         let [own, standard] =
             (self.definitions(&fences, version, dialect)).map_err(|error| cursor.error(error))?;
-        let declarations = |gates: &Gates, wording| -> Result<Vec<String>> {
-            let texts = gates.iter().map(|gate| gate.text(version, wording));
+        let [own_formals, standard_formals] = self.formals(&fences, &own, version, dialect);
+        let declarations = |gates: &Gates, wording, formals| -> Result<Vec<String>> {
+            let texts = gates
+                .iter()
+                .map(|gate| gate.text_with(formals, version, wording));
             let all = self.declarations.iter().cloned().map(Ok).chain(texts);
             (all.collect::<Result<_, _>>()).map_err(|error| cursor.error(error))
         };
-        let mut own_declarations = declarations(&own, Wording::Own)?;
+        let mut own_declarations = declarations(&own, Wording::Own, own_formals)?;
         let has_own_phases = !fences.phases.is_empty()
             || (self.own_gates.iter()).any(|(.., gate)| is_kept_with_a_phase(gate, &own));
         own_declarations.append(&mut fences.phases);
@@ -73,7 +77,7 @@ impl Reader<'_> {
             statements,
         };
         let standard_texts = Texts {
-            declarations: declarations(&standard, Wording::Standard)?,
+            declarations: declarations(&standard, Wording::Standard, standard_formals)?,
             statements: standard_statements,
         };
         let findings = Findings {
@@ -107,6 +111,36 @@ impl Reader<'_> {
             phase: phase.total(),
             clash: clash.map(|(offset, cause)| cursor.error_at(offset, cause)),
         })
+    }
+
+    /// The names inside the `kept` definitions, in the file's own wording and in the standard one.
+    fn formals(
+        &self,
+        fences: &Fences,
+        kept: &Gates,
+        version: Version,
+        dialect: Dialect,
+    ) -> [Formals; 2] {
+        if version == Version::Two {
+            return Default::default();
+        }
+        let registers = || self.registers.list.iter();
+        let of_gates = kept.iter().flat_map(|gate| match &gate.body {
+            Body::Copied(text, _) => [&*gate.name, text],
+            _ => [&*gate.name, ""],
+        });
+        let texts = self
+            .declarations
+            .iter()
+            .map(|it| &**it)
+            .chain(fences.texts());
+        let mut own =
+            Formals::avoiding(registers().map(|it| &*it.name).chain(texts).chain(of_gates));
+        own.forces_floats = dialect == Dialect::Braket;
+        // A result in which Braket would capture a register does not match its input in any wording.
+        let captured =
+            registers().filter(|it| it.holds == Holds::Qubits && dialect == Dialect::Braket);
+        [own, Formals::avoiding(captured.map(|it| &*it.name))]
     }
 
     /// Whether a file with no include is Braket's.

@@ -1,0 +1,10 @@
+OPENQASM 3.0;
+include "stdgates.inc";
+qubit[5] q;
+bit x;
+x q[0];
+ccx q[0],q[1],q[2];
+ccx q[2],q[3],q[4];
+ccx q[0],q[1],q[2];
+x = measure q[4];
+if (x) x q[0];
