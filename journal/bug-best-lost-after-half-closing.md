@@ -5,7 +5,7 @@
 **Cause.** A selection was in flight as the closure entered. Most replicas logged it first, so it counted, but no record said so: only the order of their logs. The new disks copied the other order.
 
 **Fix.** Whoever reports a closed group's best first makes sure that a saved closure names it, and saves one if not. If that fails, the answer is stale. The job's client does so before it calls a result final.
-The [halt](bug-diff-saved-after-closing.md) also leaves few selections in flight.
+The [halt](bug-diff-saved-after-closing.md) also leaves few selections in flight: the tester's script no longer met one in 64 jobs, where it had in one of 8.
 
 **Cost.** One save by the first reader of such a group.
 

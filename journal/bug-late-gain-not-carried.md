@@ -22,7 +22,7 @@ Three ways were worked through, and none was built:
 - Cutting the two neighbours anew pauses their workers, makes late diffs of its own, and helps only if nobody has touched those gates meanwhile.
 - Undoing the evicted diff needs its steps backwards, and the placeholders that the cut drops.
 
-The diff stays saved, and counts towards its own round's best.
+The diff stays saved, and counts towards its own round's best. In four jobs with a worker's node paused across a round's end, one such gain was left behind: 6 `cx` of 20,000.
 
 **Cost.** The coordinator keeps 8 bytes a gate for 30 s, and reads each old region's best ten times. A carried diff is checked twice, and may meet a worker's on the same gates.
 

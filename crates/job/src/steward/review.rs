@@ -33,7 +33,7 @@ const MAX_WANTED_GATES: usize = 1_000_000;
 /// What one lap takes on a busy machine, for each diff and for each gate.
 const LAP_NS: (u64, u64) = (20_000, 300);
 /// A review begins so many laps before the search ends.
-const HEAD_START_LAPS: u64 = 4;
+const HEAD_START_LAPS: u64 = 8;
 /// A job's end has time for a lap of one part in so many of the job's, or of this long.
 const ENDING: (u64, u64) = (100, 500);
 
