@@ -11,7 +11,8 @@ and covers stranded entries too. Blocks are read as any bytes at all. A start ta
 
 An index that is whole but older, newer or another log's was already taken only as far as it matched.
 
-**Cost.** The log and the index are hashed as they are written and read. The first start after an upgrade, or with new keys, checks every diff again: about 6 s for each million in a log of over 8 MiB.
+**Cost.** The log and the index are hashed as they are written and read. With 3.5 million diffs a start takes 4.5 to 4.8 s of processor time, against 3.6 s. The first start after an upgrade, or with new keys,
+checks every diff again, which took 7.5 s there.
 Whoever has the node's key can still forge an index, and can pose as a replica anyway. Blocks that a running replica reads back are checked by their CRC alone.
 
 **Not chosen.** Checking every diff at each start takes [ten times as long](history-on-disk.md#restart). Comparing only the IDs with the log would pass false parents.
