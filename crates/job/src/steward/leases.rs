@@ -14,7 +14,7 @@ use regraft_extract::{Extractor, LeaseId};
 
 use super::arrivals::Arrivals;
 use super::terms::{MIN_TILE_GATES, Terms};
-use crate::pace::{beat_ms, lapse_ms, turn_ms};
+use crate::pace::{OVERDUE_MS, beat_ms, lapse_ms, turn_ms};
 use crate::protocol::{Beat, Claim, LeaseAsk, LeaseName, LeaseTerms, Progress};
 
 /// How long a worker's last diffs have to be saved, and then to reach the extractor.
@@ -33,8 +33,9 @@ const SHIPPING_MS: u64 = 2_500;
 const LEASES_ALONE: u64 = 3;
 /// Open leases are looked at more often than this, unless the steward is stopped or hard at work.
 const LOOK_GAP_MS: u64 = 500;
-/// A small circuit's first pass takes milliseconds. A holder that reports nothing for so long has no core.
-const STALLED_MS: u64 = 1_000;
+/// A small circuit's first pass takes milliseconds. A holder that is overdue, and has reported nothing
+/// for so long, has no core.
+const STALLED_MS: u64 = OVERDUE_MS;
 /// The share of a core below which a first pass is better begun again elsewhere.
 const STARVED_SHARE: f32 = 0.12;
 /// The share that most of the workers who wait must have for that.
@@ -84,9 +85,11 @@ impl Lease {
 
     /// Gives its worker `ms` more for everything.
     fn postpone(&mut self, ms: u64) {
-        let limits = [&mut self.alone_until_ms, &mut self.stalls_ms]
-            .into_iter()
-            .flatten();
+        // That limit is nearer than the next look may be, so it gets the whole gap back.
+        if let Some(stalls_ms) = self.stalls_ms.as_mut().filter(|_| ms > 0) {
+            *stalls_ms += ms + LOOK_GAP_MS;
+        }
+        let limits = self.alone_until_ms.iter_mut();
         let limits = limits.chain(self.awaited.as_mut().map(|(_, until_ms)| until_ms));
         (limits.chain([&mut self.lapses_ms, &mut self.shipped_ms])).for_each(|limit| *limit += ms);
     }
@@ -151,7 +154,11 @@ impl Leases {
 
     /// When a first pass is next overdue.
     pub fn due_ms(&self) -> Option<u64> {
-        let ends = self.open.values().filter_map(|it| it.alone_until_ms);
+        let stalls_ms =
+            |it: &Lease| Some(it.stalls_ms.filter(|_| !self.has_stalled)? + self.grace_ms);
+        let ends = (self.open.values())
+            .flat_map(|it| [it.alone_until_ms, stalls_ms(it)])
+            .flatten();
         ends.min().map(|until_ms| until_ms + 1)
     }
 

@@ -244,13 +244,12 @@ fn an_overdue_first_pass_of_a_small_circuit_calls_for_a_rival_and_is_then_a_faul
         assert_eq!(desk.leases.due_ms(), Some(LEASES_ALONE * lease_ms + 1));
         desk.wait(lease_ms);
         assert_eq!(desk.leases.owed_ms(), lease_ms);
+        assert!(!desk.leases.has_lost_first_pass());
         desk.wait(LEASES_ALONE * lease_ms);
         assert_eq!(desk.leases.holders().count(), 1);
         let owed_ms = if is_called_for { 1 } else { lease_ms };
         assert_eq!(desk.leases.owed_ms(), owed_ms);
 
-        assert!(!desk.leases.has_lost_first_pass());
-        desk.wait(STALLED_MS);
         assert_eq!(desk.leases.has_lost_first_pass(), is_called_for);
         desk.wait(HANDOVER_MS);
         assert!(desk.leases.has_lost_first_pass());
@@ -292,13 +291,24 @@ fn known_issue_a_slow_worker_keeps_a_large_first_pass_until_another_asks_for_it(
 }
 
 #[test]
-#[should_panic(expected = "a starved first pass passes for lack of time")]
-fn known_issue_a_first_pass_that_is_starved_in_a_jobs_last_second_is_no_fault() {
+fn a_first_pass_that_is_starved_in_a_jobs_last_second_is_a_fault() {
     let mut desk = Desk::new(100, 1, false);
     assert!(desk.ask(0));
-    desk.wait(STALLED_MS - 100);
+    desk.wait(900);
     assert!(
         desk.leases.has_lost_first_pass(),
         "a starved first pass passes for lack of time"
     );
+}
+
+#[test]
+fn a_small_circuits_silent_holder_is_a_fault_as_soon_as_it_is_overdue_and_no_sooner() {
+    for (gates, overdue_ms) in [(100, 300), (1_900, 450)] {
+        let mut desk = Desk::new(gates, 1, false);
+        assert!(desk.ask(0));
+        while !desk.leases.has_lost_first_pass() {
+            desk.look_after(desk.leases.due_ms().unwrap() - desk.now_ms);
+        }
+        assert_eq!((desk.now_ms, desk.leases.due_ms()), (overdue_ms + 1, None));
+    }
 }
