@@ -62,7 +62,7 @@ pub(crate) struct StewardLink {
 impl StewardLink {
     pub fn new(client: &Client, spec: &GroupSpec) -> Self {
         Self {
-            client: client.clone(),
+            client: client.apart(),
             spec: spec.clone(),
             term: Mutex::default(),
         }
@@ -71,6 +71,11 @@ impl StewardLink {
     /// That of the steward, as far as is known.
     pub fn node(&self) -> Option<&NodeName> {
         self.spec.replicas.get(usize::from(self.term.lock().seat))
+    }
+
+    /// Whether a long answer of the steward is arriving.
+    pub fn is_answering(&self) -> bool {
+        self.client.is_being_answered()
     }
 
     /// `None` if no steward can be reached now.

@@ -164,8 +164,7 @@ impl WorkerPool {
                     .find_map(|others| self.pick(worker, others, current, refusals))
             };
             let mut patience = IDLE;
-            // An overdue answer may be on its way, and more would only slow it.
-            let may_ask = !(asks.are_waited_for() && (asker.is_downloading)(&self.client));
+            let may_ask = !asks.may_be_on_the_way((asker.is_downloading)(&self.client));
             let choice = may_ask.then(|| home.clone().map(|it| (it, true)).or_else(pick));
             if let Some((circuit, would_wait)) = choice.flatten() {
                 let is_staying = current.is_some_and(|it| Arc::ptr_eq(it, &circuit));

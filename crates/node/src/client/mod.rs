@@ -25,7 +25,7 @@ use self::greeting::Acquaintance;
 use crate::cluster::Role;
 use crate::network::Network;
 use crate::protocol::{Answer, Call, Outcome};
-use crate::transport::{Health, LinkError};
+use crate::transport::{Arrivals, Health, LinkError};
 use crate::{
     Catalogue, Cluster, ClusterError, Error, GroupSpec, GroupStatus, Host, NodeName, NodeStatus,
 };
@@ -70,6 +70,7 @@ pub struct Client {
     shared: Arc<Connections>,
     host: Option<Host>,
     patience: Duration,
+    arrivals: Arrivals,
 }
 
 impl Client {
@@ -93,6 +94,7 @@ impl Client {
             shared,
             host,
             patience,
+            arrivals: Arrivals::default(),
         }
     }
 
@@ -120,6 +122,19 @@ impl Client {
     /// Whether long answers are arriving. Another request may then only share a slow link with them.
     pub fn is_downloading(&self) -> bool {
         (self.shared.network.as_ref()).is_some_and(|network| network.traffic.is_downloading())
+    }
+
+    /// The same client, whose answers [`Client::is_being_answered`] tells from those of this one.
+    pub fn apart(&self) -> Self {
+        Self {
+            arrivals: Arrivals::default(),
+            ..self.clone()
+        }
+    }
+
+    /// Whether a part of a long answer has come for this client or a clone, and the rest is on its way.
+    pub fn is_being_answered(&self) -> bool {
+        self.arrivals.any()
     }
 
     /// Saves every record of `batch`. [`Refusal::Invalid`] comes back at once, and
@@ -236,7 +251,7 @@ impl Client {
             .ok_or_else(|| unreachable("there is no cluster".into()))?;
         let reply = network
             .link(node)
-            .call(body)
+            .call(body, &self.arrivals)
             .await
             .map_err(|error| match error {
                 LinkError::Down(cause) => unreachable(cause),

@@ -84,6 +84,8 @@ pub(super) struct FrameReader<'a, R> {
     traffic: &'a Traffic,
     partial: HashMap<Lane, Vec<u8>>,
     partial_bytes: usize,
+    /// That of the last chunk.
+    pub lane: Lane,
 }
 
 impl<'a, R: AsyncRead + Unpin> FrameReader<'a, R> {
@@ -93,6 +95,7 @@ impl<'a, R: AsyncRead + Unpin> FrameReader<'a, R> {
             traffic,
             partial: HashMap::new(),
             partial_bytes: 0,
+            lane: CONTROL_LANE,
         }
     }
 
@@ -119,6 +122,7 @@ impl<'a, R: AsyncRead + Unpin> FrameReader<'a, R> {
         if kind == Kind::Reply && length >= DOWNLOAD_BYTES {
             *self.traffic.last_download.lock() = Some(Instant::now());
         }
+        self.lane = lane;
         let mut body = self.partial.remove(&lane).unwrap_or_default();
         let start = body.len();
         self.partial_bytes -= start;

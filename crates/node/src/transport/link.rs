@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -63,6 +63,30 @@ pub(crate) enum LinkError {
 
 type Answer = Result<Bytes, LinkError>;
 
+/// How many of one caller's answers have begun to arrive, and are not whole yet.
+#[derive(Clone, Default)]
+pub(crate) struct Arrivals(Arc<AtomicUsize>);
+
+impl Arrivals {
+    pub fn any(&self) -> bool {
+        self.0.load(Relaxed) > 0
+    }
+}
+
+/// A call that waits for its answer.
+struct Waiting {
+    caller: oneshot::Sender<Answer>,
+    arrivals: Arrivals,
+    has_begun: bool,
+}
+
+impl Waiting {
+    fn end(self) -> oneshot::Sender<Answer> {
+        (self.arrivals.0).fetch_sub(self.has_begun.into(), Relaxed);
+        self.caller
+    }
+}
+
 /// Looks up a peer's host and port, anew for each attempt to connect.
 pub(crate) type Locate = Box<dyn Fn() -> Option<(String, u16)> + Send + Sync>;
 
@@ -89,7 +113,7 @@ pub(crate) struct Link {
 struct Session {
     outbox: Outbox,
     /// The calls that wait for an answer; `None` once the session is over.
-    calls: Mutex<Option<HashMap<Lane, oneshot::Sender<Answer>>>>,
+    calls: Mutex<Option<HashMap<Lane, Waiting>>>,
     next_lane: AtomicU64,
     heard: AtomicBool,
 }
@@ -121,13 +145,13 @@ impl Link {
     }
 
     /// Sends `body` and waits for the answer, for as long as the peer shows signs of life.
-    pub async fn call(self: &Arc<Self>, body: Bytes) -> Answer {
+    pub async fn call(self: &Arc<Self>, body: Bytes, arrivals: &Arrivals) -> Answer {
         if body.len() > MAX_MESSAGE_BYTES {
             return Err(LinkError::TooLarge);
         }
         let session = self.session();
         let answer = async {
-            let mut call = session.open_call()?;
+            let mut call = session.open_call(arrivals)?;
             let began = self.expect(Pulse::called);
             session
                 .outbox
@@ -290,7 +314,8 @@ impl Link {
                     lane,
                     ..
                 }) => session.answer(lane, Err(LinkError::Busy)),
-                _ => {}
+                Some(_) => {}
+                None => session.note_part(reader.lane),
             }
             let mut pulse = self.pulse.lock();
             pulse.heard(Instant::now(), session.has_calls());
@@ -381,10 +406,15 @@ impl Session {
         })
     }
 
-    fn open_call(&self) -> Option<OpenCall<'_>> {
+    fn open_call(&self, arrivals: &Arrivals) -> Option<OpenCall<'_>> {
         let lane = self.next_lane.fetch_add(1, Relaxed);
-        let (sender, answer) = oneshot::channel();
-        self.calls.lock().as_mut()?.insert(lane, sender);
+        let (caller, answer) = oneshot::channel();
+        let waiting = Waiting {
+            caller,
+            arrivals: arrivals.clone(),
+            has_begun: false,
+        };
+        self.calls.lock().as_mut()?.insert(lane, waiting);
         Some(OpenCall {
             session: self,
             lane,
@@ -393,7 +423,16 @@ impl Session {
     }
 
     fn take_call(&self, lane: Lane) -> Option<oneshot::Sender<Answer>> {
-        self.calls.lock().as_mut()?.remove(&lane)
+        self.calls.lock().as_mut()?.remove(&lane).map(Waiting::end)
+    }
+
+    /// Notes that a part of the answer in `lane` has come.
+    fn note_part(&self, lane: Lane) {
+        if let Some(call) = self.calls.lock().as_mut().and_then(|it| it.get_mut(&lane))
+            && !std::mem::replace(&mut call.has_begun, true)
+        {
+            call.arrivals.0.fetch_add(1, Relaxed);
+        }
     }
 
     fn answer(&self, lane: Lane, answer: Answer) {
@@ -410,7 +449,8 @@ impl Session {
     }
 
     fn close(&self) {
-        *self.calls.lock() = None;
+        let calls = self.calls.lock().take().unwrap_or_default();
+        calls.into_values().for_each(|call| drop(call.end()));
         self.outbox.close();
     }
 }

@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-pub(crate) use link::{Health, Link, LinkError};
+pub(crate) use link::{Arrivals, Health, Link, LinkError};
 pub(crate) use server::{Handler, accept_all, serve};
 
 /// The largest call, reply or one-way message.

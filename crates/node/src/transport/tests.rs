@@ -86,7 +86,11 @@ impl Fixture {
 
 async fn until_answered(link: &Arc<Link>) {
     let retry = async {
-        while link.call("again".into()).await.is_err() {
+        while link
+            .call("again".into(), &Arrivals::default())
+            .await
+            .is_err()
+        {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
     };
@@ -112,11 +116,38 @@ async fn concurrent_calls_of_any_size_get_their_own_answers() {
     futures_util::future::join_all(sizes.map(async |size| {
         let body: Bytes = (0..size).map(|i| (i % 251 + size) as u8).collect();
         assert!(
-            link.call(body.clone()).await.unwrap() == body,
+            link.call(body.clone(), &Arrivals::default()).await.unwrap() == body,
             "{size} bytes"
         );
     }))
     .await;
+}
+
+#[tokio::test]
+async fn an_answer_is_arriving_only_for_its_own_caller_and_only_until_it_is_whole() {
+    let fixture = Fixture::new();
+    let _server = fixture.serve();
+    let link = fixture.link("a", fixture.keys(Role::Client));
+    let (own, other) = (Arrivals::default(), Arrivals::default());
+    let arriving = async || {
+        while !own.any() {
+            tokio::task::yield_now().await;
+        }
+    };
+    for is_abandoned in [false, true] {
+        let mut call = Box::pin(link.call(vec![0; 70 << 20].into(), &own));
+        tokio::select! {
+            _ = &mut call => panic!("it was never seen to arrive"),
+            () = arriving() => {}
+        }
+        link.call("short".into(), &other).await.unwrap();
+        assert!(!other.any());
+        match is_abandoned {
+            true => drop(call),
+            false => drop(call.await.unwrap()),
+        }
+        assert!(!own.any());
+    }
 }
 
 #[tokio::test]
@@ -189,7 +220,7 @@ async fn a_silent_peer_is_marked_down_and_welcomed_back() {
     let fixture = Fixture::new();
     let link = fixture.link("a", fixture.keys(Role::Client));
     assert!(matches!(
-        link.call("anyone?".into()).await,
+        link.call("anyone?".into(), &Arrivals::default()).await,
         Err(LinkError::Down(_))
     ));
     assert_eq!(link.health(), Health::Down);
@@ -212,7 +243,7 @@ async fn a_caller_with_another_clusters_key_gets_nothing() {
     std::fs::copy(authority(&fixture), authority(&other)).unwrap();
     let link = fixture.link("a", other.keys(Role::Client));
     assert!(matches!(
-        link.call("hello".into()).await,
+        link.call("hello".into(), &Arrivals::default()).await,
         Err(LinkError::Down(_))
     ));
 }
@@ -235,7 +266,7 @@ async fn a_node_does_not_answer_for_another_name() {
     let _server = fixture.serve();
     let error = fixture
         .link("b", fixture.keys(Role::Client))
-        .call("hello".into())
+        .call("hello".into(), &Arrivals::default())
         .await
         .unwrap_err();
     assert_eq!(error.to_string(), "the node at its address is named a");

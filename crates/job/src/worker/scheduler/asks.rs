@@ -5,14 +5,18 @@
 //! slow link, which would otherwise never reach anyone.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::Duration;
 
 use futures_util::future::{FutureExt, select_all};
 use tokio::task::JoinHandle;
+use tokio::time::Instant;
 
 use super::{LEASE_TIMEOUT, Leased};
 use crate::protocol::Grant;
 use crate::worker::circuit::CircuitHandle;
+
+/// How long an answer may wait behind others on a slow link, before its first part arrives.
+const QUEUEING: Duration = Duration::from_secs(7);
 
 struct Open {
     circuit: Arc<CircuitHandle>,
@@ -45,6 +49,17 @@ impl Asks {
     /// Whether a request of this search for a tile is open.
     pub(super) fn are_waited_for(&self) -> bool {
         self.0.iter().any(|ask| !ask.is_late)
+    }
+
+    /// Whether an answer that is waited for may be on its way, so that more would only slow it.
+    /// `is_downloading` tells whether the node is receiving long answers for anyone.
+    pub(super) fn may_be_on_the_way(&self, is_downloading: bool) -> bool {
+        let waited_for = self.0.iter().filter(|ask| !ask.is_late);
+        let first = waited_for.map(|ask| ask.began).min();
+        first.is_some_and(|began| {
+            (is_downloading && began.elapsed() < QUEUEING)
+                || self.0.iter().any(|ask| ask.circuit.link.is_answering())
+        })
     }
 
     /// Those of `circuits` that have no open request: first without, and then with, those whose
