@@ -381,6 +381,7 @@ impl Steward {
         let is_flooded = self.flow.backlog_ms() > 0;
         let least = if is_gathering { expected } else { 0 };
         let demand = self.leases.demand(ask.worker, least, is_flooded, now_ms);
+        self.leases.note_share(ask, &mut extraction.extractor);
         let wants = match ask.experience {
             Some(_) => Wants::default(),
             None => extraction.wants(ask.job_ms),
@@ -389,7 +390,6 @@ impl Steward {
             routing: self.effort.wants_large_tiles(),
             ..wants
         };
-        self.leases.note_share(ask);
         let exception = Terms::smallest(extraction.extractor.gate_count())
             .filter(|_| extraction.wants_quick_gain() && self.handover.makes_exception(ask));
         let (extractor, leases) = (&mut extraction.extractor, &mut self.leases);

@@ -66,6 +66,8 @@ pub(super) struct Lease {
     alone_until_ms: Option<u64>,
     /// When its holder counts as stalled, if it is a small circuit's first and has had no report.
     stalls_ms: Option<u64>,
+    /// Whether it is a first pass whose worker's latest word was that it gets almost no core.
+    is_starved: bool,
     /// Whether its worker may look for wins with long proofs.
     is_lavish: bool,
     /// The last diff that was reported, until the extractor has it or the time given has passed.
@@ -173,8 +175,12 @@ impl Leases {
         self.open.len() - self.holders().count()
     }
 
+    /// The search that is under way. A starved first pass is none if another worker may do better,
+    /// so its circuit's quote calls for one, as it would if the holder had died.
     pub fn owed_ms(&self) -> u64 {
-        self.open.values().map(|lease| lease.owed_ms).sum()
+        let is_on_offer = |lease: &Lease| lease.is_starved && self.may_revoke_starved();
+        let leases = self.open.values().filter(|lease| !is_on_offer(lease));
+        leases.map(|lease| lease.owed_ms).sum()
     }
 
     pub fn is_claimed(&self, name: LeaseName) -> bool {
@@ -292,12 +298,27 @@ impl Leases {
         })
     }
 
-    /// Notes how much of a core the worker of `ask` has.
-    pub fn note_share(&mut self, ask: &LeaseAsk) {
-        match ask.core_share.is_some_and(|share| share < BETTER_SHARE) {
-            true => self.starved.insert(ask.worker),
-            false => self.starved.remove(&ask.worker),
-        };
+    /// Notes how much of a core the worker of `ask` has. With enough, a starved first pass is put back for it.
+    pub fn note_share(&mut self, ask: &LeaseAsk, extractor: &mut Extractor) {
+        if ask.core_share.is_some_and(|share| share < BETTER_SHARE) {
+            self.starved.insert(ask.worker);
+            return;
+        }
+        self.starved.remove(&ask.worker);
+        let mut open = self.open.iter();
+        if let Some((&name, _)) = open.find(|(_, it)| it.is_starved && it.worker != ask.worker)
+            && self.may_revoke_starved()
+        {
+            self.revoke(name, extractor);
+        }
+    }
+
+    fn revoke(&mut self, name: LeaseName, extractor: &mut Extractor) {
+        if let Some(lease) = self.open.remove(&name) {
+            tracing::debug!(lease.gates, "a first pass is revoked");
+            extractor.take_back(lease.tile);
+            self.taken_back.insert(name);
+        }
     }
 
     /// Counts on a worker that found no room to come back.
@@ -389,6 +410,7 @@ impl Leases {
                 .then_some(now_ms + LEASES_ALONE * terms.search_ms),
             stalls_ms: (terms.is_whole && terms.is_fresh && gates < 2 * MIN_TILE_GATES)
                 .then_some(now_ms + STALLED_MS.max(LEASES_ALONE * terms.search_ms)),
+            is_starved: false,
             is_lavish: false,
             awaited: None,
         };
@@ -414,24 +436,25 @@ impl Leases {
         self.taken_back.len() < MAX_REVOKED && !self.turned_away.is_empty()
     }
 
+    /// Whether a starved first pass may be begun again: not if most of those who wait are starved too.
+    fn may_revoke_starved(&self) -> bool {
+        let waiting =
+            (self.turned_away.iter()).filter(|&(_, &until_ms)| until_ms > self.settled_ms);
+        let starved = (waiting.clone()).filter(|(worker, _)| self.starved.contains(worker));
+        self.taken_back.len() < MAX_REVOKED && 2 * starved.count() <= waiting.count()
+    }
+
     /// Takes a heartbeat, and tells whether its worker may go on.
     pub fn beat(&mut self, beat: Beat, extractor: &mut Extractor, now_ms: u64) -> bool {
-        let are_others_better = || {
-            let starved = (self.turned_away.keys()).filter(|it| self.starved.contains(it));
-            2 * starved.count() <= self.turned_away.len()
-        };
-        let is_starved = beat.core_share.is_some_and(|share| share < STARVED_SHARE)
-            && self.may_revoke()
-            && are_others_better();
-        match self.open.get_mut(&beat.lease) {
-            Some(lease) if is_starved && lease.terms.is_fresh && lease.awaited.is_none() => {
-                tracing::debug!(lease.gates, beat.core_share, "a first pass is revoked");
-                extractor.take_back(lease.tile);
-                self.taken_back.insert(beat.lease);
-                self.open.remove(&beat.lease);
+        if let Some(lease) = self.open.get_mut(&beat.lease) {
+            lease.hear(self.crowd, now_ms);
+            lease.is_starved = beat.core_share.is_some_and(|share| share < STARVED_SHARE)
+                && lease.terms.is_fresh
+                && lease.awaited.is_none();
+            self.has_stalled |= lease.is_starved;
+            if lease.is_starved && self.may_revoke() && self.may_revoke_starved() {
+                self.revoke(beat.lease, extractor);
             }
-            Some(lease) => lease.hear(self.crowd, now_ms),
-            None => {}
         }
         // A worker that was only away keeps its work, unless another has begun it again.
         let is_wanted = !self.open.is_empty() || !self.turned_away.is_empty();
@@ -443,6 +466,7 @@ impl Leases {
         let lease = self.open.get_mut(&progress.lease)?;
         lease.hear(self.crowd, now_ms);
         (lease.has_reported, lease.stalls_ms) = (true, None);
+        lease.is_starved &= progress.last_diff.is_none() && !progress.released;
         lease.owed_ms = (lease.owed_ms).saturating_sub((progress.work.search_s * 1e3) as u64);
         if let Some(last) = progress.last_diff {
             (lease.awaited, lease.shipped_ms) = (Some((last, now_ms + HANDOVER_MS)), now_ms);

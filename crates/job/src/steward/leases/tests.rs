@@ -11,6 +11,8 @@ struct Desk {
     extractor: Extractor,
     expected: usize,
     is_flooded: bool,
+    /// That of whoever asks.
+    core_share: Option<f32>,
     left_ms: u64,
     now_ms: u64,
     held: BTreeMap<u64, LeaseName>,
@@ -34,6 +36,7 @@ impl Desk {
             extractor: Extractor::of_root(library, &circuit, id, 1),
             expected,
             is_flooded,
+            core_share: None,
             left_ms: 0,
             now_ms: 0,
             held: BTreeMap::new(),
@@ -48,8 +51,10 @@ impl Desk {
         let ask = LeaseAsk {
             worker,
             held: self.held.get(&worker).map(|&name| (name, cost)),
+            core_share: self.core_share,
             ..LeaseAsk::default()
         };
+        self.leases.note_share(&ask, &mut self.extractor);
         let demand = self
             .leases
             .demand(worker, self.expected, self.is_flooded, now_ms);
@@ -150,7 +155,7 @@ fn a_starved_first_pass_goes_to_a_worker_that_waits_but_not_for_ever() {
     assert!(desk.ask(0));
     assert!(desk.beat(0, 0.02), "nobody else wants it");
     for worker in 0..MAX_REVOKED as u64 {
-        assert!(!desk.ask(worker + 1));
+        assert!(desk.beat(worker, 0.5) && !desk.ask(worker + 1));
         assert!(!desk.beat(worker, 0.02));
         assert!(desk.ask(worker + 1));
     }
@@ -226,11 +231,12 @@ fn a_starved_first_pass_stays_where_it_is_if_those_who_wait_are_starved_too() {
     desk.left_ms = 60_000;
     assert!(desk.ask(0) && !desk.ask(1));
     for (core_share, may_go_on) in [(0.05, true), (0.9, false)] {
-        desk.leases.note_share(&LeaseAsk {
+        let ask = LeaseAsk {
             worker: 1,
             core_share: Some(core_share),
             ..LeaseAsk::default()
-        });
+        };
+        desk.leases.note_share(&ask, &mut desk.extractor);
         assert_eq!(desk.beat(0, 0.05), may_go_on);
     }
 }
@@ -271,23 +277,44 @@ fn a_steward_that_was_stopped_does_not_take_that_for_its_holders_silence() {
 }
 
 #[test]
-#[should_panic(expected = "a starved worker keeps a first pass that a dead one would have lost")]
-fn known_issue_a_slow_worker_keeps_a_large_first_pass_until_another_asks_for_it() {
-    let is_kept = |is_alive: bool| {
+fn a_starved_workers_first_pass_calls_for_another_and_goes_to_it_as_a_dead_ones_does() {
+    for is_alive in [false, true] {
         let mut desk = Desk::new(50_000, 1, false);
         desk.left_ms = 60_000;
         assert!(desk.ask(0));
         for _ in 0..20 {
             desk.wait(LOOK_GAP_MS);
-            _ = is_alive && desk.beat(0, 0.02);
+            assert!(!is_alive || desk.beat(0, 0.02), "nobody has begun it again");
         }
-        !desk.leases.is_empty()
+        assert_eq!(desk.leases.owed_ms(), 0, "it is quoted as untouched");
+        assert!(desk.leases.has_lost_first_pass());
+        assert!(desk.ask(1), "the first to ask gets it");
+        assert_eq!(desk.leased_gates, 2 * 50_000);
+        assert!(desk.leases.holders().eq([1]) && !desk.beat(0, 0.02));
+    }
+}
+
+#[test]
+fn a_first_pass_is_not_handed_out_again_if_its_worker_recovers_or_delivers_or_all_are_starved() {
+    let starved = || {
+        let mut desk = Desk::new(50_000, 1, false);
+        desk.left_ms = 60_000;
+        assert!(desk.ask(0) && desk.beat(0, 0.02));
+        desk
     };
-    assert!(!is_kept(false));
-    assert!(
-        !is_kept(true),
-        "a starved worker keeps a first pass that a dead one would have lost"
-    );
+    let mut desks = [starved(), starved(), starved()];
+    assert!(desks[0].beat(0, 0.3));
+    let report = Progress {
+        lease: desks[1].held[&0],
+        last_diff: Some(DiffId([7; 16])),
+        ..Progress::default()
+    };
+    desks[1].leases.report(&report, 0);
+    desks[2].core_share = Some(0.1);
+    for mut desk in desks {
+        assert!(!desk.ask(1) && desk.leases.holders().eq([0]));
+        assert!(desk.leases.owed_ms() > 0, "it calls for nobody else");
+    }
 }
 
 #[test]
