@@ -121,6 +121,8 @@ pub struct LeaseAsk {
     pub has_unsaved: bool,
     /// The share of a core that its search has lately had, if that is known.
     pub core_share: Option<f32>,
+    /// The largest tile that its node has the memory for, if that is less than the circuit.
+    pub max_gates: Option<usize>,
     /// The steward that its process last heard from.
     pub last_steward: Option<u64>,
     /// How many workers are likely to come, for a steward that has not met them yet.

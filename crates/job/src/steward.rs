@@ -395,7 +395,7 @@ impl Steward {
         let (extractor, leases) = (&mut extraction.extractor, &mut self.leases);
         let gates = extractor.gate_count();
         let terms = Terms::new(gates, demand.workers, payoff.age_s(), ask.left_ms, wants);
-        let terms = exception.unwrap_or(terms);
+        let terms = exception.unwrap_or(terms).within(ask.max_gates);
         let decision = match self.handover.is_waiting(ask, now_ms) {
             _ if exception.is_some() => Decision::Cut,
             true => leases.defer(ask, terms),

@@ -47,6 +47,24 @@ pub enum Error {
         /// What went wrong.
         cause: String,
     },
+    /// A new group would not fit in the memory of a node that it cannot do without.
+    #[error(
+        "{node} lacks the memory: this needs about {} MiB there, and {} of the {} MiB that it can spare \
+         are taken. Use more or larger machines, or run fewer circuits at once",
+        .needed.div_ceil(1 << 20), .taken >> 20, .capacity >> 20
+    )]
+    NoRoom {
+        /// The node.
+        node: NodeName,
+        /// The bytes that the group needs.
+        needed: u64,
+        /// Those that its other groups have.
+        taken: u64,
+        /// Those that it has for all.
+        capacity: u64,
+        /// Whether its groups leave enough, and it may only have yet to give back what it has freed.
+        may_pass: bool,
+    },
 }
 
 fn list(nodes: &[NodeName]) -> String {
@@ -61,6 +79,10 @@ impl Error {
             Self::Refused(Refusal::Invalid(_) | Refusal::Halted)
                 | Self::Deleted
                 | Self::Protocol(_)
+                | Self::NoRoom {
+                    may_pass: false,
+                    ..
+                }
         )
     }
 
@@ -106,6 +128,10 @@ pub(crate) enum Call {
     Greet(Bytes),
     /// Answered by [`Answer::Listing`].
     Listing(GroupId),
+    /// Keeps so many bytes of memory for a new group, or none again. Answered by [`Answer::Fits`].
+    Claim(GroupId, u64),
+    /// Asks whether small groups of so many bytes in all would fit, and keeps none. Answered likewise.
+    Afford(u64),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -119,6 +145,7 @@ pub(crate) enum Answer {
     /// With some of the libraries' blobs that the node has on disk.
     Greeting(StartId, Vec<BlobId>),
     Listing(Listing),
+    Fits,
 }
 
 /// The body of a reply.

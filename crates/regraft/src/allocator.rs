@@ -5,14 +5,38 @@
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::ops::RangeInclusive;
+use std::sync::LazyLock;
 
 use mimalloc::MiMalloc;
+use nix::sys::resource::{Resource, getrlimit};
 
 /// The sizes that the system's allocator serves.
 const MIDDLING: RangeInclusive<usize> = (10 << 10) + 1..=512 << 10;
+/// Under a lower limit on mapped memory it serves all larger sizes too, since mimalloc unmaps nothing,
+const TIGHT_LIMIT: u64 = 16 << 30;
+/// and mimalloc maps only so many KiB at a time, in place of a GiB.
+const TIGHT_ARENA_KIB: i32 = 32 << 10;
+/// `mi_option_arena_reserve`, which the bindings do not name.
+const ARENA_RESERVE: libmimalloc_sys::mi_option_t = 23;
 
 /// See the module.
 pub struct Allocator;
+
+/// Whether the system's allocator serves blocks of this size. That is settled at the first block of
+/// any size, which comes before `main`.
+#[inline]
+fn is_systems(size: usize) -> bool {
+    static LARGEST: LazyLock<usize> = LazyLock::new(|| {
+        let limits = [Resource::RLIMIT_AS, Resource::RLIMIT_DATA].map(getrlimit);
+        if (limits.iter().flatten()).all(|&(soft, _)| soft >= TIGHT_LIMIT) {
+            return *MIDDLING.end();
+        }
+        // SAFETY: it only sets a parameter, and any other thread that allocates waits for it.
+        unsafe { libmimalloc_sys::mi_option_set(ARENA_RESERVE, TIGHT_ARENA_KIB.into()) };
+        usize::MAX
+    });
+    (*MIDDLING.start()..=*LARGEST).contains(&size)
+}
 
 /// Under a limit on address space, keeps the system's allocator from reserving 64 MiB of it for
 /// each thread. Call it before any thread starts.
@@ -20,7 +44,7 @@ pub fn heed_address_limit() {
     #[cfg(target_env = "gnu")]
     {
         use nix::libc::{M_ARENA_MAX, mallopt};
-        use nix::sys::resource::{RLIM_INFINITY, Resource, getrlimit};
+        use nix::sys::resource::RLIM_INFINITY;
 
         if getrlimit(Resource::RLIMIT_AS).is_ok_and(|(limit, _)| limit != RLIM_INFINITY) {
             // SAFETY: it only sets a parameter, and no other thread is allocating.
@@ -49,7 +73,7 @@ pub fn give_back() {
 /// Calls a method of the allocator that serves blocks of some size.
 macro_rules! by_size {
     ($size:expr, $($call:tt)*) => {
-        if MIDDLING.contains(&$size) { System.$($call)* } else { MiMalloc.$($call)* }
+        if is_systems($size) { System.$($call)* } else { MiMalloc.$($call)* }
     };
 }
 
@@ -73,7 +97,7 @@ unsafe impl GlobalAlloc for Allocator {
 
     #[inline]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
-        if MIDDLING.contains(&layout.size()) == MIDDLING.contains(&size) {
+        if is_systems(layout.size()) == is_systems(size) {
             return unsafe { by_size!(size, realloc(block, layout, size)) };
         }
         // SAFETY: the caller promises that `size` makes a valid layout, and the blocks are distinct.

@@ -424,7 +424,15 @@ pub(super) async fn found_regions(
         let found = site.clone().found_region(name, root.clone());
         founding.spawn(async move { (place, found.await, root) });
     }
-    for (place, spec, root) in founding.join_all().await {
+    let founded = founding.join_all().await;
+    if founded.iter().any(|(_, spec, _)| spec.is_err()) {
+        // Closed groups give way to others on a node that is short of memory.
+        for spec in founded.iter().filter_map(|it| it.1.clone().ok()) {
+            let client = site.client.clone();
+            tokio::spawn(async move { client.begin_closing(&spec).await });
+        }
+    }
+    for (place, spec, root) in founded {
         let spec = spec?;
         known.insert(spec.id, root);
         round.part.circuits[place].spec = spec;

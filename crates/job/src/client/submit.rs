@@ -19,6 +19,7 @@ use crate::learned;
 use crate::protocol::WORKERS_READING;
 use crate::regions::{Base, Outcome, Recut, Site, pack_home};
 
+const REFUSED: &str = "the cluster refused the circuit";
 const RETRY: Duration = Duration::from_millis(250);
 /// How many nodes are asked for their search threads, and how long they have to answer.
 const SAMPLED_NODES: usize = 8;
@@ -69,6 +70,7 @@ impl Submission<'_> {
         known: &mut KnownRoots,
     ) -> anyhow::Result<GroupSpec> {
         let (site, input) = (self.site, self.subject.original().circuit());
+        (site.client.check_room_for(&input).await).context(REFUSED)?;
         let outcomes = vec![Some(Outcome {
             pick: None,
             circuit: input.clone(),
@@ -81,7 +83,7 @@ impl Submission<'_> {
             recut
         });
         let empty = Arc::new(Circuit::new(input.wires));
-        let regions = async { Ok(found_regions(site, recut, known).await?) };
+        let regions = async { found_regions(site, recut, known).await.context(REFUSED) };
         let (spec, mut round) = tokio::try_join!(self.save(&empty, &frame, &[]), regions)?;
         round.home.spec = spec.clone();
         let holder = &mut round.part.circuits[0];
@@ -111,7 +113,7 @@ impl Submission<'_> {
             match saved.await {
                 Ok(spec) => return Ok(spec),
                 Err(cause) if cause.is_permanent() => {
-                    return Err(cause).context("the cluster refused the circuit");
+                    return Err(cause).context(REFUSED);
                 }
                 Err(cause) => {
                     tracing::warn!(%cause, "cannot save {name} yet");

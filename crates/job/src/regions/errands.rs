@@ -76,7 +76,7 @@ impl Site {
         if let Some(local) = &self.local {
             local.lend(root, &batches);
         }
-        let spec = self.client.found(&self.job, name, group).await?;
+        let spec = self.client.found_for(&self.job, name, group, root).await?;
         self.client.save_input(&spec, batches).await?;
         Ok(spec)
     }

@@ -123,6 +123,15 @@ impl Terms {
         }
     }
 
+    /// The same for a worker that has the memory for only `max_gates`.
+    pub fn within(self, max_gates: Option<usize>) -> Self {
+        let max_gates = max_gates.map_or(usize::MAX, |gates| gates.max(2 * MIN_TILE_GATES));
+        Self {
+            tile_gates: self.tile_gates.min(max_gates),
+            ..self
+        }
+    }
+
     /// Those of a smallest tile, if the circuit is ever cut.
     pub fn smallest(gates: usize) -> Option<Self> {
         (gates >= 2 * MIN_TILE_GATES).then(|| Self::new(gates, gates, 0.0, 0, Wants::default()))

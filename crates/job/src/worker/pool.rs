@@ -33,6 +33,10 @@ const LOCAL_NICENESS: i32 = 4;
 const SWEEP: Duration = Duration::from_secs(2);
 /// Each reading of the catalogue goes over all open circuits, so it is followed by this pause for each.
 const READING_PER_CIRCUIT: Duration = Duration::from_micros(2);
+/// About what a first pass takes of a worker's memory.
+const BYTES_A_TILE_GATE: u64 = 450;
+/// A worker takes a tile of this size however little memory its node has left.
+const SURE_TILE_GATES: usize = 20_000;
 
 /// A library, and the rewrites that this process has met for it.
 type Knowledge = (Arc<Checker>, Arc<Memory>);
@@ -53,11 +57,14 @@ pub(super) struct Post {
     pub summons: Mutex<Option<Instant>>,
     /// Whether an interruption would spoil its tile's first pass.
     pub is_in_first_pass: AtomicBool,
+    /// The size of its tile.
+    pub gates: AtomicUsize,
 }
 
 /// See the module.
 pub(crate) struct WorkerPool {
     pub(super) runtime: Handle,
+    pub(super) host: Host,
     pub(super) client: Client,
     pub(super) node: NodeName,
     pub(super) stewards: Arc<Stewards>,
@@ -87,6 +94,7 @@ impl WorkerPool {
     pub(super) fn new(host: &Host, stewards: Arc<Stewards>, threads: usize) -> Arc<Self> {
         let pool = Arc::new(Self {
             runtime: Handle::current(),
+            host: host.clone(),
             client: host.client(),
             node: host.name().clone(),
             stewards,
@@ -149,6 +157,26 @@ impl WorkerPool {
     pub(super) fn jobs_in_hand(&self) -> Vec<Arc<OpenJob>> {
         let job = |post: &Arc<Post>| Some(post.circuit.lock().as_ref()?.job.clone());
         self.posts.lock().iter().filter_map(job).collect()
+    }
+
+    /// The largest tile of `circuit` that the node has the memory for, if that is less than all of it.
+    /// The tiles that workers hold count against that, and those that they may be about to get.
+    pub(super) fn max_gates(&self, circuit: &Arc<CircuitHandle>) -> Option<usize> {
+        let size = |circuit: &CircuitHandle| circuit.size() as usize;
+        if size(circuit) <= SURE_TILE_GATES {
+            return None;
+        }
+        let held: usize = (self.posts.lock().iter())
+            .map(|it| it.gates.load(Relaxed))
+            .sum();
+        let circuits = self.circuits();
+        let asked = (circuits.iter()).filter(|it| {
+            size(it) > SURE_TILE_GATES && !Arc::ptr_eq(it, circuit) && it.has_arrivals()
+        });
+        let coming: usize = asked.map(|it| size(it)).sum();
+        let room = (self.host.spare_bytes() / BYTES_A_TILE_GATE) as usize;
+        let max_gates = room.saturating_sub(held + coming).max(SURE_TILE_GATES);
+        (max_gates < size(circuit)).then_some(max_gates)
     }
 
     /// Whether some worker has a tile of `job`, or is asking for one.

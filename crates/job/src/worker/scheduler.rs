@@ -410,6 +410,7 @@ impl WorkerPool {
             last_steward: circuit.last_steward(),
             expected_workers: workers.round() as u32,
             experience: circuit.experience.clone(),
+            max_gates: self.max_gates(circuit),
             left_ms,
             job_ms: circuit.job.end_ms.load(Relaxed),
             feed: self.client.cluster().map(|_| circuit.feed_cursor()),

@@ -116,6 +116,7 @@ impl Worker {
             next = self.serve(run, cycle);
         }
         *self.post.circuit.lock() = None;
+        self.post.gates.store(0, Relaxed);
     }
 
     /// Does chores, and in time rests, until some circuit is open. False once the node has stopped.
@@ -156,6 +157,7 @@ impl Worker {
             Grant::Extend { .. } | Grant::Recall | Grant::Wait => return None,
         };
         *self.post.circuit.lock() = Some(circuit.clone());
+        self.post.gates.store(tile.gates.ids.len(), Relaxed);
         let holding = lease.map(|lease| {
             let worker = (self.id, self.post.interrupt.clone());
             Holding::start(
@@ -166,6 +168,9 @@ impl Worker {
                 tile.gates.ids.clone(),
             )
         });
+        if self.pool.host.is_short_of_memory() {
+            setting.memory.shrink_to(RESTING_MEMORY_BYTES);
+        }
         self.searcher
             .take_if(|(memory, _)| !Arc::ptr_eq(memory, &setting.memory));
         let (_, searcher) = self.searcher.get_or_insert_with(|| {

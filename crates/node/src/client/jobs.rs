@@ -6,14 +6,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use regraft_circuit::Circuit;
 use regraft_store::{GroupId, MAX_REPLICAS, Refusal, SAVED_COPIES, StartId, Wire, quorum};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::Client;
+use super::claims::Claims;
 use super::failover::Backoff;
 use crate::catalogue::Entry;
 use crate::cluster::Fitness;
+use crate::host::room::{plain_replica_bytes, replica_bytes};
 use crate::protocol::Call;
 use crate::{Catalogue, Cluster, Error, GroupSpec, Listing, NodeName};
 
@@ -30,7 +33,30 @@ impl Client {
     /// Call it once for an ID, before anything is saved in the group. After an error, pack the
     /// input again with a fresh salt.
     pub async fn found(&self, job: &str, name: &str, id: GroupId) -> Result<GroupSpec, Error> {
-        let (spec, starts) = self.persist(|| self.place(id)).await?;
+        self.found_with(job, name, id, plain_replica_bytes(0)).await
+    }
+
+    /// The same for an input that may be large. It fails if the nodes lack the memory for `root`.
+    pub async fn found_for(
+        &self,
+        job: &str,
+        name: &str,
+        id: GroupId,
+        root: &Circuit,
+    ) -> Result<GroupSpec, Error> {
+        self.found_with(job, name, id, replica_bytes(root)).await
+    }
+
+    async fn found_with(
+        &self,
+        job: &str,
+        name: &str,
+        id: GroupId,
+        bytes: u64,
+    ) -> Result<GroupSpec, Error> {
+        let mut claims = Claims::new(self, id);
+        let (spec, starts) = self.persist(|| self.place(&claims, bytes)).await?;
+        claims.keep_only(&spec.replicas);
         if self.shared.catalogue.borrow().is_deleted(job) {
             return Err(Error::Deleted);
         }
@@ -53,6 +79,7 @@ impl Client {
         };
         let outcome = self.persist(found).await;
         outcome.map_err(|error| error.blaming(self.absent(&spec)))?;
+        claims.hand_over();
         Ok(spec)
     }
 
@@ -102,8 +129,9 @@ impl Client {
         }
     }
 
-    /// Chooses a new group's nodes, and collects the start IDs of those that answer.
-    async fn place(&self, id: GroupId) -> Result<(GroupSpec, Vec<StartId>), Error> {
+    /// Chooses a new group's nodes, claims `bytes` on each, and collects the start IDs of those that answer.
+    async fn place(&self, claims: &Claims, bytes: u64) -> Result<(GroupSpec, Vec<StartId>), Error> {
+        let id = claims.group;
         let mut starts: HashMap<NodeName, Result<StartId, Error>> = HashMap::new();
         let mut replicas = vec![NodeName::local()];
         let mut roll = HashMap::new();
@@ -127,7 +155,10 @@ impl Client {
             }
             let live = asked.iter().filter(|node| starts[**node].is_ok()).count();
             let needed = quorum(replicas.len()).saturating_sub(live);
-            let questions = unasked.iter().map(|node| self.start_of(node));
+            let questions = unasked.iter().map(async |node| {
+                let (start, claim) = tokio::join!(self.start_of(node), claims.make(node, bytes));
+                claim.and(start)
+            });
             let answers = without_stragglers(questions, needed).await;
             for (node, answer) in unasked.into_iter().zip(answers) {
                 self.judge(node, &answer);
@@ -136,7 +167,12 @@ impl Client {
         }
         let spec = GroupSpec { id, replicas };
         let answer = |node| starts.get(node).cloned().unwrap_or(Err(Error::TimedOut));
-        let live = majority(spec.replicas.iter().map(answer).collect());
+        let answers = Vec::from_iter(spec.replicas.iter().map(answer));
+        // A node opens every group that is listed for it, so a majority with room will not do.
+        if let Some(Err(error)) = answers.iter().find(|it| fitness(it) == Fitness::Full) {
+            return Err(error.clone());
+        }
+        let live = majority(answers);
         let live = live.map_err(|error| error.blaming(self.absent(&spec)))?;
         Ok((spec, live))
     }
@@ -174,13 +210,14 @@ fn fitness<T>(answer: &Result<T, Error>) -> Fitness {
     match answer {
         Ok(_) => Fitness::Prompt,
         Err(Error::TimedOut) => Fitness::Slow,
+        Err(Error::NoRoom { .. }) => Fitness::Full,
         Err(_) => Fitness::Down,
     }
 }
 
 /// The outcomes of `calls`, in order. Once `needed` have succeeded, the others get a few times as
 /// long again, and then count as timed out.
-async fn without_stragglers<T>(
+pub(super) async fn without_stragglers<T>(
     calls: impl Iterator<Item = impl Future<Output = Result<T, Error>>>,
     mut needed: usize,
 ) -> Vec<Result<T, Error>> {

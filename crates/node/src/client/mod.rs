@@ -1,6 +1,7 @@
 //! The store's client: the same code for a cluster and for one process.
 
 mod best;
+mod claims;
 mod failover;
 mod greeting;
 mod input;

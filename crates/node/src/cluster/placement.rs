@@ -16,6 +16,8 @@ pub(crate) enum Fitness {
     Prompt,
     Slow,
     Down,
+    /// It lacks the memory for the group.
+    Full,
 }
 
 /// The nodes for the group `key`, by rendezvous hashing over the storing nodes, one on each machine.

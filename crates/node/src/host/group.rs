@@ -59,6 +59,10 @@ struct Shared {
     status: watch::Receiver<GroupStatus>,
     holdings: Mutex<Holdings>,
     stopwatch: Stopwatch,
+    /// When it last had a request or a reader.
+    used: Mutex<Instant>,
+    /// The gates of its input that the node counts as in memory.
+    counted: Mutex<Option<u64>>,
 }
 
 impl GroupHandle {
@@ -79,6 +83,8 @@ impl GroupHandle {
         let (inbox, replica) = (Inbox::new(), Mutex::new(None));
         let group = Self(Arc::new(Shared {
             stopwatch: Stopwatch::default(),
+            used: Mutex::new(Instant::now()),
+            counted: Mutex::default(),
             start: host.start_for(opening),
             may_be_founded: host.has_joined() && !matches!(opening, Opening::Again(_)),
             failure: OnceLock::new(),
@@ -168,11 +174,32 @@ impl GroupHandle {
             let _ = self.inbox().push(Input::Woken);
         }
         let outcome = replica.wake().and_then(|()| read(replica));
+        *self.0.used.lock() = Instant::now();
         MutexGuard::unlock_fair(guard);
         outcome.map_err(|stop| {
             self.fail(stop);
             Error::Deleted
         })
+    }
+
+    /// Has the replica give back its memory, if it has been `unused` for so long.
+    pub(super) fn sleep_if_unused(&self, unused: Duration) {
+        if let Some(replica) = self.0.replica.lock().as_mut()
+            && self.0.used.lock().elapsed() >= unused
+        {
+            replica.sleep();
+            self.count_memory(Some(replica));
+            let _ = self.inbox().push(Input::Woken);
+        }
+    }
+
+    /// Tells the node if the `replica` has got its input, slept, woken or gone.
+    fn count_memory(&self, replica: Option<&Replica>) {
+        let cost = (replica.filter(|it| !it.is_asleep())).and_then(Replica::input_cost);
+        let gates = cost.map(|cost| cost.gates as u64);
+        if std::mem::replace(&mut *self.0.counted.lock(), gates) != gates {
+            self.host().note_gates(self.id(), gates);
+        }
     }
 
     /// Stops the replica before its next round.
@@ -251,6 +278,7 @@ impl GroupHandle {
     }
 
     pub(super) async fn request(&self, request: Request) -> Result<Response, Error> {
+        *self.0.used.lock() = Instant::now();
         let (sender, response) = oneshot::channel();
         let proofs = Proofs::of_request(&request);
         self.queue(Input::Request(request, sender), proofs)?;
@@ -444,6 +472,7 @@ impl Driver {
             replica.sleep();
             self.is_to_sleep = !(replica.is_asleep() && replica.is_ready());
         }
+        self.group.count_memory(Some(replica));
         let is_wanted = self.publish_status(replica).is_serving() && !replica.is_asleep();
         self.send_outputs(replica);
         let due = self.epoch + Duration::from_millis(replica.next_tick_ms());
@@ -555,5 +584,6 @@ impl Drop for Driver {
         self.group.inbox().close();
         self.status.send_modify(|status| status.ready = false);
         *self.group.0.replica.lock() = None;
+        self.group.count_memory(None);
     }
 }

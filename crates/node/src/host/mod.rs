@@ -9,6 +9,7 @@ mod health;
 mod inbox;
 mod owner;
 mod pool;
+pub(crate) mod room;
 mod running;
 mod scrub;
 mod serve;
@@ -37,6 +38,7 @@ use crate::network::Network;
 use crate::protocol::{Answer, Call};
 use crate::{Catalogue, Client, Error, GroupStatus, Listing, Member, NodeName, Reading};
 use data::DataFolder;
+use room::Room;
 use running::{AWAKE_AT_START, Opening};
 use siting::Siting;
 
@@ -74,6 +76,7 @@ struct Shared {
     groups: Mutex<Groups>,
     plug: Mutex<Plug>,
     copying_turns: Arc<Semaphore>,
+    room: Room,
     /// Whether all of its replicas have been caught up at once, with room to spare on its disk.
     has_had_room: AtomicBool,
     /// Whether it has read the catalogue.
@@ -112,7 +115,10 @@ impl Host {
     }
 
     fn new(name: NodeName, network: Option<Arc<Network>>, data: Option<DataFolder>) -> Self {
+        let cluster = network.as_ref().map(|network| network.cluster());
+        let ceiling = cluster.and_then(|it| Some(room::ceiling_bytes(&it, it.member(&name)?)));
         let host = Self(Arc::new(Shared {
+            room: Room::new(ceiling.unwrap_or(u64::MAX)),
             home: (network.as_ref()).and_then(|network| network.cluster().member(&name).cloned()),
             name,
             start: StartId(rand::random()),
@@ -245,6 +251,8 @@ impl Host {
                 let start = self.start_for_founder().await?;
                 Ok(Answer::Greeting(start, self.0.libraries.at_hand()))
             }
+            Call::Claim(group, bytes) => self.claim(group, bytes).await.map(|()| Answer::Fits),
+            Call::Afford(bytes) => self.afford(bytes).await.map(|()| Answer::Fits),
             Call::Found(..) if !self.has_joined() => Err(Refusal::Unknown.into()),
             Call::Found(listing, starts) => {
                 self.open(&listing, Opening::Awake);
@@ -303,6 +311,9 @@ impl Host {
                 Request::Contents(_) => return Err(Refusal::Unknown.into()),
                 _ => {}
             }
+        }
+        if matches!(&request, Request::Save(batch) if self.must_refuse(batch)) {
+            return Err(Refusal::Busy.into());
         }
         let status = Some(group.status()).filter(|status| !status.stats.is_closing);
         // Diffs that were saved just before a stop may still wait for a selection.

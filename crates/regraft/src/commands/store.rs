@@ -218,10 +218,11 @@ fn create(path: &Path, library: &Library, target: &Target) -> anyhow::Result<()>
     let job = format!("{UNSEARCHED_JOB}{}", &id.to_string()[..24]);
     let spec = target.run(async |client| {
         let spec = client
-            .found(
+            .found_for(
                 &job,
                 &path.file_stem().unwrap_or_default().to_string_lossy(),
                 id,
+                &circuit,
             )
             .await?;
         client.save_input(&spec, batches).await?;
@@ -258,13 +259,15 @@ fn gates(path: &Path, library: &Library) -> anyhow::Result<()> {
 
 /// The line that says why the cluster did not carry out a request.
 fn failure(error: &regraft_node::Error) -> Value {
-    use regraft_node::Error::{Absent, Deleted, Protocol, Refused, Stopped, TimedOut, Unreachable};
+    use regraft_node::Error::{
+        Absent, Deleted, NoRoom, Protocol, Refused, Stopped, TimedOut, Unreachable,
+    };
     use regraft_store::Refusal;
 
     let status = match error {
         Refused(Refusal::Invalid(_)) | Protocol(_) => "invalid",
         Refused(Refusal::Missing(_)) => "missing",
-        Refused(Refusal::Busy) => "busy",
+        Refused(Refusal::Busy) | NoRoom { .. } => "busy",
         Refused(Refusal::Unknown | Refusal::NoQuorum)
         | Unreachable { .. }
         | Stopped { .. }

@@ -1,17 +1,19 @@
 //! What a job takes of its client's machine, and of the nodes.
 
+use std::path::Path;
 use std::process::Command;
 
-use crate::harness::{Cluster, Node, succeed};
+use serde_json::Value;
+
+use crate::harness::{Cluster, Node, eventually, exchange, succeed};
 
 /// The memory of a client once it has read so many circuits of 100,000 gates, in KiB.
 fn memory_after(circuits: usize) -> u64 {
     let cluster = Cluster::new(1);
     let (inputs, last) = (cluster.path("in"), cluster.path("in/last.qasm"));
     std::fs::create_dir(&inputs).unwrap();
-    let text = format!("OPENQASM 2.0; qreg q[1000]; {}", "h q;".repeat(100));
     for number in 0..circuits {
-        std::fs::write(inputs.join(format!("{number}.qasm")), &text).unwrap();
+        write_circuit(&inputs.join(format!("{number}.qasm")), 100);
     }
     succeed(Command::new("mkfifo").arg(&last));
     let mut command = cluster.command(&["optimize", "--time=1h", "--threads=1"]);
@@ -33,18 +35,84 @@ fn known_issue_the_client_holds_every_circuit_in_memory() {
     );
 }
 
-#[test]
-#[should_panic(expected = "a node's memory grows with every circuit in use")]
-fn known_issue_a_node_has_no_bound_on_the_memory_of_its_circuits() {
-    let cluster = Cluster::new(1);
-    let memory_after = |circuits: usize| {
-        (0..circuits).for_each(|_| drop(cluster.create_pairs(100_000)));
-        let node = &cluster.status()["nodes"][0];
-        node["memory_bytes"].as_u64().unwrap()
-    };
-    let (few, many) = (memory_after(2), memory_after(10));
-    assert!(
-        2 * many < 3 * few,
-        "a node's memory grows with every circuit in use: {few} bytes, then {many}"
+/// Starts the nodes of a new cluster, each with so many `threads` and under the `ulimit` options `cap`.
+fn capped(nodes: usize, threads: usize, cap: &str) -> Cluster {
+    let (cluster, mut command) = (Cluster::unstarted(), Command::new("sh"));
+    let up = format!(
+        "ulimit {cap} && exec \"$0\" cluster up --nodes {nodes} --threads {threads} --dir \"$1\""
     );
+    command.args(["-c", &up, env!("CARGO_BIN_EXE_regraft")]);
+    succeed(command.arg(cluster.path("")));
+    cluster
+}
+
+/// Writes a circuit of so many thousand gates, which all cancel.
+fn write_circuit(path: &Path, thousands: usize) {
+    let gates = "h q;".repeat(thousands);
+    std::fs::write(path, format!("OPENQASM 2.0; qreg q[1000]; {gates}")).unwrap();
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_node_refuses_new_circuits_that_it_lacks_the_memory_for_and_serves_those_that_it_has() {
+    for cap in ["-v 1000000", "-d 800000"] {
+        let cluster = capped(3, 0, cap);
+        let (saved, file) = (cluster.create_pairs(10), cluster.path("large.qasm"));
+        let diffs = saved.save(&saved.cancellations(0..5));
+        write_circuit(&file, 300);
+        let create = || exchange(cluster.command(&["store", "create"]).arg(&file), &[]).remove(0);
+        // Together they are several times the cap.
+        let answers = Vec::from_iter((0..40).map(|_| create()));
+        let last = answers.last().unwrap();
+        assert!(answers[0]["group"].is_string(), "{answers:?}");
+        assert!(
+            last["error"].to_string().contains("lacks the memory"),
+            "{last}"
+        );
+        saved.expect_contents(&["node0", "node1", "node2"], &diffs);
+        saved.save(&saved.cancellations(5..10));
+
+        let job = answers[0]["job"].as_str().unwrap();
+        succeed(&mut cluster.command(&["cluster", "delete", job]));
+        eventually("there is room again", || create()["group"].is_string());
+    }
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_circuit_that_the_nodes_lack_the_memory_for_fails_alone_and_finished_jobs_give_way() {
+    let cluster = capped(3, 1, "-v 1000000");
+    let inputs = cluster.path("in");
+    std::fs::create_dir(&inputs).unwrap();
+    // One would stay whole, and one be cut. Those that fit take over half of the room.
+    for (name, thousands) in [
+        ("whole", 3_000),
+        ("cut", 10_000),
+        ("a", 280),
+        ("b", 280),
+        ("c", 280),
+    ] {
+        write_circuit(&inputs.join(format!("{name}.qasm")), thousands);
+    }
+    for out in ["first", "second", "third"] {
+        let mut command = cluster.command(&["optimize", "--json", "--time=2m", "--threads=2"]);
+        let output = (command
+            .arg(&inputs)
+            .arg("--out")
+            .arg(cluster.path(out))
+            .output())
+        .unwrap();
+        assert_eq!(output.status.code(), Some(1), "{output:?}");
+        let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+        let failures = report["failures"].as_array().unwrap();
+        let is_for_memory = |it: &Value| it.to_string().contains("lacks the memory");
+        assert!(
+            failures.len() == 2 && failures.iter().all(is_for_memory),
+            "{failures:?}"
+        );
+        for circuit in report["circuits"].as_array().unwrap() {
+            assert_eq!(circuit["after"]["gates"], 0, "{circuit}");
+        }
+    }
+    succeed(&mut cluster.command(&["status", "--wait=1m"]));
 }

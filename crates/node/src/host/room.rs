@@ -1,0 +1,316 @@
+//! What a node's circuits may take of its memory.
+//!
+//! A new group claims its memory on each of its nodes before it is listed. Nothing that has been
+//! listed is ever refused: it only counts against new claims while its replica is awake.
+//!
+//! Search adds to that by more than can be foreseen. So a node that is measured to be near its ceiling
+//! also takes no further diffs from workers, until it has room again.
+
+mod limit;
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use regraft_circuit::Circuit;
+use regraft_store::{Batch, GroupId, Record};
+use tokio::task::spawn_blocking;
+
+pub(super) use self::limit::ceiling_bytes;
+use super::Host;
+use crate::{Error, NodeStatus};
+
+/// What a node takes with no circuit: its code, its libraries and the rewrites that it has met.
+const BASE_BYTES: u64 = 256 << 20;
+/// What a replica takes for each gate of its input, with a first pass and its part of the extractors,
+const BYTES_A_GATE: u64 = 240;
+/// and however small it is.
+const BYTES_A_GROUP: u64 = 48 << 10;
+/// One part in this many of the usable memory is left to tiles and to the growth of histories.
+const SLACK_PART: u64 = 4;
+/// A node is short of memory when less than one part in this many of its ceiling is left.
+const LAST_PART: u64 = 5;
+/// How long a measurement of its memory holds, and how often it then looks for replicas that can sleep.
+const MEASUREMENT_LIFE: Duration = Duration::from_millis(20);
+const SWEEP_GAP: Duration = Duration::from_secs(2);
+/// How long a claim stands if its group does not come.
+const CLAIM_LIFE: Duration = Duration::from_secs(60);
+/// A closed replica that has been read so lately does not sleep for one that is being read too.
+const READING: Duration = Duration::from_secs(2);
+
+/// About the memory of a replica whose input has so many `gates`, with no long angle.
+pub(crate) fn plain_replica_bytes(gates: u64) -> u64 {
+    BYTES_A_GROUP + BYTES_A_GATE * gates
+}
+
+/// About the memory of a replica of `circuit`.
+pub(crate) fn replica_bytes(circuit: &Circuit) -> u64 {
+    let gates = circuit.gates.iter();
+    let long_bytes = |bytes: usize| bytes.saturating_sub(BYTES_A_GATE as usize) as u64;
+    let angles: u64 = (gates.map(|gate| long_bytes(gate.op.angle.heap_bytes()))).sum();
+    plain_replica_bytes(circuit.gates.len() as u64) + angles
+}
+
+/// The memory of one node's groups.
+pub(super) struct Room {
+    /// What the node may have resident, and what of that is for circuits and tiles.
+    ceiling: u64,
+    usable: u64,
+    ledger: Mutex<Ledger>,
+    resident: Mutex<Option<(u64, Instant)>>,
+    /// When it was last found short.
+    swept: Mutex<Option<Instant>>,
+}
+
+#[derive(Default)]
+struct Ledger {
+    /// The bytes of each group, and when they were claimed if it has no input yet.
+    groups: HashMap<GroupId, (u64, Option<Instant>)>,
+    total: u64,
+}
+
+impl Ledger {
+    fn remove(&mut self, group: GroupId) -> u64 {
+        let (bytes, _) = self.groups.remove(&group).unwrap_or_default();
+        self.total -= bytes;
+        bytes
+    }
+
+    fn add(&mut self, group: GroupId, bytes: u64, claimed: Option<Instant>) {
+        self.groups.insert(group, (bytes, claimed));
+        self.total += bytes;
+    }
+
+    /// What all need with `bytes` more, in groups up to the `largest`. The largest group counts twice,
+    /// since this node may have to extract it.
+    fn need(&mut self, bytes: u64, largest: u64) -> u64 {
+        let is_stale = |claimed: Instant| claimed.elapsed() >= CLAIM_LIFE;
+        (self.groups).retain(|_, (_, claimed)| !claimed.is_some_and(is_stale));
+        let sizes = self.groups.values().map(|&(bytes, _)| bytes);
+        self.total = sizes.clone().sum();
+        let needs = [self.total, bytes, sizes.fold(largest, u64::max)];
+        needs.into_iter().fold(0, u64::saturating_add)
+    }
+
+    /// Whether one more group of `bytes` is within `capacity`.
+    fn fits(&mut self, bytes: u64, capacity: u64) -> bool {
+        self.total.saturating_add(bytes) <= capacity / 2 || self.need(bytes, bytes) <= capacity
+    }
+}
+
+impl Room {
+    /// For a node that may have so many bytes resident. A tiny one still takes tiny circuits.
+    pub fn new(ceiling: u64) -> Self {
+        Self {
+            ceiling,
+            usable: ceiling.saturating_sub(BASE_BYTES).max(ceiling / 16),
+            ledger: Mutex::default(),
+            resident: Mutex::default(),
+            swept: Mutex::default(),
+        }
+    }
+
+    /// From how many resident bytes on the node is short of memory.
+    fn brim(&self) -> u64 {
+        self.ceiling - self.ceiling / LAST_PART
+    }
+
+    fn resident(&self) -> u64 {
+        let mut resident = self.resident.lock();
+        resident.take_if(|(_, at)| at.elapsed() >= MEASUREMENT_LIFE);
+        let measure = || (NodeStatus::of_process().memory_bytes, Instant::now());
+        resident.get_or_insert_with(measure).0
+    }
+
+    /// What is resident, or claimed by groups that have yet to come, if that is more than the node can bear.
+    fn excess(&self) -> Option<u64> {
+        let (resident, ledger) = (self.resident(), self.ledger.lock());
+        let is_over = |more: u64| resident + more > self.brim();
+        let coming = || {
+            let claims = (ledger.groups.values()).filter(|(_, claimed)| claimed.is_some());
+            claims.map(|&(bytes, _)| bytes).sum()
+        };
+        let coming = is_over(ledger.total).then(coming)?;
+        is_over(coming).then_some(resident + coming)
+    }
+
+    fn capacity(&self) -> u64 {
+        self.usable - self.usable / SLACK_PART
+    }
+
+    fn need(&self, bytes: u64, largest: u64) -> u64 {
+        self.ledger.lock().need(bytes, largest)
+    }
+
+    fn claim(&self, group: GroupId, bytes: u64) -> bool {
+        let mut ledger = self.ledger.lock();
+        match ledger.groups.get(&group) {
+            Some((_, None)) => return true,
+            _ => ledger.remove(group),
+        };
+        let fits = bytes == 0 || ledger.fits(bytes, self.capacity());
+        if fits && bytes > 0 {
+            ledger.add(group, bytes, Some(Instant::now()));
+        }
+        fits
+    }
+
+    /// Notes how many `gates` of its input a replica has in memory, if any. Tells whether all fit.
+    fn note(&self, group: GroupId, gates: Option<u64>) -> bool {
+        let mut ledger = self.ledger.lock();
+        let claimed = ledger.remove(group);
+        gates.is_none_or(|gates| {
+            ledger.add(group, claimed.max(plain_replica_bytes(gates)), None);
+            ledger.fits(0, self.capacity())
+        })
+    }
+}
+
+impl Host {
+    /// The memory that this node's replicas leave to its search.
+    pub fn spare_bytes(&self) -> u64 {
+        let room = &self.0.room;
+        let unclaimed = room.usable.saturating_sub(room.ledger.lock().total);
+        unclaimed.min(room.brim().saturating_sub(room.resident()))
+    }
+
+    /// Whether the node is near its ceiling. It then frees what it can, in the background.
+    pub fn is_short_of_memory(&self) -> bool {
+        let (room, now) = (&self.0.room, Instant::now());
+        let is_short = room.resident() > room.brim();
+        let mut swept = room.swept.lock();
+        if is_short && swept.is_none_or(|at| now >= at + SWEEP_GAP) {
+            if swept.replace(now).is_none_or(|at| now >= at + CLAIM_LIFE) {
+                let (mib, ceiling) = (room.resident() >> 20, room.ceiling >> 20);
+                tracing::warn!(mib, ceiling, "memory is short, so new diffs must wait");
+            }
+            self.make_room_soon();
+        }
+        is_short
+    }
+
+    /// Whether `batch` is mere search, which the node has no memory for now.
+    pub(super) fn must_refuse(&self, batch: &Batch) -> bool {
+        let is_search = |record: &Record| matches!(record, Record::Diff(_) | Record::Rewrite(_));
+        self.0.data.is_some() && batch.records.iter().all(is_search) && self.is_short_of_memory()
+    }
+
+    /// Keeps `bytes` for `group`, in place of any earlier claim of it.
+    pub(super) async fn claim(&self, group: GroupId, bytes: u64) -> Result<(), Error> {
+        let room = &self.0.room;
+        if bytes == 0 {
+            room.claim(group, 0);
+            return Ok(());
+        }
+        (self.admit((bytes, bytes), |room| room.claim(group, bytes))).await?;
+        let Some(taken) = room.excess() else {
+            return Ok(());
+        };
+        room.claim(group, 0);
+        self.make_room_soon();
+        Err(Error::NoRoom {
+            node: self.name().clone(),
+            needed: bytes,
+            taken: taken.saturating_sub(bytes),
+            capacity: room.brim(),
+            may_pass: true,
+        })
+    }
+
+    /// Whether small groups of so many `bytes` in all would fit.
+    pub(super) async fn afford(&self, bytes: u64) -> Result<(), Error> {
+        let fits = |room: &Room| room.need(bytes, 0) <= room.capacity();
+        self.admit((bytes, 0), fits).await
+    }
+
+    /// Tries whether `bytes` fit, in groups up to the `largest`, and again after making room.
+    async fn admit(
+        &self,
+        (bytes, largest): (u64, u64),
+        fits: impl Fn(&Room) -> bool,
+    ) -> Result<(), Error> {
+        let room = &self.0.room;
+        if fits(room) {
+            return Ok(());
+        }
+        let needed = bytes.saturating_add(largest);
+        if needed <= room.capacity() {
+            let host = self.clone();
+            let _panicked = spawn_blocking(move || host.make_room(Duration::ZERO)).await;
+        }
+        if fits(room) {
+            return Ok(());
+        }
+        let taken = room.need(0, 0);
+        Err(Error::NoRoom {
+            node: self.name().clone(),
+            needed: room.need(bytes, largest).saturating_sub(taken),
+            taken,
+            capacity: room.capacity(),
+            may_pass: false,
+        })
+    }
+
+    /// See [`Room::note`].
+    pub(super) fn note_gates(&self, group: GroupId, gates: Option<u64>) {
+        if !self.0.room.note(group, gates) {
+            self.make_room_soon();
+        }
+    }
+
+    fn make_room_soon(&self) {
+        let host = self.clone();
+        super::pool::run_in_background(move || host.make_room(READING));
+    }
+
+    /// Puts the closed replicas to sleep that have been `unused` for so long.
+    fn make_room(&self, unused: Duration) {
+        let awake = Vec::from_iter(self.0.room.ledger.lock().groups.keys().copied());
+        for group in awake.into_iter().filter_map(|id| self.group(id).ok()) {
+            if group.status().stats.is_closing {
+                group.sleep_if_unused(unused);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: u64 = 1 << 20;
+
+    fn group(number: u16) -> GroupId {
+        GroupId(u128::from(number).to_le_bytes())
+    }
+
+    #[test]
+    fn what_does_not_fit_is_refused_alone_and_fits_once_another_has_gone() {
+        let room = Room::new(BASE_BYTES + 400 * MIB);
+        assert!(!room.claim(group(0), 151 * MIB) && !room.claim(group(0), u64::MAX));
+        assert!(room.claim(group(1), 100 * MIB) && room.claim(group(2), 90 * MIB));
+        assert!(!room.claim(group(3), 50 * MIB) && room.claim(group(4), 5 * MIB));
+        assert!(room.claim(group(2), 0) && room.claim(group(3), 50 * MIB));
+
+        assert!(room.note(group(1), Some(0)), "it keeps what it has claimed");
+        assert!(room.claim(group(1), 0) && !room.claim(group(5), 100 * MIB));
+        assert!(room.note(group(1), None) && room.claim(group(5), 100 * MIB));
+    }
+
+    #[test]
+    fn a_listed_group_counts_though_it_claimed_nothing() {
+        let room = Room::new(BASE_BYTES + 400 * MIB);
+        assert!(!room.note(group(0), Some(2_000_000)));
+        assert!(!room.claim(group(1), 1));
+    }
+
+    #[test]
+    fn a_machine_of_four_gib_has_room_for_a_quarter_of_the_night_or_for_30_000_tiny_circuits() {
+        let night = [2_000_000; 2].into_iter().chain([60_000; 60]);
+        for sizes in [Vec::from_iter(night), vec![20; 30_000]] {
+            let room = Room::new(3_800 * MIB);
+            let fits = |(at, gates)| room.claim(group(at), plain_replica_bytes(gates));
+            assert!((0..).zip(sizes).all(fits));
+        }
+    }
+}
