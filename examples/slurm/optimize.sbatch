@@ -60,6 +60,9 @@ if ! start && grep -q '^cannot read the catalogue' "$dir/status"; then
     awk 'NR == FNR { if ($3 == "down") down["name=" $1]; next } !($2 in down)' "$dir/status" "$dir/hosts" >"$dir/live"
     mv "$dir/live" "$dir/hosts"
     count=$(grep -c . "$dir/hosts")
+    if [ "$count" -eq 1 ]; then
+        sed -i 's/ search=no$//' "$dir/hosts"
+    fi
     names=$(sed -E 's/.* name=([^ ]+).*/\1/' "$dir/hosts" | paste -sd,)
     export REGRAFT_DATA=$REGRAFT_DATA-again
     start --nodes "$count" --ntasks "$count" --nodelist "$names" || true

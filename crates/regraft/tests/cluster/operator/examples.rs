@@ -45,7 +45,7 @@ fn the_nightly_unit_deletes_the_job_of_a_killed_client_and_no_other() {
 
 /// Starts a task for each machine of `--nodelist` or the allocation, but for `m0`, which is dead.
 const SRUN: &str = r#"
-names=m0,m1,m2,m3
+names=$(seq -s, -f m%g 0 $((SLURM_JOB_NUM_NODES - 1)))
 while [ "$1" != bash ]; do
     case $1 in --nodelist) names=$2 ;; --task-epilog) epilog=$2 ;; esac
     shift
@@ -59,9 +59,19 @@ wait
 
 #[test]
 fn the_slurm_script_goes_on_without_a_machine_that_never_starts_and_cleans_up() {
+    run_slurm_script(4);
+}
+
+#[test]
+fn the_slurm_scripts_first_machine_searches_if_it_is_left_alone() {
+    run_slurm_script(2);
+}
+
+/// On so many machines, of which `m0` never starts and `m1` runs the script.
+fn run_slurm_script(count: usize) {
     let dir = tempfile::tempdir().unwrap();
     let path = |name| dir.path().join(name);
-    let sockets = [(); 4].map(|()| super::reserve_port());
+    let sockets = Vec::from_iter((0..count).map(|_| super::reserve_port()));
     let machines = sockets.iter().enumerate().map(|(number, socket)| {
         let address = socket.local_addr().unwrap();
         format!("echo NodeName=m{number} CPUTot=1 NodeAddr={address} State=ALLOCATED\n")
@@ -95,8 +105,8 @@ fn the_slurm_script_goes_on_without_a_machine_that_never_starts_and_cleans_up() 
         ("PROGRAM", PROGRAM),
         ("REGRAFT_START_TIME", "10s"),
         ("SLURM_JOB_ID", "1"),
-        ("SLURM_JOB_NODELIST", "m[0-3]"),
-        ("SLURM_JOB_NUM_NODES", "4"),
+        ("SLURM_JOB_NODELIST", &format!("m[0-{}]", count - 1)),
+        ("SLURM_JOB_NUM_NODES", &count.to_string()),
         ("SLURMD_NODENAME", "m1"),
     ]);
     succeed(&mut batch);
