@@ -91,7 +91,8 @@ impl Sorter<'_> {
         met.dedup();
         let sizes = met.iter().map(|&batch| self.batches[batch].gates);
         let mut batch = Batch {
-            gates: std::mem::take(&mut self.gates) + sizes.sum::<usize>(),
+            // A full batch joins no other, so it is counted again by each that meets it.
+            gates: sizes.fold(std::mem::take(&mut self.gates), usize::saturating_add),
             ..Batch::default()
         };
         batch.is_full = !is_followed
