@@ -78,6 +78,11 @@ impl StewardLink {
         self.client.is_being_answered()
     }
 
+    /// See [`Client::within`].
+    pub async fn within<T>(&self, patience: Duration, work: impl Future<Output = T>) -> Option<T> {
+        self.client.within(patience, work).await
+    }
+
     /// `None` if no steward can be reached now.
     pub async fn ask(&self, ask: &Ask) -> Option<Answer> {
         self.ask_for(ask, Need::Curiosity).await

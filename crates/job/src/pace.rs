@@ -1,5 +1,7 @@
 //! The speeds and intervals that workers and stewards must agree on.
 
+use std::time::Duration;
+
 /// About the pace of one core.
 pub(crate) const TRIES_PER_MS: u64 = 2_000;
 /// A race between openings takes at most one part in this many of a circuit's time.
@@ -20,6 +22,13 @@ const WHOLE_PASS_GATES_PER_MS: u64 = 15;
 const PROMPT_NODES: usize = 64;
 const GRACE_MS_A_NODE: u64 = 12;
 const LONGEST_GRACE_MS: u64 = 6_000;
+/// What a brief first turn takes at most: for the circuit, and for each thousand gates.
+const FIRST_TURN: (Duration, Duration) = (Duration::from_millis(200), Duration::from_millis(70));
+
+/// The time in which one worker gives so many `circuits`, of so many `gates` in all, their first passes.
+pub(crate) fn first_turns(circuits: usize, gates: u64) -> Duration {
+    FIRST_TURN.0.mul_f64(circuits as f64) + FIRST_TURN.1.mul_f64(gates as f64 / 1e3)
+}
 
 /// The tries that a race may take, out of all that one worker will give a circuit.
 pub(crate) fn race_tries(all_tries: u64) -> u64 {

@@ -10,6 +10,7 @@ use regraft_store::{GroupId, quorum};
 use tokio::sync::OnceCell;
 
 use crate::link::ask_node;
+use crate::pace::first_turns;
 use crate::protocol::{Answer, Ask, Tally, WORKERS_READING};
 use crate::report::{CircuitReport, StopReason};
 
@@ -18,17 +19,13 @@ const LOST_FIRST_PASS: &str =
     "the worker that had its first pass was lost, or got no processor time";
 
 /// A cluster that is not overloaded searches every circuit of a job that has so long: at least, and
-/// for its start, for each circuit and for each thousand gates.
+/// for its start besides the first turns.
 const AMPLE_TIME: Duration = Duration::from_secs(2);
 const AMPLE_START: Duration = Duration::from_secs(1);
-const AMPLE_A_CIRCUIT: Duration = Duration::from_millis(200);
-const AMPLE_A_THOUSAND_GATES: Duration = Duration::from_millis(70);
 
 /// Whether lack of `time` cannot be why one of so many `circuits`, of so many `gates` in all, has no search.
 pub(super) fn is_ample(time: Duration, circuits: usize, gates: u64) -> bool {
-    let work = AMPLE_A_CIRCUIT.mul_f64(circuits as f64)
-        + AMPLE_A_THOUSAND_GATES.mul_f64(gates as f64 / 1e3);
-    time >= AMPLE_TIME.max(AMPLE_START + work)
+    time >= AMPLE_TIME.max(AMPLE_START + first_turns(circuits, gates))
 }
 
 /// The fault of a circuit that had ample time and no other, if it `is_sent` to the cluster or not.

@@ -260,6 +260,8 @@ impl CircuitHandle {
         let is_barred = quote.flatten().is_some_and(|quote| quote.exhausted)
             || state.silent_until > Some(now)
             || state.fetching.as_ref().is_some_and(|it| !it.is_finished())
+            // Its first pass is on its way here, though on a slow link its lease may have lapsed.
+            || (!is_current && !self.is_searched() && self.link.is_answering())
             || unsaved >= MAX_UNSAVED;
         let rate =
             quote.map(|quote| quote.map_or_else(|| untouched_rate(self.entry.cost), |it| it.rate));

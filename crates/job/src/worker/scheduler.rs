@@ -21,12 +21,12 @@ use super::outbox::Delivery;
 use super::pool::WorkerPool;
 use super::shortlist::shortlist;
 use crate::link::{Need, cluster_grace_ms};
-use crate::pace::{TRIES_PER_MS, race_tries, turn_ms};
+use crate::pace::{TRIES_PER_MS, first_turns, race_tries, turn_ms};
 use crate::protocol::{Answer, Ask, Call, Grant, LeaseAsk, Offer, Quote};
 
 /// How long a worker waits for the diffs of a whole circuit to be saved, before it asks all the same.
 const SAVING_PATIENCE: Duration = Duration::from_secs(4);
-/// How long a request for a tile stays open.
+/// How long a request for a tile stays open, unless its answer is arriving.
 const LEASE_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long a worker waits for a steward before it asks another as well, and then for each further one.
 const STEWARD_PATIENCE: (Duration, Duration) = (Duration::from_secs(3), Duration::from_secs(1));
@@ -49,6 +49,9 @@ const SAMPLING_A_WORKER: Duration = Duration::from_millis(60);
 const LEAST_SAMPLING: Duration = Duration::from_millis(300);
 /// With less time for a circuit, long work in first turns would leave the last circuits of a batch with none.
 const AMPLE_SHARE: Duration = Duration::from_secs(1);
+/// Long work may take this many times its share. What is left then must be so many times what the others' first turns need.
+const OVERRUN: u32 = 2;
+const KEPT_BACK: u32 = 5;
 
 /// A worker that wants a tile.
 pub(super) struct Asker {
@@ -95,23 +98,28 @@ pub(super) struct Leased {
     pub is_brief: bool,
 }
 
-/// Whether `grant` is a first turn that must leave routing and treks for later: `circuit` has a small
-/// `share` of the time left, and another of its job may have had no turn.
+/// Whether `grant` is a first turn that must leave routing and treks for later: others of the job may
+/// have had no turn, and `circuit` has a small `share` of the time left, or so many `workers` might not get to them.
 fn is_brief_turn(
     grant: &Grant,
-    share: Duration,
+    (share, workers): (Duration, usize),
     circuit: &Arc<CircuitHandle>,
     all: &[Arc<CircuitHandle>],
 ) -> bool {
-    let waits = |it: &Arc<CircuitHandle>| {
+    let waits = |it: &&Arc<CircuitHandle>| {
         Arc::ptr_eq(&it.job, &circuit.job)
             && !Arc::ptr_eq(it, circuit)
             && !it.is_touched()
             && it.is_open()
     };
+    let mut turns = (all.iter().filter(waits)).map(|it| first_turns(1, it.size() as u64));
+    let spare = circuit.time_left().saturating_sub(OVERRUN * share);
+    let mut needed = Duration::ZERO;
     matches!(grant, Grant::New { terms, .. } if terms.is_fresh)
-        && share < AMPLE_SHARE
-        && all.iter().any(waits)
+        && turns.any(|turn| {
+            needed += turn / workers.max(1) as u32;
+            share < AMPLE_SHARE || spare < KEPT_BACK * needed
+        })
 }
 
 /// Returns soon after `circuit` has closed.
@@ -227,7 +235,7 @@ impl WorkerPool {
     ) -> Option<Leased> {
         let leased = tokio::select! {
             biased;
-            leased = timeout(LEASE_TIMEOUT, self.lease(&circuit, ask, holding)) => leased.ok().flatten(),
+            leased = circuit.link.within(LEASE_TIMEOUT, self.lease(&circuit, ask, holding)) => leased.flatten(),
             () = closing(&circuit) => None,
         };
         let is_new = matches!(
@@ -439,7 +447,13 @@ impl WorkerPool {
         let share_of_time = |part: f64| ((workers * part).min(1.0) * left_ms as f64) as u64;
         let share = Duration::from_millis(share_of_time(1.0));
         Some(Leased {
-            is_brief: workers < 1.0 && is_brief_turn(&grant, share, circuit, &self.circuits()),
+            is_brief: workers < 1.0
+                && is_brief_turn(
+                    &grant,
+                    (share, self.all_workers()),
+                    circuit,
+                    &self.circuits(),
+                ),
             race_tries: race_tries(share_of_time(1.0).saturating_mul(TRIES_PER_MS)),
             stay: Duration::from_millis(share_of_time(
                 gates as f64 / quote.cost.gates.max(1) as f64,
@@ -488,10 +502,16 @@ mod tests {
                 },
                 effort: Default::default(),
             };
-            is_brief_turn(&grant, share, &all[0], &all)
+            is_brief_turn(&grant, (share, 1), &all[0], &all)
         };
         assert!(is_brief(true, AMPLE_SHARE / 2));
         assert!(!is_brief(true, AMPLE_SHARE) && !is_brief(false, AMPLE_SHARE / 2));
+        let hour = Duration::from_secs(3_600);
+        assert!(!is_brief(true, hour / 3));
+        assert!(
+            is_brief(true, hour / 2),
+            "an overrun would leave the other nothing"
+        );
         all[1].hear(Some(Quote {
             is_searched: true,
             ..Quote::default()

@@ -71,7 +71,8 @@ pub struct Client {
     shared: Arc<Connections>,
     host: Option<Host>,
     patience: Duration,
-    arrivals: Arrivals,
+    /// Present if it is [apart](Client::apart).
+    arrivals: Option<Arrivals>,
 }
 
 impl Client {
@@ -95,7 +96,7 @@ impl Client {
             shared,
             host,
             patience,
-            arrivals: Arrivals::default(),
+            arrivals: None,
         }
     }
 
@@ -126,16 +127,24 @@ impl Client {
     }
 
     /// The same client, whose answers [`Client::is_being_answered`] tells from those of this one.
+    /// Its patience with a node does not end while one of them is arriving.
     pub fn apart(&self) -> Self {
         Self {
-            arrivals: Arrivals::default(),
+            arrivals: Some(Arrivals::default()),
             ..self.clone()
         }
     }
 
     /// Whether a part of a long answer has come for this client or a clone, and the rest is on its way.
     pub fn is_being_answered(&self) -> bool {
-        self.arrivals.any()
+        self.arrivals.as_ref().is_some_and(Arrivals::any)
+    }
+
+    /// Gives `work` so much `patience`, and more for as long as this client [is being answered](Client::is_being_answered).
+    pub async fn within<T>(&self, patience: Duration, work: impl Future<Output = T>) -> Option<T> {
+        (self.arrivals.clone().unwrap_or_default())
+            .within(patience, work)
+            .await
     }
 
     /// Saves every record of `batch`. [`Refusal::Invalid`] comes back at once, and
@@ -235,9 +244,7 @@ impl Client {
                 None => self.call_remote(node, call.to_bytes().into()).await,
             }
         };
-        tokio::time::timeout(self.patience, answer)
-            .await
-            .unwrap_or(Err(Error::TimedOut))
+        (self.within(self.patience, answer).await).unwrap_or(Err(Error::TimedOut))
     }
 
     async fn call_remote(&self, node: &NodeName, body: Bytes) -> Result<Answer, Error> {
@@ -252,7 +259,7 @@ impl Client {
             .ok_or_else(|| unreachable("there is no cluster".into()))?;
         let reply = network
             .link(node)
-            .call(body, &self.arrivals)
+            .call(body, &self.arrivals.clone().unwrap_or_default())
             .await
             .map_err(|error| match error {
                 LinkError::Down(cause) => unreachable(cause),

@@ -84,8 +84,6 @@ pub(super) struct FrameReader<'a, R> {
     traffic: &'a Traffic,
     partial: HashMap<Lane, Vec<u8>>,
     partial_bytes: usize,
-    /// That of the last chunk.
-    pub lane: Lane,
 }
 
 impl<'a, R: AsyncRead + Unpin> FrameReader<'a, R> {
@@ -95,12 +93,20 @@ impl<'a, R: AsyncRead + Unpin> FrameReader<'a, R> {
             traffic,
             partial: HashMap::new(),
             partial_bytes: 0,
-            lane: CONTROL_LANE,
         }
     }
 
     /// Reads one chunk, and returns the message if that completes one.
     pub async fn read_chunk(&mut self) -> io::Result<Option<Frame>> {
+        self.read_chunk_noting(|_| ()).await
+    }
+
+    /// The same, and gives `progress` the lane for each piece that does not end its message. On a
+    /// slow link that many share, one chunk takes longer than a peer may be silent.
+    pub async fn read_chunk_noting(
+        &mut self,
+        progress: impl Fn(Lane),
+    ) -> io::Result<Option<Frame>> {
         let invalid = |cause| io::Error::new(io::ErrorKind::InvalidData, cause);
         let mut header = [0; HEADER_BYTES];
         self.source.read_exact(&mut header).await?;
@@ -122,12 +128,19 @@ impl<'a, R: AsyncRead + Unpin> FrameReader<'a, R> {
         if kind == Kind::Reply && length >= DOWNLOAD_BYTES {
             *self.traffic.last_download.lock() = Some(Instant::now());
         }
-        self.lane = lane;
         let mut body = self.partial.remove(&lane).unwrap_or_default();
         let start = body.len();
         self.partial_bytes -= start;
         body.resize(start + length, 0);
-        self.source.read_exact(&mut body[start..]).await?;
+        let mut rest = &mut body[start..];
+        while !rest.is_empty() {
+            if self.source.read_buf(&mut rest).await? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            if more || !rest.is_empty() {
+                progress(lane);
+            }
+        }
         self.traffic
             .received_bytes
             .fetch_add((HEADER_BYTES + length) as u64, Ordering::Relaxed);

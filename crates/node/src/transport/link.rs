@@ -36,6 +36,8 @@ const FIRST_RETRY: Duration = Duration::from_millis(25);
 const LAST_RETRY: Duration = Duration::from_millis(500);
 /// How long an unused connection stays open.
 const IDLE: Duration = Duration::from_secs(60);
+/// How often a wait that is over its time looks whether its answer is still arriving.
+const PROGRESS_GAP: Duration = Duration::from_millis(250);
 /// Sets the lanes of one-way messages apart from those of calls.
 const TELL_LANES: Lane = 1 << 63;
 
@@ -70,6 +72,22 @@ pub(crate) struct Arrivals(Arc<AtomicUsize>);
 impl Arrivals {
     pub fn any(&self) -> bool {
         self.0.load(Relaxed) > 0
+    }
+
+    /// Gives `work` so much `patience`, and more for as long as there are any.
+    pub async fn within<T>(&self, patience: Duration, work: impl Future<Output = T>) -> Option<T> {
+        let (mut work, mut patience) = (std::pin::pin!(work), patience);
+        let mut was_answered = false;
+        loop {
+            if let Ok(outcome) = tokio::time::timeout(patience, &mut work).await {
+                return Some(outcome);
+            }
+            // The last part may have come just now, and not have been passed on yet.
+            if !std::mem::replace(&mut was_answered, self.any()) && !was_answered {
+                return None;
+            }
+            patience = PROGRESS_GAP;
+        }
     }
 }
 
@@ -289,7 +307,9 @@ impl Link {
     async fn listen(&self, session: &Session, source: impl AsyncRead + Unpin) -> io::Result<()> {
         let mut reader = FrameReader::new(source, &self.traffic);
         loop {
-            let frame = reader.read_chunk().await?;
+            let frame = reader
+                .read_chunk_noting(|lane| session.note_part(lane))
+                .await?;
             if let Some(Frame {
                 kind: Kind::Hello,
                 body,
@@ -314,8 +334,7 @@ impl Link {
                     lane,
                     ..
                 }) => session.answer(lane, Err(LinkError::Busy)),
-                Some(_) => {}
-                None => session.note_part(reader.lane),
+                _ => {}
             }
             let mut pulse = self.pulse.lock();
             pulse.heard(Instant::now(), session.has_calls());
@@ -426,8 +445,9 @@ impl Session {
         self.calls.lock().as_mut()?.remove(&lane).map(Waiting::end)
     }
 
-    /// Notes that a part of the answer in `lane` has come.
+    /// Notes that a part of the answer in `lane` has come, which is a sign of life too.
     fn note_part(&self, lane: Lane) {
+        self.heard.store(true, Relaxed);
         if let Some(call) = self.calls.lock().as_mut().and_then(|it| it.get_mut(&lane))
             && !std::mem::replace(&mut call.has_begun, true)
         {

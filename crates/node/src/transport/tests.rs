@@ -3,7 +3,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
@@ -148,6 +148,49 @@ async fn an_answer_is_arriving_only_for_its_own_caller_and_only_until_it_is_whol
         }
         assert!(!own.any());
     }
+}
+
+#[tokio::test]
+async fn patience_does_not_end_while_an_answer_is_arriving() {
+    let fixture = Fixture::new();
+    let _server = fixture.serve();
+    let link = fixture.link("a", fixture.keys(Role::Client));
+    let own = Arrivals::default();
+    let mut call = Box::pin(link.call(vec![0; 70 << 20].into(), &own));
+    while !own.any() {
+        assert!(futures_util::poll!(&mut call).is_pending());
+        tokio::task::yield_now().await;
+    }
+    assert!(own.within(Duration::ZERO, call).await.unwrap().is_ok());
+    let silence = std::future::pending::<()>();
+    assert_eq!(own.within(Duration::ZERO, silence).await, None);
+}
+
+#[tokio::test]
+async fn a_peer_is_not_down_while_a_chunk_of_its_answer_trickles_in() {
+    let fixture = Fixture::new();
+    let _server = fixture.serve();
+    let relay = Fixture::new();
+    let listener = TcpListener::from_std(relay.listener.try_clone().unwrap()).unwrap();
+    let server = fixture.listener.local_addr().unwrap();
+    tokio::spawn(async move {
+        let (mut calls, mut near) = listener.accept().await?.0.into_split();
+        let (mut answers, mut far) = tokio::net::TcpStream::connect(server).await?.into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut calls, &mut far).await });
+        // A chunk takes 2.4 s, and each of its records a quarter of that.
+        let mut piece = [0; 4 << 10];
+        while let count @ 1.. = answers.read(&mut piece).await? {
+            near.write_all(&piece[..count]).await?;
+            tokio::time::sleep(Duration::from_millis(150) * count as u32 / 4_096).await;
+        }
+        io::Result::Ok(())
+    });
+    let link = relay.link("a", fixture.keys(Role::Client));
+    let (body, arrivals) = (vec![0; CHUNK_BYTES + 1], Arrivals::default());
+    assert_eq!(
+        link.call(body.clone().into(), &arrivals).await.unwrap(),
+        body
+    );
 }
 
 #[tokio::test]
