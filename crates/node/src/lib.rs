@@ -8,6 +8,7 @@ mod catalogue;
 mod client;
 mod cluster;
 mod host;
+pub mod memory_limit;
 mod metrics;
 mod network;
 mod protocol;

@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 use std::sync::LazyLock;
 
 use mimalloc::MiMalloc;
-use nix::sys::resource::{Resource, getrlimit};
+use regraft_node::memory_limit;
 
 /// The sizes that the system's allocator serves.
 const MIDDLING: RangeInclusive<usize> = (10 << 10) + 1..=512 << 10;
@@ -27,8 +27,7 @@ pub struct Allocator;
 #[inline]
 fn is_systems(size: usize) -> bool {
     static LARGEST: LazyLock<usize> = LazyLock::new(|| {
-        let limits = [Resource::RLIMIT_AS, Resource::RLIMIT_DATA].map(getrlimit);
-        if (limits.iter().flatten()).all(|&(soft, _)| soft >= TIGHT_LIMIT) {
+        if memory_limit::mapped_bytes().is_none_or(|bytes| bytes >= TIGHT_LIMIT) {
             return *MIDDLING.end();
         }
         // SAFETY: it only sets a parameter, and any other thread that allocates waits for it.
@@ -44,7 +43,7 @@ pub fn heed_address_limit() {
     #[cfg(target_env = "gnu")]
     {
         use nix::libc::{M_ARENA_MAX, mallopt};
-        use nix::sys::resource::RLIM_INFINITY;
+        use nix::sys::resource::{RLIM_INFINITY, Resource, getrlimit};
 
         if getrlimit(Resource::RLIMIT_AS).is_ok_and(|(limit, _)| limit != RLIM_INFINITY) {
             // SAFETY: it only sets a parameter, and no other thread is allocating.

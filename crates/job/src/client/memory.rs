@@ -1,12 +1,11 @@
 //! How much of a batch the client can hold. It holds each circuit from its reading to its writing, and a
 //! process that runs out of memory loses them all.
 
-use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::ensure;
-use rustix::process::{Resource, getrlimit};
+use regraft_node::memory_limit;
 
 /// The peak for each gate of a night's batch, on a cluster and without one. See `journal/client-memory.md`.
 const CLIENT_BYTES_PER_GATE: u64 = 180;
@@ -41,12 +40,8 @@ impl Drop for Share {
 impl Memory {
     /// For this process, which has so many `search_threads`, if its limit can be known.
     pub fn of_process(search_threads: usize) -> Option<Self> {
-        let own = [Resource::Data, Resource::As].map(|it| getrlimit(it).current);
-        let own = own
-            .into_iter()
-            .flatten()
-            .map(|bytes| bytes / MAPPED_PER_USED);
-        let limits = own.chain(system_limit(Path::new("/")));
+        let own = memory_limit::mapped_bytes().map(|bytes| bytes / MAPPED_PER_USED);
+        let limits = own.into_iter().chain(memory_limit::resident_bytes(1));
         Some(Self::within(limits.min()?, search_threads))
     }
 
@@ -78,40 +73,6 @@ impl Memory {
     }
 }
 
-/// The least of the machine's memory with its swap, and of the limits of this process's control groups,
-/// as Linux shows them under `root`.
-fn system_limit(root: &Path) -> Option<u64> {
-    let read = |path: &Path| std::fs::read_to_string(root.join(path)).unwrap_or_default();
-    let (info, groups) = (
-        read("proc/meminfo".as_ref()),
-        read("proc/self/cgroup".as_ref()),
-    );
-    let kib = |key| {
-        info.split_once(key)?
-            .1
-            .split_whitespace()
-            .next()?
-            .parse::<u64>()
-            .ok()
-    };
-    let machine = kib("MemTotal:").map(|total| (total + kib("SwapTotal:").unwrap_or(0)) << 10);
-    let of_group = |line: &str| {
-        let (mount, file, group) = match line.split_once(':')?.1.split_once(":/")? {
-            ("", group) => ("sys/fs/cgroup", "memory.max", group),
-            ("memory", group) => ("sys/fs/cgroup/memory", "memory.limit_in_bytes", group),
-            _ => return None,
-        };
-        let limit = |group| {
-            read(&Path::new(mount).join(group).join(file))
-                .trim()
-                .parse()
-                .ok()
-        };
-        Path::new(group).ancestors().filter_map(limit).min()
-    };
-    groups.lines().filter_map(of_group).chain(machine).min()
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -124,27 +85,5 @@ mod tests {
         let _small = memory.take(1_000_000).unwrap();
         drop(night);
         assert!(memory.take(20_000_000).is_ok());
-    }
-
-    #[test]
-    fn the_limit_is_the_least_of_the_machine_and_the_control_groups() {
-        let root = tempfile::tempdir().unwrap();
-        assert_eq!(system_limit(root.path()), None);
-        for (path, text, limit) in [
-            ("proc/meminfo", "MemTotal:  8 kB\nSwapTotal: 2 kB\n", 10_240),
-            (
-                "proc/self/cgroup",
-                "4:memory:/c\n3:cpu:/\n0::/a/b\n",
-                10_240,
-            ),
-            ("sys/fs/cgroup/a/b/memory.max", "max\n", 10_240),
-            ("sys/fs/cgroup/a/memory.max", "9000\n", 9000),
-            ("sys/fs/cgroup/memory/memory.limit_in_bytes", "7000\n", 7000),
-        ] {
-            let path = root.path().join(path);
-            std::fs::create_dir_all(path.parent().unwrap()).unwrap();
-            std::fs::write(path, text).unwrap();
-            assert_eq!(system_limit(root.path()), Some(limit));
-        }
     }
 }

@@ -6,22 +6,21 @@
 //! Search adds to that by more than can be foreseen. So a node that is measured to be near its ceiling
 //! also takes no further diffs from workers, until it has room again.
 
-mod limit;
-
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use regraft_circuit::Circuit;
-use regraft_store::{Batch, GroupId, Record};
+use regraft_store::{Batch, GroupId, MAX_REPLICAS, Record};
 use tokio::task::spawn_blocking;
 
-pub(super) use self::limit::ceiling_bytes;
 use super::Host;
-use crate::{Error, NodeStatus};
+use crate::{Cluster, Error, Member, NodeStatus, memory_limit};
 
 /// What a node takes with no circuit: its code, its libraries and the rewrites that it has met.
 const BASE_BYTES: u64 = 256 << 20;
+/// What it maps and does not use, such as its threads' stacks.
+const MAPPED_BYTES: u64 = 256 << 20;
 /// What a replica takes for each gate of its input, with a first pass and its part of the extractors,
 const BYTES_A_GATE: u64 = 240;
 /// and however small it is.
@@ -37,6 +36,16 @@ const SWEEP_GAP: Duration = Duration::from_secs(2);
 const CLAIM_LIFE: Duration = Duration::from_secs(60);
 /// A closed replica that has been read so lately does not sleep for one that is being read too.
 const READING: Duration = Duration::from_secs(2);
+
+/// How much of the node `own` may be resident.
+pub(super) fn ceiling_bytes(cluster: &Cluster, own: &Member) -> u64 {
+    // Nodes on one host share its memory, but no circuit is on more than its replicas.
+    let neighbours = cluster.members().iter().filter(|it| it.host == own.host);
+    let resident = memory_limit::resident_bytes(neighbours.count().clamp(1, MAX_REPLICAS) as u64);
+    let used = |mapped: u64| mapped.saturating_sub(MAPPED_BYTES).max(mapped / 2);
+    let limits = [resident, memory_limit::mapped_bytes().map(used)];
+    limits.into_iter().flatten().min().unwrap_or(u64::MAX)
+}
 
 /// About the memory of a replica whose input has so many `gates`, with no long angle.
 pub(crate) fn plain_replica_bytes(gates: u64) -> u64 {
@@ -113,6 +122,13 @@ impl Room {
     /// From how many resident bytes on the node is short of memory.
     fn brim(&self) -> u64 {
         self.ceiling - self.ceiling / LAST_PART
+    }
+
+    /// Takes the node to be so, for the next hour.
+    #[cfg(test)]
+    pub fn pretend(&self, is_short: bool) {
+        let until = Instant::now() + Duration::from_secs(3_600);
+        *self.resident.lock() = Some((self.ceiling * u64::from(is_short), until));
     }
 
     fn resident(&self) -> u64 {

@@ -11,6 +11,7 @@ use crate::{Cluster, GroupSpec, parse_hosts};
 
 mod growth;
 mod identity;
+mod memory;
 mod upkeep;
 
 /// Starts the only node of a new cluster, with the data in `dir`.

@@ -1,0 +1,56 @@
+//! A node that is measured to be short of memory.
+
+use super::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_near_its_ceiling_serves_what_is_saved_and_takes_no_search_until_it_has_room() {
+    let dir = tempfile::tempdir().unwrap();
+    let host = start(dir.path());
+    let (spec, client) = (fill(&host, 1).await, host.client());
+    let saved = digest(&host, spec.id).await;
+    let save = || {
+        client.ask(
+            host.name(),
+            spec.id,
+            Request::Save(load().writer(0).batch(150)),
+        )
+    };
+
+    host.0.room.pretend(true);
+    assert!(matches!(save().await, Err(Error::Refused(Refusal::Busy))));
+    let refusal = host.claim(GroupId([9; 16]), 1).await.unwrap_err();
+    assert!(matches!(refusal, Error::NoRoom { .. }) && !refusal.is_permanent());
+    assert_eq!(host.spare_bytes(), 0);
+    assert_eq!(digest(&host, spec.id).await, saved);
+    client.root(&spec).await.unwrap();
+    client.save_note(&spec, b"note".into()).await.unwrap();
+
+    host.0.room.pretend(false);
+    save().await.unwrap();
+    host.claim(GroupId([9; 16]), 1).await.unwrap();
+    host.shut_down();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it grows with what its peers take")]
+async fn known_issue_a_node_that_is_short_of_memory_still_copies_its_peers() {
+    let dir = tempfile::tempdir().unwrap();
+    let listeners = [(); 3].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let line = |(at, port): (usize, std::net::TcpListener)| {
+        format!("{} name=n{at} machine=n{at}\n", port.local_addr().unwrap())
+    };
+    let hosts = String::from_iter(listeners.into_iter().enumerate().map(line));
+    let cluster = Cluster::init(dir.path(), parse_hosts(&hosts).unwrap()).unwrap();
+    let start = |it: &Member| Host::start(&cluster, &it.name, &dir.path().join(it.name.as_str()));
+    let hosts = Vec::from_iter(cluster.members().iter().map(|it| start(it).unwrap()));
+    let spec = fill(&hosts[0], 1).await;
+    let held = || hosts[2].group(spec.id).unwrap().status().stats.held;
+    until(|| held() == 100).await;
+
+    hosts[2].0.room.pretend(true);
+    let more = load().writer(0).batch(150);
+    let _may_wait = hosts[0].client().save(&spec, more).await;
+    let is_grown = timeout(Duration::from_secs(20), until(|| held() > 100)).await;
+    hosts.iter().for_each(Host::shut_down);
+    assert!(is_grown.is_err(), "it grows with what its peers take");
+}
