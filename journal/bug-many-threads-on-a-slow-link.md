@@ -7,7 +7,8 @@
 **Cause.** Eight first passes shared the link. Only a whole chunk of 64 KiB was a sign of life, and one took longer than a peer may be silent, so calls failed. Those that lasted met a timeout of 20 s.
 Either way the bytes kept coming, and were asked for again.
 
-**Fix.** Each piece of a chunk is a sign of life. A request to a steward does not time out while its answer is arriving, and the node's other workers leave that circuit alone meanwhile.
+**Fix.** Each piece of a chunk is a sign of life. A request to a steward does not time out while its answer is arriving, and the node's other workers leave that circuit alone meanwhile, and for 5 s more.
+Those that have a tile search on, and ask for no other until the first passes are in. Without those two rules three of the eight were still unsearched.
 
 **What lost.** Holding back all of a node's workers while one answer is slow. One steward behind a slow link would idle them all.
 

@@ -32,6 +32,8 @@ const MEAN_CUT_WEIGHT: f64 = 0.1;
 const QUOTE_LIFE: Duration = Duration::from_secs(12);
 /// The time that a worker is taken to spend on a circuit that it has just asked for.
 const ARRIVAL_S: f64 = 0.3;
+/// For how long a process's other workers leave a first pass that came late to the one that has it.
+const LATE_TILE_LIFE: Duration = Duration::from_secs(5);
 /// A worker with so many unsaved harvests of a circuit takes no more of its tiles. That bounds its
 /// memory while the circuit's replicas are away.
 const MAX_UNSAVED: usize = 4;
@@ -115,6 +117,8 @@ struct State {
     full_until: Option<Instant>,
     /// No steward answered, so nobody asks until then.
     silent_until: Option<Instant>,
+    /// A tile has come late, and its worker has until then to report.
+    late_until: Option<Instant>,
     /// Its setting is slow to come, so nobody asks until this task has ended.
     fetching: Option<AbortHandle>,
     /// The worker of each harvest that is not saved yet.
@@ -260,8 +264,9 @@ impl CircuitHandle {
         let is_barred = quote.flatten().is_some_and(|quote| quote.exhausted)
             || state.silent_until > Some(now)
             || state.fetching.as_ref().is_some_and(|it| !it.is_finished())
-            // Its first pass is on its way here, though on a slow link its lease may have lapsed.
-            || (!is_current && !self.is_searched() && self.link.is_answering())
+            // Its first pass is here or on its way, though on a slow link its lease may have lapsed.
+            || (!is_current && self.is_first_pass_arriving())
+            || (!is_current && !self.is_searched() && state.late_until > Some(now))
             || unsaved >= MAX_UNSAVED;
         let rate =
             quote.map(|quote| quote.map_or_else(|| untouched_rate(self.entry.cost), |it| it.rate));
@@ -287,6 +292,16 @@ impl CircuitHandle {
     /// Whether one of this process's workers is asking for a tile.
     pub fn has_arrivals(&self) -> bool {
         self.state.lock().arriving > 0
+    }
+
+    /// Whether a part of a first tile has reached this process, and the rest is on its way.
+    pub fn is_first_pass_arriving(&self) -> bool {
+        !self.is_searched() && self.link.is_answering()
+    }
+
+    /// Notes that one of this process's workers has a tile whose lease may have lapsed on the way.
+    pub fn note_late_tile(&self) {
+        self.state.lock().late_until = Some(Instant::now() + LATE_TILE_LIFE);
     }
 
     /// Keeps workers away until `fetching` has ended.

@@ -172,7 +172,12 @@ impl WorkerPool {
                     .find_map(|others| self.pick(worker, others, current, refusals))
             };
             let mut patience = IDLE;
-            let may_ask = !asks.may_be_on_the_way((asker.is_downloading)(&self.client));
+            let is_downloading = (asker.is_downloading)(&self.client);
+            // A worker that has a tile searches on, and leaves the link to the first passes of others.
+            let gives_way = is_downloading
+                && held.is_some()
+                && circuits.iter().any(|it| it.is_first_pass_arriving());
+            let may_ask = !gives_way && !asks.may_be_on_the_way(is_downloading);
             let choice = may_ask.then(|| home.clone().map(|it| (it, true)).or_else(pick));
             if let Some((circuit, would_wait)) = choice.flatten() {
                 let is_staying = current.is_some_and(|it| Arc::ptr_eq(it, &circuit));
@@ -233,6 +238,7 @@ impl WorkerPool {
         ask: LeaseAsk,
         holding: Option<Arc<Holding>>,
     ) -> Option<Leased> {
+        let began = Instant::now();
         let leased = tokio::select! {
             biased;
             leased = circuit.link.within(LEASE_TIMEOUT, self.lease(&circuit, ask, holding)) => leased.flatten(),
@@ -245,6 +251,9 @@ impl WorkerPool {
                 ..
             })
         );
+        if is_new && began.elapsed() >= STEWARD_PATIENCE.0 {
+            circuit.note_late_tile();
+        }
         tracing::trace!(circuit = circuit.entry.name, is_new, "asked");
         circuit.note_outcome(leased.as_ref().map(|leased| &leased.grant));
         leased
