@@ -6,7 +6,7 @@ though the old group was whole.
 **Cause.** The last copy brought back the spare's note but not its group. Readers took the note's word for what the spare held, and asked the empty spare even for the input.
 
 **Fix.** A spare is held to the same rule as any group: it counts for what its replicas show. A round that needs one that is empty is passed over, as fresh only if [a restore is why](bug-lost-round-looks-restored.md).
-Records are read from the first spare that shows what its note says, and otherwise from the group itself.
+Records are read from [whichever group shows them](bug-second-move-strands-spare.md).
 
 **Cost.** A read of the spares, where a group lacks something.
 

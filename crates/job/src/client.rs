@@ -10,6 +10,7 @@ mod earlier;
 mod faults;
 mod fetch;
 mod inputs;
+mod keepsakes;
 mod line;
 mod lockstep;
 mod manuscript;

@@ -12,15 +12,17 @@ mod feed;
 mod finale;
 mod home;
 mod late;
+mod mend;
 mod plan;
 mod recut;
 mod rescue;
 mod round;
 mod service;
+mod sources;
 mod spare;
 mod weighing;
 
-pub(crate) use best::{Atlas, Lineage, Sources};
+pub(crate) use best::{Atlas, Lineage};
 pub use best::{BestReader, CircuitBest, Freshness, UNSEARCHED_JOB, provable_rounds};
 #[cfg(test)]
 pub(crate) use coordinator::{Coordinator, Errand, Report};
@@ -34,5 +36,7 @@ pub(crate) use rescue::{ROLL_CALL_GAP, is_out_of_reach};
 pub use round::{Round, Rounds, is_region};
 pub(crate) use round::{RoundId, Span};
 pub(crate) use service::RegionService;
-pub(crate) use spare::NewSpare;
+pub(crate) use sources::Sources;
+pub use spare::SPARE_SUFFIX;
+pub(crate) use spare::{NewSpare, warn_of_no_spare};
 pub(crate) use weighing::drain;

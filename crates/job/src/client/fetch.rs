@@ -24,9 +24,7 @@ use super::pursuit::KnownRoots;
 use super::subject::Subject;
 use super::track::Following;
 use crate::announcement::Announcement;
-use crate::regions::{
-    Atlas, BestReader, CircuitBest, Lineage, Rounds, Sources, fetch_root, is_region, rejoin,
-};
+use crate::regions::{Atlas, BestReader, CircuitBest, Lineage, Rounds, Sources, is_region, rejoin};
 use crate::report::{Failure, Report, StopReason};
 
 /// How many circuits are fetched, and held in memory, at once.
@@ -224,7 +222,7 @@ async fn subject_of(
     (sources, known): (&Sources, &mut KnownRoots),
     desk: &Desk,
 ) -> anyhow::Result<Subject> {
-    let (home, spec) = (spec.id, sources.of(spec));
+    let (home, spec) = (spec.id, &sources.of(client, spec, &[]).await);
     let root = client.root(spec).await?;
     let blobs = |ids| client.blobs(spec, ids);
     let (library, circuit, frame, coupling) = tokio::try_join!(
@@ -241,9 +239,7 @@ async fn subject_of(
         let first = rounds.iter().find(|round| round.number() == 1);
         let first = first.context("its first round is unknown")?;
         let specs: Vec<_> = first.regions().map(|(spec, _)| spec.clone()).collect();
-        let roots = specs
-            .iter()
-            .map(|spec| fetch_root(client.clone(), sources.of(spec).clone()));
+        let roots = specs.iter().map(|spec| sources.root(client, spec));
         let roots = try_join_all(roots.collect::<Vec<_>>()).await?;
         known.extend(specs.iter().map(|spec| spec.id).zip(roots.clone()));
         block_in_place(|| rejoin(&mut rest, &roots))?
@@ -298,7 +294,7 @@ async fn fetch_one(
         "that is not a file name"
     );
     let name = format!("{}.qasm", name.strip_suffix(".qasm").unwrap_or(name));
-    let (sources, mut known) = (lineage.sources(client).await, KnownRoots::new());
+    let (sources, mut known) = (lineage.sources.clone(), KnownRoots::new());
     let subject = subject_of(
         client,
         libraries,

@@ -1,7 +1,7 @@
 //! Follows one circuit through its rounds, and moves it on when its groups are out of reach.
 
 mod conclusion;
-mod spare;
+pub(super) mod spare;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -27,8 +27,7 @@ use super::timetable::Timetable;
 use super::track::{Following, Track};
 use crate::blocking::in_background;
 use crate::regions::{
-    Base, Course, Ender, Freshness, Outcome, ROLL_CALL_GAP, Recut, Round, RoundId, Site, Sources,
-    coordinate, fetch_root,
+    Base, Course, Ender, Freshness, Outcome, Recut, Round, RoundId, Site, coordinate,
 };
 
 /// What an interrupted job still spends on the latest selection.
@@ -103,15 +102,16 @@ impl Following {
             fetching.push(async {
                 match known.get(&entry.spec.id) {
                     Some(root) => Ok(root.clone()),
-                    None => {
-                        fetch_root(self.client.clone(), self.sources.of(&entry.spec).clone()).await
-                    }
+                    None => self.sources.root(&self.client, &entry.spec).await,
                 }
             });
         }
         let (roots, mut old) = (try_join_all(fetching).await?, line.regions.clone());
         while let Some(retired) = retiring.join_next().await {
             let (place, region) = retired??;
+            if self.standing.job().is_some() {
+                self.subject.keepsakes.keep(&region);
+            }
             old[place] = region;
         }
         let (subject, number) = (&self.subject, round.number());
@@ -258,7 +258,7 @@ impl Pursuit<'_> {
                 (&subject.name, frame.unwrap_or_default()),
             );
         }
-        spares.begin_left(&self.site, home.id, line.round_id());
+        spares.begin_left((&self.site, subject), home.id, line.round_id());
         let until = self.search_end.min(Instant::now() + MOVING);
         if let Ok(true) = timeout_at(until.into(), spares.are_saved(lost)).await {
             let _tried_again = timeout(MOVING, self.move_on(line, lost)).await;
@@ -307,15 +307,7 @@ impl Pursuit<'_> {
                 .context("a round's parent is unknown")?;
             // Nodes may have moved the circuit while this client was away.
             let mut following = self.following.clone();
-            if following.subject.line().round_id() != Some(current) {
-                let (client, spares) = (
-                    following.client.with_patience(ROLL_CALL_GAP),
-                    self.site.feed.spares(),
-                );
-                following.sources = Sources::find(&client, (home, &rounds), &spares)
-                    .await
-                    .into();
-            }
+            following.sources = self.site.feed.sources().into();
             following.advance(home, &path, &self.known).await?;
             self.known.clear();
         }

@@ -6,6 +6,7 @@ mod crowding;
 mod late;
 mod misread;
 mod restored;
+mod spares;
 mod stand_in;
 mod stories;
 

@@ -10,6 +10,7 @@ use regraft_store::{Batch, Follow, GroupId, Input};
 
 use super::desk::Desk;
 use super::destination::{Destination, Figures, Pair};
+use super::keepsakes::Keepsakes;
 use super::line::{Line, Region};
 use super::manuscript::Manuscript;
 use super::memory::Share;
@@ -48,6 +49,7 @@ pub(super) struct Subject {
     lines: Mutex<Lines>,
     /// What has been counted of its regions.
     pub account: Mutex<Account>,
+    pub keepsakes: Keepsakes,
     /// What has been set aside for it.
     pub memory: Option<Share>,
 }
@@ -106,6 +108,7 @@ impl Subject {
             survey: OnceLock::new(),
             lines: Mutex::new(lines),
             account: Mutex::default(),
+            keepsakes: Keepsakes::default(),
             memory: None,
         }
     }

@@ -86,6 +86,9 @@ impl Submission<'_> {
         let regions = async { found_regions(site, recut, known).await.context(REFUSED) };
         let (spec, mut round) = tokio::try_join!(self.save(&empty, &frame, &[]), regions)?;
         round.home.spec = spec.clone();
+        if site.local.is_none() {
+            self.subject.keepsakes.keep_frame(spec.id, frame);
+        }
         let holder = &mut round.part.circuits[0];
         let shared = save_rewrites(&site.client, &holder.spec, self.rewrites).await;
         holder.has_rewrites = !self.rewrites.is_empty() && shared.is_ok();

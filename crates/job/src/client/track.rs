@@ -203,7 +203,11 @@ impl Track {
     async fn catch_up(&mut self, first: Follow) -> anyhow::Result<()> {
         let (sender, mut pages) = mpsc::channel(PAGES_AHEAD);
         let following = self.following.clone();
-        let spec = following.sources.of(self.region.spec()).clone();
+        let ends = Vec::from_iter(first.from.into_iter().chain([first.to]));
+        let source = following
+            .sources
+            .of(&following.client, self.region.spec(), &ends);
+        let spec = source.await;
         // Dropping the set ends its task.
         let mut fetcher = JoinSet::new();
         fetcher.spawn(fetch_ahead(following, spec, first, sender));

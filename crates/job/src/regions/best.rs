@@ -5,7 +5,6 @@
 //! A job's own result also needs evidence that [nothing more can count](super::finale). A timeout or an
 //! error is no evidence.
 
-use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,11 +13,12 @@ use futures_util::future::join_all;
 use regraft_circuit::Cost;
 use regraft_diff::Rank;
 use regraft_node::{Catalogue, Client, Error, GroupSpec, GroupStatus, Listing};
-use regraft_store::{GroupId, better};
+use regraft_store::GroupId;
 
-use super::weighing::{Root, Shown, read_weighed_best, shows_root};
-use super::{Round, Rounds, is_region};
-use crate::announcement::{Announcement, Spare};
+use super::sources::Holding;
+use super::weighing::{Root, Shown, read_weighed_best};
+use super::{Round, Rounds, Sources, is_region};
+use crate::announcement::Announcement;
 
 /// How the job of a group begins that no worker searches, and that therefore has no rounds.
 pub const UNSEARCHED_JOB: &str = "store-";
@@ -103,7 +103,7 @@ impl CircuitBest {
 /// One read of the catalogue: the rounds of every circuit.
 pub(crate) struct Atlas {
     rounds: HashMap<GroupId, Rounds>,
-    spares: Arc<[Spare]>,
+    sources: Sources,
     /// Why it may lack some.
     pub gap: Option<Error>,
 }
@@ -122,7 +122,7 @@ impl Atlas {
         };
         Self {
             rounds: Rounds::of_all(catalogue),
-            spares: notes.filter_map(spare).collect(),
+            sources: notes.filter_map(spare).collect(),
             gap,
         }
     }
@@ -131,7 +131,7 @@ impl Atlas {
     pub fn lineage(&mut self, home: GroupSpec) -> Lineage {
         Lineage {
             rounds: self.rounds.remove(&home.id).unwrap_or_default(),
-            spares: self.spares.clone(),
+            sources: self.sources.clone(),
             is_complete: self.gap.is_none(),
             home,
         }
@@ -149,10 +149,22 @@ pub fn provable_rounds(
     let homes = Vec::from_iter(atlas.rounds.values().filter_map(home));
     let sift = |home: GroupSpec| {
         let lineage = atlas.lineage(home);
-        let groups = lineage.rounds.groups(&lineage.home).into_iter();
-        let groups = groups.chain(lineage.own_spares().map(|spare| &spare.spec));
+        let (groups, sources) = (lineage.rounds.groups(&lineage.home), &lineage.sources);
+        let spares = groups.iter().flat_map(|group| sources.spares_of(group.id));
+        let groups = groups
+            .iter()
+            .copied()
+            .chain(spares.map(|spare| &spare.spec));
         let shown = groups.map(|group| (group.id, Shown::by(group, &statuses(group))));
-        let provable = lineage.provable(&shown.collect());
+        let shown = HashMap::<_, _>::from_iter(shown);
+        let lacks = |group, pick| {
+            shown[&group]
+                .holding(pick)
+                .is_some_and(|it| it != Holding::Held)
+        };
+        let provable = lineage.provable(|group, pick| {
+            lacks(group, pick) && sources.spares_of(group).all(|it| lacks(it.spec.id, pick))
+        });
         (lineage.home.id, provable.unwrap_or(lineage.rounds))
     };
     homes.into_iter().map(sift).collect()
@@ -162,97 +174,21 @@ pub fn provable_rounds(
 pub(crate) struct Lineage {
     pub home: GroupSpec,
     pub rounds: Rounds,
-    /// Those of any circuit.
-    spares: Arc<[Spare]>,
+    /// The spares of any circuit.
+    pub sources: Sources,
     /// Whether there is evidence that these are all.
     is_complete: bool,
 }
 
-/// The spare groups to read from, each by the group that it stands in for.
-#[derive(Default)]
-pub(crate) struct Sources(HashMap<GroupId, GroupSpec>);
-
-/// The best selection that any replica of `group` shows, if one has its root.
-async fn reach(client: &Client, group: &GroupSpec) -> Option<Option<Rank>> {
-    let rank = client.read_best(group, None).await.ok()?.rank;
-    (rank.is_some() || shows_root(client, group).await).then_some(rank)
-}
-
-/// The first of `spares` that shows what its note says, unless `group` shows as much. A restore can
-/// bring back a note without its spare.
-async fn stand_in(client: &Client, group: &GroupSpec, spares: Vec<&Spare>) -> Option<GroupSpec> {
-    let first = *spares.first()?;
-    let own = reach(client, group).await;
-    for spare in spares
-        .iter()
-        .take_while(|_| own.is_some() || spares.len() > 1)
-    {
-        let is_enough = |shown| better(shown, spare.best) == shown;
-        if own.is_some_and(is_enough) {
-            return None;
-        } else if reach(client, &spare.spec).await.is_some_and(is_enough) {
-            return Some(spare.spec.clone());
-        }
-    }
-    own.is_none().then(|| first.spec.clone())
-}
-
-impl Sources {
-    /// Those of `spares` that stand in for a group of this circuit which does not show as much itself.
-    pub async fn find(
-        client: &Client,
-        (home, rounds): (&GroupSpec, &Rounds),
-        spares: &[Spare],
-    ) -> Self {
-        let left = rounds.left_groups();
-        // Of two movers one has lost, and its spare may lack the way to the other's pick.
-        let is_picked =
-            |it: &Spare| (left.iter()).any(|(of, pick)| (of.id, *pick) == (it.of, it.best));
-        let mut sources = Vec::new();
-        for group in rounds.groups(home) {
-            let mut spares = Vec::from_iter(spares.iter().filter(|spare| spare.of == group.id));
-            spares.sort_by_key(|it| Reverse((is_picked(it), it.best.map(Reverse))));
-            sources.push(async move { Some((group.id, stand_in(client, group, spares).await?)) });
-        }
-        Self(join_all(sources).await.into_iter().flatten().collect())
-    }
-
-    /// Where the records of `group` are to be had.
-    pub fn of<'a>(&'a self, group: &'a GroupSpec) -> &'a GroupSpec {
-        self.0.get(&group.id).unwrap_or(group)
-    }
-}
-
 impl Lineage {
-    /// The spares of those groups that do not show as much themselves.
-    pub async fn sources(&self, client: &Client) -> Sources {
-        Sources::find(client, (&self.home, &self.rounds), &self.spares).await
-    }
-
     pub fn is_complete(&self) -> bool {
         self.is_complete
     }
 
-    fn own_spares(&self) -> impl Iterator<Item = &Spare> {
-        let groups = self.rounds.groups(&self.home);
-        (self.spares.iter()).filter(move |spare| groups.iter().any(|it| it.id == spare.of))
-    }
-
     /// The rounds that are left, or `None` if the input itself is gone. A restore can bring a round back
-    /// without all that it was made from. A spare counts only if it is among the groups that have `shown`.
-    fn provable(&self, shown: &HashMap<GroupId, Shown>) -> Option<Rounds> {
-        let is_lost = |group, pick| {
-            let has_pick = |best| better(best, pick) == best;
-            let lacks = |it: &Shown| {
-                it.root != Root::Presumed || !(it.best.stale || has_pick(it.best.rank))
-            };
-            let may_have = |it: &Spare| {
-                has_pick(it.best) && shown.get(&it.spec.id).is_some_and(|it| !lacks(it))
-            };
-            let is_spared = || self.spares.iter().any(|it| it.of == group && may_have(it));
-            shown.get(&group).is_some_and(lacks) && !is_spared()
-        };
-        let rounds = self.rounds.provable(is_lost);
+    /// without all that it was made from.
+    fn provable(&self, is_lost: impl Fn(GroupId, Option<Rank>) -> bool) -> Option<Rounds> {
+        let rounds = self.rounds.provable(&is_lost);
         let has_gates =
             rounds.current().is_some() || self.rounds.iter().all(|it| it.plan.is_whole());
         (has_gates && !is_lost(self.home.id, None)).then_some(rounds)
@@ -277,30 +213,26 @@ impl Lineage {
             seen.extend(read.iter().filter_map(|it| Some((spec.id, it.best.rank?))));
             shown.extend(read.iter().map(|&it| (spec.id, it)));
         }
-        let mut provable = self.provable(&shown);
-        let mut are_spares_known = true;
-        if provable.as_ref().map(|it| it.iter().count()) != Some(self.rounds.iter().count()) {
-            let spares = Vec::from_iter(self.own_spares().map(|spare| &spare.spec));
-            let read = |spec: &&GroupSpec| {
-                let spec = GroupSpec::clone(spec);
-                async move { read_weighed_best(client, &spec, (None, patience)).await }
-            };
-            for (spec, read) in spares
-                .iter()
-                .zip(join_all(Vec::from_iter(spares.iter().map(read))).await)
-            {
-                are_spares_known &= read.as_ref().is_ok_and(Shown::is_certain);
-                shown.extend(read.map(|it| (spec.id, it)));
-            }
-            provable = self.provable(&shown);
-        }
+        let needs = self
+            .rounds
+            .needs(&self.home)
+            .into_iter()
+            .map(|(group, pick)| {
+                // The answer is stale without this group's word.
+                let known =
+                    (shown.get(&group.id)).map_or(Some(Holding::Held), |it| it.holding(pick));
+                (group, pick, known)
+            });
+        let losses = self.sources.losses(client, needs.collect()).await;
+        let provable = self.provable(|group, pick| losses.has(group, pick));
+        let are_losses_known = !(losses.may_be_fewer || losses.may_be_more);
         let rounds = provable.as_ref().unwrap_or(&self.rounds);
         let is_vouched = |it: &&GroupSpec| shown.get(&it.id).is_some_and(|it| !it.best.stale);
         let is_vouched = provable.is_some() && rounds.groups(&self.home).iter().all(is_vouched);
         // A round that is passed over may have been the best, unless a restore has undone it.
         let is_whole = |it: &&GroupSpec| shown.get(&it.id).is_none_or(|it| it.root != Root::Lost);
         let freshness = Freshness::of(
-            self.is_complete && is_vouched && are_spares_known && groups.iter().all(is_whole),
+            self.is_complete && is_vouched && are_losses_known && groups.iter().all(is_whole),
         );
         let errors: Option<Vec<Error>> = reads.into_iter().map(Result::err).collect();
         CircuitBest {
@@ -332,7 +264,7 @@ impl BestReader {
             lineage: Lineage {
                 home: group.clone(),
                 rounds: Rounds::default(),
-                spares: Arc::default(),
+                sources: Sources::default(),
                 is_complete: false,
             },
             last: CircuitBest::default(),
@@ -374,7 +306,7 @@ impl BestReader {
                 .await
                 .lineage(self.lineage.home.clone());
             self.lineage.rounds.merge(now.rounds);
-            self.lineage.spares = now.spares;
+            self.lineage.sources = now.sources;
             let catalogue = client.catalogue();
             let catalogue = catalogue.borrow();
             let listed = catalogue.circuits().find(|it| it.spec.id == now.home.id);

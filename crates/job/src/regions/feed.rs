@@ -9,7 +9,7 @@ use regraft_node::{Catalogue, Client, GroupSpec};
 use regraft_store::{GroupId, Wire};
 use tokio::sync::watch;
 
-use super::Rounds;
+use super::{Rounds, Sources};
 use crate::announcement::{Announcement, Spare};
 use crate::clock::JobClock;
 
@@ -90,10 +90,10 @@ impl JobFeed {
         self.watch(home).borrow().clone()
     }
 
-    /// Those of all the job's circuits.
-    pub fn spares(&self) -> Vec<Spare> {
+    /// The spares of all the job's circuits.
+    pub fn sources(&self) -> Sources {
         self.read();
-        self.heard.lock().spares.clone()
+        self.heard.lock().spares.iter().cloned().collect()
     }
 
     /// Whether the job's notes are gone.

@@ -65,12 +65,26 @@ impl Recut {
         base: Base,
         outcomes: Vec<Option<Outcome>>,
         gate_set: &GateSet,
+        times_ms: (u64, u64),
+    ) -> Self {
+        let number = match &base {
+            Base::Round(parent) => parent.number.saturating_add(1),
+            Base::Home(..) => 1,
+        };
+        Self::numbered((base, number), outcomes, gate_set, times_ms)
+    }
+
+    /// The same, for a round with this `number`, which may pass over some that are lost.
+    pub fn numbered(
+        (base, number): (Base, u32),
+        outcomes: Vec<Option<Outcome>>,
+        gate_set: &GateSet,
         (now_ms, end_ms): (u64, u64),
     ) -> Self {
         let mut round = match base {
             Base::Round(parent) => Round {
                 parent: Some(parent.id()),
-                number: parent.number.saturating_add(1),
+                number,
                 ..Round::clone(&parent)
             },
             Base::Home(home, part, plan) => Round {
@@ -80,7 +94,7 @@ impl Recut {
                 },
                 home,
                 parent: None,
-                number: 1,
+                number,
                 made_ms: 0,
                 picks: Vec::new(),
                 plan,

@@ -11,7 +11,7 @@ use regraft_node::{Client, Error, GroupSpec, NodeName};
 use regraft_store::{GroupId, quorum};
 use tokio::task::block_in_place;
 
-use super::{Base, Outcome, Plan, Recut, Rounds, Site};
+use super::{Base, Outcome, Plan, Recut, Round, Rounds, Site, warn_of_no_spare};
 use crate::announcement::{Announcement, Entry, Part};
 use crate::clock::JobClock;
 
@@ -39,7 +39,7 @@ pub(crate) async fn is_out_of_reach(client: &Client, group: &GroupSpec) -> bool 
 
 impl Site {
     /// What a replica of `group` shows, if the group is out of reach and one answers.
-    pub(super) async fn stranded_best(&self, group: &GroupSpec) -> Option<Option<Rank>> {
+    async fn stranded_best(&self, group: &GroupSpec) -> Option<Option<Rank>> {
         is_out_of_reach(&self.client, group).await.then_some(())?;
         let client = self.client.with_patience(ROLL_CALL_GAP);
         Some(client.read_best(group, None).await.ok()?.rank)
@@ -65,7 +65,7 @@ impl Site {
     /// The best that any replica of `lost` has, once a spare holds the way there.
     async fn spared_outcome(&self, name: &str, lost: &GroupSpec) -> anyhow::Result<Outcome> {
         let outcome = self.outcome(lost).await.context("no replica answers")?;
-        if !self.has_spare(lost.id, outcome.pick) {
+        if !self.has_spare(lost.id, outcome.pick).await {
             let saved = self.copy_to_spare(name, lost, outcome.pick).await;
             saved.context("cannot save a spare")?;
         }
@@ -83,7 +83,10 @@ impl Site {
         let home = base.home();
         let spares = Vec::from_iter(lost.iter().map(|it| self.spared_outcome(&home.name, it)));
         let spares = stream::iter(spares).buffered(AT_ONCE).collect::<Vec<_>>();
-        let (spared, ()) = tokio::join!(spares, self.spare_left_groups(home.spec.id));
+        let (spared, unsaved) = tokio::join!(spares, self.spare_left_groups(home.spec.id));
+        unsaved
+            .iter()
+            .for_each(|(group, _)| warn_of_no_spare(&home.name, group));
         let mut outcomes = HashMap::new();
         for (group, outcome) in lost.iter().zip(spared) {
             match outcome {
@@ -100,9 +103,15 @@ impl Site {
         let of = |region: &Entry| outcomes.remove(&region.spec.id);
         let (outcomes, times) = (regions.iter().map(of), (now_ms, base.end_ms(now_ms)));
         let cut = || Recut::new(base, outcomes.collect(), self.library.gate_set(), times);
-        let Recut {
-            mut round, roots, ..
-        } = block_in_place(cut);
+        let round = self.found_regions(block_in_place(cut)).await?;
+        let name = &round.home.name;
+        tracing::warn!("a group of {name} is out of reach; it goes on from a replica's best");
+        Ok(self.propose(round).await?)
+    }
+
+    /// Saves the new regions of `recut`, and returns its round.
+    pub(super) async fn found_regions(&self, recut: Recut) -> Result<Round, Error> {
+        let (mut round, roots) = (recut.round, recut.roots);
         let found = |(place, root): (usize, _)| {
             let name = round.part.circuits[place].name.clone();
             async move { Ok::<_, Error>((place, self.clone().found_region(name, root).await?)) }
@@ -110,9 +119,7 @@ impl Site {
         for (place, spec) in try_join_all(Vec::from_iter(roots.into_iter().map(found))).await? {
             round.part.circuits[place].spec = spec;
         }
-        let name = &round.home.name;
-        tracing::warn!("a group of {name} is out of reach; it goes on from a replica's best");
-        Ok(self.propose(round).await?)
+        Ok(round)
     }
 
     /// What a round that replaces `group` would follow, and the regions of that.

@@ -193,20 +193,24 @@ impl Rounds {
         left
     }
 
+    /// The roots and picks that `round` adds to a proof. A root has no selection, and neither has a region
+    /// that is carried.
+    fn needs_of(&self, round: &Round) -> impl Iterator<Item = (GroupSpec, Option<Rank>)> {
+        let picks = (self.before(round).into_iter().flatten()).zip(round.picks.iter().copied());
+        picks.chain(round.regions().map(|(spec, _)| (spec.clone(), None)))
+    }
+
+    /// Those of all rounds, and the root of the circuit's own group `home`, each once.
+    pub(crate) fn needs(&self, home: &GroupSpec) -> Vec<(GroupSpec, Option<Rank>)> {
+        let all = self.iter().flat_map(|round| self.needs_of(round));
+        let (all, mut seen) = (all.chain([(home.clone(), None)]), HashSet::new());
+        (all.filter(|(group, pick)| seen.insert((group.id, pick.map(|it| it.id))))).collect()
+    }
+
     /// Those that a proof can be made for. `is_lost` tells whether a group is known to lack its root,
     /// or the selection that is given.
     pub(crate) fn provable(&self, is_lost: impl Fn(GroupId, Option<Rank>) -> bool) -> Self {
-        let is_whole = |round: &Round| {
-            let own = Vec::from_iter(round.regions().map(|(spec, _)| spec.id));
-            let old = match round.parent.and_then(|parent| self.0.get(&parent)) {
-                Some(parent) => Vec::from_iter(parent.regions().map(|(spec, _)| spec.id)),
-                None => vec![round.home.spec.id],
-            };
-            // A region that is carried has no pick.
-            let picks = old.into_iter().zip(round.picks.iter().copied());
-            let mut needs = picks.chain(own.into_iter().map(|group| (group, None)));
-            !needs.any(|(group, pick)| is_lost(group, pick))
-        };
+        let is_whole = |round| !(self.needs_of(round)).any(|(group, pick)| is_lost(group.id, pick));
         let broken = HashSet::<RoundId>::from_iter(
             (self.0.iter())
                 .filter(|(_, it)| !is_whole(it))

@@ -166,5 +166,8 @@ async fn take_part(
         library: checker.library().clone(),
         coupling,
     };
-    coordinate(site, home, seniors).await;
+    tokio::join!(
+        coordinate(site.clone(), home.clone(), seniors),
+        site.keep_provable(&home, seniors)
+    );
 }

@@ -4,16 +4,21 @@
 
 use std::sync::Arc;
 
+use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use regraft_circuit::Circuit;
 use regraft_diff::Rank;
 use regraft_node::{Error, GroupSpec};
-use regraft_store::{Batch, Follow, GroupId, Root, Wire, better};
+use regraft_store::{Batch, Follow, GroupId, Root, Wire};
 use tokio::task::spawn_blocking;
 
 use super::rescue::AT_ONCE;
-use super::{Site, insist};
+use super::sources::Holding;
+use super::{ROLL_CALL_GAP, Site, insist, is_out_of_reach};
 use crate::announcement::{Announcement, Spare};
+
+/// What follows a circuit's name in those of its spares.
+pub const SPARE_SUFFIX: &str = "/spare";
 
 /// A spare that is being filled.
 pub(crate) struct NewSpare<'a> {
@@ -30,7 +35,7 @@ impl<'a> NewSpare<'a> {
         name: &str,
         (root, frame): (&Arc<Circuit>, &[u8]),
     ) -> Result<Self, Error> {
-        let name = format!("{name}/spare");
+        let name = format!("{name}{SPARE_SUFFIX}");
         let what = format!("save {name}");
         let spec = insist(&what, || site.found(&name, root, frame)).await?;
         Ok(Self { site, spec, what })
@@ -55,38 +60,69 @@ impl<'a> NewSpare<'a> {
     }
 }
 
+/// Says that the way through `group` of the circuit `name` could not be saved anywhere else.
+pub(crate) fn warn_of_no_spare(name: &str, group: &GroupSpec) {
+    let nodes = Vec::from_iter(group.replicas.iter().map(|node| node.as_str())).join(", ");
+    tracing::warn!("cannot save a spare of {name}: `fetch` will need most of {nodes}");
+}
+
 impl Site {
-    /// Whether an earlier attempt at a move has saved the way to `pick` of `lost`.
-    pub(super) fn has_spare(&self, lost: GroupId, pick: Option<Rank>) -> bool {
-        (self.feed.spares().iter()).any(|spare| (spare.of, spare.best) == (lost, pick))
+    /// Whether `group` is within reach, and shows the way to `pick`.
+    async fn is_safe_in(&self, group: &GroupSpec, pick: Option<Rank>) -> bool {
+        let client = self.client.with_patience(ROLL_CALL_GAP);
+        !is_out_of_reach(&client, group).await
+            && Holding::of(&client, group, pick).await == Holding::Held
     }
 
-    /// Saves a spare of each group that the circuit has left and that is out of reach, as far as its
-    /// other replicas can tell the way. The circuit's own group, `home`, is among those.
-    pub async fn spare_left_groups(&self, home: GroupId) {
-        let rounds = self.feed.course(home).rounds;
+    /// Whether that is so of a spare of `lost`.
+    pub(super) async fn has_spare(&self, lost: GroupId, pick: Option<Rank>) -> bool {
+        let (sources, mut calls) = (self.feed.sources(), Vec::new());
+        for spare in sources.spares_of(lost) {
+            calls.push(self.is_safe_in(&spare.spec, pick));
+        }
+        join_all(calls).await.contains(&true)
+    }
+
+    /// Saves a spare of each group that the circuit has left, unless that or a spare is within reach.
+    /// The circuit's own group, `home`, is among those. Returns the groups, with their picks, of which
+    /// no replica could tell the way.
+    pub async fn spare_left_groups(&self, home: GroupId) -> Vec<(GroupSpec, Option<Rank>)> {
+        let (rounds, sources) = (self.feed.course(home).rounds, &self.feed.sources());
         let name = rounds.current().map_or("", |round| &round.home.name);
-        let save = |(group, pick): (GroupSpec, _)| async move {
-            if !self.has_spare(group.id, pick)
-                && let Some(shown) = self.stranded_best(&group).await
-                && better(shown, pick) == shown
-                && let Err(cause) = self.copy_to_spare(name, &group, pick).await
-            {
-                tracing::warn!("cannot save a spare of {name}: {cause:#}");
-            }
+        let client = &self.client.with_patience(ROLL_CALL_GAP);
+        let save = |(group, pick): (GroupSpec, Option<Rank>)| async move {
+            let has_spares = sources.spares_of(group.id).next().is_some();
+            let is_safe = match has_spares {
+                true => self.has_spare(group.id, pick).await || self.is_safe_in(&group, pick).await,
+                false => !is_out_of_reach(client, &group).await,
+            };
+            let way = pick.map(|pick| pick.id);
+            let is_saved = is_safe
+                || (sources
+                    .holder(client, &group, way.as_slice())
+                    .await
+                    .is_some()
+                    && (self.copy_to_spare(name, &group, pick).await)
+                        .inspect_err(|cause| tracing::debug!("cannot copy {name}: {cause:#}"))
+                        .is_ok());
+            (!is_saved).then_some((group, pick))
         };
-        let left = stream::iter(rounds.left_groups());
-        left.for_each_concurrent(AT_ONCE, save).await;
+        let left = stream::iter(rounds.left_groups()).map(save);
+        let unsaved: Vec<_> = left.buffer_unordered(AT_ONCE).collect().await;
+        unsaved.into_iter().flatten().collect()
     }
 
-    /// Copies the way to `pick` from whichever replicas of `lost` answer. The spare checks it.
+    /// Copies the way to `pick` from whichever replicas of `group`, or of an earlier spare, show it. The
+    /// new spare checks it.
     pub async fn copy_to_spare(
         &self,
         name: &str,
-        lost: &GroupSpec,
+        group: &GroupSpec,
         pick: Option<Rank>,
     ) -> anyhow::Result<()> {
-        let (client, root) = (&self.client, self.client.root(lost).await?);
+        let (client, sources, way) = (&self.client, self.feed.sources(), pick.map(|it| it.id));
+        let lost = &sources.of(client, group, way.as_slice()).await;
+        let root = client.root(lost).await?;
         let blobs = |ids| client.blobs(lost, ids);
         let (circuit, frame) = tokio::try_join!(blobs(&root.circuit), blobs(&root.frame))?;
         let circuit = Arc::new(spawn_blocking(move || Root::decode_circuit(&circuit)).await??);
@@ -102,6 +138,6 @@ impl Site {
             spare.save(vec![page.batch]).await?;
             next = page.next;
         }
-        Ok(spare.announce(lost.id, pick).await?)
+        Ok(spare.announce(group.id, pick).await?)
     }
 }

@@ -15,6 +15,7 @@ use regraft_node::{Client, Error, GroupSpec, GroupStatus};
 use regraft_store::{Best, Halt, Record, better, quorum};
 use tokio::time::{sleep, timeout};
 
+use super::sources::Holding;
 use crate::link::ask_node;
 use crate::protocol::{Answer, Ask, Weighing};
 
@@ -133,13 +134,8 @@ pub(crate) async fn drain(client: &Client, group: &GroupSpec) {
     Poll::run(client, group, true).await;
 }
 
-/// Whether any replica of `group` can give its root.
-pub(super) async fn shows_root(client: &Client, group: &GroupSpec) -> bool {
-    (ask_for_root(client, group).await.iter()).any(GroupStatus::is_serving)
-}
-
 /// Asks the replicas of `group` until it is clear what has become of its root.
-async fn ask_for_root(client: &Client, group: &GroupSpec) -> Vec<GroupStatus> {
+pub(super) async fn ask_for_root(client: &Client, group: &GroupSpec) -> Vec<GroupStatus> {
     let ask = |node| client.group_status(node, group.id);
     let mut answers: FuturesUnordered<_> = group.replicas.iter().map(ask).collect();
     let mut statuses = Vec::new();
@@ -155,7 +151,7 @@ async fn ask_for_root(client: &Client, group: &GroupSpec) -> Vec<GroupStatus> {
 }
 
 /// Whether a replica has caught up, and shows all that it holds.
-fn is_settled(status: &GroupStatus) -> bool {
+pub(super) fn is_settled(status: &GroupStatus) -> bool {
     status.is_caught_up() && status.stats.unsaved_bytes == 0
 }
 
@@ -171,7 +167,7 @@ pub(super) enum Root {
 }
 
 impl Root {
-    fn by(group: &GroupSpec, statuses: &[GroupStatus]) -> Self {
+    pub fn by(group: &GroupSpec, statuses: &[GroupStatus]) -> Self {
         let (size, settled) = (
             group.replicas.len(),
             statuses.iter().filter(|it| is_settled(it)),
@@ -196,11 +192,15 @@ pub(super) struct Shown {
 }
 
 impl Shown {
-    /// Whether the group has all that it ever showed, or else a restore has undone it.
-    pub fn is_certain(&self) -> bool {
+    /// What this shows of `pick`, or of the root if that is `None`, unless the group must be asked.
+    /// A stale answer is taken at its word, and marks whatever is made of it.
+    pub fn holding(&self, pick: Option<Rank>) -> Option<Holding> {
+        let Best { rank, stale } = self.best;
         match self.root {
-            Root::Presumed => !self.best.stale,
-            root => root == Root::Undone,
+            Root::Undone => Some(Holding::Undone),
+            Root::Lost => Some(Holding::Lost),
+            _ if stale || pick.is_none() || rank == pick => Some(Holding::Held),
+            _ => (better(rank, pick) != rank).then_some(Holding::Undone),
         }
     }
 

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail};
 use futures_util::future::join_all;
 use regraft_circuit::Cost;
-use regraft_job::regions::{Rounds, is_region, provable_rounds};
+use regraft_job::regions::{Rounds, SPARE_SUFFIX, is_region, provable_rounds};
 use regraft_node::{
     Catalogue, Client, Cluster, Error, GroupSpec, GroupStatus, Listing, Member, NodeName,
     NodeStatus,
@@ -114,7 +114,7 @@ struct CircuitRow {
     /// How many times it has been cut or moved, and the regions that are being searched if so.
     round: u32,
     regions: Vec<CircuitRow>,
-    /// Every group that holds a part of it: its own, and those of all of its rounds.
+    /// Every group that holds a part of it: its own, those of all of its rounds, and its spares.
     groups: Vec<GroupRow>,
 }
 
@@ -318,6 +318,13 @@ fn circuit_rows(catalogue: &Catalogue, nodes: &HashMap<&NodeName, &Samples>) -> 
     let row = |listing: &Listing| (listing.spec.id, circuit_row(listing, nodes));
     let (regions, circuits): (Vec<_>, Vec<_>) = catalogue.circuits().partition(|it| is_region(it));
     let regions: HashMap<_, _> = regions.into_iter().map(row).collect();
+    let mut spares = HashMap::<_, Vec<GroupRow>>::new();
+    for it in catalogue.circuits() {
+        if let Some(name) = it.name.strip_suffix(SPARE_SUFFIX) {
+            let of = spares.entry((it.job.clone(), name.to_owned())).or_default();
+            of.push(regions[&it.spec.id].own.clone());
+        }
+    }
     let cut = Rounds::of_all(catalogue);
     let provable = provable_rounds(catalogue, |group| {
         let replica = |name| nodes.get(name)?.after.group(group.id).copied();
@@ -346,6 +353,11 @@ fn circuit_rows(catalogue: &Catalogue, nodes: &HashMap<&NodeName, &Samples>) -> 
                 .filter_map(|(spec, _)| regions.get(&spec.id));
             row.regions = searched.cloned().collect();
         }
+        (row.groups).extend(
+            spares
+                .remove(&(row.job.clone(), row.name.clone()))
+                .unwrap_or_default(),
+        );
         row
     };
     circuits.into_iter().map(row).map(sum_up).collect()

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 use serde_json::Value;
 
-use crate::harness::{Cluster, eventually, exchange, regraft, strings, succeed};
+use crate::harness::{Cluster, Node, eventually, exchange, regraft, strings, succeed};
 use crate::jobs::{Job, best};
 
 fn in_round(cluster: &Cluster, round: u64) -> Value {
@@ -205,4 +205,72 @@ fn a_client_moves_all_lost_regions_at_once_with_all_that_their_proof_needs() {
 #[test]
 fn a_node_moves_all_lost_regions_at_once_with_all_that_their_proof_needs() {
     regions_move_together_and_are_fetched_without_their_own_group(false);
+}
+
+/// The nodes that hold the catalogue, and the others.
+fn catalogue_and_others(cluster: &Cluster) -> (Vec<String>, Vec<String>) {
+    let file = regraft_node::Cluster::load(&cluster.path("cluster.toml")).unwrap();
+    let names = file.members().iter().map(|it| it.name.to_string());
+    names.partition(|node| (file.catalogue_replicas().iter()).any(|it| it.as_str() == node))
+}
+
+/// Restarts `nodes`, whose replicas then say nothing until they have heard from most of their peers.
+fn restart(cluster: &Cluster, nodes: &[String]) -> Vec<Node> {
+    nodes.iter().for_each(|node| cluster.kill(node));
+    nodes.iter().map(|node| cluster.run(node)).collect()
+}
+
+/// Waits until none of the circuit's regions has most of its replicas on the `dead` nodes.
+fn moved_off(cluster: &Cluster, dead: &[String]) -> Value {
+    let is_alive = |node: &&str| dead.iter().all(|it| it != node);
+    let is_moved = |it: &Value| {
+        strings(&it["replicas"])
+            .into_iter()
+            .filter(is_alive)
+            .count()
+            >= 3
+    };
+    let mut circuit = Value::Null;
+    eventually("the circuit moves", || {
+        let status = cluster.command(&["status", "--json"]).output().unwrap();
+        let status = serde_json::from_slice::<Value>(&status.stdout).unwrap_or_default();
+        circuit = status["circuits"][0].clone();
+        (circuit["regions"].as_array()).is_some_and(|it| !it.is_empty() && it.iter().all(is_moved))
+    });
+    circuit
+}
+
+#[test]
+fn a_second_move_saves_anew_the_spare_that_is_out_of_reach_by_then() {
+    let cluster = Cluster::searching(11);
+    let mut job = Job::start(&cluster);
+    let circuit = job.improves_on(i64::MAX);
+    let (catalogue, mut others) = catalogue_and_others(&cluster);
+    others.sort_by_key(|node| !strings(&circuit["replicas"]).contains(&node.as_str()));
+    // The first spare and the new group then have the last three.
+    others[..3].iter().for_each(|node| cluster.kill(node));
+    let moved = moved_off(&cluster, &others[..3]);
+    let groups = moved["groups"].as_array().unwrap();
+    assert!(groups.len() >= 3, "the spare is not listed: {groups:?}");
+    job.improves_on(best(&moved).min(best(&circuit)));
+    others[3..].iter().for_each(|node| cluster.kill(node));
+    moved_off(&cluster, &others);
+    job.interrupt();
+    let _running = restart(&cluster, &catalogue);
+    let fetched = job.fetch(&circuit, "10s");
+    assert!(fetched["after"]["two_qubit"].as_i64() <= Some(best(&moved)));
+}
+
+#[test]
+fn a_cut_circuit_that_moves_gets_a_spare_of_its_own_group_though_that_is_silent() {
+    let cluster = Cluster::searching(8);
+    let mut job = Job::start_with(&cluster, &["--time=10m", "--regions=2"]);
+    let circuit = job.improves_on(i64::MAX);
+    let (catalogue, others) = catalogue_and_others(&cluster);
+    others.iter().for_each(|node| cluster.kill(node));
+    let _running = restart(&cluster, &catalogue);
+    moved_off(&cluster, &others);
+    job.interrupt();
+    let written = job.verified()["after"]["two_qubit"].as_i64();
+    assert!(job.fetch(&circuit, "10s")["after"]["two_qubit"].as_i64() <= written);
 }

@@ -4,12 +4,14 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use anyhow::Context;
+use regraft_circuit::Circuit;
 use regraft_diff::{Placed, Rank, Selection};
 use regraft_store::{Batch, GroupId, Record};
 use tokio::task::{JoinSet, block_in_place};
 
 use crate::client::line::Region;
-use crate::regions::{NewSpare, RoundId, Site};
+use crate::client::subject::Subject;
+use crate::regions::{NewSpare, RoundId, Site, warn_of_no_spare};
 
 /// About how many diffs are in memory at once.
 const DIFFS_AT_ONCE: usize = 1_024;
@@ -24,12 +26,24 @@ pub(super) struct Spares {
 }
 
 impl Spares {
-    /// Copies the groups out of reach that the circuit has left before `round`, unless that is under way.
-    pub fn begin_left(&mut self, site: &Site, home: GroupId, round: Option<RoundId>) {
+    /// Copies the groups out of reach that `subject` has left before `round`, unless that is under way.
+    pub fn begin_left(
+        &mut self,
+        (site, subject): (&Site, &Arc<Subject>),
+        home: GroupId,
+        round: Option<RoundId>,
+    ) {
         if self.left.0 != round || self.left.1.is_empty() {
-            let site = site.clone();
+            let (site, subject) = (site.clone(), subject.clone());
             self.left = (round, JoinSet::new());
-            (self.left.1).spawn(async move { site.spare_left_groups(home).await });
+            self.left.1.spawn(async move {
+                for (group, pick) in site.spare_left_groups(home).await {
+                    if let Err(cause) = copy_kept(&site, &subject, home, (group.id, pick)).await {
+                        tracing::debug!("cannot copy {}: {cause:#}", subject.name);
+                        warn_of_no_spare(&subject.name, &group);
+                    }
+                }
+            });
         }
     }
 
@@ -61,6 +75,28 @@ impl Spares {
         self.left.1.join_next().await;
         groups.iter().all(|group| self.lost.contains_key(group))
     }
+}
+
+/// Saves the way to `pick` of a `group` that `subject` has left, from what the client has kept of it.
+pub(in crate::client) async fn copy_kept(
+    site: &Site,
+    subject: &Subject,
+    home: GroupId,
+    (group, pick): (GroupId, Option<Rank>),
+) -> anyhow::Result<()> {
+    let (name, kept) = (&subject.name, &subject.keepsakes);
+    if let Some(frame) = kept.frame(group) {
+        let empty = Arc::new(Circuit::new(subject.line().regions[0].root.circuit().wires));
+        let spare = NewSpare::found(site, name, (&empty, frame)).await?;
+        return Ok(spare.announce(home, None).await?);
+    }
+    let region = kept.region(group).context("it has not been kept")?;
+    let mut chain = block_in_place(|| region.follower.read().chain().to_vec());
+    while chain.last().map(Selection::rank) != pick {
+        chain.pop().context("its pick has not been kept")?;
+    }
+    let frame = (group == home).then(|| subject.encoded_frame());
+    copy(site, &region, (name, &frame.unwrap_or_default()), &chain).await
 }
 
 async fn copy(

@@ -1,0 +1,148 @@
+//! Picks and spares that are not where the catalogue says.
+
+use regraft_diff::Rank;
+use regraft_store::Wire;
+
+use super::*;
+use crate::announcement::{Announcement, Spare};
+use crate::client::pursuit::spare::copy_kept;
+use crate::regions::Recut;
+
+/// A circuit whose first region has gained.
+async fn searched(host: &Host, folder: &Path) -> World {
+    let (mut world, ..) = begin(0, host, folder).await;
+    while world.groups.values().next().unwrap().selections.is_empty() {
+        world.search().await;
+    }
+    world
+}
+
+/// Announces a cheaper last round, from a pick that is lost. Its group has a better one.
+async fn announce_from_a_lost_pick(world: &mut World) {
+    let first = world.rounds().current().unwrap().clone();
+    let outcome = |(spec, _): (&GroupSpec, _)| Some(world.outcome(spec.id, true));
+    let (outcomes, site) = (Vec::from_iter(first.regions().map(outcome)), &world.site);
+    let root_cost = first.part.circuits[0].cost;
+    let gate_set = site.library.gate_set();
+    let mut recut = Recut::new(Base::Round(first), outcomes, gate_set, (1, END_MS));
+    recut.round.picks[0] = Some(Selection::adding(None, Vec::new(), root_cost).rank());
+    for (place, mut root) in recut.roots {
+        Arc::make_mut(&mut root).gates.retain(|it| it.arity() == 1);
+        let entry = &mut recut.round.part.circuits[place];
+        entry.cost = gate_set.cost_of(&root);
+        entry.spec = site.found(&entry.name, &root, &[]).await.unwrap();
+    }
+    site.announce(recut.round).await.unwrap();
+}
+
+async fn fresh_best(world: &World) -> Cost {
+    let mut reader = BestReader::new(&world.site.client, &world.home, Duration::MAX);
+    let best = reader.read().await;
+    assert!(!best.freshness().is_stale());
+    best.cost.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_better_selection_does_not_hide_that_a_pick_is_lost() {
+    let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
+    let mut world = searched(&host, folder.path()).await;
+    let saved = fresh_best(&world).await;
+    announce_from_a_lost_pick(&mut world).await;
+    assert_eq!(fresh_best(&world).await, saved);
+    let fetched = fetch(&world.site.client, "job", folder.path(), true).await;
+    host.shut_down();
+    let fetched = &fetched.unwrap().circuits[0];
+    assert!(!fetched.stale && fetched.after.two_qubit == saved.two_qubit);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_cuts_a_circuit_anew_whose_round_has_no_proof() {
+    let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
+    let mut world = searched(&host, folder.path()).await;
+    let (saved, first) = (fresh_best(&world).await, world.rounds().current_id());
+    announce_from_a_lost_pick(&mut world).await;
+    let _regions = crate::serve(&host, 0).unwrap();
+    let mut news = world.site.feed.watch(world.home.id);
+    let is_mended = news.wait_for(|it| it.rounds.current().unwrap().number() > 2);
+    let is_mended = tokio::time::timeout(Duration::from_millis(END_MS), is_mended).await;
+    assert!(is_mended.is_ok(), "workers stay in a round that is lost");
+    drop(is_mended);
+
+    let round = world.rounds().current().unwrap().clone();
+    assert_eq!(round.parent, first);
+    world.groups.clear();
+    for Entry { name, spec, .. } in round.part.circuits.clone() {
+        let root = crate::regions::fetch_root(host.client(), spec.clone()).await;
+        world.add(name, spec, root.unwrap());
+    }
+    while world.groups.values().all(|it| it.selections.is_empty()) {
+        world.search().await;
+    }
+    let fetched = fetch(&world.site.client, "job", folder.path(), true).await;
+    host.shut_down();
+    let fetched = &fetched.unwrap().circuits[0];
+    assert!(!fetched.stale && fetched.after.two_qubit < saved.two_qubit);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_move_does_not_rely_on_a_spare_that_is_empty() {
+    let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
+    let world = searched(&host, folder.path()).await;
+    let _regions = crate::serve(&host, 0).unwrap();
+    let (site, lost) = (&world.site, &world.groups.values().next().unwrap().spec);
+    site.client.close(lost).await.unwrap();
+    let best: Option<Rank> = site.client.read_best(lost, None).await.unwrap().rank;
+    let spec = site.client.found("job", "a.qasm/spare", GroupId([8; 16]));
+    let (of, spec) = (lost.id, spec.await.unwrap());
+    let note = Announcement::Spare(Spare { of, best, spec }).to_bytes();
+    site.client.announce("job", note.into()).await.unwrap();
+    let moved = site.rescue(std::slice::from_ref(lost), &site.feed.clock);
+    moved.await.unwrap();
+    host.shut_down();
+    let notes = Vec::from_iter(Announcement::of(
+        &site.client.catalogue().borrow().jobs()["job"],
+    ));
+    let spares = notes
+        .iter()
+        .filter(|it| matches!(it, Announcement::Spare(_)));
+    assert_eq!(spares.count(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_client_can_save_a_spare_of_each_group_that_it_has_left() {
+    let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
+    let (mut world, following, _) = begin(0, &host, folder.path()).await;
+    following.standing.job.get_or_init(|| "job".into());
+    let mut actor = Actor(Coordinator::new(world.site.library.clone()), Vec::new());
+    for _ in 0..10 {
+        world.search().await;
+    }
+    let end_ms = world.rounds().current().unwrap().part.end_ms();
+    while world.rounds().iter().count() == 1 {
+        world.act(&mut actor, end_ms, false).await;
+    }
+    let (rounds, home) = (world.rounds(), &world.home);
+    let path = rounds.path(rounds.current_id().unwrap()).unwrap();
+    (following.advance(home, &path, &KnownRoots::new()).await).unwrap();
+    let (site, left) = (&world.site, rounds.left_groups());
+    assert!(left.iter().any(|(_, pick)| pick.is_some()));
+    for (group, pick) in left {
+        let copied = copy_kept(site, &following.subject, home.id, (group.id, pick));
+        copied.await.unwrap();
+        let notes = Vec::from_iter(Announcement::of(
+            &site.client.catalogue().borrow().jobs()["job"],
+        ));
+        let Some(Announcement::Spare(spare)) = notes.last() else {
+            panic!("no spare is saved");
+        };
+        let roots = [&group, &spare.spec].map(|it| site.client.root(it));
+        let roots = futures_util::future::try_join_all(roots).await.unwrap();
+        assert_eq!(
+            (&roots[0].circuit, &roots[0].frame),
+            (&roots[1].circuit, &roots[1].frame)
+        );
+        let shown = site.client.read_best(&spare.spec, None).await.unwrap().rank;
+        assert_eq!((spare.of, shown), (group.id, pick));
+    }
+    host.shut_down();
+}

@@ -1,0 +1,89 @@
+//! A restore can bring back a round without all that it was made from. Workers search it all the same,
+//! since it is the latest. So the circuit is cut anew from the last round that has a proof.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use futures_util::future::join_all;
+use regraft_node::GroupSpec;
+use tokio::task::block_in_place;
+use tokio::time::sleep;
+
+use super::{Base, ROLL_CALL_GAP, Recut, Round, Rounds, Site};
+
+/// The pause between looks grows to this while some group does not answer.
+const LONGEST_PAUSE: Duration = Duration::from_secs(60);
+
+impl Site {
+    /// Looks at each round of the circuit whose own group is `home`, until its search ends. It leaves
+    /// time for so many `seniors`, which do the same.
+    pub(super) async fn keep_provable(&self, home: &GroupSpec, seniors: usize) {
+        let (mut proven, mut pause) = (None, ROLL_CALL_GAP);
+        loop {
+            sleep(pause + ROLL_CALL_GAP * seniors as u32).await;
+            let course = self.feed.course(home.id);
+            let is_going = |it: &&Arc<Round>| self.feed.clock.now_ms() < it.plan.end_ms();
+            let Some(current) = course.rounds.current().filter(is_going) else {
+                return;
+            };
+            if course.has_ended {
+                return;
+            } else if proven != course.rounds.current_id() && current.may_leave_gain() {
+                pause = LONGEST_PAUSE.min(pause + pause / 4);
+                match self.mend(home, &course.rounds).await {
+                    Ok(true) => (proven, pause) = (course.rounds.current_id(), ROLL_CALL_GAP),
+                    Ok(false) => {}
+                    Err(cause) => {
+                        tracing::warn!("cannot cut {} anew: {cause:#}", current.home.name)
+                    }
+                }
+            }
+        }
+    }
+
+    /// Replaces the current one of `rounds` if it is known to have no proof. Tells whether it has one.
+    pub(crate) async fn mend(&self, home: &GroupSpec, rounds: &Rounds) -> anyhow::Result<bool> {
+        let current = rounds.current().context("it has no round")?;
+        let needs = rounds.needs(home).into_iter();
+        let needs = Vec::from_iter(needs.map(|(group, pick)| (group, pick, None)));
+        let (client, sources) = (
+            self.client.with_patience(ROLL_CALL_GAP),
+            self.feed.sources(),
+        );
+        let losses = sources.losses(&client, needs).await;
+        let provable = rounds.provable(|group, pick| losses.has(group, pick));
+        if provable.current_id() == rounds.current_id() {
+            return Ok(!losses.may_be_more);
+        } else if losses.may_be_fewer {
+            return Ok(false);
+        }
+        let (base, regions) = match provable.current() {
+            Some(last) => (Base::Round(last.clone()), last.part.circuits.clone()),
+            None if current.plan.is_whole() => {
+                let (home, plan) = (current.home.clone(), current.plan.clone());
+                let base = Base::Home(home.clone(), current.part.clone(), plan);
+                (base, vec![home])
+            }
+            None => anyhow::bail!("its input is gone"),
+        };
+        let outcomes = Vec::from_iter(regions.iter().map(|region| self.outcome(&region.spec)));
+        let outcomes = join_all(outcomes).await;
+        // Its workers have left, so none can be carried.
+        anyhow::ensure!(
+            outcomes.iter().all(Option::is_some),
+            "a region does not answer"
+        );
+        let (now_ms, gate_set) = (self.feed.clock.now_ms(), self.library.gate_set());
+        let Some(end_ms) = current.plan.next_end_ms(now_ms) else {
+            return Ok(false);
+        };
+        let base = (base, current.number.saturating_add(1));
+        let recut = block_in_place(|| Recut::numbered(base, outcomes, gate_set, (now_ms, end_ms)));
+        let round = self.found_regions(recut).await?;
+        let name = &round.home.name;
+        tracing::warn!("a round of {name} has no proof; it goes on from an earlier one");
+        self.propose(round).await?;
+        Ok(false)
+    }
+}

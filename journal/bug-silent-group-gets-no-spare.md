@@ -1,0 +1,14 @@
+# A cut circuit moved with no spare of its own group
+
+**Found by** a tester of the core. All eight nodes stopped, and five came back. The regions moved and the client exited with 0, but `fetch` wrote nothing.
+
+**Cause.** Spares of the groups that a circuit had left were copied from their replicas. Two restarted replicas of five say nothing, and the group was skipped without a word.
+
+**Fix.** The client keeps the frame of the circuit's own group, and its checked copies of the regions that it has left (`job/src/client/keepsakes.rs`). It saves a spare from those if no replica shows the way.
+
+**Cost.** The client's memory for left regions, of up to 500,000 gates in all. Beyond that, or without a client, nobody has the records. The circuit moves all the same, since its best needed that group
+before the move too, and the mover names the nodes that `fetch` will need.
+
+**Not done.** Restarted replicas could serve records by their hashes, but a node must catch up before it answers.
+
+**Tests.** `a_cut_circuit_that_moves_gets_a_spare_of_its_own_group_though_that_is_silent` (cluster), `the_client_can_save_a_spare_of_each_group_that_it_has_left` (job).
