@@ -2,7 +2,9 @@
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
+use std::ffi::OsStr;
 use std::fs;
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -53,6 +55,16 @@ fn files_in(folder: &Path) -> std::io::Result<Vec<PathBuf>> {
     Ok(files)
 }
 
+/// `name`, with each byte that is not UTF-8 as `%FF` or the like.
+fn escaped(name: &OsStr) -> String {
+    let mut text = String::new();
+    for chunk in name.as_bytes().utf8_chunks() {
+        text.push_str(chunk.valid());
+        text.extend(chunk.invalid().iter().map(|byte| format!("%{byte:02X}")));
+    }
+    text
+}
+
 /// The files that `paths` stand for, largest first. Makes the folder `out`.
 pub(super) fn list(paths: &[PathBuf], out: &Path) -> anyhow::Result<Vec<InputFile>> {
     let mut inputs = Vec::new();
@@ -64,10 +76,7 @@ pub(super) fn list(paths: &[PathBuf], out: &Path) -> anyhow::Result<Vec<InputFil
         };
         ensure!(!files.is_empty(), "{} holds no .qasm file", path.display());
         for path in files {
-            let name = format!(
-                "{}.qasm",
-                path.file_stem().unwrap_or_default().to_string_lossy()
-            );
+            let name = escaped(path.file_stem().unwrap_or_default()) + ".qasm";
             let gates = fs::metadata(&path).map_or(0, |metadata| metadata.len() / BYTES_PER_GATE);
             inputs.push(InputFile { path, name, gates });
         }
@@ -187,6 +196,17 @@ impl InputFile {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn names_that_are_not_utf8_stay_apart() {
+        let folder = tempfile::tempdir().unwrap();
+        let paths =
+            [b"a\xfe.qasm", b"a\xff.qasm"].map(|it| folder.path().join(OsStr::from_bytes(it)));
+        paths.iter().for_each(|path| fs::write(path, "").unwrap());
+        let inputs = list(&paths, &folder.path().join("out")).unwrap();
+        let names = Vec::from_iter(inputs.iter().map(|it| &it.name));
+        assert_eq!(names, ["a%FE.qasm", "a%FF.qasm"]);
+    }
 
     #[test]
     fn the_limit_on_gates_applies_to_the_circuit_as_it_is_spelt() {
