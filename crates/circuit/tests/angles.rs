@@ -181,3 +181,15 @@ fn a_long_fraction_is_written_so_that_floats_can_hold_its_parts() {
     let value = numerator.parse::<f64>().unwrap() / denominator.parse::<f64>().unwrap() * PI;
     assert!((value.sin() - sum.radians().sin()).abs() < 1e-12);
 }
+
+#[test]
+fn a_negative_number_has_every_whole_power() {
+    for exponent in [16, 17, 18, -17] {
+        let angle: regraft_circuit::Angle = format!("(2-pi)^{exponent}").parse().unwrap();
+        let value = (2.0 - std::f64::consts::PI).powi(exponent);
+        assert!(
+            ((angle.radians() - value) / 2.0).sin().abs() < 1e-9,
+            "{exponent}"
+        );
+    }
+}
