@@ -10,6 +10,6 @@ Kept statements marked their modified gates for that refusal, and copied bodies 
 
 **Fix.** Both mark them with `Modifier::mark`.
 
-**Cost.** Such a file is refused, as e74ece1 refused it, with the advice to rename the gate.
+**Cost.** Such a file was refused, until it could be [read with that gate as its own](bug-redefined-gate-under-a-modifier.md).
 
-**Test.** Two cases of `mistakes_and_limits_are_named`, seen to fail.
+**Test.** Two cases of `a_redefined_gate_keeps_its_phase_under_a_modifier`.

@@ -302,6 +302,12 @@ fn a_gate_with_the_name_of_a_renamed_one_is_kept_under_a_modifier() {
         ("rz_custom", "p(t) a;", "rz(t) a;"),
         ("rz_custom", "p(t) a;", "p(t) a; gphase(1);"),
         ("rxx_redefined", "rxx(t) a,b; gphase(t);", "rxx(t) a,b;"),
+        ("rzz", "cx a,b; p(t) b; cx a,b;", "cx a,b; rz(t) b; cx a,b;"),
+        (
+            "rzz",
+            "cx a,b; p(t) b; cx a,b;",
+            "cx a,b; p(t) b; cx a,b; gphase(1);",
+        ),
     ] {
         let (own, on) = match name {
             "rz_custom" => ("a", "q[1]"),

@@ -181,7 +181,8 @@ fn a_pragma_fences_qubits_that_are_declared_after_it() {
 
 #[test]
 fn annotations_stay_with_what_they_annotate() {
-    let body = "@bind a\ninput float a;\n@far\nqubit r;\n@slow 1\n@x\nh q[0];\n";
+    let body = "@bind a\ninput float a;\n@far\nqubit r;\n@slow 1\n@x\nh q[0];\n\
+                @on.gate\ngate g w { s w; }\nbox { g r; }";
     let text = written(
         &read(&format!("{HEADER_3}{body}")).unwrap(),
         &GateSet::nam(),
@@ -189,6 +190,7 @@ fn annotations_stay_with_what_they_annotate() {
     for part in [
         "@bind a\ninput float a;",
         "@far\nqubit r;",
+        "@on.gate\ngate g ",
         "@slow 1\n@x\nh q[0];",
     ] {
         assert!(text.contains(part), "{text}");
@@ -247,6 +249,26 @@ fn a_modified_gate_with_no_exact_lowering_stays() {
 }
 
 #[test]
+fn a_redefined_gate_keeps_its_phase_under_a_modifier() {
+    for call in [
+        "pow(0.5) @ z q[0];",
+        "gate g(t) a,b { h a; pow(t) @ ctrl @ z a,b; } g(2) q[0],q[1];",
+        "gate g a,b { rz(1/2) a; negctrl @ z a,b; } g q[0],q[1];",
+    ] {
+        let program = read(&format!("{HEADER_3}gate z a {{ rz(pi) a; }} {call}")).unwrap();
+        let text = written(&program, &GateSet::nam());
+        assert!(text.contains("@ z_custom "), "{text}");
+        for other in ["z", "p(pi)", "rz(-pi)", "gphase(1); rz(pi)"] {
+            let changed = text.replace("{ rz(pi)", &format!("{{ {other}"));
+            assert!(
+                !program.frame.matches(&read(&changed).unwrap().frame),
+                "{changed}"
+            );
+        }
+    }
+}
+
+#[test]
 fn a_kept_modifier_reads_back_although_the_result_defines_its_gate() {
     for call in [
         "pow(0.5) @ ecr q[0],q[1];",
@@ -273,18 +295,6 @@ fn mistakes_and_limits_are_named() {
         ("rz(a) q[0];", "unknown name `a`"),
         ("gate g a { rz(b) a; }", "unknown parameter"),
         ("input float a; a = 2 * a;", "assigning to `a`"),
-        (
-            "gate z a { rz(pi) a; } pow(0.5) @ z q[0];",
-            "redefines a standard gate",
-        ),
-        (
-            "gate z a { rz(pi) a; } gate g(t) a,b { h a; pow(t) @ ctrl @ z a,b; } g(2) q[0],q[1];",
-            "redefines a standard gate",
-        ),
-        (
-            "gate z a { rz(pi) a; } gate g a,b { rz(1/2) a; negctrl @ z a,b; } g q[0],q[1];",
-            "redefines a standard gate",
-        ),
         ("defcal x $0 { }", "`defcal` is not supported"),
         ("pow(100000000000) @ x q[0];", "limit"),
         ("def f(qubit a) { cx a,$0; cx a,$1; }", "cannot be mixed"),

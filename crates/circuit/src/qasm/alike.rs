@@ -12,16 +12,24 @@ pub(super) fn declare_alike(ours: &[String], theirs: &[String]) -> bool {
     ours == theirs || unordered(ours).is_some_and(|it| Some(it) == unordered(theirs))
 }
 
+fn after_annotations(declaration: &str) -> Cursor<'_> {
+    let mut cursor = Cursor::new(declaration);
+    while cursor.peek() == Token::At {
+        cursor.take_line();
+    }
+    cursor
+}
+
 /// The name of the gate that `declaration` defines, if it is of a gate.
 pub(super) fn defined_gate(declaration: &str) -> Option<&str> {
-    let mut cursor = Cursor::new(declaration);
+    let mut cursor = after_annotations(declaration);
     matches!(cursor.take(), "gate" | "opaque").then(|| cursor.take())
 }
 
 /// The names in `text` that stand where a gate is called: first in a statement, or after a modifier.
 /// Any other is a value or a qubit, whatever gates there are.
 fn called_names(text: &str) -> impl Iterator<Item = &str> {
-    let (mut cursor, mut before) = (Cursor::new(text), Token::Semicolon);
+    let (mut cursor, mut before) = (after_annotations(text), Token::Semicolon);
     std::iter::from_fn(move || {
         while cursor.peek() != Token::End {
             let token = cursor.peek();

@@ -20,7 +20,28 @@ pub(super) const OWN_SUFFIX: &str = "_custom";
 /// called the standard one.
 const LATER_SUFFIX: &str = "_redefined";
 
+/// Which of a file's own gates are taken for the standard gates that they equal.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Aliasing {
+    /// Those with its name and its phase.
+    Exact,
+    /// Also those with another phase.
+    WithPhases,
+    /// Also those such as `rz_custom`, which a result may have renamed.
+    WithRenamed,
+}
+
 impl<'a> Reader<'a> {
+    /// The next that would take fewer of the gates so far for standard ones.
+    pub fn stricter_aliasing(&self) -> Option<Aliasing> {
+        let hides_a_phase = self.own_gates.iter().any(|(.., gate)| gate.hides_a_phase);
+        match self.aliasing {
+            Aliasing::WithRenamed if self.has_undone_a_renaming => Some(Aliasing::WithPhases),
+            Aliasing::Exact => None,
+            _ => hides_a_phase.then_some(Aliasing::Exact),
+        }
+    }
+
     pub fn include(&mut self, cursor: &mut Cursor) -> Result<()> {
         cursor.take();
         let quoted = cursor.expect(Token::Quoted, "a file name in quotes")?;
@@ -39,7 +60,7 @@ impl<'a> Reader<'a> {
         cursor.end_statement()
     }
 
-    pub fn define(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
+    pub fn define(&mut self, cursor: &mut Cursor<'a>, annotations: &str) -> Result<()> {
         let (start, version) = (cursor.start(), cursor.version);
         self.note_hidden_constant(cursor.clone());
         let constant = |name: &str| match self.namespace.meaning(name) {
@@ -47,6 +68,7 @@ impl<'a> Reader<'a> {
             meaning => meaning,
         };
         let (name, mut definition) = self.scope.definition(cursor, &constant)?;
+        definition.annotations = annotations.to_owned();
         let source = cursor.taken_since(start);
         definition.is_plain = source.contains("qubit_0")
             && (definition.text(version, Wording::Own)).is_ok_and(|text| text == source);
@@ -65,7 +87,7 @@ impl<'a> Reader<'a> {
         let renamed = name.strip_suffix(OWN_SUFFIX);
         let later = (name.strip_suffix(LATER_SUFFIX)).filter(|it| !is_included(it, version));
         let plain = renamed.filter(|it| is_included(it, version)).or(later);
-        let plain = plain.filter(|_| self.undoes_renaming);
+        let plain = plain.filter(|_| self.aliasing == Aliasing::WithRenamed);
         let standard = STANDARD.get(plain.unwrap_or(name));
         let phase = standard.and_then(|standard| {
             let phase = phase_of_alias(&written, standard, version)?;
@@ -74,7 +96,9 @@ impl<'a> Reader<'a> {
                 && (renamed.is_some()
                     || later.is_some()
                         && written.has_disputed_phase == standard.has_disputed_phase);
-            (!is_authors).then_some(phase)
+            let is_exact =
+                phase.is_zero() && written.has_disputed_phase == standard.has_disputed_phase;
+            (!is_authors && (is_exact || self.aliasing != Aliasing::Exact)).then_some(phase)
         });
         self.has_undone_a_renaming |= plain.is_some() && phase.is_some();
         // The result must be able to name both this gate and the standard one, if they differ.

@@ -32,6 +32,8 @@ pub(super) struct Definition {
     pub has_wide_gate: bool,
     /// Whether its file has it just as [`Definition::text`] would write it. It then stays so.
     pub is_plain: bool,
+    /// The lines that its file has before it.
+    pub annotations: String,
     pairs: OnceLock<Pairs>,
 }
 
@@ -169,6 +171,7 @@ impl Definition {
             depth,
             has_wide_gate,
             is_plain: false,
+            annotations: String::new(),
             pairs: OnceLock::new(),
         }
     }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use rustc_hash::{FxBuildHasher, FxHashSet};
 use smallvec::SmallVec;
 
+use super::declarations::Aliasing;
 use super::definition::{Body, Definition};
 use super::dialect::Dialect;
 use super::fences::Fences;
@@ -84,25 +85,29 @@ fn read(source: &[u8], gate_set: &GateSet, purpose: Purpose) -> Result<Reading> 
     cursor.copies_namesakes_of_bits = is_released;
     let (stated, minor_version) = header(&mut cursor)?;
     let read_as = |version| {
-        let (mut registers, mut undoes_renaming) = (Registers::default(), !is_released);
+        let mut registers = Registers::default();
+        let mut aliasing = match is_released {
+            true => Aliasing::WithPhases,
+            false => Aliasing::WithRenamed,
+        };
         loop {
             let mut cursor = cursor.clone();
             cursor.version = version;
             let mut reader = Reader::new(source, version, gate_set, tracks_phase);
-            (reader.registers, reader.undoes_renaming) = (registers, undoes_renaming);
+            (reader.registers, reader.aliasing) = (registers, aliasing);
             reader.limit_long_angles(most_long_angle_bytes);
             reader.read_all(text, &mut cursor)?;
             // A result declares its registers first, and must be read just as its input is.
             let has_missed_a_register =
                 reader.registers.has_outgrown_everything() || reader.has_hidden_register;
             if reader.registers.is_complete || !has_missed_a_register {
-                let may_have_misjudged = reader.has_undone_a_renaming;
-                match reader.finish(&cursor, minor_version) {
+                let stricter = reader.stricter_aliasing();
+                match (reader.finish(&cursor, minor_version), stricter) {
                     // Such a gate cannot stand for a standard one under a modifier, but it can be kept.
-                    Err(_) if may_have_misjudged => {
-                        (registers, undoes_renaming) = (Registers::default(), false);
+                    (Err(_), Some(stricter)) => {
+                        (registers, aliasing) = (Registers::default(), stricter)
                     }
-                    reading => return reading,
+                    (reading, _) => return reading,
                 }
             } else {
                 registers = reader.registers.for_another_reading();
@@ -184,9 +189,8 @@ pub(super) struct Reader<'a> {
     pub own_gates: Vec<(usize, &'a str, Arc<Definition>)>,
     /// The names that those have in a result.
     pub written_names: FxHashSet<String>,
-    /// Whether a gate such as `rz_custom`, which a result may have renamed, is taken for the standard
-    /// gate that it equals up to a phase, and whether one has been.
-    pub undoes_renaming: bool,
+    pub aliasing: Aliasing,
+    /// Whether a gate such as `rz_custom` has been taken for a standard one.
     pub has_undone_a_renaming: bool,
     /// The first name in a definition that Braket resolves in its own way, and its offset.
     pub disputed_name: Option<(usize, &'a str)>,
@@ -232,7 +236,7 @@ impl<'a> Reader<'a> {
             has_include: false,
             own_gates: Vec::new(),
             written_names: FxHashSet::default(),
-            undoes_renaming: true,
+            aliasing: Aliasing::WithRenamed,
             has_undone_a_renaming: false,
             disputed_name: None,
             has_bits_named_as_a_gate: false,
@@ -318,7 +322,7 @@ impl<'a> Reader<'a> {
     fn declaration(&mut self, cursor: &mut Cursor<'a>, annotations: &str) -> Option<Result<()>> {
         let outcome = match (cursor.text(), cursor.version) {
             ("include", _) => self.include(cursor),
-            ("gate", _) | ("opaque", Version::Two) => self.define(cursor),
+            ("gate", _) | ("opaque", Version::Two) => self.define(cursor, annotations),
             ("qreg" | "creg", _) | ("qubit" | "bit", Version::Three) => {
                 self.register(cursor, annotations)
             }

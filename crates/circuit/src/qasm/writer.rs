@@ -7,6 +7,7 @@ use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
 use super::Version;
+use super::alike::defined_gate;
 use super::dialect::Dialect;
 use super::fences::statement_number;
 use super::formals::Formals;
@@ -148,10 +149,7 @@ fn own_definition(frame: &Frame, gate_set: &GateSet, gate: &Gate) -> Option<&'st
 fn spelling<'a>(frame: &Frame, name: &'a str) -> &'a str {
     let (manner, usual) = (&frame.manner, frame.manner.dialect.spelling(name));
     let hides_it = |(text, position): (&String, u32)| {
-        let mut cursor = Cursor::new(text);
-        cursor.accept_word("gate")
-            && cursor.text() == usual
-            && !manner.unwritten.contains(&position)
+        defined_gate(text) == Some(usual) && !manner.unwritten.contains(&position)
     };
     let is_hidden = |_: &&str| frame.texts.declarations.iter().zip(0..).any(hides_it);
     (manner.dialect.second_spelling(name).filter(is_hidden)).unwrap_or(usual)
@@ -186,9 +184,8 @@ impl<'a> Writer<'a> {
             };
             for (name, arity, brakets) in BTreeSet::from_iter(circuit.gates.iter().filter_map(own))
             {
-                let head = format!("gate {name}(");
                 let written = |(text, position): (&String, u32)| {
-                    text.starts_with(&head) && !manner.unwritten.contains(&position)
+                    defined_gate(text) == Some(name) && !manner.unwritten.contains(&position)
                 };
                 if !declarations.iter().zip(0..).any(written) {
                     let rest = format!(
@@ -196,7 +193,7 @@ impl<'a> Writer<'a> {
                         formals.angle(0, 1),
                         formals.qubits(&[0, 1][..arity])
                     );
-                    writeln!(self.text, "{head}{rest} {{ {brakets}({rest}; }}")?;
+                    writeln!(self.text, "gate {name}({rest} {{ {brakets}({rest}; }}")?;
                 }
             }
         }

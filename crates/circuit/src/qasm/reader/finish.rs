@@ -60,6 +60,12 @@ impl Reader<'_> {
         let mut own_declarations = declarations(&own, Wording::Own, own_formals)?;
         let has_own_phases = !fences.phases.is_empty()
             || (self.own_gates.iter()).any(|(.., gate)| is_kept_with_a_phase(gate, &own));
+        for (text, gate) in own_declarations[self.declarations.len()..]
+            .iter_mut()
+            .zip(&own)
+        {
+            text.insert_str(0, &gate.annotations);
+        }
         own_declarations.append(&mut fences.phases);
         let unwritten = (own.iter().zip(self.declarations.len() as u32..))
             .filter_map(|(gate, position)| dialect.knows(gate).then_some(position));

@@ -85,6 +85,7 @@ impl<'a> Reader<'a> {
     ) -> Option<Piece> {
         let (source, mut cursor) = (&text.as_bytes()[start..end], first.clone());
         let mut reader = Reader::new(source, first.version, self.gate_set, false);
+        reader.aliasing = self.aliasing;
         if self.registers.is_complete {
             reader.registers = self.registers.for_another_reading();
         }
@@ -185,5 +186,22 @@ mod tests {
             read += usize::from(alone.is_ok());
         }
         assert!((10..20).contains(&read), "{read}");
+    }
+
+    #[test]
+    fn pieces_take_a_files_gates_as_the_rest_of_its_reading_does() {
+        for name in ["h_custom", "h"] {
+            let text = format!(
+                "OPENQASM 3; include \"stdgates.inc\"; gate {name} a {{ ry(pi/2) a; rx(pi) a; }}
+                 qubit[2] q; {} box {{ ctrl @ {name} q[0],q[1]; }}",
+                format!("{name} q[0];\n").repeat(10_000)
+            );
+            let [alone, shared] = [1, 3].map(|threads| {
+                let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build();
+                let read = || read_qasm(text.as_bytes(), &GateSet::nam()).unwrap();
+                pool.unwrap().install(read)
+            });
+            assert!(alone == shared, "{name}");
+        }
     }
 }
