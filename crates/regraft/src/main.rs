@@ -116,7 +116,7 @@ fn completions(shell: clap_complete::Shell) -> anyhow::Result<ExitCode> {
     // The generator panics if a write fails.
     let mut script = Vec::new();
     clap_complete::generate(shell, &mut Cli::command(), "regraft", &mut script);
-    io::stdout().write_all(&script)?;
+    outlet::Stdout.write_all(&script)?;
     Ok(ExitCode::SUCCESS)
 }
 

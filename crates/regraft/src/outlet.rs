@@ -1,24 +1,19 @@
 //! Writes standard error, and a job's summary, on threads of their own, so that a reader which has
 //! stopped reading holds up no work, no deadline and no signal.
 
+mod stream;
+
 use std::collections::VecDeque;
-use std::fs::File;
 use std::io::{self, IsTerminal, Write};
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
-use std::os::unix::fs::FileTypeExt;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use nix::libc;
-use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+pub use stream::Stdout;
+use stream::{PIECE_BYTES, Stream};
 
 /// How much of the log may wait. Later lines are dropped, and counted. Notes have as much again.
 const MOST_LOG_BYTES: usize = 4 << 20;
-/// A pipe takes so much at once, so each piece shows that the reader is reading.
-const PIECE_BYTES: usize = 4096;
-/// A socket shows reads only once they have taken a whole piece.
-const SOCKET_PIECE_BYTES: usize = 64;
 /// How long a note is waited for, which keeps it in order with standard output.
 const NOTE_PATIENCE: Duration = Duration::from_millis(100);
 /// How long the reader of standard error may take nothing before the program ends without it.
@@ -43,12 +38,6 @@ static OUTPUT: Outlet = Outlet::new(Stream::Output);
 static DUE: Mutex<Option<Instant>> = Mutex::new(None);
 /// How many signals have asked the program to stop.
 static SIGNALS: AtomicU64 = AtomicU64::new(0);
-
-#[derive(Clone, Copy)]
-enum Stream {
-    Errors,
-    Output,
-}
 
 enum Item {
     Text(Vec<u8>),
@@ -81,59 +70,6 @@ struct Queue {
     offered: Option<Instant>,
     error: Option<io::Error>,
     has_thread: bool,
-}
-
-impl Stream {
-    fn write(self, bytes: &[u8]) -> io::Result<()> {
-        match self {
-            Self::Errors => io::stderr().write_all(bytes),
-            Self::Output => (io::stdout().write_all(bytes)).and_then(|()| io::stdout().flush()),
-        }
-    }
-
-    fn with_file<T>(self, look: impl FnOnce(BorrowedFd<'_>) -> T) -> T {
-        match self {
-            Self::Errors => look(io::stderr().as_fd()),
-            Self::Output => look(io::stdout().as_fd()),
-        }
-    }
-
-    /// Lines of standard error stay whole, since other programs may write between two pieces.
-    fn piece_bytes(self) -> usize {
-        let is_socket = |file: BorrowedFd<'_>| {
-            let about = file
-                .try_clone_to_owned()
-                .and_then(|it| File::from(it).metadata());
-            about.is_ok_and(|it| it.file_type().is_socket())
-        };
-        match self {
-            Self::Output if self.with_file(is_socket) => SOCKET_PIECE_BYTES,
-            _ => PIECE_BYTES,
-        }
-    }
-
-    /// Tells a reader that is behind from a writer that waits for a core.
-    fn is_full(self) -> bool {
-        self.with_file(|file| {
-            let mut files = [PollFd::new(file, PollFlags::POLLOUT)];
-            poll(&mut files, PollTimeout::ZERO) == Ok(0)
-        })
-    }
-
-    /// The bytes that wait in it, if it is a pipe or a socket. They show reads too small to make room for a piece.
-    fn unread(self) -> usize {
-        let mut bytes: libc::c_int = 0;
-        // A pipe refuses the first. On anything else the second would count what comes in.
-        for request in [libc::TIOCOUTQ, libc::FIONREAD] {
-            // SAFETY: the file is open, and these requests write one `int` at most.
-            if self.with_file(|file| unsafe { libc::ioctl(file.as_raw_fd(), request, &mut bytes) })
-                == 0
-            {
-                break;
-            }
-        }
-        usize::try_from(bytes).unwrap_or(0)
-    }
 }
 
 impl Outlet {

@@ -9,13 +9,13 @@ use regraft_store::{GroupId, Stats};
 
 use super::desk::Desk;
 use super::line::Region;
+use super::own_reports::sealed_html;
 use super::subject::Subject;
 use crate::files::Staged;
 use crate::learned::Earnings;
 use crate::protocol::Tally;
 use crate::report::{
     CircuitReport, DiffCounts, Failure, GainCounts, REPORT_VERSION, Report, Totals, WorkerReport,
-    render_html,
 };
 
 /// What the replicas and stewards of one group have counted.
@@ -170,7 +170,7 @@ pub(super) fn conclude(
         },
         || {
             stage("report.html", &|out| {
-                Ok(out.write_all(render_html(report).as_bytes())?)
+                Ok(out.write_all(sealed_html(report).as_bytes())?)
             })
         },
     );

@@ -1,5 +1,6 @@
 //! Tells a report of regraft from a user's file of the same name.
 
+use std::collections::HashMap;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
@@ -8,6 +9,7 @@ use serde::de::IgnoredAny;
 
 use super::destination::{head, in_the_way};
 use crate::files;
+use crate::report::{Report, render_html};
 
 /// The fields of `report.json` in every release. Any other is somebody's own.
 #[derive(Deserialize)]
@@ -17,24 +19,82 @@ struct Outline {
     version: u32,
     job: Option<String>,
     library: String,
-    stages_off: Option<IgnoredAny>,
+    stages_off: Option<Vec<StageOff>>,
     seconds: Option<f64>,
-    totals: IgnoredAny,
-    timeline: Vec<IgnoredAny>,
-    circuits: Vec<IgnoredAny>,
-    failures: Vec<IgnoredAny>,
-    workers: Vec<IgnoredAny>,
+    totals: Totals,
+    timeline: Vec<Sample>,
+    circuits: Vec<Circuit>,
+    failures: Vec<Failure>,
+    workers: Vec<Worker>,
 }
+
+/// Objects that may have these keys and no other. One without a type may have any value.
+macro_rules! outlines {
+    ($($name:ident { $($key:ident)* $(; $($inner:ident: $kind:ty),*)? })*) => {$(
+        #[derive(Deserialize)]
+        #[serde(deny_unknown_fields)]
+        #[expect(dead_code, reason = "that no others are there is all that counts")]
+        struct $name {
+            $($key: Option<IgnoredAny>,)*
+            $($($inner: Option<$kind>,)*)?
+        }
+    )*};
+}
+
+outlines! {
+    StageOff { stage title lacks }
+    Totals {
+        two_qubit_written wider_written two_qubit_before two_qubit_after mean_cut_percent proof_bytes
+    }
+    Sample { seconds two_qubit }
+    Circuit {
+        name coupling new_qubit_pairs search_seconds rounds regions stopped stale kept fault;
+        written: Written, before: Counts, after: Counts, diffs: Diffs, gain: Gain, proof: Proof,
+        stages: HashMap<String, Stage>
+    }
+    Written { gates two_qubit wider }
+    Counts { two_qubit gates depth t other_rotations }
+    Diffs { proposed duplicate saved merged folded reused chosen }
+    Gain { saved redone undone }
+    Proof { bytes diffs merged rewrites steps gain_by_position cost_by_position; rules: Vec<Rule> }
+    Rule { rule uses; gain: Cost }
+    Cost { two_qubit gates }
+    Stage { seconds tries gain unproved }
+    Failure { name error }
+    Worker { name first_tile_seconds search_seconds diffs in_result }
+}
+
+const PAGE_START: &str = "<!DOCTYPE html><html lang=\"en\"><head><meta charset=\"utf-8\">";
+const PAGE_END: &str = "The figures behind this page are in report.json.</footer></body></html>";
+const SEAL_START: &str = "<!--blake3:";
 
 fn is_json_report(bytes: &[u8]) -> bool {
     bytes.starts_with(b"{") && serde_json::from_slice::<Outline>(bytes).is_ok()
 }
 
-fn is_html_report(bytes: &[u8]) -> bool {
-    const START: &[u8] = b"<!DOCTYPE html><html lang=\"en\"><head><meta charset=\"utf-8\">";
-    const END: &[u8] = b"The figures behind this page are in report.json.</footer></body></html>";
+/// A comment with the hash of the `rest` of a page. Line ends do not count.
+fn seal(rest: &str) -> String {
+    let mut hasher = blake3::Hasher::new();
+    rest.lines()
+        .for_each(|line| _ = hasher.update(line.as_bytes()));
+    format!("{SEAL_START}{}-->", hasher.finalize())
+}
 
-    bytes.starts_with(START) && bytes.ends_with(END)
+/// The page of `report`, with a seal that shows later additions.
+pub(super) fn sealed_html(report: &Report) -> String {
+    let page = render_html(report);
+    let rest = page.strip_prefix(PAGE_START).expect("each page starts so");
+    format!("{PAGE_START}{}{rest}", seal(rest))
+}
+
+/// An earlier release's page has no seal, so only its ends are judged.
+fn is_html_report(bytes: &[u8]) -> bool {
+    let page = str::from_utf8(bytes.trim_ascii_end()).unwrap_or_default();
+    let is_intact = |rest: &str| match rest.split_once("-->") {
+        Some((_, sealed)) if rest.starts_with(SEAL_START) => rest.starts_with(&seal(sealed)),
+        _ => !rest.contains(SEAL_START),
+    };
+    page.ends_with(PAGE_END) && page.strip_prefix(PAGE_START).is_some_and(is_intact)
 }
 
 /// Fails if a report would replace a file in `out` that is none. An empty file holds nothing to lose.
@@ -54,7 +114,6 @@ pub(super) fn refuse_others(out: &Path) -> anyhow::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::report::{Report, render_html};
 
     #[test]
     fn only_a_whole_report_with_nothing_added_is_one() {
@@ -73,9 +132,12 @@ mod tests {
         }
         let html = render_html(&Report::default());
         assert!(is_html_report(html.as_bytes()));
+        let sealed = sealed_html(&Report::default());
+        assert!(is_html_report(sealed.as_bytes()));
         for other in [
             "<title>regraft report: my notes</title>",
             &(html + "<p>mine"),
+            &sealed.replace(SEAL_START, &format!("<!--mine-->{SEAL_START}")),
         ] {
             assert!(!is_html_report(other.as_bytes()), "{other}");
         }

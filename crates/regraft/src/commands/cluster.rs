@@ -11,6 +11,8 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use regraft_node::{Client, Cluster};
 
+use crate::outlet::Stdout;
+
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -120,6 +122,6 @@ async fn delete(client: &Client, job: &str) -> anyhow::Result<()> {
         "the cluster has no job {job:?}"
     );
     client.delete_job(job).await?;
-    writeln!(std::io::stdout(), "deleted job {job}")?;
+    writeln!(Stdout, "deleted job {job}")?;
     Ok(())
 }

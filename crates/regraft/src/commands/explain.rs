@@ -11,6 +11,7 @@ use regraft_rules::Library;
 
 use super::verify::{EXIT_INVALID, complain};
 use crate::arguments::{READINGS, lower, read_file};
+use crate::outlet::Stdout;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -50,7 +51,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     };
     match text {
         Ok(text) => {
-            writeln!(std::io::stdout(), "{text}")?;
+            writeln!(Stdout, "{text}")?;
             Ok(ExitCode::SUCCESS)
         }
         Err(error @ (ProofError::NoSuchDiff(_) | ProofError::NoSuchLemma { .. })) => {

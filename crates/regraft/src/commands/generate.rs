@@ -12,6 +12,7 @@ use regraft_circuit::{Cost, Frame, GateSet, write_qasm};
 use regraft_generate::{Batch, Family, Recipe, Shape};
 
 use crate::arguments::parse_count;
+use crate::outlet::Stdout;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -71,7 +72,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         count => format!("{count} circuits of up to {widest} qubits"),
     };
     writeln!(
-        std::io::stdout(),
+        Stdout,
         "{}: {what}, {} gates, {} cx",
         args.out.display(),
         cost.gates,

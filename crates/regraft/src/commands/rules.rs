@@ -10,6 +10,7 @@ use regraft_rules::{Library, LibraryError, StageOff};
 
 /// Make, import, complete and check rule libraries.
 use crate::display::note;
+use crate::outlet::Stdout;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -90,13 +91,13 @@ fn check(argument: Option<&Path>) -> anyhow::Result<ExitCode> {
     let started = Instant::now();
     match Library::resolve(argument) {
         Ok(library) => {
-            writeln!(std::io::stdout(), "{}", describe(&library))?;
+            writeln!(Stdout, "{}", describe(&library))?;
             writeln!(
-                std::io::stdout(),
+                Stdout,
                 "all true for every angle; proved in {:.0?}",
                 started.elapsed()
             )?;
-            write!(std::io::stdout(), "{}", support(&library.with_lemmas()))?;
+            write!(Stdout, "{}", support(&library.with_lemmas()))?;
             Ok(ExitCode::SUCCESS)
         }
         Err(error @ LibraryError::Unreadable { .. }) => Err(error.into()),
@@ -170,7 +171,7 @@ fn write(library: &Library, out: Option<&Path>) -> anyhow::Result<()> {
         Some(path) => std::fs::File::create_new(path)
             .and_then(|mut file| file.write_all(text))
             .with_context(|| format!("cannot write {}", path.display()))?,
-        None => std::io::stdout().write_all(text)?,
+        None => Stdout.write_all(text)?,
     }
     note(format_args!("{}", describe(library)));
     Ok(())

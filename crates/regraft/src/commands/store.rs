@@ -20,6 +20,7 @@ use serde_json::{Value, json};
 
 use super::cluster::Target;
 use crate::arguments::{read_file, read_program};
+use crate::outlet::Stdout;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -280,5 +281,5 @@ fn failure(error: &regraft_node::Error) -> Value {
 }
 
 fn print(line: &Value) -> anyhow::Result<()> {
-    Ok(std::io::stdout().write_all(format!("{line}\n").as_bytes())?)
+    Ok(Stdout.write_all(format!("{line}\n").as_bytes())?)
 }

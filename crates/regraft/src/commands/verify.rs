@@ -13,6 +13,7 @@ use regraft_rules::Library;
 use serde_json::json;
 
 use crate::arguments::{READINGS, lower, read_coupling, read_file};
+use crate::outlet::Stdout;
 
 /// The exit code for a proof that does not hold.
 pub const EXIT_INVALID: u8 = 1;
@@ -88,7 +89,7 @@ fn check(args: &Args) -> anyhow::Result<ExitCode> {
     let files = [&args.input, &args.output, &args.proof].map(PathBuf::as_path);
     let verdict = verdict(&library, files, &read_coupling(&args.coupling)?)?;
 
-    let mut out = std::io::stdout().lock();
+    let mut out = Stdout;
     match &verdict {
         Ok((verified, has_phase)) if args.json => {
             writeln!(out, "{:#}", as_json(verified, *has_phase))?

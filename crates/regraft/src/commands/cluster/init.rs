@@ -13,6 +13,7 @@ use regraft_store::{MAX_REPLICAS, SAVED_COPIES};
 use super::Target;
 use crate::commands::status::holdings;
 use crate::display::note;
+use crate::outlet::Stdout;
 
 /// Writes the cluster of the file `hosts` into `dir`.
 pub fn init(hosts: &Path, dir: &Path, allow_few_hosts: bool) -> anyhow::Result<()> {
@@ -48,7 +49,7 @@ pub fn init(hosts: &Path, dir: &Path, allow_few_hosts: bool) -> anyhow::Result<(
     warn_if_few_replicas(&cluster);
     let storing = cluster.members().iter().filter(|member| member.store);
     writeln!(
-        std::io::stdout(),
+        Stdout,
         "wrote {}: {} nodes, of which {} store\n\
          copy it and the folder `keys` to each machine, and start `regraft node` there",
         cluster.path().display(),

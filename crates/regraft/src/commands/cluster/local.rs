@@ -19,6 +19,7 @@ use regraft_node::{Client, Cluster, Member, NodeName, NodeStatus};
 use self::folder::NodeFolder;
 use super::Target;
 use super::init::warn_if_few_replicas;
+use crate::outlet::Stdout;
 
 /// Below the ports that the system gives to outgoing connections, which could otherwise take a
 /// node's port while it is down.
@@ -45,7 +46,7 @@ pub fn up(dir: &Path, nodes: usize, threads: Option<usize>) -> anyhow::Result<()
         .run(async |client| start_all(&client, &mut cluster, &dir).await)?;
     warn_if_few_replicas(&cluster);
     writeln!(
-        std::io::stdout(),
+        Stdout,
         "{nodes} nodes are ready ({started} started now): --cluster {}",
         cluster.path().display()
     )?;
@@ -78,7 +79,7 @@ pub fn down(dir: &Path) -> anyhow::Result<()> {
         std::thread::sleep(POLL);
     }
     failure.map_or(Ok(()), Err)?;
-    writeln!(std::io::stdout(), "stopped {} nodes", stopped.unwrap_or(0))?;
+    writeln!(Stdout, "stopped {} nodes", stopped.unwrap_or(0))?;
     Ok(())
 }
 

@@ -83,6 +83,25 @@ fn a_report_of_the_users_own_stays_however_like_ours_it_is() {
 }
 
 #[test]
+fn a_report_with_the_users_notes_inside_stays() {
+    for (name, place, note) in [
+        ("out/report.json", "\"totals\": {", "\"fidelity\": 1,"),
+        ("out/report.json", "\"kept\": false,", "\"fidelity\": 1,"),
+        ("out/report.json", "\"after\": {", "\"fidelity\": 1,"),
+        ("out/report.html", "</h1>", "<p>Mine</p>"),
+    ] {
+        let desk = desk();
+        desk.succeed("optimize in --out out --tries 100k");
+        desk.write(name, &(desk.read(name).replace('\n', "\r\n") + "\r\n"));
+        desk.succeed("optimize in --out out --tries 100k");
+        let text = desk.read(name).replace(place, &format!("{place}{note}"));
+        desk.write(name, &text);
+        let code = desk.run("optimize in --out out --tries 1").status.code();
+        assert_eq!((code, desk.read(name)), (Some(2), text));
+    }
+}
+
+#[test]
 fn a_bridge_of_too_many_proofs_is_refused() {
     let desk = desk();
     desk.succeed("optimize in --out out --tries 1");

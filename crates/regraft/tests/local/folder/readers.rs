@@ -1,12 +1,16 @@
 //! Readers of standard output and standard error that stay, and take little or nothing.
 
+use std::fs::File;
 use std::io::{PipeReader, Read, Write};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::process::{Child, Stdio};
 use std::time::{Duration, Instant};
 
+use nix::fcntl::{OFlag, open};
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+use nix::pty;
+use nix::sys::stat::Mode;
 
 use super::desk;
 use super::waits::{end_of, stall, terminate, terminate_at};
@@ -180,4 +184,43 @@ fn a_reader_that_takes_small_pieces_from_a_socket_gets_the_whole_summary() {
     reader.read_to_end(&mut printed).unwrap();
     serde_json::from_slice::<serde_json::Value>(&printed).unwrap();
     assert_ne!(end_of(run).status.code(), Some(141));
+}
+
+#[test]
+fn a_terminal_that_has_hung_up_is_closed_output() {
+    let desk = desk();
+    for line in ["optimize in --out out --tries 1", "completions bash"] {
+        let flags = OFlag::O_RDWR | OFlag::O_NOCTTY | OFlag::O_CLOEXEC;
+        let near = pty::posix_openpt(flags).unwrap();
+        pty::unlockpt(&near).unwrap();
+        let far = open(&*pty::ptsname_r(&near).unwrap(), flags, Mode::empty());
+        let mut far = File::from(far.unwrap());
+        drop(near);
+        // Another test's child holds a copy of the near end until it has started.
+        while far.write(b" ").is_ok() {
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        let run = desk.command(line).stdout(far).spawn().unwrap();
+        assert_eq!(end_of(run).status.code(), Some(141), "{line}");
+    }
+}
+
+#[test]
+fn a_reader_that_does_not_block_gets_all_of_the_output() {
+    let desk = desk();
+    (0..200).for_each(|n| desk.write(&format!("in/{n}.qasm"), &desk.read("in/a.qasm")));
+    for line in [
+        "optimize in --out out --tries 1 --json --force",
+        "completions bash",
+    ] {
+        let (mut reader, writer) = UnixStream::pair().unwrap();
+        writer.set_nonblocking(true).unwrap();
+        while (&writer).write(b" ").is_ok() {}
+        let run = desk.command(line).stdout(OwnedFd::from(writer)).spawn();
+        std::thread::sleep(Duration::from_secs(2));
+        let mut printed = String::new();
+        reader.read_to_string(&mut printed).unwrap();
+        assert!(end_of(run.unwrap()).status.success(), "{line}");
+        assert_eq!(printed.trim_start().as_bytes(), desk.run(line).stdout);
+    }
 }
