@@ -11,6 +11,8 @@ writes again. The second took two of three replicas for enough to save.
 such a write stops only that replica. So does one that is made to wake a replica. If it was the catalogue's, the node gives up its reserve and stops the circuits' replicas. The catalogue's replica no longer stands aside,
 and the roll calls that ended that are gone. A log is not padded on a disk with under 1 MiB free.
 
+**What failed.** At first the part of a write that did fit was left in the log, and a tester saw each retry warn of damage. It is now cut off at once.
+
 **Cost.** A replica that does not fit reads its log again at each retry, once a minute in the end, and cannot be read until there is room. A failed sync still ends the node, whatever its cause, and so does a disk that fills
 under a node that has run with room.
 

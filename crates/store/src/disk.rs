@@ -274,7 +274,13 @@ impl File for FolderFile {
     }
 
     fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.write_at(bytes, self.size)?;
+        let written = self.write_at(bytes, self.size);
+        if self.path.is_some() && written.as_ref().is_err_and(is_full) {
+            // The part that did fit would keep its room, and look like damage.
+            self.truncate(self.size)?;
+            self.file()?.sync_data().map_err(unwritten)?;
+        }
+        written?;
         self.size += bytes.len() as u64;
         Ok(())
     }

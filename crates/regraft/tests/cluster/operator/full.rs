@@ -156,10 +156,11 @@ fn a_start_that_fills_the_disk_stays_up_and_its_job_can_be_deleted() {
         cat /dev/zero > small/filler || true
         truncate -s -1200K small/filler
 
-        "$0" node --name node0 --threads 0 --cluster D/cluster.toml --data small &
+        "$0" node --name node0 --threads 0 --cluster D/cluster.toml --data small 2> said &
         trap 'kill $! || true; "$0" cluster down --dir D' EXIT
         until "$0" status --json --cluster D/cluster.toml | grep -q 'no space'; do kill -0 $!; done
         "$0" cluster delete "$job" --cluster D/cluster.toml --timeout 1m
         "$0" status --wait 2m --cluster D/cluster.toml
+        if grep damaged said; then exit 1; fi
     "#);
 }
