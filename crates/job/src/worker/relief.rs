@@ -10,8 +10,9 @@ use super::circuit::OpenJob;
 use super::pool::WorkerPool;
 use super::thread;
 
-/// The most that one node has at once. Each holds a tile's memory.
-const MAX_RELIEFS: usize = 4;
+/// The most that one node has at once, and the most if it is short of memory. Each holds a tile.
+const MAX_RELIEFS: usize = 32;
+const SURE_RELIEFS: usize = 4;
 
 /// What a relief is for. Dropping it makes room for another.
 pub(super) struct Relief {
@@ -39,24 +40,50 @@ impl Drop for Relief {
 }
 
 impl WorkerPool {
-    /// Starts a relief for `job`, unless it has one or there is no room.
-    pub(super) fn relieve(self: &Arc<Self>, job: &Arc<OpenJob>) {
+    /// A seat for a relief of `job`, unless it has one or there is no room.
+    fn seat_relief(self: &Arc<Self>, job: &Arc<OpenJob>) -> Option<Relief> {
         let mut reliefs = self.reliefs.lock();
         let has_one = reliefs.iter().flatten().any(|it| Arc::ptr_eq(it, job));
-        let Some(seat) = (reliefs.iter().position(Option::is_none)).filter(|_| !has_one) else {
-            return;
-        };
+        let has_room = |&seat: &usize| seat < SURE_RELIEFS || !self.host.is_short_of_memory();
+        let free = reliefs.iter().position(Option::is_none);
+        let seat = free.filter(|_| !has_one).filter(has_room)?;
         reliefs[seat] = Some(job.clone());
-        drop(reliefs);
-        let relief = Relief {
+        Some(Relief {
             pool: self.clone(),
             job: job.clone(),
             seat,
             choices: self.choices.load(Relaxed),
+        })
+    }
+
+    /// Starts a relief for `job`, if it gets a seat.
+    pub(super) fn relieve(self: &Arc<Self>, job: &Arc<OpenJob>) {
+        let Some(relief) = self.seat_relief(job) else {
+            return;
         };
-        let name = format!("{}/{}", self.node, self.threads + seat);
+        let name = format!("{}/{}", self.node, self.threads + relief.seat);
         if let Err(cause) = thread::spawn(self, name, Some(relief)) {
             tracing::debug!(%cause, "cannot start a search thread for a new job");
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use regraft_node::Host;
+
+    use super::*;
+    use crate::announcement::Part;
+    use crate::clock::JobClock;
+    use crate::worker::fixture::Fixture;
+
+    #[tokio::test]
+    async fn each_of_many_new_jobs_gets_one_relief() {
+        let pool = Fixture::new(&Host::in_process(), 1).pool;
+        let job = |_| OpenJob::new("new".into(), &Part::default(), JobClock::start().into());
+        let jobs = Vec::from_iter((0..20).map(job).map(Arc::new));
+        let reliefs = Vec::from_iter(jobs.iter().filter_map(|job| pool.seat_relief(job)));
+        assert_eq!(reliefs.len(), jobs.len());
+        assert!(pool.seat_relief(&jobs[0]).is_none());
     }
 }
