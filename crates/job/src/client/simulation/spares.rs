@@ -6,7 +6,7 @@ use regraft_store::Wire;
 use super::*;
 use crate::announcement::{Announcement, Spare};
 use crate::client::pursuit::spare::copy_kept;
-use crate::regions::Recut;
+use crate::regions::{Recut, provable_rounds};
 
 /// A circuit whose first region has gained.
 async fn searched(host: &Host, folder: &Path) -> World {
@@ -145,4 +145,18 @@ async fn the_client_can_save_a_spare_of_each_group_that_it_has_left() {
         assert_eq!((spare.of, shown), (group.id, pick));
     }
     host.shut_down();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "status counts a round that has no proof")]
+async fn known_issue_a_better_selection_hides_a_lost_pick_from_status() {
+    let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
+    let mut world = searched(&host, folder.path()).await;
+    announce_from_a_lost_pick(&mut world).await;
+    let (client, sampled) = (&world.site.client, host.status());
+    host.shut_down();
+    let statuses = |group: &GroupSpec| Vec::from_iter(sampled.group(group.id).copied());
+    let rounds = provable_rounds(&client.catalogue().borrow(), statuses);
+    let counted = rounds[&world.home.id].iter().count();
+    assert_eq!(counted, 1, "status counts a round that has no proof");
 }
