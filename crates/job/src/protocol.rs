@@ -76,8 +76,8 @@ pub struct Weighing {
     pub reviewed: u64,
     /// Whether the replica's steward is in office.
     pub leads: bool,
-    /// Whether that may make more of those diffs yet, by weighing them afresh.
-    pub is_refining: bool,
+    /// Whether that has workers, so that a review must wait.
+    pub is_searching: bool,
     /// Whether the group is being closed.
     pub is_closing: bool,
 }

@@ -77,6 +77,7 @@ pub struct Steward {
     review: Option<Review>,
     review_due_ms: Option<u64>,
     finish: Option<Finish>,
+    /// Without an extractor, it counts only diffs that one was [done](Steward::is_done) with.
     read_diffs: u32,
     /// How many diffs had been read when the last saved selection was made, and the one after it.
     selected_diffs: (u32, u32),
@@ -219,10 +220,17 @@ impl Steward {
             self.last_needed_ms = now_ms;
         }
         self.note_cost();
-        if now_ms >= self.last_needed_ms + IDLE_MS {
+        if !self.is_done() {
+            self.stay_awake(now_ms);
+        } else if now_ms >= self.last_needed_ms + IDLE_MS {
             self.rest();
         }
         selection
+    }
+
+    /// Puts off a rest, but not a review.
+    fn stay_awake(&mut self, now_ms: u64) {
+        self.last_needed_ms = (self.last_needed_ms).max(now_ms.saturating_sub(QUIET_MS));
     }
 
     /// Takes a review one step further, if one is called for and no worker is about. One that the end
@@ -256,8 +264,7 @@ impl Steward {
             return Ok(());
         };
         if !review.advance(lender, self.read_diffs)? {
-            // Counts as a use, so that no rest cuts a long review short.
-            self.last_needed_ms = (self.last_needed_ms).max(now_ms.saturating_sub(QUIET_MS));
+            self.stay_awake(now_ms);
             (self.review, self.review_due_ms) = (Some(review), Some(now_ms));
         } else if !is_quiet || extraction.saving || extraction.next_selection_ms().is_some() {
             self.review = Some(review);
@@ -325,20 +332,21 @@ impl Steward {
 
     /// Likewise, if no review of them is to come.
     pub fn reviewed_diffs(&self) -> u64 {
-        let is_owed = self
-            .extraction
-            .as_ref()
-            .is_some_and(Extraction::needs_review);
-        u64::from(self.read_diffs) * u64::from(!is_owed && !self.is_ahead())
+        u64::from(self.read_diffs) * u64::from(self.is_done())
+    }
+
+    /// Whether nothing more will come of the diffs that have been read.
+    fn is_done(&self) -> bool {
+        !self.is_ahead() && !(self.extraction.as_ref()).is_some_and(Extraction::needs_review)
     }
 
     fn is_ahead(&self) -> bool {
         (self.extraction.as_ref()).is_some_and(|it| it.saving || it.next_selection_ms().is_some())
     }
 
-    /// Whether a better selection may come though no further diff does.
-    pub fn is_refining(&self) -> bool {
-        self.is_ahead() || (self.review_due_ms.is_some() && (self.is_halted || !self.has_workers()))
+    /// Whether the search is known to go on, so that a review must wait.
+    pub fn is_searching(&self) -> bool {
+        self.has_workers() && !self.is_halted
     }
 
     /// Whether the steward holds an extractor.
@@ -347,7 +355,11 @@ impl Steward {
     }
 
     /// Drops the extractor, and with it every lease. Their holders will have to claim them.
+    /// Unless it was done with the diffs, they count as unread.
     pub fn rest(&mut self) {
+        if !self.is_done() {
+            self.read_diffs = 0;
+        }
         self.name = self.name.wrapping_add(u64::from(!self.leases.is_empty()));
         self.earlier_undone = self.undone_gain();
         (self.extraction, self.review, self.review_due_ms) = (None, None, None);

@@ -180,7 +180,7 @@ impl Mailbox {
             weighed: notices.weighed,
             reviewed: notices.reviewed,
             leads: notices.leads,
-            is_refining: notices.is_refining,
+            is_searching: notices.is_searching,
             is_closing: status.stats.is_closing,
         })
     }

@@ -37,11 +37,6 @@ impl Witness {
     fn has(&self, diffs: u64) -> bool {
         self.needed.is_some_and(|needed| needed <= diffs)
     }
-
-    /// Whether it has had no diff since its first answer.
-    fn is_quiet(&self) -> bool {
-        self.first.diffs == self.last.diffs
-    }
 }
 
 /// What the replicas of one group have said, by seat.
@@ -81,9 +76,12 @@ impl Poll {
     /// The seat of the `steward` is given if that has just answered.
     fn is_met(&self, steward: Option<usize>) -> bool {
         let steward = steward.and_then(|seat| self.seats[seat].as_ref());
-        let is_idle = steward.is_some_and(|it| !it.last.is_refining);
-        self.seats.iter().flatten().any(|it| {
-            let will_do = !self.is_final && (is_idle || !it.is_quiet());
+        let is_searching = steward.is_some_and(|it| it.last.is_searching);
+        let mut witnesses = self.seats.iter().flatten();
+        // A replica that only catches up with another is no sign of a search.
+        let at_first = witnesses.clone().map(|it| it.first.diffs).max();
+        witnesses.any(|it| {
+            let will_do = !self.is_final && (is_searching || Some(it.last.diffs) > at_first);
             it.has(it.last.reviewed) || (will_do && it.has(it.last.weighed))
         })
     }
@@ -291,6 +289,24 @@ mod tests {
         poll.hear(2, open);
         assert!(!poll.is_met(None));
         poll.hear(2, answer([3, 1], 4));
+        assert!(poll.is_met(None));
+    }
+
+    #[test]
+    fn a_read_does_without_a_review_only_on_a_sign_of_search() {
+        let unreviewed = |diffs| Weighing {
+            diffs,
+            reviewed: 0,
+            ..answer([diffs, 0], diffs)
+        };
+        let mut poll = Poll::new(5, false);
+        (1..4).for_each(|seat| poll.hear(seat, unreviewed(4)));
+        // A steward that has just started, and a replica that was behind.
+        poll.hear(0, answer([4, 0], 0));
+        assert!(!poll.is_met(Some(0)));
+        (3..5).for_each(|diffs| poll.hear(4, unreviewed(diffs)));
+        assert!(!poll.is_met(None));
+        poll.hear(4, unreviewed(5));
         assert!(poll.is_met(None));
     }
 

@@ -6,9 +6,10 @@
 //!
 //! A diff that gains nothing is of use to a child, which may come after any number of others. So it
 //! is read again when that child comes. A better rival may likewise come once a diff is frozen. So if
-//! any gain is turned away, a second lap weighs each such diff right after its first rival.
+//! any gain is turned away, another lap weighs each such diff right after its first rival. A review is
+//! done only when its last lap has turned away no diff that was new to it.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use regraft_circuit::Cost;
@@ -79,11 +80,16 @@ pub(super) struct Review {
     library: Arc<Library>,
     /// The numbers of the diffs that gain nothing.
     put_off: HashMap<DiffId, u32>,
-    /// The numbers of the diffs that the first lap has turned away, by the gates that they and their
+    /// The numbers of the diffs that were turned away when first read, by the gates that they and their
     /// ancestors that were put off consume.
     wanted: HashMap<GateId, Vec<u32>>,
     wanted_gates: usize,
-    is_second_lap: bool,
+    /// Those of these gates that this lap has come to.
+    met: HashSet<GateId>,
+    /// How many diffs the earlier laps have read.
+    known: u32,
+    /// Whether this lap has added to `wanted`.
+    is_lap_owed: bool,
     seed: u64,
     read: u32,
 }
@@ -98,7 +104,9 @@ impl Review {
             extractor: Extractor::of_root(origin.library, &origin.circuit, origin.id, seed),
             wanted: HashMap::new(),
             wanted_gates: 0,
-            is_second_lap: false,
+            met: HashSet::new(),
+            known: 0,
+            is_lap_owed: false,
             seed,
             read: 0,
         }))
@@ -120,15 +128,15 @@ impl Review {
         }
         self.extractor.solve();
         self.read = end;
-        tracing::trace!(read = end, saved, self.is_second_lap, "a review goes on");
+        tracing::trace!(read = end, saved, self.known, "a review goes on");
         if end == saved
-            && !self.is_second_lap
-            && !self.wanted.is_empty()
+            && self.is_lap_owed
             && let Some(fresh) = Self::begin(lender, self.seed)?
         {
-            (self.extractor, self.read, self.is_second_lap) = (fresh.extractor, 0, true);
+            (self.extractor, self.met) = (fresh.extractor, fresh.met);
+            (self.read, self.known, self.is_lap_owed) = (0, end, false);
         }
-        Ok(self.read == saved)
+        Ok(self.read == saved && !self.is_lap_owed)
     }
 
     fn weigh<L: Lender>(
@@ -139,13 +147,15 @@ impl Review {
     ) -> Result<(), L::Error> {
         let before = turned_away(&self.extractor);
         let gates = self.offer(lender, placed)?;
-        if self.is_second_lap {
-            let rivals = gates.iter().filter_map(|gate| self.wanted.remove(gate));
-            let rivals = BTreeSet::from_iter(rivals.flatten().filter(|&rival| rival > number));
+        if number < self.known {
+            let first_met = |gate| self.wanted.get(gate).filter(|_| self.met.insert(*gate));
+            let rivals = gates.iter().filter_map(first_met).flatten().copied();
+            let rivals = BTreeSet::from_iter(rivals.filter(|&rival| rival > number));
             for rival in old_diffs(lender, &Vec::from_iter(rivals))? {
                 self.offer(lender, rival)?;
             }
         } else if turned_away(&self.extractor) > before && self.wanted_gates < MAX_WANTED_GATES {
+            self.is_lap_owed = true;
             self.wanted_gates += gates.len();
             for gate in gates {
                 self.wanted.entry(gate).or_default().push(number);

@@ -61,7 +61,7 @@ pub(super) struct Notices {
     /// As in [`Weighing`](crate::protocol::Weighing).
     pub weighed: u64,
     pub reviewed: u64,
-    pub is_refining: bool,
+    pub is_searching: bool,
 }
 
 /// The end of something that was done in the background.
@@ -386,7 +386,7 @@ impl StewardHost {
         let mut notices = self.notices.lock();
         notices.weighed = notices.weighed.max(weighed);
         notices.reviewed = notices.reviewed.max(reviewed);
-        notices.is_refining = self.steward.is_refining();
+        notices.is_searching = self.steward.is_searching();
     }
 
     fn post(&mut self) {

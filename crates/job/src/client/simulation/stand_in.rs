@@ -38,7 +38,7 @@ impl Service for StandIn {
                 weighed: stats.selections,
                 reviewed: stats.selections * u64::from(!self.1),
                 leads: true,
-                is_refining: self.1,
+                is_searching: !self.1,
                 is_closing: stats.is_closing,
             }),
             _ => Answer::Elsewhere(Term::default()),

@@ -4,7 +4,7 @@ use regraft_rules::{RuleIx, sample};
 use regraft_store::{Batch, Input, Record, Replica, Request, Token};
 
 use super::*;
-use crate::steward::Steward;
+use crate::steward::{IDLE_MS, Steward};
 
 const RULES: &str = "\
 cx 0 1; cx 0 2 -> cx 0 2; cx 0 1
@@ -86,12 +86,16 @@ impl Row {
 
     /// The two-qubit gates that a review leaves, with room for only a few diffs.
     fn reviewed(mut self, diffs: u32) -> i64 {
+        let review = Review::begin(&mut self.replica, 0).unwrap().unwrap();
+        self.catch_up(review, diffs).extractor.cost().two_qubit
+    }
+
+    fn catch_up(&mut self, mut review: Review, diffs: u32) -> Review {
         assert_eq!(self.replica.saved_diffs(), diffs);
-        let mut review = Review::begin(&mut self.replica, 0).unwrap().unwrap();
         loop {
             review.extractor = review.extractor.with_pool_bytes(4_096);
             if review.advance(&mut self.replica, diffs).unwrap() {
-                return review.extractor.cost().two_qubit;
+                return review;
             }
         }
     }
@@ -133,12 +137,7 @@ fn a_gain_is_chosen_however_many_diffs_come_between_it_and_its_ancestors() {
 
 #[test]
 fn a_halted_steward_reviews_at_once_and_vouches_only_then() {
-    let mut row = Row::new(2, &[[0, 1]; 4]);
-    row.apply(1, 0, &[[0, 1]; 2], &[]);
-    work(&mut Steward::new(1), &mut row, 0);
-    row.apply(2, 0, &[[0, 1]; 4], &[]);
-    let mut successor = Steward::new(2);
-    (0..100).for_each(|now_ms| work(&mut successor, &mut row, now_ms));
+    let (mut successor, mut row) = indebted_steward();
     assert_eq!(
         (successor.selected_diffs(), successor.reviewed_diffs()),
         (2, 0)
@@ -150,6 +149,55 @@ fn a_halted_steward_reviews_at_once_and_vouches_only_then() {
     };
     assert!((100..QUIET_MS).any(is_reviewed));
     assert_eq!(row.replica.best().unwrap().cost, Cost::ZERO);
+}
+
+/// A steward that has taken over, and owes a review for the better of two diffs.
+fn indebted_steward() -> (Steward, Row) {
+    let mut row = Row::new(2, &[[0, 1]; 4]);
+    row.apply(1, 0, &[[0, 1]; 2], &[]);
+    work(&mut Steward::new(1), &mut row, 0);
+    row.apply(2, 0, &[[0, 1]; 4], &[]);
+    let mut successor = Steward::new(2);
+    (0..100).for_each(|now_ms| work(&mut successor, &mut row, now_ms));
+    (successor, row)
+}
+
+#[test]
+fn neither_a_pause_nor_a_rest_cancels_a_review_that_is_owed() {
+    for is_told_to_rest in [false, true] {
+        let (mut steward, mut row) = indebted_steward();
+        let woken_ms = 2 * IDLE_MS;
+        assert!(steward.propose(woken_ms).is_none());
+        if is_told_to_rest {
+            steward.rest();
+        } else {
+            assert!(steward.due_ms().is_some());
+        }
+        assert_eq!(steward.reviewed_diffs(), 0);
+        let is_reviewed = |now_ms| {
+            work(&mut steward, &mut row, now_ms);
+            steward.reviewed_diffs() == 2
+        };
+        assert!((woken_ms..woken_ms + 2 * QUIET_MS).any(is_reviewed));
+        assert_eq!(row.replica.best().unwrap().cost, Cost::ZERO);
+        work(&mut steward, &mut row, 2 * woken_ms);
+        assert!(!steward.is_working() && steward.reviewed_diffs() == 2);
+    }
+}
+
+#[test]
+fn a_review_that_keeps_up_chooses_rivals_that_come_after_its_last_lap() {
+    const ROWS: usize = 4;
+    let mut row = Row::new(2, &[[0, 1]; 4 * ROWS + 400]);
+    (0..ROWS).for_each(|place| _ = row.apply(1, 4 * place, &[[0, 1]; 2], &[]));
+    (0..200).for_each(|pair| _ = row.apply(1, 4 * ROWS + 2 * pair, &[[0, 1]; 2], &[]));
+    let mut review = Review::begin(&mut row.replica, 0).unwrap().unwrap();
+    for place in 0..ROWS {
+        row.apply(2, 4 * place, &[[0, 1]; 4], &[]);
+        review = row.catch_up(review, (ROWS + 201 + place) as u32);
+        let left = review.extractor.cost().two_qubit;
+        assert_eq!(left as usize, 2 * (ROWS - 1 - place));
+    }
 }
 
 #[test]
