@@ -175,7 +175,7 @@ pub async fn optimize(options: Options, standing: Arc<Standing>) -> anyhow::Resu
 impl Session {
     /// Finds the inputs, makes the output folder and loads the rewrites.
     fn open(
-        options: Options,
+        mut options: Options,
         standing: Arc<Standing>,
         deadline: Arc<Deadline>,
         time: Option<Duration>,
@@ -192,6 +192,9 @@ impl Session {
         };
         let rewrites = learned.as_mut().map(|it| it.check(&checker, goes_on));
         let (circuits, keeps_steps) = (inputs.len(), learned.is_some());
+        // A lone input endangers no other, so it is tried whatever its size.
+        let is_held_at_once = time.is_some() && circuits > 1;
+        let memory = (is_held_at_once.then(|| Memory::for_batch(&mut options))).flatten();
         let source = |input: &InputFile| (input.name.clone(), input.path.clone());
         let mut desk = Desk::within(
             deadline,
@@ -202,14 +205,8 @@ impl Session {
             options.force,
         )?;
         desk.sources = inputs.iter().map(source).collect();
-        let search_threads = match options.place {
-            Place::Here => options.threads,
-            Place::Cluster(_) => 0,
-        };
-        // A lone input endangers no other, so it is tried whatever its size.
-        let is_held_at_once = time.is_some() && circuits > 1;
         let session = Self {
-            memory: Memory::of_process(search_threads).filter(|_| is_held_at_once),
+            memory,
             desk: Arc::new(desk),
             growth: inputs::growth(&options.library),
             options,

@@ -7,20 +7,24 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use anyhow::ensure;
 use regraft_node::memory_limit;
 
+use super::{Options, Place};
+
 /// The peak for each gate of a night's batch, on a cluster and without one. See `journal/client-memory.md`.
 const CLIENT_BYTES_PER_GATE: u64 = 180;
 const LOCAL_BYTES_PER_GATE: u64 = 400;
 /// An empty circuit takes as much as so many gates.
 const GATES_PER_CIRCUIT: u64 = 250;
 /// What any job takes besides, and what each of its search threads does.
-const BUFFER_BYTES: u64 = 512 << 20;
-const SEARCH_BYTES: u64 = 128 << 20;
-/// A process's own limits also count what is mapped and never touched.
-const MAPPED_PER_USED: u64 = 2;
+const BUFFER_BYTES: u64 = 256 << 20;
+const SEARCH_BYTES: u64 = 192 << 20;
+/// A process's own limits also count what is mapped and never touched, so it can use only this much.
+const USABLE_PERCENT: u64 = 75;
 
 /// The memory for a batch's circuits.
 pub(super) struct Memory {
-    limit_bytes: u64,
+    /// As many of those that were asked for as leave half of the memory to the circuits, or one.
+    search_threads: usize,
+    circuits_bytes: u64,
     bytes_per_gate: u64,
     free_bytes: Arc<AtomicU64>,
 }
@@ -38,22 +42,38 @@ impl Drop for Share {
 }
 
 impl Memory {
-    /// For this process, which has so many `search_threads`, if its limit can be known.
-    pub fn of_process(search_threads: usize) -> Option<Self> {
-        let own = memory_limit::mapped_bytes().map(|bytes| bytes / MAPPED_PER_USED);
+    /// That of this process, if its limit can be known. It lowers the threads of a local run to those that fit.
+    pub fn for_batch(options: &mut Options) -> Option<Self> {
+        let own = memory_limit::mapped_bytes().map(|bytes| bytes / 100 * USABLE_PERCENT);
         let limits = own.into_iter().chain(memory_limit::resident_bytes(1));
-        Some(Self::within(limits.min()?, search_threads))
+        let wanted = match options.place {
+            Place::Here => options.threads,
+            Place::Cluster(_) => 0,
+        };
+        let memory = Self::within(limits.min()?, wanted);
+        if memory.search_threads < wanted {
+            options.threads = memory.search_threads;
+            tracing::warn!(
+                "there is memory for only {} of {wanted} threads",
+                options.threads
+            );
+        }
+        Some(memory)
     }
 
     fn within(limit_bytes: u64, search_threads: usize) -> Self {
+        let most_threads = (limit_bytes / 2).saturating_sub(BUFFER_BYTES) / SEARCH_BYTES;
+        let search_threads = search_threads.min(most_threads.max(1) as usize);
         let fixed_bytes = BUFFER_BYTES + SEARCH_BYTES * search_threads as u64;
+        let circuits_bytes = limit_bytes - fixed_bytes.min(limit_bytes / 2);
         Self {
-            limit_bytes,
+            search_threads,
+            circuits_bytes,
             bytes_per_gate: match search_threads {
                 0 => CLIENT_BYTES_PER_GATE,
                 _ => LOCAL_BYTES_PER_GATE,
             },
-            free_bytes: Arc::new((limit_bytes - fixed_bytes.min(limit_bytes / 4 * 3)).into()),
+            free_bytes: Arc::new(circuits_bytes.into()),
         }
     }
 
@@ -64,9 +84,9 @@ impl Memory {
         ensure!(
             taken.is_ok(),
             "it would not fit in memory beside the rest of the batch: it needs about {} MiB, and this \
-             process can count on {} MiB in all; give it a run of its own",
+             process has {} MiB for all its circuits; give it a run of its own",
             bytes.div_ceil(1 << 20),
-            self.limit_bytes >> 20
+            self.circuits_bytes >> 20
         );
         let free_bytes = self.free_bytes.clone();
         Ok(Share { bytes, free_bytes })

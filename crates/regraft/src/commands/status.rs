@@ -23,6 +23,7 @@ use self::readiness::State;
 use super::advice::advice;
 use super::cluster::Target;
 use crate::display::note;
+use crate::outlet::Stdout;
 
 /// The time between the two samples from which rates are worked out.
 const SAMPLE_GAP: Duration = Duration::from_secs(1);
@@ -205,7 +206,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     } else {
         table::render(&overview)
     };
-    writeln!(std::io::stdout(), "{text}")?;
+    writeln!(Stdout, "{text}")?;
     if let Some(first) = overview
         .nodes
         .first()

@@ -121,3 +121,18 @@ fn circuits_that_would_not_fit_in_memory_fail_and_the_rest_are_written() {
     );
     desk.succeed("verify in/small.qasm out/small.qasm out/small.proof");
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_batch_that_fits_in_memory_is_taken_whole_on_as_many_threads_as_fit() {
+    let desk = Desk::new();
+    let large = format!("OPENQASM 2.0; qreg q[1000]; {}", "h q;".repeat(1000));
+    (0..2).for_each(|number| desk.write(&format!("in/{number}.qasm"), &large));
+    let mut command = Command::new("prlimit");
+    command.args(["--data=3000000000", env!("CARGO_BIN_EXE_regraft")]);
+    command.args("optimize in --out out --time 1h --threads 32".split(' '));
+    let output = command.current_dir(desk.path("")).output().unwrap();
+    let said = stderr(&output);
+    assert!(output.status.success(), "{said}");
+    assert!(said.contains("only 4 of 32 threads"), "{said}");
+}
