@@ -147,14 +147,19 @@ fn read(path: &Path) -> anyhow::Result<Vec<u8>> {
 /// Keeps other runs from replacing the file. `None` if one of them does not let go.
 fn lock(path: &Path, has_time: impl Fn() -> bool) -> anyhow::Result<Option<Lock>> {
     let (began, name) = (Instant::now(), Lock::path_for(path));
+    let version = || (path.metadata().ok()).map(|it| (it.modified().ok(), it.len()));
+    let (mut seen, mut turn_began) = (version(), began);
     loop {
         let lock = Lock::try_take(&name).with_context(|| files::cannot_write(path))?;
-        let patience = if has_time() {
-            LOCK_WAIT
-        } else {
-            LEAST_LOCK_WAIT
+        let has_time = has_time();
+        if std::mem::replace(&mut seen, version()) != seen {
+            turn_began = Instant::now();
+        }
+        let is_over = match has_time {
+            true => turn_began.elapsed() > LOCK_WAIT,
+            false => began.elapsed() > LEAST_LOCK_WAIT,
         };
-        if lock.is_some() || began.elapsed() > patience {
+        if lock.is_some() || is_over {
             return Ok(lock);
         }
         std::thread::sleep(Duration::from_millis(5));
@@ -486,6 +491,23 @@ mod tests {
         let count = |path: &Path| Learned::load(path, &library).unwrap().earlier.len();
         assert_eq!(count(&path), 0);
         assert_eq!(count(&path.with_extension("unmerged-1")), 1);
+    }
+
+    #[test]
+    fn a_run_waits_for_the_file_while_others_take_their_turns() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("rewrites");
+        let held = std::cell::Cell::new(Lock::try_take(&Lock::path_for(&path)).unwrap());
+        let (began, saves) = (Instant::now(), std::cell::Cell::new(0));
+        let has_time = || {
+            saves.set(saves.get() + 1);
+            std::fs::write(&path, "x".repeat(saves.get())).unwrap();
+            if began.elapsed() > LOCK_WAIT + Duration::from_secs(1) {
+                held.take();
+            }
+            true
+        };
+        assert!(lock(&path, has_time).unwrap().is_some());
     }
 
     #[test]
