@@ -153,6 +153,8 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [`barrier;` held only the qubits named before it](bug-bare-barrier.md)
 - [A small file that expands ended a long job at once](bug-batch-ends-at-once.md)
 - [The best depended on when the extractor began](bug-best-depends-on-timing.md)
+- [A fresh best was lost when disks were replaced after a closing](bug-best-lost-after-half-closing.md)
+- [A better selection hid that a round's pick was lost](bug-better-selection-hides-lost-pick.md)
 - [A kill during a rerun left a damaged proof](bug-bridge-of-two-proofs.md)
 - [Added machines never widened a small catalogue](bug-catalogue-never-widens.md)
 - [Catch-up fetched each page many times](bug-catch-up-fetched-pages-again.md)
@@ -175,12 +177,18 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Workers that were cut off looked like a lack of time](bug-cut-off-workers-exit-0.md)
 - [The CZ stage planned with rules that its library lacked](bug-cz-stage-without-its-rules.md)
 - [Other users could read the data folder](bug-data-folder-readable.md)
+- [A library that defines `h` with T gates raised the T count](bug-defined-gate-hid-rotations.md)
 - [A result held a gate that the library only defines](bug-defined-gate-in-result.md)
+- [A kept definition lost its annotation](bug-definition-lost-its-annotation.md)
 - [A gate under two modifiers got no result](bug-definitions-reordered.md)
 - [The client of a deleted job founded groups until its deadline](bug-deleted-job-goes-on.md)
+- [A closed group confirmed diffs that could never be chosen](bug-diff-saved-after-closing.md)
 - [`cluster down` killed an unrelated process](bug-down-kills-a-stranger.md)
+- [Any download on its node kept a worker with a stuck steward](bug-download-hid-a-stuck-steward.md)
 - [Four intact replicas never saved, and a wiped one counted at its second start](bug-empty-disk-misjudged.md)
 - [An empty selection became a cut circuit's best](bug-empty-group-beats-rounds.md)
+- [Replacing a moved circuit's old machines made it unfetchable](bug-empty-group-hides-spare.md)
+- [A result was final before its extractor's review](bug-end-without-review.md)
 - [`store export` failed after a move, though `fetch` worked](bug-export-after-move.md)
 - [`store export` left its scratch folder on a signal](bug-export-left-scratch.md)
 - [`store export` of a region said "the data ends too soon"](bug-export-of-a-region.md)
@@ -190,8 +198,10 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Gates in fences gave no direction, and the passes did not hold them to a map](bug-fences-off-the-map.md)
 - [`fetch` failed after a move while the old group was away](bug-fetch-after-move.md)
 - [Ctrl-C killed `fetch` outright](bug-fetch-killed-by-signal.md)
+- [A fifth new job waited for an older one's first pass](bug-fifth-new-job-waited.md)
 - [`fetch` beat a result that `optimize` had called fresh](bug-final-result-beaten.md)
 - [The first `cluster init` after an upgrade undid edits of `cluster.toml`](bug-first-init-undoes-edits.md)
+- [The first `cluster init` after an upgrade undid edits of `store`, `search` and `threads`](bug-first-init-undoes-settings.md)
 - [Every idle worker did the first pass of one small circuit](bug-first-pass-of-small-circuit-repeated.md)
 - [Half of a huge batch was never searched](bug-first-turns-too-long.md)
 - [One flipped bit lost a large note](bug-flipped-bit-in-large-note.md)
@@ -200,10 +210,12 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A node stayed with a catalogue replica that was cut off or stalled](bug-followed-lagging-catalogue.md)
 - [Another cluster's catalogue was merged](bug-foreign-catalogue-merged.md)
 - [A user's own report was replaced](bug-foreign-report-replaced.md)
+- [An index with forged checksums passed a start](bug-forged-index-passed-a-start.md)
 - [A log with forged checksums passed a start](bug-forged-log-passed-a-start.md)
 - [A gain was never chosen once its ancestors were forgotten](bug-forgotten-ancestors.md)
 - [A read was fresh though saved diffs were still unweighed](bug-fresh-before-extraction.md)
 - [A beaten answer was called fresh](bug-fresh-without-evidence.md)
+- [A full disk could still end every start, or keep the catalogue stopped](bug-full-disk-ended-every-start.md)
 - [No job could be deleted once the disks were full](bug-full-disks-could-not-be-emptied.md)
 - [A node with a full disk was given new circuits](bug-full-node-gets-circuits.md)
 - [A node whose disk had filled exited at every start](bug-full-node-never-starts.md)
@@ -213,27 +225,40 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Closing the terminal lost a local run's search](bug-hangup-lost-the-search.md)
 - [Harmless names were refused](bug-harmless-names-refused.md)
 - [The test of a huge batch needs a quick machine](bug-huge-batch-test-needed-a-quick-machine.md)
+- [A terminal that had hung up, or a non-blocking pipe, gave exit 2](bug-hung-up-or-non-blocking-output.md)
 - [Workers idled from the end of a round that nothing followed](bug-idle-after-round.md)
 - [`cluster init` and `cluster up` could replace keys that were in use](bug-init-replaces-keys.md)
 - [`cluster init` undid a replacement](bug-init-undoes-a-replacement.md)
 - [One replica's invalid record stopped all its peers](bug-invalid-record-stopped-peers.md)
+- [The names in a kept definition captured the file's own](bug-invented-names-captured.md)
 - [A node whose host name has only an IPv6 address could not be reached](bug-ipv6-name.md)
 - [Two jobs could share an ID](bug-job-id-collision.md)
+- [Braket divided a kept gate's parameter as an integer](bug-kept-gate-divided-integers.md)
 - [A kept result had the idle qubits of another input](bug-kept-result-idle-qubits.md)
 - [Verifying an earlier result overran `--time`](bug-kept-result-overruns-time.md)
+- [Keys never expire](bug-keys-never-expire.md)
+- [A batch that did not fit in memory killed the client](bug-large-batch-killed-the-client.md)
 - [Gain that was saved after a round's cut had to be found again](bug-late-gain-not-carried.md)
 - [A late round took the workers off the current one](bug-late-round-wins.md)
 - [A later definition changed an earlier call](bug-later-definition.md)
 - [`verify` accepted malformed lemmas, and `explain --lemma` any input](bug-lemmas-unchecked.md)
 - [The library of a kept job was removed while its folder was away](bug-library-pruned-on-a-guess.md)
 - [A replaced node was sent the rule library for every circuit](bug-library-sent-for-every-group.md)
+- [A block's alias did not hide a register](bug-local-alias-did-not-hide.md)
 - [A batch kept another run out of its folder](bug-lock-starved-second-run.md)
 - [A small bridge held `verify` for minutes](bug-long-bridge.md)
+- [Long first turns left half of a batch unsearched](bug-long-first-turns-left-no-time.md)
 - [Sums of symbols took memory as the square of the circuit](bug-long-sums.md)
+- [A round that had lost every log gave way to a worse one, marked fresh](bug-lost-round-looks-restored.md)
 - [Sending all but stopped with thousands of cut circuits](bug-many-cut-circuits.md)
 - [A circuit of many regions read as stale with no fault](bug-many-regions-read-stale.md)
+- [A node with many threads on a slow link got no first pass](bug-many-threads-on-a-slow-link.md)
 - [The map check misjudged some loops](bug-map-check-of-loops.md)
 - [A gate on a pair that only the map has went either way](bug-map-without-directions.md)
+- [The client's memory budget refused what fitted, and still let many threads abort](bug-memory-budget-refused-what-fits.md)
+- [A node's memory rose from job to job, though each was deleted](bug-memory-rose-over-deleted-jobs.md)
+- [Merging another run's rewrites overran `--time`](bug-merge-not-in-reserve.md)
+- [The sizes of mirror batches overflowed](bug-mirror-sizes-overflowed.md)
 - [A saved parent was called missing while its holders were down](bug-missing-by-a-minority.md)
 - [A missing library was taken for a damaged root](bug-missing-library-taken-for-damage.md)
 - [`verify` accepted a changed phase under a control in a copied definition](bug-modifier-in-copied-body.md)
@@ -242,21 +267,27 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A diff was saved on two machines after a node moved](bug-moved-node-counted-twice.md)
 - [A mover that died left no spare](bug-mover-died-before-its-spare.md)
 - [A subroutine was taken for a gate, and a variable for a constant](bug-names-misread.md)
+- [Two inputs whose names are not UTF-8 shared one result](bug-names-not-utf8.md)
 - [A new job got no worker during the first passes of an older one](bug-new-job-waits.md)
 - [The nightly unit never deleted the job of a killed client](bug-nightly-leaks-a-job.md)
 - [No node moved a lost circuit while the catalogue's reads were stale](bug-no-move-with-four.md)
 - [No round began after a restart that one catalogue node missed](bug-no-rounds-with-four.md)
 - [A library that cannot turn a gate round gave no result](bug-no-rule-to-turn-a-gate.md)
 - [A new disk held every circuit in memory, and libraries stayed for good](bug-node-growth.md)
+- [A batch within the limits aborted every node](bug-node-memory-unbounded.md)
 - [A move by a node saved no spare](bug-node-saved-no-spare.md)
+- [What a user had added inside a report was overwritten](bug-notes-inside-a-report-lost.md)
 - [A catalogue with some history made every result stale](bug-old-catalogue-makes-stale.md)
+- [An old cluster file with named nodes on two machines forgets `--allow-few-hosts`](bug-old-file-forgets-few-hosts.md)
 - [`fetch` of an earlier release's job went against its input's directions](bug-old-job-lost-directions.md)
 - [`fetch` returned an earlier release's job that was not equal to its input](bug-old-job-misread.md)
 - [An old `owner` file was believed too much and too little](bug-old-owner-file-misread.md)
 - [A circuit with no client was never moved if its three watchers were dead](bug-orphan-never-moved.md)
 - [A rerun with an imported library replaced a cheaper result, with no copy](bug-other-numbering-of-gates.md)
+- [A node that had missed the new cluster file looked ready](bug-outdated-node-looked-ready.md)
 - [A file was refused for a gate called `rz_custom`](bug-own-gate-taken-for-renamed.md)
 - [Commands panicked if they could not start a thread](bug-panic-without-a-thread.md)
+- [A parameter with a gate's name cost the result](bug-parameter-taken-for-a-gate.md)
 - [Qiskit permuted the angles of a kept gate with 11 parameters](bug-parameters-out-of-order.md)
 - [A killed client's unfinished files stayed for good](bug-parts-of-killed-clients.md)
 - [The Qiskit pass raised KeyError on graph states](bug-pass-braket-names.md)
@@ -266,42 +297,59 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A pause across the deadline threw a whole run away](bug-pause-discarded-batch.md)
 - [The test of a paused client failed now and then](bug-paused-client-test-hung-up.md)
 - [Fences lost their phase](bug-phase-of-fences.md)
+- [A long file was lowered differently on several threads](bug-pieces-read-otherwise.md)
+- [`(-pi)**17` was refused as not real](bug-power-of-a-negative-number.md)
 - [The page on proofs did not describe the bytes](bug-proof-format-page.md)
 - [The pytket pass did not cancel a rotation against its inverse](bug-pytket-inverse.md)
 - [The pytket pass broke a circuit that reads the shot number](bug-pytket-shot-number.md)
 - [A race switched the stages' budgets off](bug-race-switched-budgets-off.md)
 - [A read error beside two new disks gave an empty circuit as fresh](bug-read-error-beside-new-disks.md)
 - [A passing read error erased an intact log](bug-read-error-cut-the-log.md)
+- [An unread terminal, or a slow reader of the log, held a run past `--time`](bug-readers-held-the-end.md)
 - [A node was `ready` without its data](bug-ready-without-data.md)
+- [A redefined gate under a kept modifier was refused](bug-redefined-gate-under-a-modifier.md)
+- [Workers published nothing for 27 s in `regions-flood`](bug-regions-flood-stall.md)
 - [Regions that were lost together moved one by one](bug-regions-moved-one-by-one.md)
+- [An earlier release's right result was refused, and a rerun replaced it](bug-released-lowering-refused.md)
 - [A replica whose log was gone stayed ready](bug-removed-log-still-ready.md)
 - [A repair could double a log](bug-repair-doubled-the-log.md)
 - [A proof of 510 bytes took gigabytes](bug-replay-memory.md)
+- [A restart right after a deletion kept the job's library for good](bug-restart-kept-a-deleted-library.md)
 - [Every start stayed in each acknowledgement](bug-restarts-grew-acknowledgements.md)
 - [After a restore of the whole cluster, nodes were `recovering` for ever](bug-restore-leaves-unlisted-groups.md)
+- [A job that outlived a restore gained nothing more](bug-restored-job-searches-lost-round.md)
 - [After a restore, the best was a round that had no proof](bug-restored-round-without-proof.md)
+- [After a restore across a move, `fetch` failed for good](bug-restored-spare-is-empty.md)
 - [The writer made results that the reader took otherwise](bug-result-does-not-read-back.md)
 - [A result did not load in its input's tool](bug-result-names-clash.md)
 - [A result that did not verify was reported as checked](bug-result-not-read-back.md)
 - [Retiring nodes destroyed a job that had been cut](bug-retiring-loses-rounds.md)
 - [A library that defines `cx` in reverse gave results against the map](bug-reversed-definition-off-map.md)
 - [A better rival of an old diff was not chosen, even by a review](bug-review-freezes-too.md)
+- [A review counted as done when nothing showed that it was owed](bug-review-taken-as-done.md)
 - [A file of rewrites was replaced without a copy](bug-rewrites-file-replaced.md)
 - [A full file of rewrites overran `--time`](bug-rewrites-overrun-time.md)
+- [A run gave up on a shared `--rewrites` file while others were taking their turns](bug-rewrites-queue-given-up.md)
 - [A damaged proof could be kept as checked](bug-rotten-proof-kept.md)
 - [A routed circuit came back off its device](bug-routed-off-device.md)
 - [Rule files at the documented limits were refused](bug-rule-limits.md)
 - [Many cancellations on one wire took quadratic time](bug-runs-of-placeholders.md)
+- [Salvage dropped a diff whose parent only another replica had](bug-salvage-dropped-a-child.md)
 - [A job was searched again after its deadline](bug-searched-after-deadline.md)
+- [After a second move, `fetch` needed the first spare](bug-second-move-strands-spare.md)
 - [A saved selection raised the T count of the best](bug-selection-raised-t-count.md)
 - [Of two runs with one `--rewrites` file, the last erased what the other learned](bug-shared-rewrites-lost.md)
+- [A cut circuit moved with no spare of its own group](bug-silent-group-gets-no-spare.md)
 - [A slow reader got half of the report](bug-slow-reader-cut-off.md)
 - [A slow disk overran `--time`](bug-slow-sync.md)
 - [Under a crowd, a new best came over 5 s after the extractor was lost](bug-slow-takeover.md)
+- [A very slow worker kept a large first pass, and so cost more than a dead one](bug-slow-worker-kept-a-first-pass.md)
 - [The Slurm example gave no result if a machine never started](bug-slurm-first-start.md)
+- [The Slurm example searched nothing if only its first machine started](bug-slurm-nobody-searched.md)
 - [A slow reader on a socket got half of the report](bug-socket-reader-cut-off.md)
 - [A batch of thousands was not read in time under a hardware library](bug-speller-for-each-input.md)
 - [Spelling many parameters took quadratic time](bug-spelling-overruns-time.md)
+- [The report and `verify` counted a spelt input differently](bug-spelt-input-counted-twice.md)
 - [A disk that stalled outside a sync was not noticed](bug-stall-outside-a-sync.md)
 - [A circuit stayed on three stalled disks](bug-stalled-disks-looked-ready.md)
 - [Stalled inputs kept later ones unread](bug-stalled-inputs-held-others.md)
@@ -309,13 +357,16 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Clients and nodes kept to a replica that answered but had no news](bug-stalled-replica-followed.md)
 - [The wait for the catalogue ignored Ctrl-C and `--time`](bug-start-ignores-ctrl-c.md)
 - [A circuit went unsearched while others got second turns](bug-starved-holder-kept-a-circuit.md)
+- [A first pass that was starved in a job's last second passed for lack of time](bug-starved-in-the-last-second.md)
 - [On a busy machine a short run gave up before it began](bug-starved-start-gave-up.md)
+- [`status` left spares out of a circuit's `groups`](bug-status-omits-spares.md)
 - [A failed sync did not always stop the node, and a failed read did](bug-stop-judged-by-error-kind.md)
 - [A replica that had been stopped could depose a steward that was well](bug-stopped-replica-deposed-a-steward.md)
 - [A steward that had been stopped handed a first pass out again](bug-stopped-steward-blamed-workers.md)
 - [A steward that answered no request held a worker for 20 s](bug-stuck-steward-held-workers.md)
 - [Symmetric gates came back against the input's direction](bug-symmetric-gates-turned.md)
 - [The report's `t` rose with a library that defines `cx` by `ch`](bug-t-count-of-definitions.md)
+- [Some tests of nodes showed less than they seemed to](bug-tests-that-showed-nothing.md)
 - [Some tests were weaker than they looked](bug-tests-weaker-than-they-looked.md)
 - [On five to seven machines, losing three can stop a group and the catalogue together](bug-three-of-seven-machines.md)
 - [Two empty disks waited for each other, circuit by circuit](bug-two-empty-disks-waited.md)
