@@ -7,7 +7,7 @@
 **Cause.** Definitions got the names `qubit_N` and `angle_N` whatever the file had. By the specification those hide the others, but these readers mix them up.
 
 **Fix.** The names get as many underscores as no other name in the result has (`qasm/formals.rs`), also in the writer's own `p` and `cp`. An earlier Braket result with such a
-register no longer matches its input, so `verify` refuses it, and `fetch` fails such an earlier job.
+register no longer matches its input if a definition uses that name, so `verify` refuses it, and `fetch` fails such an earlier job.
 
 **Cost.** That refuses an earlier result even if its operands happened to come in a harmless order.
 

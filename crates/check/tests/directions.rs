@@ -5,7 +5,7 @@ use std::sync::Arc;
 use regraft_check::{Checker, Draft};
 use regraft_circuit::{Directions, read_qasm};
 use regraft_diff::root_id;
-use regraft_rules::Library;
+use regraft_rules::{Library, Turning};
 
 #[test]
 fn the_input_is_handed_out_if_a_gate_cannot_be_turned_round() {
@@ -25,7 +25,13 @@ fn the_input_is_handed_out_if_a_gate_cannot_be_turned_round() {
         library.gate_set().cost_of(&input),
     );
     let (checker, directions) = (Checker::new(library), Directions::of_circuit(&input));
-    let spelt = draft.spell(&checker, || found, bare, &directions, Vec::new());
+    let spelt = draft.spell(
+        &checker,
+        || found,
+        bare,
+        (&directions, Turning::Any),
+        Vec::new(),
+    );
     let spelt = spelt.unwrap().unwrap();
     assert!(spelt.is_input && spelt.circuit == input);
 }

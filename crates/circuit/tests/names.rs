@@ -404,6 +404,59 @@ fn a_kept_definition_divides_no_integer_that_braket_passes_it() {
 }
 
 #[test]
+fn a_kept_definition_passes_floats_to_a_copied_one_unless_that_takes_a_remainder() {
+    for (body, call) in [
+        ("rx(t/2) a; pow(t) @ z a;", "inner(3*1.0*angle_0)"),
+        ("rx(t%2) a;", "inner(3*angle_0)"),
+    ] {
+        let gates = format!("gate inner(t) a {{ {body} }} gate outer(t) a {{ inner(3*t) a; }}");
+        let input = format!("{BARE}{gates} for int i in [1:3] {{ outer(i) $0; }}");
+        let input = read(&input).unwrap();
+        let text = written(&input, &GateSet::nam());
+        assert!(text.contains(call), "{text}");
+        assert!(input.frame.is_written_like(&read(&text).unwrap().frame));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the integer is lost")]
+fn known_issue_a_copied_gate_gets_a_float_for_an_integer() {
+    let input = format!("{BARE}gate g(n) a {{ rx(pi*(n%2)/3) a; }} g(3) $0;");
+    let text = written(&read(&input).unwrap(), &GateSet::nam());
+    assert!(text.contains("g(3)"), "the integer is lost");
+}
+
+#[test]
+#[should_panic(expected = "the result does not read back")]
+fn known_issue_fences_with_two_kinds_of_renamed_gate_sort_otherwise() {
+    let body = "box { rz(pi/2) $0; } gate rz(w) a { p(w) a; } box { rz(1.1) $0; } \
+                gate h_custom a { ry(pi/2) a; rx(pi) a; } pow(0.5) @ h_custom $1;";
+    let read = |text: &str| read_input(text.as_bytes(), &GateSet::nam()).unwrap();
+    let input = read(&format!("{INCLUDING}{body}"));
+    let result = read(&written(&input, &GateSet::nam()));
+    let is_alike = input.circuit == result.circuit && input.frame.matches(&result.frame);
+    assert!(is_alike, "the result does not read back");
+}
+
+#[test]
+fn a_released_result_is_refused_only_if_braket_would_capture_a_register() {
+    let file = |head: &str, formal: &str, name: &str| {
+        let gate = format!("gate g {formal} {{ h {formal}; }}");
+        let text = format!("{head}{gate} qubit {name}; box {{ g {name}; }}");
+        read(&text).unwrap().frame
+    };
+    for (head, name, is_equal) in [
+        (BARE, "qubit_0", false),
+        (BARE, "qubit_7", true),
+        (BARE, "angle_1", true),
+        (INCLUDING, "qubit_0", true),
+    ] {
+        let (input, released) = (file(BARE, "a", name), file(head, "qubit_0", name));
+        assert_eq!(input.matches(&released), is_equal, "{head}{name}");
+    }
+}
+
+#[test]
 fn a_released_program_in_which_braket_would_capture_a_register_is_marked() {
     for (name, is_marked) in [("qubit_0", true), ("wire_0", false)] {
         let body = format!("gate g qubit_0 {{ v qubit_0; }} qubit {name}; box {{ g {name}; }}");

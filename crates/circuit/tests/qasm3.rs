@@ -258,6 +258,8 @@ fn a_redefined_gate_keeps_its_phase_under_a_modifier() {
         let program = read(&format!("{HEADER_3}gate z a {{ rz(pi) a; }} {call}")).unwrap();
         let text = written(&program, &GateSet::nam());
         assert!(text.contains("@ z_custom "), "{text}");
+        let plain = read(&text.replace("@ z_custom ", "@ z ")).unwrap();
+        assert!(!program.frame.matches(&plain.frame), "{text}");
         for other in ["z", "p(pi)", "rz(-pi)", "gphase(1); rz(pi)"] {
             let changed = text.replace("{ rz(pi)", &format!("{{ {other}"));
             assert!(

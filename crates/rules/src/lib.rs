@@ -33,4 +33,5 @@ pub use needs::needed_rules;
 pub use normal::{NoRule, Normaliser};
 pub use rule::{MAX_GATES, MAX_WIRES, Pattern, Rule, RuleIx, Step};
 pub use source::{MAX_TEXT_BYTES, from_file, generate_from};
+pub use spell::Turning;
 pub use support::StageOff;

@@ -20,6 +20,15 @@ const MAX_WAITING: usize = 16;
 /// merges without a bound take quadratic time.
 const MAX_MOVED_ANGLE_BYTES: usize = 256;
 
+/// The rules that may turn a gate round.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Turning {
+    /// Those that add no non-Clifford rotation. The search relies on no other.
+    Clifford,
+    /// Failing those, any. A best that an earlier release saved may rely on one.
+    Any,
+}
+
 /// A gate, and the number by which steps name it.
 type Numbered = (Gate, u32);
 
@@ -107,7 +116,7 @@ impl Library {
     pub fn spell(
         &self,
         circuit: &Circuit,
-        directions: &Directions,
+        (directions, turning): (&Directions, Turning),
         record: impl FnMut(Step, u32),
     ) -> Circuit {
         let wires = DenseWires::of(circuit);
@@ -138,7 +147,7 @@ impl Library {
                 gate.wires == [defined.wires[1], defined.wires[0]] && gate.arity() == 2
             });
         }
-        for index in self.reversals().filter(|_| !directions.is_empty()) {
+        for index in self.reversals(turning).filter(|_| !directions.is_empty()) {
             let rule = &self.rules()[index.0 as usize];
             speller.reversals[usize::from(rule.left[0].kind.0)] = Some(Known::new(index, rule));
         }
@@ -159,10 +168,10 @@ impl Library {
         })
     }
 
-    /// For each kind of gate, the shortest rule or lemma that turns it round with one-qubit gates,
-    /// and adds no non-Clifford rotation.
-    pub fn reversals(&self) -> impl Iterator<Item = RuleIx> {
-        let is_clifford = |gate: &Pattern| {
+    /// For each kind of gate, the shortest rule or lemma that turns it round with one-qubit gates.
+    /// One that adds no non-Clifford rotation comes first.
+    pub fn reversals(&self, turning: Turning) -> impl Iterator<Item = RuleIx> {
+        let is_clifford = move |gate: &Pattern| {
             gate.angle.as_constant().is_some_and(|turns| {
                 let op = Op::new(gate.kind, Angle::from_turns(turns));
                 NonClifford::of_op(&op, self.gate_set()) == NonClifford::default()
@@ -174,18 +183,18 @@ impl Library {
                 if old.kind == kind && new.kind == kind && new.wires == [old.wires[1], old.wires[0]])
                 && (!self.gate_set().has_angle(kind) || rule.left[0].angle.as_variable().is_some())
                 && rule.right.iter().all(|gate| self.may_hold(gate.kind))
-                && rule
-                    .right
-                    .iter()
-                    .all(|gate| gate.arity() == 2 || is_clifford(gate))
+        };
+        let adds_rotations = move |rule: &Rule| {
+            (rule.right.iter()).any(|gate| gate.arity() == 1 && !is_clifford(gate))
         };
         let gates = self.gate_set();
         let kinds = gates.kinds().filter(|&it| gates.arity(it) == 2);
         kinds.filter_map(move |kind| {
             let rules = self.unfused_rules().iter().zip(0..);
             let fitting = rules.filter(|(rule, _)| turns(rule, kind));
-            let shortest = fitting.min_by_key(|(rule, _)| rule.right.len())?;
-            Some(RuleIx(shortest.1))
+            let (rule, index) =
+                fitting.min_by_key(|(rule, _)| (adds_rotations(rule), rule.right.len()))?;
+            (turning == Turning::Any || !adds_rotations(rule)).then_some(RuleIx(index))
         })
     }
 
@@ -193,7 +202,7 @@ impl Library {
     pub fn irreversible_kinds(&self) -> Vec<Kind> {
         let gates = self.gate_set();
         let turned = |index: RuleIx| self.rules()[index.0 as usize].left[0].kind;
-        let reversible = Vec::from_iter(self.reversals().map(turned));
+        let reversible = Vec::from_iter(self.reversals(Turning::Clifford).map(turned));
         let mut kinds = Vec::from_iter(gates.kinds());
         kinds.retain(|&it| gates.arity(it) == 2 && !reversible.contains(&it));
         // A gate that is only defined is turned round once it is unfolded.
@@ -205,8 +214,9 @@ impl Library {
 
     /// A lowered circuit as a result would be written, with no steps.
     pub fn spelt<'a>(&self, circuit: &'a Circuit) -> Cow<'a, Circuit> {
+        let unturned = (&Directions::default(), Turning::Clifford);
         match self.is_lowered_for_search() {
-            true => Cow::Owned(self.spell(circuit, &Directions::default(), |_, _| {})),
+            true => Cow::Owned(self.spell(circuit, unturned, |_, _| {})),
             false => Cow::Borrowed(circuit),
         }
     }

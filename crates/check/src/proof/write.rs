@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use regraft_circuit::codec::{DecodeError, Reader, put_varint};
 use regraft_circuit::{Circuit, Cost, Directions};
 use regraft_diff::{DiffId, Rewrite, RewriteId};
-use regraft_rules::Library;
+use regraft_rules::{Library, Turning};
 
 use super::format;
 use super::lemmas::Lemmas;
@@ -59,6 +59,8 @@ pub struct Spelling {
     pub circuit: Circuit,
     /// Whether it is the input's, so that the proof must have no diffs.
     pub is_input: bool,
+    /// Whether it is the input's only because a gate of a cheaper circuit cannot be turned round.
+    pub forgoes_a_gain: bool,
 }
 
 #[derive(Clone)]
@@ -163,7 +165,7 @@ impl Draft {
         checker: &Checker,
         circuit: impl FnOnce() -> Circuit,
         (input, input_cost): (impl FnOnce() -> Arc<Circuit>, Cost),
-        directions: &Directions,
+        way @ (directions, _): (&Directions, Turning),
         mut out: impl Write,
     ) -> io::Result<Option<Spelling>> {
         let written = &mut self.written;
@@ -171,28 +173,35 @@ impl Draft {
         if !is_lowered && directions.is_empty() {
             return Ok(None);
         }
-        let as_it_is = |circuit, is_input| Ok(Some(Spelling { circuit, is_input }));
+        let as_it_is = |circuit, is_input, forgoes_a_gain| {
+            Ok(Some(Spelling {
+                circuit,
+                is_input,
+                forgoes_a_gain,
+            }))
+        };
         let circuit = circuit();
         if !is_lowered && directions.first_against(&circuit).is_none() {
-            return as_it_is(circuit, false);
+            return as_it_is(circuit, false, false);
         }
-        let mut spelt = spell(checker, &circuit, directions)?;
-        let gates = written.library.gate_set();
-        let is_input = gates.cost_of(&spelt.circuit) > input_cost
-            || directions.first_against(&spelt.circuit).is_some();
+        let mut spelt = spell(checker, &circuit, way)?;
+        let cost = written.library.gate_set().cost_of(&spelt.circuit);
+        let is_against = directions.first_against(&spelt.circuit).is_some();
+        let is_input = cost > input_cost || is_against;
+        let forgoes_a_gain = cost < input_cost && is_against;
         if is_input {
             let input = input();
             // A definition may have reversed the input's own gates.
             if !is_lowered && directions.first_against(&input).is_none() {
-                return as_it_is(Arc::unwrap_or_clone(input), true);
+                return as_it_is(Arc::unwrap_or_clone(input), true, forgoes_a_gain);
             }
-            spelt = spell(checker, &input, directions)?;
+            spelt = spell(checker, &input, way)?;
         }
         written.rewrites(&[], &mut out)?;
         written.emit(&spelt.blocks, &mut out)?;
         written.used.extend(spelt.used);
         written.steps += spelt.steps;
-        as_it_is(spelt.circuit, is_input)
+        as_it_is(spelt.circuit, is_input, forgoes_a_gain)
     }
 
     /// Writes the diffs, which this draft must have placed, and the proof's end.

@@ -32,6 +32,8 @@ pub(super) struct Definition {
     pub has_wide_gate: bool,
     /// Whether its file has it just as [`Definition::text`] would write it. It then stays so.
     pub is_plain: bool,
+    /// Whether it or a gate that it calls has `%`, which Braket takes of integers only.
+    has_remainder: bool,
     /// The lines that its file has before it.
     pub annotations: String,
     pairs: OnceLock<Pairs>,
@@ -158,6 +160,8 @@ impl Definition {
             Body::Alias { written, .. } => written.calls_if_modified.max(calls),
             _ => calls,
         };
+        let has_remainder = matches!(&body, Body::Copied(text, _) if text.contains('%'))
+            || any_part(|part| part.has_remainder);
         Definition {
             name: name.to_owned(),
             parameters,
@@ -171,6 +175,7 @@ impl Definition {
             depth,
             has_wide_gate,
             is_plain: false,
+            has_remainder,
             annotations: String::new(),
             pairs: OnceLock::new(),
         }
@@ -310,7 +315,7 @@ impl Definition {
         Ok(text + "}")
     }
 
-    /// A call with a quotient or a power gets the `floats` in place of the `arguments`, if there are any.
+    /// A call that may divide gets the `floats` in place of the `arguments`, if there are any.
     fn write_body(
         &self,
         (arguments, floats): (&[Real], Option<&[Real]>),
@@ -330,7 +335,11 @@ impl Definition {
             } else if version == Version::Three || !matches!(target.body, Body::GlobalPhase) {
                 let qubits = formals.qubits(&qubits);
                 let mut line = target.call_text(&arguments, &qubits, version);
-                if let Some(floats) = floats.filter(|_| line.contains('/') || line.contains("**")) {
+                let called = target.without_modifiers();
+                let may_divide = line.contains('/')
+                    || line.contains("**")
+                    || matches!(called.body, Body::Copied(..)) && !called.has_remainder;
+                if let Some(floats) = floats.filter(|_| may_divide) {
                     line = target.call_text(&call.bound_arguments(floats)?, &qubits, version);
                 }
                 text.extend([&line, " "]);

@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::Version;
-use super::alike::declare_alike;
+use super::alike::{declare_alike, defined_gate};
 use super::dialect::Dialect;
 use super::pairs::Pairs;
 use super::registers::{Form, Holds, Register};
+use super::{Version, words};
 use crate::codec::{DecodeError, Reader, put_bytes, put_varint};
 use crate::{Circuit, Coupling};
 
@@ -160,7 +160,25 @@ impl Frame {
                 .all(|&holds| self.holding(holds).eq(result.holding(holds)))
             && annotations(self) == annotations(result)
             && (self.texts.agree_with(&result.texts)
-                || self.standard_texts().agree_with(result.standard_texts()))
+                || self.standard_texts().agree_with(result.standard_texts())
+                    && (result.capturing()).all(|it| self.texts.declarations.contains(it)))
+    }
+
+    /// The written definitions in which Braket would take a register for a qubit or a parameter with
+    /// a name that a result makes up.
+    pub(super) fn capturing(&self) -> impl Iterator<Item = &String> {
+        let is_made_up = |name: &&str| name.starts_with("qubit_") || name.starts_with("angle_");
+        let names = self.holding(Holds::Qubits).map(|it| &*it.name);
+        let names = BTreeSet::from_iter(names.filter(is_made_up));
+        let may_capture = self.manner.dialect == Dialect::Braket && !names.is_empty();
+        let captures = move |&(text, position): &(&String, u32)| {
+            may_capture
+                && defined_gate(text).is_some()
+                && !self.manner.unwritten.contains(&position)
+                && words(text).any(|word| names.contains(word))
+        };
+        let declarations = self.texts.declarations.iter().zip(0..);
+        declarations.filter(captures).map(|(text, _)| text)
     }
 
     /// Whether a `result` that [matches](Frame::matches) is also written as a new one would be, so that

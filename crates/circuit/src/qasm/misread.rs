@@ -6,7 +6,6 @@ use super::alike::defined_gate;
 use super::declarations::OWN_SUFFIX;
 use super::dialect::Dialect;
 use super::fences::statement_number;
-use super::formals::Formals;
 use super::frame::Program;
 use super::registers::Holds;
 use super::verbatim::is_built_in;
@@ -24,23 +23,11 @@ impl Program {
         if let Some(name) = self.gate_that_may_be_two() {
             return Some(format!("the gate `{name}`"));
         }
-        if self.has_a_captured_register() {
+        if self.frame.capturing().next().is_some() {
             return Some("a register with the name of a definition's qubit or parameter".into());
         }
         let pause = || "a `barrier` or `delay` with no qubits".to_owned();
         self.may_have_a_bare_pause().then(pause)
-    }
-
-    /// Whether Braket would take a register for what a definition in the result calls so.
-    fn has_a_captured_register(&self) -> bool {
-        let (frame, manner) = (&self.frame, &self.frame.manner);
-        let is_written = |(text, position): (&String, u32)| {
-            defined_gate(text).is_some() && !manner.unwritten.contains(&position)
-        };
-        manner.dialect == Dialect::Braket
-            && Formals::avoiding(frame.holding(Holds::Qubits).map(|it| &*it.name))
-                != Formals::default()
-            && frame.texts.declarations.iter().zip(0..).any(is_written)
     }
 
     /// The statement that is written at `gate`, with its number.

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, anyhow, ensure};
 use regraft_check::{Lowered, ProofError, Summary, judge};
-use regraft_circuit::{Angle, GateSet, Program, read_qasm, read_qasm_with_phase};
+use regraft_circuit::{Angle, GateSet, Program, read_qasm};
 use regraft_rules::Library;
 
 use super::destination::Figures;
@@ -38,7 +38,9 @@ pub(super) enum Earlier {
 pub(super) fn count(original: &Original, circuit: &Path) -> Option<Counts> {
     let library = original.checker.library();
     let gates = library.result_gates();
-    let program = read_qasm(&files::read(circuit).ok()?, gates).ok()?;
+    let (program, _) = original
+        .read_result(&files::read(circuit).ok()?, gates)
+        .ok()?;
     Some(Counts::of(&program.circuit, gates))
 }
 
@@ -53,7 +55,7 @@ pub(super) fn examine(
     let (text, file) = (read(circuit)?, read(proof)?);
     let mut is_against_the_input = false;
     let read_output = |gates: &GateSet| {
-        let output = read_qasm_with_phase(&text, gates)?;
+        let output = original.read_result(&text, gates)?;
         claimed.get_or_init(|| Counts::of(&output.0.circuit, gates));
         let against = original.directions().first_against(&output.0.circuit);
         is_against_the_input = against.is_some();
@@ -120,9 +122,9 @@ pub(super) fn examine(
 pub(super) fn reworded(original: &Original, path: &Path) -> anyhow::Result<Staged> {
     let library = original.checker.library();
     let text = files::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let result = read_qasm(&text, library.result_gates())?;
+    let (result, _) = original.read_result(&text, library.result_gates())?;
     let mut file = Staged::new(path);
-    stage_checked(&mut file, &original.frame, &result.circuit, library)?;
+    stage_checked(&mut file, original, &result.circuit)?;
     Ok(file)
 }
 
@@ -140,7 +142,7 @@ fn library_of(original: &Original) -> Arc<Library> {
 fn lowered(original: &Original, lowering: &Library) -> anyhow::Result<Program> {
     let own = original.checker.library();
     let program = Program {
-        frame: original.frame.clone(),
+        frame: original.frame_to_match().clone(),
         circuit: Arc::unwrap_or_clone(original.circuit()),
     };
     if own.is_lowered_for_search() == lowering.is_lowered_for_search() {

@@ -11,7 +11,7 @@ use futures_util::{StreamExt, stream};
 use regraft_circuit::codec::Reader;
 use regraft_circuit::{Cost, Coupling, Frame, Program};
 use regraft_node::{Client, GroupSpec, Listing};
-use regraft_rules::Library;
+use regraft_rules::{Library, Turning};
 use regraft_store::{Libraries, Root};
 use tokio::task::block_in_place;
 
@@ -19,8 +19,10 @@ use super::Standing;
 use super::counters::last_counts;
 use super::deadline::{Deadline, Task};
 use super::desk::Desk;
+use super::original::Original;
 use super::outcome::{Finished, conclude, failure};
 use super::pursuit::KnownRoots;
+use super::readback::reworded_frame;
 use super::subject::Subject;
 use super::track::Following;
 use crate::announcement::Announcement;
@@ -262,7 +264,12 @@ async fn subject_of(
         let coupling = Root::decode_coupling(&coupling)?
             .map(directed)
             .map(Arc::new);
-        Subject::new(name, program, checker, coupling, desk)
+        let reworded = is_earlier().then(|| reworded_frame(&program, checker.library()));
+        let mut original = Original::new(program, checker, coupling);
+        original.reworded_frame = reworded.flatten();
+        // What is saved is handed out whole, whichever release chose it.
+        (original.is_read_as_released, original.turning) = (is_earlier(), Turning::Any);
+        Subject::of(name, original, desk)
     })
 }
 
@@ -341,6 +348,18 @@ async fn fetch_one(
     }
     let report =
         block_in_place(|| subject.publish(subject.stage()?, StopReason::Fetched, freshness))?;
+    let (before, after) = (report.before.non_clifford, report.after.non_clifford);
+    if after.t > before.t || after.other_rotations > before.other_rotations {
+        tracing::warn!(
+            "{}: its saved best has more T gates or other rotations than its input; optimise it again \
+             for a result that has not",
+            report.name
+        );
+    }
+    let best = match subject.has_forgone_a_gain() {
+        true => best.checked(subject.input_cost),
+        false => best,
+    };
     let counters = last_counts(client, &line, desk, COUNTER_PATIENCE).await;
     let library = subject.original().checker.library().clone();
     Ok((

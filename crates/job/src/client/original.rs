@@ -5,8 +5,12 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use regraft_check::Checker;
-use regraft_circuit::{Circuit, Coupling, Directions, Frame, Program};
+use regraft_circuit::{
+    Angle, Circuit, Coupling, Directions, Frame, GateSet, Program, QasmError,
+    read_qasm_as_released, read_qasm_with_phase,
+};
 use regraft_diff::{DiffId, root_id};
+use regraft_rules::Turning;
 use regraft_store::Root;
 
 enum Gates {
@@ -24,6 +28,12 @@ pub(super) struct Original {
     pub size: usize,
     /// The file that it was read from, unless it came from the store.
     pub source: Option<PathBuf>,
+    /// Whether a release up to `e74ece1` read it.
+    pub is_read_as_released: bool,
+    /// The frame as today's reader words it, if it was stored in another wording.
+    pub reworded_frame: Option<Frame>,
+    /// How the gates of its result may be turned round.
+    pub turning: Turning,
     gates: Mutex<Gates>,
     root_id: OnceLock<DiffId>,
     directions: OnceLock<Directions>,
@@ -37,6 +47,9 @@ impl Original {
             coupling,
             size: program.circuit.gates.len(),
             source: None,
+            is_read_as_released: false,
+            reworded_frame: None,
+            turning: Turning::Clifford,
             root_id: OnceLock::new(),
             directions: OnceLock::new(),
             gates: Mutex::new(Gates::Listed(Arc::new(program.circuit))),
@@ -65,6 +78,24 @@ impl Original {
             Some(map) => Directions::on_map(&self.circuit(), &self.frame, map),
             None => Directions::default(),
         })
+    }
+
+    /// The frame that `verify` will find in the input.
+    pub fn frame_to_match(&self) -> &Frame {
+        self.reworded_frame.as_ref().unwrap_or(&self.frame)
+    }
+
+    /// Reads the `text` of a result in the way that its input was read, as `verify` will.
+    pub fn read_result(&self, text: &[u8], gates: &GateSet) -> Result<(Program, Angle), QasmError> {
+        let read = read_qasm_with_phase(text, gates);
+        let fits = |(result, _): &(Program, Angle)| self.frame_to_match().matches(&result.frame);
+        if !self.is_read_as_released || read.as_ref().is_ok_and(fits) {
+            return read;
+        }
+        read_qasm_as_released(text, gates)
+            .ok()
+            .filter(fits)
+            .map_or(read, Ok)
     }
 
     /// Says that the gates will seldom be needed again, since regions have copies of them.

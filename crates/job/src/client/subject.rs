@@ -1,5 +1,6 @@
 //! One circuit, from its reading to its writing.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -52,6 +53,8 @@ pub(super) struct Subject {
     pub keepsakes: Keepsakes,
     /// What has been set aside for it.
     pub memory: Option<Share>,
+    /// Whether the input has been staged in place of a cheaper graph.
+    has_forgone_a_gain: AtomicBool,
 }
 
 /// What the report compares a result with.
@@ -87,6 +90,10 @@ impl Subject {
     ) -> anyhow::Result<Self> {
         let mut original = Original::new(program, checker, coupling);
         original.source = desk.sources.get(&name).cloned();
+        Self::of(name, original, desk)
+    }
+
+    pub fn of(name: String, original: Original, desk: &Desk) -> anyhow::Result<Self> {
         let destination = Destination::new(desk, &name, original)?;
         Ok(Self::at(name, Arc::new(destination), desk))
     }
@@ -110,6 +117,7 @@ impl Subject {
             account: Mutex::default(),
             keepsakes: Keepsakes::default(),
             memory: None,
+            has_forgone_a_gain: AtomicBool::new(false),
         }
     }
 
@@ -211,16 +219,15 @@ impl Subject {
 
     /// Stages the result, and reads it back. Also returns the counts and the new pairs of qubits.
     fn stage_circuit(&self, circuit: Circuit) -> anyhow::Result<(Staged, Counts, u64)> {
-        let Original { checker, frame, .. } = self.original();
         let (gates, mut file) = (
-            checker.library().gate_set(),
+            self.original().checker.library().gate_set(),
             Staged::new(&self.destination.circuit),
         );
         let is_new = |&(a, b): &(u32, u32)| !self.survey().pairs.allows(a, b);
         let size = circuit.gates.len();
         let (written, (after, pairs)) = join(
             size,
-            || stage_checked(&mut file, frame, &circuit, checker.library()),
+            || stage_checked(&mut file, self.original(), &circuit),
             || {
                 join(
                     size,
@@ -259,14 +266,18 @@ impl Subject {
             .par_iter()
             .for_each(|follower| _ = follower.chosen());
         let joined = || Self::joined(&followers);
-        let (checker, directions) = (&self.original().checker, self.original().directions());
+        let checker = &self.original().checker;
+        let way = (self.original().directions(), self.original().turning);
         let before = &self.survey().before;
         let input = (
             || self.original().circuit(),
             Cost::new(before.two_qubit, before.gates),
         );
-        let spelt = file.append(|out| Ok(draft.spell(checker, joined, input, directions, out)?))?;
+        let spelt = file.append(|out| Ok(draft.spell(checker, joined, input, way, out)?))?;
         let is_input = spelt.as_ref().is_some_and(|it| it.is_input);
+        if spelt.as_ref().is_some_and(|it| it.forgoes_a_gain) {
+            self.has_forgone_a_gain.store(true, Ordering::Relaxed);
+        }
         let end = |mut out: &mut dyn std::io::Write| {
             if is_input {
                 let bare = Spliced::new(&self.original().circuit(), checker.library().gate_set());
@@ -300,6 +311,11 @@ impl Subject {
                 proof,
             },
         })
+    }
+
+    /// Whether what has been staged is the input, though a cheaper graph is checked.
+    pub fn has_forgone_a_gain(&self) -> bool {
+        self.has_forgone_a_gain.load(Ordering::Relaxed)
     }
 
     /// Writes the best checked graph so far, with a copy of the proof.
@@ -339,6 +355,13 @@ impl Subject {
             new_qubit_pairs,
             proof,
         } = earlier.unwrap_or(own);
+        if self.has_forgone_a_gain() {
+            tracing::warn!(
+                "{}: its best result is not written, since the library cannot turn one of its gates to \
+                 the input's direction; add a rule that does, or optimise it with --coupling all",
+                self.name
+            );
+        }
         let line = self.line();
         CircuitReport {
             name: self.name.clone(),
@@ -358,7 +381,7 @@ impl Subject {
             rounds: line.round.as_ref().map_or(0, |(_, round)| round.number()),
             regions: line.regions.len() as u32,
             stopped,
-            stale: freshness.is_stale(),
+            stale: freshness.is_stale() || self.has_forgone_a_gain(),
             kept,
             fault: None,
         }

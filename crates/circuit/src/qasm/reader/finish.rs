@@ -49,7 +49,7 @@ impl Reader<'_> {
 
         let [own, standard] =
             (self.definitions(&fences, version, dialect)).map_err(|error| cursor.error(error))?;
-        let [own_formals, standard_formals] = self.formals(&fences, &own, version, dialect);
+        let own_formals = self.formals(&fences, &own, version, dialect);
         let declarations = |gates: &Gates, wording, formals| -> Result<Vec<String>> {
             let texts = gates
                 .iter()
@@ -83,7 +83,7 @@ impl Reader<'_> {
             statements,
         };
         let standard_texts = Texts {
-            declarations: declarations(&standard, Wording::Standard, standard_formals)?,
+            declarations: declarations(&standard, Wording::Standard, Formals::default())?,
             statements: standard_statements,
         };
         let findings = Findings {
@@ -119,14 +119,14 @@ impl Reader<'_> {
         })
     }
 
-    /// The names inside the `kept` definitions, in the file's own wording and in the standard one.
+    /// The names inside the `kept` definitions, in the file's own wording.
     fn formals(
         &self,
         fences: &Fences,
         kept: &Gates,
         version: Version,
         dialect: Dialect,
-    ) -> [Formals; 2] {
+    ) -> Formals {
         if version == Version::Two {
             return Default::default();
         }
@@ -143,10 +143,7 @@ impl Reader<'_> {
         let mut own =
             Formals::avoiding(registers().map(|it| &*it.name).chain(texts).chain(of_gates));
         own.forces_floats = dialect == Dialect::Braket;
-        // A result in which Braket would capture a register does not match its input in any wording.
-        let captured =
-            registers().filter(|it| it.holds == Holds::Qubits && dialect == Dialect::Braket);
-        [own, Formals::avoiding(captured.map(|it| &*it.name))]
+        own
     }
 
     /// Whether a file with no include is Braket's.

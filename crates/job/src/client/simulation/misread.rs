@@ -1,11 +1,14 @@
 //! Jobs whose inputs an earlier release has read.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use regraft_circuit::{Coupling, read_qasm};
+use regraft_circuit::codec::Reader;
+use regraft_circuit::{Coupling, Frame, Program, read_qasm, read_qasm_as_released};
+use regraft_diff::{GateId, Placed, Selection, Step, fold_steps, root_id};
 use regraft_node::{Client, GroupSpec, Host};
-use regraft_rules::Library;
-use regraft_store::Input;
+use regraft_rules::{Library, RuleIx, sample};
+use regraft_store::{Batch, Input, Record};
 
 use super::{fetch, stand_in};
 use crate::client::fetch::{fetch_circuit, with_directions};
@@ -13,17 +16,26 @@ use crate::regions::BestReader;
 
 /// Saves a `job` whose one circuit has this `body`.
 async fn save(host: &Host, job: &str, body: &str) -> (Client, GroupSpec) {
-    stand_in::serve(host);
-    let (client, library) = (host.client(), regraft_rules::sample::library(""));
+    let library = sample::library("");
     let text = format!("OPENQASM 3.0; include \"stdgates.inc\"; {body}");
     let program = read_qasm(text.as_bytes(), library.gate_set()).unwrap();
-    let mut frame = Vec::new();
+    save_program(host, job, (&library, &program), None).await
+}
+
+async fn save_program(
+    host: &Host,
+    job: &str,
+    (library, program): (&Library, &Program),
+    coupling: Option<&Coupling>,
+) -> (Client, GroupSpec) {
+    stand_in::serve(host);
+    let (client, mut frame) = (host.client(), Vec::new());
     program.frame.encode(&mut frame);
     let input = Input {
-        library: &library,
+        library,
         circuit: &program.circuit,
         frame: &frame,
-        coupling: None,
+        coupling,
     };
     let (id, batches) = input.pack([0; 16]);
     let spec = client.found(job, "a.qasm", id).await.unwrap();
@@ -115,6 +127,89 @@ async fn known_issue_a_misreading_that_left_no_mark_is_returned() {
     let body = "qubit q; x q;";
     let refused = failures("2026-01-02T030405-ab12", body, false).await;
     assert!(!refused.is_empty(), "it is returned");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_saved_best_against_the_inputs_direction_is_turned_by_any_rule_or_else_is_stale() {
+    let gain = "cx 0 1; rz(a) 1; cx 0 1; cx 0 1; cx 0 1 -> cx 1 0; rz(a) 0; cx 1 0\n";
+    let turn = "cx 0 1 -> rz(pi/4) 0; rz(-pi/4) 0; h 0; h 1; cx 1 0; h 0; h 1\n";
+    for (turn, expected) in [(turn, (2, false)), ("", (4, true))] {
+        let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
+        let library = sample::library(&format!("{gain}{turn}"));
+        let cx = "cx q[0],q[1];";
+        let text = format!("OPENQASM 2.0; qreg q[2]; {cx} rz(0.3) q[1]; {cx} {cx} {cx}");
+        let program = read_qasm(text.as_bytes(), library.gate_set()).unwrap();
+        let pairs = Coupling::of_circuit(&program.circuit);
+        let (client, spec) = save_program(&host, "job", (&library, &program), Some(&pairs)).await;
+
+        let (rule, diff) = (RuleIx(0), root_id(&program.circuit, library.id()));
+        let wins = fold_steps(&library, &program.circuit, &[Step { rule, anchor: 0 }]);
+        let win = wins.unwrap().pop().unwrap();
+        let cost = library.gate_set().cost_of(win.rewrite.after());
+        let consumed = win.consumed.iter().map(|&index| GateId { diff, index });
+        let placed = Placed::new(Arc::new(win.rewrite), consumed.collect(), Vec::new());
+        let selection = Record::from(Selection::adding(None, vec![placed.id], cost));
+        for batch in Batch::of_diffs(&[placed], |_| false) {
+            client.save(&spec, batch).await.unwrap();
+        }
+        client.save(&spec, selection.into()).await.unwrap();
+
+        let report = fetch(&client, "job", folder.path(), false).await.unwrap();
+        let fetched = &report.circuits[0];
+        assert_eq!((fetched.after.two_qubit, fetched.stale), expected);
+        let mut reader = BestReader::new(&client, &spec, Duration::from_secs(60));
+        let exported = fetch_circuit(&client, &mut reader, (folder.path(), "b.qasm")).await;
+        assert_eq!(exported.unwrap().0.freshness().is_stale(), expected.1);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_earlier_job_in_another_wording_is_fetched_again_and_again() {
+    let (job, library) = ("2026-01-02T030405-ab12", sample::library(""));
+    let include = "include \"stdgates.inc\"; qubit q;";
+    // Each with a part of its frame, and the text of that length which an earlier release stored.
+    let euler = ["exp(2.0)", "exp(1.0)"];
+    for (head, body, [part, stored]) in [
+        (include, "bit z; h q; z q; z = measure q;", euler),
+        (include, "bit c; h q; if (c) rz(exp(2)) q;", euler),
+        (include, "bit z; z q; if (z) rz(exp(2)) q;", euler),
+        (
+            "qubit q;",
+            "qubit qubit_x; bit b; if (b) cnot q,qubit_x;",
+            ["qubit_x", "qubit_1"],
+        ),
+    ] {
+        let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
+        let text = format!("OPENQASM 3.0; {head} {body}");
+        let (mut program, _) = read_qasm_as_released(text.as_bytes(), library.gate_set()).unwrap();
+        let mut bytes = Vec::new();
+        program.frame.encode(&mut bytes);
+        while let Some(at) = (bytes.windows(part.len())).position(|it| it == part.as_bytes()) {
+            bytes[at..][..part.len()].copy_from_slice(stored.as_bytes());
+        }
+        program.frame = Frame::decode(&mut Reader::new(&bytes)).unwrap();
+        let (client, _) = save_program(&host, job, (&library, &program), None).await;
+        for _ in 0..2 {
+            let report = fetch(&client, job, folder.path(), false).await.unwrap();
+            assert!(report.failures.is_empty(), "{}", report.failures[0].error);
+        }
+        assert!(!folder.path().join("a.qasm.unproved-1").exists(), "{body}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "Braket divides an integer")]
+async fn known_issue_an_earlier_jobs_kept_gate_divides_integers() {
+    let (host, folder) = (Host::in_process(), tempfile::tempdir().unwrap());
+    let (job, library) = ("2026-01-02T030405-ab12", sample::library(""));
+    // What an earlier release made of `rx(0.5*t)`.
+    let text = b"OPENQASM 3.0; gate g(angle_0) qubit_0 { rx(angle_0/2) qubit_0; } \
+                 for int i in [1:3] { g(i) $0; }";
+    let program = read_qasm(text, library.gate_set()).unwrap();
+    let (client, _) = save_program(&host, job, (&library, &program), None).await;
+    fetch(&client, job, folder.path(), false).await.unwrap();
+    let result = std::fs::read_to_string(folder.path().join("a.qasm")).unwrap_or_default();
+    assert!(!result.contains("(angle_0/2)"), "Braket divides an integer");
 }
 
 #[test]
