@@ -1,6 +1,6 @@
 //! The record of exchanges since the last selection.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 
 use regraft_circuit::Cost;
 use regraft_diff::{DiffId, MAX_SELECTION_DIFFS, Selection, SelectionId};
@@ -66,6 +66,25 @@ impl Changes {
             self.seal();
         }
         self.sealed.pop_front()
+    }
+
+    /// The chosen diffs, if it began on the bare root and has handed out no selection.
+    pub fn chosen(&self) -> HashSet<DiffId> {
+        let sealed = self.sealed.iter();
+        let sealed = sealed.flat_map(|it| it.removed.iter().chain(&it.added).copied());
+        let mut added = HashSet::new();
+        for id in sealed.chain(self.open.iter().map(|change| change.id)) {
+            if !added.insert(id) {
+                added.remove(&id);
+            }
+        }
+        added
+    }
+
+    /// Puts `selection` in the place of all that have not been handed out.
+    pub fn restate(&mut self, selection: Selection) {
+        *self = Changes::new(Some((selection.id(), selection.number)), self.cost);
+        self.sealed.push_back(selection);
     }
 
     fn seal(&mut self) {

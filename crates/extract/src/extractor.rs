@@ -1,6 +1,6 @@
 //! The extractor of one circuit.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
 
 use regraft_circuit::{Circuit, Cost, DenseWires, NonClifford};
@@ -224,6 +224,16 @@ impl Extractor {
     pub fn solve(&mut self) {
         self.allow_work(WORK_FOR_EACH_SELECTION);
         self.settle();
+    }
+
+    /// The chosen diffs of an extractor that began on the bare root and has made no selection.
+    pub fn chosen(&self) -> HashSet<DiffId> {
+        self.changes.chosen()
+    }
+
+    /// Makes `selection`, which must lead to the best graph, the next one, whatever its parent.
+    pub fn restate(&mut self, selection: Selection) {
+        self.changes.restate(selection);
     }
 
     /// Leases a tile of at most `gates` gates, and on average seven eighths of that: the part

@@ -270,7 +270,7 @@ impl Steward {
             self.review = Some(review);
         } else {
             self.review_due_ms = None;
-            if extraction.conclude_review(review.extractor) {
+            if extraction.conclude_review(lender, review)? {
                 // Its counts are of all the diffs, and it has cut no tile.
                 self.earlier_undone = 0;
                 if self.is_halted {

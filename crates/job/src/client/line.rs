@@ -132,6 +132,12 @@ impl Line {
         self.regions.iter().map(|region| region.cost()).sum()
     }
 
+    /// The most gates in the root of any region.
+    pub fn largest_root(&self) -> usize {
+        let gates = self.regions.iter().map(|it| it.root.circuit().gates.len());
+        gates.max().unwrap_or(0)
+    }
+
     /// A copy of the diffs that lead to the regions' roots.
     pub fn spliced(&self, original: &Original) -> Spliced {
         let gate_set = original.checker.library().gate_set();

@@ -14,6 +14,7 @@ use super::closing::Ticket;
 use super::faults::is_ample;
 use super::inputs::InputFile;
 use crate::files::Disk;
+use crate::pace::review_lap;
 
 /// Writing one gate of a result and reading it back, with its share of the proof, on a fast core that
 /// is free.
@@ -71,6 +72,8 @@ const SETTLING_TRIPS: f64 = 3.0;
 const CLOSING_TRIPS: f64 = 10.0;
 const REPORT_TRIPS: f64 = 2.0;
 const MOST_TRIPS_SHARE: f64 = 0.4;
+/// A job's last diffs may call for one more lap of a review. That gets only this share of the time.
+const MOST_REVIEW_SHARE: f64 = 0.1;
 /// The round trips of a job's start, first turn and end.
 const JOB_TRIPS: u32 = 40;
 /// What a node takes to load the lemmas of a library whose results are spelt.
@@ -222,10 +225,18 @@ impl Timetable {
         (self.round_trip.get()).map_or(0.0, |trip| trip.as_secs_f64().min(most_s))
     }
 
-    /// Until when the last diffs are waited for, between a circuit's `search_end` and its `cutoff`.
-    pub fn settled_by(&self, search_end: Instant, cutoff: Instant) -> Instant {
-        let closing = Duration::from_secs_f64(CLOSING_TRIPS * self.trip_s());
+    /// What is kept back for the review of a group with so many `gates`.
+    fn review(&self, gates: usize) -> Duration {
+        let most = self.time.mul_f64(MOST_REVIEW_SHARE);
+        review_lap(gates).min(most) * u32::from(self.cluster_s > 0.0)
+    }
+
+    /// Until when the last diffs are waited for, between a circuit's `search_end` and its `cutoff`, if
+    /// its largest group has so many `gates`.
+    pub fn settled_by(&self, search_end: Instant, cutoff: Instant, gates: usize) -> Instant {
         let drain = cutoff.saturating_duration_since(search_end);
+        let closing = Duration::from_secs_f64(CLOSING_TRIPS * self.trip_s())
+            + self.review(gates).min(drain / 2);
         match self.cluster_s > 0.0 {
             true => search_end + drain.saturating_sub(closing).mul_f64(SETTLING_SHARE),
             false => search_end + drain,
@@ -284,6 +295,7 @@ impl Timetable {
             + self.cluster_s
             + (SETTLING_TRIPS + CLOSING_TRIPS) * self.trip_s()
             + DRAIN_SHARE * seconds
+            + self.review(for_drain.gates.largest as usize).as_secs_f64()
             + (LAST_REWRITE_SHARE * seconds).min(LAST_REWRITE_S)
             + (DRAIN_S_PER_CIRCUIT * self.staying).min(MOST_MEASURED_SHARE * seconds)
             + self.writing_s(for_drain, DRAIN_SPREAD * self.cores, DRAIN_PER_WRITE);
@@ -356,6 +368,19 @@ mod tests {
         expands.note_read(10, 2_000_000, Duration::ZERO, false);
         far.note_round_trip(Duration::from_millis(150));
         assert!(!expands.is_ample() && !far.is_ample() && !table().with_spelling(true).is_ample());
+    }
+
+    #[test]
+    fn a_large_group_has_time_for_a_lap_of_its_review_after_its_last_diffs() {
+        let (gates, time) = (2_000_000, Duration::from_secs(60));
+        let table = Timetable::new(Instant::now(), time, &[input(gates)], 16, true, false);
+        table.note_read(gates, gates as usize, Duration::ZERO, false);
+        let Moments {
+            search_end, cutoff, ..
+        } = table.moments();
+        let settled_by = table.settled_by(search_end, cutoff, gates as usize);
+        assert!(cutoff - settled_by >= review_lap(gates as usize));
+        assert!(settled_by - search_end >= Duration::from_secs(1));
     }
 
     #[test]

@@ -6,8 +6,8 @@ use regraft_extract::Extractor;
 use regraft_search::repeats;
 use regraft_store::{Origin, better};
 
-use super::news::Start;
-use super::review::turned_away;
+use super::news::{Lender, Start};
+use super::review::{Review, turned_away};
 use super::terms::Wants;
 use crate::pace::has_time_for_whole_pass;
 
@@ -85,13 +85,22 @@ impl Extraction {
     }
 
     /// Goes on with the extractor of a review if that is cheaper, and tells whether it is.
-    pub fn conclude_review(&mut self, other: Extractor) -> bool {
-        let is_cheaper = other.cost() < self.extractor.cost();
+    pub fn conclude_review<L: Lender>(
+        &mut self,
+        lender: &mut L,
+        mut review: Review,
+    ) -> Result<bool, L::Error> {
+        let is_cheaper = review.extractor.cost() < self.extractor.cost();
         if is_cheaper {
-            (self.extractor, self.is_first, self.head) = (other, false, None);
+            if let Some(head) = self.head
+                && !review.join(lender, head)?
+            {
+                self.head = None;
+            }
+            (self.extractor, self.is_first) = (review.extractor, false);
         }
         self.reviewed = Some(turned_away(&self.extractor));
-        is_cheaper
+        Ok(is_cheaper)
     }
 
     /// In a job of `job_ms`.

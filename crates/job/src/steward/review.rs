@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use regraft_circuit::Cost;
-use regraft_diff::{DiffId, GateId, Placed};
+use regraft_diff::{DiffId, GateId, MAX_SELECTION_DIFFS, Placed, Rank, Selection};
 use regraft_extract::Extractor;
 use regraft_rules::Library;
 
@@ -78,6 +78,8 @@ pub(super) fn turned_away(extractor: &Extractor) -> u64 {
 pub(super) struct Review {
     pub extractor: Extractor,
     library: Arc<Library>,
+    /// Those of the diffs that have been read, by number.
+    ids: Vec<DiffId>,
     /// The numbers of the diffs that gain nothing.
     put_off: HashMap<DiffId, u32>,
     /// The numbers of the diffs that were turned away when first read, by the gates that they and their
@@ -100,6 +102,7 @@ impl Review {
         let origin = lender.lend(|replica| Ok(Some(replica.origin().cloned())))?;
         Ok(origin.map(|origin| Self {
             library: origin.library.clone(),
+            ids: Vec::new(),
             put_off: HashMap::new(),
             extractor: Extractor::of_root(origin.library, &origin.circuit, origin.id, seed),
             wanted: HashMap::new(),
@@ -117,6 +120,7 @@ impl Review {
         let end = saved.min(self.read + DIFFS_A_TURN);
         let numbers = Vec::from_iter(self.read..end);
         for (placed, &number) in old_diffs(lender, &numbers)?.into_iter().zip(&numbers) {
+            self.ids.extend((number >= self.known).then_some(placed.id));
             let gains = placed.rewrite.gain(self.library.gate_set()) > Cost::ZERO;
             if gains
                 || (self.put_off.len() == MAX_PUT_OFF && !self.put_off.contains_key(&placed.id))
@@ -137,6 +141,38 @@ impl Review {
             (self.read, self.known, self.is_lap_owed) = (0, end, false);
         }
         Ok(self.read == saved && !self.is_lap_owed)
+    }
+
+    /// Has the outcome selected as one change to `head`, and tells whether that can be done. Selections
+    /// from the bare root would have every replica and reader check all the chosen diffs again.
+    pub fn join<L: Lender>(&mut self, lender: &mut L, head: Rank) -> Result<bool, L::Error> {
+        let unchosen = lender.lend(|replica| {
+            let is_best = replica.best() == Some(head);
+            Ok(Some(
+                is_best.then(|| replica.unchosen(usize::MAX)).transpose()?,
+            ))
+        })?;
+        let Some(unchosen) = unchosen else {
+            return Ok(false);
+        };
+        let (chosen, parent) = (self.extractor.chosen(), (head.id, head.number.0));
+        let mut change = Selection::adding(Some(parent), Vec::new(), self.extractor.cost());
+        for (number, &id) in (0..).zip(&self.ids) {
+            match (
+                unchosen.binary_search(&number).is_err(),
+                chosen.contains(&id),
+            ) {
+                (true, false) => change.removed.push(id),
+                (false, true) => change.added.push(id),
+                _ => {}
+            }
+        }
+        change.removed.reverse();
+        let fits = change.removed.len() + change.added.len() <= MAX_SELECTION_DIFFS;
+        if fits {
+            self.extractor.restate(change);
+        }
+        Ok(fits)
     }
 
     fn weigh<L: Lender>(

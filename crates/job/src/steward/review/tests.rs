@@ -201,6 +201,27 @@ fn a_review_that_keeps_up_chooses_rivals_that_come_after_its_last_lap() {
 }
 
 #[test]
+fn a_reviews_outcome_is_one_change_to_the_last_selection() {
+    let mut row = Row::new(3, &[&[[0, 1]; 5][..], &[[0, 2]], &[[1, 2]; 200]].concat());
+    row.swap(4);
+    row.apply(1, 0, &[[0, 1]; 2], &[]);
+    (6..206)
+        .step_by(2)
+        .for_each(|at| _ = row.apply(1, at, &[[0, 1]; 2], &[]));
+    work(&mut Steward::new(1), &mut row, 0);
+    let (head, mut successor) = (row.replica.best().unwrap(), Steward::new(2));
+    row.apply(2, 0, &[[0, 1]; 4], &[]);
+    (0..100).for_each(|now_ms| work(&mut successor, &mut row, now_ms));
+    successor.halt();
+    successor.review(&mut row.replica, 100).unwrap();
+    let change = successor.propose(100).unwrap();
+    assert_eq!(change.parent, Some(head.id));
+    assert_eq!((change.removed.len(), change.added.len()), (1, 1));
+    save(&mut row.replica, vec![Record::from(change).into()]);
+    assert_eq!(row.replica.best().unwrap().cost.two_qubit, 2);
+}
+
+#[test]
 fn a_long_review_is_done_by_the_end_of_the_search() {
     const PAIRS: usize = 3 * DIFFS_A_TURN as usize;
     let mut row = Row::new(2, &[[0, 1]; 2 * PAIRS]);

@@ -1,0 +1,17 @@
+# A large circuit ended stale with no fault
+
+**Found by** a tester of the fix for [a job's end without a review](bug-end-without-review.md), at Ctrl-C on 2 million gates, 4 times in 4. With
+[reviews that are really done](bug-review-taken-as-done.md), 2 of 2 such jobs in one group were also stale at their deadline, on an overloaded machine.
+
+**Cause.** An ordinary search of that size leaves a few diffs out of its extractor's reach, so a review is owed, and one lap takes 2 to 4 s.
+
+1. Ctrl-C gave the closing 1.5 s, whatever the size.
+2. No time was kept for the lap that a job's last diffs may call for.
+3. A review that was cheaper, even by 8 `cx`, was selected from the bare root. The replicas and the client then checked all of the chosen diffs again.
+
+**Fix.** Ctrl-C waits for up to two laps more, and the timetable keeps back one, both by the size of the largest group. A review's outcome is saved as one change to the last selection.
+
+**Cost.** On a cluster, the search is shorter by 2 s for each million gates of the largest group, and by a tenth at most. Ctrl-C takes as long as the review, or up to 8 s more than before if a steward is away.
+A review keeps 16 bytes more for each diff. One that takes longer than its share still leaves the result stale.
+
+**Tests.** `a_reviews_outcome_is_one_change_to_the_last_selection` and `a_large_group_has_time_for_a_lap_of_its_review_after_its_last_diffs` (job). The wait at Ctrl-C was tried only on real processes.
