@@ -11,7 +11,10 @@
 
 **Fix.** Ctrl-C waits for up to two laps more, and the timetable keeps back one, both by the size of the largest group. A review's outcome is saved as one change to the last selection.
 
-**Cost.** On a cluster, the search is shorter by 2 s for each million gates of the largest group, and by a tenth at most. Ctrl-C takes as long as the review, or up to 8 s more than before if a steward is away.
+A lap for every late diff that a review turns away was tried, and never ended: workers build on the first extractor's choices, so the review misses a few of their diffs in each lap.
+A third lap therefore waits until the circuit is quiet. It is left out if the first extractor is no dearer and had all of those diffs within reach.
+
+**Cost.** On a cluster, the search is shorter by 2.5 s for each million gates of the largest group, and by a tenth at most. Ctrl-C takes as long as the review, or up to 8 s more than before if a steward is away.
 A review keeps 16 bytes more for each diff. One that takes longer than its share still leaves the result stale.
 
 **Tests.** `a_reviews_outcome_is_one_change_to_the_last_selection` and `a_large_group_has_time_for_a_lap_of_its_review_after_its_last_diffs` (job). The wait at Ctrl-C was tried only on real processes.

@@ -25,7 +25,7 @@ const LONGEST_GRACE_MS: u64 = 6_000;
 /// What a brief first turn takes at most: for the circuit, and for each thousand gates.
 const FIRST_TURN: (Duration, Duration) = (Duration::from_millis(200), Duration::from_millis(70));
 /// What a lap of a review takes on a busy machine, for each gate of a root that has been searched.
-const REVIEW_LAP_A_GATE: Duration = Duration::from_nanos(2_000);
+const REVIEW_LAP_A_GATE: Duration = Duration::from_nanos(2_500);
 
 /// About how long one lap of a review takes in a group whose root has so many `gates`.
 pub(crate) fn review_lap(gates: usize) -> Duration {

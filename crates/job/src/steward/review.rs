@@ -6,8 +6,8 @@
 //!
 //! A diff that gains nothing is of use to a child, which may come after any number of others. So it
 //! is read again when that child comes. A better rival may likewise come once a diff is frozen. So if
-//! any gain is turned away, another lap weighs each such diff right after its first rival. A review is
-//! done only when its last lap has turned away no diff that was new to it.
+//! any gain is turned away, another lap weighs each such diff right after its first rival. Diffs that
+//! come after that lap has begun may call for one more, once the circuit is quiet.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
@@ -91,7 +91,7 @@ pub(super) struct Review {
     /// How many diffs the earlier laps have read.
     known: u32,
     /// Whether this lap has added to `wanted`.
-    is_lap_owed: bool,
+    has_missed: bool,
     seed: u64,
     read: u32,
 }
@@ -109,7 +109,7 @@ impl Review {
             wanted_gates: 0,
             met: HashSet::new(),
             known: 0,
-            is_lap_owed: false,
+            has_missed: false,
             seed,
             read: 0,
         }))
@@ -133,14 +133,28 @@ impl Review {
         self.extractor.solve();
         self.read = end;
         tracing::trace!(read = end, saved, self.known, "a review goes on");
-        if end == saved
-            && self.is_lap_owed
-            && let Some(fresh) = Self::begin(lender, self.seed)?
-        {
-            (self.extractor, self.met) = (fresh.extractor, fresh.met);
-            (self.read, self.known, self.is_lap_owed) = (0, end, false);
+        let owes_second_lap = |it: &Self| it.known == 0 && it.has_missed;
+        if end == saved && owes_second_lap(self) {
+            self.begin_lap(lender)?;
         }
-        Ok(self.read == saved && !self.is_lap_owed)
+        Ok(self.read == saved && !owes_second_lap(self))
+    }
+
+    /// Whether a review that has caught up needs another lap before it is compared with `other`,
+    /// which has turned away none of the diffs from number `clear` on.
+    pub fn owes_lap(&self, other: &Extractor, clear: u32) -> bool {
+        // Workers build on the other's choices, so this one misses some of their diffs in any search.
+        let other_will_do = clear <= self.known && other.cost() <= self.extractor.cost();
+        self.has_missed && !other_will_do
+    }
+
+    /// Starts again from the bare root, unless the replica does not hold that at present.
+    pub fn begin_lap<L: Lender>(&mut self, lender: &mut L) -> Result<(), L::Error> {
+        if let Some(fresh) = Self::begin(lender, self.seed)? {
+            (self.extractor, self.met) = (fresh.extractor, fresh.met);
+            (self.known, self.read, self.has_missed) = (self.read, 0, false);
+        }
+        Ok(())
     }
 
     /// Has the outcome selected as one change to `head`, and tells whether that can be done. Selections
@@ -191,7 +205,7 @@ impl Review {
                 self.offer(lender, rival)?;
             }
         } else if turned_away(&self.extractor) > before && self.wanted_gates < MAX_WANTED_GATES {
-            self.is_lap_owed = true;
+            self.has_missed = true;
             self.wanted_gates += gates.len();
             for gate in gates {
                 self.wanted.entry(gate).or_default().push(number);

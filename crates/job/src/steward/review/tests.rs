@@ -86,19 +86,21 @@ impl Row {
 
     /// The two-qubit gates that a review leaves, with room for only a few diffs.
     fn reviewed(mut self, diffs: u32) -> i64 {
-        let review = Review::begin(&mut self.replica, 0).unwrap().unwrap();
-        self.catch_up(review, diffs).extractor.cost().two_qubit
-    }
-
-    fn catch_up(&mut self, mut review: Review, diffs: u32) -> Review {
         assert_eq!(self.replica.saved_diffs(), diffs);
+        let mut review = Review::begin(&mut self.replica, 0).unwrap().unwrap();
         loop {
-            review.extractor = review.extractor.with_pool_bytes(4_096);
+            review = cramped(review);
             if review.advance(&mut self.replica, diffs).unwrap() {
-                return review;
+                return review.extractor.cost().two_qubit;
             }
         }
     }
+}
+
+/// The same, with room for only a few diffs.
+fn cramped(mut review: Review) -> Review {
+    review.extractor = review.extractor.with_pool_bytes(4_096);
+    review
 }
 
 fn save(replica: &mut Replica, batches: Vec<Batch>) {
@@ -191,13 +193,35 @@ fn a_review_that_keeps_up_chooses_rivals_that_come_after_its_last_lap() {
     let mut row = Row::new(2, &[[0, 1]; 4 * ROWS + 400]);
     (0..ROWS).for_each(|place| _ = row.apply(1, 4 * place, &[[0, 1]; 2], &[]));
     (0..200).for_each(|pair| _ = row.apply(1, 4 * ROWS + 2 * pair, &[[0, 1]; 2], &[]));
-    let mut review = Review::begin(&mut row.replica, 0).unwrap().unwrap();
+    work(&mut Steward::new(1), &mut row, 0);
+    let mut successor = Steward::new(2);
+    let turn = |steward: &mut Steward, row: &mut Row, now_ms| {
+        steward.review = steward.review.take().map(cramped);
+        work(steward, row, now_ms);
+        steward.lease(&LeaseAsk::default(), now_ms);
+    };
+    successor.absorb(
+        successor
+            .reading(true)
+            .news(&mut row.replica)
+            .unwrap()
+            .unwrap(),
+        0,
+    );
+    successor.lease(&LeaseAsk::default(), 0);
+    successor.review = Review::begin(&mut row.replica, 0).unwrap();
     for place in 0..ROWS {
         row.apply(2, 4 * place, &[[0, 1]; 4], &[]);
-        review = row.catch_up(review, (ROWS + 201 + place) as u32);
-        let left = review.extractor.cost().two_qubit;
-        assert_eq!(left as usize, 2 * (ROWS - 1 - place));
+        (0..5).for_each(|step| turn(&mut successor, &mut row, 5 * place as u64 + step));
+        assert!(successor.review.as_ref().is_some_and(|it| it.known > 0));
     }
+    successor.halt();
+    let is_reviewed = |now_ms| {
+        turn(&mut successor, &mut row, now_ms);
+        successor.reviewed_diffs() > 0
+    };
+    assert!((100..QUIET_MS).any(is_reviewed));
+    assert_eq!(row.replica.best().unwrap().cost, Cost::ZERO);
 }
 
 #[test]
