@@ -26,7 +26,6 @@ use super::line::{Line, Region};
 use super::timetable::Timetable;
 use super::track::{Following, Track};
 use crate::blocking::in_background;
-use crate::pace::review_lap;
 use crate::regions::{
     Base, Course, Ender, Freshness, Outcome, Recut, Round, RoundId, Site, coordinate,
 };
@@ -36,8 +35,6 @@ pub(super) const LAST_LOOK: Duration = Duration::from_secs(1);
 /// What it then spends on making that final, and what a circuit does that ends before its time.
 const INTERRUPTED_CLOSING: Duration = Duration::from_millis(1_500);
 const CLOSING: Duration = Duration::from_secs(15);
-/// An interrupted job also waits for the two laps of a review, but for no longer than this.
-const INTERRUPTED_REVIEW: Duration = Duration::from_secs(8);
 /// The pause after a round could not be followed.
 const RETRY: Duration = Duration::from_secs(2);
 /// How long moving to new groups may take, and how long its spares are waited for at a time.
@@ -288,8 +285,8 @@ impl Pursuit<'_> {
         let turn_by = (self.cutoff().checked_sub(2 * turning)).unwrap_or_else(Instant::now);
         let interrupted = async {
             standing.interruption().await;
-            let lap = review_lap(self.following.subject.line().largest_root());
-            sleep(INTERRUPTED_CLOSING + INTERRUPTED_REVIEW.min(2 * lap)).await;
+            let gates = self.following.subject.line().largest_root();
+            sleep(INTERRUPTED_CLOSING + self.timetable.interrupted_closing(gates)).await;
         };
         let early = (Instant::now() < self.search_end).then_some(CLOSING);
         tokio::select! {

@@ -74,6 +74,13 @@ const REPORT_TRIPS: f64 = 2.0;
 const MOST_TRIPS_SHARE: f64 = 0.4;
 /// A job's last diffs may call for one more lap of a review. That gets only this share of the time.
 const MOST_REVIEW_SHARE: f64 = 0.1;
+/// Halting and closing one of many groups on busy nodes, which takes two saves, and the share that all get.
+const CLOSING_A_GROUP: Duration = Duration::from_millis(6);
+const MOST_CLOSING_SHARE: f64 = 0.15;
+/// The most of the time between a circuit's search and its cutoff that is kept for both.
+const MOST_OF_DRAIN: f64 = 0.7;
+/// The most that an interrupted job waits for reviews and for many groups.
+const MOST_INTERRUPTED: Duration = Duration::from_secs(8);
 /// The round trips of a job's start, first turn and end.
 const JOB_TRIPS: u32 = 40;
 /// What a node takes to load the lemmas of a library whose results are spelt.
@@ -225,10 +232,17 @@ impl Timetable {
         (self.round_trip.get()).map_or(0.0, |trip| trip.as_secs_f64().min(most_s))
     }
 
-    /// What is kept back for the review of a group with so many `gates`.
-    fn review(&self, gates: usize) -> Duration {
-        let most = self.time.mul_f64(MOST_REVIEW_SHARE);
-        review_lap(gates).min(most) * u32::from(self.cluster_s > 0.0)
+    /// What is kept back for the nodes' work on closing all groups, of which the largest has so many `gates`.
+    fn closing(&self, gates: usize) -> Duration {
+        let review = review_lap(gates).min(self.time.mul_f64(MOST_REVIEW_SHARE));
+        let saves = CLOSING_A_GROUP.mul_f64(self.staying);
+        let saves = saves.min(self.time.mul_f64(MOST_CLOSING_SHARE));
+        (review + saves) * u32::from(self.cluster_s > 0.0)
+    }
+
+    /// The same for a job that is interrupted, and so has begun no review and ended no circuit.
+    pub fn interrupted_closing(&self, gates: usize) -> Duration {
+        MOST_INTERRUPTED.min(2 * review_lap(gates) + CLOSING_A_GROUP.mul_f64(self.circuits))
     }
 
     /// Until when the last diffs are waited for, between a circuit's `search_end` and its `cutoff`, if
@@ -236,7 +250,7 @@ impl Timetable {
     pub fn settled_by(&self, search_end: Instant, cutoff: Instant, gates: usize) -> Instant {
         let drain = cutoff.saturating_duration_since(search_end);
         let closing = Duration::from_secs_f64(CLOSING_TRIPS * self.trip_s())
-            + self.review(gates).min(drain / 2);
+            + self.closing(gates).min(drain.mul_f64(MOST_OF_DRAIN));
         match self.cluster_s > 0.0 {
             true => search_end + drain.saturating_sub(closing).mul_f64(SETTLING_SHARE),
             false => search_end + drain,
@@ -295,7 +309,7 @@ impl Timetable {
             + self.cluster_s
             + (SETTLING_TRIPS + CLOSING_TRIPS) * self.trip_s()
             + DRAIN_SHARE * seconds
-            + self.review(for_drain.gates.largest as usize).as_secs_f64()
+            + self.closing(for_drain.gates.largest as usize).as_secs_f64()
             + (LAST_REWRITE_SHARE * seconds).min(LAST_REWRITE_S)
             + (DRAIN_S_PER_CIRCUIT * self.staying).min(MOST_MEASURED_SHARE * seconds)
             + self.writing_s(for_drain, DRAIN_SPREAD * self.cores, DRAIN_PER_WRITE);
@@ -381,6 +395,18 @@ mod tests {
         let settled_by = table.settled_by(search_end, cutoff, gates as usize);
         assert!(cutoff - settled_by >= review_lap(gates as usize));
         assert!(settled_by - search_end >= Duration::from_secs(1));
+    }
+
+    #[test]
+    fn many_groups_have_time_to_be_closed() {
+        let (inputs, time) = (vec![input(100); 400], Duration::from_secs(20));
+        let table = Timetable::new(Instant::now(), time, &inputs, 16, true, false);
+        let Moments {
+            search_end, cutoff, ..
+        } = table.moments();
+        let needed = 400 * CLOSING_A_GROUP;
+        assert!(cutoff - table.settled_by(search_end, cutoff, 100) >= needed);
+        assert!(table.interrupted_closing(100) >= needed);
     }
 
     #[test]
