@@ -185,6 +185,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A closed group confirmed diffs that could never be chosen](bug-diff-saved-after-closing.md)
 - [`cluster down` killed an unrelated process](bug-down-kills-a-stranger.md)
 - [Any download on its node kept a worker with a stuck steward](bug-download-hid-a-stuck-steward.md)
+- [An earlier job's right result did not read back, even with `--force`](bug-earlier-job-did-not-read-back.md)
 - [Four intact replicas never saved, and a wiped one counted at its second start](bug-empty-disk-misjudged.md)
 - [An empty selection became a cut circuit's best](bug-empty-group-beats-rounds.md)
 - [Replacing a moved circuit's old machines made it unfetchable](bug-empty-group-hides-spare.md)
@@ -205,6 +206,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Every idle worker did the first pass of one small circuit](bug-first-pass-of-small-circuit-repeated.md)
 - [Half of a huge batch was never searched](bug-first-turns-too-long.md)
 - [One flipped bit lost a large note](bug-flipped-bit-in-large-note.md)
+- [A kept Braket gate passed an integer to a copied one](bug-float-factor-dropped.md)
 - [The Qiskit pass raised `OverflowError` on a partly bound circuit](bug-folded-expression.md)
 - [The wait for the output folder's lock had no end](bug-folder-lock-hang.md)
 - [A node stayed with a catalogue replica that was cut off or stalled](bug-followed-lagging-catalogue.md)
@@ -273,6 +275,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [No node moved a lost circuit while the catalogue's reads were stale](bug-no-move-with-four.md)
 - [No round began after a restart that one catalogue node missed](bug-no-rounds-with-four.md)
 - [A library that cannot turn a gate round gave no result](bug-no-rule-to-turn-a-gate.md)
+- [A large circuit or batch ended stale with no fault](bug-no-time-for-a-review.md)
 - [A new disk held every circuit in memory, and libraries stayed for good](bug-node-growth.md)
 - [A batch within the limits aborted every node](bug-node-memory-unbounded.md)
 - [A move by a node saved no spare](bug-node-saved-no-spare.md)
@@ -312,6 +315,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Regions that were lost together moved one by one](bug-regions-moved-one-by-one.md)
 - [An earlier release's right result was refused, and a rerun replaced it](bug-released-lowering-refused.md)
 - [A replica whose log was gone stayed ready](bug-removed-log-still-ready.md)
+- [A file with two kinds of renamed gate gets no result (open)](bug-renamed-fences-sort-otherwise.md)
 - [A repair could double a log](bug-repair-doubled-the-log.md)
 - [A proof of 510 bytes took gigabytes](bug-replay-memory.md)
 - [A restart right after a deletion kept the job's library for good](bug-restart-kept-a-deleted-library.md)
@@ -335,6 +339,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Rule files at the documented limits were refused](bug-rule-limits.md)
 - [Many cancellations on one wire took quadratic time](bug-runs-of-placeholders.md)
 - [Salvage dropped a diff whose parent only another replica had](bug-salvage-dropped-a-child.md)
+- [An earlier job's best was fetched as the bare input, marked fresh](bug-saved-best-fetched-as-input.md)
 - [A job was searched again after its deadline](bug-searched-after-deadline.md)
 - [After a second move, `fetch` needed the first spare](bug-second-move-strands-spare.md)
 - [A saved selection raised the T count of the best](bug-selection-raised-t-count.md)
