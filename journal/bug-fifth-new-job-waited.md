@@ -8,4 +8,4 @@
 
 **Cost.** A first pass may share its core with that many more threads. A 33rd new job at once on one node waits for another warden.
 
-**Test.** `each_of_many_new_jobs_gets_one_relief` (job).
+**Test.** `each_of_many_new_jobs_gets_one_relief` (job). It fails with four seats.

@@ -10,4 +10,4 @@
 
 **Cost.** In a short batch with few workers, a large circuit is first routed in its second turn. The night on 400 machines is not short in that sense.
 
-**Test.** `a_first_turn_is_brief_only_while_time_is_short_and_another_circuit_has_had_none` (job).
+**Test.** `a_first_turn_is_brief_only_while_time_is_short_and_another_circuit_has_had_none` (job). It fails if no time is kept back.

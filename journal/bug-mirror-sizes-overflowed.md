@@ -8,4 +8,4 @@
 
 **Fix.** The sum saturates. There is no cost.
 
-**Test.** None: it needs a tile that only some runs of a cluster cut.
+**Test.** `a_deep_mirror_of_full_batches_is_left_for_later` (search).

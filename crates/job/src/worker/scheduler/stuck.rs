@@ -143,3 +143,21 @@ async fn a_worker_behind_a_slow_link_asks_for_one_first_pass_at_a_time() {
 async fn a_stuck_steward_does_not_hold_a_worker_whose_node_is_downloading() {
     assert_eq!(asked_while_downloading(10).await, None, "the worker idles");
 }
+
+#[tokio::test]
+async fn a_first_pass_that_came_late_is_left_to_the_worker_that_has_it() {
+    let (host, (flag, is_free)) = (Host::in_process(), watch::channel(false));
+    host.set_service(Arc::new(Stuck(is_free)));
+    let pool = pool(&host).await;
+    let circuit = pool.circuits().last().unwrap().clone();
+    assert!(circuit.entry.spec.id != SMALL && circuit.prospect(1, false).is_some());
+    circuit.note_arrival();
+    let answer = async {
+        sleep(STEWARD_PATIENCE.0 + IDLE).await;
+        flag.send_replace(true);
+    };
+    let asking = pool.clone().ask(circuit.clone(), LeaseAsk::default(), None);
+    assert!(tokio::join!(asking, answer).0.is_some());
+    assert!(circuit.prospect(1, false).is_none(), "another asks for it");
+    assert!(circuit.prospect(0, true).is_some());
+}

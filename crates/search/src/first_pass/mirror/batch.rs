@@ -247,3 +247,33 @@ impl Sorter<'_> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use regraft_circuit::read_qasm;
+    use regraft_diff::graph::Node;
+    use regraft_rules::Library;
+
+    use super::*;
+    use crate::fixture::Fixture;
+    use crate::prover::toffoli::net::Net;
+
+    /// Each pair of the mirror meets the two before it, so their sizes grow as Fibonacci's numbers.
+    #[test]
+    fn a_deep_mirror_of_full_batches_is_left_for_later() {
+        const DEPTH: u32 = 200;
+        let gate = |at| format!("CX q[{}],q[2];", at % 2);
+        let gates = String::from_iter((0..DEPTH).chain((0..DEPTH).rev()).map(gate));
+        let (library, text) = (Library::builtin(), format!("qreg q[3]; {gates}"));
+        let input = read_qasm(text.as_bytes(), library.gate_set()).unwrap();
+        let nodes = Vec::from_iter((0..2 * DEPTH).map(Node));
+        let fixture = Fixture::new(&input.circuit, &nodes, None);
+        let mut net = Net::new(library, 3).unwrap();
+        (nodes.iter()).for_each(|&node| net.push(&fixture.draft.tile, node));
+
+        let goals = (0..DEPTH).map(|at| Goal::Drop([DEPTH - 1 - at, DEPTH + at]));
+        let (batches, is_partial) = sort(&Values::new(&net), goals.collect(), 10);
+        let sizes = Vec::from_iter(batches.iter().map(|it| (it.goals.len(), it.gates)));
+        assert_eq!((sizes, is_partial), (vec![(5, 10)], true));
+    }
+}
