@@ -62,7 +62,7 @@ pub enum Error {
         taken: u64,
         /// Those that it has for all.
         capacity: u64,
-        /// Whether its groups leave enough, and it may only have yet to give back what it has freed.
+        /// Whether its unfinished groups leave enough, and it may only have yet to give back the rest.
         may_pass: bool,
     },
 }

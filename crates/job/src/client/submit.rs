@@ -70,7 +70,13 @@ impl Submission<'_> {
         known: &mut KnownRoots,
     ) -> anyhow::Result<GroupSpec> {
         let (site, input) = (self.site, self.subject.original().circuit());
-        (site.client.check_room_for(&input).await).context(REFUSED)?;
+        while let Err(cause) = site.client.check_room_for(&input).await {
+            if cause.is_permanent() {
+                return Err(cause).context(REFUSED);
+            }
+            *self.symptom = Some(format!("it could not be saved: {cause}"));
+            sleep(RETRY).await;
+        }
         let outcomes = vec![Some(Outcome {
             pick: None,
             circuit: input.clone(),

@@ -92,6 +92,14 @@ impl Site {
         insist(&format!("save {name}"), found).await
     }
 
+    /// Closes `groups` that no round will name, so that they give way on a node that is short of memory.
+    pub fn abandon(&self, groups: impl IntoIterator<Item = GroupSpec>) {
+        for spec in groups {
+            let client = self.client.clone();
+            tokio::spawn(async move { client.begin_closing(&spec).await });
+        }
+    }
+
     /// Saves a circuit's first round, likewise. Only its client may, before it follows the circuit.
     pub async fn announce(&self, round: Round) -> Result<(), Error> {
         let (name, number) = (round.home.name.clone(), round.number);
@@ -280,10 +288,13 @@ pub(crate) async fn coordinate(site: Site, home: GroupSpec, seniors: usize) {
     let (feed, mut errands) = (&site.feed, JoinSet::new());
     let mut news = feed.watch(home.id);
     let (mut coordinator, mut made) = (Coordinator::new(site.library.clone()), None);
+    // The groups of a round that has yet to be proposed.
+    let mut founded = Vec::new();
     loop {
         let course = news.borrow_and_update().clone();
         if coordinator.hear(&course.rounds) {
             errands = JoinSet::new();
+            site.abandon(founded.drain(..));
             let is_anothers = |it: &&Arc<Round>| made != Some(it.id()) && it.may_leave_gain();
             if let Some(round) = course.rounds.current().filter(is_anothers) {
                 let carrier = Carrier::After(seniors);
@@ -301,11 +312,27 @@ pub(crate) async fn coordinate(site: Site, home: GroupSpec, seniors: usize) {
             }
             _ => seniors,
         };
-        for errand in block_in_place(|| coordinator.poll(feed.clock.now_ms(), alive)) {
+        // A coordinator holds the whole circuit, so one that lacks the memory leaves it to the next.
+        let regions = course
+            .rounds
+            .current()
+            .into_iter()
+            .flat_map(|it| it.regions());
+        let gates = regions.map(|(_, cost)| cost.gates as u64).sum();
+        let has_begun = coordinator.due_ms(0).is_none();
+        let due = match has_begun || site.client.can_hold(gates) {
+            true => block_in_place(|| coordinator.poll(feed.clock.now_ms(), alive)),
+            false => Vec::new(),
+        };
+        for errand in due {
             if let Errand::Announce(round, _) = &errand {
                 made = Some(round.id());
+                founded.clear();
             }
             errands.spawn(site.clone().run(errand));
+        }
+        if errands.is_empty() {
+            site.abandon(founded.drain(..));
         }
         let due_ms = coordinator.due_ms(0).unwrap_or(0);
         let wait = due_ms.checked_sub(feed.clock.now_ms());
@@ -314,7 +341,12 @@ pub(crate) async fn coordinate(site: Site, home: GroupSpec, seniors: usize) {
             // A reading may bring the clock forward.
             () = sleep(wait.map_or(PROBE, Duration::from_millis).min(PROBE)) => {}
             Some(done) = errands.join_next() => match done {
-                Ok(report) => report.into_iter().for_each(|it| coordinator.report(it)),
+                Ok(report) => {
+                    if let Some(Report::Founded(_, spec)) = &report {
+                        founded.push(spec.clone());
+                    }
+                    report.into_iter().for_each(|it| coordinator.report(it));
+                }
                 Err(cause) => return tracing::error!(%cause, "a coordinator gives up"),
             }
         }

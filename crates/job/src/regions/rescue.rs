@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use anyhow::Context;
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use regraft_diff::Rank;
 use regraft_node::{Client, Error, GroupSpec, NodeName};
@@ -114,10 +114,14 @@ impl Site {
         let (mut round, roots) = (recut.round, recut.roots);
         let found = |(place, root): (usize, _)| {
             let name = round.part.circuits[place].name.clone();
-            async move { Ok::<_, Error>((place, self.clone().found_region(name, root).await?)) }
+            async move { (place, self.clone().found_region(name, root).await) }
         };
-        for (place, spec) in try_join_all(Vec::from_iter(roots.into_iter().map(found))).await? {
-            round.part.circuits[place].spec = spec;
+        let founded = join_all(Vec::from_iter(roots.into_iter().map(found))).await;
+        if founded.iter().any(|(_, spec)| spec.is_err()) {
+            self.abandon(founded.iter().filter_map(|(_, spec)| spec.clone().ok()));
+        }
+        for (place, spec) in founded {
+            round.part.circuits[place].spec = spec?;
         }
         Ok(round)
     }

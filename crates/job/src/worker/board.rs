@@ -14,6 +14,9 @@ use crate::clock::{JobClock, is_clients, overdue_reading};
 use crate::protocol::Experience;
 use crate::regions::Rounds;
 
+/// A job that has opened no circuit after so long may have lost its client while that saved them.
+const OPENING_MS: u64 = 60_000;
+
 /// What has been read of one job.
 struct Posting {
     id: Arc<str>,
@@ -116,6 +119,18 @@ impl Board {
         clocks
             .map(|(id, clock)| (id.clone(), clock.now_ms()))
             .collect()
+    }
+
+    /// The jobs that are not searched any more, whether or not a client has closed their groups.
+    pub fn ended_jobs(&self) -> HashSet<Arc<str>> {
+        let has_ended = |job: &&Posting| {
+            let end_ms = job.open.as_ref().map_or(OPENING_MS, |_| job.end_ms);
+            let clock = job.recalled.as_ref().unwrap_or(&job.clock);
+            // One with no announcement is not for search, and has no end.
+            job.read > 0 && (job.is_closed || clock.now_ms() >= end_ms)
+        };
+        let ended = self.jobs.values().filter(has_ended);
+        ended.map(|job| job.id.clone()).collect()
     }
 
     pub fn read(&mut self, client: &Client, catalogue: &Catalogue) {

@@ -229,6 +229,7 @@ impl WorkerPool {
         loop {
             board.read(&self.client, &catalogue.borrow_and_update());
             self.interrupt_closed();
+            host.set_ended_jobs(board.ended_jobs());
             starts
                 .iter_mut()
                 .for_each(|starts| starts.keep(&board.ages()));

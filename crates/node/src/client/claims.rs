@@ -9,7 +9,7 @@ use regraft_store::{GroupId, MAX_REPLICAS};
 use super::Client;
 use super::jobs::without_stragglers;
 use crate::cluster::Fitness;
-use crate::host::room::replica_bytes;
+use crate::host::room::{plain_replica_bytes, replica_bytes};
 use crate::protocol::Call;
 use crate::{Error, NodeName};
 
@@ -59,6 +59,12 @@ impl Drop for Claims {
 }
 
 impl Client {
+    /// Whether this process has the memory to hold a circuit of so many `gates` for a while. One that is
+    /// no node is taken to.
+    pub fn can_hold(&self, gates: u64) -> bool {
+        (self.host.as_ref()).is_none_or(|host| host.spare_bytes() >= plain_replica_bytes(gates))
+    }
+
     /// Fails if the storing nodes lack the memory for an even share of the regions of `circuit`. The first
     /// of those would otherwise take the room of other circuits, in vain.
     pub async fn check_room_for(&self, circuit: &Circuit) -> Result<(), Error> {

@@ -61,6 +61,8 @@ struct Shared {
     stopwatch: Stopwatch,
     /// When it last had a request or a reader.
     used: Mutex<Instant>,
+    /// When a client or a peer last called it or its service.
+    called: Mutex<Instant>,
     /// The gates of its input that the node counts as in memory.
     counted: Mutex<Option<u64>>,
 }
@@ -84,6 +86,7 @@ impl GroupHandle {
         let group = Self(Arc::new(Shared {
             stopwatch: Stopwatch::default(),
             used: Mutex::new(Instant::now()),
+            called: Mutex::new(Instant::now()),
             counted: Mutex::default(),
             start: host.start_for(opening),
             may_be_founded: host.has_joined() && !matches!(opening, Opening::Again(_)),
@@ -180,6 +183,14 @@ impl GroupHandle {
             self.fail(stop);
             Error::Deleted
         })
+    }
+
+    pub(super) fn note_call(&self) {
+        *self.0.called.lock() = Instant::now();
+    }
+
+    pub(super) fn since_call(&self) -> Duration {
+        self.0.called.lock().elapsed()
     }
 
     /// Has the replica give back its memory, if it has been `unused` for so long.

@@ -48,8 +48,9 @@ pub trait Service: Send + Sync + 'static {
     /// replica that began asleep, it is said only when the replica or the service is first needed.
     fn group_ready(&self, group: GroupHandle);
 
-    /// Says that a group's job was deleted, or its replica has stopped. Its handle answers
-    /// [`Error::Deleted`] from now on.
+    /// Says that a group's job was deleted, or its replica has stopped, so that its handle answers
+    /// [`Error::Deleted`] from now on. Or its job has ended and its memory is wanted: it is then ready
+    /// again when it is next needed.
     fn group_deleted(&self, group: GroupId);
 
     /// Answers [`Client::call_service`]. The node may not hold the group.
@@ -267,7 +268,10 @@ impl Host {
             Call::Service(group, request) => {
                 let service = self.service().ok_or(Refusal::Unknown)?;
                 let serving = self.group(group).ok().filter(|at| at.status().is_serving());
-                serving.iter().for_each(|group| self.introduce(group));
+                if let Some(group) = &serving {
+                    group.note_call();
+                    self.introduce(group);
+                }
                 Ok(Answer::Service(service.call(group, request).await))
             }
             Call::GroupStatus(group) => Ok(Answer::GroupStatus(self.group(group)?.inspect())),
@@ -285,6 +289,7 @@ impl Host {
 
     async fn request(&self, id: GroupId, mut request: Request) -> Result<Answer, Error> {
         let group = self.group(id)?;
+        group.note_call();
         if let Request::Found(starts) = &mut request
             && !group.may_be_founded()
         {
@@ -423,16 +428,14 @@ impl Host {
 
     /// Hands a group that has begun to serve to the service, unless that has been done.
     fn introduce(&self, group: &GroupHandle) {
-        let service = {
-            let mut plug = self.0.plug.lock();
-            let is_open = |open: GroupHandle| open.start() == group.start();
-            if !self.group(group.id()).is_ok_and(is_open) || plug.ready.contains_key(&group.id()) {
-                return;
-            }
-            plug.ready.insert(group.id(), group.clone());
-            plug.service.clone()
-        };
-        if let Some(service) = service {
+        // The service is told under the lock, so that it hears of a withdrawal in the right order.
+        let mut plug = self.0.plug.lock();
+        let is_open = |open: GroupHandle| open.start() == group.start();
+        if !self.group(group.id()).is_ok_and(is_open) || plug.ready.contains_key(&group.id()) {
+            return;
+        }
+        plug.ready.insert(group.id(), group.clone());
+        if let Some(service) = &plug.service {
             service.group_ready(group.clone());
         }
     }
@@ -456,8 +459,9 @@ impl Host {
 
     /// Takes a group back from the service.
     fn withdraw(&self, id: GroupId) {
-        let was_ready = self.0.plug.lock().ready.remove(&id).is_some();
-        if was_ready && let Some(service) = self.service() {
+        let mut plug = self.0.plug.lock();
+        let was_ready = plug.ready.remove(&id).is_some();
+        if was_ready && let Some(service) = &plug.service {
             service.group_deleted(id);
         }
     }

@@ -6,7 +6,8 @@
 //! Search adds to that by more than can be foreseen. So a node that is measured to be near its ceiling
 //! also takes no further diffs from workers, until it has room again.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -14,7 +15,7 @@ use regraft_circuit::Circuit;
 use regraft_store::{Batch, GroupId, MAX_REPLICAS, Record};
 use tokio::task::spawn_blocking;
 
-use super::Host;
+use super::{GroupHandle, Host};
 use crate::{Cluster, Error, Member, NodeStatus, memory_limit};
 
 /// What a node takes with no circuit: its code, its libraries and the rewrites that it has met.
@@ -36,6 +37,9 @@ const SWEEP_GAP: Duration = Duration::from_secs(2);
 const CLAIM_LIFE: Duration = Duration::from_secs(60);
 /// A closed replica that has been read so lately does not sleep for one that is being read too.
 const READING: Duration = Duration::from_secs(2);
+/// A client may still be closing a group whose search has ended. So an open one gives way to a new
+/// group only after so long with no call, and to any other need after so long.
+const UNCALLED: (Duration, Duration) = (Duration::from_secs(3), Duration::from_secs(60));
 
 /// How much of the node `own` may be resident.
 pub(super) fn ceiling_bytes(cluster: &Cluster, own: &Member) -> u64 {
@@ -69,9 +73,11 @@ pub(super) struct Room {
     resident: Mutex<Option<(u64, Instant)>>,
     /// When it was last found short.
     swept: Mutex<Option<Instant>>,
+    /// The jobs whose search has ended.
+    ended: Mutex<HashSet<Arc<str>>>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Ledger {
     /// The bytes of each group, and when they were claimed if it has no input yet.
     groups: HashMap<GroupId, (u64, Option<Instant>)>,
@@ -116,6 +122,7 @@ impl Room {
             ledger: Mutex::default(),
             resident: Mutex::default(),
             swept: Mutex::default(),
+            ended: Mutex::default(),
         }
     }
 
@@ -183,6 +190,11 @@ impl Room {
 }
 
 impl Host {
+    /// Tells the node all the `jobs` whose search has ended. Their groups give way to others.
+    pub fn set_ended_jobs(&self, jobs: HashSet<Arc<str>>) {
+        *self.0.room.ended.lock() = jobs;
+    }
+
     /// The memory that this node's replicas leave to its search.
     pub fn spare_bytes(&self) -> u64 {
         let room = &self.0.room;
@@ -200,7 +212,7 @@ impl Host {
                 let (mib, ceiling) = (room.resident() >> 20, room.ceiling >> 20);
                 tracing::warn!(mib, ceiling, "memory is short, so new diffs must wait");
             }
-            self.make_room_soon();
+            self.make_room_soon(UNCALLED.1);
         }
         is_short
     }
@@ -223,7 +235,7 @@ impl Host {
             return Ok(());
         };
         room.claim(group, 0);
-        self.make_room_soon();
+        self.make_room_soon(UNCALLED.0);
         Err(Error::NoRoom {
             node: self.name().clone(),
             needed: bytes,
@@ -252,39 +264,59 @@ impl Host {
         let needed = bytes.saturating_add(largest);
         if needed <= room.capacity() {
             let host = self.clone();
-            let _panicked = spawn_blocking(move || host.make_room(Duration::ZERO)).await;
+            let _panicked =
+                spawn_blocking(move || host.make_room(Duration::ZERO, UNCALLED.0)).await;
         }
         if fits(room) {
             return Ok(());
         }
         let taken = room.need(0, 0);
+        let mut staying = room.ledger.lock().clone();
+        for group in self.finished_groups() {
+            staying.remove(group.id());
+        }
         Err(Error::NoRoom {
             node: self.name().clone(),
             needed: room.need(bytes, largest).saturating_sub(taken),
             taken,
             capacity: room.capacity(),
-            may_pass: false,
+            may_pass: staying.need(bytes, largest) <= room.capacity(),
         })
     }
 
     /// See [`Room::note`].
     pub(super) fn note_gates(&self, group: GroupId, gates: Option<u64>) {
         if !self.0.room.note(group, gates) {
-            self.make_room_soon();
+            self.make_room_soon(UNCALLED.1);
         }
     }
 
-    fn make_room_soon(&self) {
+    fn make_room_soon(&self, uncalled: Duration) {
         let host = self.clone();
-        super::pool::run_in_background(move || host.make_room(READING));
+        super::pool::run_in_background(move || host.make_room(READING, uncalled));
     }
 
-    /// Puts the closed replicas to sleep that have been `unused` for so long.
-    fn make_room(&self, unused: Duration) {
-        let awake = Vec::from_iter(self.0.room.ledger.lock().groups.keys().copied());
-        for group in awake.into_iter().filter_map(|id| self.group(id).ok()) {
+    /// The replicas that are awake, and closed or of a job that has ended.
+    fn finished_groups(&self) -> Vec<GroupHandle> {
+        let room = &self.0.room;
+        let awake = Vec::from_iter(room.ledger.lock().groups.keys().copied());
+        let is_finished = |group: &GroupHandle| {
+            group.status().stats.is_closing || room.ended.lock().contains(&*group.listing().job)
+        };
+        let groups = awake.into_iter().filter_map(|id| self.group(id).ok());
+        groups.filter(is_finished).collect()
+    }
+
+    /// Puts the finished replicas to sleep: the closed ones that have been `unused` for so long, and
+    /// the open ones that have been `uncalled` for so long.
+    fn make_room(&self, unused: Duration, uncalled: Duration) {
+        for group in self.finished_groups() {
             if group.status().stats.is_closing {
                 group.sleep_if_unused(unused);
+            } else if group.since_call() >= uncalled {
+                // The service has memory of its own, and its numbers for diffs do not outlast a sleep.
+                self.withdraw(group.id());
+                group.sleep_if_unused(READING);
             }
         }
     }

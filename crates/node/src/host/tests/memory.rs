@@ -21,6 +21,7 @@ async fn a_node_near_its_ceiling_serves_what_is_saved_and_takes_no_search_until_
     let refusal = host.claim(GroupId([9; 16]), 1).await.unwrap_err();
     assert!(matches!(refusal, Error::NoRoom { .. }) && !refusal.is_permanent());
     assert_eq!(host.spare_bytes(), 0);
+    assert!(!client.can_hold(1));
     assert_eq!(digest(&host, spec.id).await, saved);
     client.root(&spec).await.unwrap();
     client.save_note(&spec, b"note".into()).await.unwrap();
@@ -28,6 +29,7 @@ async fn a_node_near_its_ceiling_serves_what_is_saved_and_takes_no_search_until_
     host.0.room.pretend(false);
     save().await.unwrap();
     host.claim(GroupId([9; 16]), 1).await.unwrap();
+    assert!(client.can_hold(1));
     host.shut_down();
 }
 

@@ -120,3 +120,30 @@ fn a_circuit_that_the_nodes_lack_the_memory_for_fails_alone_and_finished_jobs_gi
     }
     succeed(&mut cluster.command(&["status", "--wait=1m"]));
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_job_whose_client_was_killed_gives_way_once_its_time_is_over() {
+    // No worker, so the circuit never converges.
+    let cluster = capped(3, 0, "-v 1000000");
+    let file = cluster.path("large.qasm");
+    // One fits, and two do not.
+    write_circuit(&file, 600);
+    let mut command = cluster.command(&["optimize", "--time=25s", "--threads=2"]);
+    let client = Node::spawn(command.arg(&file).arg("--out").arg(cluster.path("out")));
+    let saved_gates = || {
+        let status = cluster.status();
+        let circuits = status["circuits"].as_array().unwrap().iter();
+        (circuits.filter_map(|it| it["input_cost"]["gates"].as_u64())).sum::<u64>()
+    };
+    eventually("the circuit is saved", || saved_gates() >= 600_000);
+    let create = || exchange(cluster.command(&["store", "create"]).arg(&file), &[]).remove(0);
+    let refusal = create();
+    assert!(
+        refusal["error"].to_string().contains("lacks the memory"),
+        "{refusal}"
+    );
+    drop(client);
+    std::thread::sleep(std::time::Duration::from_secs(25));
+    eventually("there is room again", || create()["group"].is_string());
+}
