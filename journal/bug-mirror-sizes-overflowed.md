@@ -8,4 +8,4 @@
 
 **Fix.** The sum saturates. There is no cost.
 
-**Test.** `a_deep_mirror_of_full_batches_is_left_for_later` (search).
+**Test.** `a_deep_mirror_of_full_batches_is_left_for_later` (search). It overflows without the fix.
