@@ -201,11 +201,12 @@ impl Pursuit<'_> {
                 helpers.spawn(coordinate(site, home.clone(), seniors));
             }
             let began = Instant::now();
+            let interrupted = self.interruption_and_grace();
             let caught_up = tokio::select! {
                 biased;
                 caught_up = self.catch_up(&home) => caught_up,
                 () = timetable.cutoff_of(&ticket) => return ending,
-                () = standing.interruption() => return ending,
+                () = interrupted => return ending,
             };
             turning += began.elapsed();
             if let Err(cause) = &caught_up {
@@ -274,26 +275,31 @@ impl Pursuit<'_> {
         own.get().map_or(all, |own| all.min(own.cutoff))
     }
 
+    /// Waits for an interruption, and then for as long as a step towards a final result may take.
+    fn interruption_and_grace(&self) -> impl Future<Output = ()> + use<> {
+        let gates = self.following.subject.line().largest_root();
+        let grace = INTERRUPTED_CLOSING + self.timetable.interrupted_closing(gates);
+        let grace = grace * u32::from(self.site.local.is_none());
+        let standing = self.following.standing.clone();
+        async move {
+            standing.interruption().await;
+            sleep(grace).await;
+        }
+    }
+
     /// Makes the result final, if there is time. Following the rounds has taken so much `turning`.
     async fn conclude(&self, home: &GroupSpec, turning: Duration) -> Freshness {
-        let Following {
-            ticket, standing, ..
-        } = &self.following;
+        let ticket = &self.following.ticket;
         let is_announced = ticket.dismissal.get().is_some_and(|it| it.is_announced);
         let end = self.ender.end(home.id, is_announced);
         let rounds = self.site.feed.course(home.id).rounds;
         let turn_by = (self.cutoff().checked_sub(2 * turning)).unwrap_or_else(Instant::now);
-        let interrupted = async {
-            standing.interruption().await;
-            let gates = self.following.subject.line().largest_root();
-            sleep(INTERRUPTED_CLOSING + self.timetable.interrupted_closing(gates)).await;
-        };
         let early = (Instant::now() < self.search_end).then_some(CLOSING);
         tokio::select! {
             biased;
             () = self.timetable.cutoff_of(ticket) => {}
             freshness = self.following.conclude((home, &rounds), end, turn_by) => return freshness,
-            () = interrupted => {}
+            () = self.interruption_and_grace() => {}
             () = sleep(early.unwrap_or_default()), if early.is_some() => {}
         }
         Freshness::default()
