@@ -17,7 +17,8 @@ Both also allow 6 ms for each group. Then 0 of 1,600 such circuits were stale, a
 Of 51 jobs on 750,000 gates one was stale, whose steward stood still for a second during its last lap. Without the fix 3 of 11 were.
 
 A lap for every late diff that a review turns away was tried, and never ended: workers build on the first extractor's choices, so the review misses a few of their diffs in each lap.
-A third lap therefore waits until the circuit is quiet. It is left out if the first extractor is no dearer and had all of those diffs within reach.
+A third lap therefore waits until the circuit is quiet. Leaving it out when the first extractor was no dearer [lost gain](bug-review-misses-families.md).
+By reading, Ctrl-C also gave up at once on a round that the client was still checking. That now gets the same time as the closing.
 
 **Cost.** On a cluster, the search is shorter by 2.5 s for each million gates of the largest group, and by a tenth at most. That of a batch is shorter by up to 3 s or 15%:
 at `--time 20s` the 800 circuits kept 5% and 12% more `cx` than before the halt.

@@ -12,7 +12,7 @@
 3. By reading: a read did without the review unless the steward said that it was at one. A steward that had just started said nothing yet.
 4. By reading: a read took a replica that was catching up for a sign that the search went on.
 
-**Fix.** Every lap notes the new diffs that it turns away, and another follows unless the extractor that stands has weighed them. A steward does not rest while it has work, and one that is made to rest counts
+**Fix.** Every lap notes the new diffs that it turns away, and another follows. A steward does not rest while it has work, and one that is made to rest counts
 its diffs as unread. A read does without the review only if the steward says that it has workers, or a replica has more diffs than any had at first.
 
 **Cost.** A diff that is out of reach and comes in a job's last moments takes one more lap, and the result is stale if that does not fit.

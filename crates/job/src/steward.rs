@@ -32,7 +32,7 @@ use self::payoff::Payoff;
 pub(crate) use self::payoff::untouched_rate;
 pub use self::requests::Reply;
 use self::requests::Requests;
-use self::review::{Finish, QUIET_MS, Review, turned_away};
+use self::review::{Finish, QUIET_MS, Review};
 pub use self::succession::{Finding, Probe, Succession};
 use self::terms::{MIN_TILE_GATES, Terms, Wants, feed_bytes};
 use crate::pace::turn_ms;
@@ -163,7 +163,6 @@ impl Steward {
         let Some(Extraction {
             extractor,
             is_solved,
-            clear_from,
             ..
         }) = &mut self.extraction
         else {
@@ -175,11 +174,8 @@ impl Steward {
             self.feed.count(&placed.rewrite);
             self.arrivals.note(placed.id, now_ms);
         }
-        let (offered, missed) = (extractor.stats().gain_offered, turned_away(extractor));
+        let offered = extractor.stats().gain_offered;
         extractor.offer_all(news.diffs);
-        if turned_away(extractor) > missed {
-            *clear_from = news.read;
-        }
         self.saved_gain += (extractor.stats().gain_offered - offered).two_qubit;
         self.is_searched |= news.read > 0;
         self.read_diffs = news.read;
@@ -272,7 +268,7 @@ impl Steward {
             (self.review, self.review_due_ms) = (Some(review), Some(now_ms));
         } else if !is_quiet || extraction.saving || extraction.next_selection_ms().is_some() {
             self.review = Some(review);
-        } else if review.owes_lap(&extraction.extractor, extraction.clear_from) {
+        } else if review.owes_lap() {
             review.begin_lap(lender)?;
             (self.review, self.review_due_ms) = (Some(review), Some(now_ms));
         } else {

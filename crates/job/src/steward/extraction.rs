@@ -32,8 +32,6 @@ pub(super) struct Extraction {
     pub saving: bool,
     /// Whether the conflicts of the last diffs have been solved. That is done for each selection.
     pub is_solved: bool,
-    /// None of the diffs from this number on has been turned away as out of reach.
-    pub clear_from: u32,
     /// The cost of `head`.
     proposed: Cost,
     /// That of the graph that it began with.
@@ -76,7 +74,6 @@ impl Extraction {
             record: best,
             saving: false,
             is_solved: true,
-            clear_from: 0,
             next_selection_ms: 0,
             reviewed: start.is_complete.then_some(0),
         }

@@ -6,7 +6,7 @@
 //!
 //! A diff that gains nothing is of use to a child, which may come after any number of others. So it
 //! is read again when that child comes. A better rival may likewise come once a diff is frozen. So if
-//! any gain is turned away, another lap weighs each such diff right after its first rival. Diffs that
+//! any gain is turned away, another lap weighs each such diff right after its first rival, and its parents. Diffs that
 //! come after that lap has begun may call for one more, once the circuit is quiet.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
@@ -140,12 +140,9 @@ impl Review {
         Ok(self.read == saved && !owes_second_lap(self))
     }
 
-    /// Whether a review that has caught up needs another lap before it is compared with `other`,
-    /// which has turned away none of the diffs from number `clear` on.
-    pub fn owes_lap(&self, other: &Extractor, clear: u32) -> bool {
-        // Workers build on the other's choices, so this one misses some of their diffs in any search.
-        let other_will_do = clear <= self.known && other.cost() <= self.extractor.cost();
-        self.has_missed && !other_will_do
+    /// Whether this lap has turned away a diff that was new to it.
+    pub fn owes_lap(&self) -> bool {
+        self.has_missed
     }
 
     /// Starts again from the bare root, unless the replica does not hold that at present.
@@ -195,14 +192,16 @@ impl Review {
         placed: Placed,
         number: u32,
     ) -> Result<(), L::Error> {
-        let before = turned_away(&self.extractor);
+        let (before, made) = (turned_away(&self.extractor), placed.made());
+        let made = Vec::from_iter(made.filter(|_| number < self.known));
         let gates = self.offer(lender, placed)?;
         if number < self.known {
-            let first_met = |gate| self.wanted.get(gate).filter(|_| self.met.insert(*gate));
-            let rivals = gates.iter().filter_map(first_met).flatten().copied();
-            let rivals = BTreeSet::from_iter(rivals.filter(|&rival| rival > number));
-            for rival in old_diffs(lender, &Vec::from_iter(rivals))? {
-                self.offer(lender, rival)?;
+            let mut due = BTreeSet::from_iter(self.meet(gates.into_iter().chain(made), number));
+            while let Some(next) = due.pop_first() {
+                for early in old_diffs(lender, &[next])? {
+                    due.extend(self.meet(early.made(), next));
+                    self.offer(lender, early)?;
+                }
             }
         } else if turned_away(&self.extractor) > before && self.wanted_gates < MAX_WANTED_GATES {
             self.has_missed = true;
@@ -212,6 +211,13 @@ impl Review {
             }
         }
         Ok(())
+    }
+
+    /// The diffs after `number` that want any of those `gates` which this lap has not come to before.
+    fn meet(&mut self, gates: impl Iterator<Item = GateId>, number: u32) -> Vec<u32> {
+        let first_met = |gate| self.wanted.get(&gate).filter(|_| self.met.insert(gate));
+        let wanting = gates.filter_map(first_met).flatten().copied();
+        Vec::from_iter(wanting.filter(|&later| later > number))
     }
 
     /// Offers `placed` after its missing ancestors, and returns the gates that they all consume.

@@ -10,6 +10,7 @@ const RULES: &str = "\
 cx 0 1; cx 0 2 -> cx 0 2; cx 0 1
 cx 0 1; cx 0 1 -> nothing
 cx 0 1; cx 0 1; cx 0 1; cx 0 1 -> nothing
+cx 0 1; cx 0 1; cx 0 1 -> cx 0 1
 ";
 
 /// A replica of a circuit of cx, and that circuit's gates.
@@ -222,6 +223,64 @@ fn a_review_that_keeps_up_chooses_rivals_that_come_after_its_last_lap() {
     };
     assert!((100..QUIET_MS).any(is_reviewed));
     assert_eq!(row.replica.best().unwrap().cost, Cost::ZERO);
+}
+
+#[test]
+fn a_late_rival_that_wins_only_with_its_child_is_chosen() {
+    let mut row = Row::new(4, &[&[[0, 1]; 6][..], &[[2, 3]; 400]].concat());
+    row.apply(3, 0, &[[0, 1]; 3], &[[0, 1]]);
+    (0..200).for_each(|pair| _ = row.apply(1, 6 + 2 * pair, &[[0, 1]; 2], &[]));
+    row.gates[3] = row.apply(3, 1, &[[0, 1]; 3], &[[0, 1]])[0];
+    row.apply(3, 3, &[[0, 1]; 3], &[[0, 1]]);
+    assert_eq!(row.reviewed(203), 2);
+}
+
+/// Two poor diffs that are chosen, 200 others, and a better rival of each. Four gates from the fourth
+/// on are then ready for a sequel, with which the first beats its rival. That leaves one gate.
+fn row_before_a_sequel() -> Row {
+    let mut row = Row::new(
+        6,
+        &[&[[0, 1]; 7][..], &[[2, 3]; 4], &[[4, 5]; 400]].concat(),
+    );
+    let made = row.apply(3, 1, &[[0, 1]; 3], &[[0, 1]]);
+    row.apply(1, 7, &[[0, 1]; 2], &[]);
+    (0..200).for_each(|pair| _ = row.apply(1, 11 + 2 * pair, &[[0, 1]; 2], &[]));
+    work(&mut Steward::new(1), &mut row, 0);
+    [0, 7]
+        .into_iter()
+        .for_each(|at| _ = row.apply(2, at, &[[0, 1]; 4], &[]));
+    row.gates[3] = made[0];
+    row
+}
+
+/// What a steward that has taken over selects by the end, if a sequel comes in this turn of its review.
+fn cost_with_a_sequel(turn: u64) -> i64 {
+    let (mut row, mut steward) = (row_before_a_sequel(), Steward::new(2));
+    work(&mut steward, &mut row, 0);
+    steward.lease(&LeaseAsk::default(), 0);
+    steward.review = Review::begin(&mut row.replica, 0).unwrap();
+    for now_ms in 0..QUIET_MS {
+        if now_ms == turn {
+            row.apply(2, 3, &[[0, 1]; 4], &[]);
+        } else if now_ms == 100 {
+            steward.halt();
+        }
+        steward.review = steward.review.take().map(cramped);
+        work(&mut steward, &mut row, now_ms);
+    }
+    assert_eq!(steward.reviewed_diffs(), 205);
+    row.replica.best().unwrap().cost.two_qubit
+}
+
+#[test]
+fn a_review_that_is_no_cheaper_still_takes_the_lap_that_it_owes() {
+    assert_eq!(cost_with_a_sequel(10), 1);
+}
+
+#[test]
+#[should_panic(expected = "the review lacks a gain")]
+fn known_issue_a_second_lap_loses_the_sequels_of_what_it_evicts() {
+    assert!(cost_with_a_sequel(0) == 1, "the review lacks a gain");
 }
 
 #[test]
