@@ -5,15 +5,17 @@
 1. Rivals of 20 frozen diffs came, and after the second lap, sequels to 10 of those. The result was final at 220 `cx` where the diffs leave 200.
 2. A late rival that wins only together with its child was never chosen: 30 gates where the diffs leave 20.
 3. As in the first, but the sequels came before the review.
+4. Of 3,000 plain rivals that came just as the first diffs were being frozen, about 200 were never chosen.
 
 **Cause.** In the first, a third lap was left out because the first extractor was no dearer. Whole costs hide that each has a part which the other lacks. In the second, a lap weighed the rival early,
-but not its child.
+but not its child. In the fourth, the rivals that the second lap weighed early filled its pool, so that it turned away others which the first had reached.
 
-**Fix.** A lap that is owed is always taken. A diff that was turned away is also weighed right after its parents.
+**Fix.** A lap that is owed is always taken. A diff that was turned away is also weighed right after its parents. One that has evicted another is weighed early too, if there is a next lap.
 
 **Cost.** Most large circuits take a lap after the halt, for which time is kept.
 
 **Still open.** The third. The first lap takes the sequels. The second takes their parents' rivals early, and then turns the sequels away, which is not noted. Noting it would give ordinary searches
 laps with no known bound, and was not tried. Taking the better outcome in each conflict, and not in all at once, should remove the cause.
 
-**Tests.** `a_review_that_is_no_cheaper_still_takes_the_lap_that_it_owes`, `a_late_rival_that_wins_only_with_its_child_is_chosen` and `known_issue_a_second_lap_loses_the_sequels_of_what_it_evicts` (job).
+**Tests.** `a_review_that_is_no_cheaper_still_takes_the_lap_that_it_owes`, `a_late_rival_that_wins_only_with_its_child_is_chosen`,
+`rivals_that_come_as_the_first_diffs_are_being_frozen_are_all_chosen` and `known_issue_a_second_lap_loses_the_sequels_of_what_it_evicts` (job).

@@ -82,7 +82,7 @@ pub(super) struct Review {
     ids: Vec<DiffId>,
     /// The numbers of the diffs that gain nothing.
     put_off: HashMap<DiffId, u32>,
-    /// The numbers of the diffs that were turned away when first read, by the gates that they and their
+    /// The numbers of the diffs that were turned away or evicted others when first read, by the gates that they and their
     /// ancestors that were put off consume.
     wanted: HashMap<GateId, Vec<u32>>,
     wanted_gates: usize,
@@ -90,7 +90,7 @@ pub(super) struct Review {
     met: HashSet<GateId>,
     /// How many diffs the earlier laps have read.
     known: u32,
-    /// Whether this lap has added to `wanted`.
+    /// Whether this lap has added to `wanted` a diff that it turned away.
     has_missed: bool,
     seed: u64,
     read: u32,
@@ -193,6 +193,7 @@ impl Review {
         number: u32,
     ) -> Result<(), L::Error> {
         let (before, made) = (turned_away(&self.extractor), placed.made());
+        let evicted = self.extractor.stats().evicted;
         let made = Vec::from_iter(made.filter(|_| number < self.known));
         let gates = self.offer(lender, placed)?;
         if number < self.known {
@@ -203,8 +204,15 @@ impl Review {
                     self.offer(lender, early)?;
                 }
             }
-        } else if turned_away(&self.extractor) > before && self.wanted_gates < MAX_WANTED_GATES {
-            self.has_missed = true;
+            return Ok(());
+        }
+        let is_missed = turned_away(&self.extractor) > before;
+        // The next lap has another order, in which a rival that has won here may come too late.
+        let has_won = self.extractor.stats().evicted > evicted;
+        if (is_missed && self.wanted_gates < MAX_WANTED_GATES)
+            || (has_won && self.wanted_gates < MAX_WANTED_GATES / 2)
+        {
+            self.has_missed |= is_missed;
             self.wanted_gates += gates.len();
             for gate in gates {
                 self.wanted.entry(gate).or_default().push(number);

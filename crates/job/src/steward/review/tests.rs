@@ -235,6 +235,18 @@ fn a_late_rival_that_wins_only_with_its_child_is_chosen() {
     assert_eq!(row.reviewed(203), 2);
 }
 
+#[test]
+fn rivals_that_come_as_the_first_diffs_are_being_frozen_are_all_chosen() {
+    for (rows, pairs) in (2..12).flat_map(|rows| (0..16).map(move |pairs| (rows, pairs))) {
+        let mut row = Row::new(2, &vec![[0, 1]; 4 * rows + 2 * pairs]);
+        (0..rows).for_each(|place| _ = row.apply(1, 4 * place, &[[0, 1]; 2], &[]));
+        (0..pairs).for_each(|pair| _ = row.apply(1, 4 * rows + 2 * pair, &[[0, 1]; 2], &[]));
+        (0..rows).for_each(|place| _ = row.apply(2, 4 * place, &[[0, 1]; 4], &[]));
+        let left = row.reviewed((2 * rows + pairs) as u32);
+        assert_eq!(left, 0, "{rows} rows, {pairs} diffs between");
+    }
+}
+
 /// Two poor diffs that are chosen, 200 others, and a better rival of each. Four gates from the fourth
 /// on are then ready for a sequel, with which the first beats its rival. That leaves one gate.
 fn row_before_a_sequel() -> Row {
