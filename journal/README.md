@@ -190,6 +190,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [An empty selection became a cut circuit's best](bug-empty-group-beats-rounds.md)
 - [Replacing a moved circuit's old machines made it unfetchable](bug-empty-group-hides-spare.md)
 - [A result was final before its extractor's review](bug-end-without-review.md)
+- [A job that had ended kept later ones out](bug-ended-job-held-memory.md)
 - [`store export` failed after a move, though `fetch` worked](bug-export-after-move.md)
 - [`store export` left its scratch folder on a signal](bug-export-left-scratch.md)
 - [`store export` of a region said "the data ends too soon"](bug-export-of-a-region.md)
@@ -311,6 +312,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [An unread terminal, or a slow reader of the log, held a run past `--time`](bug-readers-held-the-end.md)
 - [A node was `ready` without its data](bug-ready-without-data.md)
 - [A redefined gate under a kept modifier was refused](bug-redefined-gate-under-a-modifier.md)
+- [A round that did not fit left its first regions behind](bug-refused-round-leaked-groups.md)
 - [Workers published nothing for 27 s in `regions-flood`](bug-regions-flood-stall.md)
 - [Regions that were lost together moved one by one](bug-regions-moved-one-by-one.md)
 - [An earlier release's right result was refused, and a rerun replaced it](bug-released-lowering-refused.md)
@@ -330,6 +332,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Retiring nodes destroyed a job that had been cut](bug-retiring-loses-rounds.md)
 - [A library that defines `cx` in reverse gave results against the map](bug-reversed-definition-off-map.md)
 - [A better rival of an old diff was not chosen, even by a review](bug-review-freezes-too.md)
+- [A review missed gain that takes a diff and its child](bug-review-misses-families.md)
 - [A review counted as done when nothing showed that it was owed](bug-review-taken-as-done.md)
 - [A file of rewrites was replaced without a copy](bug-rewrites-file-replaced.md)
 - [A full file of rewrites overran `--time`](bug-rewrites-overrun-time.md)

@@ -11,6 +11,7 @@ in twelve runs the data segment was 1.1 to 1.5 times the resident peak.
 
 **Cost.** A local batch on a machine with under about 400 MiB a core runs on fewer threads. The estimate is still no guarantee.
 
-**What failed.** Counting 128 MiB a thread: the batch under 2.5 GB still aborted, on five threads.
+**What failed.** Counting 128 MiB a thread: the batch under 2.5 GB still aborted, on five threads. And charging at most half of the limit for the process and its one thread: the next tester's batch aborted under
+`ulimit -d 700000`. They now get up to seven eighths (`a_small_limit_pays_for_the_process_and_one_thread_first`).
 
 **Test.** `a_batch_that_fits_in_memory_is_taken_whole_on_as_many_threads_as_fit`. The build before refuses both of its circuits.

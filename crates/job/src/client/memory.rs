@@ -65,7 +65,7 @@ impl Memory {
         let most_threads = (limit_bytes / 2).saturating_sub(BUFFER_BYTES) / SEARCH_BYTES;
         let search_threads = search_threads.min(most_threads.max(1) as usize);
         let fixed_bytes = BUFFER_BYTES + SEARCH_BYTES * search_threads as u64;
-        let circuits_bytes = limit_bytes - fixed_bytes.min(limit_bytes / 2);
+        let circuits_bytes = limit_bytes - fixed_bytes.min(limit_bytes / 8 * 7);
         Self {
             search_threads,
             circuits_bytes,
@@ -96,6 +96,13 @@ impl Memory {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_small_limit_pays_for_the_process_and_one_thread_first() {
+        let memory = Memory::within(512 << 20, 2);
+        assert_eq!(memory.search_threads, 1);
+        assert!(memory.take(200_000).is_err() && memory.take(100_000).is_ok());
+    }
 
     #[test]
     fn a_circuit_gets_what_the_others_leave() {
