@@ -419,3 +419,11 @@ No result was wrong, and nothing saved was lost.
 | A new best after the extractor is lost | 5 s | **7.05 s**; 2.60 s outside those two crowds |
 | Time without a try, in a crowd or a minority | 10 s | 6.0 s |
 | Share removed with two nodes dead, or the opener lost | 95% | 98.9% |
+
+## Runs during the fixes of 0.2.0
+
+| Build | Held | Failed |
+|---|---|---|
+| `18201d3` | 100 of 101 | `unreachable-late`, on a rule that [was wrong](bug-closed-before-extraction.md). |
+| `551efad` | Stopped after about a third | `extractor-paused` and `minority-early` ended stale. They held once [time was kept for a review](bug-no-time-for-a-review.md). |
+| `6b145df` | 101 of 101 | |
