@@ -426,11 +426,7 @@ pub(super) async fn found_regions(
     }
     let founded = founding.join_all().await;
     if founded.iter().any(|(_, spec, _)| spec.is_err()) {
-        // Closed groups give way to others on a node that is short of memory.
-        for spec in founded.iter().filter_map(|it| it.1.clone().ok()) {
-            let client = site.client.clone();
-            tokio::spawn(async move { client.begin_closing(&spec).await });
-        }
+        site.abandon(founded.iter().filter_map(|it| it.1.clone().ok()));
     }
     for (place, spec, root) in founded {
         let spec = spec?;
