@@ -113,9 +113,8 @@ fn a_circuit_that_the_nodes_lack_the_memory_for_fails_alone_and_finished_jobs_gi
         let circuits = report["circuits"].as_array().unwrap();
         assert_eq!(circuits.len(), 3);
         for circuit in circuits {
-            let gates = |when: &str| circuit[when]["gates"].as_u64().unwrap();
             assert!(circuit["fault"].is_null(), "{circuit}");
-            assert!(gates("after") < gates("before"), "{circuit}");
+            assert_eq!(circuit["after"]["gates"], 0, "{circuit}");
         }
     }
     succeed(&mut cluster.command(&["status", "--wait=1m"]));
